@@ -1,0 +1,72 @@
+#pragma once
+
+#include <bit>
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <vector>
+
+namespace hulmesh {
+
+static_assert(std::endian::native == std::endian::little,
+              "wire and file formats are little-endian");
+
+using MachineId = std::uint16_t;  // Index in [0, machine_count). A rank is a MachineId.
+using Port = std::uint8_t;        // Index in [0, kPortCount). On a torus: +x, -x, +y, -y, +z, -z.
+using LinkId = std::uint32_t;     // Directed link: kPortCount * sending machine + port.
+using ExpertId = std::int16_t;    // Index in [0, expert_count), or kNoExpert.
+using SlotMask = std::uint32_t;   // Bit i denotes the i-th of a token's top_k slots.
+using StepId = std::uint64_t;     // Position in the sequence of recorded outcomes, from 0.
+using Epoch = std::uint32_t;      // Increases with each membership change. 0 means none.
+using ClientId = std::uint64_t;   // One client connection of one node; never reused; never 0.
+
+inline constexpr int kPortCount = 6;
+inline constexpr MachineId kNoMachine = 0xFFFF;
+inline constexpr ExpertId kNoExpert = -1;
+
+inline constexpr int kMaxMachineCount = 4096;
+inline constexpr int kMaxExpertCount = 8192;
+inline constexpr int kMaxLayerCount = 1024;
+inline constexpr int kMaxTopK = 32;
+inline constexpr int kMaxHiddenSize = 32768;
+inline constexpr int kMaxCopyCount = 4;
+inline constexpr std::uint32_t kMaxBatchTokenCount = 131072;  // For one rank in one step.
+
+// Monotonic time since an arbitrary origin: the steady clock, or the simulator's virtual clock.
+using Time = std::chrono::nanoseconds;
+using Duration = std::chrono::nanoseconds;
+inline constexpr Time kNever = Time::max();
+
+using Bytes = std::vector<std::uint8_t>;
+using ByteView = std::span<const std::uint8_t>;
+
+enum class DispatchDtype : std::uint8_t { kBf16, kFp8 };
+inline constexpr int kFp8BlockSize = 128;
+
+// A dispatched row is `hidden_size` BF16 values, or `hidden_size` FP8 e4m3fn values followed by one
+// float32 scale per kFp8BlockSize values (the last block may be shorter). Rows may be unaligned.
+constexpr std::size_t GetDispatchRowBytes(DispatchDtype dtype, std::size_t hidden_size) {
+  return dtype == DispatchDtype::kBf16
+             ? 2 * hidden_size
+             : hidden_size + 4 * ((hidden_size + kFp8BlockSize - 1) / kFp8BlockSize);
+}
+
+constexpr LinkId MakeLinkId(int machine, int port) {
+  return static_cast<LinkId>(machine * kPortCount + port);
+}
+
+template <typename Value>
+Value LoadUnaligned(const std::uint8_t* address) {
+  Value value;
+  std::memcpy(&value, address, sizeof(value));
+  return value;
+}
+
+template <typename Value>
+void StoreUnaligned(std::uint8_t* address, const Value& value) {
+  std::memcpy(address, &value, sizeof(value));
+}
+
+}  // namespace hulmesh

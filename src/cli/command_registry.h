@@ -1,0 +1,27 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <map>
+#include <string>
+
+namespace hulmesh {
+
+// Runs a parsed command and returns the exit code of the process.
+using CommandRunner = std::function<int()>;
+// Adds the description, options and examples of one command to `command`.
+using CommandDefinition = CommandRunner (*)(CLI::App& command);
+
+inline std::map<std::string, CommandDefinition>& GetCommandRegistry() {
+  static std::map<std::string, CommandDefinition> registry;
+  return registry;
+}
+
+// A namespace-scope instance adds the subcommand `name` to the program.
+struct CommandRegistration {
+  CommandRegistration(const char* name, CommandDefinition definition) {
+    GetCommandRegistry().emplace(name, definition);
+  }
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,1 @@
+hulmesh_add_module(control DEPENDS hulmesh_transport hulmesh_routing)

@@ -1,0 +1,1 @@
+hulmesh_add_module(exchange DEPENDS hulmesh_transport hulmesh_routing hulmesh_numeric)

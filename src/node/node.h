@@ -1,0 +1,98 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/types.h"
+#include "protocol/store_messages.h"
+#include "storage/disk.h"
+#include "topology/cluster_config.h"
+#include "transport/link_counters.h"
+
+namespace hulmesh {
+
+enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarning, kError };
+
+// Executes the actions of a Node. No method may call back into the Node.
+class NodeEnvironment {
+ public:
+  virtual ~NodeEnvironment() = default;
+
+  // Appends to the connection's output. Ignored if the connection is closed.
+  virtual void SendToClient(ClientId client, ByteView bytes) = 0;
+  // Closes the connection after its output is written. HandleClientClosed is not called.
+  virtual void CloseClient(ClientId client) = 0;
+  // Closes the link's connection and starts to reconnect. HandleLinkDown is not called.
+  virtual void ResetLink(Port port) = 0;
+  // Makes one attempt, which ends in exactly one HandleStoreResponse within a few seconds. The node
+  // repeats slow requests, so several may be outstanding; a repetition should try another member.
+  virtual void SendStoreRequest(const StoreRequest& request) = 0;
+  // Events of the whole cluster are logged at kInfo or above by the root only.
+  virtual void Log(LogLevel level, std::string_view message) = 0;
+};
+
+struct NodeOptions {
+  MachineId machine = 0;
+  std::uint64_t incarnation = 0;  // Random, nonzero, and new with each start of the process.
+};
+
+struct NodeStatus {
+  Epoch epoch = 0;
+  MachineId root = kNoMachine;
+  int member_count = 0;
+  bool is_serving = false;     // A member of its latest epoch that has all earlier outcomes.
+  bool has_all_links = false;  // Every connected port of the topology is in use in that epoch.
+  std::uint64_t decided_step_count = 0;
+  std::size_t open_token_count = 0;  // Tokens for which this machine waits for partial sums.
+};
+
+// The logic of one machine, as a state machine without sockets, clock or threads. The driver
+// repeats: deliver inputs, call Poll, drain the links with FillFrame, wait for input or for
+// GetNextDeadline. Bad input from a link or a client closes that connection. An exception from any
+// method means that the machine must stop: its disk failed, or etcd contradicts its history.
+// Not thread-safe.
+class Node {
+ public:
+  // The references must outlive the node.
+  Node(const ClusterConfig& config, const NodeOptions& options, NodeEnvironment& environment,
+       Disk& disk, Time now);
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+  ~Node();
+
+  // A connection has completed a two-way handshake. Both ends pass the same nonzero `session`,
+  // which differs from that of earlier connections. A link delivers bytes in order.
+  void HandleLinkUp(Port port, std::uint32_t session, Time now);
+  void HandleLinkDown(Port port, Time now);
+  // Consumes the whole frames at the start of `bytes` and returns their size. The driver passes the
+  // rest again with the next bytes; it is smaller than kMaxFrameBytes.
+  [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now);
+  // Returns the bytes that wait for the link; 0 means that FillFrame would produce nothing.
+  [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
+  // Returns one frame, valid until the next call on this thread, or nothing if the queue is empty.
+  // The frame holds at least one record and exceeds `budget_bytes` by at most one record.
+  [[nodiscard]] ByteView FillFrame(Port port, std::size_t budget_bytes, Time now);
+  // Reports the interface's counters after a transmission. Not called for unlimited links.
+  void HandleInterfaceCounters(Port port, const InterfaceCounters& counters);
+
+  // Like HandleLinkBytes. The first call with a new `client` opens the connection.
+  [[nodiscard]] std::size_t HandleClientBytes(ClientId client, ByteView bytes, Time now);
+  void HandleClientClosed(ClientId client, Time now);
+
+  void HandleStoreResponse(const StoreResponse& response, Time now);
+
+  // Runs timers and deferred work. The driver must first deliver the input that is ready.
+  void Poll(Time now);
+  // Returns the latest time for the next Poll; it is at most `now` if work is pending.
+  [[nodiscard]] Time GetNextDeadline() const;
+
+  [[nodiscard]] NodeStatus GetStatus() const;
+  [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,1 @@
+hulmesh_add_module(numeric DEPENDS hulmesh_base)

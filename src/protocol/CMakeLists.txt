@@ -1,0 +1,1 @@
+hulmesh_add_module(protocol DEPENDS hulmesh_topology)

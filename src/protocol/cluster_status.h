@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "base/machine_set.h"
+#include "base/serialization.h"
+#include "base/types.h"
+
+namespace hulmesh {
+
+// One directed link of the topology. Loads are those of the latest step that sent telemetry.
+struct LinkStatus {
+  LinkId link = 0;
+  bool is_live = false;
+  float measured_fraction = 1;  // Of the nominal rate; below 1 only for a degraded link.
+  float weight = 1;             // Cost in hops.
+  std::uint64_t step_bytes = 0;
+  std::uint32_t peak_queue_bytes = 0;
+  HULMESH_FIELDS(link, is_live, measured_fraction, weight, step_bytes, peak_queue_bytes)
+};
+
+struct StepStatus {
+  StepId step = 0;
+  Epoch epoch = 0;
+  std::uint16_t layer = 0;
+  bool is_committed = false;
+  std::uint32_t token_count = 0;
+  std::uint32_t refused_count = 0;
+  double seconds = 0;  // At the root, from the first submission to the recorded outcome.
+  HULMESH_FIELDS(step, epoch, layer, is_committed, token_count, refused_count, seconds)
+};
+
+// The root's view of the cluster. Step histories start when this machine became the root.
+struct ClusterStatus {
+  Epoch epoch = 0;
+  MachineId root = 0;
+  MachineSet members;
+  std::uint64_t decided_step_count = 0;
+  std::uint32_t pending_step_count = 0;
+  std::uint32_t placement_version = 0;
+  std::uint64_t under_replicated_result_count = 0;  // Results of one rank that wait for repair.
+  std::uint64_t failed_step_count = 0;
+  std::uint64_t token_count = 0;
+  std::uint64_t refused_token_count = 0;
+  std::vector<StepStatus> recent_steps;      // Oldest first; at most 128.
+  std::vector<LinkStatus> links;             // Ascending; without unconnected ports.
+  std::vector<std::uint32_t> expert_counts;  // Token copies per expert in the latest step.
+  HULMESH_FIELDS(epoch, root, members, decided_step_count, pending_step_count, placement_version,
+                 under_replicated_result_count, failed_step_count, token_count, refused_token_count,
+                 recent_steps, links, expert_counts)
+};
+
+}  // namespace hulmesh

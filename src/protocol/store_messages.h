@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+// The subset of etcd's transactions that the nodes use. Keys are relative to the cluster's prefix.
+namespace hulmesh {
+
+struct KeyValue {
+  std::string key;
+  Bytes value;
+};
+
+struct KeyRange {
+  std::string begin;
+  std::string end;  // Exclusive. If empty, the range is the single key `begin`.
+};
+
+// One linearizable transaction.
+struct StoreRequest {
+  std::uint64_t request_id = 0;
+  // If set, the writes apply only if this key has this value. An empty value means an absent key.
+  std::optional<KeyValue> condition;
+  std::vector<KeyValue> puts;
+  std::vector<KeyRange> deletions;
+  std::vector<KeyRange> reads;  // Executed after the writes, whether or not the condition holds.
+};
+
+enum class StoreStatus : std::uint8_t {
+  kApplied,
+  kConditionFailed,
+  kUnknown,  // Timeout or error. The transaction may have applied, or may still apply later.
+};
+
+struct StoreResponse {
+  std::uint64_t request_id = 0;
+  StoreStatus status = StoreStatus::kUnknown;
+  std::vector<KeyValue> values;  // The results of the reads, in order and ascending by key.
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+// Sizes of the headers on a link, shared by the encoders and by byte counting without sockets.
+namespace hulmesh {
+
+inline constexpr std::uint32_t kProtocolVersion = 1;
+
+inline constexpr std::size_t kFrameHeaderBytes = 16;
+inline constexpr std::size_t kMaxFrameBytes = 4 << 20;
+// Precedes the records of one step within a frame.
+inline constexpr std::size_t kStepTagRecordBytes = 19;
+
+// A dispatch record is the header, the subtree below the link, and the row.
+inline constexpr std::size_t kDispatchHeaderBytes = 15;
+inline constexpr std::size_t kRouteNodeBytes = 1;
+inline constexpr std::size_t kRouteSlotBytes = 7;
+// A combine record is the header and the encoded partial sum.
+inline constexpr std::size_t kCombineHeaderBytes = 12;
+// A routed record (backup, detour or unicast) is the header, 1 byte per hop, and its content.
+inline constexpr std::size_t kRoutedHeaderBytes = 11;
+
+}  // namespace hulmesh

@@ -1,0 +1,1 @@
+hulmesh_add_module(routing DEPENDS hulmesh_topology)

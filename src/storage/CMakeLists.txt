@@ -1,0 +1,1 @@
+hulmesh_add_module(storage DEPENDS hulmesh_protocol)

@@ -1,0 +1,1 @@
+hulmesh_add_module(topology DEPENDS hulmesh_base nlohmann_json::nlohmann_json)

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "base/machine_set.h"
+#include "topology/topology.h"
+
+namespace hulmesh {
+
+// The usable part of a topology. The members are connected through links of nonzero capacity.
+struct NetworkView {
+  MachineSet members;
+  // Per LinkId: the measured fraction of the nominal rate, in (0, 1]. It is 0 in both directions
+  // for a link that is down, unconnected or attached to a machine that is not a member.
+  std::vector<float> link_capacities;
+
+  bool operator==(const NetworkView&) const = default;
+};
+
+[[nodiscard]] inline NetworkView MakeHealthyView(const Topology& topology) {
+  NetworkView view{.members = MachineSet::MakeFull(topology.GetMachineCount())};
+  for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
+    view.link_capacities.push_back(topology.HasLink(link) ? 1.0F : 0.0F);
+  }
+  return view;
+}
+
+}  // namespace hulmesh

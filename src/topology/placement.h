@@ -1,0 +1,42 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+#include "topology/topology.h"
+
+namespace hulmesh {
+
+// `physical_to_logical_map`: one row for all layers, or one row per layer. Slot i of a row is on
+// machine i / (row length / machine_count); kNoExpert is an empty slot.
+using PlacementRows = std::vector<std::vector<ExpertId>>;
+
+// Says which machines host each expert in each layer. Immutable.
+class Placement {
+ public:
+  Placement() = default;
+  // Throws InvalidArgument if the rows do not fit the counts or leave an expert without a host.
+  Placement(PlacementRows rows, int machine_count, int expert_count, int layer_count);
+
+  [[nodiscard]] const PlacementRows& GetRows() const { return rows_; }
+  [[nodiscard]] int GetExpertCount() const { return expert_count_; }
+  // Returns the distinct hosts of `expert`, in ascending order.
+  [[nodiscard]] std::span<const MachineId> GetHosts(int layer, int expert) const {
+    const std::size_t index = (rows_.size() == 1 ? 0 : layer) * expert_count_ + expert;
+    return {hosts_.data() + host_offsets_[index], hosts_.data() + host_offsets_[index + 1]};
+  }
+
+ private:
+  PlacementRows rows_;
+  int expert_count_ = 0;
+  std::vector<std::uint32_t> host_offsets_;
+  std::vector<MachineId> hosts_;
+};
+
+// Returns one row with `replica_count` hosts per expert that keeps hosts apart: the checkerboard
+// for 256 experts on 8x8x8.
+[[nodiscard]] PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count,
+                                                 int replica_count);
+
+}  // namespace hulmesh

@@ -1,0 +1,1 @@
+hulmesh_add_module(transport DEPENDS hulmesh_protocol)
