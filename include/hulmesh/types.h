@@ -1,0 +1,208 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "hulmesh/error.h"
+
+// The arguments, results and exceptions of hulmesh::Client. Matrices are row-major, a BF16 value is
+// its uint16 bit pattern, and a rank is a machine index.
+namespace hulmesh {
+
+using Timeout = std::chrono::duration<double>;
+// One row for all layers, or one per layer. Slot i of a row is on machine
+// i / (row length / machine_count) and holds an expert id, or -1.
+using PlacementMap = std::vector<std::vector<std::int16_t>>;
+
+// The settings with which the cluster was started.
+struct ClusterSettings {
+  int machine_count = 0;
+  int expert_count = 0;
+  int top_k = 0;
+  int hidden_size = 0;
+  int layer_count = 0;
+  int window = 0;  // Steps of one client group that may be in flight.
+  bool is_fp8 = false;
+  bool has_client_experts = false;
+  // The size of a dispatch row: `hidden_size` BF16 values, or `hidden_size` FP8 e4m3fn values
+  // followed by `scale_count` float32 scales, one per 128 values. Rows need no alignment.
+  std::size_t row_bytes = 0;
+  int scale_count = 0;              // 0 for BF16.
+  std::size_t max_token_count = 0;  // For one rank in one step.
+};
+
+using ExpertIdSpan = std::variant<std::span<const std::int16_t>, std::span<const std::int32_t>,
+                                  std::span<const std::int64_t>>;
+
+// The tokens of one rank in one step. The memory that it refers to is not copied: it must stay
+// valid and unchanged until the step has completed or has been cancelled.
+struct TokenBatch {
+  int rank = 0;
+  std::size_t token_count = 0;
+  // `token_count` dispatch rows; or, if `scales` is given, FP8 [token_count, hidden_size].
+  std::span<const std::byte> rows;
+  std::span<const float> scales;   // Empty, or [token_count, scale_count].
+  ExpertIdSpan expert_ids;         // [token_count, top_k]. -1 skips the slot.
+  std::span<const float> weights;  // [token_count, top_k]
+  // Receives the BF16 [token_count, hidden_size] result. If empty, the client provides the memory.
+  // Its content is unspecified unless the step returns a result for this rank.
+  std::span<std::uint16_t> output;
+};
+
+// The combined results of one rank. Copies share the rows.
+struct RankOutput {
+  int rank = 0;
+  std::size_t token_count = 0;
+  std::span<std::uint16_t> output;  // BF16 [token_count, hidden_size]. Refused rows are NaN.
+  // Per token: bit i is set if its i-th expert was unavailable. Zero means a complete result.
+  std::vector<std::uint32_t> refused_slots;
+  std::size_t refused_count = 0;
+  std::shared_ptr<void> storage;  // Owns `output`, unless the caller provided it.
+};
+
+// Events at the client. An event that did not occur has the time of the event before it.
+struct StepTimes {
+  using TimePoint = std::chrono::steady_clock::time_point;
+  TimePoint submitted;   // The call began or, if it waited for the window, its turn came.
+  TimePoint upload_end;  // The last token row was written to a socket.
+  TimePoint first_result_row;
+  TimePoint last_result_row;
+  TimePoint first_notice;  // The first node announced the outcome.
+  TimePoint last_notice;
+  TimePoint acknowledged;  // All results were verified against the outcome.
+};
+
+// An acknowledged step: its results are complete and stored on several machines.
+struct StepResult {
+  std::uint64_t step = 0;           // The step number, unique in the cluster.
+  std::vector<RankOutput> outputs;  // For the client's ranks that were not lost; ascending.
+  std::vector<int> lost_ranks;      // The ranks of the group that the step excludes; ascending.
+  StepTimes times;
+
+  // Throws RankLost if `rank` was lost, and InvalidArgument if the client does not own it.
+  [[nodiscard]] const RankOutput& operator[](int rank) const;
+};
+
+// Identifies a call before its step has a number. Valid in any client of the same cluster.
+struct StepTicket {
+  std::uint64_t group = 0;
+  std::uint32_t sequence = 0;
+  std::uint64_t earliest_step = 0;  // A lower bound on the step number.
+};
+
+// The final, recorded decision on a step.
+struct StepOutcome {
+  std::uint64_t step = 0;
+  bool is_committed = false;
+  std::string failure_reason;
+  std::vector<int> ranks;  // The ranks whose results can be fetched; ascending.
+};
+
+// Rows for one expert. The views are valid during the call of the ExpertFunction.
+struct ExpertBatch {
+  int rank = 0;  // The machine that hosts the expert.
+  int layer = 0;
+  int expert = 0;
+  std::size_t row_count = 0;
+  std::span<const std::byte> rows;  // `row_count` dispatch rows.
+  std::span<std::uint16_t> output;  // To be filled: unweighted BF16 [row_count, hidden_size].
+};
+
+// If it throws, the tokens of the batch are refused and the hosting client reports ExpertFailed.
+using ExpertFunction = std::function<void(const ExpertBatch& batch)>;
+// Prepares `rank` to host `experts` (one row, or one per layer) in addition to its current ones.
+// If it throws, the placement is not installed.
+using PlacementCallback = std::function<void(int rank, const PlacementMap& experts)>;
+
+// What one rank received in Client::Dispatch: one row per token that has experts on this rank,
+// sorted by source rank and token index. After a fault a token may appear twice.
+struct ReceivedTokens {
+  int rank = 0;
+  std::size_t row_count = 0;
+  std::vector<std::byte> rows;              // `row_count` dispatch rows.
+  std::vector<std::int32_t> source_ranks;   // [row_count]
+  std::vector<std::int32_t> token_indexes;  // [row_count]: the index in the source's batch.
+  std::vector<std::int32_t> expert_ids;     // [row_count, top_k]; -1 in slots of other ranks.
+  std::vector<float> weights;               // [row_count, top_k]; 0 in slots of other ranks.
+};
+
+// The expert results of one rank for Client::Combine.
+struct ExpertTerms {
+  int rank = 0;
+  // Weighted BF16 rows of `hidden_size`: one per received row, which stands for all of its slots,
+  // or one per entry of ReceivedTokens::expert_ids that is not -1, in that order.
+  std::span<const std::uint16_t> terms;
+};
+
+// The step is recorded as failed: no rank has a result. The next step may succeed.
+class StepFailed : public Error {
+ public:
+  StepFailed(const std::string& message, std::uint64_t step) : Error(message), step_(step) {}
+  [[nodiscard]] std::uint64_t GetStep() const { return step_; }
+
+ private:
+  std::uint64_t step_;
+};
+
+// The timeout expired before the step was acknowledged. It may still commit, or may have committed;
+// Client::GetOutcome tells.
+class OutcomeUnknown : public Error {
+ public:
+  OutcomeUnknown(const std::string& message, StepTicket ticket) : Error(message), ticket_(ticket) {}
+  [[nodiscard]] const StepTicket& GetTicket() const { return ticket_; }
+
+ private:
+  StepTicket ticket_;
+};
+
+// The step was acknowledged, but some tokens of the client needed an unavailable expert.
+class TokensRefused : public Error {
+ public:
+  TokensRefused(const std::string& message, StepResult result)
+      : Error(message), result_(std::make_shared<StepResult>(std::move(result))) {}
+  [[nodiscard]] const StepResult& GetResult() const { return *result_; }
+
+ private:
+  std::shared_ptr<const StepResult> result_;
+};
+
+// The rank's machine was not a member when the step committed, so the rank has no result.
+class RankLost : public Error {
+ public:
+  using Error::Error;
+};
+
+// The results or the outcome are past the retention period, or were released.
+class ResultExpired : public Error {
+ public:
+  using Error::Error;
+};
+
+// No live machine has a copy of the results.
+class ResultLost : public Error {
+ public:
+  using Error::Error;
+};
+
+// No node answered within the timeout.
+class Unavailable : public Error {
+ public:
+  using Error::Error;
+};
+
+// The client's ExpertFunction threw. The message names rank, layer, expert and the exception.
+class ExpertFailed : public Error {
+ public:
+  using Error::Error;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "hulmesh/types.h"
+#include "protocol/cluster_status.h"
+
+namespace hulmesh {
+
+// Returns the root's view of the cluster of `state_directory`, through any live node of this host.
+// Throws Unavailable if no node answers within `timeout`.
+[[nodiscard]] ClusterStatus QueryClusterStatus(const std::filesystem::path& state_directory,
+                                               Timeout timeout);
+
+}  // namespace hulmesh
