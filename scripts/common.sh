@@ -1,0 +1,56 @@
+# Functions that the scripts share. Sourcing this file changes to the repository root.
+# shellcheck shell=bash
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+# The Python package is built for Debian's interpreter, whichever python3 is first in PATH.
+readonly PYTHON=/usr/bin/python3
+
+print_stage() { printf '\n== %s [%d s]\n' "$1" "$SECONDS"; }
+
+# Prints HULMESH_JOBS, or else the core count limited to one job per 1.5 GiB of available memory.
+get_job_count() {
+  local core_count memory_job_count
+  core_count=$(nproc)
+  memory_job_count=$(awk '/^MemAvailable:/ { print int($2 / 1572864) + ($2 < 1572864) }' /proc/meminfo)
+  echo "${HULMESH_JOBS:-$((core_count < memory_job_count ? core_count : memory_job_count))}"
+}
+
+# install_packages build|test: installs the missing packages of scripts/packages.txt.
+install_packages() {
+  local package scope missing=()
+  while read -r package scope; do
+    [[ -z $package || $package == \#* || ($scope == test && $1 != test) ]] && continue
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed* ]] ||
+      missing+=("$package")
+  done <scripts/packages.txt
+  ((${#missing[@]} > 0)) || return 0
+  print_stage "Installing ${missing[*]}"
+  if ((EUID == 0)); then
+    scripts/install_as_root "${missing[@]}"
+  else
+    sudo scripts/install_as_root "${missing[@]}"
+  fi
+}
+
+# install_conda_environment NAME PACKAGE...: prints the prefix of an environment of conda-forge
+# packages in the user's cache, and creates it first if necessary. Requires micromamba.
+install_conda_environment() {
+  local prefix="${XDG_CACHE_HOME:-$HOME/.cache}/hulmesh/$1"
+  shift
+  if [[ $(cat "$prefix/requested_packages" 2>/dev/null) != "$*" ]]; then
+    micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "$@" >&2 || return
+    echo "$*" >"$prefix/requested_packages"
+  fi
+  echo "$prefix"
+}
+
+# configure_build DIRECTORY [CMAKE_ARGUMENT...]
+configure_build() {
+  cmake -S . -B "$1" -G Ninja --log-level=WARNING -DPython_EXECUTABLE="$PYTHON" \
+    -DPython3_EXECUTABLE="$PYTHON" -Wno-dev --no-warn-unused-cli "${@:2}"
+}
+
+# run_build DIRECTORY [TARGET...]
+run_build() { ninja -C "$1" -j "$(get_job_count)" "${@:2}"; }

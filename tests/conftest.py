@@ -1,0 +1,52 @@
+"""Fixtures that run the built program and start real clusters."""
+
+import contextlib
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build"
+
+
+@pytest.fixture(scope="session")
+def hulmesh_path():
+    """The program under test: HULMESH_PROGRAM, or else that of the build directory."""
+    return Path(os.environ.get("HULMESH_PROGRAM", BUILD_DIRECTORY / "bin" / "hulmesh")).resolve()
+
+
+@pytest.fixture(scope="session")
+def run_hulmesh(hulmesh_path):
+    """Returns a function that runs the program and, with check=True, expects exit code 0."""
+
+    def run_program(*arguments, check=True, timeout=300, **options):
+        command = [str(hulmesh_path), *map(str, arguments)]
+        process = subprocess.run(
+            command, capture_output=True, text=True, timeout=timeout, **options
+        )
+        if check:
+            assert process.returncode == 0, f"{command}\n{process.stdout}\n{process.stderr}"
+        return process
+
+    return run_program
+
+
+@pytest.fixture
+def start_cluster(run_hulmesh):
+    """Returns a function that runs `hulmesh up` with its arguments and returns the state directory.
+
+    The clusters are stopped and deleted after the test.
+    """
+    with contextlib.ExitStack() as cleanup:
+
+        def start_with_flags(*flags):
+            # pytest's tmp_path can exceed the 107-byte limit of a Unix socket's path.
+            parent = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="hulmesh-"))
+            state_directory = Path(parent) / "state"
+            cleanup.callback(run_hulmesh, "down", "--state-dir", state_directory, check=False)
+            run_hulmesh("up", "--state-dir", state_directory, *flags)
+            return state_directory
+
+        yield start_with_flags
