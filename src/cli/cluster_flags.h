@@ -1,0 +1,43 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// The options that describe a cluster. The object must outlive the parsing of the command line.
+class ClusterFlags {
+ public:
+  ClusterFlags(CLI::App& command, DispatchDtype default_dtype);
+  ClusterFlags(const ClusterFlags&) = delete;
+  ClusterFlags& operator=(const ClusterFlags&) = delete;
+
+  // `name` is an option such as "--torus".
+  [[nodiscard]] bool WasGiven(std::string_view name) const;
+  [[nodiscard]] std::vector<std::string> ListGivenFlags() const;
+  [[nodiscard]] int GetReplicaCount() const { return replica_count_; }
+
+  // Returns the validated configuration of the flags and their defaults.
+  [[nodiscard]] ClusterConfig MakeConfig() const;
+  // Returns `base` with the flags that were given, validated. It gets the default placement if
+  // `base` has none, or the flags set --replicas or change the topology or the expert count.
+  [[nodiscard]] ClusterConfig OverrideConfig(ClusterConfig base) const;
+  // Throws InvalidArgument, naming the flag, if a given flag contradicts an existing cluster.
+  void RequireAgreement(const ClusterConfig& existing) const;
+
+ private:
+  struct Flag {
+    const CLI::Option* option = nullptr;
+    std::function<void(ClusterConfig&)> apply;
+  };
+
+  std::vector<Flag> flags_;
+  DispatchDtype default_dtype_;
+  int replica_count_ = 1;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,1 @@
+hulmesh_add_module(cluster DEPENDS hulmesh_io)

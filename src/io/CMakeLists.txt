@@ -1,0 +1,1 @@
+hulmesh_add_module(io DEPENDS hulmesh_topology)

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "base/types.h"
+#include "transport/link_counters.h"
+
+namespace hulmesh {
+
+// Emulates the sending side of a wire with a token bucket. Uses no clock. In each round the driver
+// calls GetBudget, sends one frame if the budget is nonzero, calls RecordTransmission, and repeats;
+// then it waits until GetNextTransmitTime.
+//
+// The output is never ahead of a real wire by more than kBurst and one record. A real wire keeps
+// sending while the process waits for a CPU, so credit earned during a backlog is kept, up to the
+// size of that backlog and at most kMaxCatchUp.
+class RateLimiter {
+ public:
+  static constexpr Duration kBurst = std::chrono::milliseconds(4);
+  static constexpr Duration kBatch = std::chrono::milliseconds(3);
+  static constexpr Duration kMaxCatchUp = std::chrono::milliseconds(50);
+  // Larger writes are no faster and no longer fit the L2 cache.
+  static constexpr std::size_t kMaxBudgetBytes = 256 << 10;
+
+  // A rate of 0 means unlimited.
+  RateLimiter(double bytes_per_second, Time now);
+
+  [[nodiscard]] bool IsUnlimited() const { return bytes_per_second_ == 0; }
+  // Requires a finite rate, before and after.
+  void SetRate(double bytes_per_second, Time now);
+
+  // Returns the budget of the next frame, or 0 if the link should wait. The frame may exceed the
+  // budget by one record. Call it whenever `queued_bytes` may have changed, also to 0.
+  [[nodiscard]] std::size_t GetBudget(std::size_t queued_bytes, Time now);
+  void RecordTransmission(std::size_t frame_bytes);
+  // Returns when a batch, or the whole backlog of the latest GetBudget, can go; kNever without one.
+  [[nodiscard]] Time GetNextTransmitTime() const;
+
+  // The busy time is the time that the transmitted bytes occupy the wire.
+  [[nodiscard]] InterfaceCounters GetCounters() const;
+
+ private:
+  [[nodiscard]] double ConvertToBytes(Duration duration) const;
+  void AddCredit(Time now);
+
+  double bytes_per_second_;
+  double credit_bytes_;  // Negative after a frame that exceeded its budget.
+  double backlog_bytes_ = 0;
+  Time update_time_;
+  std::uint64_t transmitted_bytes_ = 0;
+  std::chrono::duration<double> busy_time_{};
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+
+#include "io/file_descriptor.h"
+
+// Unix stream sockets. Paths may exceed the 108 bytes of sockaddr_un. All descriptors are
+// non-blocking and closed on exec.
+namespace hulmesh {
+
+// Replaces any file at `path`. Throws IoError.
+[[nodiscard]] FileDescriptor ListenOnUnixSocket(const std::filesystem::path& path);
+
+// Returns a closed descriptor if nothing listens at `path` or its backlog is full. Throws IoError
+// for other failures, such as a missing permission. Never blocks.
+[[nodiscard]] FileDescriptor ConnectToUnixSocket(const std::filesystem::path& path);
+
+// Returns a closed descriptor if no connection is pending. Works for TCP listeners too.
+[[nodiscard]] FileDescriptor AcceptConnection(const FileDescriptor& listener);
+
+}  // namespace hulmesh

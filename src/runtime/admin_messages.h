@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+
+#include "base/types.h"
+#include "node/node.h"
+#include "transport/link_counters.h"
+
+// The protocol of a node's admin socket. Both ends are the same program on the same host, so the
+// messages are plain structs. Each AdminRequest is answered with one NodeReport.
+namespace hulmesh {
+
+// The injected state of the sending side of one link.
+struct LinkCondition {
+  double fraction = 1;  // Of the nominal rate.
+  bool is_cut = false;
+};
+
+enum class AdminCommand : std::uint8_t { kReport, kReloadLinkConditions };
+
+struct AdminRequest {
+  std::uint64_t request_id = 0;
+  AdminCommand command = AdminCommand::kReport;
+};
+
+// Counters of one port since the start of the process, over all of its connections. They exclude
+// handshakes.
+struct PortReport {
+  LinkByteCounts counts;                    // What the node has put into frames.
+  std::uint64_t socket_bytes = 0;           // What the socket has accepted.
+  std::uint64_t kernel_sent_bytes = 0;      // TCP_INFO: sent, without retransmissions.
+  std::uint64_t kernel_received_bytes = 0;  // TCP_INFO.
+  std::uint64_t queued_bytes = 0;           // Not cumulative: what waits for the link.
+  bool is_connected = false;
+};
+
+struct NodeReport {
+  std::uint64_t request_id = 0;
+  std::uint64_t incarnation = 0;  // Changes with a restart, which resets the counters.
+  NodeStatus status;
+  std::array<PortReport, kPortCount> ports;
+};
+
+}  // namespace hulmesh
