@@ -1,0 +1,1 @@
+hulmesh_add_module(workload DEPENDS hulmesh_numeric hulmesh_routing hulmesh_topology Threads::Threads)

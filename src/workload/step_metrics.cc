@@ -1,0 +1,66 @@
+#include "workload/step_metrics.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace hulmesh {
+namespace {
+
+constexpr double kUndefined = std::numeric_limits<double>::quiet_NaN();
+
+double Divide(double dividend, double divisor) {
+  return divisor > 0 ? dividend / divisor : kUndefined;
+}
+
+std::size_t CountRoutedTokens(const MachineSet& members, const StepTokens& tokens) {
+  std::size_t count = 0;
+  for (const MachineId machine : members.ToVector()) {
+    for (std::size_t index = 0; index < tokens.GetTokenCount(machine); ++index) {
+      if (std::ranges::max(tokens.GetToken(machine, index)) != kNoExpert) ++count;
+    }
+  }
+  return count;
+}
+
+}  // namespace
+
+StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& placement,
+                               const NetworkView& view, const StepTokens& tokens,
+                               const LinkTraffic& traffic) {
+  StepMetrics metrics{.switch_loads = ComputeSwitchLoads(config, placement, view, tokens)};
+  double dispatch_load = 0;
+  double combine_load = 0;
+  int live_link_count = 0;
+  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
+    const bool is_live = view.link_capacities[link] > 0;
+    const double capacity = is_live ? view.link_capacities[link] : 1;
+    const auto get_load = [&](std::uint64_t bytes) {
+      return static_cast<double>(bytes) / capacity;
+    };
+    const std::uint64_t bytes = traffic.dispatch_bytes[link] + traffic.combine_bytes[link];
+    dispatch_load = std::max(dispatch_load, get_load(traffic.dispatch_bytes[link]));
+    combine_load = std::max(combine_load, get_load(traffic.combine_bytes[link]));
+    if (get_load(bytes) > metrics.busiest_link_load) {
+      metrics.busiest_link_load = get_load(bytes);
+      metrics.busiest_link = link;
+    }
+    metrics.busiest_link_bytes = std::max(metrics.busiest_link_bytes, bytes);
+    metrics.total_link_bytes += bytes;
+    live_link_count += is_live ? 1 : 0;
+  }
+  metrics.dispatch_ratio = Divide(dispatch_load, metrics.switch_loads.dispatch);
+  metrics.combine_ratio = Divide(combine_load, metrics.switch_loads.combine);
+  metrics.load_ratio = std::max(metrics.dispatch_ratio, metrics.combine_ratio);
+  metrics.overlapped_ratio = Divide(metrics.busiest_link_load, metrics.switch_loads.overlapped);
+  metrics.bound = metrics.switch_loads.overlapped > 0
+                      ? ComputeTorusBound(config, placement, view, tokens, metrics.switch_loads)
+                      : TorusBound{.ratio = kUndefined};
+  metrics.mean_link_bytes =
+      static_cast<double>(metrics.total_link_bytes) / std::max(1, live_link_count);
+  metrics.links_per_token =
+      static_cast<double>(traffic.dispatch_record_count) /
+      static_cast<double>(std::max<std::size_t>(1, CountRoutedTokens(view.members, tokens)));
+  return metrics;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "topology/cluster_config.h"
+#include "topology/network_view.h"
+#include "workload/ideal_switch.h"
+#include "workload/step_tokens.h"
+#include "workload/torus_bound.h"
+
+namespace hulmesh {
+
+// The largest load ratio that Hulmesh promises on skewed traffic.
+inline constexpr double kPromisedLoadRatio = 1.2;
+
+// The bytes that one step wrote to each LinkId.
+struct LinkTraffic {
+  std::vector<std::uint64_t> dispatch_bytes;  // With control.
+  std::vector<std::uint64_t> combine_bytes;   // With backups.
+  std::uint64_t dispatch_record_count = 0;    // On all links.
+};
+
+// A load is bytes over capacity, where a healthy link has capacity 1. Ratios are NaN if no token
+// leaves its machine.
+struct StepMetrics {
+  SwitchLoads switch_loads;
+  double dispatch_ratio = 0;
+  double combine_ratio = 0;
+  double load_ratio = 0;  // The larger of the two.
+  double overlapped_ratio = 0;
+  TorusBound bound;
+  LinkId busiest_link = 0;  // By load, with both phases added up.
+  double busiest_link_load = 0;
+  std::uint64_t busiest_link_bytes = 0;  // The most bytes on any link.
+  std::uint64_t total_link_bytes = 0;
+  double mean_link_bytes = 0;  // Over the links that are up.
+  double links_per_token = 0;  // Over the tokens that use an expert.
+};
+
+// `view` describes the end of the step; bytes on a link that is down by then count against the
+// nominal capacity. The caller clears refused tokens first.
+[[nodiscard]] StepMetrics ComputeStepMetrics(const ClusterConfig& config,
+                                             const Placement& placement, const NetworkView& view,
+                                             const StepTokens& tokens, const LinkTraffic& traffic);
+
+}  // namespace hulmesh

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string_view>
+
+#include "topology/cluster_config.h"
+#include "topology/network_view.h"
+#include "workload/ideal_switch.h"
+#include "workload/step_tokens.h"
+
+namespace hulmesh {
+
+enum class BoundLimit : std::uint8_t { kPort, kCut, kVolume };
+
+// A lower bound on the load ratio of any routing, and the argument that gives it.
+struct TorusBound {
+  double ratio = 1;
+  BoundLimit limit = BoundLimit::kPort;
+};
+
+// `switch_loads` is the result of ComputeSwitchLoads for the other arguments, and is not zero.
+[[nodiscard]] TorusBound ComputeTorusBound(const ClusterConfig& config, const Placement& placement,
+                                           const NetworkView& view, const StepTokens& tokens,
+                                           const SwitchLoads& switch_loads);
+
+// Returns "port", "cut" or "volume".
+[[nodiscard]] std::string_view FormatBoundLimit(BoundLimit limit);
+
+}  // namespace hulmesh
