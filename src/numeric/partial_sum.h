@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/types.h"
+#include "numeric/float_formats.h"
 
 // Exact sums of BF16 terms. The contract, with both roundings to nearest even:
 //
@@ -12,8 +13,6 @@
 // A NaN term, or infinities of both signs, gives kCanonicalNan; an exact sum of zero is +0.
 // All functions are thread-safe and accept unaligned buffers.
 namespace hulmesh {
-
-inline constexpr std::uint16_t kCanonicalNan = 0x7FC0;
 
 // The exact sum of 1 to kMaxTopK terms of `hidden_size` elements, in its wire encoding.
 struct PartialSumView {

@@ -53,6 +53,10 @@ void ValidateClusterConfig(const ClusterConfig& config);
 // Conversions from and to the spellings of the command line. Parsing throws InvalidArgument.
 [[nodiscard]] Policy ParsePolicy(std::string_view text);
 [[nodiscard]] std::string_view FormatPolicy(Policy policy);
+[[nodiscard]] DispatchDtype ParseDispatchDtype(std::string_view text);
+[[nodiscard]] std::string_view FormatDispatchDtype(DispatchDtype dtype);
+[[nodiscard]] ExpertMode ParseExpertMode(std::string_view text);
+[[nodiscard]] std::string_view FormatExpertMode(ExpertMode mode);
 // Converts between "50Mbit", "1Gbit" or "unlimited" and bytes per second.
 [[nodiscard]] double ParseLinkRate(std::string_view text);
 [[nodiscard]] std::string FormatLinkRate(double bytes_per_second);

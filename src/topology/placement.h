@@ -39,4 +39,13 @@ class Placement {
 [[nodiscard]] PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count,
                                                  int replica_count);
 
+// Returns one row with `replica_count` distinct random hosts per expert. The numbers of experts on
+// two machines differ by at most 1.
+[[nodiscard]] PlacementRows MakeRandomPlacement(const Topology& topology, int expert_count,
+                                                int replica_count, std::uint64_t seed);
+
+// Returns the shortest row that puts each expert `e` on the machines `hosts_by_expert[e]`.
+[[nodiscard]] std::vector<ExpertId> MakePlacementRow(
+    const std::vector<std::vector<MachineId>>& hosts_by_expert, int machine_count);
+
 }  // namespace hulmesh

@@ -46,7 +46,14 @@ class Topology {
   std::vector<Endpoint> endpoints_;
 };
 
+// Returns the hop count from `source` to each machine, or -1 for an unreachable one.
+[[nodiscard]] std::vector<int> ComputeHopCounts(const Topology& topology, MachineId source);
+
+// The name of a torus is its shape, such as "8x8x8".
 [[nodiscard]] Topology MakeTorus(std::array<int, 3> shape);
+[[nodiscard]] std::array<int, 3> GetCoordinates(std::array<int, 3> shape, int machine);
+[[nodiscard]] MachineId GetMachineAt(std::array<int, 3> shape, std::array<int, 3> coordinates);
+[[nodiscard]] std::string FormatShape(std::array<int, 3> shape);
 // Parses "8x8x8". Throws InvalidArgument.
 [[nodiscard]] std::array<int, 3> ParseShape(std::string_view text);
 // Converts between ports and "+x", "-x", "+y", "-y", "+z", "-z". Parsing throws InvalidArgument.

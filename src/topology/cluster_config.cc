@@ -1,0 +1,175 @@
+#include "topology/cluster_config.h"
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "topology/text_parsing.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::array<std::string_view, 4> kPolicyNames = {"adaptive", "static_tree", "ecmp",
+                                                          "dimension_order"};
+constexpr std::array<std::string_view, 2> kDtypeNames = {"bf16", "fp8"};
+constexpr std::array<std::string_view, 2> kExpertModeNames = {"builtin", "client"};
+constexpr int kMaxWindow = 8;
+constexpr int kMaxRetainedStepCount = 65536;
+
+struct RateUnit {
+  std::string_view name;
+  double bytes_per_second;
+};
+constexpr std::array<RateUnit, 3> kRateUnits = {
+    {{"Gbit", 1e9 / 8}, {"Mbit", 1e6 / 8}, {"kbit", 1e3 / 8}}};
+
+void ValidateRange(std::string_view option, int value, int minimum, int maximum) {
+  Require(value >= minimum && value <= maximum, "{}={} is outside [{}, {}]", option, value, minimum,
+          maximum);
+}
+
+// "reverse_links" has the reverse LinkId of each LinkId, or -1. A plain torus omits it.
+nlohmann::json ConvertTopologyToJson(const Topology& topology) {
+  nlohmann::json json = {{"name", topology.GetName()}, {"shape", topology.GetShape()}};
+  if (topology.GetShape()[0] > 0 && topology == MakeTorus(topology.GetShape())) return json;
+  for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
+    json["reverse_links"].push_back(
+        topology.HasLink(link) ? static_cast<int>(topology.GetReverseLink(link)) : -1);
+  }
+  return json;
+}
+
+Topology ParseTopology(const nlohmann::json& json) {
+  const auto shape = json.at("shape").get<std::array<int, 3>>();
+  if (!json.contains("reverse_links")) return MakeTorus(shape);
+  std::vector<Endpoint> endpoints;
+  for (const int link : json.at("reverse_links").get<std::vector<int>>()) {
+    ValidateRange("reverse_links entry", link, -1, kMaxMachineCount * kPortCount - 1);
+    endpoints.push_back(link < 0 ? Endpoint{}
+                                 : Endpoint{static_cast<MachineId>(link / kPortCount),
+                                            static_cast<Port>(link % kPortCount)});
+  }
+  return {json.at("name").get<std::string>(), shape, std::move(endpoints)};
+}
+
+}  // namespace
+
+void ValidateClusterConfig(const ClusterConfig& config) {
+  ValidateRange("machine_count", config.GetMachineCount(), 1, kMaxMachineCount);
+  ValidateRange("--experts", config.expert_count, 1, kMaxExpertCount);
+  ValidateRange("--top-k", config.top_k, 1, kMaxTopK);
+  ValidateRange("--hidden", config.hidden_size, 1, kMaxHiddenSize);
+  ValidateRange("--layers", config.layer_count, 1, kMaxLayerCount);
+  ValidateRange("--window", config.window, 1, kMaxWindow);
+  ValidateRange("--copies", config.copy_count, 1, kMaxCopyCount);
+  ValidateRange("--retain-steps", config.retained_step_count, 0, kMaxRetainedStepCount);
+  Require(std::isfinite(config.link_bytes_per_second) && config.link_bytes_per_second >= 0,
+          "link_bytes_per_second={} must be finite and not negative", config.link_bytes_per_second);
+  Require(config.policy != Policy::kDimensionOrder || config.topology.GetShape()[0] > 0,
+          "--policy=dimension_order needs coordinates, which topology '{}' does not have",
+          config.topology.GetName());
+  Require(
+      config.host_indexes.empty() || std::ssize(config.host_indexes) == config.GetMachineCount(),
+      "host_indexes has {} entries for {} machines", config.host_indexes.size(),
+      config.GetMachineCount());
+  static_cast<void>(config.MakePlacement());
+}
+
+nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
+  return {{"topology", ConvertTopologyToJson(config.topology)},
+          {"placement", config.placement},
+          {"expert_count", config.expert_count},
+          {"top_k", config.top_k},
+          {"hidden_size", config.hidden_size},
+          {"layer_count", config.layer_count},
+          {"dispatch_dtype", FormatDispatchDtype(config.dispatch_dtype)},
+          {"link_bytes_per_second", config.link_bytes_per_second},
+          {"policy", FormatPolicy(config.policy)},
+          {"expert_mode", FormatExpertMode(config.expert_mode)},
+          {"allow_faults", config.allow_faults},
+          {"window", config.window},
+          {"copy_count", config.copy_count},
+          {"retained_step_count", config.retained_step_count},
+          {"fsync", config.fsync},
+          {"host_indexes", config.host_indexes}};
+}
+
+ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
+  ClusterConfig config;
+  try {
+    config.topology = ParseTopology(json.at("topology"));
+    json.at("placement").get_to(config.placement);
+    json.at("expert_count").get_to(config.expert_count);
+    json.at("top_k").get_to(config.top_k);
+    json.at("hidden_size").get_to(config.hidden_size);
+    json.at("layer_count").get_to(config.layer_count);
+    config.dispatch_dtype = ParseDispatchDtype(json.at("dispatch_dtype").get<std::string>());
+    json.at("link_bytes_per_second").get_to(config.link_bytes_per_second);
+    config.policy = ParsePolicy(json.at("policy").get<std::string>());
+    config.expert_mode = ParseExpertMode(json.at("expert_mode").get<std::string>());
+    json.at("allow_faults").get_to(config.allow_faults);
+    json.at("window").get_to(config.window);
+    json.at("copy_count").get_to(config.copy_count);
+    json.at("retained_step_count").get_to(config.retained_step_count);
+    json.at("fsync").get_to(config.fsync);
+    json.at("host_indexes").get_to(config.host_indexes);
+  } catch (const nlohmann::json::exception& error) {
+    throw InvalidArgument(fmt::format("invalid cluster configuration: {}", error.what()));
+  }
+  ValidateClusterConfig(config);
+  return config;
+}
+
+Policy ParsePolicy(std::string_view text) {
+  return ParseChoice<Policy>("--policy", text, kPolicyNames);
+}
+
+std::string_view FormatPolicy(Policy policy) {
+  return kPolicyNames.at(static_cast<std::size_t>(policy));
+}
+
+DispatchDtype ParseDispatchDtype(std::string_view text) {
+  return ParseChoice<DispatchDtype>("--dispatch-dtype", text, kDtypeNames);
+}
+
+std::string_view FormatDispatchDtype(DispatchDtype dtype) {
+  return kDtypeNames.at(static_cast<std::size_t>(dtype));
+}
+
+ExpertMode ParseExpertMode(std::string_view text) {
+  return ParseChoice<ExpertMode>("--expert-mode", text, kExpertModeNames);
+}
+
+std::string_view FormatExpertMode(ExpertMode mode) {
+  return kExpertModeNames.at(static_cast<std::size_t>(mode));
+}
+
+double ParseLinkRate(std::string_view text) {
+  if (text == "unlimited") return 0;
+  const std::string_view number = text.substr(0, text.find_first_not_of("0123456789."));
+  std::string_view suffix = text.substr(number.size());
+  if (suffix.starts_with(' ')) suffix.remove_prefix(1);
+  if (suffix.ends_with("/s")) suffix.remove_suffix(2);
+  const double value = ParseNumber<double>(number).value_or(0);
+  const auto to_lower = [](unsigned char character) { return std::tolower(character); };
+  for (const RateUnit& unit : kRateUnits) {
+    if (value > 0 && std::ranges::equal(suffix, unit.name, {}, to_lower, to_lower)) {
+      return value * unit.bytes_per_second;
+    }
+  }
+  throw InvalidArgument(fmt::format(
+      "--link-rate='{}' is not 'unlimited' or a positive number followed by kbit, Mbit or Gbit",
+      text));
+}
+
+std::string FormatLinkRate(double bytes_per_second) {
+  if (bytes_per_second == 0) return "unlimited";
+  const RateUnit& unit = *std::find_if(
+      kRateUnits.begin(), kRateUnits.end() - 1,
+      [&](const RateUnit& candidate) { return bytes_per_second >= candidate.bytes_per_second; });
+  return fmt::format("{}{}", bytes_per_second / unit.bytes_per_second, unit.name);
+}
+
+}  // namespace hulmesh

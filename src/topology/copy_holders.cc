@@ -1,0 +1,79 @@
+#include "topology/copy_holders.h"
+
+#include <algorithm>
+
+namespace hulmesh {
+namespace {
+
+constexpr int kMaxBoundaryDistance = 32;
+
+struct Candidate {
+  int boundary_distance = 0;
+  MachineId machine = kNoMachine;
+};
+
+// Returns the mirror image of `rank` in the first host boundary in the direction of `port`; on one
+// host, the neighbor. Mirroring is a permutation if all hosts run equal blocks of a torus, whereas
+// the nearest machine on another host would be shared by a whole line of ranks.
+Candidate FindMirrorImage(const ClusterConfig& config, MachineId rank, int port) {
+  const auto get_neighbor = [&](MachineId machine) {
+    return config.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
+  };
+  Candidate candidate{1, get_neighbor(rank)};
+  if (config.host_indexes.empty()) return candidate;
+  while (candidate.machine != kNoMachine &&
+         config.host_indexes[candidate.machine] == config.host_indexes[rank]) {
+    if (candidate.machine == rank || candidate.boundary_distance == kMaxBoundaryDistance) return {};
+    candidate = {candidate.boundary_distance + 1, get_neighbor(candidate.machine)};
+  }
+  for (int hop = 1; hop < candidate.boundary_distance && candidate.machine != kNoMachine; ++hop) {
+    candidate.machine = get_neighbor(candidate.machine);
+  }
+  return candidate;
+}
+
+// Returns all machines by ascending distance from `rank`, then by cyclic index offset.
+std::vector<MachineId> SortMachinesByDistance(const Topology& topology, MachineId rank) {
+  const std::vector<int> hop_counts = ComputeHopCounts(topology, rank);
+  std::vector<MachineId> machines(hop_counts.size());
+  for (std::size_t offset = 0; offset < machines.size(); ++offset) {
+    machines[offset] = static_cast<MachineId>((rank + offset) % machines.size());
+  }
+  std::ranges::stable_sort(machines, {}, [&](MachineId machine) { return hop_counts[machine]; });
+  return machines;
+}
+
+}  // namespace
+
+// The order of the candidates does not depend on `members`, which keeps the lists stable.
+std::vector<MachineId> SelectCopyHolders(const ClusterConfig& config, const MachineSet& members,
+                                         MachineId rank) {
+  const std::size_t holder_count = std::min(config.copy_count, members.GetCount());
+  std::vector<MachineId> holders;
+  const auto try_add_holder = [&](MachineId machine, bool needs_distinct_host) {
+    const auto conflicts_with = [&](MachineId holder) {
+      return holder == machine || (needs_distinct_host && !config.host_indexes.empty() &&
+                                   config.host_indexes[holder] == config.host_indexes[machine]);
+    };
+    if (holders.size() < holder_count && members.Contains(machine) &&
+        std::ranges::none_of(holders, conflicts_with)) {
+      holders.push_back(machine);
+    }
+  };
+  try_add_holder(rank, true);
+
+  std::array<Candidate, kPortCount> candidates;
+  for (int port = 0; port < kPortCount; ++port) {
+    candidates[port] = FindMirrorImage(config, rank, port);
+  }
+  std::ranges::stable_sort(candidates, {}, &Candidate::boundary_distance);
+  for (const Candidate& candidate : candidates) try_add_holder(candidate.machine, true);
+  if (holders.size() == holder_count) return holders;
+
+  const std::vector<MachineId> machines = SortMachinesByDistance(config.topology, rank);
+  for (const MachineId machine : machines) try_add_holder(machine, true);
+  for (const MachineId machine : machines) try_add_holder(machine, false);
+  return holders;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,144 @@
+#include "topology/placement.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+#include <random>
+#include <utility>
+
+#include "base/check.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr int kMaxSlotCount = 1 << 20;
+
+void ValidateExpertCount(int expert_count) {
+  Require(expert_count >= 1 && expert_count <= kMaxExpertCount, "experts={} is outside [1, {}]",
+          expert_count, kMaxExpertCount);
+}
+
+void ValidateReplicaCount(int machine_count, int expert_count, int replica_count) {
+  ValidateExpertCount(expert_count);
+  const int limit = std::min(machine_count, kMaxSlotCount / expert_count);
+  Require(replica_count >= 1 && replica_count <= limit,
+          "replicas={} is outside [1, {}] for {} experts on {} machines", replica_count, limit,
+          expert_count, machine_count);
+}
+
+// Returns `count` distinct machines such that every prefix is spread evenly. Machines at an even
+// distance from machine 0 come first; on a bipartite graph no two of them are adjacent.
+std::vector<MachineId> SelectSpreadMachines(const Topology& topology, int count) {
+  constexpr std::int64_t kNeighborCost = std::int64_t{1} << 30;
+  constexpr std::int64_t kOddDistanceCost = kNeighborCost * kMaxMachineCount;
+  constexpr std::int64_t kSelectedCost = std::numeric_limits<std::int64_t>::max() / 2;
+  std::vector<std::int64_t> costs;
+  for (const int hop_count : ComputeHopCounts(topology, 0)) {
+    costs.push_back(hop_count % 2 * kOddDistanceCost);
+  }
+  std::vector<MachineId> machines;
+  while (std::ssize(machines) < count) {
+    machines.push_back(static_cast<MachineId>(std::ranges::min_element(costs) - costs.begin()));
+    const std::vector<int> hop_counts = ComputeHopCounts(topology, machines.back());
+    for (std::size_t machine = 0; machine < costs.size(); ++machine) {
+      const std::int64_t hops = hop_counts[machine];
+      costs[machine] += hops == 0 ? kSelectedCost : kNeighborCost / (hops * hops * hops);
+    }
+  }
+  return machines;
+}
+
+}  // namespace
+
+Placement::Placement(PlacementRows rows, int machine_count, int expert_count, int layer_count)
+    : rows_(std::move(rows)), expert_count_(expert_count), host_offsets_{0} {
+  ValidateExpertCount(expert_count);
+  Require(rows_.size() == 1 || std::ssize(rows_) == layer_count,
+          "placement has {} rows; expected 1, or one for each of layers={}", rows_.size(),
+          layer_count);
+  for (std::size_t layer = 0; layer < rows_.size(); ++layer) {
+    const std::vector<ExpertId>& row = rows_[layer];
+    Require(machine_count >= 1 && !row.empty() && row.size() % machine_count == 0,
+            "placement row {} has {} slots, which is not a positive multiple of the {} machines; "
+            "map it to this topology with `hulmesh import placement`",
+            layer, row.size(), machine_count);
+    const std::size_t slots_per_machine = row.size() / machine_count;
+    std::vector<std::vector<MachineId>> hosts_by_expert(expert_count);
+    for (std::size_t slot = 0; slot < row.size(); ++slot) {
+      if (row[slot] == kNoExpert) continue;
+      Require(row[slot] >= 0 && row[slot] < expert_count,
+              "placement row {} slot {} has expert {}, outside [-1, experts={})", layer, slot,
+              row[slot], expert_count);
+      std::vector<MachineId>& hosts = hosts_by_expert[row[slot]];
+      const auto machine = static_cast<MachineId>(slot / slots_per_machine);
+      if (hosts.empty() || hosts.back() != machine) hosts.push_back(machine);
+    }
+    for (int expert = 0; expert < expert_count; ++expert) {
+      const std::vector<MachineId>& hosts = hosts_by_expert[expert];
+      Require(!hosts.empty(), "placement row {} has no slot for expert {} of experts={}", layer,
+              expert, expert_count);
+      hosts_.insert(hosts_.end(), hosts.begin(), hosts.end());
+      host_offsets_.push_back(static_cast<std::uint32_t>(hosts_.size()));
+    }
+  }
+}
+
+std::vector<ExpertId> MakePlacementRow(const std::vector<std::vector<MachineId>>& hosts_by_expert,
+                                       int machine_count) {
+  std::vector<std::vector<ExpertId>> experts_by_machine(machine_count);
+  std::size_t slots_per_machine = 1;
+  for (std::size_t expert = 0; expert < hosts_by_expert.size(); ++expert) {
+    for (const MachineId host : hosts_by_expert[expert]) {
+      experts_by_machine[host].push_back(static_cast<ExpertId>(expert));
+      slots_per_machine = std::max(slots_per_machine, experts_by_machine[host].size());
+    }
+  }
+  std::vector<ExpertId> row;
+  for (std::vector<ExpertId>& experts : experts_by_machine) {
+    experts.resize(slots_per_machine, kNoExpert);
+    row.insert(row.end(), experts.begin(), experts.end());
+  }
+  return row;
+}
+
+PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count, int replica_count) {
+  const int machine_count = topology.GetMachineCount();
+  ValidateReplicaCount(machine_count, expert_count, replica_count);
+  const int slot_count = expert_count * replica_count;
+  const std::vector<MachineId> order =
+      SelectSpreadMachines(topology, std::min(slot_count, machine_count));
+  std::vector<MachineId> slot_hosts(slot_count);
+  for (int slot = 0; slot < slot_count; ++slot) slot_hosts[slot] = order[slot % machine_count];
+  // Consecutive machines of `order` are distinct and far apart, which suits the replicas of one
+  // expert. Without replicas, experts ascend with the machine index, as serving frameworks expect.
+  if (replica_count == 1) std::ranges::sort(slot_hosts);
+  std::vector<std::vector<MachineId>> hosts_by_expert(expert_count);
+  for (int slot = 0; slot < slot_count; ++slot) {
+    hosts_by_expert[slot / replica_count].push_back(slot_hosts[slot]);
+  }
+  return {MakePlacementRow(hosts_by_expert, machine_count)};
+}
+
+PlacementRows MakeRandomPlacement(const Topology& topology, int expert_count, int replica_count,
+                                  std::uint64_t seed) {
+  const int machine_count = topology.GetMachineCount();
+  ValidateReplicaCount(machine_count, expert_count, replica_count);
+  std::mt19937_64 random(seed);
+  std::vector<MachineId> unused_machines;
+  std::vector<std::vector<MachineId>> hosts_by_expert(expert_count);
+  for (std::vector<MachineId>& hosts : hosts_by_expert) {
+    while (std::ssize(hosts) < replica_count) {
+      if (unused_machines.empty()) {
+        unused_machines.resize(machine_count);
+        std::iota(unused_machines.begin(), unused_machines.end(), 0);
+      }
+      MachineId& candidate = unused_machines[random() % unused_machines.size()];
+      if (std::ranges::find(hosts, candidate) != hosts.end()) continue;
+      hosts.push_back(std::exchange(candidate, unused_machines.back()));
+      unused_machines.pop_back();
+    }
+  }
+  return {MakePlacementRow(hosts_by_expert, machine_count)};
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <optional>
+#include <string_view>
+
+#include "base/check.h"
+
+namespace hulmesh {
+
+// Returns the value of `text`, or std::nullopt unless all of it is one decimal number in range.
+template <typename Number>
+[[nodiscard]] std::optional<Number> ParseNumber(std::string_view text) {
+  Number value{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return value;
+}
+
+// Returns the index of `text` in `choices`. Throws InvalidArgument, naming `parameter`.
+template <typename Index, std::size_t kCount>
+[[nodiscard]] Index ParseChoice(std::string_view parameter, std::string_view text,
+                                const std::array<std::string_view, kCount>& choices) {
+  const auto match = std::ranges::find(choices, text);
+  Require(match != choices.end(), "{}='{}' is not one of: {}", parameter, text,
+          fmt::join(choices, ", "));
+  return static_cast<Index>(match - choices.begin());
+}
+
+}  // namespace hulmesh
