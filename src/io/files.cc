@@ -22,7 +22,7 @@ std::string ReadWholeFile(const std::filesystem::path& path) {
   return content;
 }
 
-void WritePrivateFile(const std::filesystem::path& path, std::string_view content) {
+void WritePrivateFile(const std::filesystem::path& path, std::string_view content, Durability durability) {
   const std::string temporary_path = path.string() + ".new";
   const FileDescriptor file(
       CheckSystemCall(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
@@ -31,9 +31,10 @@ void WritePrivateFile(const std::filesystem::path& path, std::string_view conten
     content.remove_prefix(CheckSystemCall(write(file.Get(), content.data(), content.size()),
                                           "write {}", temporary_path));
   }
-  CheckSystemCall(fsync(file.Get()), "sync {}", temporary_path);
+  const bool is_synced = durability == Durability::kSynced;
+  if (is_synced) CheckSystemCall(fsync(file.Get()), "sync {}", temporary_path);
   CheckSystemCall(rename(temporary_path.c_str(), path.c_str()), "replace {}", path.native());
-  SyncDirectory(path.parent_path() / ".");
+  if (is_synced) SyncDirectory(path.parent_path() / ".");
 }
 
 void CreatePrivateDirectory(const std::filesystem::path& path) {

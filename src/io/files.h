@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -9,8 +10,11 @@ namespace hulmesh {
 // Throws IoError.
 [[nodiscard]] std::string ReadWholeFile(const std::filesystem::path& path);
 
-// Replaces `path` atomically and durably with a file of mode 0600. Throws IoError.
-void WritePrivateFile(const std::filesystem::path& path, std::string_view content);
+enum class Durability : std::uint8_t { kSynced, kCached };
+
+// Replaces `path` atomically with a file of mode 0600. Throws IoError.
+void WritePrivateFile(const std::filesystem::path& path, std::string_view content,
+                      Durability durability = Durability::kSynced);
 
 // Creates `path` and its missing parents, and gives `path` mode 0700. Throws IoError.
 void CreatePrivateDirectory(const std::filesystem::path& path);

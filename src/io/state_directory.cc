@@ -36,7 +36,7 @@ std::vector<MachineId> ListLocalMachines(const StateDirectory& state_directory) 
   std::vector<MachineId> machines;
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator(
-           state_directory.GetMachineDirectory(0).parent_path(), ignored)) {
+           state_directory.GetMachinesRoot(), ignored)) {
     const std::string name = entry.path().filename();
     MachineId machine = 0;
     const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), machine);

@@ -23,12 +23,18 @@ class StateDirectory {
   [[nodiscard]] Path GetDeploymentPath() const { return root_ / "deployment.json"; }
   [[nodiscard]] Path GetLogPath() const { return root_ / "cluster.log"; }
   [[nodiscard]] Path GetCredentialsDirectory() const { return root_ / "credentials"; }
+  [[nodiscard]] Path GetEtcdRoot() const { return root_ / "etcd"; }
   [[nodiscard]] Path GetEtcdDirectory(int member) const {
-    return root_ / "etcd" / std::to_string(member);
+    return GetEtcdRoot() / std::to_string(member);
   }
+  [[nodiscard]] Path GetEtcdPidPath(int member) const { return GetEtcdDirectory(member) / "pid"; }
+  [[nodiscard]] Path GetMachinesRoot() const { return root_ / "machines"; }
   // Exists only for the machines that run on this host.
   [[nodiscard]] Path GetMachineDirectory(MachineId machine) const {
-    return root_ / "machines" / std::to_string(machine);
+    return GetMachinesRoot() / std::to_string(machine);
+  }
+  [[nodiscard]] Path GetNodePidPath(MachineId machine) const {
+    return GetMachineDirectory(machine) / "pid";
   }
   [[nodiscard]] Path GetDataDirectory(MachineId machine) const {
     return GetMachineDirectory(machine) / "data";

@@ -10,21 +10,15 @@
 // messages are plain structs. Each AdminRequest is answered with one NodeReport.
 namespace hulmesh {
 
-// The injected state of the sending side of one link.
-struct LinkCondition {
-  double fraction = 1;  // Of the nominal rate.
-  bool is_cut = false;
-};
-
-enum class AdminCommand : std::uint8_t { kReport, kReloadLinkConditions };
+enum class AdminCommand : std::uint8_t { kReport, kReloadLinkFaults };
 
 struct AdminRequest {
   std::uint64_t request_id = 0;
   AdminCommand command = AdminCommand::kReport;
 };
 
-// Counters of one port since the start of the process, over all of its connections. They exclude
-// handshakes.
+// Counters of one port since the start of the process, over all of its connections. The socket
+// and kernel counters include 80 bytes per handshake.
 struct PortReport {
   LinkByteCounts counts;                    // What the node has put into frames.
   std::uint64_t socket_bytes = 0;           // What the socket has accepted.

@@ -1,0 +1,85 @@
+#include "io/buffered_socket.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kReadBytes = 320 << 10;
+// A longer tail grows in place, so that a large message is not copied again with each read.
+constexpr std::size_t kMaxCopiedTailBytes = 320 << 10;
+constexpr int kMaxReadCount = 8;  // Per Receive, so that one sender cannot starve the others.
+constexpr std::size_t kMaxIdleCapacity = 512 << 10;
+
+std::uint8_t* GetReadBuffer() {
+  // Uninitialized, so that an idle process touches only its first page.
+  thread_local const auto buffer =
+      std::make_unique_for_overwrite<std::array<std::uint8_t, kMaxCopiedTailBytes + kReadBytes>>();
+  return buffer->data();
+}
+
+void ErasePrefix(Bytes& bytes, std::size_t size) {
+  bytes.erase(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(size));
+  if (bytes.empty() && bytes.capacity() > kMaxIdleCapacity) bytes.shrink_to_fit();
+}
+
+}  // namespace
+
+std::size_t BufferedSocket::Receive(const Consumer& consumer) {
+  std::uint8_t* const buffer = GetReadBuffer();
+  std::size_t received_bytes = 0;
+  for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
+    const bool copies_tail = input_tail_.size() <= kMaxCopiedTailBytes;
+    const std::size_t offset = copies_tail ? input_tail_.size() : 0;
+    const ssize_t result = recv(descriptor_.Get(), buffer + offset, kReadBytes, 0);
+    if (result <= 0) {
+      has_ended_ = result == 0 || errno != EAGAIN;
+      break;
+    }
+    const auto size = static_cast<std::size_t>(result);
+    received_bytes += size;
+    if (copies_tail) {
+      std::ranges::copy(input_tail_, buffer);
+      const ByteView input(buffer, offset + size);
+      const ByteView tail = input.subspan(consumer(input));
+      input_tail_.assign(tail.begin(), tail.end());
+    } else {
+      input_tail_.insert(input_tail_.end(), buffer, buffer + size);
+      ReplayTail(consumer);
+    }
+    if (size < kReadBytes) break;
+  }
+  return received_bytes;
+}
+
+void BufferedSocket::ReplayTail(const Consumer& consumer) {
+  if (!input_tail_.empty()) ErasePrefix(input_tail_, consumer(input_tail_));
+}
+
+void BufferedSocket::Send(ByteView bytes) {
+  Queue(HasOutput() ? bytes : bytes.subspan(Write(bytes)));
+}
+
+void BufferedSocket::Flush() {
+  if (!HasOutput()) return;
+  output_offset_ += Write(ByteView(output_).subspan(output_offset_));
+  if (2 * output_offset_ >= output_.size()) ErasePrefix(output_, std::exchange(output_offset_, 0));
+}
+
+std::size_t BufferedSocket::Write(ByteView bytes) {
+  const ssize_t result = send(descriptor_.Get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (result >= 0) {
+    written_bytes_ += result;
+    return result;
+  }
+  if (errno == EAGAIN) return 0;
+  // Some errors, such as ENOMEM, leave the connection open, and it must not continue after a gap.
+  shutdown(descriptor_.Get(), SHUT_RDWR);
+  return bytes.size();
+}
+
+}  // namespace hulmesh

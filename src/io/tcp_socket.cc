@@ -1,0 +1,84 @@
+#include "io/tcp_socket.h"
+
+#include <arpa/inet.h>
+#include <linux/tcp.h>
+#include <netdb.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <memory>
+
+#include "base/check.h"
+
+namespace hulmesh {
+namespace {
+
+// Bytes in the kernel cannot be overtaken by control frames or detoured, so few may wait there.
+constexpr int kMaxUnsentBytes = 128 << 10;
+
+sockaddr_in MakeSocketAddress(const TcpAddress& address) {
+  sockaddr_in result{.sin_family = AF_INET, .sin_port = htons(address.port)};
+  Require(inet_pton(AF_INET, address.ip.c_str(), &result.sin_addr) == 1,
+          "ip={} is not an IPv4 address", address.ip);
+  return result;
+}
+
+void SetOption(const FileDescriptor& socket, int level, int name, int value) {
+  CheckSystemCall(setsockopt(socket.Get(), level, name, &value, sizeof(value)),
+                  "set socket option {}", name);
+}
+
+// Accepted connections inherit these options from their listener.
+FileDescriptor CreateSocket() {
+  FileDescriptor result(CheckSystemCall(
+      socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a TCP socket"));
+  SetOption(result, IPPROTO_TCP, TCP_NODELAY, 1);
+  // The next two options affect only speed, and sandboxes may refuse them. Reno is the one
+  // algorithm that every user may select; BBR would pace each batch with timers.
+  constexpr std::string_view kAlgorithm = "reno";
+  setsockopt(result.Get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+  setsockopt(result.Get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(int));
+  return result;
+}
+
+}  // namespace
+
+std::string ResolveHost(const std::string& host) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found);
+  Require(error == 0, "cannot resolve {} to an IPv4 address: {}", host, gai_strerror(error));
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET, &reinterpret_cast<sockaddr_in*>(found->ai_addr)->sin_addr, text.data(),
+                   text.size());
+}
+
+FileDescriptor ListenOnTcpSocket(const TcpAddress& address) {
+  FileDescriptor listener = CreateSocket();
+  SetOption(listener, SOL_SOCKET, SO_REUSEADDR, 1);
+  const sockaddr_in native = MakeSocketAddress(address);
+  CheckSystemCall(bind(listener.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+                  "listen on {}:{}", address.ip, address.port);
+  CheckSystemCall(listen(listener.Get(), SOMAXCONN), "listen on {}:{}", address.ip, address.port);
+  return listener;
+}
+
+FileDescriptor ConnectToTcpSocket(const TcpAddress& address) {
+  FileDescriptor connection = CreateSocket();
+  const sockaddr_in native = MakeSocketAddress(address);
+  std::ignore =
+      connect(connection.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native));
+  return connection;
+}
+
+TcpCounters ReadTcpCounters(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  CheckSystemCall(getsockopt(socket.Get(), IPPROTO_TCP, TCP_INFO, &info, &size), "read TCP_INFO");
+  return {.sent_bytes = info.tcpi_bytes_sent - info.tcpi_bytes_retrans,
+          .received_bytes = info.tcpi_bytes_received,
+          .network_time = std::chrono::microseconds(info.tcpi_busy_time - info.tcpi_rwnd_limited)};
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/types.h"
+#include "io/file_descriptor.h"
+
+// IPv4 stream sockets, tuned for links. All descriptors are non-blocking and closed on exec.
+namespace hulmesh {
+
+struct TcpAddress {
+  std::string ip;  // Dotted decimal.
+  std::uint16_t port = 0;
+
+  [[nodiscard]] std::string ToString() const { return ip + ":" + std::to_string(port); }
+};
+
+// Returns the dotted decimal address of `host`. Throws InvalidArgument.
+[[nodiscard]] std::string ResolveHost(const std::string& host);
+
+// Throws IoError, for example if the port is in use.
+[[nodiscard]] FileDescriptor ListenOnTcpSocket(const TcpAddress& address);
+
+// Starts to connect. A failure shows in the first read or write.
+[[nodiscard]] FileDescriptor ConnectToTcpSocket(const TcpAddress& address);
+
+// The kernel's cumulative counters of one connection.
+struct TcpCounters {
+  std::uint64_t sent_bytes = 0;  // Without retransmissions.
+  std::uint64_t received_bytes = 0;
+  // Time with unacknowledged data, except while the receiver's window was the limit.
+  Duration network_time{};
+};
+
+[[nodiscard]] TcpCounters ReadTcpCounters(const FileDescriptor& socket);
+
+}  // namespace hulmesh

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "io/buffered_socket.h"
+#include "node/node.h"
+
+namespace hulmesh {
+
+// The client socket of one machine and its connections.
+class ClientServer {
+ public:
+  static constexpr std::size_t kMaxClientCount = 256;
+
+  explicit ClientServer(const std::filesystem::path& socket_path);
+
+  void AddTo(PollSet& poll_set) const;
+  void Receive(const PollSet& poll_set, Node& node);
+  // Writes once to each client that has output.
+  void Flush(const PollSet& poll_set);
+
+  // As in NodeEnvironment.
+  void SendToClient(ClientId client, ByteView bytes);
+  void CloseClient(ClientId client);
+
+ private:
+  struct Client {
+    BufferedSocket socket;
+    bool is_closing = false;
+    bool is_blocked = false;  // The latest write left output behind.
+  };
+
+  void AcceptClients();
+
+  FileDescriptor listener_;
+  std::map<ClientId, Client> clients_;
+  ClientId last_client_id_ = 0;
+};
+
+}  // namespace hulmesh

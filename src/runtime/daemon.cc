@@ -1,0 +1,190 @@
+#include "runtime/daemon.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/hash.h"
+#include "io/clock.h"
+#include "io/files.h"
+#include "node/node.h"
+#include "runtime/admin_server.h"
+#include "runtime/batching_policy.h"
+#include "runtime/client_server.h"
+#include "runtime/etcd_client.h"
+#include "runtime/file_disk.h"
+#include "runtime/link.h"
+#include "runtime/link_fault.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kRequiredDescriptorCount = 640;
+// Free memory goes back to the kernel this long after the latest round that moved step data.
+constexpr Duration kIdleTrimDelay = 5s;
+constexpr std::size_t kBusyRoundBytes = 16 << 10;
+
+// By default malloc would unmap a step's buffers and fault them in again in the next step.
+void ConfigureAllocator() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+  mallopt(M_TOP_PAD, 1 << 20);
+  // NOLINTEND(concurrency-mt-unsafe)
+}
+
+ClusterIdentity LoadIdentity(const StateDirectory& state_directory) {
+  const std::string config = ReadWholeFile(state_directory.GetConfigPath());
+  return {.secret = LoadClusterSecret(state_directory.GetCredentialsDirectory()),
+          .config_digest = HashBytes(Encode(config))};
+}
+
+// Connects a Node to sockets, files, etcd and the clock, on one thread.
+class Daemon final : public NodeEnvironment {
+ public:
+  Daemon(const StateDirectory& state_directory, MachineId machine)
+      : state_directory_(state_directory),
+        config_(LoadClusterConfig(state_directory)),
+        deployment_(LoadDeployment(state_directory)),
+        options_{.machine = machine, .incarnation = DrawRandomBits() | 1U},
+        connector_(config_, deployment_, LoadIdentity(state_directory), machine),
+        links_(CreateLinks()),
+        clients_(state_directory.GetClientSocketPath(machine)),
+        admin_(state_directory.GetAdminSocketPath(machine),
+               [this](AdminCommand command) { return HandleAdminCommand(command); }),
+        etcd_(deployment_, state_directory.GetCredentialsDirectory()),
+        disk_(state_directory.GetDataDirectory(machine)),
+        batching_(config_.link_bytes_per_second),
+        node_(config_, options_, *this, disk_, ReadClock()) {
+    LoadLinkFaults();
+  }
+
+  // Waits for input or a deadline, reads all sockets, polls the node, and writes to all sockets.
+  void RunRound() {
+    WaitForEvents();
+    const Time start = ReadClock();
+    std::size_t link_bytes = DeliverInput();
+    node_.Poll(ReadClock());
+    for (Link& link : links_) link_bytes += link.Transmit(poll_set_, node_);
+    clients_.Flush(poll_set_);
+    next_round_time_ = batching_.FinishRound(link_bytes, start);
+    if (link_bytes >= kBusyRoundBytes) trim_time_ = start + kIdleTrimDelay;
+    if (start >= trim_time_) {
+      malloc_trim(0);
+      trim_time_ = kNever;
+    }
+  }
+
+  void SendToClient(ClientId client, ByteView bytes) override {
+    clients_.SendToClient(client, bytes);
+  }
+  void CloseClient(ClientId client) override { clients_.CloseClient(client); }
+  void ResetLink(Port port) override { links_[port].RequestReset(); }
+  void SendStoreRequest(const StoreRequest& request) override { etcd_.SendRequest(request); }
+  void Log(LogLevel level, std::string_view message) override {
+    constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                                    spdlog::level::err};
+    spdlog::log(kLevels[static_cast<std::size_t>(level)], "{}", message);
+  }
+
+ private:
+  [[nodiscard]] std::vector<Link> CreateLinks() const {
+    std::vector<Link> links;
+    for (Port port = 0; port < kPortCount; ++port) {
+      const MachineId peer = config_.topology.GetEndpoint(MakeLinkId(options_.machine, port)).machine;
+      const bool crosses_hosts =
+          peer != kNoMachine && GetHostIndex(config_, peer) != deployment_.local_host_index;
+      links.emplace_back(port, config_.link_bytes_per_second, crosses_hosts, ReadClock());
+    }
+    return links;
+  }
+
+  [[nodiscard]] LinkConnector::Demands GetLinkDemands() const {
+    LinkConnector::Demands demands{};
+    std::ranges::transform(links_, demands.begin(), &Link::GetDemand);
+    return demands;
+  }
+
+  void WaitForEvents() {
+    const Time node_deadline = node_.GetNextDeadline();
+    Time deadline = std::min({node_deadline, connector_.GetNextDeadline(GetLinkDemands()), trim_time_});
+    poll_set_.Clear();
+    for (const Link& link : links_) {
+      link.AddTo(poll_set_);
+      deadline = std::min(deadline, link.GetNextDeadline(node_));
+    }
+    connector_.AddTo(poll_set_);
+    clients_.AddTo(poll_set_);
+    admin_.AddTo(poll_set_);
+    poll_set_.Add(etcd_.GetEventDescriptor());
+    std::this_thread::sleep_for(std::clamp(node_deadline, Time::zero(), next_round_time_) - ReadClock());
+    poll_set_.WaitUntil(deadline);
+  }
+
+  // Returns the bytes received on links.
+  std::size_t DeliverInput() {
+    std::size_t link_bytes = 0;
+    for (Link& link : links_) link_bytes += link.Receive(poll_set_, node_);
+    for (auto& connection : connector_.HandleEvents(poll_set_, GetLinkDemands(), ReadClock())) {
+      Link& link = links_[connection.port];
+      link.Attach(std::move(connection), node_, ReadClock());
+    }
+    clients_.Receive(poll_set_, node_);
+    if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) {
+      for (const StoreResponse& response : etcd_.TakeResponses()) {
+        node_.HandleStoreResponse(response, ReadClock());
+      }
+    }
+    admin_.HandleEvents(poll_set_);
+    return link_bytes;
+  }
+
+  void LoadLinkFaults() {
+    if (!config_.allow_faults) return;
+    for (Port port = 0; port < kPortCount; ++port) {
+      links_[port].SetFraction(LoadLinkFraction(state_directory_, options_.machine, port), node_,
+                               ReadClock());
+    }
+  }
+
+  NodeReport HandleAdminCommand(AdminCommand command) {
+    if (command == AdminCommand::kReloadLinkFaults) LoadLinkFaults();
+    NodeReport report{.incarnation = options_.incarnation, .status = node_.GetStatus()};
+    for (Port port = 0; port < kPortCount; ++port) {
+      report.ports[port] = links_[port].MakeReport(node_);
+    }
+    return report;
+  }
+
+  const StateDirectory state_directory_;
+  const ClusterConfig config_;
+  const Deployment deployment_;
+  const NodeOptions options_;
+  LinkConnector connector_;  // Before the other sockets: its port excludes a second process.
+  std::vector<Link> links_;
+  ClientServer clients_;
+  AdminServer admin_;
+  EtcdClient etcd_;
+  FileDisk disk_;
+  PollSet poll_set_;
+  BatchingPolicy batching_;
+  Time next_round_time_{};
+  Time trim_time_{};
+  Node node_;  // Last, because its constructor may use the environment.
+};
+
+}  // namespace
+
+void RunDaemon(const StateDirectory& state_directory, MachineId machine) {
+  ConfigureAllocator();
+  RaiseDescriptorLimit(kRequiredDescriptorCount);
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  Daemon daemon(state_directory, machine);
+  while (true) daemon.RunRound();
+}
+
+}  // namespace hulmesh

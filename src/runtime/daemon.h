@@ -1,0 +1,11 @@
+#pragma once
+
+#include "io/state_directory.h"
+
+namespace hulmesh {
+
+// Runs one machine of the cluster in `state_directory`, and logs to stderr. It has no shutdown
+// procedure, since a crash loses nothing: any signal may end it. Throws if the machine must stop.
+[[noreturn]] void RunDaemon(const StateDirectory& state_directory, MachineId machine);
+
+}  // namespace hulmesh

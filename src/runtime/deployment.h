@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "io/state_directory.h"
+#include "io/tcp_socket.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+inline constexpr int kEtcdMemberCount = 3;
+// Below the ephemeral range, so no outgoing connection takes the port of a stopped node.
+inline constexpr int kDefaultBasePort = 12000;
+
+// Says where the processes of a cluster listen. ClusterConfig::host_indexes maps machines to hosts.
+struct Deployment {
+  std::vector<std::string> host_ips;
+  int local_host_index = 0;
+  std::array<int, kEtcdMemberCount> etcd_host_indexes{};
+  int base_port = kDefaultBasePort;
+
+  bool operator==(const Deployment&) const = default;
+
+  [[nodiscard]] bool IsLocalEtcdMember(int member) const {
+    return etcd_host_indexes.at(member) == local_host_index;
+  }
+  [[nodiscard]] TcpAddress GetEtcdClientAddress(int member) const {
+    return MakeAddress(etcd_host_indexes.at(member), 2 * member);
+  }
+  [[nodiscard]] TcpAddress GetEtcdPeerAddress(int member) const {
+    return MakeAddress(etcd_host_indexes.at(member), 2 * member + 1);
+  }
+  [[nodiscard]] TcpAddress GetNodeAddress(const ClusterConfig& config, MachineId machine) const;
+
+ private:
+  [[nodiscard]] TcpAddress MakeAddress(int host_index, int port_offset) const {
+    return {host_ips.at(host_index), static_cast<std::uint16_t>(base_port + port_offset)};
+  }
+};
+
+[[nodiscard]] inline int GetHostIndex(const ClusterConfig& config, MachineId machine) {
+  return config.host_indexes.empty() ? 0 : config.host_indexes.at(machine);
+}
+
+[[nodiscard]] Deployment LoadDeployment(const StateDirectory& state_directory);
+void SaveDeployment(const StateDirectory& state_directory, const Deployment& deployment);
+
+}  // namespace hulmesh

@@ -1,0 +1,50 @@
+#include "runtime/etcd_connection.h"
+
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "runtime/credentials.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::chrono::seconds kConnectionTimeout(1);
+constexpr std::chrono::seconds kTransferTimeout(3);
+
+}  // namespace
+
+EtcdConnection::EtcdConnection(TcpAddress address,
+                               const std::filesystem::path& credentials_directory)
+    : address_(std::move(address)),
+      client_(std::make_unique<httplib::SSLClient>(address_.ip, address_.port,
+                                                   credentials_directory / kCertificateFileName,
+                                                   credentials_directory / kKeyFileName)) {
+  Require<IoError>(client_->is_valid(), "cannot load the certificate and key in {}",
+                   credentials_directory.native());
+  client_->set_ca_cert_path(credentials_directory / kAuthorityFileName);
+  client_->enable_server_certificate_verification(true);
+  client_->set_keep_alive(true);
+  client_->set_tcp_nodelay(true);
+  client_->set_connection_timeout(kConnectionTimeout);
+  client_->set_read_timeout(kTransferTimeout);
+  client_->set_write_timeout(kTransferTimeout);
+}
+
+EtcdConnection::~EtcdConnection() = default;
+
+nlohmann::json EtcdConnection::Post(const std::string& path, const std::string& body) {
+  const httplib::Result result = client_->Post(path, body, "application/json");
+  if (!result) {
+    const std::string message =
+        fmt::format("etcd at {}: {}", address_.ToString(), httplib::to_string(result.error()));
+    if (result.error() == httplib::Error::Connection) throw EtcdUnreachable(message);
+    throw IoError(message);
+  }
+  Require<IoError>(result->status == 200, "etcd at {} returned status {}: {:.200}",
+                   address_.ToString(), result->status, result->body);
+  return nlohmann::json::parse(result->body);
+}
+
+}  // namespace hulmesh

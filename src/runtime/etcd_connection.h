@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "hulmesh/error.h"
+#include "io/tcp_socket.h"
+
+namespace httplib {
+class SSLClient;
+}
+
+namespace hulmesh {
+
+// No connection was established, so the request was not sent.
+class EtcdUnreachable : public IoError {
+ public:
+  using IoError::IoError;
+};
+
+// A blocking keep-alive connection, with mutual TLS, to the JSON gateway of one etcd member. It
+// connects on demand. The process must ignore SIGPIPE. Not thread-safe.
+class EtcdConnection {
+ public:
+  EtcdConnection(TcpAddress address, const std::filesystem::path& credentials_directory);
+  ~EtcdConnection();
+
+  // Throws EtcdUnreachable, or another exception if the effect of the request is unknown.
+  nlohmann::json Post(const std::string& path, const std::string& body);
+
+ private:
+  TcpAddress address_;
+  std::unique_ptr<httplib::SSLClient> client_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,125 @@
+#include "runtime/link.h"
+
+#include "io/clock.h"
+
+namespace hulmesh {
+namespace {
+
+// Per round, so that a fast receiver cannot keep the loop from reading.
+constexpr std::size_t kMaxTransmitBytes = 4 * RateLimiter::kMaxBudgetBytes;
+
+}  // namespace
+
+Link::Link(Port port, double bytes_per_second, bool crosses_hosts, Time now)
+    : port_(port),
+      nominal_bytes_per_second_(bytes_per_second),
+      crosses_hosts_(crosses_hosts),
+      limiter_(bytes_per_second, now) {}
+
+LinkDemand Link::GetDemand() const {
+  if (is_cut_) return LinkDemand::kRefuse;
+  return socket_.IsOpen() ? LinkDemand::kNone : LinkDemand::kConnect;
+}
+
+void Link::Attach(AuthenticatedConnection connection, Node& node, Time now) {
+  Disconnect(node, now);
+  socket_ = std::move(connection.socket);
+  node.HandleLinkUp(port_, connection.session, now);
+  socket_.ReplayTail([&](ByteView bytes) { return DeliverBytes(bytes, node); });
+}
+
+void Link::SetFraction(double fraction, Node& node, Time now) {
+  is_cut_ = fraction == 0;
+  if (is_cut_) return;
+  if (!limiter_.IsUnlimited()) limiter_.SetRate(nominal_bytes_per_second_ * fraction, now);
+  abandoned_socket_ = {};
+  if (has_lost_bytes_) Disconnect(node, now);
+}
+
+Time Link::GetNextDeadline(const Node& node) const {
+  if (is_reset_requested_) return Time::zero();
+  if (!socket_.IsOpen() || socket_.HasOutput()) return kNever;
+  const Time deadline = limiter_.GetNextTransmitTime();
+  // The node may have queued a frame after this link's turn in the round.
+  return deadline == kNever && node.GetQueuedBytes(port_) > 0 ? Time::zero() : deadline;
+}
+
+std::size_t Link::Receive(const PollSet& poll_set, Node& node) {
+  if (!IsUp() || !poll_set.IsReadable(socket_.GetDescriptor())) return 0;
+  const std::size_t size =
+      socket_.Receive([&](ByteView bytes) { return DeliverBytes(bytes, node); });
+  if (socket_.HasEnded()) Disconnect(node, ReadClock());
+  return size;
+}
+
+std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
+  const Time now = ReadClock();
+  if (is_reset_requested_) Disconnect(node, now);
+  if (poll_set.IsWritable(socket_.GetDescriptor())) socket_.Flush();
+  MeasureStall(now);
+  std::size_t sent_bytes = 0;
+  while (true) {
+    const std::size_t budget = limiter_.GetBudget(IsUp() ? node.GetQueuedBytes(port_) : 0, now);
+    if (budget == 0 || socket_.HasOutput() || sent_bytes >= kMaxTransmitBytes) break;
+    const ByteView frame = node.FillFrame(port_, budget, now);
+    if (frame.empty()) break;
+    limiter_.RecordTransmission(frame.size());
+    sent_bytes += frame.size();
+    if (is_cut_) {
+      has_lost_bytes_ = true;
+    } else {
+      socket_.Send(frame);
+    }
+  }
+  if (sent_bytes > 0 && !limiter_.IsUnlimited()) {
+    node.HandleInterfaceCounters(port_, limiter_.GetCounters());
+    if (crosses_hosts_ && socket_.HasOutput()) {
+      stall_start_ = ReadTcpCounters(socket_.GetDescriptor()).network_time;
+    }
+  }
+  return sent_bytes;
+}
+
+PortReport Link::MakeReport(const Node& node) const {
+  PortReport report = ReadSocketCounters();
+  report.counts = node.GetLinkByteCounts(port_);
+  report.queued_bytes = node.GetQueuedBytes(port_);
+  report.is_connected = IsUp();
+  return report;
+}
+
+PortReport Link::ReadSocketCounters() const {
+  PortReport report = closed_totals_;
+  if (!socket_.IsOpen()) return report;
+  const TcpCounters counters = ReadTcpCounters(socket_.GetDescriptor());
+  report.socket_bytes += socket_.GetWrittenBytes();
+  report.kernel_sent_bytes += counters.sent_bytes;
+  report.kernel_received_bytes += counters.received_bytes;
+  return report;
+}
+
+std::size_t Link::DeliverBytes(ByteView bytes, Node& node) const {
+  return IsUp() ? node.HandleLinkBytes(port_, bytes, ReadClock()) : bytes.size();
+}
+
+void Link::Disconnect(Node& node, Time now) {
+  if (!socket_.IsOpen()) return;
+  const bool was_up = IsUp();
+  closed_totals_ = ReadSocketCounters();
+  if (is_cut_) abandoned_socket_ = std::move(socket_);
+  socket_ = {};
+  is_reset_requested_ = false;
+  has_lost_bytes_ = false;
+  stall_start_.reset();
+  if (was_up) node.HandleLinkDown(port_, now);
+}
+
+// A full socket means a slow network or a receiver that waits for a CPU. Only the first is busy
+// time, and the kernel tells them apart: a late receiver closes its window.
+void Link::MeasureStall(Time now) {
+  if (socket_.HasOutput() || !stall_start_) return;
+  limiter_.RecordStall(ReadTcpCounters(socket_.GetDescriptor()).network_time - *stall_start_, now);
+  stall_start_.reset();
+}
+
+}  // namespace hulmesh

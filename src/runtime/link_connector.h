@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <vector>
+
+#include "io/buffered_socket.h"
+#include "runtime/deployment.h"
+#include "runtime/link_handshake.h"
+
+namespace hulmesh {
+
+struct AuthenticatedConnection {
+  Port port = 0;
+  std::uint32_t session = 0;
+  BufferedSocket socket;
+};
+
+enum class LinkDemand : std::uint8_t {
+  kNone,     // The link is connected. The peer may still replace the connection.
+  kConnect,  // The link has no connection.
+  kRefuse,   // The link is cut, so no handshake may succeed.
+};
+
+// Dials and accepts the connections of one machine, and authenticates them.
+class LinkConnector {
+ public:
+  using Demands = std::array<LinkDemand, kPortCount>;
+
+  // The references must outlive the object. Throws IoError if the machine's port is in use.
+  LinkConnector(const ClusterConfig& config, const Deployment& deployment,
+                const ClusterIdentity& identity, MachineId machine);
+
+  void AddTo(PollSet& poll_set) const;
+  [[nodiscard]] Time GetNextDeadline(const Demands& demands) const;
+  // Advances all handshakes and returns those that are complete.
+  [[nodiscard]] std::vector<AuthenticatedConnection> HandleEvents(const PollSet& poll_set,
+                                                                  const Demands& demands, Time now);
+
+ private:
+  struct Attempt {
+    BufferedSocket socket;
+    LinkHandshake handshake;
+    std::optional<Port> dialed_port;
+    Time deadline;
+  };
+  struct Dialer {
+    bool is_active = false;
+    Time retry_time{};
+    Duration backoff{};
+  };
+
+  [[nodiscard]] bool NeedsDial(Port port, const Demands& demands) const;
+  void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, Time now);
+  void AcceptConnections(Time now);
+  // Returns false if the attempt has failed.
+  bool AdvanceAttempt(Attempt& attempt, const PollSet& poll_set, const Demands& demands, Time now);
+  void ScheduleRedial(Port port, bool has_succeeded, Time now);
+
+  const ClusterConfig& config_;
+  const Deployment& deployment_;
+  ClusterIdentity identity_;
+  MachineId machine_;
+  FileDescriptor listener_;
+  std::list<Attempt> attempts_;  // Oldest first.
+  std::array<Dialer, kPortCount> dialers_;
+  Time next_warning_time_{};
+};
+
+}  // namespace hulmesh
