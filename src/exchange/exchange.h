@@ -1,1 +1,69 @@
 #pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+
+#include "exchange/source.h"
+#include "exchange/worker_bridge.h"
+
+namespace hulmesh {
+
+// Runs the source, relay and expert roles of one machine for all steps in flight.
+class Exchange : private RelayListener {
+ public:
+  // The references must outlive the exchange. `now` is the node's clock.
+  Exchange(const ClusterConfig& config, MachineId machine, Transport& transport, ExchangeHost& host,
+           const Time& now);
+
+  // Voids all trees and partial sums. Must precede Transport::BeginEpoch.
+  void EndEpoch();
+  // Called for each epoch in which this machine is a member, and when link capacities change.
+  void SetView(const NetworkView& view);
+  void SetPlacement(std::shared_ptr<const Placement> placement);
+
+  // Throws CorruptData if the submission cannot be attributed to a step of this rank.
+  void HandleSubmit(ClientId client, std::uint64_t group, Submit submit);
+  void HandleTokenRows(ClientId client, std::uint64_t group, const TokenRows& rows);
+  void HandleClientClosed(ClientId client);
+  [[nodiscard]] WorkerBridge& GetWorkerBridge() { return worker_bridge_; }
+
+  void HandleStepRecord(StepStream& stream, Port port, ByteView record);
+  void HandleGuidance(const StepKey& key, ByteView guidance);
+  void HandleBarrier(const StepKey& key);
+  // Forgets a step and returns the connection that submitted it, or 0. Must precede
+  // Transport::CloseStep.
+  ClientId CloseStep(const StepKey& key);
+  // Returns the steps that were submitted here and are undecided, ascending.
+  [[nodiscard]] std::vector<StepKey> GetSubmittedSteps() const;
+
+  // Sources send only while `is_serving`.
+  void Poll(bool is_serving);
+  [[nodiscard]] Time GetNextDeadline() const;
+  [[nodiscard]] std::size_t GetOpenTokenCount() const;
+
+ private:
+  void RunExperts(const ExpertWork& work) override;
+  void HandleTokenComplete(const StepKey& key, std::uint32_t token_index, SlotMask refused_slots,
+                           std::span<const PartialSumView> sums) override;
+  void HandleTokenDelivered(const StepKey& key) override;
+
+  [[nodiscard]] Source* FindSource(const StepKey& key);
+  [[nodiscard]] Relay& OpenRelay(StepStream& stream);
+  void AddTerms(const StepTag& tag, std::uint32_t handle, SlotMask slots, ByteView terms);
+
+  const ClusterConfig& config_;
+  const MachineId machine_;
+  Transport& transport_;
+  ExchangeHost& host_;
+  const Time& now_;
+  std::unique_ptr<Planner> planner_;
+  MachineSet members_;
+  std::vector<MachineId> backup_holders_;
+  WorkerBridge worker_bridge_;
+  std::list<Relay> relays_;
+  std::map<StepKey, Source> sources_;
+  bool has_ready_work_ = false;
+};
+
+}  // namespace hulmesh

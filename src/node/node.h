@@ -4,6 +4,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/log_level.h"
 #include "base/types.h"
 #include "protocol/store_messages.h"
 #include "storage/disk.h"
@@ -11,8 +12,6 @@
 #include "transport/link_counters.h"
 
 namespace hulmesh {
-
-enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarning, kError };
 
 // Executes the actions of a Node. No method may call back into the Node.
 class NodeEnvironment {

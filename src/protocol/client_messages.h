@@ -281,6 +281,13 @@ void AppendClientMessage(const Message& message, Bytes& output) {
   StoreUnaligned(&output[start], static_cast<std::uint32_t>(output.size() - start - 4));
 }
 
+template <typename Message>
+[[nodiscard]] Bytes EncodeClientMessage(const Message& message) {
+  Bytes output;
+  AppendClientMessage(message, output);
+  return output;
+}
+
 struct ClientMessageView {
   ClientMessageType type{};
   ByteView body;  // For Decode<Message>.

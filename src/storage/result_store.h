@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/machine_set.h"
+#include "protocol/checkpoint.h"
 #include "protocol/client_messages.h"
 #include "protocol/outcome.h"
 #include "storage/disk.h"
@@ -35,14 +36,6 @@ class StorageHost {
   [[nodiscard]] virtual const Outcome* FindOutcome(StepId step) const = 0;
   [[nodiscard]] virtual const Outcome* FindOutcome(const StepKey& key) const = 0;
   [[nodiscard]] virtual std::uint64_t GetDecidedStepCount() const = 0;
-};
-
-// The latest decision that this machine has seen. It reveals an etcd that has lost data.
-struct Checkpoint {
-  Epoch epoch = 0;
-  std::uint64_t decided_step_count = 0;
-  std::uint64_t last_outcome_hash = 0;
-  HULMESH_FIELDS(epoch, decided_step_count, last_outcome_hash)
 };
 
 using BackupPaths = std::array<std::vector<Port>, kMaxCopyCount - 1>;

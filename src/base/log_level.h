@@ -1,0 +1,9 @@
+#pragma once
+
+#include <cstdint>
+
+namespace hulmesh {
+
+enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarning, kError };
+
+}  // namespace hulmesh

@@ -1,0 +1,127 @@
+#include "control/link_state_database.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr float kSlowCapacity = 0.25F;
+
+}  // namespace
+
+LinkStateDatabase::LinkStateDatabase(const Topology& topology, MachineId machine,
+                                     std::uint64_t incarnation)
+    : topology_(topology), machine_(machine), states_(topology.GetMachineCount()) {
+  for (LinkState& state : states_) state.capacities.fill(1);
+  states_[machine].machine = machine;
+  states_[machine].incarnation = incarnation;
+  states_[machine].version = 1;
+}
+
+bool LinkStateDatabase::SetLocalState(LinkState state) {
+  LinkState& current = states_[machine_];
+  state.machine = current.machine;
+  state.incarnation = current.incarnation;
+  state.version = current.version;
+  if (state == current) return false;
+  current = state;
+  ++current.version;
+  MarkUpdated(machine_, std::nullopt);
+  return true;
+}
+
+bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
+  const bool has_valid_capacities =
+      std::all_of(state.capacities.begin(), state.capacities.end(),
+                  [](float value) { return value >= 1e-4F && value <= 1; });
+  Require<CorruptData>(state.machine < states_.size() && has_valid_capacities,
+                       "link state of machine={} is malformed", state.machine);
+  LinkState& current = states_[state.machine];
+  if (std::tie(state.version, state.incarnation) <=
+      std::tie(current.version, current.incarnation)) {
+    return false;
+  }
+  if (state.machine == machine_) {
+    // An earlier incarnation's state is still in circulation, and must be superseded.
+    current.version = state.version + 1;
+    MarkUpdated(machine_, std::nullopt);
+  } else {
+    current = state;
+    MarkUpdated(state.machine, port);
+  }
+  return true;
+}
+
+void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> source_port) {
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (port == source_port) {
+      updated_machines_[port].Erase(machine);
+    } else {
+      updated_machines_[port].Insert(machine);
+    }
+  }
+}
+
+void LinkStateDatabase::HandleLinkUp(Port port) {
+  updated_machines_[port] = MachineSet::MakeFull(topology_.GetMachineCount());
+}
+
+LinkStates LinkStateDatabase::TakeUpdates(Port port) {
+  LinkStates updates;
+  for (const MachineId machine : std::exchange(updated_machines_[port], {}).ToVector()) {
+    if (states_[machine].version != 0) updates.states.push_back(states_[machine]);
+  }
+  return updates;
+}
+
+std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {
+  const Endpoint neighbor = topology_.GetEndpoint(link);
+  if (neighbor.machine == kNoMachine) return 0;
+  const std::uint32_t session = states_[link / kPortCount].sessions[link % kPortCount];
+  return session == states_[neighbor.machine].sessions[neighbor.port] ? session : 0;
+}
+
+float LinkStateDatabase::GetCapacity(LinkId link) const {
+  return states_[link / kPortCount].capacities[link % kPortCount];
+}
+
+MachineSet LinkStateDatabase::FindComponent() const {
+  std::vector<MachineId> machines{machine_};
+  MachineSet component(machines);
+  for (std::size_t index = 0; index < machines.size(); ++index) {
+    for (int port = 0; port < kPortCount; ++port) {
+      const LinkId link = MakeLinkId(machines[index], port);
+      const MachineId neighbor = topology_.GetEndpoint(link).machine;
+      if (GetLiveSession(link) == 0 || component.Contains(neighbor)) continue;
+      component.Insert(neighbor);
+      machines.push_back(neighbor);
+    }
+  }
+  return component;
+}
+
+std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet& component) const {
+  std::vector<MemberRecord> records(states_.size());
+  for (const MachineId machine : component.ToVector()) {
+    MemberRecord& record = records[machine];
+    record.incarnation = states_[machine].incarnation;
+    for (unsigned port = 0; port < kPortCount; ++port) {
+      const LinkId link = MakeLinkId(machine, port);
+      if (GetLiveSession(link) == 0) continue;
+      record.live_ports |= 1U << port;
+      if (std::min(GetCapacity(link), GetCapacity(topology_.GetReverseLink(link))) <
+          kSlowCapacity) {
+        record.slow_ports |= 1U << port;
+      }
+    }
+  }
+  return records;
+}
+
+NetworkView LinkStateDatabase::MakeView(const EpochRecord& record) const {
+  NetworkView view{record.GetMembers(), std::vector<float>(topology_.GetLinkIdCount())};
+  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
+    if (record.IsLive(link)) view.link_capacities[link] = GetCapacity(link);
+  }
+  return view;
+}
+
+}  // namespace hulmesh

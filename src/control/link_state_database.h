@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "protocol/control_messages.h"
+#include "topology/network_view.h"
+
+namespace hulmesh {
+
+// The latest LinkState of every machine, and the states that each neighbor still needs.
+class LinkStateDatabase {
+ public:
+  // `topology` must outlive the database.
+  LinkStateDatabase(const Topology& topology, MachineId machine, std::uint64_t incarnation);
+
+  [[nodiscard]] const LinkState& GetState(MachineId machine) const { return states_[machine]; }
+  // Publishes this machine's state, whose identity fields are ignored. Returns true if it changed.
+  bool SetLocalState(LinkState state);
+  // Takes a state from the neighbor behind `port`. Returns true if it is new. Throws CorruptData.
+  bool MergeState(Port port, const LinkState& state);
+  // A new connection gets all states.
+  void HandleLinkUp(Port port);
+  // Returns and clears the states that the neighbor behind `port` has not been sent.
+  [[nodiscard]] LinkStates TakeUpdates(Port port);
+
+  // Returns the session of `link` if both ends report the same one, and otherwise 0.
+  [[nodiscard]] std::uint32_t GetLiveSession(LinkId link) const;
+  // Returns the machines that live links connect to this one.
+  [[nodiscard]] MachineSet FindComponent() const;
+  // Returns what an epoch with the members `component` would record.
+  [[nodiscard]] std::vector<MemberRecord> MakeMemberRecords(const MachineSet& component) const;
+  // Returns the links of an epoch with their latest measured capacities.
+  [[nodiscard]] NetworkView MakeView(const EpochRecord& record) const;
+
+ private:
+  [[nodiscard]] float GetCapacity(LinkId link) const;
+  void MarkUpdated(MachineId machine, std::optional<Port> source_port);
+
+  const Topology& topology_;
+  const MachineId machine_;
+  std::vector<LinkState> states_;
+  std::array<MachineSet, kPortCount> updated_machines_;
+};
+
+}  // namespace hulmesh

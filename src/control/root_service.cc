@@ -1,0 +1,122 @@
+#include "control/root_service.h"
+
+namespace hulmesh {
+namespace {
+
+// etcd accepts requests of up to 1.5 MiB.
+constexpr std::size_t kMaxPlacementBytes = 1 << 20;
+
+}  // namespace
+
+RootService::RootService(const ClusterState& state, RootHost& host, WeightController& weights,
+                         StatusRecorder& status)
+    : state_(state),
+      host_(host),
+      weights_(weights),
+      status_(status),
+      steps_(state, host, weights, status) {}
+
+template <typename Message>
+void RootService::SendReply(const Requester& requester, const Message& message) {
+  const Bytes client_message = EncodeClientMessage(message);
+  host_.SendControl(requester.machine,
+                    EncodeControlMessage(RootReply{requester.request_id, client_message}));
+}
+
+const PlacementRows* RootService::GetPreparedPlacement() const {
+  return proposal_ && proposal_->deadline == kNever ? &proposal_->request.rows : nullptr;
+}
+
+bool RootService::IsCurrentProposal(const Report& report) const {
+  return proposal_ && report.id.key.sequence == proposal_count_;
+}
+
+void RootService::HandleReport(const Report& report, Time now) {
+  if (report.id.kind != ReportKind::kPlacement) {
+    steps_.HandleReport(report, now);
+  } else if (IsCurrentProposal(report)) {
+    proposal_->deadline = kNever;
+    if (!report.error.empty()) RejectProposal(report.error);
+  }
+}
+
+void RootService::HandleProgress(const Report& report, Time now) {
+  if (report.id.kind != ReportKind::kPlacement) {
+    steps_.HandleProgress(report, now);
+  } else if (IsCurrentProposal(report)) {
+    proposal_->prepared_machines = proposal_->prepared_machines | report.ranks;
+  }
+}
+
+void RootService::HandleRequest(MachineId sender, const RootRequest& request, Time now) {
+  const Requester requester{sender, request.request_id};
+  ByteView bytes = request.client_message;
+  const std::optional<ClientMessageView> message = TakeClientMessage(bytes);
+  Require<CorruptData>(message.has_value(), "request for the root is truncated");
+  if (message->type == StatusRequest::kType) {
+    SendReply(requester,
+              StatusReply{Decode<StatusRequest>(message->body).request_id,
+                          status_.MakeStatus(state_, weights_, steps_.GetPendingStepCount())});
+  } else if (message->type == OutcomeQuery::kType) {
+    HandleOutcomeQuery(requester, Decode<OutcomeQuery>(message->body), now);
+  } else {
+    HandleApplyPlacement(requester, Decode<ApplyPlacementRequest>(message->body), now);
+  }
+}
+
+void RootService::HandleOutcomeQuery(const Requester& requester, const OutcomeQuery& query,
+                                     Time now) {
+  if (const Outcome* outcome = state_.history.Find(query.key)) {
+    SendReply(requester, OutcomeNotice{*outcome});
+  } else if (query.earliest_step < state_.history.GetFirstStep()) {
+    SendReply(requester, OutcomeExpired{query.key});
+  } else {
+    outcome_requesters_.emplace(query.key, requester);
+    steps_.RequireOutcome(query.key, now);
+  }
+}
+
+void RootService::HandleOutcome(const Outcome& outcome, Time now) {
+  steps_.HandleOutcome(outcome, now);
+  const auto [begin, end] = outcome_requesters_.equal_range(outcome.key);
+  for (auto entry = begin; entry != end; ++entry) SendReply(entry->second, OutcomeNotice{outcome});
+  outcome_requesters_.erase(begin, end);
+}
+
+// Success is reported in the epoch that installs the placement, when the request is repeated.
+void RootService::HandleApplyPlacement(const Requester& requester, ApplyPlacementRequest request,
+                                       Time now) {
+  if (request.rows == state_.placement->GetRows()) {
+    SendReply(requester, RequestReply{request.request_id});
+    return;
+  }
+  const ClusterConfig& config = state_.config;
+  const Bytes preparation =
+      EncodeControlMessage(PlacementPreparation{proposal_count_ + 1, request.rows});
+  try {
+    Require(!proposal_, "another placement is being installed");
+    Require(preparation.size() <= kMaxPlacementBytes, "placement has {} bytes; the limit is {}",
+            preparation.size(), kMaxPlacementBytes);
+    const Placement validated(request.rows, config.GetMachineCount(), config.expert_count,
+                              config.layer_count);
+  } catch (const InvalidArgument& error) {
+    SendReply(requester, RequestReply{request.request_id, error.what()});
+    return;
+  }
+  ++proposal_count_;
+  proposal_ = {requester, std::move(request), now + kPlacementTimeout};
+  host_.SendControl(state_.machine, preparation);
+}
+
+void RootService::RejectProposal(const std::string& error) {
+  SendReply(proposal_->requester, RequestReply{proposal_->request.request_id, error});
+  proposal_.reset();
+}
+
+void RootService::Poll(Time now) {
+  if (now < GetNextDeadline()) return;
+  RejectProposal(fmt::format("timeout: the workers of ranks {} have not prepared the placement",
+                             (state_.view.members - proposal_->prepared_machines).ToString()));
+}
+
+}  // namespace hulmesh

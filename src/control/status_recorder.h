@@ -1,0 +1,25 @@
+#pragma once
+
+#include "control/cluster_state.h"
+#include "protocol/cluster_status.h"
+#include "routing/weight_controller.h"
+
+namespace hulmesh {
+
+// Keeps the root's statistics for status reports.
+class StatusRecorder {
+ public:
+  void RecordOutcome(const Outcome& outcome, Duration duration);
+  void RecordDemand(int layer, std::vector<std::uint32_t> expert_counts);
+  void RecordTelemetry(std::vector<LinkTelemetry> telemetry) { telemetry_ = std::move(telemetry); }
+
+  [[nodiscard]] ClusterStatus MakeStatus(const ClusterState& state, const WeightController& weights,
+                                         std::size_t pending_step_count) const;
+
+ private:
+  ClusterStatus totals_;
+  int layer_ = 0;
+  std::vector<LinkTelemetry> telemetry_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,202 @@
+#include "control/step_coordinator.h"
+
+#include "control/report_aggregator.h"
+
+namespace hulmesh {
+namespace {
+
+// The time that the sources of a queried step get to report it, for example after a new epoch.
+constexpr Duration kUnknownStepTimeout = std::chrono::seconds(2);
+// Steps that are too small to learn from still refresh the status this often.
+constexpr Duration kStatusTelemetryInterval = std::chrono::seconds(1);
+
+template <typename Item>
+std::vector<Item> DecodeItems(ByteView bytes) {
+  std::vector<Item> items;
+  for (Reader reader(bytes); !reader.GetRemainingBytes().empty();)
+    items.push_back(reader.Take<Item>());
+  return items;
+}
+
+}  // namespace
+
+StepCoordinator::StepCoordinator(const ClusterState& state, RootHost& host,
+                                 WeightController& weights, StatusRecorder& status)
+    : state_(state), host_(host), weights_(weights), status_(status) {}
+
+StepCoordinator::PendingStep* StepCoordinator::OpenStep(const StepKey& key, Time now) {
+  if (const auto found = steps_.find(key); found != steps_.end()) return &found->second;
+  if (state_.history.Find(key) != nullptr) return nullptr;
+  PendingStep& step = steps_[key];
+  step.start_time = now;
+  step.deadline = now + kUnknownStepTimeout;
+  const Outcome* later = state_.history.FindLatest([&](const Outcome& outcome) {
+    return outcome.is_committed && outcome.key.group == key.group && outcome.key > key;
+  });
+  if (later != nullptr) {
+    step.summary.error = fmt::format("sequence={} was submitted after sequence={} had committed",
+                                     key.sequence, later->key.sequence);
+  }
+  return &step;
+}
+
+StepCoordinator::PendingStep* StepCoordinator::RecordReport(const Report& report, Time now) {
+  Require<CorruptData>(report.layer < state_.config.layer_count, "report has layer={}",
+                       report.layer);
+  PendingStep* step = OpenStep(report.id.key, now);
+  if (step == nullptr) return nullptr;
+  if (step->summary.ranks.IsEmpty()) step->deadline = kNever;
+  step->deadline = std::min(step->deadline, GetReportDeadline(report, now));
+  MergeReportHeader(report, step->summary);
+  return step;
+}
+
+void StepCoordinator::RequireOutcome(const StepKey& key, Time now) { OpenStep(key, now); }
+
+void StepCoordinator::HandleProgress(const Report& report, Time now) {
+  PendingStep* step = RecordReport(report, now);
+  if (step == nullptr) return;
+  if (report.id.kind == ReportKind::kDelivered)
+    step->delivered_ranks = step->delivered_ranks | report.ranks;
+  if (report.id.kind == ReportKind::kFinished)
+    step->finished_ranks = step->finished_ranks | report.ranks;
+}
+
+void StepCoordinator::HandleReport(const Report& report, Time now) {
+  if (report.id.kind == ReportKind::kTelemetry) {
+    HandleTelemetry(report);
+    return;
+  }
+  PendingStep* step = RecordReport(report, now);
+  if (step == nullptr) return;
+  step->is_submitted = true;
+  if (!step->summary.error.empty()) return;
+  if (report.id.kind == ReportKind::kPlanning) {
+    // A two-call step is never held: its client may have to start it before it finishes another.
+    if (holds_new_steps_ && !step->controller && !report.is_two_call) {
+      step->held_demand = report.counts;
+    } else {
+      SendGuidance(report.id.key, *step, report.counts, now);
+    }
+  } else if (report.id.kind == ReportKind::kDelivered) {
+    step->is_delivered = true;
+    host_.SendControl(state_.machine, EncodeControlMessage(DispatchBarrier{report.id.key}));
+  } else {
+    step->results = DecodeItems<RankResult>(report.items);
+    std::sort(
+        step->results->begin(), step->results->end(),
+        [](const RankResult& left, const RankResult& right) { return left.rank < right.rank; });
+  }
+}
+
+void StepCoordinator::SendGuidance(const StepKey& key, PendingStep& step,
+                                   const PackedCounts& counts, Time now) {
+  std::vector<std::uint32_t> sums;
+  counts.AddTo(sums);
+  const bool is_first = !step.controller;
+  if (is_first) step.controller = weights_.BeginStep(step.summary.layer);
+  const Bytes content = step.controller->ComputeGuidance(sums);
+  if (is_first) {
+    status_.RecordDemand(step.summary.layer, step.controller->GetExpertCounts());
+    step.needs_telemetry = step.controller->NeedsTelemetry() || now >= next_status_telemetry_time_;
+    if (step.needs_telemetry) next_status_telemetry_time_ = now + kStatusTelemetryInterval;
+  }
+  host_.SendControl(state_.machine,
+                    EncodeControlMessage(Guidance{key, step.needs_telemetry, content}));
+}
+
+void StepCoordinator::HandleTelemetry(const Report& report) {
+  const auto controller = controllers_awaiting_telemetry_.extract(report.id.key);
+  if (controller.empty()) return;
+  std::vector<LinkTelemetry> links(state_.config.topology.GetLinkIdCount());
+  for (const MachineTelemetry& item : DecodeItems<MachineTelemetry>(report.items)) {
+    Require<CorruptData>(item.machine < state_.config.GetMachineCount(), "telemetry has machine={}",
+                         item.machine);
+    std::copy(item.links.begin(), item.links.end(), &links[MakeLinkId(item.machine, 0)]);
+  }
+  if (controller.mapped()->NeedsTelemetry()) controller.mapped()->ApplyTelemetry(links);
+  status_.RecordTelemetry(std::move(links));
+}
+
+void StepCoordinator::SetHoldsNewSteps(bool holds_new_steps, Time now) {
+  if (std::exchange(holds_new_steps_, holds_new_steps) == holds_new_steps || holds_new_steps)
+    return;
+  for (auto& [key, step] : steps_) {
+    if (const auto demand = std::exchange(step.held_demand, std::nullopt))
+      SendGuidance(key, step, *demand, now);
+  }
+}
+
+bool StepCoordinator::HasStartedSteps() const {
+  return std::any_of(steps_.begin(), steps_.end(),
+                     [](const auto& entry) { return entry.second.controller != nullptr; });
+}
+
+template <typename Visitor>
+void StepCoordinator::VisitOldestSteps(Visitor visit) const {
+  std::optional<std::uint64_t> group;
+  for (const auto& [key, step] : steps_) {
+    if (std::exchange(group, key.group) != key.group) visit(key, step);
+  }
+}
+
+std::optional<Outcome> StepCoordinator::FindNextOutcome(Time now) const {
+  const std::pair<const StepKey, PendingStep>* next = nullptr;
+  VisitOldestSteps([&](const StepKey& key, const PendingStep& step) {
+    const bool is_decidable =
+        step.results || now >= step.deadline || (step.is_submitted && !step.summary.error.empty());
+    if (is_decidable && (next == nullptr || step.start_time < next->second.start_time)) {
+      next = &*steps_.find(key);
+    }
+  });
+  if (next == nullptr) return std::nullopt;
+  const auto& [key, step] = *next;
+  Outcome outcome{state_.history.GetDecidedStepCount(), key, state_.record.epoch,
+                  step.summary.layer};
+  outcome.is_committed = step.results.has_value();
+  if (step.results) {
+    outcome.results = *step.results;
+  } else {
+    outcome.failure_reason =
+        step.summary.error.empty() ? DescribeTimeout(step) : step.summary.error;
+  }
+  return outcome;
+}
+
+std::string StepCoordinator::DescribeTimeout(const PendingStep& step) const {
+  if (step.summary.ranks.IsEmpty()) return "no live machine has this step in flight";
+  const MachineSet expected = step.summary.world & state_.view.members;
+  if (!step.is_submitted) {
+    return fmt::format("timeout: ranks {} have not submitted",
+                       (expected - step.summary.ranks).ToString());
+  }
+  if (step.summary.is_two_call && !step.is_delivered) {
+    return fmt::format("timeout: tokens of ranks {} have not reached their experts",
+                       (expected - step.delivered_ranks).ToString());
+  }
+  return fmt::format("timeout: ranks {} wait for expert results or for their backups",
+                     (expected - step.finished_ranks).ToString());
+}
+
+void StepCoordinator::HandleOutcome(const Outcome& outcome, Time now) {
+  const auto entry = steps_.extract(outcome.key);
+  if (entry.empty()) return;
+  PendingStep& step = entry.mapped();
+  status_.RecordOutcome(outcome, now - step.start_time);
+  if (!outcome.is_committed) {
+    host_.Log(LogLevel::kWarning,
+              fmt::format("step {} failed: {}", outcome.step, outcome.failure_reason));
+  } else if (step.needs_telemetry) {
+    controllers_awaiting_telemetry_[outcome.key] = std::move(step.controller);
+  }
+}
+
+Time StepCoordinator::GetNextDeadline() const {
+  Time deadline = kNever;
+  VisitOldestSteps([&](const StepKey&, const PendingStep& step) {
+    deadline = std::min(deadline, step.deadline);
+  });
+  return deadline;
+}
+
+}  // namespace hulmesh

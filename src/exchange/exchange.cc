@@ -1,0 +1,166 @@
+#include "exchange/exchange.h"
+
+#include "numeric/builtin_expert.h"
+#include "topology/copy_holders.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kMaxOpenSubmissionCount = 256;
+
+}  // namespace
+
+Exchange::Exchange(const ClusterConfig& config, MachineId machine, Transport& transport,
+                   ExchangeHost& host, const Time& now)
+    : config_(config),
+      machine_(machine),
+      transport_(transport),
+      host_(host),
+      now_(now),
+      planner_(MakePlanner(config, machine)),
+      worker_bridge_(config, host, std::bind_front(&Exchange::AddTerms, this)) {}
+
+void Exchange::EndEpoch() {
+  for (auto& [key, source] : sources_) source.EndAttempt();
+  worker_bridge_.EndEpoch();
+  relays_.clear();
+}
+
+void Exchange::SetView(const NetworkView& view) {
+  planner_->SetView(view);
+  members_ = view.members;
+  backup_holders_ = SelectCopyHolders(config_, members_, machine_);
+  std::erase(backup_holders_, machine_);
+}
+
+void Exchange::SetPlacement(std::shared_ptr<const Placement> placement) {
+  planner_->SetPlacement(std::move(placement));
+}
+
+void Exchange::HandleSubmit(ClientId client, std::uint64_t group, Submit submit) {
+  Require<CorruptData>(submit.world.Contains(machine_) &&
+                           submit.world.IsSubsetOf(MachineSet::MakeFull(config_.GetMachineCount())),
+                       "world must contain rank={} and only ranks below {}", machine_,
+                       config_.GetMachineCount());
+  const StepKey key{group, submit.sequence};
+  if (Source* source = FindSource(key)) {
+    source->HandleClientClosed(now_);
+    source->ReplaceClient(client);
+    return;
+  }
+  Require<CorruptData>(sources_.size() < kMaxOpenSubmissionCount,
+                       "rank={} already has the maximum of {} undecided steps", machine_,
+                       kMaxOpenSubmissionCount);
+  sources_.try_emplace(key, config_, machine_, host_, client, group, std::move(submit), now_);
+}
+
+void Exchange::HandleTokenRows(ClientId client, std::uint64_t group, const TokenRows& rows) {
+  Source* source = FindSource({group, rows.sequence});
+  if (source != nullptr && source->GetClient() == client) source->AppendRows(rows.rows);
+}
+
+void Exchange::HandleClientClosed(ClientId client) {
+  for (auto& [key, source] : sources_) {
+    if (source.GetClient() == client) source.HandleClientClosed(now_);
+  }
+  worker_bridge_.HandleClientClosed(client);
+}
+
+void Exchange::HandleStepRecord(StepStream& stream, Port port, ByteView record) {
+  OpenRelay(stream).HandleRecord(port, record);
+}
+
+void Exchange::HandleGuidance(const StepKey& key, ByteView guidance) {
+  if (Source* source = FindSource(key)) source->HandleGuidance(guidance);
+}
+
+void Exchange::HandleBarrier(const StepKey& key) {
+  if (Source* source = FindSource(key)) source->HandleBarrier();
+}
+
+ClientId Exchange::CloseStep(const StepKey& key) {
+  const Source* source = FindSource(key);
+  const ClientId client = source == nullptr ? 0 : source->GetClient();
+  sources_.erase(key);
+  worker_bridge_.CloseStep(key);
+  relays_.remove_if([&](const Relay& relay) { return relay.GetStream().tag.GetKey() == key; });
+  return client;
+}
+
+std::vector<StepKey> Exchange::GetSubmittedSteps() const {
+  std::vector<StepKey> keys;
+  keys.reserve(sources_.size());
+  for (const auto& [key, source] : sources_) keys.push_back(key);
+  return keys;
+}
+
+void Exchange::Poll(bool is_serving) {
+  worker_bridge_.Poll(now_);
+  has_ready_work_ = false;
+  if (!is_serving) return;
+  for (auto& [key, source] : sources_) {
+    if (!source.HasAttempt()) {
+      source.BeginAttempt(*planner_, OpenRelay(transport_.OpenStream(source.GetTag(), now_)),
+                          members_, backup_holders_, now_);
+    }
+    has_ready_work_ |= source.Poll(now_);
+  }
+}
+
+Time Exchange::GetNextDeadline() const {
+  return has_ready_work_ ? now_ : worker_bridge_.GetNextDeadline();
+}
+
+std::size_t Exchange::GetOpenTokenCount() const {
+  std::size_t count = 0;
+  for (const Relay& relay : relays_) count += relay.GetOpenTokenCount();
+  return count;
+}
+
+void Exchange::RunExperts(const ExpertWork& work) {
+  if (config_.expert_mode == ExpertMode::kClient) {
+    const Source* source = work.tag.is_two_call != 0 ? FindSource(work.tag.GetKey()) : nullptr;
+    if (source == nullptr) {
+      worker_bridge_.RequestFromWorker(work, now_);
+    } else {
+      worker_bridge_.RequestFromRank(work, source->HasPassedBarrier() ? 0 : source->GetClient());
+    }
+    return;
+  }
+  thread_local Bytes terms;
+  terms.resize(std::max(terms.size(), work.slots.size() * config_.GetResultRowBytes()));
+  std::uint8_t* term = terms.data();
+  for (const SlotAssignment& slot : work.slots) {
+    RunBuiltinExpert(work.tag.layer, slot.expert, config_.dispatch_dtype, work.row.data(),
+                     config_.hidden_size, term);
+    ComputeTerm(slot.weight, term, config_.hidden_size, term);
+    term += config_.GetResultRowBytes();
+  }
+  AddTerms(work.tag, work.handle, work.GetSlotMask(), {terms.data(), term});
+}
+
+void Exchange::HandleTokenComplete(const StepKey& key, std::uint32_t token_index,
+                                   SlotMask refused_slots, std::span<const PartialSumView> sums) {
+  sources_.at(key).HandleTokenComplete(token_index, refused_slots, sums);
+}
+
+void Exchange::HandleTokenDelivered(const StepKey& key) { sources_.at(key).HandleTokenDelivered(); }
+
+Source* Exchange::FindSource(const StepKey& key) {
+  const auto found = sources_.find(key);
+  return found == sources_.end() ? nullptr : &found->second;
+}
+
+Relay& Exchange::OpenRelay(StepStream& stream) {
+  for (Relay& relay : relays_) {
+    if (&relay.GetStream() == &stream) return relay;
+  }
+  RelayListener& listener = *this;
+  return relays_.emplace_back(config_, transport_, stream, listener);
+}
+
+void Exchange::AddTerms(const StepTag& tag, std::uint32_t handle, SlotMask slots, ByteView terms) {
+  OpenRelay(transport_.OpenStream(tag, now_)).AddTerms(handle, slots, terms);
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,189 @@
+#include "exchange/relay.h"
+
+#include "exchange/route_codec.h"
+
+namespace hulmesh {
+namespace {
+
+// Links send the tokens that are early in their sources' order first, so that the children of a
+// relay finish at about the same time. Dispatch runs ahead, which keeps the hot experts supplied.
+std::uint16_t GetDispatchPriority(std::uint8_t progress) { return progress; }
+std::uint16_t GetCombinePriority(std::uint8_t progress) { return progress + 32; }
+
+}  // namespace
+
+Relay::Relay(const ClusterConfig& config, Transport& transport, StepStream& stream,
+             RelayListener& listener)
+    : config_(config), transport_(transport), stream_(stream), listener_(listener) {}
+
+void Relay::StartToken(MachineId source, std::uint32_t token_index, std::uint8_t progress,
+                       ByteView route, ByteView row) {
+  DistributeToken(
+      kLocalPort,
+      {.progress = progress, .handle = token_index, .source = source, .token_index = token_index},
+      route, row);
+}
+
+void Relay::HandleRecord(Port port, ByteView record) {
+  const RecordType type = ReadHeader<RecordHeader>(record).GetType();
+  if (type == RecordType::kDispatch) {
+    const auto header = ReadHeader<DispatchHeader>(record);
+    const ByteView body = record.subspan(sizeof(header));
+    const std::size_t row_bytes = config_.GetDispatchRowBytes();
+    Require<CorruptData>(body.size() > row_bytes, "dispatch size={} is too small", record.size());
+    DistributeToken(port, header, body.first(body.size() - row_bytes), body.last(row_bytes));
+    return;
+  }
+  const auto header = ReadHeader<CombineHeader>(record);
+  const ByteView payload = record.subspan(sizeof(header));
+  if (type == RecordType::kDelivered) {
+    Entry& entry = GetEntry(header.handle);
+    Require<CorruptData>(entry.undelivered_count > 0, "delivery is confirmed twice");
+    if (--entry.undelivered_count == 0) HandleDelivered(entry);
+  } else if (type == RecordType::kRefusal) {
+    const auto refused_slots = Decode<SlotMask>(payload);
+    Require<CorruptData>(refused_slots != 0, "refusal names no slot");
+    AddContribution(header.handle, header.slots, refused_slots, {});
+  } else {
+    const PartialSumView sum{payload, type == RecordType::kTerm};
+    Require<CorruptData>(!sum.is_single_term || payload.size() == config_.GetResultRowBytes(),
+                         "term has size={}", payload.size());
+    AddContribution(header.handle, header.slots, 0, {&sum, 1});
+  }
+}
+
+void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView route, ByteView row) {
+  const std::uint32_t handle = AllocateEntry();
+  Entry& entry = entries_[handle];
+  entry.parent_handle = header.handle;
+  entry.parent_port = parent_port;
+  entry.progress = header.progress;
+  header.handle = handle;
+
+  local_slots_.clear();
+  SharedBuffer buffer;
+  RouteReader reader(route);
+  int child_count = 0;
+  while (!reader.IsAtEnd()) {
+    for (unsigned ports = reader.ReadNode(local_slots_); ports != 0; ports &= ports - 1) {
+      if (child_count++ == 0) buffer = SharedBuffer(route, row);
+      const ByteView subtree = reader.ReadSubtree();
+      QueuedRecord record{
+          .category = ByteCategory::kDispatch,
+          .priority = GetDispatchPriority(header.progress),
+          .buffer = buffer,
+          .parts = {buffer.GetView().subspan(subtree.data() - route.data(), subtree.size()),
+                    buffer.GetView().last(row.size())}};
+      header.header = {RecordType::kDispatch, sizeof(header) + subtree.size() + row.size()};
+      record.SetHeader(header);
+      transport_.SendStepRecord(stream_, std::countr_zero(ports), std::move(record));
+    }
+  }
+  Require<CorruptData>(reader.GetSlots() != 0, "route has no slot");
+  entry.slots = reader.GetSlots();
+  entry.missing_slots = entry.slots;
+  entry.refused_slots = 0;
+  entry.undelivered_count = stream_.tag.is_two_call != 0 ? child_count : 0;
+  ++open_token_count_;
+
+  if (!local_slots_.empty()) {
+    for (const SlotAssignment& slot : local_slots_) {
+      Require<CorruptData>(slot.expert >= 0 && slot.expert < config_.expert_count,
+                           "route has expert={}", slot.expert);
+    }
+    listener_.RunExperts(
+        {stream_.tag, handle, header.source, header.token_index, local_slots_, row});
+  }
+  if (stream_.tag.is_two_call != 0 && child_count == 0) HandleDelivered(entry);
+}
+
+std::uint32_t Relay::AllocateEntry() {
+  if (free_handles_.empty()) {
+    entries_.emplace_back();
+    return entries_.size() - 1;
+  }
+  const std::uint32_t handle = free_handles_.back();
+  free_handles_.pop_back();
+  return handle;
+}
+
+Relay::Entry& Relay::GetEntry(std::uint32_t handle) {
+  Require<CorruptData>(handle < entries_.size(), "relay handle={} is unknown", handle);
+  return entries_[handle];
+}
+
+void Relay::HandleDelivered(Entry& entry) {
+  if (entry.parent_port == kLocalPort) {
+    listener_.HandleTokenDelivered(stream_.tag.GetKey());
+  } else {
+    SendToParent(entry, RecordType::kDelivered, {});
+  }
+}
+
+void Relay::AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms) {
+  const std::size_t row_bytes = config_.GetResultRowBytes();
+  std::array<PartialSumView, kMaxTopK> sums;
+  const std::size_t count = terms.size() / row_bytes;
+  HULMESH_CHECK(count <= static_cast<std::size_t>(std::popcount(slots)),
+                "term count={} slots={:#x}", count, slots);
+  for (std::size_t index = 0; index < count; ++index) {
+    sums[index] = {terms.subspan(index * row_bytes, row_bytes), true};
+  }
+  AddContribution(handle, slots, count == 0 ? slots : 0, {sums.data(), count});
+}
+
+void Relay::AddContribution(std::uint32_t handle, SlotMask slots, SlotMask refused_slots,
+                            std::span<const PartialSumView> sums) {
+  Entry& entry = GetEntry(handle);
+  Require<CorruptData>(slots != 0 && (slots & ~entry.missing_slots) == 0,
+                       "contribution has slots={:#x}, but missing_slots={:#x}", slots,
+                       entry.missing_slots);
+  entry.missing_slots &= ~slots;
+  entry.refused_slots |= refused_slots;
+  if (entry.missing_slots != 0) {
+    for (const PartialSumView& sum : sums) {
+      entry.sums.push_back({SharedBuffer(sum.bytes), sum.is_single_term});
+    }
+    return;
+  }
+
+  thread_local std::vector<PartialSumView> inputs;
+  inputs.assign(sums.begin(), sums.end());
+  for (const HeldSum& sum : entry.sums)
+    inputs.push_back({sum.buffer.GetView(), sum.is_single_term});
+  if (entry.parent_port == kLocalPort) {
+    listener_.HandleTokenComplete(stream_.tag.GetKey(), entry.parent_handle, entry.refused_slots,
+                                  inputs);
+  } else {
+    SendSum(entry, inputs);
+  }
+  entry.sums.clear();
+  --open_token_count_;
+  // In two-call mode a kDelivered record can still arrive for the handle.
+  if (stream_.tag.is_two_call == 0) free_handles_.push_back(handle);
+}
+
+void Relay::SendSum(const Entry& entry, std::span<const PartialSumView> sums) {
+  if (entry.refused_slots != 0) {
+    SendToParent(entry, RecordType::kRefusal, Encode(entry.refused_slots));
+  } else if (sums.size() == 1) {
+    SendToParent(entry, sums[0].is_single_term ? RecordType::kTerm : RecordType::kPartialSum,
+                 sums[0].bytes);
+  } else {
+    thread_local Bytes merged;
+    merged.resize(GetMaxPartialSumBytes(config_.hidden_size));
+    const std::size_t size = MergePartialSums(sums, config_.hidden_size, merged.data());
+    SendToParent(entry, RecordType::kPartialSum, {merged.data(), size});
+  }
+}
+
+void Relay::SendToParent(const Entry& entry, RecordType type, ByteView payload) {
+  QueuedRecord record{.category = ByteCategory::kCombine};
+  record.priority = type == RecordType::kDelivered ? 0 : GetCombinePriority(entry.progress);
+  record.SetHeader(CombineHeader{
+      {type, sizeof(CombineHeader) + payload.size()}, entry.parent_handle, entry.slots});
+  record.SetBody(SharedBuffer(payload));
+  transport_.SendStepRecord(stream_, entry.parent_port, std::move(record));
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+
+#include "base/serialization.h"
+#include "protocol/client_messages.h"
+#include "routing/planner.h"
+
+// A route on the wire is its nodes in preorder. A node is one byte, with the child ports in bits
+// 0-5 and kHasSlots, followed by its slots. A slot is a byte with the slot index and kHasMoreSlots,
+// the expert and the weight. Each subtree is thus a contiguous range, and a relay sends each child
+// only its own.
+namespace hulmesh {
+
+// `expert_ids` and `weights` are the token's top_k entries.
+[[nodiscard]] Bytes EncodeRoute(std::span<const RouteNode> nodes, const ExpertId* expert_ids,
+                                const float* weights);
+
+// Writes the machine that serves each slot of `nodes` into `hosts`.
+void FindSlotHosts(const Topology& topology, MachineId source, std::span<const RouteNode> nodes,
+                   MachineId* hosts);
+
+// Reads an encoded route. All methods throw CorruptData.
+class RouteReader {
+ public:
+  explicit RouteReader(ByteView route) : reader_(route) {}
+
+  [[nodiscard]] bool IsAtEnd() const { return reader_.GetRemainingBytes().empty(); }
+  // Reads one node, appends its slots to `slots` and returns its child ports.
+  std::uint8_t ReadNode(std::vector<SlotAssignment>& slots);
+  // Skips one node and its descendants, and returns their encoding.
+  ByteView ReadSubtree();
+  // Returns the slots of all nodes read so far. A slot may occur only once.
+  [[nodiscard]] SlotMask GetSlots() const { return slots_; }
+
+ private:
+  template <typename SlotHandler>
+  std::uint8_t ParseNode(SlotHandler handle_slot);
+
+  Reader reader_;
+  SlotMask slots_ = 0;
+};
+
+}  // namespace hulmesh

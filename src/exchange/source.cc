@@ -1,0 +1,256 @@
+#include "exchange/source.h"
+
+#include "exchange/route_codec.h"
+
+namespace hulmesh {
+namespace {
+
+// Bounds the result bytes of one source's tokens in flight, and so the memory of all queues.
+constexpr std::size_t kWindowBytes = 1 << 20;
+constexpr int kTokensPerPoll = 32;
+constexpr std::size_t kClientBatchBytes = 32 << 10;
+constexpr std::size_t kMaxRejectionLength = 1024;
+
+// Returns the reason for which `submit` is invalid, or an empty string.
+std::string FindSubmitError(const ClusterConfig& config, MachineId rank, const Submit& submit) {
+  if (!submit.rejection.empty()) return submit.rejection.substr(0, kMaxRejectionLength);
+  const std::size_t slot_count = std::size_t{submit.token_count} * config.top_k;
+  if (submit.layer >= config.layer_count) {
+    return fmt::format("rank={}: layer={} is outside [0, {})", rank, submit.layer,
+                       config.layer_count);
+  }
+  if (submit.token_count > kMaxBatchTokenCount) {
+    return fmt::format("rank={}: token_count={} exceeds the limit of {}", rank, submit.token_count,
+                       kMaxBatchTokenCount);
+  }
+  if (submit.expert_ids.size() != slot_count || submit.weights.size() != slot_count) {
+    return fmt::format("rank={}: expected {} expert ids and weights, found {} and {}", rank,
+                       slot_count, submit.expert_ids.size(), submit.weights.size());
+  }
+  if (submit.is_two_call && config.expert_mode != ExpertMode::kClient) {
+    return fmt::format("rank={}: dispatch and combine need --expert-mode client", rank);
+  }
+  for (std::size_t index = 0; index < slot_count; ++index) {
+    const ExpertId expert = submit.expert_ids[index];
+    if (expert >= kNoExpert && expert < config.expert_count) continue;
+    return fmt::format("rank={} token={}: expert id={} is outside [-1, {})", rank,
+                       index / config.top_k, expert, config.expert_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+Source::Source(const ClusterConfig& config, MachineId machine, ExchangeHost& host, ClientId client,
+               std::uint64_t group, Submit submit, Time now)
+    : config_(config),
+      machine_(machine),
+      host_(host),
+      client_(client),
+      submit_(std::move(submit)),
+      deadline_(now + std::chrono::milliseconds(submit_.timeout_milliseconds)) {
+  submit_.rejection = FindSubmitError(config, machine, submit_);
+  if (!submit_.rejection.empty()) {
+    submit_.token_count = 0;
+    submit_.layer = 0;
+    ignores_rows_ = true;
+  }
+  tag_ = {group, submit_.sequence, submit_.layer, static_cast<std::uint8_t>(submit_.is_two_call)};
+  is_finished_.resize(submit_.token_count);
+  rows_.reserve(submit_.token_count * config.GetDispatchRowBytes());
+  if (submit_.is_two_call) slot_hosts_.assign(submit_.expert_ids.size(), kNoMachine);
+  host_.BeginResults(tag_.GetKey(), submit_.token_count);
+}
+
+void Source::ReplaceClient(ClientId client) {
+  client_ = client;
+  ignores_rows_ = true;
+  client_output_.clear();
+}
+
+void Source::HandleClientClosed(Time now) {
+  client_ = 0;
+  const std::size_t row_count = rows_.size() / config_.GetDispatchRowBytes();
+  if (row_count == submit_.token_count || !submit_.rejection.empty()) return;
+  submit_.rejection = fmt::format("the client of rank={} disconnected after {} of {} tokens",
+                                  machine_, row_count, submit_.token_count);
+  if (attempt_) host_.SendFailure(MakeReport(ReportKind::kPlanning, now));
+}
+
+void Source::AppendRows(ByteView rows) {
+  if (ignores_rows_) return;
+  const std::size_t row_bytes = config_.GetDispatchRowBytes();
+  Require<CorruptData>(
+      rows.size() % row_bytes == 0 && rows_.size() + rows.size() <= submit_.token_count * row_bytes,
+      "{} bytes of rows do not fit token_count={} with {} bytes a row", rows_.size() + rows.size(),
+      submit_.token_count, row_bytes);
+  rows_.insert(rows_.end(), rows.begin(), rows.end());
+}
+
+void Source::BeginAttempt(Planner& planner, Relay& relay, const MachineSet& members,
+                          std::span<const MachineId> backup_holders, Time now) {
+  Attempt& attempt = attempt_.emplace(Attempt{.relay = &relay});
+  attempt.backup_holders.assign(backup_holders.begin(), backup_holders.end());
+  for (std::uint32_t token = 0; token < submit_.token_count; ++token) {
+    if (is_finished_[token]) continue;
+    attempt.token_indexes.push_back(token);
+    for (int slot = 0; slot < config_.top_k; ++slot) {
+      const std::size_t index = std::size_t{token} * config_.top_k + slot;
+      attempt.expert_ids.push_back(submit_.expert_ids[index]);
+      if (!submit_.is_two_call) continue;
+      attempt.pinned_hosts.push_back(members.Contains(slot_hosts_[index]) ? slot_hosts_[index]
+                                                                          : kNoMachine);
+    }
+  }
+  attempt.planner = planner.BeginBatch(
+      {submit_.layer, attempt.expert_ids, attempt.pinned_hosts, attempt.backup_holders});
+  SendReports(attempt, now);
+}
+
+void Source::HandleGuidance(ByteView guidance) {
+  if (!attempt_) return;
+  Attempt& attempt = *attempt_;
+  Require<CorruptData>(attempt.guidance_count < attempt.report_count,
+                       "guidance precedes its report");
+  while (attempt.planner->CanPlanToken()) PlanToken(attempt);
+  attempt.planner->ApplyGuidance(guidance);
+  ++attempt.guidance_count;
+}
+
+void Source::HandleBarrier() {
+  if (std::exchange(has_passed_barrier_, true)) return;
+  host_.SendToClient(client_, EncodeClientMessage(DispatchComplete{submit_.sequence}));
+}
+
+void Source::HandleTokenDelivered() {
+  if (attempt_) --attempt_->undelivered_count;
+}
+
+void Source::HandleTokenComplete(std::uint32_t token_index, SlotMask refused_slots,
+                                 std::span<const PartialSumView> sums) {
+  if (!attempt_) return;
+  const auto token = attempt_->tokens_in_flight.extract(token_index);
+  HULMESH_CHECK(!token.empty(), "token={} completed twice", token_index);
+  FinishToken(token_index, refused_slots, sums, token.mapped());
+}
+
+bool Source::Poll(Time now) {
+  if (!attempt_ || !submit_.rejection.empty()) return false;
+  Attempt& attempt = *attempt_;
+  int work_count = 0;
+  for (; work_count < kTokensPerPoll; ++work_count) {
+    // A round's report needs its tokens planned; after the last round they are planned on demand.
+    const bool plans_token = attempt.planner->CanPlanToken() &&
+                             (attempt.planned_tokens.empty() || attempt.planner->NeedsGuidance());
+    if (plans_token) PlanToken(attempt);
+    if (CanSendToken(attempt)) {
+      SendToken(attempt);
+    } else if (!plans_token) {
+      break;
+    }
+  }
+  SendReports(attempt, now);
+  return work_count == kTokensPerPoll;
+}
+
+void Source::PlanToken(Attempt& attempt) {
+  thread_local TokenRoute route;
+  attempt.planner->PlanNextToken(route);
+  const std::uint32_t token_index = attempt.token_indexes[route.token_index];
+  const std::size_t offset = std::size_t{token_index} * config_.top_k;
+  if (submit_.is_two_call)
+    FindSlotHosts(config_.topology, machine_, route.nodes, &slot_hosts_[offset]);
+  const bool has_slots = std::any_of(route.nodes.begin(), route.nodes.end(),
+                                     [](const RouteNode& node) { return node.slots != 0; });
+  attempt.planned_tokens.push_back(
+      {token_index, route.refused_slots,
+       has_slots ? EncodeRoute(route.nodes, &submit_.expert_ids[offset], &submit_.weights[offset])
+                 : Bytes{},
+       route.backup_paths});
+}
+
+bool Source::CanSendToken(const Attempt& attempt) const {
+  if (attempt.planned_tokens.empty()) return false;
+  // The first guidance shows that all ranks are connected, and so the workers among them.
+  if (config_.expert_mode == ExpertMode::kClient && attempt.guidance_count == 0) return false;
+  // In two-call mode no result returns before all tokens are sent.
+  if (!submit_.is_two_call &&
+      attempt.tokens_in_flight.size() * config_.GetResultRowBytes() >= kWindowBytes) {
+    return false;
+  }
+  return attempt.planned_tokens.front().token_index < rows_.size() / config_.GetDispatchRowBytes();
+}
+
+void Source::SendToken(Attempt& attempt) {
+  PlannedToken token = std::move(attempt.planned_tokens.front());
+  attempt.planned_tokens.pop_front();
+  const std::uint8_t progress = attempt.sent_count++ * 256 / attempt.token_indexes.size();
+  if (token.route.empty()) {
+    FinishToken(token.token_index, token.refused_slots, {}, token.backup_paths);
+    return;
+  }
+  attempt.tokens_in_flight.emplace(token.token_index, std::move(token.backup_paths));
+  ++attempt.undelivered_count;
+  const std::size_t row_bytes = config_.GetDispatchRowBytes();
+  attempt.relay->StartToken(machine_, token.token_index, progress, token.route,
+                            ByteView(rows_).subspan(token.token_index * row_bytes, row_bytes));
+}
+
+void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
+                         std::span<const PartialSumView> sums, const BackupPaths& backup_paths) {
+  thread_local Bytes row;
+  row.resize(config_.GetResultRowBytes());
+  TokenResult result{token_index, refused_slots};
+  if (refused_slots == 0) {
+    RoundPartialSums(sums, config_.hidden_size, row.data());
+    result.row = row;
+  }
+  is_finished_[token_index] = true;
+  ++finished_count_;
+  host_.AppendResult(tag_.GetKey(), result, backup_paths);
+  AppendClientMessage(ResultRow{submit_.sequence, result}, client_output_);
+  if (client_output_.size() >= kClientBatchBytes || finished_count_ == submit_.token_count) {
+    host_.SendToClient(client_, client_output_);
+    client_output_.clear();
+  }
+}
+
+Report Source::MakeReport(ReportKind kind, Time now) const {
+  return {.id = {tag_.GetKey(), kind},
+          .world = submit_.world,
+          .ranks = MachineSet(std::span(&machine_, 1)),
+          .layer = submit_.layer,
+          .is_two_call = submit_.is_two_call,
+          .timeout_nanoseconds = std::max(deadline_ - now, Duration{}).count(),
+          .error = submit_.rejection};
+}
+
+void Source::SendReports(Attempt& attempt, Time now) {
+  const bool needs_guidance = attempt.guidance_count == 0 || attempt.planner->NeedsGuidance();
+  if (needs_guidance) {
+    if (attempt.report_count > attempt.guidance_count) return;
+    if (attempt.report_count > 0 && attempt.planner->CanPlanToken()) return;
+    Report report = MakeReport(ReportKind::kPlanning, now);
+    report.id.round = attempt.report_count++;
+    report.counts = PackedCounts::Pack(attempt.planner->TakeReport());
+    host_.SendReport(report);
+    return;
+  }
+  if (attempt.sent_count < attempt.token_indexes.size()) return;
+  if (submit_.is_two_call) {
+    if (attempt.undelivered_count > 0) return;
+    if (!std::exchange(attempt.has_reported_delivery, true)) {
+      host_.SendReport(MakeReport(ReportKind::kDelivered, now));
+    }
+    if (!has_passed_barrier_) return;
+  }
+  if (attempt.has_reported_result || finished_count_ < submit_.token_count) return;
+  if (const std::optional<RankResult> result = host_.GetConfirmedResult(tag_.GetKey())) {
+    attempt.has_reported_result = true;
+    Report report = MakeReport(ReportKind::kFinished, now);
+    report.items = Encode(*result);
+    host_.SendReport(report);
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+
+#include "exchange/exchange_host.h"
+#include "exchange/relay.h"
+
+namespace hulmesh {
+
+// This rank's part of one step: takes the client's tokens, plans and sends them within a window,
+// stores and returns the results, and reports to the root. It lasts until the outcome; each epoch
+// starts a new attempt with the tokens that are still unfinished.
+class Source {
+ public:
+  // The references must outlive the source. An invalid `submit` fails the step.
+  Source(const ClusterConfig& config, MachineId machine, ExchangeHost& host, ClientId client,
+         std::uint64_t group, Submit submit, Time now);
+
+  [[nodiscard]] const StepTag& GetTag() const { return tag_; }
+  // Returns 0 if the connection has closed.
+  [[nodiscard]] ClientId GetClient() const { return client_; }
+  [[nodiscard]] bool HasPassedBarrier() const { return has_passed_barrier_; }
+  [[nodiscard]] bool HasAttempt() const { return attempt_.has_value(); }
+
+  // A duplicate submission moves the step to `client`. The first input stands.
+  void ReplaceClient(ClientId client);
+  void HandleClientClosed(Time now);
+  // Throws CorruptData if `rows` are not whole rows within the token count.
+  void AppendRows(ByteView rows);
+
+  // `planner` and `relay` must outlive the attempt.
+  void BeginAttempt(Planner& planner, Relay& relay, const MachineSet& members,
+                    std::span<const MachineId> backup_holders, Time now);
+  void EndAttempt() { attempt_.reset(); }
+  void HandleGuidance(ByteView guidance);
+  void HandleBarrier();
+  void HandleTokenDelivered();
+  void HandleTokenComplete(std::uint32_t token_index, SlotMask refused_slots,
+                           std::span<const PartialSumView> sums);
+  // Does a bounded amount of work, and returns true if more is ready.
+  bool Poll(Time now);
+
+ private:
+  using BackupPaths = decltype(TokenRoute::backup_paths);
+
+  struct PlannedToken {
+    std::uint32_t token_index = 0;
+    SlotMask refused_slots = 0;
+    Bytes route;
+    BackupPaths backup_paths;
+  };
+  struct Attempt {
+    Relay* relay = nullptr;
+    std::vector<std::uint32_t> token_indexes;  // Maps the planner's indexes to the client's.
+    std::vector<ExpertId> expert_ids;
+    std::vector<MachineId> pinned_hosts;
+    std::vector<MachineId> backup_holders;
+    std::unique_ptr<BatchPlanner> planner;
+    std::deque<PlannedToken> planned_tokens;
+    std::unordered_map<std::uint32_t, BackupPaths> tokens_in_flight;
+    std::size_t sent_count = 0;
+    std::size_t undelivered_count = 0;
+    std::uint32_t guidance_count = 0;
+    std::uint32_t report_count = 0;
+    bool has_reported_delivery = false;
+    bool has_reported_result = false;
+  };
+
+  [[nodiscard]] Report MakeReport(ReportKind kind, Time now) const;
+  void PlanToken(Attempt& attempt);
+  [[nodiscard]] bool CanSendToken(const Attempt& attempt) const;
+  void SendToken(Attempt& attempt);
+  void SendReports(Attempt& attempt, Time now);
+  void FinishToken(std::uint32_t token_index, SlotMask refused_slots,
+                   std::span<const PartialSumView> sums, const BackupPaths& backup_paths);
+
+  const ClusterConfig& config_;
+  const MachineId machine_;
+  ExchangeHost& host_;
+  ClientId client_;
+  Submit submit_;
+  StepTag tag_;
+  Time deadline_;
+  Bytes rows_;
+  bool ignores_rows_ = false;
+  bool has_passed_barrier_ = false;
+  std::vector<bool> is_finished_;
+  std::uint32_t finished_count_ = 0;
+  // Two-call mode: the host to which each slot was sent, since only that host has its result.
+  std::vector<MachineId> slot_hosts_;
+  Bytes client_output_;
+  std::optional<Attempt> attempt_;
+};
+
+}  // namespace hulmesh

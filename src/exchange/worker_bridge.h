@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <unordered_map>
+
+#include "exchange/exchange_host.h"
+#include "exchange/relay.h"
+
+namespace hulmesh {
+
+// Passes tokens to the experts that clients host, and their terms back to the relays. A token whose
+// worker is absent, disconnects or fails is refused.
+class WorkerBridge {
+ public:
+  // Has the contract of Relay::AddTerms, for the relay of `tag`.
+  using TermHandler =
+      std::function<void(const StepTag& tag, std::uint32_t handle, SlotMask slots, ByteView terms)>;
+
+  WorkerBridge(const ClusterConfig& config, ExchangeHost& host, TermHandler handle_terms);
+
+  // Returns 0 if no connection serves experts.
+  [[nodiscard]] ClientId GetWorker() const { return worker_; }
+  void SetWorker(ClientId client);
+  void HandleClientClosed(ClientId client);
+
+  // Sends the token to the worker, which may take a few seconds to connect.
+  void RequestFromWorker(const ExpertWork& work, Time now);
+  // Two-call mode. A token that `client` has already received is not sent again, so that it
+  // survives a new epoch. Any other token is refused if `client` is 0.
+  void RequestFromRank(const ExpertWork& work, ClientId client);
+  // Throws CorruptData if the reply has the wrong size.
+  void HandleReply(ClientId client, const ExpertReply& reply);
+
+  // All relay handles have become invalid.
+  void EndEpoch();
+  void CloseStep(const StepKey& key);
+  void Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const { return worker_deadline_; }
+
+ private:
+  using TokenId = std::tuple<StepKey, MachineId, std::uint32_t, SlotMask>;
+
+  struct Request {
+    StepTag tag;
+    SlotMask slots = 0;
+    std::optional<std::uint32_t> handle;  // The relay entry that waits for the terms.
+    ClientId client = 0;                  // 0 while `message` waits for a worker.
+    Bytes message;
+    bool is_retained = false;    // Kept until the step closes, for later epochs.
+    std::optional<Bytes> terms;  // The reply to a retained request.
+  };
+
+  // Creates a request, and sends it unless `client` is 0.
+  std::uint64_t AddRequest(const ExpertWork& work, ClientId client, bool is_retained);
+  void CompleteRequest(std::uint64_t request_id, ByteView terms);
+  void RefuseRequests(ClientId client);
+
+  const ClusterConfig& config_;
+  ExchangeHost& host_;
+  TermHandler handle_terms_;
+  ClientId worker_ = 0;
+  bool is_worker_overdue_ = false;
+  Time worker_deadline_ = kNever;
+  std::uint64_t next_request_id_ = 1;
+  std::map<std::uint64_t, Request> requests_;
+  std::map<TokenId, std::uint64_t> retained_request_ids_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,43 @@
+#include "transport/detours.h"
+
+#include <algorithm>
+
+#include "transport/path_tree.h"
+
+namespace hulmesh {
+
+std::vector<Detour> FindDetours(const Topology& topology, const NetworkView& view,
+                                MachineId machine) {
+  constexpr std::size_t kMaxExtraHops = 2;
+  std::vector<Detour> detours;
+  for (Port degraded_port = 0; degraded_port < kPortCount; ++degraded_port) {
+    const LinkId degraded_link = MakeLinkId(machine, degraded_port);
+    const float capacity = view.link_capacities[degraded_link];
+    if (capacity == 0 || capacity == 1) continue;
+    const MachineId neighbor = topology.GetEndpoint(degraded_link).machine;
+
+    std::vector<std::uint8_t> costs(topology.GetLinkIdCount());
+    for (std::size_t link = 0; link < costs.size(); ++link) {
+      costs[link] = view.link_capacities[link] == 1 && link / kPortCount != machine ? 1 : 0;
+    }
+    std::vector<Detour> candidates;
+    std::size_t shortest = SIZE_MAX;
+    for (Port port = 0; port < kPortCount; ++port) {
+      const LinkId first_link = MakeLinkId(machine, port);
+      if (view.link_capacities[first_link] != 1) continue;
+      const PathTree tree(topology, costs, topology.GetEndpoint(first_link).machine);
+      if (!tree.IsReachable(neighbor)) continue;
+      std::vector<Port> path = tree.GetPath(neighbor);
+      path.insert(path.begin(), port);
+      shortest = std::min(shortest, path.size());
+      candidates.push_back({degraded_port, capacity, std::move(path)});
+    }
+    for (Detour& candidate : candidates) {
+      if (candidate.path.size() <= shortest + kMaxExtraHops)
+        detours.push_back(std::move(candidate));
+    }
+  }
+  return detours;
+}
+
+}  // namespace hulmesh

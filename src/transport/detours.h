@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "topology/network_view.h"
+
+namespace hulmesh {
+
+// A path to the neighbor behind `degraded_port` that avoids all degraded links.
+struct Detour {
+  Port degraded_port = 0;
+  float degraded_capacity = 1;
+  std::vector<Port> path;
+};
+
+// Returns the detours around the degraded links of `machine`: at most one through each of its
+// healthy ports, and none that is more than 2 hops longer than the shortest.
+[[nodiscard]] std::vector<Detour> FindDetours(const Topology& topology, const NetworkView& view,
+                                              MachineId machine);
+
+}  // namespace hulmesh

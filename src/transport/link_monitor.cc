@@ -1,0 +1,91 @@
+#include "transport/link_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHeartbeatInterval = 200ms;
+// A heartbeat that is due this soon is sent with the others, which saves wake-ups.
+constexpr Duration kHeartbeatSlack = 50ms;
+constexpr Duration kBaseSilenceTimeout = 700ms;
+constexpr int kSchedulingDelayFactor = 8;
+constexpr Duration kMaxSchedulingDelay = 2s;
+constexpr Duration kDelayHalfLife = 3s;
+// A link is silent while it pays for its largest record.
+constexpr double kLargeRecordBytes = 128 << 10;
+constexpr float kDegradedThreshold = 0.85F;
+constexpr float kMinRelativeChange = 0.1F;
+constexpr float kMinCapacity = 1e-3F;
+
+}  // namespace
+
+void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
+  Link& link = links_[port];
+  link.session = session;
+  link.last_receive_time = now;
+  link.last_send_time = now;
+}
+
+void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
+  Link& link = links_[port];
+  const InterfaceCounters start = link.sample_start;
+  if (counters.transmitted_bytes < start.transmitted_bytes) {
+    link.sample_start = counters;  // The interface was replaced.
+    return;
+  }
+  const std::uint64_t bytes = counters.transmitted_bytes - start.transmitted_bytes;
+  if (bytes < kSampleBytes || counters.busy_time <= start.busy_time || nominal_rate_ == 0) return;
+  link.sample_start = counters;
+  const double seconds =
+      std::chrono::duration<double>(counters.busy_time - start.busy_time).count();
+  const auto fraction = static_cast<float>(static_cast<double>(bytes) / seconds / nominal_rate_);
+  if (fraction >= kDegradedThreshold) {
+    link.capacity = 1;
+  } else if (std::abs(fraction - link.capacity) > kMinRelativeChange * link.capacity) {
+    link.capacity = std::max(fraction, kMinCapacity);
+  }
+}
+
+void LinkMonitor::RecordSchedulingDelay(Duration delay, Time now) {
+  if (now >= delay_decay_time_) {
+    scheduling_delay_ /= 2;
+    delay_decay_time_ = now + kDelayHalfLife;
+  }
+  scheduling_delay_ = std::max(scheduling_delay_, std::min(delay, kMaxSchedulingDelay));
+}
+
+bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
+  Link& link = links_[port];
+  if (link.session == 0 || now < link.last_send_time + kHeartbeatInterval - kHeartbeatSlack) {
+    return false;
+  }
+  link.last_send_time = now;
+  return true;
+}
+
+Time LinkMonitor::GetSilenceDeadline(Port port) const {
+  const Link& link = links_[port];
+  if (link.session == 0) return kNever;
+  Duration timeout = kBaseSilenceTimeout + kSchedulingDelayFactor * scheduling_delay_;
+  if (nominal_rate_ > 0) {
+    const double seconds = kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity);
+    timeout += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+  }
+  return link.last_receive_time + timeout;
+}
+
+Time LinkMonitor::GetNextDeadline() const {
+  Time deadline = kNever;
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (links_[port].session == 0) continue;
+    deadline = std::min(
+        {deadline, links_[port].last_send_time + kHeartbeatInterval, GetSilenceDeadline(port)});
+  }
+  return deadline;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "transport/link_counters.h"
+
+namespace hulmesh {
+
+// Measures the rate and the liveness of one machine's links. A link needs no echo: the receiver of
+// a silent direction closes the connection, and a new one needs a two-way handshake.
+class LinkMonitor {
+ public:
+  // The smallest transmission from which a rate is computed, and so the size of a probe.
+  static constexpr std::size_t kSampleBytes = 512;
+
+  // `nominal_rate` is in bytes per second, and 0 for unlimited links.
+  explicit LinkMonitor(double nominal_rate) : nominal_rate_(nominal_rate) {}
+
+  void HandleLinkUp(Port port, std::uint32_t session, Time now);
+  void HandleLinkDown(Port port) { links_[port].session = 0; }
+  void RecordReceive(Port port, Time now) { links_[port].last_receive_time = now; }
+  void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }
+  void RecordCounters(Port port, const InterfaceCounters& counters);
+  // Records how late this process was scheduled. Its neighbors are assumed to be as late.
+  void RecordSchedulingDelay(Duration delay, Time now);
+  // Takes the neighbor's measurement; a slow link needs longer for one record.
+  void SetInboundCapacity(Port port, float capacity) { links_[port].inbound_capacity = capacity; }
+
+  // Returns 0 if the link is down.
+  [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
+  // Returns the measured fraction of the nominal rate: exactly 1 unless the link is degraded.
+  [[nodiscard]] float GetCapacity(Port port) const { return links_[port].capacity; }
+  [[nodiscard]] bool IsSilent(Port port, Time now) const { return now >= GetSilenceDeadline(port); }
+  // Returns true, once, when a heartbeat or a probe is due.
+  [[nodiscard]] bool TakeHeartbeat(Port port, Time now);
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  struct Link {
+    std::uint32_t session = 0;
+    Time last_receive_time{};
+    Time last_send_time{};
+    InterfaceCounters sample_start;
+    float capacity = 1;
+    float inbound_capacity = 1;
+  };
+
+  [[nodiscard]] Time GetSilenceDeadline(Port port) const;
+
+  double nominal_rate_;
+  std::array<Link, kPortCount> links_;
+  Duration scheduling_delay_{};  // A decaying maximum.
+  Time delay_decay_time_{};
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,206 @@
+// Queueing and routing of records. The framing methods of Transport are in framing.cc.
+#include "transport/transport.h"
+
+namespace hulmesh {
+namespace {
+
+ByteCategory GetCategory(Channel channel) {
+  return channel == Channel::kControl ? ByteCategory::kControl : ByteCategory::kStorage;
+}
+
+// Classifies a routed record that is not a detour.
+void ClassifyRouted(Channel channel, QueuedRecord& record) {
+  record.category = GetCategory(channel);
+  record.allows_detour = channel == Channel::kBackup;
+  if (channel == Channel::kBackup || channel == Channel::kOrderedBackup) {
+    record.traffic_class = TrafficClass::kBackup;
+  } else if (channel == Channel::kBulk) {
+    record.traffic_class = TrafficClass::kBulk;
+  }
+}
+
+}  // namespace
+
+Transport::Transport(const ClusterConfig& config, MachineId machine, TransportListener& listener)
+    : config_(config), machine_(machine), listener_(listener) {}
+
+void Transport::HandleLinkDown(Port port) {
+  Link& link = links_[port];
+  link.is_connected = false;
+  link.is_in_epoch = false;
+  link.queue.RemoveIf([](const QueuedRecord&) { return true; });
+}
+
+void Transport::BeginEpoch(const EpochRecord& record, bool is_member) {
+  epoch_ = record.epoch;
+  is_member_ = is_member;
+  link_costs_ = GetControlLinkCosts(config_.topology, record);
+  unicast_paths_.reset();
+  for (Port port = 0; port < kPortCount; ++port) {
+    Link& link = links_[port];
+    link.is_in_epoch =
+        is_member && link.is_connected && link_costs_[MakeLinkId(machine_, port)] != 0;
+    link.queue.RemoveIf([](const QueuedRecord& queued) { return !queued.outlives_epoch; });
+  }
+  detours_.clear();
+  streams_.clear();
+  ++closed_stream_generation_;
+  local_messages_.clear();
+}
+
+void Transport::SetView(const NetworkView& view) {
+  if (config_.policy == Policy::kAdaptive) detours_ = FindDetours(config_.topology, view, machine_);
+}
+
+void Transport::SendPadding(Port port, std::size_t size) {
+  QueuedRecord record{.outlives_epoch = true};
+  record.SetHeader(RecordHeader(RecordType::kPadding, sizeof(RecordHeader) + size));
+  if (size > 0) record.SetBody(SharedBuffer(Bytes(size)));
+  Enqueue(port, std::move(record));
+}
+
+void Transport::SendToNeighbor(Port port, const SharedBuffer& message, bool outlives_epoch) {
+  QueuedRecord record{.outlives_epoch = outlives_epoch};
+  record.SetHeader(
+      RecordHeader(outlives_epoch ? RecordType::kLinkMessage : RecordType::kEpochMessage,
+                   sizeof(RecordHeader) + message.GetView().size()));
+  record.SetBody(message);
+  Enqueue(port, std::move(record));
+}
+
+void Transport::SendUnicast(Channel channel, MachineId destination, ByteView message,
+                            std::span<const Port> path) {
+  if (!is_member_) return;
+  if (destination == machine_) {
+    local_messages_.push_back({channel, Bytes(message.begin(), message.end())});
+    return;
+  }
+  std::vector<Port> shortest_path;
+  if (path.empty()) {
+    if (!unicast_paths_) unicast_paths_.emplace(config_.topology, link_costs_, machine_);
+    if (!unicast_paths_->IsReachable(destination)) return;
+    shortest_path = unicast_paths_->GetPath(destination);
+    path = shortest_path;
+  }
+  ForwardRouted(
+      {.header = {RecordType::kRouted, sizeof(RoutedHeader) + path.size() + message.size()},
+       .sender = machine_,
+       .channel = channel,
+       .hop_count = static_cast<std::uint16_t>(path.size())},
+      SharedBuffer(path, message), nullptr);
+}
+
+void Transport::SendStepRecord(StepStream& stream, Port port, QueuedRecord&& record) {
+  record.traffic_class = TrafficClass::kStep;
+  record.stream = &stream;
+  record.allows_detour = true;
+  Enqueue(port, std::move(record));
+  std::size_t& peak = stream.loads[port].peak_queue_bytes;
+  peak = std::max(peak, links_[port].queue.GetByteCount());
+}
+
+void Transport::Enqueue(Port port, QueuedRecord&& record) {
+  Link& link = links_[port];
+  if (record.outlives_epoch ? link.is_connected : link.is_in_epoch)
+    link.queue.Push(std::move(record));
+}
+
+StepStream* Transport::FindStream(const StepTag& tag) {
+  const auto found = std::find_if(streams_.begin(), streams_.end(),
+                                  [&](const StepStream& stream) { return stream.tag == tag; });
+  return found == streams_.end() ? nullptr : &*found;
+}
+
+StepStream& Transport::OpenStream(const StepTag& tag, Time now) {
+  if (StepStream* stream = FindStream(tag)) return *stream;
+  const std::uint32_t order = streams_.empty() ? 0 : streams_.back().order + 1;
+  return streams_.emplace_back(StepStream{.tag = tag, .order = order, .open_time = now});
+}
+
+std::list<StepStream> Transport::CloseStep(const StepKey& key) {
+  std::list<StepStream> closed;
+  for (auto next = streams_.begin(); next != streams_.end();) {
+    const auto stream = next++;
+    if (stream->tag.GetKey() != key) continue;
+    for (Link& link : links_) {
+      if (stream->queued_record_count == 0) break;
+      link.queue.RemoveIf([&](const QueuedRecord& record) { return record.stream == &*stream; });
+    }
+    closed.splice(closed.end(), streams_, stream);
+    ++closed_stream_generation_;
+  }
+  return closed;
+}
+
+void Transport::DeliverLocalMessages() {
+  while (!local_messages_.empty()) {
+    const LocalMessage local = std::move(local_messages_.front());
+    local_messages_.pop_front();
+    listener_.HandleUnicast(local.channel, machine_, local.message);
+  }
+}
+
+void Transport::HandleRecord(Port port, ByteView record, StepStream* stream) {
+  const RecordType type = ReadHeader<RecordHeader>(record).GetType();
+  if (type == RecordType::kRouted) {
+    HandleRouted(record, stream);
+    return;
+  }
+  Require<CorruptData>(type >= RecordType::kDispatch && type <= RecordType::kDelivered,
+                       "record type={} is invalid here", static_cast<int>(type));
+  if (stream != nullptr) listener_.HandleStepRecord(*stream, port, record);
+}
+
+void Transport::HandleRouted(ByteView record, StepStream* stream) {
+  const auto header = ReadHeader<RoutedHeader>(record);
+  const ByteView body = record.subspan(sizeof(header));
+  Require<CorruptData>(header.next_hop <= header.hop_count && header.hop_count <= body.size() &&
+                           header.sender < config_.GetMachineCount() &&
+                           header.channel <= Channel::kDetour,
+                       "routed record is malformed");
+  if (header.next_hop < header.hop_count) {
+    ForwardRouted(header, SharedBuffer(body), stream);
+    return;
+  }
+  ByteView content = body.subspan(header.hop_count);
+  if (header.channel != Channel::kDetour) {
+    listener_.HandleUnicast(header.channel, header.sender, content);
+    return;
+  }
+  const Port arrival_port = ReadHeader<DetourHeader>(content).arrival_port;
+  content = content.subspan(sizeof(DetourHeader));
+  const ByteView inner = TakeRecord(content);
+  const bool is_nested = ReadHeader<RecordHeader>(inner).GetType() == RecordType::kRouted &&
+                         ReadHeader<RoutedHeader>(inner).channel == Channel::kDetour;
+  Require<CorruptData>(arrival_port < kPortCount && !is_nested, "detour is malformed");
+  HandleRecord(arrival_port, inner, stream);
+}
+
+void Transport::ForwardRouted(RoutedHeader header, SharedBuffer body, StepStream* stream) {
+  const Port port = body.GetView()[header.next_hop++];
+  Require<CorruptData>(port < kPortCount, "routed record has port={}", port);
+  QueuedRecord record;
+  if (header.channel == Channel::kDetour) {
+    const ByteView content = body.GetView().subspan(header.hop_count);
+    record.priority = ReadHeader<DetourHeader>(content).priority;
+    const RecordType type =
+        ReadHeader<RecordHeader>(content.subspan(sizeof(DetourHeader))).GetType();
+    if (type == RecordType::kRouted) {
+      record.traffic_class = TrafficClass::kBackup;
+      record.category = ByteCategory::kStorage;
+    } else {
+      if (stream == nullptr) return;
+      record.traffic_class = TrafficClass::kStep;
+      record.category =
+          type == RecordType::kDispatch ? ByteCategory::kDispatch : ByteCategory::kCombine;
+      record.stream = stream;
+    }
+  } else {
+    ClassifyRouted(header.channel, record);
+  }
+  record.SetHeader(header);
+  record.SetBody(std::move(body));
+  Enqueue(port, std::move(record));
+}
+
+}  // namespace hulmesh

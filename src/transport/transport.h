@@ -1,0 +1,102 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <list>
+#include <vector>
+
+#include "protocol/control_messages.h"
+#include "topology/cluster_config.h"
+#include "transport/detours.h"
+#include "transport/link_counters.h"
+#include "transport/link_queue.h"
+#include "transport/path_tree.h"
+
+namespace hulmesh {
+
+// Consumes what arrives. A method may send, change the epoch and throw CorruptData.
+class TransportListener {
+ public:
+  virtual ~TransportListener() = default;
+
+  virtual void HandleNeighborMessage(Port port, ByteView message) = 0;
+  virtual void HandleUnicast(Channel channel, MachineId sender, ByteView message) = 0;
+  // Takes a dispatch or combine record. Must not close a step or change the epoch.
+  virtual void HandleStepRecord(StepStream& stream, Port port, ByteView record) = 0;
+  [[nodiscard]] virtual bool IsStepDecided(const StepKey& key) const = 0;
+};
+
+// Queues records for the links of one machine, frames them, and forwards routed records. Within an
+// epoch a record arrives exactly once, unless a link goes down, which leads to a new epoch; records
+// of other epochs and of decided steps are dropped.
+class Transport {
+ public:
+  // The references must outlive the transport.
+  Transport(const ClusterConfig& config, MachineId machine, TransportListener& listener);
+
+  void HandleLinkUp(Port port) { links_[port].is_connected = true; }
+  void HandleLinkDown(Port port);
+  // Drops everything that belongs to the previous epoch, StepStreams included.
+  void BeginEpoch(const EpochRecord& record, bool is_member);
+  // Starts or stops detours around this machine's degraded links.
+  void SetView(const NetworkView& view);
+
+  void SendPadding(Port port, std::size_t size);
+  void SendToNeighbor(Port port, const SharedBuffer& message, bool outlives_epoch);
+  // An empty `path` selects the shortest. A message to this machine waits for DeliverLocalMessages.
+  void SendUnicast(Channel channel, MachineId destination, ByteView message,
+                   std::span<const Port> path = {});
+  void SendStepRecord(StepStream& stream, Port port, QueuedRecord&& record);
+
+  [[nodiscard]] StepStream& OpenStream(const StepTag& tag, Time now);
+  // Drops the step's streams and queued records, and returns the streams for their link loads.
+  std::list<StepStream> CloseStep(const StepKey& key);
+
+  // These three have the contracts of the Node methods with the same names.
+  [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now);
+  [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
+  [[nodiscard]] ByteView FillFrame(Port port, std::size_t budget_bytes, Time now);
+
+  [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
+  void DeliverLocalMessages();
+  [[nodiscard]] const LinkByteCounts& GetByteCounts(Port port) const { return links_[port].counts; }
+
+ private:
+  struct Link {
+    LinkQueue queue;
+    LinkByteCounts counts;
+    bool is_connected = false;
+    bool is_in_epoch = false;  // Live in the current epoch, and connected since it began.
+  };
+  struct LocalMessage {
+    Channel channel;
+    Bytes message;
+  };
+
+  void Enqueue(Port port, QueuedRecord&& record);
+  // `stream` is the step of the frame, or nullptr.
+  void HandleRecord(Port port, ByteView record, StepStream* stream);
+  void HandleRouted(ByteView record, StepStream* stream);
+  void ForwardRouted(RoutedHeader header, SharedBuffer body, StepStream* stream);
+  [[nodiscard]] StepStream* FindStream(const StepTag& tag);
+  // Returns the detour through `port` whose record should be sent before the port's own.
+  [[nodiscard]] const Detour* SelectDetour(Port port) const;
+  std::uint8_t* WriteDetourPrefix(const Detour& detour, const QueuedRecord& record,
+                                  std::uint8_t* output) const;
+  void CountSentBytes(Port port, const QueuedRecord& record, std::size_t size, Time now);
+
+  const ClusterConfig& config_;
+  const MachineId machine_;
+  TransportListener& listener_;
+  Epoch epoch_ = 0;
+  bool is_member_ = false;
+  std::array<Link, kPortCount> links_;
+  std::vector<std::uint8_t> link_costs_;
+  std::optional<PathTree> unicast_paths_;  // Computed on first use in an epoch.
+  std::vector<Detour> detours_;
+  std::list<StepStream> streams_;
+  std::uint64_t closed_stream_generation_ = 0;  // Changes when StepStream pointers become invalid.
+  std::deque<LocalMessage> local_messages_;
+};
+
+}  // namespace hulmesh
