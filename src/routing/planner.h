@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "routing/routing_options.h"
 #include "topology/cluster_config.h"
 #include "topology/network_view.h"
 
@@ -79,6 +80,7 @@ class Planner {
 };
 
 // Returns the planner of `config.policy`. `config` must outlive it.
-[[nodiscard]] std::unique_ptr<Planner> MakePlanner(const ClusterConfig& config, MachineId source);
+[[nodiscard]] std::unique_ptr<Planner> MakePlanner(const ClusterConfig& config, MachineId source,
+                                                   const RoutingOptions& options = {});
 
 }  // namespace hulmesh

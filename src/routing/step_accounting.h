@@ -36,7 +36,7 @@ class StepAccounting {
   // `partial_sum_bytes[n]` is the encoded size of a sum of n terms, for n in [1, config.top_k].
   // Starts with a healthy view and the placement of `config`, which must outlive this object.
   StepAccounting(const ClusterConfig& config, std::vector<double> partial_sum_bytes,
-                 int thread_count);
+                 int thread_count, const RoutingOptions& options = {});
 
   // The root is the lowest member. If it changes, the learned weights are lost, as on a cluster.
   void SetView(const NetworkView& view);
@@ -50,9 +50,12 @@ class StepAccounting {
   [[nodiscard]] const WeightController& GetController() const { return *controller_; }
 
  private:
+  [[nodiscard]] std::vector<LinkTelemetry> ModelTelemetry(const StepTraffic& traffic) const;
+
   const ClusterConfig& config_;
   std::vector<double> partial_sum_bytes_;
   int thread_count_;
+  RoutingOptions options_;
   NetworkView view_;
   std::shared_ptr<const Placement> placement_;
   MachineId root_ = kNoMachine;

@@ -6,6 +6,7 @@
 
 #include "base/serialization.h"
 #include "base/types.h"
+#include "routing/routing_options.h"
 #include "topology/cluster_config.h"
 #include "topology/network_view.h"
 
@@ -49,11 +50,13 @@ class WeightController {
   virtual void SetPlacement(std::shared_ptr<const Placement> placement) = 0;
   // Several steps may be open at once. Each must be destroyed before the WeightController.
   [[nodiscard]] virtual std::unique_ptr<StepController> BeginStep(int layer) = 0;
-  // Returns the current cost of each LinkId for `layer`, in hops, for status reports.
+  // Returns the current cost of each LinkId for `layer`, in hops, for status reports; 0 if the link
+  // is unusable.
   [[nodiscard]] virtual std::vector<float> GetLinkWeights(int layer) const = 0;
 };
 
 // Returns the controller of `config.policy`. `config` must outlive it.
-[[nodiscard]] std::unique_ptr<WeightController> MakeWeightController(const ClusterConfig& config);
+[[nodiscard]] std::unique_ptr<WeightController> MakeWeightController(
+    const ClusterConfig& config, const RoutingOptions& options = {});
 
 }  // namespace hulmesh

@@ -1,0 +1,89 @@
+#include "routing/batch_planner_base.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "routing/load_model.h"
+
+namespace hulmesh {
+
+BatchPlannerBase::BatchPlannerBase(const SourceState& state, const BatchRequest& request)
+    : state_(state),
+      batch_{request, state.placement.get(), state.source, state.config.top_k},
+      graph_(state.graph),
+      end_token_(batch_.GetTokenCount()) {
+  HULMESH_CHECK(graph_ && state.placement, "source={} has no view or no placement", state.source);
+  HULMESH_CHECK(request.expert_ids.size() % batch_.top_k == 0 &&
+                    (request.pinned_hosts.empty() ||
+                     request.pinned_hosts.size() == request.expert_ids.size()),
+                "batch has {} expert ids and {} pinned hosts for top_k={}",
+                request.expert_ids.size(), request.pinned_hosts.size(), batch_.top_k);
+  HULMESH_CHECK(request.backup_holders.size() < kMaxCopyCount, "batch has {} backup holders",
+                request.backup_holders.size());
+  for (const MachineId holder : request.backup_holders) {
+    HULMESH_CHECK(graph_->IsMember(holder), "backup holder {} is not a member", holder);
+  }
+}
+
+void BatchPlannerBase::ApplyGuidance(ByteView guidance) { AcceptGuidance(guidance); }
+
+void BatchPlannerBase::PlanNextToken(TokenRoute& route) {
+  HULMESH_CHECK(CanPlanToken(), "token {} is beyond the round's limit", next_token_);
+  if (!table_ || graph_ != state_.graph) {
+    table_.reset();
+    graph_ = state_.graph;
+    link_costs_ = ComputeLinkCosts();
+    table_ = std::make_unique<RouteTable>(batch_, *graph_, link_costs_, hot_machines_, next_token_,
+                                          end_token_);
+  }
+  route.token_index = next_token_;
+  route.nodes.clear();
+  route.refused_slots = table_->GetTerminals(next_token_, terminals_);
+  if (route.refused_slots == 0 && !terminals_.empty()) PlanRoutes(terminals_, route);
+
+  const std::span<const MachineId> holders = batch_.request.backup_holders;
+  for (std::size_t index = 0; index < route.backup_paths.size(); ++index) {
+    route.backup_paths[index].clear();
+    if (index < holders.size()) {
+      PlanBackupPath(table_->GetDistancesTo(holders[index]), route.backup_paths[index]);
+    }
+  }
+  if (++next_token_ == end_token_) table_.reset();
+}
+
+std::vector<Cost> BatchPlannerBase::ComputeLinkCosts() const { return MakeHopCosts(*graph_); }
+
+std::vector<std::uint32_t> BatchPlannerBase::CountExperts() const {
+  if (batch_.GetTokenCount() == 0) return {};
+  std::vector<std::uint32_t> report(kReportHeaderSize + state_.config.expert_count);
+  report[0] = batch_.GetTokenCount();
+  for (const ExpertId expert : batch_.request.expert_ids) {
+    if (expert != kNoExpert) ++report[kReportHeaderSize + expert];
+  }
+  return report;
+}
+
+Guidance BatchPlannerBase::AcceptGuidance(ByteView bytes) {
+  auto guidance = Decode<Guidance>(bytes);
+  Require<CorruptData>(
+      guidance.link_prices.empty() || std::ssize(guidance.link_prices) == graph_->GetLinkIdCount(),
+      "guidance has {} link prices for {} links", guidance.link_prices.size(),
+      graph_->GetLinkIdCount());
+  needs_guidance_ = guidance.progress != Guidance::kFullProgress;
+  return guidance;
+}
+
+void BatchPlannerBase::BeginRound(std::uint32_t end_token, MachineSet hot_machines) {
+  table_.reset();
+  end_token_ = std::clamp(end_token, next_token_, batch_.GetTokenCount());
+  hot_machines_ = std::move(hot_machines);
+}
+
+std::uint64_t BatchPlannerBase::ComputeSeed() const {
+  const std::span<const ExpertId> expert_ids = batch_.request.expert_ids;
+  return MixBits(batch_.source) ^
+         HashBytes(
+             {reinterpret_cast<const std::uint8_t*>(expert_ids.data()), expert_ids.size_bytes()});
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "base/machine_set.h"
+#include "base/serialization.h"
+
+// The messages between the sources and the root.
+//
+// The first report of a step is the token count followed by the copy count of each expert. Each
+// later one is the number of tokens planned since the last, followed by their load on each LinkId.
+namespace hulmesh {
+
+inline constexpr std::size_t kReportHeaderSize = 1;
+
+// A source plans a batch of at most this many tokens without guidance, for the least depth.
+inline constexpr std::uint32_t kSmallBatchTokenCount = 8;
+
+struct Guidance {
+  static constexpr std::uint16_t kFullProgress = 0xFFFF;
+  static constexpr float kPriceStepsPerHop = 12;
+  static constexpr float kMaxPrice = 255 / kPriceStepsPerHop;
+
+  // Sources plan up to this share of their tokens. kFullProgress marks the step's last guidance.
+  std::uint16_t progress = kFullProgress;
+  MachineSet hot_machines;
+  Bytes link_prices;  // Empty, or one entry per LinkId in steps of 1 / kPriceStepsPerHop.
+  HULMESH_FIELDS(progress, hot_machines, link_prices)
+};
+
+}  // namespace hulmesh

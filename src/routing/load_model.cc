@@ -1,0 +1,159 @@
+#include "routing/load_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "protocol/wire_sizes.h"
+
+namespace hulmesh {
+namespace {
+
+// Each hot machine adds up to kPortCount columns to the distance tables.
+constexpr std::size_t kMaxHotMachineCount = 64;
+constexpr int kReplicaBalancingIterationCount = 8;
+// A typical subtree in a dispatch record.
+constexpr std::size_t kTypicalRouteBytes = 8 * kRouteNodeBytes + 3 * kRouteSlotBytes;
+
+// Splits each expert's copies among its live hosts, repeatedly in inverse proportion to their
+// loads, which approaches the split with the least busiest port.
+std::vector<float> ComputePortLoads(const LinkGraph& graph, const Placement& placement, int layer,
+                                    std::span<const std::uint32_t> expert_counts) {
+  struct Replica {
+    MachineId host;
+    float load_per_copy;
+    float share;
+  };
+  std::vector<float> fixed_loads(graph.GetMachineCount());
+  std::vector<std::pair<float, std::vector<Replica>>> replicated_experts;
+  for (int expert = 0; expert < std::ssize(expert_counts); ++expert) {
+    if (expert_counts[expert] == 0) continue;
+    const auto copy_count = static_cast<float>(expert_counts[expert]);
+    const std::span<const MachineId> hosts = placement.GetHosts(layer, expert);
+    std::vector<Replica> replicas;
+    for (const MachineId host : hosts) {
+      const float capacity = graph.GetPortCapacity(host);
+      if (capacity == 0) continue;
+      if (hosts.size() == 1) {
+        fixed_loads[host] += copy_count * kTermLoad / capacity;
+      } else {
+        replicas.push_back({host, kTermLoad / capacity, 1});
+      }
+    }
+    if (!replicas.empty()) replicated_experts.emplace_back(copy_count, std::move(replicas));
+  }
+  if (replicated_experts.empty()) return fixed_loads;
+
+  std::vector<float> loads(fixed_loads.size(), 1);
+  for (int iteration = 0; iteration < kReplicaBalancingIterationCount; ++iteration) {
+    std::vector<float> next_loads = fixed_loads;
+    for (auto& [copy_count, replicas] : replicated_experts) {
+      float share_sum = 0;
+      for (Replica& replica : replicas) {
+        replica.share /= std::max(loads[replica.host], 1e-3F);
+        share_sum += replica.share;
+      }
+      for (Replica& replica : replicas) {
+        replica.share /= share_sum;
+        next_loads[replica.host] += copy_count * replica.share * replica.load_per_copy;
+      }
+    }
+    loads = std::move(next_loads);
+  }
+  return loads;
+}
+
+}  // namespace
+
+float GetBytesPerLoadUnit(const ClusterConfig& config) {
+  return static_cast<float>(kCombineHeaderBytes + config.GetResultRowBytes()) / kTermLoad;
+}
+
+int GetDispatchLoad(const ClusterConfig& config) {
+  const auto bytes =
+      static_cast<float>(kDispatchHeaderBytes + kTypicalRouteBytes + config.GetDispatchRowBytes());
+  return static_cast<int>(std::lround(bytes / GetBytesPerLoadUnit(config)));
+}
+
+DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,
+                              const Placement& placement, int layer, std::uint32_t token_count,
+                              std::span<const std::uint32_t> expert_counts) {
+  DemandEstimate demand{.port_loads = ComputePortLoads(graph, placement, layer, expert_counts)};
+  demand.max_port_load = std::ranges::max(demand.port_loads);
+  float copy_count = 0;
+  float replica_count_sum = 0;
+  for (int expert = 0; expert < std::ssize(expert_counts); ++expert) {
+    const auto count = static_cast<float>(expert_counts[expert]);
+    copy_count += count;
+    replica_count_sum += count * static_cast<float>(placement.GetHosts(layer, expert).size());
+  }
+  if (token_count == 0 || demand.max_port_load == 0) return demand;
+
+  // In three dimensions a Steiner tree to k terminals with r replicas each has about
+  // mean distance * (k * k / r)^(1/3) links.
+  const float terminal_count = copy_count / static_cast<float>(token_count);
+  const float tree_size = graph.GetMeanDistance() * std::cbrt(terminal_count * terminal_count *
+                                                              copy_count / replica_count_sum);
+  demand.mean_link_load = static_cast<float>(token_count) * tree_size *
+                          static_cast<float>(GetDispatchLoad(config) + kSumLoad) /
+                          graph.GetTotalCapacity();
+  return demand;
+}
+
+float GetReferenceLoad(const DemandEstimate& demand, const RoutingOptions& options) {
+  return std::max(
+      {demand.mean_link_load, options.reference_fraction * demand.max_port_load, 1e-3F});
+}
+
+std::vector<float> ComputeFeedForwardPrices(const DemandEstimate& demand,
+                                            const RoutingOptions& options) {
+  const float reference = GetReferenceLoad(demand, options);
+  std::vector<float> prices(demand.port_loads.size() * kPortCount);
+  for (int machine = 0; machine < std::ssize(demand.port_loads); ++machine) {
+    const float load =
+        demand.port_loads[machine] + options.transit_fraction * demand.mean_link_load;
+    if (load <= reference) continue;
+    std::fill_n(&prices[MakeLinkId(machine, 0)], kPortCount,
+                options.feed_forward_gain * (load / reference - 1));
+  }
+  return prices;
+}
+
+MachineSet SelectHotMachines(const DemandEstimate& demand, const RoutingOptions& options) {
+  const float threshold = options.hot_fraction * GetReferenceLoad(demand, options);
+  std::vector<MachineId> machines;
+  for (int machine = 0; machine < std::ssize(demand.port_loads); ++machine) {
+    if (demand.port_loads[machine] > threshold) machines.push_back(machine);
+  }
+  std::ranges::stable_sort(machines, std::greater(),
+                           [&](MachineId machine) { return demand.port_loads[machine]; });
+  machines.resize(std::min(machines.size(), kMaxHotMachineCount));
+  return MachineSet(machines);
+}
+
+std::vector<Cost> ComputeEdgeCosts(const ClusterConfig& config, const LinkGraph& graph,
+                                   std::span<const float> prices) {
+  const auto dispatch_load = static_cast<float>(GetDispatchLoad(config));
+  const float dispatch_weight = kHopCost * dispatch_load / (dispatch_load + kSumLoad);
+  const float combine_weight = kHopCost - dispatch_weight;
+  std::vector<float> link_costs(graph.GetLinkIdCount());
+  for (LinkId link = 0; link < link_costs.size(); ++link) {
+    link_costs[link] = 1 / std::max(graph.GetCapacity(link), 1e-6F);
+    if (!prices.empty()) link_costs[link] += prices[link];
+  }
+  const auto max_cost = static_cast<float>(graph.GetMaxLinkCost());
+  std::vector<Cost> edge_costs(link_costs.size());
+  for (LinkId link = 0; link < link_costs.size(); ++link) {
+    const float cost = dispatch_weight * link_costs[link] +
+                       combine_weight * link_costs[graph.GetReverseLink(link)];
+    edge_costs[link] = static_cast<Cost>(std::min(cost + 0.5F, max_cost));
+  }
+  return edge_costs;
+}
+
+std::vector<Cost> MakeHopCosts(const LinkGraph& graph) {
+  // NOLINTNEXTLINE(modernize-return-braced-init-list): braces would list two elements.
+  return std::vector<Cost>(graph.GetLinkIdCount(),
+                           std::min<Cost>(kHopCost, graph.GetMaxLinkCost()));
+}
+
+}  // namespace hulmesh

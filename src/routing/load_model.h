@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/machine_set.h"
+#include "routing/link_graph.h"
+#include "routing/routing_options.h"
+#include "topology/cluster_config.h"
+
+// What routing expects of link loads before it has measured them.
+namespace hulmesh {
+
+// Loads are counted in sixteenths of a combine record that holds one term.
+inline constexpr int kTermLoad = 16;
+inline constexpr int kSumLoad = 19;  // A combine record with an exact sum of several terms.
+inline constexpr int kBackupLoad = 16;
+
+[[nodiscard]] float GetBytesPerLoadUnit(const ClusterConfig& config);
+[[nodiscard]] int GetDispatchLoad(const ClusterConfig& config);
+
+// Loads per link of full capacity that follow from a step's expert counts alone.
+struct DemandEstimate {
+  std::vector<float> port_loads;  // Per machine: its own results, spread over its links.
+  float max_port_load = 0;
+  float mean_link_load = 0;
+};
+
+[[nodiscard]] DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,
+                                            const Placement& placement, int layer,
+                                            std::uint32_t token_count,
+                                            std::span<const std::uint32_t> expert_counts);
+
+// Returns the load above which a link has a price.
+[[nodiscard]] float GetReferenceLoad(const DemandEstimate& demand, const RoutingOptions& options);
+
+// Returns a price per LinkId, in hops, that keeps transit traffic off the links of busy hosts.
+[[nodiscard]] std::vector<float> ComputeFeedForwardPrices(const DemandEstimate& demand,
+                                                          const RoutingOptions& options);
+
+// Returns the machines whose ports the sources balance explicitly.
+[[nodiscard]] MachineSet SelectHotMachines(const DemandEstimate& demand,
+                                           const RoutingOptions& options);
+
+// Returns the cost of each LinkId as a tree edge: the dispatch on the link and the combine on its
+// reverse. `prices` is empty or has one entry per LinkId.
+[[nodiscard]] std::vector<Cost> ComputeEdgeCosts(const ClusterConfig& config,
+                                                 const LinkGraph& graph,
+                                                 std::span<const float> prices);
+
+// Returns the same cost for each LinkId.
+[[nodiscard]] std::vector<Cost> MakeHopCosts(const LinkGraph& graph);
+
+}  // namespace hulmesh

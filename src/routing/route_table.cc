@@ -1,0 +1,91 @@
+#include "routing/route_table.h"
+
+#include <algorithm>
+
+namespace hulmesh {
+
+RouteTable::RouteTable(const BatchContext& batch, const LinkGraph& graph,
+                       std::span<const Cost> link_costs, const MachineSet& hot_machines,
+                       std::uint32_t first_token, std::uint32_t end_token)
+    : batch_(batch),
+      graph_(graph),
+      machine_columns_(graph.GetMachineCount(), kUnassigned),
+      expert_columns_(batch.placement->GetExpertCount(), kUnassigned) {
+  const std::size_t top_k = batch.top_k;
+  for (std::size_t index = first_token * top_k; index < end_token * top_k; ++index) {
+    const ExpertId expert = batch.request.expert_ids[index];
+    if (expert == kNoExpert) continue;
+    if (const MachineId host = GetPinnedHost(index); host != kNoMachine) {
+      AddHostColumn({&host, 1}, hot_machines);
+    } else if (expert_columns_[expert] == kUnassigned) {
+      expert_columns_[expert] =
+          AddHostColumn(batch.placement->GetHosts(batch.request.layer, expert), hot_machines);
+    }
+  }
+  for (const MachineId holder : batch.request.backup_holders) AddMachineColumn(holder);
+  distances_.emplace(graph, link_costs, static_cast<int>(has_hot_host_.size()), destinations_);
+}
+
+SlotMask RouteTable::GetTerminals(std::uint32_t token_index,
+                                  std::vector<Terminal>& terminals) const {
+  terminals.clear();
+  SlotMask refused_slots = 0;
+  for (int slot = 0; slot < batch_.top_k; ++slot) {
+    const std::size_t index = std::size_t{token_index} * batch_.top_k + slot;
+    const ExpertId expert = batch_.request.expert_ids[index];
+    if (expert == kNoExpert) continue;
+    const MachineId host = GetPinnedHost(index);
+    ColumnIndex column = expert_columns_[expert];
+    if (host != kNoMachine) column = graph_.IsMember(host) ? machine_columns_[host] : kNoLiveHost;
+
+    const SlotMask mask = SlotMask{1} << slot;
+    if (column == kNoLiveHost) {
+      refused_slots |= mask;
+    } else if (const auto existing = std::ranges::find(terminals, column, &Terminal::column);
+               existing != terminals.end()) {
+      existing->slots |= mask;
+    } else {
+      terminals.push_back({distances_->GetColumn(column), column, mask, has_hot_host_[column]});
+    }
+  }
+  return refused_slots;
+}
+
+MachineId RouteTable::GetPinnedHost(std::size_t slot_index) const {
+  return batch_.request.pinned_hosts.empty() ? kNoMachine : batch_.request.pinned_hosts[slot_index];
+}
+
+ColumnIndex RouteTable::AddColumn() {
+  has_hot_host_.push_back(false);
+  return static_cast<ColumnIndex>(has_hot_host_.size() - 1);
+}
+
+ColumnIndex RouteTable::AddMachineColumn(MachineId machine) {
+  if (machine_columns_[machine] == kUnassigned) {
+    machine_columns_[machine] = AddColumn();
+    destinations_.push_back({machine_columns_[machine], machine});
+  }
+  return machine_columns_[machine];
+}
+
+ColumnIndex RouteTable::AddHostColumn(std::span<const MachineId> hosts,
+                                      const MachineSet& hot_machines) {
+  ColumnIndex column = kNoLiveHost;
+  for (const MachineId host : hosts) {
+    if (!graph_.IsMember(host)) continue;
+    if (hosts.size() == 1) {
+      column = AddMachineColumn(host);
+    } else {
+      if (column == kNoLiveHost) column = AddColumn();
+      destinations_.push_back({column, host});
+    }
+    if (!hot_machines.Contains(host)) continue;
+    has_hot_host_[column] = true;
+    for (int port = 0; port < kPortCount; ++port) {
+      AddMachineColumn(graph_.GetReceiver(MakeLinkId(host, port)));
+    }
+  }
+  return column;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,307 @@
+#include "routing/tree_builder.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+
+#include "routing/load_model.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr int kInfiniteCost = std::numeric_limits<int>::max() / 2;
+// Next hops whose excess cost is above this many temperatures get no traffic.
+constexpr float kMaxExcessTemperatures = 4;
+
+int ConvertHopsToCost(float hops) { return static_cast<int>(hops * kHopCost); }
+
+// Returns the machine at distance 0 that a cheapest path from `machine` reaches.
+MachineId FindNearestDestination(const TreeInputs& inputs, DistanceTable::Column distances,
+                                 MachineId machine) {
+  while (distances[machine] > 0) {
+    LinkId link = MakeLinkId(machine, 0);
+    while (inputs.link_costs[link] + distances[inputs.graph.GetReceiver(link)] !=
+           distances[machine]) {
+      ++link;
+    }
+    machine = inputs.graph.GetReceiver(link);
+  }
+  return machine;
+}
+
+}  // namespace
+
+TreeBuilder::TreeBuilder(const RoutingOptions& options, const BatchContext& batch,
+                         int machine_count, int dispatch_load, std::uint64_t seed)
+    : options_(options),
+      batch_(batch),
+      dispatch_load_(dispatch_load),
+      random_(seed),
+      round_robin_weights_{1},
+      credits_(MakeLinkId(machine_count, 0)),
+      link_loads_(credits_.size()),
+      node_indexes_(machine_count, kNoNode) {
+  const int max_excess = ConvertHopsToCost(kMaxExcessTemperatures * options.temperature);
+  for (int excess = 1; excess <= max_excess; ++excess) {
+    round_robin_weights_.push_back(
+        std::exp(static_cast<float>(-excess) / (options.temperature * kHopCost)));
+  }
+}
+
+void TreeBuilder::BuildTree(const TreeInputs& inputs, std::span<const Terminal> terminals,
+                            std::vector<RouteNode>& nodes) {
+  open_count_ = 0;
+  served_slots_ = 0;
+  for (const Terminal& terminal : terminals) {
+    open_terminals_[open_count_++] = {.distances = terminal.distances,
+                                      .attachment_key = std::numeric_limits<std::uint64_t>::max(),
+                                      .tree_distance = kInfiniteCost,
+                                      .slots = terminal.slots,
+                                      .has_hot_host = terminal.has_hot_host};
+  }
+  AddNode(inputs, batch_.source, kNoNode, 0);
+  while (open_count_ > 0) {
+    ConnectTerminal(inputs, *std::ranges::min_element(std::span(open_terminals_).first(open_count_),
+                                                      {}, &OpenTerminal::attachment_key));
+  }
+  EmitTree(inputs.graph, nodes);
+  for (const Node& node : nodes_) node_indexes_[node.machine] = kNoNode;
+  nodes_.clear();
+  ++tree_count_;
+}
+
+void TreeBuilder::BuildPath(const TreeInputs& inputs, DistanceTable::Column distances,
+                            std::vector<Port>& path) {
+  for (MachineId machine = batch_.source; distances[machine] > 0;) {
+    const LinkId link = path.empty() && inputs.hot_machines.Contains(machine)
+                            ? SelectSourceLink(inputs, distances)
+                            : SelectNextLink(inputs, machine, distances, 0);
+    path.push_back(GetPort(link));
+    machine = inputs.graph.GetReceiver(link);
+    if (machine == batch_.source) {  // The first link was a dead end.
+      path.clear();
+      const LinkId direct_link = SelectNextLink(inputs, machine, distances, 0);
+      path.push_back(GetPort(direct_link));
+      machine = inputs.graph.GetReceiver(direct_link);
+    }
+  }
+  MachineId machine = batch_.source;
+  for (const Port port : path) {
+    link_loads_[MakeLinkId(machine, port)] += kBackupLoad;
+    machine = inputs.graph.GetReceiver(MakeLinkId(machine, port));
+  }
+}
+
+TreeBuilder::NodeIndex TreeBuilder::AddNode(const TreeInputs& inputs, MachineId machine,
+                                            NodeIndex parent, LinkId link) {
+  const auto index = static_cast<NodeIndex>(nodes_.size());
+  Node node{.machine = machine, .parent = parent, .inbound_link = link};
+  if (parent != kNoNode) node.depth = nodes_[parent].depth + 1;
+  node.attachment_cost =
+      ConvertHopsToCost(inputs.depth_weight * static_cast<float>(node.depth)) +
+      static_cast<int>(random_.DrawBelow(ConvertHopsToCost(options_.attachment_jitter)));
+  for (int open_index = open_count_ - 1; open_index >= 0; --open_index) {
+    OpenTerminal& terminal = open_terminals_[open_index];
+    const int distance = terminal.distances[machine];
+    if (distance == 0) {
+      node.slots |= terminal.slots;
+      terminal = open_terminals_[--open_count_];
+      continue;
+    }
+    const auto cost = static_cast<std::uint64_t>(distance + node.attachment_cost);
+    terminal.attachment_key = std::min(terminal.attachment_key, cost << 16U | index);
+    terminal.tree_distance = std::min(terminal.tree_distance, distance);
+  }
+  served_slots_ |= node.slots;
+  node_indexes_[machine] = index;
+  nodes_.push_back(node);
+  return index;
+}
+
+TreeBuilder::NodeIndex TreeBuilder::FollowLink(const TreeInputs& inputs, NodeIndex from,
+                                               LinkId link) {
+  const MachineId machine = inputs.graph.GetReceiver(link);
+  const NodeIndex existing = node_indexes_[machine];
+  return existing != kNoNode ? existing : AddNode(inputs, machine, from, link);
+}
+
+TreeBuilder::NodeIndex TreeBuilder::ExtendTree(const TreeInputs& inputs, NodeIndex start,
+                                               DistanceTable::Column distances, SlotMask slots) {
+  NodeIndex index = start;
+  if (nodes_.size() == 1 && inputs.hot_machines.Contains(batch_.source) &&
+      distances[batch_.source] > 0) {
+    index = FollowLink(inputs, index, SelectSourceLink(inputs, distances));
+  }
+  while ((served_slots_ & slots) == 0 && distances[nodes_[index].machine] > 0) {
+    index =
+        FollowLink(inputs, index, SelectNextLink(inputs, nodes_[index].machine, distances, slots));
+  }
+  return index;
+}
+
+void TreeBuilder::ConnectTerminal(const TreeInputs& inputs, OpenTerminal terminal) {
+  const auto start = static_cast<NodeIndex>(terminal.attachment_key);
+  if (terminal.has_hot_host) {
+    const MachineId host =
+        FindNearestDestination(inputs, terminal.distances, nodes_[start].machine);
+    if (inputs.hot_machines.Contains(host)) {
+      ConnectHotHost(inputs, host, terminal.slots);
+      return;
+    }
+  }
+  ExtendTree(inputs, start, terminal.distances, terminal.slots);
+}
+
+// Chooses the port of `host` first, so that its ports take turns even where that is a detour.
+void TreeBuilder::ConnectHotHost(const TreeInputs& inputs, MachineId host, SlotMask slots) {
+  const LinkGraph& graph = inputs.graph;
+  const std::array<int, kPortCount> penalties = ComputePortPenalties(graph, host);
+  int best_cost = kInfiniteCost;
+  NodeIndex best_start = 0;
+  LinkId best_link = 0;
+  for (int port = 0; port < kPortCount; ++port) {
+    if (!graph.IsUsable(MakeLinkId(host, port))) continue;
+    const LinkId link = graph.GetReverseLink(MakeLinkId(host, port));
+    const DistanceTable::Column distances = inputs.table.GetDistancesTo(GetSender(link));
+    std::uint64_t key = std::numeric_limits<std::uint64_t>::max();
+    for (std::size_t index = 0; index < nodes_.size(); ++index) {
+      const auto cost = static_cast<std::uint64_t>(distances[nodes_[index].machine] +
+                                                   nodes_[index].attachment_cost);
+      key = std::min(key, cost << 16U | index);
+    }
+    const int cost = static_cast<int>(key >> 16U) + inputs.link_costs[link] + penalties[port] +
+                     static_cast<int>(random_.DrawBelow(kHopCost / 4));
+    if (cost < best_cost) {
+      best_cost = cost;
+      best_start = static_cast<NodeIndex>(key);
+      best_link = link;
+    }
+  }
+  const NodeIndex neighbor =
+      ExtendTree(inputs, best_start, inputs.table.GetDistancesTo(GetSender(best_link)), slots);
+  if ((served_slots_ & slots) == 0) FollowLink(inputs, neighbor, best_link);
+}
+
+// Smooth weighted round robin among the next hops that get closer. A hop's weight falls with its
+// excess cost and with its distance to the open terminals other than `slots`.
+LinkId TreeBuilder::SelectNextLink(const TreeInputs& inputs, MachineId machine,
+                                   DistanceTable::Column distances, SlotMask slots) {
+  const int distance = distances[machine];
+  std::array<LinkId, kPortCount> links;
+  std::array<int, kPortCount> costs;
+  int count = 0;
+  for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
+    const int remaining = distances[inputs.graph.GetReceiver(link)];
+    links[count] = link;
+    costs[count] = remaining + inputs.link_costs[link];
+    count += remaining < distance ? 1 : 0;
+  }
+  if (count == 1) return links[0];
+
+  const int range = ConvertHopsToCost(options_.lookahead_range);
+  int least_cost = kInfiniteCost;
+  for (int index = 0; index < count; ++index) {
+    const MachineId next = inputs.graph.GetReceiver(links[index]);
+    int lookahead = 0;
+    for (int open_index = 0; open_index < open_count_; ++open_index) {
+      const OpenTerminal& terminal = open_terminals_[open_index];
+      const int change = std::min(terminal.distances[next] - terminal.tree_distance, range);
+      lookahead += terminal.slots == slots ? 0 : change;
+    }
+    costs[index] += static_cast<int>(options_.lookahead_weight * static_cast<float>(lookahead));
+    least_cost = std::min(least_cost, costs[index]);
+  }
+
+  std::array<float, kPortCount> weights;
+  float weight_sum = 0;
+  for (int index = 0; index < count; ++index) {
+    const std::size_t excess = costs[index] - least_cost;
+    weights[index] = excess < round_robin_weights_.size() ? round_robin_weights_[excess] : 0;
+    weight_sum += weights[index];
+  }
+  // A random offset staggers the sources, whose credits all start at 0.
+  std::uint64_t offsets = random_.DrawBits();
+  float best_credit = std::numeric_limits<float>::lowest();
+  LinkId best_link = links[0];
+  for (int index = 0; index < count; ++index, offsets >>= 8U) {
+    credits_[links[index]] += weights[index] / weight_sum;
+    const float credit = credits_[links[index]] + static_cast<float>(offsets & 0xFFU) / 256;
+    if (weights[index] > 0 && credit > best_credit) {
+      best_credit = credit;
+      best_link = links[index];
+    }
+  }
+  credits_[best_link] -= 1;
+  return best_link;
+}
+
+// Spreads the traffic of a hot source over all its ports, not only those that get closer.
+LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs,
+                                     DistanceTable::Column distances) const {
+  const std::array<int, kPortCount> penalties = ComputePortPenalties(inputs.graph, batch_.source);
+  int best_cost = kInfiniteCost;
+  LinkId best_link = 0;
+  for (int port = 0; port < kPortCount; ++port) {
+    const LinkId link = MakeLinkId(batch_.source, port);
+    if (!inputs.graph.IsUsable(link)) continue;
+    const int cost =
+        inputs.link_costs[link] + distances[inputs.graph.GetReceiver(link)] + 4 * penalties[port];
+    if (cost < best_cost) {
+      best_cost = cost;
+      best_link = link;
+    }
+  }
+  return best_link;
+}
+
+// Returns a cost for each port of `machine` that grows with this batch's load on its outbound link,
+// relative to the load that the whole batch is expected to put on each of them.
+std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(const LinkGraph& graph,
+                                                              MachineId machine) const {
+  constexpr float kPriorTreeCount = 8;
+  constexpr float kMaxPenaltyHops = 1000;
+  float load_sum = 0;
+  for (int port = 0; port < kPortCount; ++port) {
+    load_sum += static_cast<float>(link_loads_[MakeLinkId(machine, port)]);
+  }
+  const float expected_load = (load_sum + kTermLoad) / graph.GetPortCapacity(machine) *
+                              (static_cast<float>(batch_.GetTokenCount()) + kPriorTreeCount) /
+                              (static_cast<float>(tree_count_) + kPriorTreeCount);
+  std::array<int, kPortCount> penalties{};
+  for (int port = 0; port < kPortCount; ++port) {
+    const LinkId link = MakeLinkId(machine, port);
+    if (!graph.IsUsable(link)) continue;
+    const float load = static_cast<float>(link_loads_[link]) / graph.GetCapacity(link);
+    penalties[port] = ConvertHopsToCost(
+        std::min(options_.port_balance_weight * load / expected_load, kMaxPenaltyHops));
+  }
+  return penalties;
+}
+
+// Drops the branches that serve no slot, counts the loads, and writes the tree in preorder.
+void TreeBuilder::EmitTree(const LinkGraph& graph, std::vector<RouteNode>& nodes) {
+  for (std::size_t index = nodes_.size() - 1; index > 0; --index) {
+    const Node& node = nodes_[index];
+    const SlotMask slots = node.subtree_slots | node.slots;
+    if (slots == 0) continue;
+    nodes_[node.parent].subtree_slots |= slots;
+    nodes_[node.parent].child_ports |= 1U << GetPort(node.inbound_link);
+    link_loads_[node.inbound_link] += dispatch_load_;
+    link_loads_[graph.GetReverseLink(node.inbound_link)] +=
+        (slots & (slots - 1)) == 0 ? kTermLoad : kSumLoad;
+  }
+  stack_.push_back(0);
+  while (!stack_.empty()) {
+    const Node& node = nodes_[stack_.back()];
+    stack_.pop_back();
+    nodes.push_back({node.child_ports, node.slots});
+    for (unsigned ports = node.child_ports; ports != 0;) {
+      const int port = static_cast<int>(std::bit_width(ports)) - 1;
+      ports ^= 1U << port;
+      stack_.push_back(node_indexes_[graph.GetReceiver(MakeLinkId(node.machine, port))]);
+    }
+  }
+}
+
+}  // namespace hulmesh

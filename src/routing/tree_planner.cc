@@ -1,0 +1,80 @@
+#include "routing/tree_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "routing/load_model.h"
+
+namespace hulmesh {
+
+TreePlanner::TreePlanner(const SourceState& state, const BatchRequest& request)
+    : BatchPlannerBase(state, request),
+      builder_(state.options, GetBatch(), GetGraph().GetMachineCount(),
+               GetDispatchLoad(state.config), ComputeSeed()) {}
+
+void TreePlanner::PlanRoutes(std::vector<Terminal>& terminals, TokenRoute& route) {
+  builder_.BuildTree(MakeTreeInputs(), terminals, route.nodes);
+}
+
+void TreePlanner::PlanBackupPath(DistanceTable::Column distances, std::vector<Port>& path) {
+  builder_.BuildPath(MakeTreeInputs(), distances, path);
+}
+
+TreeInputs TreePlanner::MakeTreeInputs() const {
+  const RoutingOptions& options = GetState().options;
+  const std::uint32_t token_count = GetBatch().GetTokenCount();
+  const auto remaining_count = static_cast<float>(token_count - GetPlannedTokenCount());
+  float depth_weight = options.depth_weight;
+  if (token_count <= kSmallBatchTokenCount) {
+    depth_weight = 0.9F;
+  } else if (remaining_count <= options.tail_fraction * static_cast<float>(token_count)) {
+    depth_weight = options.tail_depth_weight;
+  }
+  return {GetGraph(), GetLinkCosts(), GetTable(), GetHotMachines(), depth_weight};
+}
+
+AdaptivePlanner::AdaptivePlanner(const SourceState& state, const BatchRequest& request)
+    : TreePlanner(state, request) {
+  const std::uint32_t token_count = GetBatch().GetTokenCount();
+  if (token_count <= kSmallBatchTokenCount) return;
+  const std::vector<std::uint32_t> report = CountExperts();
+  const DemandEstimate demand =
+      EstimateDemand(state.config, GetGraph(), *state.placement, request.layer, token_count,
+                     std::span(report).subspan(kReportHeaderSize));
+  prices_ = ComputeFeedForwardPrices(demand, state.options);
+  const auto early_count =
+      static_cast<std::uint32_t>(state.options.early_fraction * static_cast<float>(token_count));
+  BeginRound(std::max(early_count, 1U), SelectHotMachines(demand, state.options));
+}
+
+std::vector<std::uint32_t> AdaptivePlanner::TakeReport() {
+  if (!has_guidance_) return CountExperts();
+  const std::span<const std::uint32_t> loads = GetLinkLoads();
+  reported_loads_.resize(loads.size());
+  std::vector<std::uint32_t> report(kReportHeaderSize + loads.size());
+  report[0] = GetPlannedTokenCount() - std::exchange(reported_token_count_, GetPlannedTokenCount());
+  std::ranges::transform(loads, reported_loads_, report.begin() + kReportHeaderSize, std::minus());
+  std::ranges::copy(loads, reported_loads_.begin());
+  return report;
+}
+
+void AdaptivePlanner::ApplyGuidance(ByteView bytes) {
+  Guidance guidance = AcceptGuidance(bytes);
+  has_guidance_ = true;
+  prices_.resize(guidance.link_prices.size());
+  std::ranges::transform(guidance.link_prices, prices_.begin(), [](std::uint8_t price) {
+    return static_cast<float>(price) * (1 / Guidance::kPriceStepsPerHop);
+  });
+  // The rounding offset differs between sources, so that the rounds have their nominal sizes.
+  const std::uint64_t offset = MixBits(GetBatch().source) % Guidance::kFullProgress;
+  const std::uint64_t end_token =
+      (std::uint64_t{GetBatch().GetTokenCount()} * guidance.progress + offset) /
+      Guidance::kFullProgress;
+  BeginRound(end_token, std::move(guidance.hot_machines));
+}
+
+std::vector<Cost> AdaptivePlanner::ComputeLinkCosts() const {
+  return ComputeEdgeCosts(GetState().config, GetGraph(), prices_);
+}
+
+}  // namespace hulmesh

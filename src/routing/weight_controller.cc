@@ -1,0 +1,242 @@
+#include "routing/weight_controller.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "routing/guidance.h"
+#include "routing/load_model.h"
+
+namespace hulmesh {
+namespace {
+
+// A round must put about this many records on a link at the reference load; with fewer, its
+// measurement is mostly noise.
+constexpr float kMinRoundRecordCount = 40;
+// Steps with the same demand after which a layer's prices count as converged.
+constexpr int kConvergenceStepCount = 2;
+
+// What the root has learned about one layer.
+struct LayerState {
+  std::vector<float> prices;               // Per LinkId; empty before the first large step.
+  std::vector<float> feed_forward_prices;  // The part of `prices` that the expert counts gave.
+  std::vector<float> port_loads;           // The demand for which `prices` were learned.
+  int stable_step_count = 0;
+};
+
+struct ControllerState {
+  const ClusterConfig& config;
+  RoutingOptions options;
+  std::unique_ptr<const LinkGraph> graph;
+  std::shared_ptr<const Placement> placement;
+  std::vector<LayerState> layers;
+};
+
+// Returns the largest change of a machine's load, with both demands scaled to the same total, as a
+// share of the reference load.
+float MeasureDemandChange(std::span<const float> previous_loads, const DemandEstimate& demand,
+                          float reference) {
+  const float scale = std::reduce(demand.port_loads.begin(), demand.port_loads.end()) /
+                      std::reduce(previous_loads.begin(), previous_loads.end());
+  float change = 0;
+  for (std::size_t machine = 0; machine < previous_loads.size(); ++machine) {
+    if (demand.port_loads[machine] == 0) continue;  // A dead host invalidates no other price.
+    change =
+        std::max(change, std::abs(demand.port_loads[machine] - scale * previous_loads[machine]));
+  }
+  return change / reference;
+}
+
+class PriceStepController final : public StepController {
+ public:
+  PriceStepController(ControllerState& state, int layer)
+      : state_(state), options_(state.options), layer_(layer) {}
+
+  Bytes ComputeGuidance(std::span<const std::uint32_t> summed_report) override {
+    std::vector<std::uint32_t> report(summed_report.begin(), summed_report.end());
+    report.resize(kReportHeaderSize + (round_index_ == 0 ? state_.config.expert_count
+                                                         : state_.graph->GetLinkIdCount()));
+    const auto values = std::span(report).subspan(kReportHeaderSize);
+    if (round_index_ == 0) {
+      BeginPricing(report[0], values);
+    } else {
+      ApplyRoundLoads(report[0], values);
+    }
+    ++round_index_;
+    return Encode(MakeGuidance());
+  }
+
+  [[nodiscard]] bool NeedsTelemetry() const override { return !prices_.empty(); }
+
+  void ApplyTelemetry(std::span<const LinkTelemetry> telemetry) override {
+    if (!NeedsTelemetry()) return;
+    HULMESH_CHECK(telemetry.size() == prices_.size(), "telemetry has {} entries for {} links",
+                  telemetry.size(), prices_.size());
+    std::vector<float> loads(telemetry.size());
+    const float bytes_per_unit = GetBytesPerLoadUnit(state_.config);
+    std::ranges::transform(telemetry, loads.begin(), [&](const LinkTelemetry& link) {
+      return (static_cast<float>(link.dispatch_bytes + link.combine_bytes) +
+              options_.queue_weight * static_cast<float>(link.peak_queue_bytes)) /
+             bytes_per_unit;
+    });
+    UpdatePrices(ComputeOverloads(loads), options_.step_gain, state_.layers[layer_].prices);
+  }
+
+  [[nodiscard]] std::vector<std::uint32_t> GetExpertCounts() const override {
+    return expert_counts_;
+  }
+
+ private:
+  // Sets the step's first prices and its number of rounds.
+  void BeginPricing(std::uint32_t token_count, std::span<const std::uint32_t> expert_counts) {
+    expert_counts_.assign(expert_counts.begin(), expert_counts.end());
+    token_count_ = static_cast<float>(token_count);
+    if (state_.config.policy != Policy::kAdaptive) return;
+    demand_ = EstimateDemand(state_.config, *state_.graph, *state_.placement, layer_, token_count,
+                             expert_counts);
+    const bool is_small = token_count <= kSmallBatchTokenCount * state_.config.GetMachineCount();
+    if (is_small || demand_.max_port_load == 0) return;
+
+    const float reference = GetReferenceLoad(demand_, options_);
+    hot_machines_ = SelectHotMachines(demand_, options_);
+    std::vector<float> feed_forward_prices = ComputeFeedForwardPrices(demand_, options_);
+    prices_ = feed_forward_prices;
+    LayerState& layer = state_.layers[layer_];
+    if (!layer.prices.empty() && MeasureDemandChange(layer.port_loads, demand_, reference) < 0.3F) {
+      for (std::size_t link = 0; link < prices_.size(); ++link) {
+        prices_[link] =
+            std::clamp(prices_[link] + layer.prices[link] - layer.feed_forward_prices[link], 0.0F,
+                       Guidance::kMaxPrice);
+      }
+      ++layer.stable_step_count;
+    } else {
+      layer.stable_step_count = 0;
+    }
+    layer.prices = prices_;
+    layer.feed_forward_prices = std::move(feed_forward_prices);
+    layer.port_loads = demand_.port_loads;
+
+    const bool is_port_bound = demand_.mean_link_load < 0.75F * demand_.max_port_load;
+    if (is_port_bound && layer.stable_step_count >= kConvergenceStepCount) return;
+    const float record_count =
+        reference / static_cast<float>(kTermLoad + GetDispatchLoad(state_.config));
+    round_count_ = static_cast<int>(
+        std::clamp(record_count / kMinRoundRecordCount, 1.0F, options_.max_round_count));
+    backlogs_.resize(prices_.size());
+  }
+
+  void ApplyRoundLoads(std::uint32_t token_count, std::span<const std::uint32_t> round_loads) {
+    if (token_count == 0 || backlogs_.empty()) return;
+    const float share = static_cast<float>(token_count) / token_count_;
+    std::vector<float> loads(round_loads.size());
+    std::ranges::transform(round_loads, loads.begin(),
+                           [&](std::uint32_t load) { return static_cast<float>(load) / share; });
+    const std::vector<float> overloads = ComputeOverloads(loads);
+    for (std::size_t link = 0; link < overloads.size(); ++link) {
+      backlogs_[link] += share * (overloads[link] - prices_[link] / options_.price_slope);
+    }
+    UpdatePrices(overloads, options_.round_gain, prices_);
+    state_.layers[layer_].prices = prices_;
+  }
+
+  // Returns, per LinkId, load / capacity / reference - 1 for the `loads` of a whole step.
+  [[nodiscard]] std::vector<float> ComputeOverloads(std::span<const float> loads) {
+    const LinkGraph& graph = *state_.graph;
+    demand_.mean_link_load = std::reduce(loads.begin(), loads.end()) / graph.GetTotalCapacity();
+    const float reference = GetReferenceLoad(demand_, options_);
+    std::vector<float> overloads(loads.size());
+    for (LinkId link = 0; link < loads.size(); ++link) {
+      if (!graph.IsUsable(link)) continue;
+      overloads[link] = std::min(loads[link] / (graph.GetCapacity(link) * reference) - 1, 3.0F);
+    }
+    return overloads;
+  }
+
+  // One step of a leaky integrator whose fixed point is price = price_slope * overload.
+  void UpdatePrices(std::span<const float> overloads, float gain,
+                    std::vector<float>& prices) const {
+    for (std::size_t link = 0; link < prices.size(); ++link) {
+      const float change = gain * (overloads[link] - prices[link] / options_.price_slope);
+      prices[link] = std::clamp(prices[link] + change, 0.0F, Guidance::kMaxPrice);
+    }
+  }
+
+  [[nodiscard]] Guidance MakeGuidance() const {
+    Guidance guidance{.hot_machines = hot_machines_};
+    if (round_index_ < round_count_) {
+      const float progress = options_.early_fraction + (1 - options_.early_fraction) *
+                                                           static_cast<float>(round_index_) /
+                                                           static_cast<float>(round_count_);
+      guidance.progress = static_cast<std::uint16_t>(progress * Guidance::kFullProgress);
+    }
+    for (std::size_t link = 0; link < prices_.size(); ++link) {
+      const float price =
+          prices_[link] + (backlogs_.empty() ? 0 : options_.backlog_gain * backlogs_[link]);
+      guidance.link_prices.push_back(static_cast<std::uint8_t>(
+          std::lround(std::clamp(price, 0.0F, Guidance::kMaxPrice) * Guidance::kPriceStepsPerHop)));
+    }
+    return guidance;
+  }
+
+  ControllerState& state_;
+  const RoutingOptions& options_;
+  int layer_;
+  int round_index_ = 0;
+  int round_count_ = 1;
+  float token_count_ = 0;
+  std::vector<std::uint32_t> expert_counts_;
+  DemandEstimate demand_;
+  MachineSet hot_machines_;
+  std::vector<float> prices_;    // Per LinkId; empty if the step is not priced.
+  std::vector<float> backlogs_;  // Per LinkId: overload so far, in shares of the step.
+};
+
+class PriceController final : public WeightController {
+ public:
+  PriceController(const ClusterConfig& config, const RoutingOptions& options)
+      : state_{.config = config, .options = options} {
+    state_.layers.resize(config.layer_count);
+  }
+
+  void SetView(const NetworkView& view) override {
+    state_.graph = std::make_unique<LinkGraph>(state_.config.topology, view);
+    for (LayerState& layer : state_.layers) layer.stable_step_count = 0;
+  }
+
+  void SetPlacement(std::shared_ptr<const Placement> placement) override {
+    state_.placement = std::move(placement);
+  }
+
+  std::unique_ptr<StepController> BeginStep(int layer) override {
+    HULMESH_CHECK(state_.graph && state_.placement, "controller has no view or no placement");
+    HULMESH_CHECK(layer >= 0 && layer < state_.config.layer_count,
+                  "layer={} is outside [0, layer_count={})", layer, state_.config.layer_count);
+    return std::make_unique<PriceStepController>(state_, layer);
+  }
+
+  [[nodiscard]] std::vector<float> GetLinkWeights(int layer) const override {
+    if (!state_.graph) return {};
+    const LinkGraph& graph = *state_.graph;
+    const std::vector<Cost> costs =
+        state_.config.policy == Policy::kAdaptive
+            ? ComputeEdgeCosts(state_.config, graph, state_.layers[layer].prices)
+            : MakeHopCosts(graph);
+    std::vector<float> weights(costs.size());
+    for (LinkId link = 0; link < costs.size(); ++link) {
+      if (graph.IsUsable(link)) weights[link] = static_cast<float>(costs[link]) / kHopCost;
+    }
+    return weights;
+  }
+
+ private:
+  ControllerState state_;
+};
+
+}  // namespace
+
+std::unique_ptr<WeightController> MakeWeightController(const ClusterConfig& config,
+                                                       const RoutingOptions& options) {
+  return std::make_unique<PriceController>(config, options);
+}
+
+}  // namespace hulmesh
