@@ -4,9 +4,9 @@
 #include <span>
 #include <vector>
 
-#include "routing/random_stream.h"
 #include "routing/route_table.h"
 #include "routing/routing_options.h"
+#include "routing/split_mix.h"
 
 namespace hulmesh {
 
@@ -78,7 +78,7 @@ class TreeBuilder {
   const RoutingOptions& options_;
   const BatchContext& batch_;
   int dispatch_load_;
-  RandomStream random_;
+  SplitMix random_;
   std::vector<float> round_robin_weights_;  // By excess cost.
   std::vector<float> credits_;              // Per LinkId, for smooth weighted round robin.
   std::vector<std::uint32_t> link_loads_;

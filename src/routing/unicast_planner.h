@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "routing/batch_planner_base.h"
-#include "routing/random_stream.h"
+#include "routing/split_mix.h"
 
 namespace hulmesh {
 
@@ -20,7 +20,7 @@ class UnicastPlanner final : public BatchPlannerBase {
   // Returns the next link from `machine`, which must have a distance above 0.
   LinkId SelectLink(DistanceTable::Column distances, MachineId machine);
 
-  RandomStream random_;
+  SplitMix random_;
   std::vector<std::uint32_t> use_counts_;  // Per LinkId.
 };
 

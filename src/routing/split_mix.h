@@ -7,9 +7,9 @@
 namespace hulmesh {
 
 // SplitMix64. It has one word of state, so that each batch can seed its own at no cost.
-class RandomStream {
+class SplitMix {
  public:
-  explicit RandomStream(std::uint64_t seed) : state_(MixBits(seed)) {}
+  explicit SplitMix(std::uint64_t seed) : state_(MixBits(seed)) {}
 
   std::uint64_t DrawBits() { return MixBits(state_ += 0x9E3779B97F4A7C15ULL); }
   // Returns a value in [0, limit).
