@@ -30,6 +30,17 @@ std::vector<ExpertId> ParseRow(const nlohmann::json& slots, const std::string& l
 
 }  // namespace
 
+PlacementRows ParsePlacementRows(const nlohmann::json& map, const std::string& name) {
+  Require(map.is_array() && !map.empty(), "{}: expected a non-empty list of expert ids or of rows",
+          name);
+  if (!map.front().is_array()) return {ParseRow(map, name)};
+  PlacementRows rows;
+  for (const nlohmann::json& slots : map) {
+    rows.push_back(ParseRow(slots, fmt::format("{} row {}", name, rows.size())));
+  }
+  return rows;
+}
+
 PlacementRows LoadPlacementFile(const std::filesystem::path& path) {
   std::ifstream file(path);
   Require(file.is_open(), "cannot open placement file {}: {}", path.string(), std::strerror(errno));
@@ -41,14 +52,10 @@ PlacementRows LoadPlacementFile(const std::filesystem::path& path) {
                                       path.string(), error.what()));
   }
   const auto map = document.find(kMapKey);
-  Require(map != document.end() && map->is_array() && !map->empty(),
-          "placement file {} needs a non-empty list under the key \"{}\"", path.string(), kMapKey);
-  if (!map->front().is_array()) return {ParseRow(*map, path.string())};
-  PlacementRows rows;
-  for (const nlohmann::json& slots : *map) {
-    rows.push_back(ParseRow(slots, fmt::format("{} row {}", path.string(), rows.size())));
-  }
-  return rows;
+  Require(map != document.end(),
+          "placement file {} has no key \"{}\"; `hulmesh import placement` reads other formats",
+          path.string(), kMapKey);
+  return ParsePlacementRows(*map, path.string());
 }
 
 void WritePlacementFile(const std::filesystem::path& path, const PlacementRows& rows) {
