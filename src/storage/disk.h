@@ -23,6 +23,7 @@ class Disk {
                                              std::span<std::uint8_t> output) = 0;
   // Makes the file and its directory entry survive a power loss.
   virtual void SyncFile(const std::string& name) = 0;
+  // Does nothing if the file is absent.
   virtual void RemoveFile(const std::string& name) = 0;
 };
 

@@ -68,13 +68,15 @@ class ResultStore {
                             const BackupPaths& paths) = 0;
   // Returns a value once all tokens are in a file here and confirmed by all holders in this epoch.
   [[nodiscard]] virtual std::optional<RankResult> GetConfirmedResult(const StepKey& key) const = 0;
+  // Ends an attempt whose outcome may never be passed, such as one that the root never saw.
+  virtual void AbandonResults(const StepKey& key) = 0;
   // The local client has this rank's results of `step`.
   virtual void MarkReceived(StepId step) = 0;
 
   virtual void HandleFetch(ClientId client, const FetchRequest& request) = 0;
   virtual void HandleRelease(ClientId client, const ReleaseRequest& request) = 0;
 
-  // Returns the number of stored results that this machine is known to be copying to a new holder.
+  // Returns the number of stored results that a holder of this epoch has not yet confirmed.
   [[nodiscard]] virtual std::uint32_t GetUnderReplicatedCount() const = 0;
   // Returns the value of the last SaveCheckpoint, or zeros if the disk is empty or corrupt.
   [[nodiscard]] virtual Checkpoint LoadCheckpoint() = 0;

@@ -1,0 +1,81 @@
+#include "storage/memory_disk.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kSectorBytes = 512;
+
+}  // namespace
+
+std::vector<std::string> MemoryDisk::ListFiles() {
+  std::vector<std::string> names;
+  names.reserve(files_.size());
+  for (const auto& [name, file] : files_) names.push_back(name);
+  return names;
+}
+
+void MemoryDisk::WriteFile(const std::string& name, std::uint64_t offset, ByteView data) {
+  Bytes& content = files_[name].content;
+  if (offset + data.size() > content.size()) {
+    const std::size_t added_bytes = offset + data.size() - content.size();
+    Require<IoError>(used_bytes_ + added_bytes <= capacity_bytes_,
+                     "cannot write {} bytes to {}: no space left on device", data.size(), name);
+    used_bytes_ += added_bytes;
+    content.resize(offset + data.size());
+  }
+  std::ranges::copy(data, content.data() + offset);
+  ++write_count_;
+}
+
+std::size_t MemoryDisk::ReadFile(const std::string& name, std::uint64_t offset,
+                                 std::span<std::uint8_t> output) {
+  const auto found = files_.find(name);
+  if (found == files_.end() || offset >= found->second.content.size()) return 0;
+  const Bytes& content = found->second.content;
+  const std::size_t size = std::min<std::size_t>(output.size(), content.size() - offset);
+  std::copy_n(content.data() + offset, size, output.data());
+  return size;
+}
+
+void MemoryDisk::SyncFile(const std::string& name) {
+  const auto found = files_.find(name);
+  Require<IoError>(found != files_.end(), "cannot sync {}: no such file", name);
+  found->second.synced_content = std::make_shared<const Bytes>(found->second.content);
+}
+
+void MemoryDisk::RemoveFile(const std::string& name) {
+  const auto entry = files_.extract(name);
+  if (!entry.empty()) used_bytes_ -= entry.mapped().content.size();
+}
+
+void MemoryDisk::LoseUnsyncedData(std::mt19937_64& random) {
+  for (const std::string& name : ListFiles()) {
+    File& file = files_.at(name);
+    if (!file.synced_content && random() % 2 == 0) {
+      RemoveFile(name);
+      continue;
+    }
+    Bytes synced_content = file.synced_content ? *file.synced_content : Bytes();
+    synced_content.resize(file.content.size());
+    for (std::size_t offset = 0; offset < file.content.size(); offset += kSectorBytes) {
+      if (random() % 2 == 0) continue;
+      const std::size_t size = std::min(kSectorBytes, file.content.size() - offset);
+      std::copy_n(&synced_content[offset], size, &file.content[offset]);
+    }
+    SyncFile(name);
+  }
+}
+
+void MemoryDisk::CorruptFiles(double probability, std::mt19937_64& random) {
+  for (auto& [name, file] : files_) {
+    if (file.content.empty() || !std::bernoulli_distribution(probability)(random)) continue;
+    const std::size_t bit_index = random() % (8 * file.content.size());
+    file.content[bit_index / 8] ^= 1U << (bit_index % 8);
+  }
+}
+
+}  // namespace hulmesh

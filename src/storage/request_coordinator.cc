@@ -1,0 +1,183 @@
+#include "storage/request_coordinator.h"
+
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+template <typename Message>
+void SendClientMessage(StorageHost& host, ClientId client, const Message& message) {
+  Bytes bytes;
+  AppendClientMessage(message, bytes);
+  host.SendToClient(client, bytes);
+}
+
+}  // namespace
+
+void RequestCoordinator::HandleFetch(ClientId client, const FetchRequest& request) {
+  AddRequest({client, request.request_id, {request.step, request.rank}});
+}
+
+void RequestCoordinator::HandleRelease(ClientId client, const ReleaseRequest& request) {
+  AddRequest({client, request.request_id, {.step = request.step}, /*is_release=*/true});
+}
+
+void RequestCoordinator::HandleQueryReply(MachineId sender, const QueryReply& reply) {
+  const auto found = requests_.find(reply.round_id);
+  if (found == requests_.end() || found->second.awaited_reply_count == 0) return;
+  Request& request = found->second;
+  --request.awaited_reply_count;
+  if (request.phase == Phase::kAskIfDecided) {
+    if (reply.answer == QueryAnswer::kYes) {
+      request.phase = Phase::kAwaitOutcome;
+      request.awaited_reply_count = 0;
+    } else if (request.awaited_reply_count == 0) {
+      FinishRequest(reply.round_id, FetchStatus::kUndecided);
+    }
+  } else if (request.phase == Phase::kRelease) {
+    if (request.awaited_reply_count == 0) FinishRequest(reply.round_id, FetchStatus::kOk);
+  } else {
+    if (reply.answer == QueryAnswer::kYes) request.servers.push_back(sender);
+    request.is_expired |= reply.answer == QueryAnswer::kExpired;
+    AdvanceFetch(reply.round_id);
+  }
+}
+
+void RequestCoordinator::Reset() {
+  for (auto& [round_id, request] : requests_) {
+    request = {request.client, request.client_request_id, request.id, request.is_release};
+  }
+}
+
+void RequestCoordinator::ResumeRequests() {
+  if (requests_.empty() || !context_.IsCaughtUp()) return;
+  std::vector<std::uint64_t> round_ids;
+  for (const auto& [round_id, request] : requests_) {
+    if (request.phase == Phase::kNotStarted ||
+        (request.phase == Phase::kAwaitOutcome && context_.IsDecided(request.id.step))) {
+      round_ids.push_back(round_id);
+    }
+  }
+  for (const std::uint64_t round_id : round_ids) StartRequest(round_id);
+}
+
+void RequestCoordinator::AddRequest(const Request& request) {
+  const std::uint64_t round_id = next_round_id_++;
+  requests_.emplace(round_id, request);
+  if (context_.IsCaughtUp()) StartRequest(round_id);
+}
+
+void RequestCoordinator::StartRequest(std::uint64_t round_id) {
+  const Request& request = requests_.at(round_id);
+  if (!context_.IsDecided(request.id.step)) {
+    StartRound(round_id, Phase::kAskIfDecided, QueryKind::kIsDecided, context_.members.ToVector());
+  } else if (request.is_release) {
+    StartRound(round_id, Phase::kRelease, QueryKind::kRelease, context_.members.ToVector());
+  } else if (const std::optional<FetchStatus> status = FindStatusWithoutCopy(request.id)) {
+    FinishRequest(round_id, *status);
+  } else {
+    StartRound(round_id, Phase::kAskHolders, QueryKind::kHasCopy,
+               context_.GetHolders(request.id.rank));
+  }
+}
+
+std::optional<FetchStatus> RequestCoordinator::FindStatusWithoutCopy(ResultId id) const {
+  if (id.rank >= context_.config.GetMachineCount()) return FetchStatus::kRankMissing;
+  const RetentionLedger& ledger = context_.ledger;
+  if (const Outcome* outcome = context_.host.FindOutcome(id.step)) {
+    if (!outcome->is_committed) return FetchStatus::kStepFailed;
+    const RankResult* result = outcome->FindResult(id.rank);
+    if (result == nullptr) return FetchStatus::kRankMissing;
+    if (result->token_count == 0) {
+      const bool is_expired = ledger.IsReleased(id.step) || ledger.IsPastRetentionPeriod(id.step);
+      return is_expired ? FetchStatus::kExpired : FetchStatus::kOk;
+    }
+  }
+  if (ledger.IsExpired(id)) return FetchStatus::kExpired;
+  return std::nullopt;
+}
+
+void RequestCoordinator::StartRound(std::uint64_t round_id, Phase phase, QueryKind kind,
+                                    const std::vector<MachineId>& machines) {
+  auto entry = requests_.extract(round_id);
+  entry.key() = next_round_id_++;
+  entry.mapped().phase = phase;
+  entry.mapped().awaited_reply_count = machines.size();
+  const Query query{entry.key(), kind, entry.mapped().id};
+  requests_.insert(std::move(entry));
+  for (const MachineId machine : machines) context_.SendMessage(machine, query);
+}
+
+void RequestCoordinator::AdvanceFetch(std::uint64_t round_id) {
+  const Request& request = requests_.at(round_id);
+  if (request.is_downloading) return;
+  if (request.is_expired) {
+    FinishRequest(round_id, FetchStatus::kExpired);
+  } else if (!request.servers.empty()) {
+    StartDownload(round_id);
+  } else if (request.awaited_reply_count > 0) {
+    return;
+  } else if (request.phase == Phase::kAskHolders) {
+    StartRound(round_id, Phase::kAskMembers, QueryKind::kHasCopy, context_.members.ToVector());
+  } else if (request.phase == Phase::kAskMembers) {
+    StartRound(round_id, Phase::kAskHoldersAgain, QueryKind::kHasCopy,
+               context_.GetHolders(request.id.rank));
+  } else {
+    FinishRequest(round_id, FetchStatus::kLost);
+  }
+}
+
+void RequestCoordinator::StartDownload(std::uint64_t round_id) {
+  Request& request = requests_.at(round_id);
+  const MachineId server = request.servers.back();
+  request.servers.pop_back();
+  request.is_downloading = true;
+  const auto on_result = [this, &request](const CommitRecord& commit, const TokenResult& result) {
+    SendClientMessage(context_.host, request.client,
+                      FetchRow{request.client_request_id, commit.result.token_count, result});
+  };
+  const auto on_finish = [this, &request, round_id](const CommitRecord* commit) {
+    request.is_downloading = false;
+    if (commit != nullptr) {
+      FinishRequest(round_id, FetchStatus::kOk, commit->result);
+    } else {
+      AdvanceFetch(round_id);
+    }
+  };
+  transfer_.StartDownload(server, request.id, {on_result, on_finish});
+}
+
+void RequestCoordinator::FinishRequest(std::uint64_t round_id, FetchStatus status,
+                                       const RankResult& result) {
+  const auto entry = requests_.extract(round_id);
+  const Request& request = entry.mapped();
+  if (!request.is_release) {
+    SendClientMessage(
+        context_.host, request.client,
+        FetchReply{request.client_request_id, status, result.token_count, result.digest});
+    return;
+  }
+  RequestReply reply{.request_id = request.client_request_id};
+  if (status == FetchStatus::kUndecided) {
+    reply.error = fmt::format("step={} cannot be released: it has no outcome yet", request.id.step);
+  }
+  SendClientMessage(context_.host, request.client, reply);
+}
+
+void HandleQuery(StoreContext& context, MachineId sender, const Query& query) {
+  QueryReply reply{.round_id = query.round_id, .answer = QueryAnswer::kYes};
+  if (query.kind == QueryKind::kIsDecided) {
+    if (!context.IsDecided(query.id.step)) reply.answer = QueryAnswer::kNo;
+  } else if (query.kind == QueryKind::kRelease) {
+    context.ledger.AddReleasedStep(query.id.step);
+    context.ledger.Save(context.config.fsync);
+    context.catalog.DropExpired(context.ledger);
+  } else if (context.ledger.IsExpired(query.id)) {
+    reply.answer = QueryAnswer::kExpired;
+  } else if (context.catalog.FindCommitted(query.id) == nullptr) {
+    reply.answer = QueryAnswer::kNo;
+  }
+  context.SendMessage(sender, reply);
+}
+
+}  // namespace hulmesh
