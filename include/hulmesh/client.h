@@ -53,10 +53,11 @@ class PendingStep {
   PendingStep& operator=(PendingStep&& other) noexcept;
   ~PendingStep();
 
-  [[nodiscard]] StepTicket GetTicket() const;
+  [[nodiscard]] StepTicket GetTicket() const { return ticket_; }
   // Returns whether Wait would return or throw at once, after waiting for at most `timeout`.
   [[nodiscard]] bool WaitFor(Timeout timeout) const;
   // Waits for the step, at most until its timeout. Returns and throws as Client::Exchange does.
+  // Can be called once.
   StepResult Wait();
   // Completes the step with OutcomeUnknown unless it has completed. Afterwards the client no longer
   // uses the caller's memory.
@@ -69,6 +70,7 @@ class PendingStep {
 
   internal::ClientCore* core_;
   std::shared_ptr<internal::ClientStep> step_;
+  StepTicket ticket_;
 };
 
 // A two-call step between Dispatch and Combine. Must not outlive its Client. Destroying it without
@@ -97,7 +99,7 @@ class Client {
  public:
   // Connects to the cluster of `state_directory`. Succeeds although some of the ranks are dead.
   // Throws InvalidArgument, or Unavailable if all of them are.
-  explicit Client(const std::filesystem::path& state_directory, ClientOptions options = {});
+  explicit Client(const std::filesystem::path& state_directory, const ClientOptions& options = {});
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   ~Client();
@@ -108,7 +110,7 @@ class Client {
   // Sends each token to its experts and returns, per token, with both roundings to nearest even,
   //   bf16(exact sum over the slots of bf16(weight * expert output)).
   // A rank of the client without a batch submits no tokens. Throws StepFailed, OutcomeUnknown,
-  // TokensRefused, ExpertFailed or ResultLost. An invalid argument throws InvalidArgument and
+  // TokensRefused or ResultLost. An invalid argument throws InvalidArgument and
   // fails the step for the other clients of the group.
   StepResult Exchange(std::span<const TokenBatch> batches, const StepOptions& options = {});
   // Starts an Exchange and returns at once. A step beyond the cluster's window waits its turn.
@@ -129,7 +131,8 @@ class Client {
 
   // Blocks until `duration` has passed (by default, forever) or StopServing is called, and returns
   // whether StopServing was called. Experts are served in the background with or without this
-  // call. Throws ExpertFailed once for each failure since the last report.
+  // call. Throws ExpertFailed if the expert function has thrown since the last report, which is
+  // either this exception or the message of a TokensRefused.
   bool Serve(std::optional<Timeout> duration = {});
   // Makes all current and later calls of Serve return.
   void StopServing();

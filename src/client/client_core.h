@@ -1,0 +1,53 @@
+#pragma once
+
+#include "client/cluster_requests.h"
+#include "client/connection_pool.h"
+#include "client/expert_service.h"
+#include "client/step_coordinator.h"
+
+namespace hulmesh::internal {
+
+// Creates the parts of a Client, connects them, and stops them in a safe order.
+class ClientCore final : private ConnectionListener {
+ public:
+  ClientCore(const StateDirectory& state_directory, const ClientOptions& options);
+  ~ClientCore() override;
+
+  // Validates and queues a step. After a validation error it queues a rejection and throws.
+  [[nodiscard]] std::shared_ptr<ClientStep> SubmitStep(std::span<const TokenBatch> batches,
+                                                       const StepOptions& options,
+                                                       bool is_two_call);
+  void RejectStep(const std::string& reason, const StepOptions& options);
+  [[nodiscard]] RequestLimits MakeLimits(std::optional<Timeout> timeout) const {
+    return {MakeDeadline(timeout.value_or(default_timeout_))};
+  }
+
+  [[nodiscard]] const GroupDescription& GetGroup() const { return group_; }
+  [[nodiscard]] ConnectionPool& GetConnections() { return connections_; }
+  [[nodiscard]] ClusterRequests& GetRequests() { return requests_; }
+  [[nodiscard]] OutputPool& GetOutputPool() { return *output_pool_; }
+  [[nodiscard]] ExpertService& GetExperts() { return experts_; }
+  [[nodiscard]] StepCoordinator& GetCoordinator() { return coordinator_; }
+
+ private:
+  void HandleStateChange() override { coordinator_.HandleStateChange(); }
+  void HandleOutcomeNotice(std::size_t rank_index, ByteView body) override {
+    coordinator_.HandleOutcomeNotice(rank_index, body);
+  }
+  void HandleExpertRequests(std::size_t rank_index, RequestBuffer requests) override {
+    experts_.AddRequests(rank_index, std::move(requests));
+  }
+
+  [[nodiscard]] std::shared_ptr<ClientStep> CreateStep(Timeout timeout) const;
+  void AssignBatches(const std::vector<TokenBatch>& batches, ClientStep& step);
+
+  const Timeout default_timeout_;
+  const GroupDescription group_;
+  const std::shared_ptr<OutputPool> output_pool_ = std::make_shared<OutputPool>();
+  ClusterRequests requests_;
+  ConnectionPool connections_;
+  ExpertService experts_;
+  StepCoordinator coordinator_;
+};
+
+}  // namespace hulmesh::internal

@@ -1,0 +1,198 @@
+#include "client/cluster_requests.h"
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "client/result_assembler.h"
+#include "client/status_query.h"
+
+namespace hulmesh::internal {
+namespace {
+
+constexpr auto kRetryInterval = std::chrono::milliseconds(20);
+constexpr Timeout kIdleTimeout{1};
+// A fetch crosses links that may be slow and busy with steps. The timeout doubles with each node.
+constexpr Timeout kFirstFetchIdleTimeout{2};
+// A node may lag behind the one that announced an outcome, or be between two epochs.
+constexpr Timeout kFetchRetryPeriod{0.5};
+
+[[noreturn]] void ThrowFetchError(FetchStatus status, StepId step, MachineId rank) {
+  switch (status) {
+    case FetchStatus::kUndecided:
+      throw InvalidArgument(fmt::format("step {} has no outcome yet", step));
+    case FetchStatus::kStepFailed:
+      throw StepFailed(fmt::format("step {} failed and has no results", step), step);
+    case FetchStatus::kRankMissing:
+      throw RankLost(fmt::format("step {} does not include rank {}", step, rank));
+    case FetchStatus::kExpired:
+      throw ResultExpired(
+          fmt::format("the results of rank {} in step {} have expired", rank, step));
+    case FetchStatus::kLost:
+      throw ResultLost(
+          fmt::format("no live machine has the results of rank {} in step {}", rank, step));
+    default:
+      throw CorruptData(fmt::format("unexpected fetch status={}", static_cast<int>(status)));
+  }
+}
+
+}  // namespace
+
+std::uint64_t GenerateGroupId() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+void SleepBeforeRetry(const RequestLimits& limits) {
+  std::this_thread::sleep_for(std::min(GetRemainingTime(limits.deadline), kRetryInterval));
+}
+
+ClusterRequests::ClusterRequests(StateDirectory state_directory)
+    : state_directory_(std::move(state_directory)),
+      machines_(ListLocalMachines(state_directory_)) {}
+
+NodeSession ClusterRequests::OpenSession(std::uint64_t group, const RequestLimits& limits) {
+  std::vector<MachineId> machines = machines_;
+  const auto first = std::lower_bound(machines.begin(), machines.end(), first_machine_.load());
+  std::rotate(machines.begin(), first, machines.end());
+  NodeSession session(state_directory_, machines, group, limits);
+  first_machine_ = session.GetMachine();
+  return session;
+}
+
+void ClusterRequests::RepeatAttempts(const char* description, const RequestLimits& limits,
+                                     const std::function<bool(NodeSession&)>& attempt) {
+  while (true) {
+    NodeSession session = OpenSession(request_group_, limits);
+    if (attempt(session)) return;
+    first_machine_ = session.GetMachine() + 1;
+    SleepBeforeRetry(limits);
+    Require<Unavailable>(!limits.IsExpired(), "timeout while waiting for {} from machine {}",
+                         description, session.GetMachine());
+  }
+}
+
+template <typename Reply, typename Request>
+Reply ClusterRequests::SendRequest(const Request& request, const char* description,
+                                   Timeout idle_timeout, const RequestLimits& limits) {
+  Reply reply;
+  RepeatAttempts(description, limits, [&](NodeSession& session) {
+    const Timeout timeout = std::exchange(idle_timeout, 2 * idle_timeout);
+    return session.SendRequest(EncodeClientMessage(request), timeout, [&](const auto& message) {
+      if (message.type == Reply::kType) reply = Decode<Reply>(message.body);
+      return message.type == Reply::kType;
+    });
+  });
+  return reply;
+}
+
+ClusterStatus ClusterRequests::GetStatus(const RequestLimits& limits) {
+  return SendRequest<StatusReply>(StatusRequest{}, "the status", kIdleTimeout, limits).status;
+}
+
+PlacementRows ClusterRequests::GetPlacement(const RequestLimits& limits) {
+  return SendRequest<PlacementReply>(PlacementRequest{}, "the placement", kIdleTimeout, limits)
+      .rows;
+}
+
+void ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits) {
+  // Workers may take long to load their experts, so silence is no reason to ask again.
+  const auto reply = SendRequest<RequestReply>(ApplyPlacementRequest{.rows = rows},
+                                               "the new placement", kMaxTimeout, limits);
+  Require<Error>(reply.error.empty(), "the placement was not installed: {}", reply.error);
+}
+
+void ClusterRequests::Release(StepId step, const RequestLimits& limits) {
+  const auto reply =
+      SendRequest<RequestReply>(ReleaseRequest{.step = step}, "the release", kIdleTimeout, limits);
+  Require<Error>(reply.error.empty(), "step {} was not released: {}", step, reply.error);
+}
+
+std::uint32_t ClusterRequests::GetNextSequence(std::uint64_t group, const RequestLimits& limits) {
+  return OpenSession(group, limits).GetWelcome().next_sequence;
+}
+
+Outcome ClusterRequests::QueryOutcome(const StepTicket& ticket, const RequestLimits& limits) {
+  const StepKey key{.group = ticket.group, .sequence = ticket.sequence};
+  const Bytes query = EncodeClientMessage(OutcomeQuery{key, ticket.earliest_step});
+  Outcome outcome;
+  const auto handle_message = [&](const ClientMessageView& message) {
+    Require<ResultExpired>(message.type != ClientMessageType::kOutcomeExpired,
+                           "the outcome of call {} is older than the cluster's history",
+                           ticket.sequence);
+    if (message.type != ClientMessageType::kOutcomeNotice) return false;
+    outcome = Decode<OutcomeNotice>(message.body).outcome;
+    return outcome.key == key;
+  };
+  while (true) {
+    try {
+      RepeatAttempts("the outcome", limits, [&](NodeSession& session) {
+        return session.SendRequest(query, kIdleTimeout, handle_message);
+      });
+      return outcome;
+    } catch (const Unavailable&) {
+      if (limits.IsExpired()) throw;
+      SleepBeforeRetry(limits);
+    }
+  }
+}
+
+RankOutput ClusterRequests::Fetch(StepId step, MachineId rank, const RankResult* expected,
+                                  int hidden_size, OutputPool& pool, const RequestLimits& limits) {
+  const Bytes request = EncodeClientMessage(FetchRequest{.step = step, .rank = rank});
+  const TimePoint retry_deadline = std::min(MakeDeadline(kFetchRetryPeriod), limits.deadline);
+  Timeout idle_timeout = kFirstFetchIdleTimeout;
+  RankOutput output;
+  first_machine_ = rank;  // Its own machine answers without using a link.
+  RepeatAttempts("the stored results", limits, [&](NodeSession& session) {
+    std::optional<ResultAssembler> rows;
+    const auto get_rows = [&](std::size_t token_count) -> ResultAssembler& {
+      if (rows) return *rows;
+      Require<CorruptData>(token_count <= kMaxBatchTokenCount, "fetched token_count={} exceeds {}",
+                           token_count, kMaxBatchTokenCount);
+      const std::size_t element_count = token_count * hidden_size;
+      const auto storage = pool.Allocate(2 * element_count);
+      const std::span elements(static_cast<std::uint16_t*>(storage.get()), element_count);
+      return rows.emplace(rank, hidden_size, elements, storage);
+    };
+    FetchReply reply;
+    const bool has_reply = session.SendRequest(request, idle_timeout, [&](const auto& message) {
+      if (message.type == ClientMessageType::kFetchRow) {
+        const auto row = Decode<FetchRow>(message.body);
+        get_rows(row.token_count).AddRow(row.result);
+      }
+      if (message.type != ClientMessageType::kFetchReply) return false;
+      reply = Decode<FetchReply>(message.body);
+      return true;
+    });
+    if (!has_reply) {
+      idle_timeout *= 2;
+      return false;
+    }
+    if (reply.status != FetchStatus::kOk) {
+      const bool is_undecided = reply.status == FetchStatus::kUndecided;
+      if (is_undecided && expected != nullptr) return false;
+      const bool may_be_transient = is_undecided || reply.status == FetchStatus::kLost;
+      if (may_be_transient && Clock::now() + 2 * kRetryInterval < retry_deadline) return false;
+      ThrowFetchError(reply.status, step, rank);
+    }
+    ResultAssembler& fetched = get_rows(reply.token_count);
+    if (!fetched.Matches(reply.token_count,
+                         expected != nullptr ? expected->digest : reply.digest)) {
+      return false;
+    }
+    output = fetched.TakeOutput();
+    return true;
+  });
+  return output;
+}
+
+}  // namespace hulmesh::internal
+
+namespace hulmesh {
+
+ClusterStatus QueryClusterStatus(const std::filesystem::path& state_directory, Timeout timeout) {
+  return internal::ClusterRequests(state_directory).GetStatus({internal::MakeDeadline(timeout)});
+}
+
+}  // namespace hulmesh

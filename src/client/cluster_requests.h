@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "client/node_session.h"
+#include "client/output_pool.h"
+
+namespace hulmesh::internal {
+
+[[nodiscard]] std::uint64_t GenerateGroupId();
+
+// The requests that any node of this host can answer. Each one moves on to another node if its node
+// dies or stalls, and throws Unavailable when its limits expire. Thread-safe.
+class ClusterRequests {
+ public:
+  explicit ClusterRequests(StateDirectory state_directory);
+
+  [[nodiscard]] ClusterStatus GetStatus(const RequestLimits& limits);
+  [[nodiscard]] PlacementRows GetPlacement(const RequestLimits& limits);
+  void ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits);
+  void Release(StepId step, const RequestLimits& limits);
+  // Returns the sequence after the latest step of `group` that a node knows. Has no side effect.
+  [[nodiscard]] std::uint32_t GetNextSequence(std::uint64_t group, const RequestLimits& limits);
+  // Waits for the outcome, also while no node is running. Throws ResultExpired.
+  [[nodiscard]] Outcome QueryOutcome(const StepTicket& ticket, const RequestLimits& limits);
+  // Throws as Client::Fetch does. If `expected` is not null, the step is known to be committed with
+  // that result.
+  [[nodiscard]] RankOutput Fetch(StepId step, MachineId rank, const RankResult* expected,
+                                 int hidden_size, OutputPool& pool, const RequestLimits& limits);
+
+ private:
+  [[nodiscard]] NodeSession OpenSession(std::uint64_t group, const RequestLimits& limits);
+  // Calls `attempt` with one node after another until it returns true.
+  void RepeatAttempts(const char* description, const RequestLimits& limits,
+                      const std::function<bool(NodeSession& session)>& attempt);
+  template <typename Reply, typename Request>
+  Reply SendRequest(const Request& request, const char* description, Timeout idle_timeout,
+                    const RequestLimits& limits);
+
+  const StateDirectory state_directory_;
+  const std::vector<MachineId> machines_;
+  const std::uint64_t request_group_ = GenerateGroupId();  // Submits no step.
+  std::atomic<MachineId> first_machine_ = 0;               // Where the search for a node starts.
+};
+
+// Sleeps for the interval between two attempts, unless `limits` expire earlier.
+void SleepBeforeRetry(const RequestLimits& limits);
+
+}  // namespace hulmesh::internal

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "client/connection_pool.h"
+
+namespace hulmesh::internal {
+
+// Answers ExpertRequests and PreparePlacements with the caller's functions, on its own threads. A
+// thread takes all requests that wait for a rank, so batches grow when the experts are slow.
+// Thread-safe.
+class ExpertService {
+ public:
+  // `group` and `connections` must outlive the service.
+  ExpertService(const GroupDescription& group, const ClientOptions& options,
+                ConnectionPool& connections);
+
+  void AddRequests(std::size_t rank_index, RequestBuffer requests);
+  // Implements Client::Serve.
+  bool WaitForFailure(TimePoint deadline);
+  void StopWaiting();
+  // Returns the first failure since the last report, or an empty string.
+  [[nodiscard]] std::string TakeFailure();
+
+ private:
+  struct Workspace;
+
+  void RunWorker(const std::stop_token& stop);
+  void ProcessRequests(std::size_t rank_index, const std::vector<RequestBuffer>& buffers,
+                       Workspace& workspace);
+  void RunExperts(int rank, Workspace& workspace);
+  [[nodiscard]] bool RunExpert(const ExpertBatch& batch);
+  [[nodiscard]] PlacementPrepared PrepareExperts(int rank, const PreparePlacement& request) const;
+
+  const GroupDescription& group_;
+  const ExpertFunction expert_function_;
+  const PlacementCallback placement_callback_;
+  ConnectionPool& connections_;
+
+  std::mutex mutex_;
+  std::condition_variable_any has_requests_;
+  std::vector<std::deque<RequestBuffer>> requests_;  // Per rank.
+  std::deque<std::size_t> waiting_ranks_;            // The indexes of the nonempty queues.
+  std::condition_variable has_failure_;
+  std::string failure_;
+  bool is_waiting_stopped_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace hulmesh::internal

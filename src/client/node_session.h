@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "client/deadline.h"
+#include "client/message_stream.h"
+#include "io/state_directory.h"
+
+namespace hulmesh::internal {
+
+struct RequestLimits {
+  TimePoint deadline;
+  std::stop_token stop;
+
+  [[nodiscard]] bool IsExpired() const { return stop.stop_requested() || Clock::now() >= deadline; }
+};
+
+// A blocking connection for requests that any node can answer. Not thread-safe.
+class NodeSession {
+ public:
+  // Returns true for the last message of a reply.
+  using ReplyHandler = std::function<bool(const ClientMessageView& message)>;
+
+  // Connects to the first node that sends a Welcome for `group`. It tries `machines` in order,
+  // without waiting long for any one. Throws Unavailable when none is running or `limits` expire.
+  NodeSession(const StateDirectory& state_directory, std::span<const MachineId> machines,
+              std::uint64_t group, RequestLimits limits);
+
+  [[nodiscard]] MachineId GetMachine() const { return candidate_.machine; }
+  [[nodiscard]] const Welcome& GetWelcome() const { return welcome_; }
+  // Sends `request` and passes the answers to `handler`. Returns false if the connection closes,
+  // nothing arrives for `idle_timeout`, or the limits expire.
+  [[nodiscard]] bool SendRequest(const Bytes& request, Timeout idle_timeout,
+                                 const ReplyHandler& handler);
+
+ private:
+  struct Candidate {
+    MachineId machine = kNoMachine;
+    std::optional<MessageStream> stream;
+  };
+
+  // Returns whether one of `candidates` was welcomed. Removes those that have closed.
+  bool ReceiveWelcome(std::vector<Candidate>& candidates, std::string& fatal_error);
+
+  RequestLimits limits_;
+  Candidate candidate_;
+  Welcome welcome_;
+  Bytes buffer_;
+};
+
+}  // namespace hulmesh::internal

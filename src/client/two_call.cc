@@ -1,0 +1,155 @@
+#include "client/two_call.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "client/batch_validation.h"
+
+namespace hulmesh::internal {
+namespace {
+
+constexpr Timeout kMembershipCheckInterval{0.2};
+constexpr Timeout kMembershipCheckTimeout{2};
+constexpr std::size_t kReplyBatchBytes = 128 << 10;
+
+void WaitForBarrier(ClientCore& core, const ClientStep& step) {
+  ConnectionPool& connections = core.GetConnections();
+  MachineSet members = core.GetGroup().world;
+  bool has_complete_rank = false;
+  const auto is_finished = [&] {
+    bool has_waiting_rank = false;
+    for (std::size_t index = 0; index < connections.GetSize(); ++index) {
+      const auto rank = static_cast<MachineId>(core.GetGroup().ranks[index]);
+      if (connections[index].IsDispatchComplete(step)) {
+        has_complete_rank = true;
+      } else if (connections[index].IsReady() && members.Contains(rank)) {
+        has_waiting_rank = true;
+      }
+      if (has_complete_rank && has_waiting_rank) return false;
+    }
+    return has_complete_rank && !has_waiting_rank;
+  };
+  while (!core.GetCoordinator().WaitForDecision(step, MakeDeadline(kMembershipCheckInterval),
+                                                is_finished) &&
+         !is_finished()) {
+    // The barrier has passed without some connected ranks. They are late, or paused and evicted.
+    if (!has_complete_rank) continue;
+    try {
+      const TimePoint deadline = std::min(step.deadline, MakeDeadline(kMembershipCheckTimeout));
+      members = core.GetRequests().GetStatus({deadline}).members;
+    } catch (const Unavailable&) {
+      // The step's timeout ends the wait if this persists.
+    }
+  }
+}
+
+ReceivedTokens DecodeRequests(const ClusterSettings& settings, ByteView messages,
+                              std::vector<std::uint64_t>& request_ids) {
+  std::vector<ExpertRequest> requests;
+  while (const auto message = TakeClientMessage(messages)) {
+    requests.push_back(Decode<ExpertRequest>(message->body));
+  }
+  std::sort(requests.begin(), requests.end(), [](const auto& left, const auto& right) {
+    return std::tie(left.source, left.token_index, left.request_id) <
+           std::tie(right.source, right.token_index, right.request_id);
+  });
+  const std::size_t top_k = settings.top_k;
+  ReceivedTokens tokens{.row_count = requests.size()};
+  tokens.rows.reserve(requests.size() * settings.row_bytes);
+  tokens.expert_ids.assign(requests.size() * top_k, kNoExpert);
+  tokens.weights.resize(requests.size() * top_k);
+  for (std::size_t row = 0; row < requests.size(); ++row) {
+    const ExpertRequest& request = requests[row];
+    const auto bytes = std::as_bytes(request.row);
+    request_ids.push_back(request.request_id);
+    tokens.rows.insert(tokens.rows.end(), bytes.data(), bytes.data() + bytes.size());
+    tokens.source_ranks.push_back(request.source);
+    tokens.token_indexes.push_back(static_cast<std::int32_t>(request.token_index));
+    for (const SlotAssignment& slot : request.slots) {
+      tokens.expert_ids[row * top_k + slot.slot] = slot.expert;
+      tokens.weights[row * top_k + slot.slot] = slot.weight;
+    }
+  }
+  return tokens;
+}
+
+std::size_t CountSlots(std::span<const std::int32_t> expert_ids) {
+  return expert_ids.size() - std::count(expert_ids.begin(), expert_ids.end(), kNoExpert);
+}
+
+// Sends one reply per open request, with the terms that `get_terms` returns for its row.
+template <typename GetTerms>
+void SendReplies(RankConnection& connection, OpenRequests requests, GetTerms get_terms) {
+  Bytes replies;
+  for (std::size_t row = 0; row < requests.request_ids.size(); ++row) {
+    if (replies.empty()) replies.reserve(kReplyBatchBytes * 5 / 4);
+    AppendClientMessage(ExpertReply{requests.request_ids[row], get_terms(row)}, replies);
+    if (replies.size() >= kReplyBatchBytes || row + 1 == requests.request_ids.size()) {
+      connection.SendReplies(requests.connection_generation, std::exchange(replies, {}));
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<ReceivedTokens> ReceiveDispatch(ClientCore& core, ClientStep& step) {
+  WaitForBarrier(core, step);
+  const GroupDescription& group = core.GetGroup();
+  std::vector<ReceivedTokens> received;
+  step.open_requests.resize(group.ranks.size());
+  for (std::size_t index = 0; index < group.ranks.size(); ++index) {
+    const RequestBuffer buffer = core.GetConnections()[index].CollectDispatch(step);
+    OpenRequests& requests = step.open_requests[index];
+    requests.connection_generation = buffer.connection_generation;
+    received.push_back(DecodeRequests(group.settings, buffer.messages, requests.request_ids));
+    received.back().rank = group.ranks[index];
+  }
+  return received;
+}
+
+void SendTerms(ClientCore& core, ClientStep& step, const std::vector<ReceivedTokens>& received,
+               std::span<const ExpertTerms> terms) {
+  const GroupDescription& group = core.GetGroup();
+  const std::size_t term_bytes = std::size_t{2} * group.settings.hidden_size;
+  const std::size_t top_k = group.settings.top_k;
+  std::vector<ByteView> rank_terms(received.size());
+  for (const ExpertTerms& entry : terms) {
+    ByteView& bytes = rank_terms[FindRankIndex(group.ranks, entry.rank)];
+    Require(bytes.empty(), "rank {} has more than one entry in terms", entry.rank);
+    bytes = {reinterpret_cast<const std::uint8_t*>(entry.terms.data()), entry.terms.size_bytes()};
+  }
+  for (std::size_t index = 0; index < received.size(); ++index) {
+    const ReceivedTokens& tokens = received[index];
+    const std::size_t byte_count = rank_terms[index].size();
+    const std::size_t slot_count = CountSlots(tokens.expert_ids);
+    Require(
+        byte_count == tokens.row_count * term_bytes || byte_count == slot_count * term_bytes,
+        "rank {}: terms has {} rows of hidden_size={}; expected {} (one per received row) or {} "
+        "(one per slot)",
+        tokens.rank, static_cast<double>(byte_count) / static_cast<double>(term_bytes),
+        group.settings.hidden_size, tokens.row_count, slot_count);
+  }
+  step.is_combined = true;
+  for (std::size_t index = 0; index < received.size(); ++index) {
+    const std::span expert_ids = received[index].expert_ids;
+    const bool has_term_per_row =
+        rank_terms[index].size() == received[index].row_count * term_bytes;
+    Reader reader(rank_terms[index]);
+    SendReplies(core.GetConnections()[index], std::exchange(step.open_requests[index], {}),
+                [&](std::size_t row) {
+                  const std::size_t term_count =
+                      has_term_per_row ? 1 : CountSlots(expert_ids.subspan(row * top_k, top_k));
+                  return reader.TakeBytes(term_count * term_bytes);
+                });
+  }
+}
+
+void RefuseRequests(ClientCore& core, ClientStep& step) {
+  step.is_combined = true;
+  for (std::size_t index = 0; index < step.open_requests.size(); ++index) {
+    SendReplies(core.GetConnections()[index], std::exchange(step.open_requests[index], {}),
+                [](std::size_t /*row*/) { return ByteView(); });
+  }
+}
+
+}  // namespace hulmesh::internal
