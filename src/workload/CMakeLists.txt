@@ -1,1 +1,2 @@
-hulmesh_add_module(workload DEPENDS hulmesh_numeric hulmesh_routing hulmesh_topology Threads::Threads)
+hulmesh_add_module(workload DEPENDS hulmesh_cluster hulmesh_io hulmesh_numeric hulmesh_routing
+                                    Threads::Threads)

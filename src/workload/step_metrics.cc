@@ -1,16 +1,9 @@
 #include "workload/step_metrics.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace hulmesh {
 namespace {
-
-constexpr double kUndefined = std::numeric_limits<double>::quiet_NaN();
-
-double Divide(double dividend, double divisor) {
-  return divisor > 0 ? dividend / divisor : kUndefined;
-}
 
 std::size_t CountRoutedTokens(const MachineSet& members, const StepTokens& tokens) {
   std::size_t count = 0;
@@ -48,10 +41,11 @@ StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& pla
     metrics.total_link_bytes += bytes;
     live_link_count += is_live ? 1 : 0;
   }
-  metrics.dispatch_ratio = Divide(dispatch_load, metrics.switch_loads.dispatch);
-  metrics.combine_ratio = Divide(combine_load, metrics.switch_loads.combine);
+  metrics.dispatch_ratio = DivideOrNan(dispatch_load, metrics.switch_loads.dispatch);
+  metrics.combine_ratio = DivideOrNan(combine_load, metrics.switch_loads.combine);
   metrics.load_ratio = std::max(metrics.dispatch_ratio, metrics.combine_ratio);
-  metrics.overlapped_ratio = Divide(metrics.busiest_link_load, metrics.switch_loads.overlapped);
+  metrics.overlapped_ratio =
+      DivideOrNan(metrics.busiest_link_load, metrics.switch_loads.overlapped);
   metrics.bound = metrics.switch_loads.overlapped > 0
                       ? ComputeTorusBound(config, placement, view, tokens, metrics.switch_loads)
                       : TorusBound{.ratio = kUndefined};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "topology/cluster_config.h"
@@ -12,6 +13,12 @@ namespace hulmesh {
 
 // The largest load ratio that Hulmesh promises on skewed traffic.
 inline constexpr double kPromisedLoadRatio = 1.2;
+
+inline constexpr double kUndefined = std::numeric_limits<double>::quiet_NaN();
+
+[[nodiscard]] inline double DivideOrNan(double dividend, double divisor) {
+  return divisor > 0 ? dividend / divisor : kUndefined;
+}
 
 // The bytes that one step wrote to each LinkId.
 struct LinkTraffic {

@@ -1,0 +1,110 @@
+#include "workload/fault_schedule.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "base/check.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::array<std::string_view, 3> kMomentNames{"dispatch", "combine", "commit"};
+
+}  // namespace
+
+ScheduledFault ParseScheduledFault(std::string_view text) {
+  FaultFields fields = SplitFaultFields(text);
+  ScheduledFault scheduled;
+  const auto step = fields.extract("step");
+  Require(!step.empty(), "--fault {} needs step=N", text);
+  const std::string& digits = step.mapped();
+  const auto result = std::from_chars(digits.data(), digits.data() + digits.size(), scheduled.step);
+  Require(result.ec == std::errc{} && result.ptr == digits.data() + digits.size(),
+          "--fault has step={}; expected a non-negative integer", digits);
+  if (const auto moment = fields.extract("at")) {
+    const auto* const found = std::ranges::find(kMomentNames, moment.mapped());
+    Require(found != kMomentNames.end(), "--fault has at={}; expected dispatch, combine or commit",
+            moment.mapped());
+    scheduled.moment = static_cast<FaultMoment>(found - kMomentNames.begin());
+  }
+  scheduled.fault = ParseFault(fields);
+  return scheduled;
+}
+
+std::string FormatScheduledFault(const ScheduledFault& fault) {
+  return fmt::format("step={},{},at={}", fault.step, FormatFault(fault.fault),
+                     FormatFaultMoment(fault.moment));
+}
+
+std::string_view FormatFaultMoment(FaultMoment moment) {
+  return kMomentNames[static_cast<std::size_t>(moment)];
+}
+
+FaultState::FaultState(const Topology& topology)
+    : topology_(&topology), link_fractions_(MakeHealthyView(topology).link_capacities) {}
+
+void FaultState::ApplyFault(const Fault& fault) {
+  if (fault.etcd_member) return;
+  const auto set_fraction = [&](double fraction) {
+    const LinkId link = MakeLinkId(fault.machine, fault.port);
+    link_fractions_[link] = static_cast<float>(fraction);
+    if (!fault.is_one_way) link_fractions_[topology_->GetReverseLink(link)] = link_fractions_[link];
+  };
+  switch (fault.kind) {
+    case FaultKind::kKill:
+      return killed_machines_.Insert(fault.machine);
+    case FaultKind::kPause:
+      return paused_machines_.Insert(fault.machine);
+    case FaultKind::kResume:
+      return paused_machines_.Erase(fault.machine);
+    case FaultKind::kRestart:
+      killed_machines_.Erase(fault.machine);
+      return paused_machines_.Erase(fault.machine);
+    case FaultKind::kSlowLink:
+      return set_fraction(fault.fraction);
+    case FaultKind::kCutLink:
+      return set_fraction(0);
+    case FaultKind::kRestoreLink:
+      return set_fraction(1);
+  }
+}
+
+bool FaultState::IsLinkUsable(LinkId link) const {
+  return link_fractions_[link] > 0 && link_fractions_[topology_->GetReverseLink(link)] > 0;
+}
+
+std::vector<MachineId> FaultState::FindComponent(MachineId start, MachineSet& visited) const {
+  if (visited.Contains(start)) return {};
+  std::vector<MachineId> component{start};
+  visited.Insert(start);
+  for (std::size_t index = 0; index < component.size(); ++index) {
+    for (int port = 0; port < kPortCount; ++port) {
+      const LinkId link = MakeLinkId(component[index], port);
+      const MachineId neighbor = topology_->GetEndpoint(link).machine;
+      if (!IsLinkUsable(link) || visited.Contains(neighbor)) continue;
+      visited.Insert(neighbor);
+      component.push_back(neighbor);
+    }
+  }
+  return component;
+}
+
+NetworkView FaultState::ComputeView() const {
+  MachineSet visited = killed_machines_ | paused_machines_;
+  std::vector<MachineId> largest;
+  for (int machine = 0; machine < topology_->GetMachineCount(); ++machine) {
+    std::vector<MachineId> component = FindComponent(machine, visited);
+    if (component.size() > largest.size()) largest = std::move(component);
+  }
+  NetworkView view{.members = MachineSet(largest), .link_capacities = link_fractions_};
+  for (LinkId link = 0; link < link_fractions_.size(); ++link) {
+    if (!IsLinkUsable(link) || !view.members.Contains(link / kPortCount) ||
+        !view.members.Contains(topology_->GetEndpoint(link).machine)) {
+      view.link_capacities[link] = 0;
+    }
+  }
+  return view;
+}
+
+}  // namespace hulmesh

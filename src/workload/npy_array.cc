@@ -1,0 +1,139 @@
+#include "workload/npy_array.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <charconv>
+#include <regex>
+
+#include "base/check.h"
+#include "io/file_descriptor.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::string_view kMagic = "\x93NUMPY";
+constexpr std::size_t kMinFileBytes = 12;
+constexpr std::size_t kMaxHeaderBytes = 4096;
+constexpr std::size_t kHeaderAlignment = 64;
+
+std::shared_ptr<const std::uint8_t> MapFile(const std::string& name, std::size_t size) {
+  const FileDescriptor file(
+      CheckSystemCall(open(name.c_str(), O_RDONLY | O_CLOEXEC), "open {}", name));
+  void* const address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.Get(), 0);
+  CheckSystemCall(address == MAP_FAILED ? -1 : 0, "map {}", name);
+  return {static_cast<const std::uint8_t*>(address),
+          [address, size](const std::uint8_t*) { munmap(address, size); }};
+}
+
+// Removes the magic string, the version and the header from `content` and returns the header.
+std::string TakeHeader(std::string_view& content, const std::string& name) {
+  Require(!content.starts_with("PK"), "{} is a ZIP archive; save one array with numpy.save", name);
+  Require(content.starts_with(kMagic), "{} is not a .npy file; save it with numpy.save", name);
+  const int version = static_cast<std::uint8_t>(content[kMagic.size()]);
+  Require(version >= 1 && version <= 3, "{} has .npy format version {}; expected 1, 2 or 3", name,
+          version);
+  content.remove_prefix(kMagic.size() + 2);
+  const std::size_t length_bytes = version == 1 ? 2 : 4;
+  std::size_t length = 0;
+  std::memcpy(&length, content.data(), length_bytes);
+  content.remove_prefix(length_bytes);
+  Require(length <= std::min(content.size(), kMaxHeaderBytes),
+          "{} has a truncated or invalid .npy header of {} bytes", name, length);
+  std::string header(content.substr(0, length));
+  content.remove_prefix(length);
+  return header;
+}
+
+// The header is a Python dictionary literal. Returns the group that `value_pattern` captures.
+std::string FindField(const std::string& header, std::string_view key,
+                      std::string_view value_pattern, const std::string& name) {
+  const std::regex pattern(fmt::format(R"(['"]{}['"]\s*:\s*{})", key, value_pattern));
+  std::smatch match;
+  Require(std::regex_search(header, match, pattern),
+          "{} has no valid '{}' in its .npy header; expected a plain array of integers", name, key);
+  return match[1];
+}
+
+std::vector<std::size_t> ParseDimensions(const std::string& text, const std::string& name) {
+  const std::regex number("[0-9]+");
+  std::vector<std::size_t> shape;
+  for (std::sregex_iterator match(text.begin(), text.end(), number), end; match != end; ++match) {
+    const std::string digits = match->str();
+    const auto result =
+        std::from_chars(digits.data(), digits.data() + digits.size(), shape.emplace_back());
+    Require(result.ec == std::errc{}, "{} has the invalid dimension {}", name, digits);
+  }
+  return shape;
+}
+
+}  // namespace
+
+NpyArray::NpyArray(const std::filesystem::path& path) {
+  const std::string name = path.string();
+  std::error_code error;
+  const std::size_t file_bytes = std::filesystem::file_size(path, error);
+  Require<IoError>(!error, "cannot read {}: {}", name, error.message());
+  if (file_bytes > 0) mapping_ = MapFile(name, file_bytes);
+  Parse({mapping_.get(), file_bytes}, name);
+}
+
+void NpyArray::Parse(ByteView bytes, const std::string& name) {
+  Require(bytes.size() >= kMinFileBytes, "{} is not a .npy file: it has {} bytes", name,
+          bytes.size());
+  std::string_view content(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  const std::string header = TakeHeader(content, name);
+  elements_ = reinterpret_cast<const std::uint8_t*>(content.data());
+  ParseElementType(FindField(header, "descr", R"(['"]([ -&(-~]*?)['"])", name), name);
+  shape_ = ParseDimensions(FindField(header, "shape", R"(\(([0-9L, ]*)\))", name), name);
+  const bool is_fortran_order = FindField(header, "fortran_order", "(True|False)", name) == "True";
+
+  auto required_bytes = static_cast<double>(element_bytes_);
+  std::size_t stride = 1;
+  strides_.resize(shape_.size());
+  for (std::size_t index = 0; index < shape_.size(); ++index) {
+    const std::size_t axis = is_fortran_order ? index : shape_.size() - 1 - index;
+    strides_[axis] = stride;
+    stride *= shape_[axis];
+    required_bytes *= static_cast<double>(shape_[axis]);
+  }
+  Require(required_bytes <= static_cast<double>(content.size()),
+          "{} is truncated: shape [{}] needs {:.0f} bytes of data, found {}", name,
+          fmt::join(shape_, ", "), required_bytes, content.size());
+  Require(required_bytes == static_cast<double>(content.size()),
+          "{} has {:.0f} bytes after its array; save all steps as one array", name,
+          static_cast<double>(content.size()) - required_bytes);
+}
+
+void NpyArray::ParseElementType(std::string_view descriptor, const std::string& name) {
+  Require(std::regex_match(descriptor.begin(), descriptor.end(), std::regex("[<>|=]?[iu][1248]")),
+          "{} has element type '{}'; expected an integer type", name, descriptor);
+  is_big_endian_ = descriptor.front() == '>';
+  is_signed_ = descriptor[descriptor.size() - 2] == 'i';
+  element_bytes_ = descriptor.back() - '0';
+}
+
+std::int64_t NpyArray::GetElement(std::size_t offset) const {
+  const std::uint8_t* const bytes = elements_ + offset * element_bytes_;
+  std::uint64_t value = 0;
+  for (std::size_t index = 0; index < element_bytes_; ++index) {
+    value = (value << 8U) | bytes[is_big_endian_ ? index : element_bytes_ - 1 - index];
+  }
+  if (!is_signed_) return static_cast<std::int64_t>(std::min<std::uint64_t>(value, INT64_MAX));
+  const std::size_t unused_bits = 64 - 8 * element_bytes_;
+  return static_cast<std::int64_t>(value << unused_bits) >> unused_bits;
+}
+
+std::string MakeNpyHeader(std::span<const std::size_t> shape) {
+  std::string dictionary = fmt::format(
+      "{{'descr': '<i2', 'fortran_order': False, 'shape': ({},), }}", fmt::join(shape, ", "));
+  const std::size_t unpadded_bytes = kMagic.size() + 4 + dictionary.size() + 1;
+  dictionary.append(kHeaderAlignment - unpadded_bytes % kHeaderAlignment, ' ').push_back('\n');
+  const std::string version_and_length{1, 0, static_cast<char>(dictionary.size() % 256),
+                                       static_cast<char>(dictionary.size() / 256)};
+  return std::string(kMagic) + version_and_length + dictionary;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,75 @@
+#include "workload/plan_runner.h"
+
+#include "base/check.h"
+#include "numeric/partial_sum.h"
+#include "routing/step_accounting.h"
+#include "workload/parallel.h"
+
+namespace hulmesh {
+namespace {
+
+std::vector<double> EstimateSumSizes(const ClusterConfig& config) {
+  std::vector<double> sizes(config.top_k + 1);
+  for (int term_count = 1; term_count <= config.top_k; ++term_count) {
+    sizes[term_count] = EstimatePartialSumBytes(term_count, config.hidden_size);
+  }
+  return sizes;
+}
+
+nlohmann::ordered_json MakePlannerFields(const StepTraffic& traffic) {
+  const auto routed_count = static_cast<double>(traffic.token_count - traffic.refused_token_count);
+  return {
+      {"unroutable_token_count", traffic.refused_token_count},
+      {"mean_tree_depth", DivideOrNan(static_cast<double>(traffic.tree_depth_sum), routed_count)},
+      {"max_tree_depth", traffic.max_tree_depth},
+      {"round_count", traffic.round_count},
+      {"guidance_bytes", traffic.guidance_bytes},
+      {"planner_cpu_seconds", traffic.planner_seconds},
+      {"controller_cpu_seconds", traffic.controller_seconds}};
+}
+
+}  // namespace
+
+RunReport RunPlan(const Scenario& scenario, const StepObserver& on_step) {
+  const ClusterConfig& config = scenario.config;
+  RunReport report(scenario, "plan");
+  const Placement placement = config.MakePlacement();
+  StepAccounting accounting(config, EstimateSumSizes(config), GetAvailableCpuCount());
+  FaultState fault_state(config.topology);
+  NetworkView view = fault_state.ComputeView();
+  double planner_seconds = 0;
+  double controller_seconds = 0;
+
+  for (std::uint64_t step = 0; step < scenario.step_count; ++step) {
+    if (const auto faults = scenario.GetFaultsOfStep(step); !faults.empty()) {
+      for (const ScheduledFault& fault : faults) fault_state.ApplyFault(fault.fault);
+      view = fault_state.ComputeView();
+      Require(!view.members.IsEmpty(), "the faults of step {} leave no machine", step);
+      accounting.SetView(view);
+    }
+    StepTokens tokens = scenario.workload->GenerateStep(step);
+    RemoveTokensOfDeadMachines(view.members, tokens);
+    const StepTraffic planned = accounting.RunStep(tokens.layer, tokens.GetSpans());
+    planner_seconds += planned.planner_seconds / view.members.GetCount();
+    controller_seconds += planned.controller_seconds;
+
+    ClearRefusedTokens(placement, view.members, tokens);
+    const LinkTraffic traffic{planned.dispatch_bytes, planned.combine_bytes,
+                              planned.tree_link_count};
+    report.AddStep({.step = step,
+                    .layer = tokens.layer,
+                    .token_count = tokens.GetTotalTokenCount(),
+                    .metrics = ComputeStepMetrics(config, placement, view, tokens, traffic),
+                    .extra_fields = MakePlannerFields(planned)},
+                   traffic, view);
+    on_step(report.GetSteps().back());
+  }
+
+  const auto step_count = static_cast<double>(scenario.step_count);
+  report.SetSummaryField("planner_seconds_per_node", planner_seconds / step_count);
+  report.SetSummaryField("controller_seconds_per_step", controller_seconds / step_count);
+  report.SetSummaryField("planner_memory_bytes_per_node", report.GetPlannerSample().heap_bytes);
+  return report;
+}
+
+}  // namespace hulmesh

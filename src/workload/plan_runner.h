@@ -1,0 +1,16 @@
+#pragma once
+
+#include <functional>
+
+#include "workload/run_report.h"
+
+namespace hulmesh {
+
+using StepObserver = std::function<void(const StepRecord& record)>;
+
+// Runs `scenario` through the production planners and weight controller and counts bytes, with no
+// processes. A fault applies to the whole of its step, and the routing knows of it. `scenario` must
+// outlive the result.
+[[nodiscard]] RunReport RunPlan(const Scenario& scenario, const StepObserver& on_step);
+
+}  // namespace hulmesh

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "workload/planner_sample.h"
+#include "workload/step_record.h"
+
+namespace hulmesh {
+
+// Collects the steps of a run and summarizes them.
+class RunReport {
+ public:
+  // `source` names the command: "bench", "plan" or "simulate". `scenario` must outlive the report.
+  RunReport(const Scenario& scenario, std::string source);
+
+  // `traffic` and `view` are those of `record.metrics`. They are kept for the first step, the last,
+  // the one with the highest load ratio, and a limited number at and after faults.
+  void AddStep(StepRecord record, const LinkTraffic& traffic, const NetworkView& view);
+  // Adds or replaces a field of the summary.
+  void SetSummaryField(const std::string& name, nlohmann::ordered_json value);
+
+  [[nodiscard]] const std::vector<StepRecord>& GetSteps() const { return steps_; }
+  [[nodiscard]] const PlannerSample& GetPlannerSample() const { return planner_sample_; }
+  [[nodiscard]] nlohmann::ordered_json ConvertToJson() const;
+  // Returns a few lines for a terminal.
+  [[nodiscard]] std::string FormatSummary() const;
+  // Throws IoError.
+  void WriteJson(const std::filesystem::path& path) const;
+
+ private:
+  struct LinkDetails {
+    std::uint64_t step = 0;
+    LinkTraffic traffic;
+    NetworkView view;
+  };
+
+  [[nodiscard]] nlohmann::ordered_json MakeConfigJson() const;
+  [[nodiscard]] nlohmann::ordered_json MakeSummaryJson() const;
+  [[nodiscard]] nlohmann::ordered_json MakeLinkDetailsJson() const;
+
+  const Scenario& scenario_;
+  std::string source_;
+  PlannerSample planner_sample_;
+  std::vector<StepRecord> steps_;
+  nlohmann::ordered_json summary_fields_ = nlohmann::ordered_json::object();
+  std::vector<LinkDetails> early_and_fault_details_;
+  LinkDetails worst_details_;
+  LinkDetails last_details_;
+  double worst_load_ratio_ = 0;
+};
+
+// Throws IoError unless a report can be written to `path`, and leaves an existing file unchanged.
+// A run calls it first, so that a wrong path does not lose its results.
+void RequireWritableFile(const std::filesystem::path& path);
+
+}  // namespace hulmesh

@@ -1,0 +1,138 @@
+#include "workload/trace.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/check.h"
+#include "io/file_descriptor.h"
+#include "workload/parallel.h"
+
+namespace hulmesh {
+
+class Trace::RepeatingWorkload : public Workload {
+ public:
+  RepeatingWorkload(Trace trace, const ClusterConfig& config)
+      : trace_(std::move(trace)),
+        expert_count_(config.expert_count),
+        top_k_(config.top_k),
+        layer_count_(config.layer_count) {}
+
+  [[nodiscard]] StepTokens GenerateStep(std::uint64_t step) const override {
+    StepTokens tokens{.layer = static_cast<int>(step % layer_count_), .top_k = top_k_};
+    tokens.expert_ids.resize(trace_.GetSizeFromEnd(3));
+    RunInParallel(tokens.expert_ids.size(), [&](std::size_t machine) {
+      tokens.expert_ids[machine] =
+          trace_.ReadBatch(step % trace_.GetStepCount(), machine, expert_count_, top_k_);
+    });
+    return tokens;
+  }
+
+ private:
+  Trace trace_;
+  int expert_count_;
+  int top_k_;
+  int layer_count_;
+};
+
+Trace::Trace(const std::filesystem::path& path) : name_(path.string()), array_(path) {
+  const std::vector<std::size_t>& shape = array_.GetShape();
+  Require(shape.size() == 4 || shape.size() == 5,
+          "trace {} has shape [{}]; expected [steps, machines, tokens, top_k] or "
+          "[passes, layers, machines, tokens, top_k]",
+          name_, fmt::join(shape, ", "));
+  Require(std::ranges::min(shape) > 0, "trace {} is empty: its shape is [{}]", name_,
+          fmt::join(shape, ", "));
+  Require(GetSizeFromEnd(1) <= kMaxTopK, "trace {} has top_k={}; the limit is {}", name_,
+          GetSizeFromEnd(1), kMaxTopK);
+  Require(GetSizeFromEnd(2) <= kMaxBatchTokenCount,
+          "trace {} has {} tokens a machine; the limit is {}", name_, GetSizeFromEnd(2),
+          kMaxBatchTokenCount);
+  Require(shape.size() == 4 || shape[1] <= kMaxLayerCount,
+          "trace {} has {} layers; the limit is {}", name_, shape[1], kMaxLayerCount);
+}
+
+std::size_t Trace::GetStepCount() const {
+  return array_.GetShape()[0] * GetLayerCount().value_or(1);
+}
+
+std::optional<int> Trace::GetLayerCount() const {
+  if (array_.GetShape().size() == 4) return std::nullopt;
+  return static_cast<int>(array_.GetShape()[1]);
+}
+
+std::unique_ptr<Workload> Trace::MakeWorkload(const ClusterConfig& config) const {
+  const std::size_t machine_count = GetSizeFromEnd(3);
+  Require(machine_count == static_cast<std::size_t>(config.GetMachineCount()),
+          "trace {} has {} machines, but {} has {}; set --torus, or map the trace with "
+          "`hulmesh import`",
+          name_, machine_count, config.topology.GetName(), config.GetMachineCount());
+  Require(GetTopK() <= config.top_k, "trace {} has top_k={}, which exceeds --top-k {}", name_,
+          GetTopK(), config.top_k);
+  Require(GetLayerCount().value_or(config.layer_count) == config.layer_count,
+          "trace {} has {} layers, but --layers is {}", name_, GetLayerCount().value_or(0),
+          config.layer_count);
+  RunInParallel(GetStepCount() * machine_count, [&](std::size_t index) {
+    std::ignore =
+        ReadBatch(index / machine_count, index % machine_count, config.expert_count, config.top_k);
+  });
+  return std::make_unique<RepeatingWorkload>(*this, config);
+}
+
+std::vector<ExpertId> Trace::ReadBatch(std::size_t step, std::size_t machine, int expert_count,
+                                       int top_k) const {
+  const std::vector<std::size_t>& all_strides = array_.GetStrides();
+  const auto strides = std::span(all_strides).last(3);
+  const std::size_t layer_count = GetLayerCount().value_or(1);
+  const std::size_t start = step / layer_count * all_strides[0] +
+                            step % layer_count * all_strides[1] + machine * strides[0];
+  const std::size_t token_count = GetSizeFromEnd(2);
+  const std::size_t slot_count = GetSizeFromEnd(1);
+  std::vector<ExpertId> expert_ids(token_count * top_k, kNoExpert);
+  for (std::size_t token = 0; token < token_count; ++token) {
+    for (std::size_t slot = 0; slot < slot_count; ++slot) {
+      const std::int64_t expert = array_.GetElement(start + token * strides[1] + slot * strides[2]);
+      Require(expert >= kNoExpert && expert < expert_count,
+              "trace {} has expert id {} in step {}, machine {}, token {}, slot {}; expected -1 or "
+              "an id below --experts {}",
+              name_, expert, step, machine, token, slot, expert_count);
+      expert_ids[token * top_k + slot] = static_cast<ExpertId>(expert);
+    }
+  }
+  return expert_ids;
+}
+
+void WriteTrace(const std::filesystem::path& path, const Workload& workload, std::size_t step_count,
+                int layer_count) {
+  StepTokens tokens;
+  std::size_t token_count = 1;
+  for (std::size_t step = 0; step < step_count; ++step) {
+    tokens = workload.GenerateStep(step);
+    for (int machine = 0; machine < tokens.GetMachineCount(); ++machine) {
+      token_count = std::max(token_count, tokens.GetTokenCount(machine));
+    }
+  }
+  const std::size_t top_k = tokens.top_k;
+  std::vector<std::size_t> shape{step_count, tokens.expert_ids.size(), token_count, top_k};
+  if (step_count % layer_count == 0) {
+    shape[0] = layer_count;
+    shape.insert(shape.begin(), step_count / layer_count);
+  }
+
+  std::ofstream file(path, std::ios::binary);
+  CheckSystemCall(file ? 0 : -1, "create {}", path.string());
+  file << MakeNpyHeader(shape);
+  for (std::size_t step = 0; step < step_count; ++step) {
+    tokens = workload.GenerateStep(step);
+    for (std::vector<ExpertId>& batch : tokens.expert_ids) {
+      batch.resize(token_count * top_k, kNoExpert);
+      file.write(reinterpret_cast<const char*>(batch.data()),
+                 static_cast<std::streamsize>(batch.size() * sizeof(ExpertId)));
+    }
+  }
+  file.close();
+  CheckSystemCall(file ? 0 : -1, "write {}", path.string());
+}
+
+}  // namespace hulmesh

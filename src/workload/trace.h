@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "workload/npy_array.h"
+#include "workload/workload.h"
+
+namespace hulmesh {
+
+// Recorded expert ids: a .npy file of [steps, machines, tokens, top_k] or
+// [passes, layers, machines, tokens, top_k], in which -1 is an unused slot.
+class Trace {
+ public:
+  // Throws IoError or InvalidArgument.
+  explicit Trace(const std::filesystem::path& path);
+
+  [[nodiscard]] std::size_t GetStepCount() const;
+  // Empty if the file has no layer axis.
+  [[nodiscard]] std::optional<int> GetLayerCount() const;
+  [[nodiscard]] int GetTopK() const { return static_cast<int>(GetSizeFromEnd(1)); }
+
+  // Returns the trace as a workload that repeats. A token gets unused slots up to `config.top_k`.
+  // Reads the whole file once, and throws InvalidArgument unless it fits `config`.
+  [[nodiscard]] std::unique_ptr<Workload> MakeWorkload(const ClusterConfig& config) const;
+
+ private:
+  class RepeatingWorkload;
+
+  // Axis 1 is top_k, axis 2 the tokens and axis 3 the machines.
+  [[nodiscard]] std::size_t GetSizeFromEnd(std::size_t axis) const {
+    return array_.GetShape()[array_.GetShape().size() - axis];
+  }
+  [[nodiscard]] std::vector<ExpertId> ReadBatch(std::size_t step, std::size_t machine,
+                                                int expert_count, int top_k) const;
+
+  std::string name_;
+  NpyArray array_;
+};
+
+// Writes the first `step_count` steps of `workload` as a trace, with a layer axis if they are whole
+// passes. Short batches are padded with tokens that use no expert. Throws IoError.
+void WriteTrace(const std::filesystem::path& path, const Workload& workload, std::size_t step_count,
+                int layer_count);
+
+}  // namespace hulmesh
