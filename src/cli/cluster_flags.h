@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,6 +35,11 @@ class ClusterFlags {
     const CLI::Option* option = nullptr;
     std::function<void(ClusterConfig&)> apply;
   };
+
+  // Adds an option whose value `apply` stores in a configuration.
+  template <typename Value, typename Apply>
+  CLI::Option* AddFlag(CLI::App& command, const std::string& name, Value default_value,
+                       const std::string& description, Apply apply);
 
   std::vector<Flag> flags_;
   DispatchDtype default_dtype_;

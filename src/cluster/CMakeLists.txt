@@ -1,1 +1,1 @@
-hulmesh_add_module(cluster DEPENDS hulmesh_io)
+hulmesh_add_module(cluster DEPENDS hulmesh_runtime)

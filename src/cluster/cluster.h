@@ -2,18 +2,28 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "cluster/fault.h"
 #include "cluster/node_probe.h"
 #include "io/state_directory.h"
+#include "runtime/deployment.h"
 #include "topology/cluster_config.h"
 
 // Starts and stops the processes of a cluster on this host.
 namespace hulmesh {
 
+enum class LaunchStage : std::uint8_t { kPrepared, kSpawned, kServing };
+
 struct LaunchOptions {
   // The `hulmesh` program, which runs the nodes. A test program must name it.
   std::filesystem::path executable = "/proc/self/exe";
+  // By default a new cluster gets a random loopback address of its own, and free ports on it.
+  std::optional<Deployment> deployment;
+  // Credentials to copy into a new state directory. Required with several hosts.
+  std::filesystem::path credentials_directory;
+  LaunchStage last_stage = LaunchStage::kServing;
+  Duration timeout = std::chrono::seconds(120);
 };
 
 // Starts etcd and one process per machine, and returns when all machines serve in one epoch. A

@@ -55,6 +55,7 @@ void ValidateFault(const Fault& fault, const ClusterConfig& config);
 // effect; a restarted node may not have rejoined yet. Killing a dead process has no effect, and a
 // running one is killed before its restart. Link faults outlast the restart of a node, but not that
 // of the cluster. Thread-safe. Throws Error.
-void InjectFault(const StateDirectory& state_directory, const Fault& fault);
+void InjectFault(const StateDirectory& state_directory, const Fault& fault,
+                 const std::filesystem::path& executable = "/proc/self/exe");
 
 }  // namespace hulmesh

@@ -22,7 +22,8 @@ std::string ReadWholeFile(const std::filesystem::path& path) {
   return content;
 }
 
-void WritePrivateFile(const std::filesystem::path& path, std::string_view content, Durability durability) {
+void WritePrivateFile(const std::filesystem::path& path, std::string_view content,
+                      Durability durability) {
   const std::string temporary_path = path.string() + ".new";
   const FileDescriptor file(
       CheckSystemCall(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),

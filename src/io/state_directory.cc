@@ -35,8 +35,8 @@ void SaveClusterConfig(const StateDirectory& state_directory, const ClusterConfi
 std::vector<MachineId> ListLocalMachines(const StateDirectory& state_directory) {
   std::vector<MachineId> machines;
   std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(
-           state_directory.GetMachinesRoot(), ignored)) {
+  for (const auto& entry :
+       std::filesystem::directory_iterator(state_directory.GetMachinesRoot(), ignored)) {
     const std::string name = entry.path().filename();
     MachineId machine = 0;
     const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), machine);

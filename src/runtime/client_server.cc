@@ -69,7 +69,8 @@ void ClientServer::AcceptClients() {
     }
     Bytes message;
     AppendClientMessage(
-        FatalError{fmt::format("the node has its maximum of {} clients", kMaxClientCount)}, message);
+        FatalError{fmt::format("the node has its maximum of {} clients", kMaxClientCount)},
+        message);
     socket.Send(message);
   }
 }

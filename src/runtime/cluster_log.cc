@@ -19,8 +19,8 @@ void StartLogging(const std::string& source) {
 }
 
 void AppendToClusterLog(const StateDirectory& state_directory, std::string_view message) {
-  spdlog::logger logger(
-      "launcher", std::make_shared<spdlog::sinks::basic_file_sink_st>(state_directory.GetLogPath()));
+  spdlog::logger logger("launcher", std::make_shared<spdlog::sinks::basic_file_sink_st>(
+                                        state_directory.GetLogPath()));
   logger.set_pattern(kPattern, spdlog::pattern_time_type::utc);
   logger.info("{}", message);
 }

@@ -23,7 +23,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kRequiredDescriptorCount = 640;
 // Free memory goes back to the kernel this long after the latest round that moved step data.
 constexpr Duration kIdleTrimDelay = 5s;
 constexpr std::size_t kBusyRoundBytes = 16 << 10;
@@ -95,7 +94,8 @@ class Daemon final : public NodeEnvironment {
   [[nodiscard]] std::vector<Link> CreateLinks() const {
     std::vector<Link> links;
     for (Port port = 0; port < kPortCount; ++port) {
-      const MachineId peer = config_.topology.GetEndpoint(MakeLinkId(options_.machine, port)).machine;
+      const MachineId peer =
+          config_.topology.GetEndpoint(MakeLinkId(options_.machine, port)).machine;
       const bool crosses_hosts =
           peer != kNoMachine && GetHostIndex(config_, peer) != deployment_.local_host_index;
       links.emplace_back(port, config_.link_bytes_per_second, crosses_hosts, ReadClock());
@@ -111,7 +111,8 @@ class Daemon final : public NodeEnvironment {
 
   void WaitForEvents() {
     const Time node_deadline = node_.GetNextDeadline();
-    Time deadline = std::min({node_deadline, connector_.GetNextDeadline(GetLinkDemands()), trim_time_});
+    Time deadline =
+        std::min({node_deadline, connector_.GetNextDeadline(GetLinkDemands()), trim_time_});
     poll_set_.Clear();
     for (const Link& link : links_) {
       link.AddTo(poll_set_);
@@ -121,7 +122,8 @@ class Daemon final : public NodeEnvironment {
     clients_.AddTo(poll_set_);
     admin_.AddTo(poll_set_);
     poll_set_.Add(etcd_.GetEventDescriptor());
-    std::this_thread::sleep_for(std::clamp(node_deadline, Time::zero(), next_round_time_) - ReadClock());
+    std::this_thread::sleep_for(std::clamp(node_deadline, Time::zero(), next_round_time_) -
+                                ReadClock());
     poll_set_.WaitUntil(deadline);
   }
 
@@ -181,7 +183,7 @@ class Daemon final : public NodeEnvironment {
 
 void RunDaemon(const StateDirectory& state_directory, MachineId machine) {
   ConfigureAllocator();
-  RaiseDescriptorLimit(kRequiredDescriptorCount);
+  RaiseDescriptorLimit(kDaemonDescriptorCount);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   Daemon daemon(state_directory, machine);
   while (true) daemon.RunRound();

@@ -26,6 +26,8 @@ struct Deployment {
   [[nodiscard]] bool IsLocalEtcdMember(int member) const {
     return etcd_host_indexes.at(member) == local_host_index;
   }
+  [[nodiscard]] std::vector<int> GetLocalEtcdMembers() const;
+  [[nodiscard]] std::vector<MachineId> GetLocalMachines(const ClusterConfig& config) const;
   [[nodiscard]] TcpAddress GetEtcdClientAddress(int member) const {
     return MakeAddress(etcd_host_indexes.at(member), 2 * member);
   }

@@ -57,7 +57,8 @@ json EncodeCondition(const KeyValue& condition) {
 }  // namespace
 
 json EncodeEtcdTransaction(const StoreRequest& request) {
-  json result = {{"compare", json::array()}, {"success", json::array()}, {"failure", json::array()}};
+  json result = {
+      {"compare", json::array()}, {"success", json::array()}, {"failure", json::array()}};
   if (request.condition) result["compare"].push_back(EncodeCondition(*request.condition));
   for (const KeyValue& put : request.puts) {
     result["success"].push_back(

@@ -50,7 +50,8 @@ std::uint32_t LinkHandshake::GetSession() const {
 }
 
 LinkHandshake::Digest LinkHandshake::ComputeDigest(Purpose purpose) const {
-  const Bytes message = purpose == Purpose::kClusterId ? Encode(purpose) : Encode(purpose, transcript_);
+  const Bytes message =
+      purpose == Purpose::kClusterId ? Encode(purpose) : Encode(purpose, transcript_);
   Digest digest{};
   crypto_auth(digest.data(), message.data(), message.size(), identity_->secret.data());
   return digest;
@@ -71,7 +72,8 @@ void LinkHandshake::SendGreeting() {
 }
 
 void LinkHandshake::SendProof() {
-  Writer(output_).Write(ComputeDigest(is_dialer_ ? Purpose::kDialerProof : Purpose::kAcceptorProof));
+  Writer(output_).Write(
+      ComputeDigest(is_dialer_ ? Purpose::kDialerProof : Purpose::kAcceptorProof));
 }
 
 void LinkHandshake::HandleGreeting(ByteView bytes) {

@@ -1,0 +1,145 @@
+#include "cli/cluster_flags.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "topology/placement_file.h"
+#include "topology/topology_builders.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr const char* kDefaultTorus = "8x8x8";
+constexpr const char* kGroup = "Cluster options";
+
+template <typename Value>
+auto AssignTo(Value ClusterConfig::*member) {
+  return [member](ClusterConfig& config, Value value) { config.*member = value; };
+}
+
+template <typename Value, typename Parser>
+auto ParseInto(Value ClusterConfig::*member, Parser parse) {
+  return [=](ClusterConfig& config, const std::string& text) { config.*member = parse(text); };
+}
+
+}  // namespace
+
+template <typename Value, typename Apply>
+CLI::Option* ClusterFlags::AddFlag(CLI::App& command, const std::string& name, Value default_value,
+                                   const std::string& description, Apply apply) {
+  const auto value = std::make_shared<Value>(std::move(default_value));
+  CLI::Option* option = nullptr;
+  if constexpr (std::is_same_v<Value, bool>) {
+    option = command.add_flag(name, *value, description);
+  } else {
+    option = command.add_option(name, *value, description);
+  }
+  flags_.push_back({option, [=](ClusterConfig& config) { apply(config, *value); }});
+  return option->group(kGroup);
+}
+
+ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
+    : default_dtype_(default_dtype) {
+  using Config = ClusterConfig;
+  using std::string;
+  const Config defaults;
+  CLI::Option* torus =
+      AddFlag(command, "--torus", string(kDefaultTorus), "Shape of the torus",
+              ParseInto(&Config::topology, [](auto& text) { return MakeTorus(ParseShape(text)); }));
+  AddFlag(command, "--topology", string(),
+          "Another graph: mesh:8x8x8, twisted:4x4x8, random:512[:SEED] or an edge-list file",
+          ParseInto(&Config::topology, MakeTopology))
+      ->excludes(torus);
+  AddFlag(command, "--experts", defaults.expert_count, "Experts per layer",
+          AssignTo(&Config::expert_count));
+  AddFlag(command, "--top-k", defaults.top_k, "Experts per token", AssignTo(&Config::top_k));
+  AddFlag(command, "--hidden", defaults.hidden_size, "Values per token",
+          AssignTo(&Config::hidden_size));
+  AddFlag(command, "--layers", defaults.layer_count, "Layers, each with its own link weights",
+          AssignTo(&Config::layer_count));
+  AddFlag(command, "--dispatch-dtype", string(FormatDispatchDtype(default_dtype)), "bf16 or fp8",
+          ParseInto(&Config::dispatch_dtype, ParseDispatchDtype));
+  AddFlag(command, "--link-rate", FormatLinkRate(defaults.link_bytes_per_second),
+          "Rate of each direction of a link, such as 1Gbit, or unlimited",
+          ParseInto(&Config::link_bytes_per_second, ParseLinkRate));
+  CLI::Option* replicas =
+      command.add_option("--replicas", replica_count_, "Hosts per expert in the default placement")
+          ->group(kGroup);
+  flags_.push_back({replicas, [this](Config& config) {
+                      config.placement = MakeDefaultPlacement(config.topology, config.expert_count,
+                                                              replica_count_);
+                    }});
+  AddFlag(command, "--placement", string(), "JSON file with a physical_to_logical_map",
+          ParseInto(&Config::placement, LoadPlacementFile))
+      ->excludes(replicas);
+  AddFlag(command, "--policy", string(FormatPolicy(defaults.policy)),
+          "adaptive, static_tree, ecmp or dimension_order",
+          ParseInto(&Config::policy, ParsePolicy));
+  AddFlag(command, "--expert-mode", string(FormatExpertMode(defaults.expert_mode)),
+          "builtin (a synthetic expert in each node) or client",
+          ParseInto(&Config::expert_mode, ParseExpertMode));
+  AddFlag(command, "--allow-faults", defaults.allow_faults, "Permit fault injection",
+          AssignTo(&Config::allow_faults));
+  AddFlag(command, "--window", defaults.window, "Steps of one client group in flight",
+          AssignTo(&Config::window));
+  AddFlag(command, "--copies", defaults.copy_count, "Machines that store each result",
+          AssignTo(&Config::copy_count));
+  AddFlag(command, "--retain-steps", defaults.retained_step_count,
+          "Newer steps after which delivered results expire",
+          AssignTo(&Config::retained_step_count));
+  AddFlag(command, "--fsync", defaults.fsync, "Make results survive a power loss on all holders",
+          AssignTo(&Config::fsync));
+}
+
+bool ClusterFlags::WasGiven(std::string_view name) const {
+  return std::ranges::count(ListGivenFlags(), name) > 0;
+}
+
+std::vector<std::string> ClusterFlags::ListGivenFlags() const {
+  std::vector<std::string> names;
+  for (const Flag& flag : flags_) {
+    if (flag.option->count() > 0) names.push_back(flag.option->get_name());
+  }
+  return names;
+}
+
+ClusterConfig ClusterFlags::MakeConfig() const {
+  return OverrideConfig(
+      {.topology = MakeTorus(ParseShape(kDefaultTorus)), .dispatch_dtype = default_dtype_});
+}
+
+ClusterConfig ClusterFlags::OverrideConfig(ClusterConfig base) const {
+  ClusterConfig config = base;
+  config.placement.clear();
+  for (const Flag& flag : flags_) {
+    if (flag.option->count() > 0) flag.apply(config);
+  }
+  if (config.placement.empty()) {
+    const bool keeps_placement = !base.placement.empty() && config.topology == base.topology &&
+                                 config.expert_count == base.expert_count;
+    config.placement = keeps_placement ? std::move(base.placement)
+                                       : MakeDefaultPlacement(config.topology, config.expert_count,
+                                                              replica_count_);
+  }
+  ValidateClusterConfig(config);
+  return config;
+}
+
+void ClusterFlags::RequireAgreement(const ClusterConfig& existing) const {
+  const nlohmann::json expected = ConvertConfigToJson(existing);
+  for (const Flag& flag : flags_) {
+    if (flag.option->count() == 0) continue;
+    ClusterConfig config = existing;
+    flag.apply(config);
+    const nlohmann::json actual = ConvertConfigToJson(config);
+    for (const auto& [key, value] : expected.items()) {
+      if (actual.at(key) == value) continue;
+      throw InvalidArgument(
+          fmt::format("{}={} contradicts the cluster in the state directory, which has {}={:.60}",
+                      flag.option->get_name(), flag.option->results().back(), key,
+                      key == "topology" ? existing.topology.GetName() : value.dump()));
+    }
+  }
+}
+
+}  // namespace hulmesh

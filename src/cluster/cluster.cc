@@ -1,0 +1,174 @@
+#include "cluster/cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "cluster/cluster_guard.h"
+#include "cluster/cluster_processes.h"
+#include "cluster/etcd_member.h"
+#include "cluster/host_checks.h"
+#include "cluster/process.h"
+#include "cluster/readiness.h"
+#include "io/files.h"
+#include "runtime/cluster_log.h"
+#include "runtime/credentials.h"
+#include "runtime/link_fault.h"
+
+namespace hulmesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Creates the directory if needed, and excludes other launchers while the result is open.
+FileDescriptor LockStateDirectory(const fs::path& root) {
+  if (!fs::is_directory(root) || fs::is_empty(root)) CreatePrivateDirectory(root);
+  FileDescriptor lock(CheckSystemCall(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
+                                      "open {}", root.native()));
+  struct stat status {};
+  CheckSystemCall(fstat(lock.Get(), &status), "inspect {}", root.native());
+  Require(status.st_uid == geteuid() && (status.st_mode & S_IWOTH) == 0,
+          "state directory {} belongs to another user or is writable by all", root.native());
+  Require<Error>(flock(lock.Get(), LOCK_EX | LOCK_NB) == 0,
+                 "another `hulmesh up` is using state directory {}", root.native());
+  return lock;
+}
+
+void RequireStoppedCluster(const StateDirectory& state_directory) {
+  const auto process_count =
+      std::ranges::count_if(ListPidPaths(state_directory),
+                            [](const auto& path) { return FindProcess(path).has_value(); });
+  Require<Error>(
+      process_count == 0,
+      "the cluster in {} is already running with {} processes; stop it with `hulmesh down`",
+      state_directory.GetRoot().native(), process_count);
+}
+
+Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterConfig& config,
+                          const LaunchOptions& options) {
+  for (const fs::path& path :
+       {state_directory.GetMachinesRoot(), state_directory.GetEtcdRoot(),
+        state_directory.GetCredentialsDirectory(), state_directory.GetDeploymentPath()}) {
+    Require(!fs::exists(path),
+            "state directory {} is stale: it has {} but no cluster.json; delete it or use another",
+            state_directory.GetRoot().native(), path.filename().native());
+  }
+  if (!options.deployment) return MakeLoopbackDeployment(config);
+  Require(options.deployment->host_ips.size() == 1 || !options.credentials_directory.empty(),
+          "several hosts need --credentials; create them once with `hulmesh credentials`");
+  return *options.deployment;
+}
+
+Deployment CheckExistingCluster(const StateDirectory& state_directory, const ClusterConfig& config,
+                                const LaunchOptions& options) {
+  Deployment deployment = LoadDeployment(state_directory);
+  Require(ConvertConfigToJson(LoadClusterConfig(state_directory)) == ConvertConfigToJson(config) &&
+              options.deployment.value_or(deployment) == deployment,
+          "state directory {} holds a cluster with other settings or hosts; delete it with "
+          "`hulmesh down --remove`, or use another",
+          state_directory.GetRoot().native());
+  Require(options.credentials_directory.empty() ||
+              LoadClusterSecret(options.credentials_directory) ==
+                  LoadClusterSecret(state_directory.GetCredentialsDirectory()),
+          "state directory {} holds a cluster with other credentials",
+          state_directory.GetRoot().native());
+  return deployment;
+}
+
+void CreateClusterFiles(const StateDirectory& state_directory, const ClusterConfig& config,
+                        const Deployment& deployment, const fs::path& credentials_directory) {
+  if (credentials_directory.empty()) {
+    CreateCredentials(state_directory.GetCredentialsDirectory(), deployment.host_ips);
+  } else {
+    ValidateCredentials(credentials_directory, deployment.host_ips);
+    CopyCredentials(credentials_directory, state_directory.GetCredentialsDirectory());
+  }
+  for (const int member : deployment.GetLocalEtcdMembers())
+    PrepareEtcdMember(state_directory, member);
+  SaveDeployment(state_directory, deployment);
+  SaveClusterConfig(state_directory, config);  // Last: it marks the directory as complete.
+}
+
+void PrepareMachines(const StateDirectory& state_directory, std::span<const MachineId> machines) {
+  CreatePrivateDirectory(state_directory.GetMachinesRoot());
+  for (const MachineId machine : machines) {
+    CreatePrivateDirectory(state_directory.GetMachineDirectory(machine));
+    for (Port port = 0; port < kPortCount; ++port)
+      SaveLinkFraction(state_directory, machine, port, 1);
+  }
+  SyncDirectory(state_directory.GetMachinesRoot());
+  SyncDirectory(state_directory.GetRoot());
+}
+
+fs::path CreateTemporaryDirectory() {
+  std::string path = fs::temp_directory_path() / "hulmesh-XXXXXX";
+  if (mkdtemp(path.data()) == nullptr) ThrowSystemError(errno, "create directory " + path);
+  return path;
+}
+
+}  // namespace
+
+void StartCluster(const StateDirectory& state_directory, const ClusterConfig& config,
+                  const LaunchOptions& options) {
+  ValidateClusterConfig(config);
+  const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
+  RequireStoppedCluster(state_directory);
+  const bool is_new = !fs::exists(state_directory.GetConfigPath());
+  const Deployment deployment = is_new ? PlanNewCluster(state_directory, config, options)
+                                       : CheckExistingCluster(state_directory, config, options);
+  CheckHostResources(state_directory, config, deployment);
+  CheckPorts(config, deployment);
+  const std::vector<MachineId> machines = deployment.GetLocalMachines(config);
+
+  std::optional<ClusterGuard> guard;
+  guard.emplace(state_directory, is_new ? Removal::kAllButLog : Removal::kNothing,
+                options.executable);
+  if (is_new)
+    CreateClusterFiles(state_directory, config, deployment, options.credentials_directory);
+  PrepareMachines(state_directory, machines);
+  if (deployment.host_ips.size() > 1) {
+    // Other hosts may come to rely on this host's data before its start fails.
+    guard->Dismiss();
+    guard.emplace(state_directory, Removal::kNothing, options.executable);
+  }
+  if (options.last_stage >= LaunchStage::kSpawned) {
+    AppendToClusterLog(
+        state_directory,
+        fmt::format("starting {} machines of {} on {}", machines.size(), config.topology.GetName(),
+                    deployment.host_ips[deployment.local_host_index]));
+    for (const int member : deployment.GetLocalEtcdMembers()) {
+      SpawnEtcdMember(state_directory, member, options.executable);
+    }
+    // The lower machine of a link dials, so in this order it mostly finds its peer listening.
+    for (auto machine = machines.rbegin(); machine != machines.rend(); ++machine) {
+      SpawnNode(state_directory, *machine, options.executable);
+    }
+  }
+  if (options.last_stage == LaunchStage::kServing)
+    WaitUntilServing(state_directory, options.timeout);
+  guard->Dismiss();
+}
+
+int StopCluster(const StateDirectory& state_directory) {
+  return CleanUpCluster(state_directory, Removal::kNothing);
+}
+
+TemporaryCluster::TemporaryCluster(const ClusterConfig& config, const LaunchOptions& options)
+    : state_directory_(CreateTemporaryDirectory()),
+      guard_(std::make_unique<ClusterGuard>(state_directory_, Removal::kAll, options.executable)) {
+  StartCluster(state_directory_, config, options);
+}
+
+TemporaryCluster::~TemporaryCluster() {
+  try {
+    StopCluster(state_directory_);  // Unlike the guard's helper, this process can reap the nodes.
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "hulmesh: {}\n", error.what());
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+
+#include "io/state_directory.h"
+
+namespace hulmesh {
+
+// Searches $PATH. Throws Error if etcd is not installed.
+[[nodiscard]] std::filesystem::path FindEtcdProgram();
+
+// Creates the directory of a member of a new cluster.
+void PrepareEtcdMember(const StateDirectory& state_directory, int member);
+// Deletes the data of a member that is not running.
+void WipeEtcdMember(const StateDirectory& state_directory, int member);
+
+// Turns the calling process into the member. A member that has lost its data has forgotten its
+// votes, so it first has the other two remove it and add it under a new identity.
+[[noreturn]] void RunEtcdMember(const StateDirectory& state_directory, int member);
+
+}  // namespace hulmesh

@@ -1,0 +1,84 @@
+#include "cluster/host_checks.h"
+
+#include <fstream>
+
+#include "base/check.h"
+#include "cluster/etcd_member.h"
+#include "cluster/process.h"
+#include "runtime/credentials.h"
+#include "runtime/daemon.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::uint64_t kNodeMemoryBytes = 4 << 20;
+constexpr std::uint64_t kEtcdMemoryBytes = 64 << 20;
+constexpr std::uint64_t kNodeDiskBytes = 256 << 10;
+constexpr std::uint64_t kEtcdDiskBytes = 160 << 20;  // It preallocates two log files of 64 MB.
+
+std::uint64_t GetAvailableMemoryBytes() {
+  const std::uint64_t host_bytes = ReadMemoryField("/proc/meminfo", "MemAvailable:");
+  std::uint64_t container_bytes = 0;  // Stays 0 if the file is absent or holds "max".
+  std::ifstream("/sys/fs/cgroup/memory.max") >> container_bytes;
+  return container_bytes == 0 ? host_bytes : std::min(host_bytes, container_bytes);
+}
+
+}  // namespace
+
+void CheckHostResources(const StateDirectory& state_directory, const ClusterConfig& config,
+                        const Deployment& deployment) {
+  const std::size_t node_count = deployment.GetLocalMachines(config).size();
+  const std::size_t member_count = deployment.GetLocalEtcdMembers().size();
+  if (member_count > 0) std::ignore = FindEtcdProgram();
+  RaiseDescriptorLimit(std::max(static_cast<int>(node_count) + 64, kDaemonDescriptorCount));
+
+  const std::uint64_t memory_bytes =
+      node_count * kNodeMemoryBytes + member_count * kEtcdMemoryBytes;
+  const std::uint64_t available_memory_bytes = GetAvailableMemoryBytes();
+  Require<Error>(memory_bytes <= available_memory_bytes,
+                 "too little memory: {} idle machines need {} MiB, and {} MiB are available",
+                 node_count, memory_bytes >> 20U, available_memory_bytes >> 20U);
+
+  if (std::filesystem::exists(state_directory.GetConfigPath())) return;  // The space is in use.
+  const std::uint64_t disk_bytes = node_count * kNodeDiskBytes + member_count * kEtcdDiskBytes;
+  const std::uint64_t free_bytes = std::filesystem::space(state_directory.GetRoot()).available;
+  Require<Error>(
+      disk_bytes <= free_bytes,
+      "too little disk space in {}: {} machines and etcd need {} MiB before any results, "
+      "and {} MiB are free",
+      state_directory.GetRoot().native(), node_count, disk_bytes >> 20U, free_bytes >> 20U);
+}
+
+void CheckPorts(const ClusterConfig& config, const Deployment& deployment) {
+  const int end_port = deployment.base_port + 2 * kEtcdMemberCount + config.GetMachineCount();
+  Require(deployment.base_port > 0 && end_port <= 65536,
+          "--base-port={} puts the ports of {} machines outside [1, 65535]", deployment.base_port,
+          config.GetMachineCount());
+  for (const int member : deployment.GetLocalEtcdMembers()) {
+    std::ignore = ListenOnTcpSocket(deployment.GetEtcdClientAddress(member));
+    std::ignore = ListenOnTcpSocket(deployment.GetEtcdPeerAddress(member));
+  }
+  for (const MachineId machine : deployment.GetLocalMachines(config)) {
+    std::ignore = ListenOnTcpSocket(deployment.GetNodeAddress(config, machine));
+  }
+}
+
+Deployment MakeLoopbackDeployment(const ClusterConfig& config) {
+  constexpr int kAttemptCount = 20;
+  constexpr int kBasePortCount = 16000;  // With 4,096 machines, all ports stay below 32,768.
+  for (int attempt = 1;; ++attempt) {
+    const std::uint64_t bits = DrawRandomBits();
+    Deployment deployment{
+        .host_ips = {fmt::format("127.{}.{}.{}", 1 + bits % 254, (bits >> 16U) % 256,
+                                 1 + (bits >> 24U) % 254)},
+        .base_port = kDefaultBasePort + static_cast<int>((bits >> 40U) % kBasePortCount)};
+    try {
+      CheckPorts(config, deployment);
+      return deployment;
+    } catch (const IoError&) {
+      if (attempt == kAttemptCount) throw;  // A listener on 0.0.0.0 holds one of the ports.
+    }
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "io/state_directory.h"
+#include "runtime/deployment.h"
+
+// Checks that turn a start that would fail obscurely into one clear error.
+namespace hulmesh {
+
+// Throws Error if etcd is missing, or descriptors, memory or disk space do not suffice for this
+// host's idle processes.
+void CheckHostResources(const StateDirectory& state_directory, const ClusterConfig& config,
+                        const Deployment& deployment);
+
+// Throws IoError, naming the address, unless this host can listen on all of its addresses.
+void CheckPorts(const ClusterConfig& config, const Deployment& deployment);
+
+// Returns a deployment on one random address in 127.0.0.0/8, with free ports. Clusters that start
+// at the same time get different addresses, so they do not compete for ports.
+[[nodiscard]] Deployment MakeLoopbackDeployment(const ClusterConfig& config);
+
+}  // namespace hulmesh

@@ -1,0 +1,178 @@
+#include "cluster/host_file.h"
+
+#include <numeric>
+#include <span>
+#include <sstream>
+
+#include "base/check.h"
+#include "io/files.h"
+#include "topology/text_parsing.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::array<std::string_view, 4> kRangeNames = {"x", "y", "z", "machines"};
+constexpr int kMachineAxis = 3;
+
+HostEntry::Range ParseRange(std::string_view text) {
+  const std::size_t separator = text.find('-');
+  const auto first = ParseNumber<int>(text.substr(0, separator));
+  const auto last = separator == text.npos ? first : ParseNumber<int>(text.substr(separator + 1));
+  Require(first && last && *first <= *last, "'{}' is not a number or a range such as 0-3", text);
+  return {*first, *last};
+}
+
+HostEntry ParseHost(std::string name, std::istream& words) {
+  HostEntry host{.name = std::move(name)};
+  std::string address;
+  for (std::string word; words >> word;) {
+    const std::size_t separator = word.find('=');
+    if (separator != word.npos) {
+      const auto axis = ParseChoice<std::size_t>("range", word.substr(0, separator), kRangeNames);
+      host.ranges[axis] = ParseRange(word.substr(separator + 1));
+    } else if (word == "etcd") {
+      host.runs_etcd = true;
+    } else {
+      Require(address.empty(), "unexpected word '{}'", word);
+      address = word;
+    }
+  }
+  host.ip = ResolveHost(address.empty() ? host.name : address);
+  Require(host.ip != "0.0.0.0", "other hosts cannot reach the address 0.0.0.0");
+  return host;
+}
+
+// Returns x, y, z and the index. A graph without coordinates has only the index.
+std::array<int, 4> GetPosition(const Topology& topology, int machine) {
+  if (topology.GetShape()[0] == 0) return {0, 0, 0, machine};
+  const auto [x, y, z] = GetCoordinates(topology.GetShape(), machine);
+  return {x, y, z, machine};
+}
+
+// Recursive bisection across the longest axis, which keeps most links within a host.
+void SplitMachines(const Topology& topology, std::span<int> machines, int first_host,
+                   int host_count, std::vector<std::uint16_t>& host_indexes) {
+  if (host_count == 1) {
+    for (const int machine : machines) host_indexes[machine] = first_host;
+    return;
+  }
+  int longest_axis = kMachineAxis;
+  int longest_extent = 1;
+  for (int axis = 0; axis < kMachineAxis; ++axis) {
+    const auto get_coordinate = [&](int machine) { return GetPosition(topology, machine)[axis]; };
+    const auto [low, high] = std::ranges::minmax(machines, {}, get_coordinate);
+    const int extent = get_coordinate(high) - get_coordinate(low);
+    if (extent < longest_extent) continue;
+    longest_extent = extent;
+    longest_axis = axis;
+  }
+  std::ranges::sort(machines, {}, [&](int machine) {
+    return std::pair(GetPosition(topology, machine)[longest_axis], machine);
+  });
+  const int low_host_count = host_count / 2;
+  const std::size_t low_size = machines.size() * low_host_count / host_count;
+  SplitMachines(topology, machines.first(low_size), first_host, low_host_count, host_indexes);
+  SplitMachines(topology, machines.subspan(low_size), first_host + low_host_count,
+                host_count - low_host_count, host_indexes);
+}
+
+bool HasRanges(const HostEntry& host) { return host.ranges != HostEntry().ranges; }
+
+std::uint16_t FindHost(const std::vector<HostEntry>& hosts, const Topology& topology, int machine) {
+  const auto contains_machine = [&](const HostEntry& host) {
+    return HasRanges(host) && std::ranges::equal(host.ranges, GetPosition(topology, machine),
+                                                 [](const HostEntry::Range& range, int value) {
+                                                   return range.first <= value &&
+                                                          value <= range.last;
+                                                 });
+  };
+  const auto host_count = std::ranges::count_if(hosts, contains_machine);
+  Require(host_count == 1, "the host file puts machine {} of {} on {} hosts, expected 1", machine,
+          topology.GetName(), host_count);
+  return std::ranges::find_if(hosts, contains_machine) - hosts.begin();
+}
+
+}  // namespace
+
+std::vector<HostEntry> ParseHostFile(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  Require(text.find('\0') == text.npos, "the host file has null bytes; save it as UTF-8");
+  std::vector<HostEntry> hosts;
+  std::istringstream lines{std::string(text)};
+  int line_number = 1;
+  for (std::string line; std::getline(lines, line); ++line_number) {
+    std::istringstream words(line.substr(0, line.find('#')));
+    std::string name;
+    if (!(words >> name)) continue;
+    try {
+      HostEntry host = ParseHost(name, words);
+      for (const HostEntry& other : hosts) {
+        Require(other.name != host.name, "host '{}' is listed twice", name);
+        Require(other.ip.starts_with("127.") == host.ip.starts_with("127."),
+                "only one of {} ({}) and {} ({}) is a loopback address; write the addresses out",
+                other.name, other.ip, host.name, host.ip);
+      }
+      hosts.push_back(std::move(host));
+    } catch (const InvalidArgument& error) {
+      throw InvalidArgument(fmt::format("host file, line {}: {}", line_number, error.what()));
+    }
+  }
+  Require(!hosts.empty(), "the host file lists no host");
+  return hosts;
+}
+
+std::vector<HostEntry> LoadHostFile(const std::filesystem::path& path) {
+  return ParseHostFile(ReadWholeFile(path));
+}
+
+std::vector<std::uint16_t> AssignMachines(const std::vector<HostEntry>& hosts,
+                                          const Topology& topology) {
+  const int machine_count = topology.GetMachineCount();
+  std::vector<std::uint16_t> host_indexes(machine_count);
+  if (std::ranges::any_of(hosts, HasRanges)) {
+    for (int machine = 0; machine < machine_count; ++machine) {
+      host_indexes[machine] = FindHost(hosts, topology, machine);
+    }
+    for (std::size_t index = 0; index < hosts.size(); ++index) {
+      Require(hosts[index].runs_etcd || std::ranges::count(host_indexes, index) > 0,
+              "host '{}' has no machine of {} and no etcd member", hosts[index].name,
+              topology.GetName());
+    }
+    return host_indexes;
+  }
+  Require(std::ssize(hosts) <= machine_count, "the host file has {} hosts for {} machines",
+          hosts.size(), machine_count);
+  std::vector<int> machines(machine_count);
+  std::iota(machines.begin(), machines.end(), 0);
+  SplitMachines(topology, machines, 0, static_cast<int>(hosts.size()), host_indexes);
+  return host_indexes;
+}
+
+std::vector<std::string> ListHostIps(const std::vector<HostEntry>& hosts) {
+  std::vector<std::string> ips;
+  for (const HostEntry& host : hosts) ips.push_back(host.ip);
+  return ips;
+}
+
+Deployment MakeDeployment(const std::vector<HostEntry>& hosts, std::string_view local_name,
+                          int base_port) {
+  const auto local_host = std::ranges::find(hosts, local_name, &HostEntry::name);
+  Require(local_host != hosts.end(), "--host='{}' is not in the host file", local_name);
+  const auto marked_count = std::ranges::count_if(hosts, &HostEntry::runs_etcd);
+  Require(marked_count <= kEtcdMemberCount, "the host file marks {} hosts with `etcd`, at most {}",
+          marked_count, kEtcdMemberCount);
+  std::vector<int> etcd_hosts;
+  for (int index = 0; index < std::ssize(hosts); ++index) {
+    if (marked_count == 0 || hosts[index].runs_etcd) etcd_hosts.push_back(index);
+  }
+  Deployment deployment{.host_ips = ListHostIps(hosts),
+                        .local_host_index = static_cast<int>(local_host - hosts.begin()),
+                        .base_port = base_port};
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    deployment.etcd_host_indexes[member] = etcd_hosts[member % etcd_hosts.size()];
+  }
+  return deployment;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,211 @@
+#include "cluster/process.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+#include <thread>
+
+#include "base/check.h"
+#include "io/clock.h"
+#include "io/files.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSignalTimeout = 60s;
+
+struct ProcessStat {
+  pid_t pid = 0;
+  char state = 0;
+  double cpu_ticks = 0;
+  int thread_count = 0;
+  std::string start_time;
+};
+
+const std::string& GetBootId() {
+  static const std::string boot_id = ReadWholeFile("/proc/sys/kernel/random/boot_id");
+  return boot_id;
+}
+
+// Parses a file that holds `prefix` and then a line of /proc/PID/stat; see proc(5).
+std::optional<ProcessStat> ReadStat(const std::filesystem::path& path, const std::string& prefix) {
+  std::string text;
+  try {
+    text = ReadWholeFile(path);
+  } catch (const IoError&) {
+    if (access(path.c_str(), F_OK) == 0) throw;  // The process may well be alive.
+    return std::nullopt;
+  }
+  const std::size_t name_end = text.rfind(')');
+  if (!text.starts_with(prefix) || name_end == std::string::npos) return std::nullopt;
+  std::istringstream stream(text.substr(name_end + 1));
+  std::vector<std::string> fields(3);  // So that the indexes are the field numbers of proc(5).
+  fields.insert(fields.end(), std::istream_iterator<std::string>(stream), {});
+  if (fields.size() <= 23) return std::nullopt;
+  return ProcessStat{.pid = std::stoi(text.substr(prefix.size())),
+                     .state = fields[3].front(),
+                     .cpu_ticks = std::stod(fields[14]) + std::stod(fields[15]),
+                     .thread_count = std::stoi(fields[20]),
+                     .start_time = fields[22]};
+}
+
+template <typename Predicate>
+void WaitForProcess(const std::filesystem::path& pid_path, Predicate is_done) {
+  const Time deadline = ReadClock() + kSignalTimeout;
+  while (!is_done(FindProcess(pid_path))) {
+    Require<Error>(ReadClock() < deadline, "the process of {} does not react to a signal",
+                   pid_path.native());
+    std::this_thread::sleep_for(500us);
+  }
+}
+
+struct ChildContext {
+  char** arguments = nullptr;
+  int input_descriptor = -1;
+  int log_descriptor = -1;
+  int pid_descriptor = -1;
+  int error_number = 0;
+};
+
+// Shares the parent's memory until exec, so it makes only system calls.
+[[gnu::no_sanitize_address]] int RunChild(void* argument) {
+  auto& context = *static_cast<ChildContext*>(argument);
+  setpgid(0, 0);
+  struct sigaction action {};
+  for (int signal = 1; signal < NSIG; ++signal) {
+    action.sa_handler = signal == SIGHUP ? SIG_IGN : SIG_DFL;
+    sigaction(signal, &action, nullptr);
+  }
+  bool is_ready = true;
+  if (context.pid_descriptor >= 0) {
+    std::array<char, 1024> stat;
+    const ssize_t size = read(open("/proc/self/stat", O_RDONLY), stat.data(), stat.size());
+    is_ready = size > 0 && write(context.pid_descriptor, stat.data(), size) == size;
+  }
+  if (is_ready && dup2(context.input_descriptor, STDIN_FILENO) >= 0 &&
+      dup2(context.log_descriptor, STDOUT_FILENO) >= 0 &&
+      dup2(context.log_descriptor, STDERR_FILENO) >= 0) {
+    closefrom(STDERR_FILENO + 1);
+    sigset_t no_signals;
+    sigemptyset(&no_signals);
+    sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+    execv(context.arguments[0], context.arguments);
+  }
+  context.error_number = errno;
+  return 1;
+}
+
+FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
+  return FileDescriptor(
+      CheckSystemCall(open(path.c_str(), flags | O_CLOEXEC, 0600), "open {}", path.native()));
+}
+
+}  // namespace
+
+std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path) {
+  const std::optional<ProcessStat> recorded = ReadStat(pid_path, GetBootId());
+  if (!recorded) return std::nullopt;
+  const auto current = ReadStat(fmt::format("/proc/{}/stat", recorded->pid), "");
+  if (!current || current->start_time != recorded->start_time) return std::nullopt;
+  // A zombie keeps its sockets until its last thread has ended.
+  if ((current->state == 'Z' || current->state == 'X') && current->thread_count <= 1) {
+    waitpid(current->pid, nullptr, WNOHANG);  // Has an effect only in its parent.
+    return std::nullopt;
+  }
+  return ProcessInfo{.pid = current->pid,
+                     .is_paused = current->state == 'T',
+                     .cpu_seconds = current->cpu_ticks / static_cast<double>(sysconf(_SC_CLK_TCK))};
+}
+
+std::uint64_t ReadMemoryField(const std::filesystem::path& path, std::string_view label) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(label)) return std::stoull(line.substr(label.size())) * 1024;
+  }
+  return 0;
+}
+
+void ClaimPidFile(const std::filesystem::path& pid_path) {
+  if (const std::optional<ProcessInfo> process = FindProcess(pid_path)) {
+    Require<Error>(process->pid == getpid(), "{} is in use by process {}",
+                   pid_path.parent_path().native(), process->pid);
+    return;
+  }
+  WritePrivateFile(pid_path, GetBootId() + ReadWholeFile("/proc/self/stat"), Durability::kCached);
+}
+
+pid_t SpawnProcess(const SpawnRequest& request) {
+  std::vector<char*> arguments = MakeArgumentArray(request.arguments);
+  const FileDescriptor null_device = OpenFile("/dev/null", O_RDONLY);
+  const FileDescriptor log = OpenFile(request.log_path, O_WRONLY | O_APPEND | O_CREAT);
+  FileDescriptor pid_file;
+  if (!request.pid_path.empty()) {
+    std::filesystem::remove(request.pid_path);  // ext4 flushes a file that replaces another.
+    WritePrivateFile(request.pid_path, GetBootId(), Durability::kCached);
+    pid_file = OpenFile(request.pid_path, O_WRONLY | O_APPEND);
+  }
+  ChildContext context{.arguments = arguments.data(),
+                       .input_descriptor = request.input_descriptor >= 0 ? request.input_descriptor
+                                                                         : null_device.Get(),
+                       .log_descriptor = log.Get(),
+                       .pid_descriptor = pid_file.Get()};
+
+  // Unlike posix_spawn, this lets the child record itself, so no moment exists at which the
+  // caller's death would leave an unknown process. The caller's handlers must not run in the child.
+  std::vector<std::max_align_t> stack(4096);
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  const pid_t pid = clone(RunChild, &stack.back(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context);
+  const int error_number = pid < 0 ? errno : context.error_number;
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  if (error_number != 0) {
+    if (pid > 0) waitpid(pid, nullptr, 0);
+    ThrowSystemError(error_number, "start a process of " + request.arguments.front());
+  }
+  return pid;
+}
+
+std::vector<char*> MakeArgumentArray(const std::vector<std::string>& arguments) {
+  std::vector<char*> array;
+  for (const std::string& argument : arguments)
+    array.push_back(const_cast<char*>(argument.c_str()));
+  array.push_back(nullptr);
+  return array;
+}
+
+int KillProcesses(std::span<const std::filesystem::path> pid_paths) {
+  std::vector<pid_t> pids;
+  for (const std::filesystem::path& path : pid_paths) {
+    if (const auto process = FindProcess(path)) pids.push_back(process->pid);
+  }
+  // All stop before any dies, so that none reacts to the death of another.
+  for (const int signal : {SIGSTOP, SIGKILL}) {
+    for (const pid_t pid : pids) kill(pid, signal);
+  }
+  for (const std::filesystem::path& path : pid_paths) {
+    WaitForProcess(path, [](const auto& process) { return !process; });
+  }
+  return static_cast<int>(pids.size());
+}
+
+bool SetProcessPaused(const std::filesystem::path& pid_path, bool is_paused) {
+  const std::optional<ProcessInfo> target = FindProcess(pid_path);
+  if (!target) return false;
+  kill(target->pid, is_paused ? SIGSTOP : SIGCONT);
+  WaitForProcess(pid_path,
+                 [&](const auto& process) { return !process || process->is_paused == is_paused; });
+  return true;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/file_descriptor.h"
+
+// A pid file holds the boot id and a copy of /proc/PID/stat, whose start time tells the process
+// from a later one with the same pid. Processes are signalled only through such files.
+namespace hulmesh {
+
+struct ProcessInfo {
+  pid_t pid = 0;
+  bool is_paused = false;
+  double cpu_seconds = 0;
+};
+
+// Returns std::nullopt if the file is absent or its process has ended.
+[[nodiscard]] std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path);
+
+// Returns the bytes of a line such as "Pss: 1200 kB" in a file of /proc, or 0 if there is none.
+[[nodiscard]] std::uint64_t ReadMemoryField(const std::filesystem::path& path,
+                                            std::string_view label);
+
+// Makes `pid_path` name the calling process. Throws Error if it names another live process.
+void ClaimPidFile(const std::filesystem::path& pid_path);
+
+struct SpawnRequest {
+  std::vector<std::string> arguments;  // The first is the path of the program.
+  std::filesystem::path log_path;      // Receives stdout and stderr.
+  std::filesystem::path pid_path;      // Optional. Written by the child before it runs the program.
+  int input_descriptor = -1;           // Becomes stdin; /dev/null by default.
+};
+
+// Starts a process in its own process group, with SIGHUP ignored, so that it outlives the caller
+// and its terminal. Takes constant time in the caller's memory size. Throws IoError.
+pid_t SpawnProcess(const SpawnRequest& request);
+
+// Returns a null-terminated array for exec that points into `arguments`.
+[[nodiscard]] std::vector<char*> MakeArgumentArray(const std::vector<std::string>& arguments);
+
+// Kills the live ones of these processes and waits until they have ended. Returns their number.
+int KillProcesses(std::span<const std::filesystem::path> pid_paths);
+
+// Stops or continues a process, and waits until that has taken effect. Returns false if it is dead.
+bool SetProcessPaused(const std::filesystem::path& pid_path, bool is_paused);
+
+}  // namespace hulmesh
