@@ -87,7 +87,8 @@ ClusterGuard::ClusterGuard(const StateDirectory& state_directory, Removal remova
                                   .log_path = state_directory.GetLogPath(),
                                   .input_descriptor = helper_end.Get()});
   while (guard_slots[slot_].is_used.exchange(true)) {
-    Require(++slot_ < guard_slots.size(), "one process can own at most {} clusters", slot_);
+    ++slot_;
+    Require(slot_ < guard_slots.size(), "one process can own at most {} clusters", slot_);
   }
   guard_slots[slot_].socket = own_end.Get();
   guard_slots[slot_].pid = pid;
