@@ -1,0 +1,148 @@
+#include "monitor/dashboard_server.h"
+
+#include <httplib.h>
+#include <sodium.h>
+
+#include <mutex>
+
+#include "base/check.h"
+#include "io/clock.h"
+#include "io/files.h"
+#include "monitor/page.h"
+#include "monitor/prometheus_metrics.h"
+#include "monitor/status_json.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr char kLoopbackAddress[] = "127.0.0.1";
+constexpr std::size_t kTokenBytes = 16;
+constexpr Timeout kQueryTimeout{5};  // Below Prometheus's default scrape timeout of 10 s.
+constexpr Duration kSnapshotLifetime = std::chrono::seconds(1);
+constexpr int kThreadCount = 16;
+
+// Limits the queries that reach the root, however many browsers and scrapers there are.
+class SnapshotCache {
+ public:
+  explicit SnapshotCache(const StateDirectory& state_directory)
+      : state_directory_(state_directory) {}
+
+  Snapshot GetSnapshot() {
+    const std::lock_guard lock(mutex_);
+    if (ReadClock() >= expiry_time_) {
+      snapshot_ = TakeSnapshot(state_directory_, kQueryTimeout);
+      expiry_time_ = ReadClock() + kSnapshotLifetime;
+    }
+    return snapshot_;
+  }
+
+ private:
+  const StateDirectory& state_directory_;
+  std::mutex mutex_;
+  Snapshot snapshot_;
+  Time expiry_time_{};
+};
+
+std::string LoadOrCreateToken(const std::filesystem::path& path) {
+  Require<IoError>(sodium_init() >= 0, "cannot initialize libsodium");
+  if (!std::filesystem::exists(path)) {
+    std::array<unsigned char, kTokenBytes> bytes{};
+    randombytes_buf(bytes.data(), bytes.size());
+    std::array<char, 2 * kTokenBytes + 1> text{};
+    WritePrivateFile(path, sodium_bin2hex(text.data(), text.size(), bytes.data(), bytes.size()));
+  }
+  std::string token = ReadWholeFile(path);
+  Require(token.size() == 2 * kTokenBytes,
+          "{} has {} bytes, expected {}; delete it to get a new token", path.string(), token.size(),
+          2 * kTokenBytes);
+  return token;
+}
+
+// A page of another site reaches loopback through DNS rebinding only under its own host name. Any
+// port is accepted, because an SSH tunnel may change it.
+bool HasLoopbackHost(const httplib::Request& request) {
+  const std::string authority = request.get_header_value("Host");
+  const std::string host = authority.substr(0, authority.find(':'));
+  return host == kLoopbackAddress || host == "localhost";
+}
+
+bool HasToken(const httplib::Request& request, const std::string& token) {
+  const std::string expected = "Bearer " + token;
+  const std::string actual = request.get_header_value("Authorization");
+  return actual.size() == expected.size() &&
+         sodium_memcmp(actual.data(), expected.data(), expected.size()) == 0;
+}
+
+void SetError(httplib::Response& response, int status, const std::string& message) {
+  response.status = status;
+  response.set_content(message + "\n", "text/plain; charset=utf-8");
+}
+
+void AddAccessChecks(httplib::Server& server, const std::string& token) {
+  server.set_default_headers({{"Cache-Control", "no-store"},
+                              {"X-Content-Type-Options", "nosniff"},
+                              {"X-Frame-Options", "DENY"}});
+  server.set_pre_routing_handler([token](const auto& request, auto& response) {
+    if (!HasLoopbackHost(request)) {
+      SetError(response, 403, "the Host header must name 127.0.0.1 or localhost");
+    } else if (request.method != "GET" && request.method != "HEAD") {
+      SetError(response, 405, "only GET and HEAD are supported");
+    } else if (request.path != "/" && !HasToken(request, token)) {
+      response.set_header("WWW-Authenticate", "Bearer");
+      SetError(response, 401, "the token is missing or wrong; `hulmesh dashboard` prints the URL");
+    } else {
+      return httplib::Server::HandlerResponse::Unhandled;
+    }
+    return httplib::Server::HandlerResponse::Handled;
+  });
+}
+
+int BindToLoopback(httplib::Server& server, int port) {
+  // The library's default is SO_REUSEPORT, with which two dashboards would share one port.
+  server.set_socket_options([](socket_t descriptor) {
+    const int enabled = 1;
+    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  });
+  const int bound_port = port == 0 ? server.bind_to_any_port(kLoopbackAddress)
+                                   : (server.bind_to_port(kLoopbackAddress, port) ? port : -1);
+  Require<IoError>(bound_port > 0,
+                   "cannot listen on {}:{}; choose another --port, or 0 for any free port",
+                   kLoopbackAddress, port);
+  return bound_port;
+}
+
+}  // namespace
+
+std::filesystem::path GetDashboardTokenPath(const StateDirectory& state_directory) {
+  return state_directory.GetCredentialsDirectory() / "dashboard.token";
+}
+
+void ServeDashboard(
+    const StateDirectory& state_directory, int port,
+    const std::function<void(const std::string& origin, const std::string& token)>& on_listening) {
+  SnapshotCache cache(state_directory);
+  cache.GetSnapshot();  // Rejects a directory without a cluster before a file is written there.
+  const std::string token = LoadOrCreateToken(GetDashboardTokenPath(state_directory));
+
+  httplib::Server server;
+  server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+  AddAccessChecks(server, token);
+  server.Get("/", [page = RenderDashboardPage()](const auto&, auto& response) {
+    response.set_content(page, "text/html; charset=utf-8");
+  });
+  // The library compresses the exact types "application/json" and "text/*" with Brotli at its
+  // highest level if the client accepts that, which takes longer than the polling interval.
+  server.Get("/status.json", [&](const auto&, auto& response) {
+    response.set_content(
+        ConvertSnapshotToJson(cache.GetSnapshot(), /*include_all_links=*/true).dump(),
+        "application/json; charset=utf-8");
+  });
+  server.Get("/metrics", [&](const auto&, auto& response) {
+    response.set_content(FormatPrometheusMetrics(cache.GetSnapshot()),
+                         "text/plain; version=0.0.4; charset=utf-8");
+  });
+  on_listening(fmt::format("http://{}:{}", kLoopbackAddress, BindToLoopback(server, port)), token);
+  Require<IoError>(server.listen_after_bind(), "cannot accept connections on {}", kLoopbackAddress);
+}
+
+}  // namespace hulmesh

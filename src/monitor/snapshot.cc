@@ -1,0 +1,97 @@
+#include "monitor/snapshot.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "client/status_query.h"
+#include "cluster/node_probe.h"
+#include "hulmesh/client.h"
+
+namespace hulmesh {
+namespace {
+
+// Returns, per machine, the expected number of tokens that have at least one expert there.
+std::vector<double> EstimateReceivedTokens(const ClusterConfig& config, const ClusterStatus& status,
+                                           const StepStatus& step) {
+  const Placement placement = config.MakePlacement();
+  const auto is_member = [&](MachineId host) { return status.members.Contains(host); };
+  std::vector<double> received_counts(config.GetMachineCount());
+  for (int expert = 0; expert < config.expert_count; ++expert) {
+    const auto hosts = placement.GetHosts(step.layer, expert);
+    const double live_host_count = std::count_if(hosts.begin(), hosts.end(), is_member);
+    for (const MachineId host : hosts) {
+      if (!is_member(host)) continue;
+      const double copy_count = status.expert_counts[expert] / live_host_count;
+      received_counts[host] += copy_count * (1 - received_counts[host] / step.token_count);
+    }
+  }
+  return received_counts;
+}
+
+}  // namespace
+
+Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
+  Snapshot snapshot{.config = LoadClusterConfig(state_directory)};
+  for (const MachineId machine : ListLocalMachines(state_directory)) {
+    snapshot.running_process_count +=
+        GetNodeProcessState(state_directory, machine) != ProcessState::kDead;
+  }
+  if (snapshot.running_process_count == 0) {
+    snapshot.error =
+        fmt::format("no node runs on this host; start it with `hulmesh up --state-dir {}`",
+                    state_directory.GetRoot().string());
+    return snapshot;
+  }
+  try {
+    ClusterStatus status = QueryClusterStatus(state_directory.GetRoot(), timeout);
+    if (status.placement_version != 0) {
+      snapshot.config.placement =
+          Client(state_directory.GetRoot(), {.timeout = timeout}).GetPlacement();
+    }
+    snapshot.status = std::move(status);
+  } catch (const Unavailable&) {
+    snapshot.error = fmt::format(
+        "{} nodes run on this host, but no root answered within {} s. A root needs etcd and half "
+        "of the members; see {}",
+        snapshot.running_process_count, timeout.count(), state_directory.GetLogPath().string());
+  }
+  return snapshot;
+}
+
+std::optional<double> EstimateIdealSeconds(const ClusterConfig& config,
+                                           const ClusterStatus& status) {
+  if (config.link_bytes_per_second == 0 || status.recent_steps.empty() ||
+      status.recent_steps.back().token_count == 0 ||
+      std::ssize(status.expert_counts) != config.expert_count) {
+    return std::nullopt;
+  }
+  const std::vector<double> received_counts =
+      EstimateReceivedTokens(config, status, status.recent_steps.back());
+  const int member_count = status.members.GetCount();
+  const double sent_count =
+      std::accumulate(received_counts.begin(), received_counts.end(), 0.0) / member_count;
+  const double remote_share = 1 - 1.0 / member_count;
+  std::vector<double> port_rates(config.GetMachineCount());
+  for (const LinkStatus& link : status.links) {
+    if (!link.is_live) continue;
+    port_rates[GetLinkMachine(link.link)] += link.measured_fraction * config.link_bytes_per_second;
+  }
+
+  const double dispatch_bytes = config.GetDispatchRowBytes();
+  const double result_bytes = config.GetResultRowBytes();
+  double seconds = 0;
+  for (int machine = 0; machine < config.GetMachineCount(); ++machine) {
+    if (port_rates[machine] == 0) continue;
+    const double input_bytes =
+        received_counts[machine] * dispatch_bytes + sent_count * result_bytes;
+    const double output_bytes =
+        sent_count * dispatch_bytes + received_counts[machine] * result_bytes;
+    seconds =
+        std::max(seconds, remote_share * std::max(input_bytes, output_bytes) / port_rates[machine]);
+  }
+  return seconds;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "hulmesh/types.h"
+#include "io/state_directory.h"
+#include "protocol/cluster_status.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// What is known about a cluster at one moment.
+struct Snapshot {
+  ClusterConfig config;           // With the placement in use.
+  int running_process_count = 0;  // Node processes of this host, paused ones included.
+  std::optional<ClusterStatus> status;
+  std::string error;  // Says why `status` is absent.
+};
+
+// Throws InvalidArgument if the directory holds no cluster. A stopped or silent cluster gives a
+// snapshot without `status`.
+[[nodiscard]] Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout);
+
+[[nodiscard]] constexpr int GetLinkMachine(LinkId link) { return link / kPortCount; }
+[[nodiscard]] inline std::string_view GetLinkDirection(LinkId link) {
+  return FormatDirection(link % kPortCount);
+}
+[[nodiscard]] inline bool IsDegraded(const LinkStatus& link) {
+  return link.is_live && link.measured_fraction < 1;
+}
+
+// Estimates the ideal switch's time for the latest step from its expert counts. It assumes equal
+// batches, independent choices of experts and an even split between replicas. Returns nothing for
+// unlimited links and before the first step.
+[[nodiscard]] std::optional<double> EstimateIdealSeconds(const ClusterConfig& config,
+                                                         const ClusterStatus& status);
+
+}  // namespace hulmesh

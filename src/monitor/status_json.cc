@@ -1,0 +1,155 @@
+#include "monitor/status_json.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace hulmesh {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kListedLinkCount = 5;
+constexpr std::size_t kListedExpertCount = 8;
+
+json DescribeLink(const ClusterConfig& config, const LinkStatus& link) {
+  json description = {{"machine", GetLinkMachine(link.link)},
+                      {"direction", GetLinkDirection(link.link)},
+                      {"neighbor", config.topology.GetEndpoint(link.link).machine},
+                      {"measured_fraction", link.is_live ? link.measured_fraction : 0},
+                      {"weight", link.weight},
+                      {"step_bytes", link.step_bytes},
+                      {"peak_queue_bytes", link.peak_queue_bytes},
+                      {"busy_seconds", nullptr}};
+  if (link.is_live && config.link_bytes_per_second > 0) {
+    description["busy_seconds"] =
+        link.step_bytes / (link.measured_fraction * config.link_bytes_per_second);
+  }
+  return description;
+}
+
+template <typename Predicate>
+json DescribeLinks(const ClusterConfig& config, const std::vector<LinkStatus>& links,
+                   Predicate is_listed) {
+  json descriptions = json::array();
+  for (const LinkStatus& link : links) {
+    if (is_listed(link)) descriptions.push_back(DescribeLink(config, link));
+  }
+  return descriptions;
+}
+
+std::vector<LinkStatus> FindBusiestLinks(std::vector<LinkStatus> links) {
+  std::erase_if(links,
+                [](const LinkStatus& link) { return !link.is_live || link.step_bytes == 0; });
+  std::stable_sort(links.begin(), links.end(), [](const LinkStatus& left, const LinkStatus& right) {
+    return left.step_bytes / left.measured_fraction > right.step_bytes / right.measured_fraction;
+  });
+  links.resize(std::min(links.size(), kListedLinkCount));
+  return links;
+}
+
+json DescribeHotExperts(const ClusterConfig& config, const ClusterStatus& status) {
+  const std::vector<std::uint32_t>& counts = status.expert_counts;
+  std::vector<int> experts(counts.size());
+  std::iota(experts.begin(), experts.end(), 0);
+  std::erase_if(experts, [&](int expert) { return counts[expert] == 0; });
+  std::stable_sort(experts.begin(), experts.end(),
+                   [&](int left, int right) { return counts[left] > counts[right]; });
+  experts.resize(std::min(experts.size(), kListedExpertCount));
+
+  const Placement placement = config.MakePlacement();
+  const int layer = status.recent_steps.empty() ? 0 : status.recent_steps.back().layer;
+  const double mean_count =
+      std::accumulate(counts.begin(), counts.end(), 0.0) / config.expert_count;
+  json descriptions = json::array();
+  for (const int expert : experts) {
+    const auto hosts = placement.GetHosts(layer, expert);
+    descriptions.push_back({{"expert", expert},
+                            {"token_count", counts[expert]},
+                            {"mean_ratio", counts[expert] / mean_count},
+                            {"hosts", std::vector(hosts.begin(), hosts.end())}});
+  }
+  return descriptions;
+}
+
+// Returns the experts that have no host among the members in at least one layer.
+std::vector<int> FindUnhostedExperts(const ClusterConfig& config, const MachineSet& members) {
+  const Placement placement = config.MakePlacement();
+  std::vector<int> experts;
+  for (int expert = 0; expert < config.expert_count; ++expert) {
+    for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
+      if ((MachineSet(placement.GetHosts(layer, expert)) & members).IsEmpty()) {
+        experts.push_back(expert);
+        break;
+      }
+    }
+  }
+  return experts;
+}
+
+json DescribeSteps(const std::vector<StepStatus>& steps) {
+  json descriptions = json::array();
+  for (const StepStatus& step : steps) {
+    descriptions.push_back({{"step", step.step},
+                            {"epoch", step.epoch},
+                            {"layer", step.layer},
+                            {"status", step.is_committed ? "acknowledged" : "failed"},
+                            {"token_count", step.token_count},
+                            {"refused_count", step.refused_count},
+                            {"step_seconds", step.seconds}});
+  }
+  return descriptions;
+}
+
+json DescribeStatus(const ClusterConfig& config, const ClusterStatus& status) {
+  const MachineSet& members = status.members;
+  // The links of a dead machine are implied by its entry in `dead_machines`.
+  const auto is_down = [&](const LinkStatus& link) {
+    return !link.is_live && members.Contains(GetLinkMachine(link.link)) &&
+           members.Contains(config.topology.GetEndpoint(link.link).machine);
+  };
+  const std::optional<double> ideal_seconds = EstimateIdealSeconds(config, status);
+  return {{"epoch", status.epoch},
+          {"root", status.root},
+          {"member_count", members.GetCount()},
+          {"dead_machines", (MachineSet::MakeFull(config.GetMachineCount()) - members).ToVector()},
+          {"unhosted_experts", FindUnhostedExperts(config, members)},
+          {"placement_version", status.placement_version},
+          {"decided_step_count", status.decided_step_count},
+          {"pending_step_count", status.pending_step_count},
+          {"failed_step_count", status.failed_step_count},
+          {"token_count", status.token_count},
+          {"refused_token_count", status.refused_token_count},
+          {"under_replicated_result_count", status.under_replicated_result_count},
+          {"recent_steps", DescribeSteps(status.recent_steps)},
+          {"estimated_ideal_seconds", ideal_seconds ? json(*ideal_seconds) : json()},
+          {"degraded_links", DescribeLinks(config, status.links, IsDegraded)},
+          {"down_links", DescribeLinks(config, status.links, is_down)},
+          {"busiest_links",
+           DescribeLinks(config, FindBusiestLinks(status.links), [](auto&) { return true; })},
+          {"hot_experts", DescribeHotExperts(config, status)}};
+}
+
+}  // namespace
+
+json ConvertSnapshotToJson(const Snapshot& snapshot, bool include_all_links) {
+  const ClusterConfig& config = snapshot.config;
+  json document = {{"topology", config.topology.GetName()},
+                   {"shape", config.topology.GetShape()},
+                   {"machine_count", config.GetMachineCount()},
+                   {"policy", FormatPolicy(config.policy)},
+                   {"link_rate", FormatLinkRate(config.link_bytes_per_second)},
+                   {"running_process_count", snapshot.running_process_count}};
+  if (!snapshot.status) {
+    document["state"] = snapshot.running_process_count == 0 ? "stopped" : "unavailable";
+    document["error"] = snapshot.error;
+    return document;
+  }
+  document["state"] = "serving";
+  document.update(DescribeStatus(config, *snapshot.status));
+  if (include_all_links) {
+    document["links"] = DescribeLinks(config, snapshot.status->links, [](auto&) { return true; });
+  }
+  return document;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,149 @@
+// Draws the runs that the page embeds. Several runs appear side by side, and one is selected.
+
+const SOURCE_NAMES = new Map(
+  [["bench", "real processes"], ["simulate", "the simulator"], ["plan", "the planner"]]);
+
+const runs = JSON.parse(document.getElementById("data").textContent);
+const hasUniquePolicies = new Set(runs.map((run) => run.policy)).size === runs.length;
+runs.forEach((run, index) => {
+  run.label = hasUniquePolicies ? run.policy : `${run.file_name} (${run.policy})`;
+  run.color = getSeriesColor(index);
+  run.sourceName = SOURCE_NAMES.get(run.source) ?? run.source;
+});
+
+const showTiles = addTiles();
+const stepPanel = addPanel("step-time", "Step time against the ideal switch");
+const ratioPanel = addPanel("load-ratio", "Busiest link against the ideal switch");
+const heatPanel = addPanel("heat-map", "Link load on the torus", "wide");
+const histogramPanel = addPanel("distribution", "Distribution of link load");
+const treePanel = addPanel("tree", "One token's tree");
+const comparisonPanel = addPanel("comparison", "Policies side by side", "wide");
+const showStepTimes = addStepChart(stepPanel.body, formatSeconds);
+const showLoadRatios = addStepChart(ratioPanel.body, formatRatio);
+const showHistogram = addLoadHistogram(histogramPanel.body);
+
+const description = createElement("span", { style: "flex: 1" });
+const runSelector = createElement("select", { id: "run" }, ...runs.map((run) => new Option(run.label)));
+const stepSelector = createElement("select", { id: "step" });
+document.getElementById("controls").append(description,
+  createElement("label", runs.length > 1 ? {} : { hidden: "" }, "Run", runSelector),
+  createElement("label", {}, "Links in", stepSelector));
+
+// Turns "step=3,kind=slow_link,machine=17,direction=+x,fraction=0.1,at=combine" into a few words.
+function abbreviateFault(fault) {
+  const fields = new Map(fault.split(",").map((field) => field.split("=")));
+  return ["kind", "machine", "direction"].map((key) => fields.get(key)).filter(Boolean).join(" ") || fault;
+}
+
+function listMarkers(run) {
+  return run.steps.flatMap(({ step, status, faults }) =>
+    [...faults.map(abbreviateFault), ...(status === "failed" ? ["failed"] : [])]
+      .map((label) => ({ step, label })));
+}
+
+// Returns `field` of all runs, and `referenceField` of the selected one.
+function listSeries(selectedRun, field, referenceField, referenceLabel) {
+  const listPoints = (run, name) =>
+    run.steps.filter((step) => name in step).map((step) => ({ x: step.step, y: step[name] }));
+  const reference = {
+    label: referenceLabel, color: REFERENCE_COLOR, isReference: true,
+    points: listPoints(selectedRun, referenceField),
+  };
+  return [...runs.map((run) => ({ label: run.label, color: run.color, points: listPoints(run, field) })),
+    reference].filter((series) => series.points.length > 0);
+}
+
+function listSummaryTiles({ summary }) {
+  return [
+    { value: formatSeconds(summary.step_seconds_p50), label: "step time, p50" },
+    { value: formatSeconds(summary.step_seconds_p99), label: "step time, p99" },
+    { value: formatRatio(summary.time_ratio_p50), label: "time over ideal switch, p50" },
+    { value: formatRatio(summary.load_ratio_max), label: "load over ideal switch, max" },
+    {
+      value: formatCount(summary.verified_count),
+      label: `verified of ${formatCount(summary.token_count)} tokens`,
+    },
+    {
+      value: formatCount(summary.mismatch_count),
+      label: `wrong, ${formatCount(summary.refused_count)} refused, ${formatCount(summary.lost_count)} lost`,
+      isAlert: summary.mismatch_count > 0,
+    },
+  ].filter((tile) => tile.value !== MISSING_VALUE);
+}
+
+// The edges are in preorder. A unicast policy has one path per host, so a machine may occur on
+// several paths; its experts then belong to the path that ends there.
+function buildTree({ source, edges, experts }) {
+  const nodes = [{ machine: source, experts: [], children: [] }];
+  for (const { parent, child, direction } of edges) {
+    const node = { machine: child, direction, experts: [], children: [] };
+    nodes.findLast((candidate) => candidate.machine === parent).children.push(node);
+    nodes.push(node);
+  }
+  for (const { expert, machine } of experts) {
+    const candidates = nodes.filter((node) => node.machine === machine);
+    (candidates.find((node) => node.children.length === 0) ?? candidates[0])?.experts.push(expert);
+  }
+  return nodes[0];
+}
+
+function showTree({ tree }) {
+  treePanel.section.hidden = tree === null;
+  if (tree === null) return;
+  treePanel.note.replaceChildren(
+    `Planned for machine ${tree.source} alone on a healthy network: ${tree.edges.length} links to ` +
+    `${tree.experts.length} experts. Hosts are blue, relays white.`);
+  drawTree(treePanel.body, buildTree(tree));
+}
+
+function listLinks(details) {
+  return details.links.map(([link, bytes, capacity]) => ({
+    machine: Math.floor(link / DIRECTIONS.length), port: link % DIRECTIONS.length, bytes, capacity,
+  }));
+}
+
+function showSelectedStep() {
+  const selectedRun = runs[runSelector.selectedIndex];
+  const details = selectedRun.link_details[stepSelector.selectedIndex];
+  heatPanel.section.hidden = histogramPanel.section.hidden = details === undefined;
+  if (details === undefined) return;
+  heatPanel.note.replaceChildren(
+    `${selectedRun.label}, step ${details.step}: bytes over capacity. Point at a link for its values.`);
+  drawHeatMap(heatPanel.body, selectedRun.shape, selectedRun.machine_count, listLinks(details),
+    details.dead_machines);
+  histogramPanel.note.replaceChildren(`Step ${details.step}: bytes over capacity, per directed link.`);
+  showHistogram(runs.flatMap((run) => run.link_details
+    .filter(({ step }) => step === details.step)
+    .map((match) => ({ label: run.label, color: run.color, links: listLinks(match) }))));
+}
+
+function showSelectedRun() {
+  const run = runs[runSelector.selectedIndex];
+  description.replaceChildren(`${run.workload} on ${run.topology}, hidden size ${run.hidden_size}, ` +
+    `link rate ${run.link_rate}, from ${run.sourceName}`);
+  showTiles(listSummaryTiles(run));
+  const timeSeries = listSeries(run, "step_seconds", "ideal_seconds", "ideal switch");
+  stepPanel.section.hidden = timeSeries.length === 0;
+  ratioPanel.section.classList.toggle("wide", timeSeries.length === 0);
+  showStepTimes(timeSeries, listMarkers(run));
+  showLoadRatios(listSeries(run, "load_ratio", "bound_ratio", "lower bound of any routing"),
+    listMarkers(run));
+  showTree(run);
+  stepSelector.replaceChildren(...run.link_details.map(({ step }) => new Option(`step ${step}`)));
+  stepSelector.selectedIndex = run.link_details.length - 1;
+  showSelectedStep();
+}
+
+stepPanel.note.append("From the first submission to the last acknowledgement. Faults are red.");
+ratioPanel.note.append("The load ratio: the larger of dispatch and combine.");
+comparisonPanel.body.append(createTable(
+  ["run", "from", "workload", "step p50", "step p99", "time ratio p50", "load ratio max",
+    "links a token", "failed steps"],
+  runs.map(({ label, sourceName, workload, summary }) => [
+    label, sourceName, workload, formatSeconds(summary.step_seconds_p50),
+    formatSeconds(summary.step_seconds_p99), formatRatio(summary.time_ratio_p50),
+    formatRatio(summary.load_ratio_max), summary.links_per_token_mean?.toFixed(1) ?? MISSING_VALUE,
+    formatCount(summary.failed_step_count)])));
+runSelector.addEventListener("change", showSelectedRun);
+stepSelector.addEventListener("change", showSelectedStep);
+showSelectedRun();
