@@ -1,0 +1,2 @@
+pkg_check_modules(IMPORTER_SODIUM REQUIRED IMPORTED_TARGET GLOBAL libsodium)
+hulmesh_add_module(importer DEPENDS hulmesh_workload PkgConfig::IMPORTER_SODIUM)

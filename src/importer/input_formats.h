@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+
+#include "workload/npy_array.h"
+
+// The containers in which captures and placements arrive. `name` appears in error messages, and all
+// functions throw InvalidArgument.
+namespace hulmesh {
+
+[[nodiscard]] bool IsNpyFile(std::string_view content);
+// The result refers to `content`.
+[[nodiscard]] NpyArray ParseNpyFile(std::string_view content, const std::string& name);
+
+// Calls `visit` for each value of a JSON or JSON Lines file, in order.
+void VisitJsonDocuments(std::string_view content, const std::string& name,
+                        const std::function<void(const nlohmann::json&)>& visit);
+
+[[nodiscard]] std::string DecodeBase64(const std::string& text, const std::string& name);
+
+}  // namespace hulmesh
