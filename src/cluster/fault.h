@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -57,5 +58,9 @@ void ValidateFault(const Fault& fault, const ClusterConfig& config);
 // of the cluster. Thread-safe. Throws Error.
 void InjectFault(const StateDirectory& state_directory, const Fault& fault,
                  const std::filesystem::path& executable = "/proc/self/exe");
+// Reads the cluster's settings and validates `fault` now, and returns the rest of InjectFault.
+[[nodiscard]] std::function<void()> PrepareFault(
+    const StateDirectory& state_directory, const Fault& fault,
+    const std::filesystem::path& executable = "/proc/self/exe");
 
 }  // namespace hulmesh

@@ -62,10 +62,8 @@ void InjectProcessFault(const StateDirectory& state_directory, const Fault& faul
 
 }  // namespace
 
-void InjectFault(const StateDirectory& state_directory, const Fault& fault,
-                 const std::filesystem::path& executable) {
-  static std::mutex mutex;
-  const std::lock_guard lock(mutex);
+std::function<void()> PrepareFault(const StateDirectory& state_directory, const Fault& fault,
+                                   const std::filesystem::path& executable) {
   const ClusterConfig config = LoadClusterConfig(state_directory);
   Require(config.allow_faults, "the cluster in {} was started without --allow-faults",
           state_directory.GetRoot().native());
@@ -75,12 +73,21 @@ void InjectFault(const StateDirectory& state_directory, const Fault& fault,
                                            : GetHostIndex(config, fault.machine);
   Require(host_index == deployment.local_host_index, "{} must be injected on host {}",
           FormatFault(fault), deployment.host_ips.at(host_index));
-  AppendToClusterLog(state_directory, "fault " + FormatFault(fault));
-  if (fault.IsLinkFault()) {
-    InjectLinkFault(state_directory, config, fault);
-  } else {
-    InjectProcessFault(state_directory, fault, executable);
-  }
+  return [=] {
+    static std::mutex mutex;
+    const std::lock_guard lock(mutex);
+    AppendToClusterLog(state_directory, "fault " + FormatFault(fault));
+    if (fault.IsLinkFault()) {
+      InjectLinkFault(state_directory, config, fault);
+    } else {
+      InjectProcessFault(state_directory, fault, executable);
+    }
+  };
+}
+
+void InjectFault(const StateDirectory& state_directory, const Fault& fault,
+                 const std::filesystem::path& executable) {
+  PrepareFault(state_directory, fault, executable)();
 }
 
 }  // namespace hulmesh
