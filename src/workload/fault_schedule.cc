@@ -41,6 +41,15 @@ std::string_view FormatFaultMoment(FaultMoment moment) {
   return kMomentNames[static_cast<std::size_t>(moment)];
 }
 
+void RemoveMachines(const Topology& topology, const MachineSet& machines, NetworkView& view) {
+  view.members = view.members - machines;
+  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
+    if (!topology.HasLink(link) || !machines.Contains(link / kPortCount)) continue;
+    view.link_capacities[link] = 0;
+    view.link_capacities[topology.GetReverseLink(link)] = 0;
+  }
+}
+
 FaultState::FaultState(const Topology& topology)
     : topology_(&topology), link_fractions_(MakeHealthyView(topology).link_capacities) {}
 
@@ -97,13 +106,11 @@ NetworkView FaultState::ComputeView() const {
     std::vector<MachineId> component = FindComponent(machine, visited);
     if (component.size() > largest.size()) largest = std::move(component);
   }
-  NetworkView view{.members = MachineSet(largest), .link_capacities = link_fractions_};
+  NetworkView view{.members = MachineSet::MakeFull(topology_->GetMachineCount())};
   for (LinkId link = 0; link < link_fractions_.size(); ++link) {
-    if (!IsLinkUsable(link) || !view.members.Contains(link / kPortCount) ||
-        !view.members.Contains(topology_->GetEndpoint(link).machine)) {
-      view.link_capacities[link] = 0;
-    }
+    view.link_capacities.push_back(IsLinkUsable(link) ? link_fractions_[link] : 0);
   }
+  RemoveMachines(*topology_, view.members - MachineSet(largest), view);
   return view;
 }
 

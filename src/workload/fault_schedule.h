@@ -27,6 +27,9 @@ struct ScheduledFault {
 [[nodiscard]] std::string FormatScheduledFault(const ScheduledFault& fault);
 [[nodiscard]] std::string_view FormatFaultMoment(FaultMoment moment);
 
+// Removes `machines` and their links from `view`.
+void RemoveMachines(const Topology& topology, const MachineSet& machines, NetworkView& view);
+
 // The state of the machines and wires after a sequence of faults.
 class FaultState {
  public:

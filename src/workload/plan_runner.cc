@@ -66,9 +66,10 @@ RunReport RunPlan(const Scenario& scenario, const StepObserver& on_step) {
   }
 
   const auto step_count = static_cast<double>(scenario.step_count);
-  report.SetSummaryField("planner_seconds_per_node", planner_seconds / step_count);
-  report.SetSummaryField("controller_seconds_per_step", controller_seconds / step_count);
-  report.SetSummaryField("planner_memory_bytes_per_node", report.GetPlannerSample().heap_bytes);
+  report.SetSummaryFields(
+      {{"planner_seconds_per_node", planner_seconds / step_count},
+       {"controller_seconds_per_step", controller_seconds / step_count},
+       {"planner_memory_bytes_per_node", report.GetPlannerSample().heap_bytes}});
   return report;
 }
 

@@ -1,12 +1,8 @@
 #pragma once
 
-#include <functional>
-
 #include "workload/run_report.h"
 
 namespace hulmesh {
-
-using StepObserver = std::function<void(const StepRecord& record)>;
 
 // Runs `scenario` through the production planners and weight controller and counts bytes, with no
 // processes. A fault applies to the whole of its step, and the routing knows of it. `scenario` must

@@ -14,18 +14,24 @@ bool IsNan(std::uint16_t bits) { return (bits & 0x7FFFU) > 0x7F80U; }
 
 std::span<const std::uint16_t> ComputeReference(const ClusterConfig& config,
                                                 const RankExchange& exchange, std::size_t token,
-                                                ReferenceSum& sum) {
+                                                const ExpertOracle& oracle, ReferenceSum& sum) {
   const std::uint8_t* const row = &exchange.rows[token * config.GetDispatchRowBytes()];
   for (std::size_t index = token * config.top_k; index < (token + 1) * config.top_k; ++index) {
     if (exchange.expert_ids[index] == kNoExpert) continue;
-    const std::span<std::uint16_t> output = sum.AddTerm(exchange.weights[index]);
-    RunBuiltinExpert(exchange.layer, exchange.expert_ids[index], config.dispatch_dtype, row,
-                     config.hidden_size, reinterpret_cast<std::uint8_t*>(output.data()));
+    oracle(exchange.layer, exchange.expert_ids[index], row, sum.AddTerm(exchange.weights[index]));
   }
   return sum.TakeSum();
 }
 
 }  // namespace
+
+ExpertOracle MakeBuiltinOracle(const ClusterConfig& config) {
+  return [dtype = config.dispatch_dtype](int layer, int expert, const std::uint8_t* row,
+                                         std::span<std::uint16_t> output) {
+    RunBuiltinExpert(layer, expert, dtype, row, static_cast<int>(output.size()),
+                     reinterpret_cast<std::uint8_t*>(output.data()));
+  };
+}
 
 CheckResult& CheckResult::operator+=(const CheckResult& other) {
   counts += other.counts;
@@ -35,7 +41,8 @@ CheckResult& CheckResult::operator+=(const CheckResult& other) {
 }
 
 CheckResult CheckRankResults(const ClusterConfig& config, const Placement& placement,
-                             const MemberBounds& members, const RankExchange& exchange) {
+                             const MemberBounds& members, const RankExchange& exchange,
+                             const ExpertOracle& oracle) {
   const std::size_t token_count = exchange.expert_ids.size() / config.top_k;
   const std::size_t hidden_size = config.hidden_size;
   CheckResult result;
@@ -63,7 +70,7 @@ CheckResult CheckRankResults(const ClusterConfig& config, const Placement& place
                   fmt::format("slots {:#b} have no live host, but the refused slots are {:#b}",
                               required, refused));
     } else if (refused == 0) {
-      const auto expected = ComputeReference(config, exchange, token, sum);
+      const auto expected = ComputeReference(config, exchange, token, oracle, sum);
       if (std::equal(actual.begin(), actual.end(), expected.begin())) {
         ++result.counts.verified_count;
         continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 
@@ -35,11 +36,18 @@ struct CheckResult {
   CheckResult& operator+=(const CheckResult& other);
 };
 
-// Compares each token's result with the built-in experts' exact sum. A token is also a mismatch if
+// Writes the BF16 output that an expert has for a dispatch row. Thread-safe.
+using ExpertOracle = std::function<void(int layer, int expert, const std::uint8_t* row,
+                                        std::span<std::uint16_t> output)>;
+
+[[nodiscard]] ExpertOracle MakeBuiltinOracle(const ClusterConfig& config);
+
+// Compares each token's result with the exact sum of its terms. A token is also a mismatch if
 // it has a result or a refusal that omits an expert with no possible host, or if its refused row is
 // not NaN. A refusal is unexplained if it names an expert with a certain host. Thread-safe.
 [[nodiscard]] CheckResult CheckRankResults(const ClusterConfig& config, const Placement& placement,
                                            const MemberBounds& members,
-                                           const RankExchange& exchange);
+                                           const RankExchange& exchange,
+                                           const ExpertOracle& oracle);
 
 }  // namespace hulmesh

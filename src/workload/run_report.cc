@@ -157,10 +157,6 @@ void RunReport::AddStep(StepRecord record, const LinkTraffic& traffic, const Net
   steps_.push_back(std::move(record));
 }
 
-void RunReport::SetSummaryField(const std::string& name, Json value) {
-  summary_fields_[name] = std::move(value);
-}
-
 Json RunReport::MakeConfigJson() const {
   Json faults = Json::array();
   for (const ScheduledFault& fault : scenario_.faults)
@@ -245,8 +241,12 @@ std::string RunReport::FormatSummary() const {
   text += FormatItems(summary, "throughput",
                       {{"tokens_per_second", "{:.0f} tokens/s"},
                        {"link_bytes_per_second", "{:.3f} GB/s on all links", 1e-9}});
+  text += FormatItems(summary, "links",
+                      {{"kernel_counter_error", "bytes within {:.3f}% of the kernel's count", 100},
+                       {"link_rate_fraction_max", "busiest at {:.1f}% of its rate", 100}});
   text += FormatItems(summary, "nodes",
-                      {{"peak_memory_bytes", "{:.2f} GB peak memory", 1e-9},
+                      {{"cluster_start_seconds", "up in {:.1f} s"},
+                       {"peak_memory_bytes", "{:.2f} GB peak memory", 1e-9},
                        {"cpu_seconds", "{:.1f} CPU seconds"}});
   text += FormatItems(summary, "planner",
                       {{"planner_seconds_per_node", "{:.2f} ms a step on each node", 1e3},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "workload/step_record.h"
 
 namespace hulmesh {
+
+using StepObserver = std::function<void(const StepRecord& record)>;
 
 // Collects the steps of a run and summarizes them.
 class RunReport {
@@ -19,8 +22,8 @@ class RunReport {
   // `traffic` and `view` are those of `record.metrics`. They are kept for the first step, the last,
   // the one with the highest load ratio, and a limited number at and after faults.
   void AddStep(StepRecord record, const LinkTraffic& traffic, const NetworkView& view);
-  // Adds or replaces a field of the summary.
-  void SetSummaryField(const std::string& name, nlohmann::ordered_json value);
+  // Adds or replaces fields of the summary.
+  void SetSummaryFields(const nlohmann::ordered_json& fields) { summary_fields_.update(fields); }
 
   [[nodiscard]] const std::vector<StepRecord>& GetSteps() const { return steps_; }
   [[nodiscard]] const PlannerSample& GetPlannerSample() const { return planner_sample_; }

@@ -1,0 +1,1 @@
+hulmesh_add_module(bench DEPENDS hulmesh_client hulmesh_cluster hulmesh_runtime hulmesh_workload)

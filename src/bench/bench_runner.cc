@@ -1,0 +1,277 @@
+#include "bench/bench_runner.h"
+
+#include <ctime>
+#include <deque>
+#include <numeric>
+
+#include "base/check.h"
+#include "bench/bench_step.h"
+#include "bench/interval_metrics.h"
+#include "bench/link_meter.h"
+#include "bench/membership_tracker.h"
+#include "cluster/node_probe.h"
+#include "io/clock.h"
+#include "runtime/link_fault.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kMaxBatchStepCount = 64;
+
+double ConvertToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+double MeasureOwnCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+// Returns the faults that are in effect on this host.
+std::vector<Fault> FindExistingFaults(const StateDirectory& state_directory,
+                                      const ClusterConfig& config,
+                                      std::span<const MachineId> machines) {
+  std::vector<Fault> faults;
+  for (const MachineId machine : machines) {
+    const ProcessState state = GetNodeProcessState(state_directory, machine);
+    if (state != ProcessState::kRunning) {
+      faults.push_back({.kind = state == ProcessState::kDead ? FaultKind::kKill : FaultKind::kPause,
+                        .machine = machine});
+    }
+    for (Port port = 0; port < kPortCount && config.allow_faults; ++port) {
+      const double fraction = LoadLinkFraction(state_directory, machine, port);
+      if (fraction == 1) continue;
+      faults.push_back({.kind = fraction > 0 ? FaultKind::kSlowLink : FaultKind::kCutLink,
+                        .machine = machine,
+                        .port = port,
+                        .fraction = fraction,
+                        .is_one_way = true});
+    }
+  }
+  return faults;
+}
+
+ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const MachineId> ranks,
+                                ExpertHost& experts, double timeout_seconds) {
+  ClientOptions options{.ranks{ranks.begin(), ranks.end()}, .timeout = Timeout(timeout_seconds)};
+  if (static_cast<int>(ranks.size()) < config.GetMachineCount()) {
+    options.world.resize(config.GetMachineCount());
+    std::iota(options.world.begin(), options.world.end(), 0);
+    options.group_name = "bench";
+  }
+  if (config.expert_mode == ExpertMode::kClient) {
+    options.expert_function = std::bind_front(&ExpertHost::ServeBatch, &experts);
+  }
+  return options;
+}
+
+class BenchRun {
+ public:
+  BenchRun(const StateDirectory& state_directory, const Scenario& scenario, ExpertHost& experts,
+           const BenchOptions& options)
+      : state_directory_(state_directory),
+        scenario_(scenario),
+        config_(scenario.config),
+        experts_(experts),
+        options_(options),
+        ranks_(ListLocalMachines(state_directory)),
+        placement_(config_.MakePlacement()),
+        generator_(config_, scenario.spec.seed),
+        membership_(scenario, FindExistingFaults(state_directory, config_, ranks_)),
+        probe_(state_directory),
+        link_meter_(config_.GetMachineCount(), config_.link_bytes_per_second),
+        result_{RunReport(scenario, "bench")},
+        client_(state_directory.GetRoot(),
+                MakeClientOptions(config_, ranks_, experts, options.timeout_seconds)) {}
+
+  BenchResult Run() {
+    for (std::uint64_t step = 0; step < scenario_.step_count && !is_stopped_;) {
+      step_count_ = PrepareBatch(step);
+      RunBatch();
+      CheckBatch();
+      step += step_count_;
+    }
+    Summarize();
+    return std::move(result_);
+  }
+
+ private:
+  [[nodiscard]] bool IsBackToBack() const { return options_.is_back_to_back || config_.window > 1; }
+
+  // Counts the tokens of all hosts, so that they divide the steps alike.
+  std::size_t PrepareBatch(std::uint64_t first_step) {
+    const std::size_t token_bytes =
+        config_.GetDispatchRowBytes() + config_.GetResultRowBytes() + experts_.GetBytesPerToken();
+    std::size_t count = 0;
+    for (std::size_t bytes = 0;
+         count < kMaxBatchStepCount && first_step + count < scenario_.step_count; ++count) {
+      StepTokens tokens = scenario_.workload->GenerateStep(first_step + count);
+      bytes += tokens.GetTotalTokenCount() * token_bytes;
+      if (bytes > options_.buffer_bytes && count >= static_cast<std::size_t>(config_.window)) break;
+      if (count == steps_.size()) steps_.emplace_back(config_, ranks_);
+      steps_[count].Prepare(first_step + count, std::move(tokens), generator_);
+    }
+    while (steps_.size() > count) steps_.pop_back();
+    return count;
+  }
+
+  void SampleCounters() {
+    const Time start_time = ReadClock();
+    auto reports = probe_.ReadReports();
+    samples_.push_back({start_time, ReadClock(), std::move(reports)});
+  }
+
+  void SubmitStep(BenchStep& step) {
+    const auto faults = scenario_.GetFaultsOfStep(step.GetStep());
+    step.Submit(client_, membership_.GetSources(step.GetStep()),
+                faults.empty()
+                    ? nullptr
+                    : std::make_unique<FaultInjector>(state_directory_, config_, faults));
+  }
+
+  void RunBatch() {
+    samples_.clear();
+    bounds_.clear();
+    const double initial_cpu_seconds = MeasureNodeCpuSeconds(state_directory_);
+    const double initial_client_cpu_seconds = MeasureOwnCpuSeconds();
+    // An empty step keeps the other hosts' preparation out of the first timed step.
+    if (static_cast<int>(ranks_.size()) < config_.GetMachineCount()) client_.Exchange({});
+    SampleCounters();
+
+    const Time start_time = ReadClock();
+    std::size_t submitted_count = 0;
+    for (std::size_t index = 0; index < step_count_; ++index) {
+      while (submitted_count < std::min(step_count_, index + config_.window)) {
+        SubmitStep(steps_[submitted_count++]);
+      }
+      BenchStep& step = steps_[index];
+      step.Wait();
+      bounds_.push_back(membership_.GetBounds(step.GetStep()));
+      if (step.IsAcknowledged()) membership_.RecordOutcome(step.GetLostRanks());
+      if (step.IsOutcomeUnknown()) {
+        is_stopped_ = true;
+        step_count_ = submitted_count;
+      }
+      const bool is_last = index + 1 == step_count_;
+      if (is_last) timed_seconds_ += ConvertToSeconds(ReadClock() - start_time);
+      if (is_last || !IsBackToBack()) SampleCounters();
+      options_.on_step_completed(step.GetStep());
+    }
+
+    client_cpu_seconds_ += MeasureOwnCpuSeconds() - initial_client_cpu_seconds;
+    cpu_seconds_ += std::max(0.0, MeasureNodeCpuSeconds(state_directory_) - initial_cpu_seconds);
+    memory_bytes_.push_back(MeasureNodeMemoryBytes(state_directory_));
+  }
+
+  StepRecord CheckStep(BenchStep& step, const MemberBounds& bounds) {
+    StepRecord record = step.MakeRecord();
+    const CheckResult check =
+        step.CheckResults(placement_, bounds, std::bind_front(&ExpertHost::GetOutput, &experts_));
+    record.results = check.counts;
+    const auto add_error = [&](const std::string& text) {
+      result_.errors.push_back(fmt::format("step {}: {}", record.step, text));
+    };
+    if (!check.first_error.empty()) {
+      add_error(fmt::format("{} mismatches and {} unexplained refusals; {}",
+                            check.counts.mismatch_count, check.unexplained_refusal_count,
+                            check.first_error));
+    }
+    if (const MachineSet ranks = step.GetLostRanks() & bounds.certain; !ranks.IsEmpty()) {
+      add_error(fmt::format("ranks {} were lost without an injected fault", ranks.ToString()));
+    }
+    if (!step.IsAcknowledged() &&
+        (step.IsOutcomeUnknown() || !membership_.IsNearFault(record.step))) {
+      add_error(record.failure_reason);
+    }
+    return record;
+  }
+
+  // Reports the steps [first, first + count) of the batch, which lie between two samples.
+  void CheckInterval(std::size_t first, std::size_t count, const CounterSample& first_sample,
+                     const CounterSample& last_sample) {
+    std::vector<StepRecord> records;
+    std::vector<const StepTokens*> tokens;
+    std::vector<float> capacities =
+        membership_.GetViewBefore(steps_[first].GetStep()).link_capacities;
+    NetworkView view;
+    for (std::size_t index = first; index < first + count; ++index) {
+      records.push_back(CheckStep(steps_[index], bounds_[index]));
+      tokens.push_back(&steps_[index].GetTokens());
+      view = membership_.GetViewBefore(steps_[index].GetStep() + 1);
+      for (LinkId link = 0; link < capacities.size(); ++link) {
+        capacities[link] = std::max(capacities[link], view.link_capacities[link]);
+      }
+    }
+    RemoveMachines(config_.topology, steps_[first + count - 1].GetLostRanks(), view);
+    LinkTraffic traffic = link_meter_.MeasureInterval(first_sample, last_sample, capacities);
+    const std::vector<StepMetrics> metrics =
+        ComputeIntervalMetrics(config_, placement_, view, tokens, ranks_.size(), traffic);
+    for (std::size_t index = 0; index < count; ++index) {
+      records[index].metrics = metrics[index];
+      if (count > 1) records[index].extra_fields["link_interval_step_count"] = count;
+      result_.report.AddStep(std::move(records[index]), traffic, view);
+      options_.on_step_checked(result_.report.GetSteps().back());
+    }
+  }
+
+  void CheckBatch() {
+    // An operator may have installed another placement since the cluster started.
+    if (!is_stopped_) {
+      placement_ = Placement(client_.GetPlacement(), config_.GetMachineCount(),
+                             config_.expert_count, config_.layer_count);
+    }
+    const std::size_t interval_step_count = IsBackToBack() ? step_count_ : 1;
+    for (std::size_t index = 0; index + 1 < samples_.size(); ++index) {
+      CheckInterval(index, interval_step_count, samples_[index], samples_[index + 1]);
+    }
+    experts_.ForgetOutputs();
+  }
+
+  void Summarize() {
+    double token_count = 0;
+    for (const StepRecord& record : result_.report.GetSteps()) {
+      token_count += static_cast<double>(record.token_count);
+    }
+    result_.report.SetSummaryFields({{"tokens_per_second", token_count / timed_seconds_},
+                                     {"batch_count", memory_bytes_.size()},
+                                     {"local_rank_count", ranks_.size()},
+                                     {"peak_memory_bytes", std::ranges::max(memory_bytes_)},
+                                     {"memory_bytes_by_batch", memory_bytes_},
+                                     {"cpu_seconds", cpu_seconds_},
+                                     {"client_cpu_seconds", client_cpu_seconds_},
+                                     {"errors", result_.errors}});
+    result_.report.SetSummaryFields(link_meter_.Summarize());
+  }
+
+  const StateDirectory& state_directory_;
+  const Scenario& scenario_;
+  const ClusterConfig& config_;
+  ExpertHost& experts_;
+  const BenchOptions& options_;
+  std::vector<MachineId> ranks_;
+  Placement placement_;
+  TokenValueGenerator generator_;
+  MembershipTracker membership_;
+  NodeProbe probe_;
+  LinkMeter link_meter_;
+  BenchResult result_;
+  Client client_;
+
+  // The current batch. Its steps wait for their pending calls, so they are destroyed first.
+  std::deque<BenchStep> steps_;
+  std::size_t step_count_ = 0;
+  std::vector<MemberBounds> bounds_;
+  std::vector<CounterSample> samples_;
+
+  bool is_stopped_ = false;  // A step had no outcome at its timeout.
+  double timed_seconds_ = 0;
+  double cpu_seconds_ = 0;
+  double client_cpu_seconds_ = 0;
+  std::vector<std::uint64_t> memory_bytes_;  // After each batch.
+};
+
+}  // namespace
+
+BenchResult RunBench(const StateDirectory& state_directory, const Scenario& scenario,
+                     ExpertHost& experts, const BenchOptions& options) {
+  return BenchRun(state_directory, scenario, experts, options).Run();
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "bench/expert_host.h"
+#include "io/state_directory.h"
+#include "workload/run_report.h"
+
+namespace hulmesh {
+
+struct BenchOptions {
+  // Limits the inputs and results that are held at once. A batch of steps that fits is generated,
+  // run back to back and then checked; it has at least as many steps as the window.
+  std::size_t buffer_bytes = std::size_t{3} << 30U;
+  // Reads the link counters once for a batch instead of after each step, which removes the only gap
+  // between its steps. A window above 1 implies it.
+  bool is_back_to_back = false;
+  double timeout_seconds = 600;  // For each step.
+  // Called after each step of a batch, between two timed steps.
+  std::function<void(std::uint64_t step)> on_step_completed;
+  StepObserver on_step_checked;
+};
+
+struct BenchResult {
+  RunReport report;
+  // Mismatches, and the failures, losses and refusals that no injected fault explains.
+  std::vector<std::string> errors;
+};
+
+// Runs `scenario` through the client library on the running cluster of `state_directory`, and
+// checks every token. On a cluster of several hosts, each host runs the same scenario for its own
+// ranks. `scenario` must outlive the result. Throws Error if the cluster cannot be used.
+[[nodiscard]] BenchResult RunBench(const StateDirectory& state_directory, const Scenario& scenario,
+                                   ExpertHost& experts, const BenchOptions& options);
+
+}  // namespace hulmesh

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "hulmesh/types.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// The experts of a benchmark: what the client serves with `--expert-mode client`, and what the
+// checker expects. All methods are thread-safe.
+class ExpertHost {
+ public:
+  virtual ~ExpertHost() = default;
+
+  virtual void ServeBatch(const ExpertBatch& batch) = 0;
+  // See ExpertOracle.
+  virtual void GetOutput(int layer, int expert, const std::uint8_t* row,
+                         std::span<std::uint16_t> output) const = 0;
+  // Returns the memory that the host keeps for each token until ForgetOutputs.
+  [[nodiscard]] virtual std::size_t GetBytesPerToken() const { return 0; }
+  virtual void ForgetOutputs() {}
+};
+
+// `config` must outlive the host.
+[[nodiscard]] std::unique_ptr<ExpertHost> MakeBuiltinExpertHost(const ClusterConfig& config);
+
+}  // namespace hulmesh

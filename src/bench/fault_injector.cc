@@ -1,0 +1,85 @@
+#include "bench/fault_injector.h"
+
+#include <functional>
+
+#include "runtime/deployment.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr int kMomentCount = 3;
+constexpr int kCancelled = -1;
+
+struct PreparedFault {
+  ScheduledFault scheduled;
+  std::function<void()> inject;
+};
+
+// Returns the part of `fault` that this host can inject: nothing, or one fault.
+std::optional<Fault> SelectLocalPart(const ClusterConfig& config, const Deployment& deployment,
+                                     Fault fault) {
+  const auto is_local = [&](MachineId machine) {
+    return GetHostIndex(config, machine) == deployment.local_host_index;
+  };
+  if (fault.etcd_member) {
+    const int host_index = deployment.etcd_host_indexes.at(*fault.etcd_member);
+    return host_index == deployment.local_host_index ? std::optional(fault) : std::nullopt;
+  }
+  if (fault.IsLinkFault() && !fault.is_one_way) {
+    const Endpoint far_end = config.topology.GetEndpoint(MakeLinkId(fault.machine, fault.port));
+    fault.is_one_way = is_local(fault.machine) != is_local(far_end.machine);
+    if (!is_local(fault.machine)) {
+      fault.machine = far_end.machine;
+      fault.port = far_end.port;
+    }
+  }
+  return is_local(fault.machine) ? std::optional(fault) : std::nullopt;
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(const StateDirectory& state_directory, const ClusterConfig& config,
+                             const std::vector<ScheduledFault>& faults) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  std::vector<PreparedFault> prepared_faults;
+  for (const ScheduledFault& scheduled : faults) {
+    if (const auto fault = SelectLocalPart(config, deployment, scheduled.fault)) {
+      prepared_faults.push_back({scheduled, PrepareFault(state_directory, *fault)});
+    }
+  }
+  injected_faults_ = std::async(std::launch::async, [this, prepared_faults] {
+    std::vector<InjectedFault> injected_faults;
+    for (const PreparedFault& fault : prepared_faults) {
+      for (int count = reached_moment_count_; count <= static_cast<int>(fault.scheduled.moment);
+           count = reached_moment_count_) {
+        if (count == kCancelled) return injected_faults;
+        reached_moment_count_.wait(count);
+      }
+      const auto start_time = std::chrono::steady_clock::now();
+      fault.inject();
+      injected_faults.push_back({fault.scheduled, start_time, std::chrono::steady_clock::now()});
+    }
+    return injected_faults;
+  });
+}
+
+FaultInjector::~FaultInjector() { SetReachedMomentCount(kCancelled); }
+
+void FaultInjector::ReportProgress(std::size_t received_row_count, std::size_t total_row_count) {
+  const int count = static_cast<int>(received_row_count > 0) +
+                    static_cast<int>(2 * received_row_count >= total_row_count) +
+                    static_cast<int>(received_row_count >= total_row_count);
+  if (count > reached_moment_count_) SetReachedMomentCount(count);
+}
+
+std::vector<InjectedFault> FaultInjector::Finish() {
+  SetReachedMomentCount(kMomentCount);
+  return injected_faults_.get();
+}
+
+void FaultInjector::SetReachedMomentCount(int count) {
+  reached_moment_count_ = count;
+  reached_moment_count_.notify_one();
+}
+
+}  // namespace hulmesh

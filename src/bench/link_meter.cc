@@ -1,0 +1,69 @@
+#include "bench/link_meter.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace hulmesh {
+
+LinkMeter::LinkMeter(int machine_count, double link_bytes_per_second)
+    : link_bytes_per_second_(link_bytes_per_second),
+      counted_bytes_(static_cast<std::size_t>(machine_count) * kPortCount),
+      kernel_bytes_(counted_bytes_.size()) {}
+
+LinkTraffic LinkMeter::MeasureInterval(const CounterSample& first, const CounterSample& last,
+                                       std::span<const float> capacities) {
+  LinkTraffic traffic{.dispatch_bytes = std::vector<std::uint64_t>(counted_bytes_.size()),
+                      .combine_bytes = std::vector<std::uint64_t>(counted_bytes_.size())};
+  const double seconds = std::chrono::duration<double>(last.end_time - first.start_time).count();
+  for (LinkId link = 0; link < counted_bytes_.size(); ++link) {
+    const std::optional<NodeReport>& earlier = first.reports[link / kPortCount];
+    const std::optional<NodeReport>& later = last.reports[link / kPortCount];
+    if (!earlier || !later) continue;
+    const PortReport start = earlier->incarnation == later->incarnation
+                                 ? earlier->ports[link % kPortCount]
+                                 : PortReport{};
+    const PortReport& end = later->ports[link % kPortCount];
+    const auto get_increase = [&](std::uint64_t LinkByteCounts::*counter) {
+      return end.counts.*counter - start.counts.*counter;
+    };
+    traffic.dispatch_bytes[link] = get_increase(&LinkByteCounts::dispatch_bytes) +
+                                   get_increase(&LinkByteCounts::control_bytes);
+    traffic.combine_bytes[link] =
+        get_increase(&LinkByteCounts::combine_bytes) + get_increase(&LinkByteCounts::storage_bytes);
+    traffic.dispatch_record_count += get_increase(&LinkByteCounts::dispatch_record_count);
+
+    // A connection that is cut or reset drops frames, and the kernel forgets its counters.
+    if (!start.is_connected || !end.is_connected || capacities[link] == 0 ||
+        end.kernel_sent_bytes < start.kernel_sent_bytes) {
+      continue;
+    }
+    const auto kernel_bytes = static_cast<double>(end.kernel_sent_bytes - start.kernel_sent_bytes);
+    kernel_bytes_[link] += kernel_bytes;
+    counted_bytes_[link] +=
+        static_cast<double>(traffic.dispatch_bytes[link] + traffic.combine_bytes[link]);
+    max_rate_fraction_ =
+        std::fmax(max_rate_fraction_,
+                  DivideOrNan(kernel_bytes, seconds * link_bytes_per_second_ * capacities[link]));
+  }
+  return traffic;
+}
+
+nlohmann::ordered_json LinkMeter::Summarize() const {
+  const auto get_error = [](double counted, double kernel) {
+    return DivideOrNan(std::abs(counted - kernel), kernel);
+  };
+  double max_link_error = kUndefined;
+  for (std::size_t link = 0; link < counted_bytes_.size(); ++link) {
+    max_link_error =
+        std::fmax(max_link_error, get_error(counted_bytes_[link], kernel_bytes_[link]));
+  }
+  const double counted = std::accumulate(counted_bytes_.begin(), counted_bytes_.end(), 0.0);
+  const double kernel = std::accumulate(kernel_bytes_.begin(), kernel_bytes_.end(), 0.0);
+  return {{"counted_link_bytes", static_cast<std::uint64_t>(counted)},
+          {"kernel_link_bytes", static_cast<std::uint64_t>(kernel)},
+          {"kernel_counter_error", get_error(counted, kernel)},
+          {"kernel_counter_error_max", max_link_error},
+          {"link_rate_fraction_max", max_rate_fraction_}};
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "workload/result_checker.h"
+#include "workload/scenario.h"
+
+namespace hulmesh {
+
+// Derives from the fault schedule, and from the outcomes so far, which machines must and may take
+// part in each step. A machine that recovers may be absent until an outcome includes it again.
+class MembershipTracker {
+ public:
+  // `scenario` must outlive the tracker. `initial_faults` describe the state before the run.
+  MembershipTracker(const Scenario& scenario, std::span<const Fault> initial_faults);
+
+  // Returns the view after the faults of all steps before `step`.
+  [[nodiscard]] const NetworkView& GetViewBefore(std::uint64_t step) const;
+  // Returns the machines that submit tokens in `step`.
+  [[nodiscard]] MachineSet GetSources(std::uint64_t step) const;
+  // Requires that the outcomes of all earlier steps are recorded.
+  [[nodiscard]] MemberBounds GetBounds(std::uint64_t step) const;
+  // Returns whether a fault may take effect, or be detected, while `step` is in flight.
+  [[nodiscard]] bool IsNearFault(std::uint64_t step) const;
+
+  void RecordOutcome(const MachineSet& lost_ranks) { lost_ranks_ = lost_ranks; }
+
+ private:
+  // The steps [first, end) whose faults can take effect while `step` is in flight.
+  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> GetOverlappingSteps(
+      std::uint64_t step) const;
+
+  const Scenario& scenario_;
+  // Entry i is the view after the first i faults of the scenario.
+  std::vector<NetworkView> views_;
+  MachineSet lost_ranks_;  // In the latest outcome.
+};
+
+}  // namespace hulmesh
