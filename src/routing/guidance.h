@@ -18,13 +18,11 @@ inline constexpr std::uint32_t kSmallBatchTokenCount = 8;
 
 struct Guidance {
   static constexpr std::uint16_t kFullProgress = 0xFFFF;
-  static constexpr float kPriceStepsPerHop = 12;
-  static constexpr float kMaxPrice = 255 / kPriceStepsPerHop;
 
   // Sources plan up to this share of their tokens. kFullProgress marks the step's last guidance.
   std::uint16_t progress = kFullProgress;
   MachineSet hot_machines;
-  Bytes link_prices;  // Empty, or one entry per LinkId in steps of 1 / kPriceStepsPerHop.
+  Bytes link_prices;  // Empty, or the encoded price level of each LinkId.
   HULMESH_FIELDS(progress, hot_machines, link_prices)
 };
 

@@ -20,7 +20,7 @@ struct RoutingOptions {
   float tail_depth_weight = 0.4F;  // For the last `tail_fraction` of a batch.
   float tail_fraction = 0.05F;
   // Cost of a hot machine's port that has received twice its share of a source's tokens.
-  float port_balance_weight = 5.0F;
+  float port_balance_weight = 15.0F;
   // Share of a batch that is planned before the first guidance.
   float early_fraction = 0.03F;
 
@@ -33,12 +33,21 @@ struct RoutingOptions {
   // A host whose own load exceeds this share of the reference is hot.
   float hot_fraction = 0.8F;
   // Price change per unit of relative overload, after a round and after a step.
-  float round_gain = 0.8F;
+  float round_gain = 1.0F;
+  float warm_round_gain = 0.6F;
+  float round_port_gain = 0.15F;
+  float step_port_gain = 1.0F;
+  float average_weight = 0.4F;
+  float peak_fraction = 0.65F;
+  float round_growth = 1.0F;
   float step_gain = 0.5F;
   // Equilibrium price per unit of relative overload.
-  float price_slope = 16.0F;
+  float price_slope = 25.0F;
+  float peak_level = 3.5F;
+  float hot_reference_fraction = 1.0F;
+  float level_damping = 0.7F;
   // Weight of the overload that earlier rounds of the step have accumulated.
-  float backlog_gain = 1.0F;
+  float backlog_gain = 0.5F;
   // Weight of a link's peak queue depth in its measured load.
   float queue_weight = 0.25F;
   // Rounds in a step whose prices have not converged.

@@ -156,7 +156,7 @@ void TreeBuilder::ConnectTerminal(const TreeInputs& inputs, OpenTerminal termina
 // Chooses the port of `host` first, so that its ports take turns even where that is a detour.
 void TreeBuilder::ConnectHotHost(const TreeInputs& inputs, MachineId host, SlotMask slots) {
   const LinkGraph& graph = inputs.graph;
-  const std::array<int, kPortCount> penalties = ComputePortPenalties(graph, host);
+  const std::array<int, kPortCount> penalties = ComputePortPenalties(inputs, host);
   int best_cost = kInfiniteCost;
   NodeIndex best_start = 0;
   LinkId best_link = 0;
@@ -239,14 +239,14 @@ LinkId TreeBuilder::SelectNextLink(const TreeInputs& inputs, MachineId machine,
 // Spreads the traffic of a hot source over all its ports, not only those that get closer.
 LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs,
                                      DistanceTable::Column distances) const {
-  const std::array<int, kPortCount> penalties = ComputePortPenalties(inputs.graph, batch_.source);
+  const std::array<int, kPortCount> penalties = ComputePortPenalties(inputs, batch_.source);
   int best_cost = kInfiniteCost;
   LinkId best_link = 0;
   for (int port = 0; port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(batch_.source, port);
     if (!inputs.graph.IsUsable(link)) continue;
     const int cost =
-        inputs.link_costs[link] + distances[inputs.graph.GetReceiver(link)] + 4 * penalties[port];
+        inputs.link_costs[link] + distances[inputs.graph.GetReceiver(link)] + penalties[port];
     if (cost < best_cost) {
       best_cost = cost;
       best_link = link;
@@ -255,26 +255,36 @@ LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs,
   return best_link;
 }
 
-// Returns a cost for each port of `machine` that grows with this batch's load on its outbound link,
-// relative to the load that the whole batch is expected to put on each of them.
-std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(const LinkGraph& graph,
+// Returns a cost for each port of the hot `machine`: this batch's load on its outbound link above
+// the mean, relative to the load that the whole batch is expected to put on each. Links to other
+// hot machines are exempt, since only a tree that serves both ends should use them.
+std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(const TreeInputs& inputs,
                                                               MachineId machine) const {
   constexpr float kPriorTreeCount = 8;
   constexpr float kMaxPenaltyHops = 1000;
+  std::array<float, kPortCount> capacities{};
   float load_sum = 0;
-  for (int port = 0; port < kPortCount; ++port) {
-    load_sum += static_cast<float>(link_loads_[MakeLinkId(machine, port)]);
-  }
-  const float expected_load = (load_sum + kTermLoad) / graph.GetPortCapacity(machine) *
-                              (static_cast<float>(batch_.GetTokenCount()) + kPriorTreeCount) /
-                              (static_cast<float>(tree_count_) + kPriorTreeCount);
-  std::array<int, kPortCount> penalties{};
+  float capacity_sum = 0;
   for (int port = 0; port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(machine, port);
-    if (!graph.IsUsable(link)) continue;
-    const float load = static_cast<float>(link_loads_[link]) / graph.GetCapacity(link);
-    penalties[port] = ConvertHopsToCost(
-        std::min(options_.port_balance_weight * load / expected_load, kMaxPenaltyHops));
+    if (inputs.hot_machines.Contains(inputs.graph.GetReceiver(link))) continue;
+    capacities[port] = inputs.graph.GetCapacity(link);
+    capacity_sum += capacities[port];
+    load_sum += static_cast<float>(link_loads_[link]);
+  }
+  std::array<int, kPortCount> penalties{};
+  if (capacity_sum == 0) return penalties;
+  const float mean_load = load_sum / capacity_sum;
+  const float expected_load = (load_sum + kTermLoad) / capacity_sum *
+                              (static_cast<float>(batch_.GetTokenCount()) + kPriorTreeCount) /
+                              (static_cast<float>(tree_count_) + kPriorTreeCount);
+  const float hops_per_load = options_.port_balance_weight / expected_load;
+  for (int port = 0; port < kPortCount; ++port) {
+    if (capacities[port] == 0) continue;
+    const float load =
+        static_cast<float>(link_loads_[MakeLinkId(machine, port)]) / capacities[port];
+    penalties[port] =
+        ConvertHopsToCost(std::min(hops_per_load * (load - mean_load), kMaxPenaltyHops));
   }
   return penalties;
 }

@@ -71,7 +71,7 @@ class TreeBuilder {
                         DistanceTable::Column distances, SlotMask slots);
   [[nodiscard]] LinkId SelectSourceLink(const TreeInputs& inputs,
                                         DistanceTable::Column distances) const;
-  [[nodiscard]] std::array<int, kPortCount> ComputePortPenalties(const LinkGraph& graph,
+  [[nodiscard]] std::array<int, kPortCount> ComputePortPenalties(const TreeInputs& inputs,
                                                                  MachineId machine) const;
   void EmitTree(const LinkGraph& graph, std::vector<RouteNode>& nodes);
 

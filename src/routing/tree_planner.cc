@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "routing/link_prices.h"
 #include "routing/load_model.h"
 
 namespace hulmesh {
@@ -61,10 +62,7 @@ std::vector<std::uint32_t> AdaptivePlanner::TakeReport() {
 void AdaptivePlanner::ApplyGuidance(ByteView bytes) {
   Guidance guidance = AcceptGuidance(bytes);
   has_guidance_ = true;
-  prices_.resize(guidance.link_prices.size());
-  std::ranges::transform(guidance.link_prices, prices_.begin(), [](std::uint8_t price) {
-    return static_cast<float>(price) * (1 / Guidance::kPriceStepsPerHop);
-  });
+  prices_ = DecodePrices(guidance.link_prices);
   // The rounding offset differs between sources, so that the rounds have their nominal sizes.
   const std::uint64_t offset = MixBits(GetBatch().source) % Guidance::kFullProgress;
   const std::uint64_t end_token =

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "routing/guidance.h"
+#include "routing/link_prices.h"
 #include "routing/load_model.h"
 
 namespace hulmesh {
@@ -79,7 +80,11 @@ class PriceStepController final : public StepController {
               options_.queue_weight * static_cast<float>(link.peak_queue_bytes)) /
              bytes_per_unit;
     });
-    UpdatePrices(ComputeOverloads(loads), options_.step_gain, state_.layers[layer_].prices);
+    LayerState& layer = state_.layers[layer_];
+    const std::vector<float> errors = ComputeErrors(loads, layer.prices, options_.step_port_gain);
+    UpdatePrices(errors, options_.step_gain, layer.prices);
+    const bool is_balanced = peak_load_ < 1.08F * demand_.max_port_load;
+    layer.stable_step_count = is_balanced ? layer.stable_step_count + 1 : 0;
   }
 
   [[nodiscard]] std::vector<std::uint32_t> GetExpertCounts() const override {
@@ -100,15 +105,16 @@ class PriceStepController final : public StepController {
     const float reference = GetReferenceLoad(demand_, options_);
     hot_machines_ = SelectHotMachines(demand_, options_);
     std::vector<float> feed_forward_prices = ComputeFeedForwardPrices(demand_, options_);
+    for (float& p : feed_forward_prices) p = ConvertPriceToLevel(p);
     prices_ = feed_forward_prices;
     LayerState& layer = state_.layers[layer_];
     if (!layer.prices.empty() && MeasureDemandChange(layer.port_loads, demand_, reference) < 0.3F) {
       for (std::size_t link = 0; link < prices_.size(); ++link) {
         prices_[link] =
             std::clamp(prices_[link] + layer.prices[link] - layer.feed_forward_prices[link], 0.0F,
-                       Guidance::kMaxPrice);
+                       kMaxPriceLevel);
       }
-      ++layer.stable_step_count;
+      is_warm_ = true;
     } else {
       layer.stable_step_count = 0;
     }
@@ -116,8 +122,7 @@ class PriceStepController final : public StepController {
     layer.feed_forward_prices = std::move(feed_forward_prices);
     layer.port_loads = demand_.port_loads;
 
-    const bool is_port_bound = demand_.mean_link_load < 0.75F * demand_.max_port_load;
-    if (is_port_bound && layer.stable_step_count >= kConvergenceStepCount) return;
+    if (layer.stable_step_count >= kConvergenceStepCount) return;
     const float record_count =
         reference / static_cast<float>(kTermLoad + GetDispatchLoad(state_.config));
     round_count_ = static_cast<int>(
@@ -131,49 +136,84 @@ class PriceStepController final : public StepController {
     std::vector<float> loads(round_loads.size());
     std::ranges::transform(round_loads, loads.begin(),
                            [&](std::uint32_t load) { return static_cast<float>(load) / share; });
-    const std::vector<float> overloads = ComputeOverloads(loads);
-    for (std::size_t link = 0; link < overloads.size(); ++link) {
-      backlogs_[link] += share * (overloads[link] - prices_[link] / options_.price_slope);
+    std::vector<float> errors = ComputeErrors(loads, prices_, options_.round_port_gain);
+    for (std::size_t link = 0; link < errors.size(); ++link)
+      backlogs_[link] += share * errors[link];
+    UpdatePrices(errors, is_warm_ ? options_.warm_round_gain : options_.round_gain, prices_);
+    // The layer keeps a moving average, which is free of the last round's noise.
+    std::vector<float>& average = state_.layers[layer_].prices;
+    for (std::size_t link = 0; link < average.size(); ++link) {
+      average[link] += options_.average_weight * (prices_[link] - average[link]);
     }
-    UpdatePrices(overloads, options_.round_gain, prices_);
-    state_.layers[layer_].prices = prices_;
   }
 
-  // Returns, per LinkId, load / capacity / reference - 1 for the `loads` of a whole step.
-  [[nodiscard]] std::vector<float> ComputeOverloads(std::span<const float> loads) {
+  // Returns, per LinkId, the overload that the link's price level does not account for, given the
+  // `loads` of a whole step. Differences among a hot machine's ports are scaled by `port_gain`.
+  [[nodiscard]] std::vector<float> ComputeErrors(std::vector<float> loads,
+                                                 std::span<const float> levels, float port_gain) {
     const LinkGraph& graph = *state_.graph;
     demand_.mean_link_load = std::reduce(loads.begin(), loads.end()) / graph.GetTotalCapacity();
-    const float reference = GetReferenceLoad(demand_, options_);
-    std::vector<float> overloads(loads.size());
+    float weighted_sum = 0;
+    float weight_sum = 0;
     for (LinkId link = 0; link < loads.size(); ++link) {
-      if (!graph.IsUsable(link)) continue;
-      overloads[link] = std::min(loads[link] / (graph.GetCapacity(link) * reference) - 1, 3.0F);
+      loads[link] = graph.IsUsable(link) ? loads[link] / graph.GetCapacity(link) : 0;
+      const float weight =
+          std::pow(ConvertLevelToPrice(levels[link]), 2.0F) * graph.GetCapacity(link);
+      weighted_sum += weight * loads[link];
+      weight_sum += weight;
     }
-    return overloads;
+    peak_load_ = std::ranges::max(loads);
+    const float reference = std::max(GetReferenceLoad(demand_, options_),
+                                     options_.peak_fraction * weighted_sum / (weight_sum + 1));
+    const float slope = options_.peak_level /
+                        std::max(demand_.max_port_load / GetReferenceLoad(demand_, options_) - 1,
+                                 options_.peak_level / options_.price_slope);
+    std::vector<float> errors(loads.size());
+    for (LinkId link = 0; link < loads.size(); ++link) {
+      const float link_reference =
+          hot_machines_.Contains(GetSender(link))
+              ? std::min(reference, options_.hot_reference_fraction * demand_.max_port_load)
+              : reference;
+      errors[link] = std::min(loads[link] / link_reference - 1 - levels[link] / slope, 1.0F);
+    }
+    for (const MachineId machine : hot_machines_.ToVector()) {
+      std::vector<LinkId> links;
+      float error_sum = 0;
+      for (int port = 0; port < kPortCount; ++port) {
+        const LinkId link = MakeLinkId(machine, port);
+        if (hot_machines_.Contains(graph.GetReceiver(link))) continue;
+        links.push_back(link);
+        error_sum += errors[link];
+      }
+      for (const LinkId link : links) {
+        errors[link] =
+            std::lerp(error_sum / static_cast<float>(links.size()), errors[link], port_gain);
+      }
+    }
+    return errors;
   }
 
-  // One step of a leaky integrator whose fixed point is price = price_slope * overload.
-  void UpdatePrices(std::span<const float> overloads, float gain,
-                    std::vector<float>& prices) const {
-    for (std::size_t link = 0; link < prices.size(); ++link) {
-      const float change = gain * (overloads[link] - prices[link] / options_.price_slope);
-      prices[link] = std::clamp(prices[link] + change, 0.0F, Guidance::kMaxPrice);
+  void UpdatePrices(std::span<const float> errors, float gain, std::vector<float>& levels) const {
+    for (std::size_t link = 0; link < levels.size(); ++link) {
+      levels[link] = std::clamp(
+          levels[link] + gain * errors[link] / (1 + options_.level_damping * levels[link]), 0.0F,
+          kMaxPriceLevel);
     }
   }
 
   [[nodiscard]] Guidance MakeGuidance() const {
     Guidance guidance{.hot_machines = hot_machines_};
     if (round_index_ < round_count_) {
-      const float progress = options_.early_fraction + (1 - options_.early_fraction) *
-                                                           static_cast<float>(round_index_) /
-                                                           static_cast<float>(round_count_);
+      const float progress =
+          std::lerp(options_.early_fraction, 1.0F,
+                    std::pow(static_cast<float>(round_index_) / static_cast<float>(round_count_),
+                             options_.round_growth));
       guidance.progress = static_cast<std::uint16_t>(progress * Guidance::kFullProgress);
     }
     for (std::size_t link = 0; link < prices_.size(); ++link) {
       const float price =
           prices_[link] + (backlogs_.empty() ? 0 : options_.backlog_gain * backlogs_[link]);
-      guidance.link_prices.push_back(static_cast<std::uint8_t>(
-          std::lround(std::clamp(price, 0.0F, Guidance::kMaxPrice) * Guidance::kPriceStepsPerHop)));
+      guidance.link_prices.push_back(EncodePriceLevel(price));
     }
     return guidance;
   }
@@ -184,6 +224,9 @@ class PriceStepController final : public StepController {
   int round_index_ = 0;
   int round_count_ = 1;
   float token_count_ = 0;
+  float peak_load_ = 0;
+  bool is_warm_ = false;
+
   std::vector<std::uint32_t> expert_counts_;
   DemandEstimate demand_;
   MachineSet hot_machines_;
@@ -217,10 +260,11 @@ class PriceController final : public WeightController {
   [[nodiscard]] std::vector<float> GetLinkWeights(int layer) const override {
     if (!state_.graph) return {};
     const LinkGraph& graph = *state_.graph;
-    const std::vector<Cost> costs =
-        state_.config.policy == Policy::kAdaptive
-            ? ComputeEdgeCosts(state_.config, graph, state_.layers[layer].prices)
-            : MakeHopCosts(graph);
+    std::vector<float> prices = state_.layers[layer].prices;
+    for (float& p : prices) p = ConvertLevelToPrice(p);
+    const std::vector<Cost> costs = state_.config.policy == Policy::kAdaptive
+                                        ? ComputeEdgeCosts(state_.config, graph, prices)
+                                        : MakeHopCosts(graph);
     std::vector<float> weights(costs.size());
     for (LinkId link = 0; link < costs.size(); ++link) {
       if (graph.IsUsable(link)) weights[link] = static_cast<float>(costs[link]) / kHopCost;
