@@ -1,0 +1,92 @@
+#include "io/rate_limiter.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kRate = 1e6;  // One byte per microsecond.
+constexpr std::size_t kLargeBacklog = 1 << 30;
+
+std::size_t SendAllowedBytes(RateLimiter& limiter, std::size_t queued_bytes, Time now) {
+  std::size_t sent_bytes = 0;
+  while (const std::size_t budget = limiter.GetBudget(queued_bytes - sent_bytes, now)) {
+    const std::size_t size = std::min(budget, queued_bytes - sent_bytes);
+    limiter.RecordTransmission(size);
+    sent_bytes += size;
+  }
+  return sent_bytes;
+}
+
+TEST(RateLimiterTest, IdleTimeEarnsOnlyTheBurst) {
+  RateLimiter limiter(kRate, 0s);
+  EXPECT_EQ(SendAllowedBytes(limiter, kLargeBacklog, 10s), 4000U);
+}
+
+TEST(RateLimiterTest, LateProcessCatchesUpWithTheWire) {
+  RateLimiter limiter(kRate, 0s);
+  SendAllowedBytes(limiter, kLargeBacklog, 0s);
+  EXPECT_NEAR(SendAllowedBytes(limiter, kLargeBacklog, 30ms), 30000, 1);
+  EXPECT_NEAR(SendAllowedBytes(limiter, kLargeBacklog, 1s), 54000, 1);
+}
+
+TEST(RateLimiterTest, CatchUpIsLimitedToTheEarlierBacklog) {
+  RateLimiter limiter(kRate, 0s);
+  SendAllowedBytes(limiter, 6000, 0s);  // Leaves 2,000 bytes.
+  EXPECT_NEAR(SendAllowedBytes(limiter, kLargeBacklog, 40ms), 2000 + 4000, 1);
+}
+
+TEST(RateLimiterTest, WakesForOneBatchOrTheWholeBacklog) {
+  RateLimiter limiter(kRate, 0s);
+  EXPECT_EQ(limiter.GetNextTransmitTime(), kNever);
+  SendAllowedBytes(limiter, kLargeBacklog, 0s);
+  EXPECT_NEAR(limiter.GetNextTransmitTime().count(), 3e6, 10);
+  EXPECT_EQ(limiter.GetBudget(100, 0s), 0U);
+  EXPECT_NEAR(limiter.GetNextTransmitTime().count(), 1e5, 10);
+  EXPECT_GE(limiter.GetBudget(100, limiter.GetNextTransmitTime()), 100U);
+}
+
+TEST(RateLimiterTest, NeverLeadsAnIdealWireByMoreThanTheBurst) {
+  std::mt19937 random(1);
+  RateLimiter limiter(kRate, 0s);
+  double wire_queue_bytes = 0;
+  std::size_t queued_bytes = 0;
+  Time now = 0s;
+  for (int round = 0; round < 100000; ++round) {
+    const std::size_t elapsed_microseconds = random() % (round % 50 == 0 ? 80000 : 3000);
+    const std::size_t arrived_bytes = random() % (round % 40 == 0 ? 100000 : 500);
+    now += std::chrono::microseconds(elapsed_microseconds);
+    wire_queue_bytes = std::max(0.0, wire_queue_bytes - elapsed_microseconds) + arrived_bytes;
+    queued_bytes += arrived_bytes;
+    queued_bytes -= SendAllowedBytes(limiter, queued_bytes, now);
+    ASSERT_LE(wire_queue_bytes - queued_bytes, 4001) << "round=" << round;
+  }
+}
+
+TEST(RateLimiterTest, BusyTimeRevealsTheActualRate) {
+  RateLimiter limiter(kRate, 0s);
+  limiter.SetRate(kRate / 10, 0s);
+  limiter.RecordTransmission(1000);
+  EXPECT_EQ(limiter.GetCounters().transmitted_bytes, 1000U);
+  EXPECT_EQ(limiter.GetCounters().busy_time, 10ms);
+}
+
+TEST(RateLimiterTest, StallIsBusyTimeAndEarnsNoCredit) {
+  RateLimiter limiter(kRate, 0s);
+  SendAllowedBytes(limiter, kLargeBacklog, 0s);
+  limiter.RecordStall(20ms, 20ms);
+  EXPECT_EQ(limiter.GetBudget(kLargeBacklog, 20ms), 0U);
+  EXPECT_EQ(limiter.GetCounters().busy_time, 24ms);
+}
+
+TEST(RateLimiterTest, UnlimitedLinkAlwaysHasBudget) {
+  RateLimiter limiter(0, 0s);
+  EXPECT_EQ(SendAllowedBytes(limiter, kLargeBacklog, 0s), kLargeBacklog);
+}
+
+}  // namespace
+}  // namespace hulmesh
