@@ -1,1 +1,2 @@
-hulmesh_add_module(numeric DEPENDS hulmesh_base)
+pkg_check_modules(HIGHWAY REQUIRED IMPORTED_TARGET GLOBAL libhwy)
+hulmesh_add_module(numeric DEPENDS hulmesh_base PkgConfig::HIGHWAY)

@@ -11,7 +11,8 @@
 //   result  = bf16(exact sum of the terms)
 //
 // A NaN term, or infinities of both signs, gives kCanonicalNan; an exact sum of zero is +0.
-// All functions are thread-safe and accept unaligned buffers.
+// All functions are thread-safe and accept unaligned buffers. Only ComputeTerm may overwrite an
+// input.
 namespace hulmesh {
 
 // The exact sum of 1 to kMaxTopK terms of `hidden_size` elements, in its wire encoding.

@@ -1,0 +1,53 @@
+// Highway compiles this header once per SIMD target, so it has a per-target include guard.
+#if defined(HULMESH_BF16_OPS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef HULMESH_BF16_OPS_INL_H
+#undef HULMESH_BF16_OPS_INL_H
+#else
+#define HULMESH_BF16_OPS_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include "numeric/float_formats.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace hulmesh::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// A vector never spans two blocks of an encoded sum.
+inline constexpr int kMaxLaneCount = 16;
+inline constexpr hn::CappedTag<float, kMaxLaneCount> kFloatTag;
+inline constexpr hn::CappedTag<std::int32_t, kMaxLaneCount> kIntTag;
+inline constexpr hn::CappedTag<std::uint32_t, kMaxLaneCount> kWordTag;
+inline constexpr hn::Rebind<std::uint16_t, decltype(kWordTag)> kBf16Tag;
+using Floats = hn::Vec<decltype(kFloatTag)>;
+using Ints = hn::Vec<decltype(kIntTag)>;
+using Words = hn::Vec<decltype(kWordTag)>;
+
+HWY_INLINE int GetLaneCount() { return static_cast<int>(hn::Lanes(kWordTag)); }
+
+HWY_INLINE Words LoadWords(const std::uint8_t* address) {
+  return hn::LoadU(kWordTag, reinterpret_cast<const std::uint32_t*>(address));
+}
+
+HWY_INLINE void StoreWords(Words words, std::uint8_t* address) {
+  hn::StoreU(words, kWordTag, reinterpret_cast<std::uint32_t*>(address));
+}
+
+// Returns words whose upper halves are `values` rounded to BF16. Requires that no value is NaN.
+HWY_INLINE Words RoundToUpperHalves(Floats values) {
+  const Words bits = hn::BitCast(kWordTag, values);
+  const Words is_odd = hn::And(hn::ShiftRight<16>(bits), hn::Set(kWordTag, 1));
+  return hn::Add(hn::Add(bits, hn::Set(kWordTag, 0x7FFF)), is_odd);
+}
+
+// Returns pairs of BF16 values: the upper halves of `even` first, those of `odd` second.
+HWY_INLINE Words InterleaveUpperHalves(Words even, Words odd) {
+  return hn::OrAnd(hn::ShiftRight<16>(even), odd, hn::Set(kWordTag, 0xFFFF0000));
+}
+
+}  // namespace hulmesh::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

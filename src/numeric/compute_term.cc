@@ -1,0 +1,53 @@
+#include "numeric/partial_sum.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "numeric/compute_term.cc"
+#include <hwy/foreach_target.h>
+
+#include "numeric/bf16_ops-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace hulmesh::HWY_NAMESPACE {
+namespace {
+
+HWY_INLINE Words MultiplyAndRound(Words float_bits, Floats weights) {
+  const Floats products = hn::Mul(hn::BitCast(kFloatTag, float_bits), weights);
+  return hn::IfThenElse(hn::RebindMask(kWordTag, hn::IsNaN(products)),
+                        hn::Set(kWordTag, std::uint32_t{kCanonicalNan} << 16U),
+                        RoundToUpperHalves(products));
+}
+
+void ComputeTerm(float weight, const std::uint8_t* expert_output, int hidden_size,
+                 std::uint8_t* term) {
+  const Floats weights = hn::Set(kFloatTag, weight);
+  const std::size_t row_bytes = std::size_t{2} * hidden_size;
+  const std::size_t vector_bytes = std::size_t{4} * GetLaneCount();
+  std::size_t offset = 0;
+  for (; offset + vector_bytes <= row_bytes; offset += vector_bytes) {
+    const Words pairs = LoadWords(expert_output + offset);
+    const Words even = MultiplyAndRound(hn::ShiftLeft<16>(pairs), weights);
+    const Words odd = MultiplyAndRound(hn::And(pairs, hn::Set(kWordTag, 0xFFFF0000)), weights);
+    StoreWords(InterleaveUpperHalves(even, odd), term + offset);
+  }
+  for (; offset < row_bytes; offset += 2) {
+    const float value = ConvertBf16ToFloat(LoadUnaligned<std::uint16_t>(expert_output + offset));
+    StoreUnaligned(term + offset, RoundFloatToBf16(weight * value));
+  }
+}
+
+}  // namespace
+}  // namespace hulmesh::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace hulmesh {
+
+HWY_EXPORT(ComputeTerm);
+
+void ComputeTerm(float weight, const std::uint8_t* expert_output, int hidden_size,
+                 std::uint8_t* term) {
+  HWY_DYNAMIC_DISPATCH(ComputeTerm)(weight, expert_output, hidden_size, term);
+}
+
+}  // namespace hulmesh
+#endif

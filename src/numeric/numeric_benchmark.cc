@@ -1,0 +1,72 @@
+#include <benchmark/benchmark.h>
+#include <hwy/targets.h>
+
+#include "numeric/sample_terms_testing.h"
+
+// The first argument of each benchmark is the hidden size. The inputs rotate, so that the branch
+// predictor cannot memorize one row.
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kTokenCount = 128;
+
+void MeasureExpertAndTerm(benchmark::State& state, DispatchDtype dtype) {
+  const int hidden_size = static_cast<int>(state.range(0));
+  std::mt19937_64 random(1);
+  const Bytes row = MakeGaussianRow(dtype, hidden_size, random);
+  Bytes term(std::size_t{2} * hidden_size);
+  while (state.KeepRunning()) {
+    RunBuiltinExpert(0, 1, dtype, row.data(), hidden_size, term.data());
+    ComputeTerm(0.3F, term.data(), hidden_size, term.data());
+  }
+}
+
+enum class Operation : std::uint8_t { kMerge, kRound };
+
+// `term_counts` has the number of terms in each input.
+void MeasureSum(benchmark::State& state, Operation operation, const std::vector<int>& term_counts) {
+  const int hidden_size = static_cast<int>(state.range(0));
+  std::mt19937_64 random(1);
+  std::vector<std::vector<OwnedSum>> tokens(kTokenCount);
+  std::vector<std::vector<PartialSumView>> views;
+  for (std::vector<OwnedSum>& inputs : tokens) {
+    for (const int term_count : term_counts) {
+      const std::vector<OwnedSum> terms = MakeExpertTerms(term_count, hidden_size, random);
+      inputs.push_back(term_count == 1 ? terms[0] : MergeOwnedSums(terms, hidden_size));
+    }
+    views.push_back(MakeViews(inputs));
+  }
+  Bytes output(GetMaxPartialSumBytes(hidden_size));
+  std::size_t total_bytes = 0;
+  for (std::size_t token = 0; state.KeepRunning(); token = (token + 1) % kTokenCount) {
+    if (operation == Operation::kMerge) {
+      total_bytes += MergePartialSums(views[token], hidden_size, output.data());
+    } else {
+      RoundPartialSums(views[token], hidden_size, output.data());
+      total_bytes += std::size_t{2} * hidden_size;
+    }
+  }
+  state.counters["bits_per_element"] = {8.0 * static_cast<double>(total_bytes) / hidden_size,
+                                        benchmark::Counter::kAvgIterations};
+}
+
+void MeasureMergeWithoutAvx512(benchmark::State& state) {
+  hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL);
+  MeasureSum(state, Operation::kMerge, {1, 3});
+  hwy::DisableTargets(0);
+}
+
+void AddHiddenSizes(benchmark::internal::Benchmark* benchmark) {
+  benchmark->Arg(1023)->Arg(1024)->Arg(2880)->Arg(7168);
+}
+
+BENCHMARK_CAPTURE(MeasureExpertAndTerm, fp8, DispatchDtype::kFp8)->Apply(AddHiddenSizes);
+BENCHMARK_CAPTURE(MeasureExpertAndTerm, bf16, DispatchDtype::kBf16)->Apply(AddHiddenSizes);
+BENCHMARK_CAPTURE(MeasureSum, merge_1_1, Operation::kMerge, {1, 1})->Apply(AddHiddenSizes);
+BENCHMARK_CAPTURE(MeasureSum, merge_1_3, Operation::kMerge, {1, 3})->Apply(AddHiddenSizes);
+BENCHMARK_CAPTURE(MeasureSum, merge_4_4, Operation::kMerge, {4, 4})->Apply(AddHiddenSizes);
+BENCHMARK_CAPTURE(MeasureSum, round_1_3_4, Operation::kRound, {1, 3, 4})->Apply(AddHiddenSizes);
+BENCHMARK(MeasureMergeWithoutAvx512)->Arg(1024);
+
+}  // namespace
+}  // namespace hulmesh
