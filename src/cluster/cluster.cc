@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/check.h"
 #include "cluster/cluster_guard.h"
@@ -14,7 +15,9 @@
 #include "cluster/host_checks.h"
 #include "cluster/process.h"
 #include "cluster/readiness.h"
+#include "io/clock.h"
 #include "io/files.h"
+#include "io/temporary_directory.h"
 #include "runtime/cluster_log.h"
 #include "runtime/credentials.h"
 #include "runtime/link_fault.h"
@@ -104,10 +107,17 @@ void PrepareMachines(const StateDirectory& state_directory, std::span<const Mach
   SyncDirectory(state_directory.GetRoot());
 }
 
-fs::path CreateTemporaryDirectory() {
-  std::string path = fs::temp_directory_path() / "hulmesh-XXXXXX";
-  if (mkdtemp(path.data()) == nullptr) ThrowSystemError(errno, "create directory " + path);
-  return path;
+// A new member queries its peers, and waits 1 s for each that listens but is still starting. So the
+// members start one after another.
+void StartEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment,
+                      const fs::path& executable) {
+  for (const int member : deployment.GetLocalEtcdMembers()) {
+    SpawnEtcdMember(state_directory, member, executable);
+    const Time deadline = ReadClock() + std::chrono::milliseconds(500);
+    while (!HasEtcdData(state_directory, member) && ReadClock() < deadline) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
+  }
 }
 
 }  // namespace
@@ -140,9 +150,7 @@ void StartCluster(const StateDirectory& state_directory, const ClusterConfig& co
         state_directory,
         fmt::format("starting {} machines of {} on {}", machines.size(), config.topology.GetName(),
                     deployment.host_ips[deployment.local_host_index]));
-    for (const int member : deployment.GetLocalEtcdMembers()) {
-      SpawnEtcdMember(state_directory, member, options.executable);
-    }
+    StartEtcdMembers(state_directory, deployment, options.executable);
     // The lower machine of a link dials, so in this order it mostly finds its peer listening.
     for (auto machine = machines.rbegin(); machine != machines.rend(); ++machine) {
       SpawnNode(state_directory, *machine, options.executable);

@@ -103,7 +103,9 @@ std::vector<std::string> MakeArguments(const StateDirectory& state_directory,
       fmt::format("--initial-cluster-state={}", is_new ? "new" : "existing"), "--pre-vote=true",
       // Without compaction the database reaches its quota, and then all writes fail.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m", "--snapshot-count=5000",
-      "--max-txn-ops=4096", "--max-request-bytes=10485760", "--logger=zap", "--log-level=warn"};
+      "--max-txn-ops=4096", "--max-request-bytes=10485760",
+      "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
+      "--log-level=error"};
   const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth=true");
@@ -133,6 +135,10 @@ void PrepareEtcdMember(const StateDirectory& state_directory, int member) {
   SyncDirectory(state_directory.GetEtcdRoot());
 }
 
+bool HasEtcdData(const StateDirectory& state_directory, int member) {
+  return std::filesystem::exists(GetDataPath(state_directory, member) / "member/wal");
+}
+
 void WipeEtcdMember(const StateDirectory& state_directory, int member) {
   std::filesystem::remove_all(GetDataPath(state_directory, member));
 }
@@ -147,7 +153,7 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
   const bool is_new = std::filesystem::exists(directory / kNewMemberFileName) &&
                       !HasJoinedFromOtherDirectory(state_directory, deployment, member);
-  if (!is_new && !std::filesystem::exists(GetDataPath(state_directory, member) / "member/wal")) {
+  if (!is_new && !HasEtcdData(state_directory, member)) {
     WipeEtcdMember(state_directory, member);
     ReplaceMember(state_directory, deployment, member);
   }

@@ -11,6 +11,7 @@ namespace hulmesh {
 
 // Creates the directory of a member of a new cluster.
 void PrepareEtcdMember(const StateDirectory& state_directory, int member);
+[[nodiscard]] bool HasEtcdData(const StateDirectory& state_directory, int member);
 // Deletes the data of a member that is not running.
 void WipeEtcdMember(const StateDirectory& state_directory, int member);
 

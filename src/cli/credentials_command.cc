@@ -1,0 +1,36 @@
+#include "base/check.h"
+#include "cli/command_registry.h"
+#include "cluster/host_file.h"
+#include "runtime/credentials.h"
+
+namespace hulmesh {
+namespace {
+
+struct CredentialsArguments {
+  std::string host_file;
+  std::string output_directory;
+};
+
+int RunCredentials(const CredentialsArguments& arguments) {
+  const std::filesystem::path directory = arguments.output_directory;
+  Require(!std::filesystem::exists(directory) || std::filesystem::is_empty(directory),
+          "--output={} exists and is not empty", arguments.output_directory);
+  CreateCredentials(directory, ListHostIps(LoadHostFile(arguments.host_file)));
+  fmt::print("copy {} to each host and pass it to `hulmesh up --credentials`\n",
+             directory.native());
+  return 0;
+}
+
+CommandRunner DefineCredentials(CLI::App& command) {
+  command.description("Create the secret and certificates that the hosts of one cluster share");
+  command.footer("Example:\n  hulmesh credentials --host-file hosts.txt --output keys");
+  const auto arguments = std::make_shared<CredentialsArguments>();
+  command.add_option("--host-file", arguments->host_file, "The cluster's hosts")->required();
+  command.add_option("--output", arguments->output_directory, "A new directory")->required();
+  return [arguments] { return RunCredentials(*arguments); };
+}
+
+const CommandRegistration kRegistration("credentials", DefineCredentials);
+
+}  // namespace
+}  // namespace hulmesh

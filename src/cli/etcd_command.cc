@@ -1,0 +1,30 @@
+#include "cli/command_registry.h"
+#include "cluster/etcd_member.h"
+
+namespace hulmesh {
+namespace {
+
+struct EtcdArguments {
+  std::string state_directory;
+  int member = 0;
+};
+
+CommandRunner DefineEtcd(CLI::App& command) {
+  command.description("Run one of the cluster's three etcd members in the foreground");
+  command.footer(
+      "Example:\n"
+      "  hulmesh up --state-dir /srv/mesh --torus 2x2x2 --prepare-only\n"
+      "  hulmesh etcd --state-dir /srv/mesh --member 0");
+  const auto arguments = std::make_shared<EtcdArguments>();
+  command.add_option("--state-dir", arguments->state_directory, "Directory of the cluster's files")
+      ->required();
+  command.add_option("--member", arguments->member, "0, 1 or 2")->required();
+  return [arguments]() -> int {
+    RunEtcdMember(StateDirectory(arguments->state_directory), arguments->member);
+  };
+}
+
+const CommandRegistration kRegistration("etcd", DefineEtcd);
+
+}  // namespace
+}  // namespace hulmesh

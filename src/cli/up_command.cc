@@ -1,0 +1,90 @@
+#include <fmt/core.h>
+
+#include "base/check.h"
+#include "cli/cluster_flags.h"
+#include "cli/command_registry.h"
+#include "cluster/cluster.h"
+#include "cluster/host_file.h"
+#include "io/clock.h"
+
+namespace hulmesh {
+namespace {
+
+struct UpArguments {
+  explicit UpArguments(CLI::App& command) : cluster_flags(command, DispatchDtype::kBf16) {}
+
+  ClusterFlags cluster_flags;
+  std::string state_directory;
+  std::string host_file;
+  std::string host_name;
+  std::string credentials_directory;
+  int base_port = kDefaultBasePort;
+  int timeout_seconds = static_cast<int>(LaunchOptions().timeout / std::chrono::seconds(1));
+  bool skips_wait = false;
+  bool only_prepares = false;
+};
+
+ClusterConfig ResolveConfig(const StateDirectory& state_directory, const ClusterFlags& flags) {
+  if (!std::filesystem::exists(state_directory.GetConfigPath())) return flags.MakeConfig();
+  ClusterConfig config = LoadClusterConfig(state_directory);
+  flags.RequireAgreement(config);
+  return config;
+}
+
+int RunUp(const UpArguments& arguments) {
+  const Time start = ReadClock();
+  const StateDirectory state_directory(arguments.state_directory);
+  ClusterConfig config = ResolveConfig(state_directory, arguments.cluster_flags);
+  LaunchOptions options{.credentials_directory = arguments.credentials_directory,
+                        .timeout = std::chrono::seconds(arguments.timeout_seconds)};
+  if (arguments.skips_wait) options.last_stage = LaunchStage::kSpawned;
+  if (arguments.only_prepares) options.last_stage = LaunchStage::kPrepared;
+  if (!arguments.host_file.empty()) {
+    const std::vector<HostEntry> hosts = LoadHostFile(arguments.host_file);
+    options.deployment = MakeDeployment(hosts, arguments.host_name, arguments.base_port);
+    if (hosts.size() > 1) config.host_indexes = AssignMachines(hosts, config.topology);
+  }
+  StartCluster(state_directory, config, options);
+  constexpr std::array kStageNames = {"prepared", "started", "serving"};
+  fmt::print("{} of {} machines ({}) {} after {:.1f} s in {}\n",
+             ListLocalMachines(state_directory).size(), config.GetMachineCount(),
+             config.topology.GetName(), kStageNames[static_cast<std::size_t>(options.last_stage)],
+             std::chrono::duration<double>(ReadClock() - start).count(),
+             state_directory.GetRoot().native());
+  return 0;
+}
+
+CommandRunner DefineUp(CLI::App& command) {
+  command.description("Start etcd and one process per machine, and return when the cluster serves");
+  command.footer(
+      "Examples:\n"
+      "  hulmesh up --state-dir /tmp/mesh --torus 4x4x4 --experts 32 --link-rate 100Mbit\n"
+      "  hulmesh up --state-dir /tmp/mesh    # after `down`: same settings, same data\n"
+      "  hulmesh up --state-dir /srv/mesh --host-file hosts.txt --host a --credentials keys");
+  const auto arguments = std::make_shared<UpArguments>(command);
+  command.add_option("--state-dir", arguments->state_directory, "Directory of the cluster's files")
+      ->required();
+  CLI::Option* host_file =
+      command.add_option("--host-file", arguments->host_file, "Maps machines to hosts");
+  host_file->needs(
+      command.add_option("--host", arguments->host_name, "This host's name in the file")
+          ->needs(host_file));
+  command
+      .add_option("--credentials", arguments->credentials_directory,
+                  "Directory written by `hulmesh credentials`")
+      ->needs(host_file);
+  command.add_option("--base-port", arguments->base_port, "First of 6 + machine count TCP ports")
+      ->needs(host_file);
+  command.add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for all machines")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--no-wait", arguments->skips_wait, "Return once the processes are started");
+  command.add_flag(
+      "--prepare-only", arguments->only_prepares,
+      "Write the state directory for `hulmesh node` and `hulmesh etcd`; start nothing");
+  return [arguments] { return RunUp(*arguments); };
+}
+
+const CommandRegistration kRegistration("up", DefineUp);
+
+}  // namespace
+}  // namespace hulmesh

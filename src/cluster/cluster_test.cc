@@ -1,0 +1,151 @@
+#include "cluster/cluster.h"
+
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cluster/etcd_member.h"
+#include "io/clock.h"
+#include "io/poll_set.h"
+#include "runtime/etcd_client.h"
+
+// These tests run real nodes and etcd members.
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kProgram = HULMESH_PROGRAM;
+
+ClusterConfig MakeConfig() {
+  ClusterConfig config{.topology = MakeTorus({3, 3, 1}), .expert_count = 8, .allow_faults = true};
+  config.placement = MakeDefaultPlacement(config.topology, config.expert_count, 1);
+  return config;
+}
+
+template <typename Predicate>
+bool WaitUntil(Predicate predicate) {
+  for (const Time deadline = ReadClock() + 60s; ReadClock() < deadline;) {
+    if (predicate()) return true;
+    std::this_thread::sleep_for(20ms);
+  }
+  return false;
+}
+
+class ClusterTest : public testing::Test {
+ protected:
+  ClusterTest() { std::ignore = std::signal(SIGPIPE, SIG_IGN); }
+
+  void Inject(std::string_view text) {
+    InjectFault(directory_, ParseFault(SplitFaultFields(text)), kProgram);
+  }
+  NodeReport ReadReport(MachineId machine) { return probe_.ReadReports()[machine].value(); }
+  bool WaitForMemberCount(int member_count) {
+    return WaitUntil([&] { return ReadReport(0).status.member_count == member_count; });
+  }
+  bool WaitForFullService(MachineId machine) {
+    return WaitUntil([&] {
+      const auto report = probe_.ReadReports()[machine];
+      return report && report->status.is_serving && report->status.has_all_links;
+    });
+  }
+  // Repeats the request until its outcome is known.
+  StoreResponse RunTransaction(const StoreRequest& request) {
+    StoreResponse response;
+    EXPECT_TRUE(WaitUntil([&] {
+      etcd_.SendRequest(request);
+      PollSet poll_set;
+      poll_set.Add(etcd_.GetEventDescriptor());
+      poll_set.WaitUntil(kNever);
+      response = etcd_.TakeResponses().at(0);
+      return response.status != StoreStatus::kUnknown;
+    }));
+    return response;
+  }
+
+  TemporaryCluster cluster_{MakeConfig(), {.executable = kProgram}};
+  const StateDirectory& directory_ = cluster_.GetStateDirectory();
+  NodeProbe probe_{directory_};
+  EtcdClient etcd_{LoadDeployment(directory_), directory_.GetCredentialsDirectory()};
+};
+
+TEST_F(ClusterTest, CountersAgreeWithTheKernel) {
+  constexpr std::uint64_t kHandshakeBytes = 80;
+  PortReport port;
+  EXPECT_TRUE(WaitUntil([&] {  // The kernel may hold bytes back for a moment.
+    port = ReadReport(4).ports[0];
+    return port.kernel_sent_bytes == port.socket_bytes;
+  }));
+  const LinkByteCounts& counts = port.counts;
+  EXPECT_EQ(port.socket_bytes % kHandshakeBytes,
+            (counts.control_bytes + counts.storage_bytes) % kHandshakeBytes);
+  EXPECT_GT(port.socket_bytes, kHandshakeBytes);
+  EXPECT_GT(MeasureNodeMemoryBytes(directory_), 0U);
+}
+
+TEST_F(ClusterTest, KilledAndPausedMachinesLeaveAndRejoin) {
+  const std::uint64_t incarnation = ReadReport(4).incarnation;
+  Inject("kind=kill,machine=4");
+  Inject("kind=pause,machine=8");
+  EXPECT_EQ(GetNodeProcessState(directory_, 4), ProcessState::kDead);
+  EXPECT_EQ(GetNodeProcessState(directory_, 8), ProcessState::kPaused);
+  EXPECT_FALSE(probe_.ReadReports(1h)[8].has_value());
+  ASSERT_TRUE(WaitForMemberCount(7));
+  Inject("kind=restart,machine=4,wipe");
+  Inject("kind=resume,machine=8");
+  ASSERT_TRUE(WaitForMemberCount(9));
+  EXPECT_TRUE(WaitForFullService(4));
+  EXPECT_NE(ReadReport(4).incarnation, incarnation);
+}
+
+TEST_F(ClusterTest, CutLinkIsSilentAndOutlastsRestart) {
+  Inject("kind=cut_link,machine=3,direction=+x");
+  const std::uint64_t sent_bytes = ReadReport(4).ports[1].socket_bytes;
+  ASSERT_TRUE(WaitUntil([&] { return !ReadReport(4).status.has_all_links; }));
+  EXPECT_EQ(ReadReport(4).status.member_count, 9);
+  Inject("kind=restart,machine=3");
+  ASSERT_TRUE(WaitUntil([&] {
+    const auto report = probe_.ReadReports()[3];
+    return report && report->status.is_serving;
+  }));
+  EXPECT_FALSE(ReadReport(3).ports[0].is_connected);
+  EXPECT_EQ(ReadReport(4).ports[1].socket_bytes, sent_bytes);
+  Inject("kind=restore_link,machine=4,direction=-x");
+  EXPECT_TRUE(WaitForFullService(4));
+}
+
+TEST_F(ClusterTest, TransactionsFollowTheirConditions) {
+  const Bytes large_value(3 << 20, 0xFB);
+  const StoreRequest creation{.condition = KeyValue{"test/a"},
+                              .puts = {{"test/a", {1}}, {"test/b", large_value}, {"test/c", {}}},
+                              .reads = {{"test/", "test0"}}};
+  for (const StoreStatus expected : {StoreStatus::kApplied, StoreStatus::kConditionFailed}) {
+    const StoreResponse response = RunTransaction(creation);
+    EXPECT_EQ(response.status, expected);
+    ASSERT_EQ(response.values.size(), 3U);
+    EXPECT_EQ(response.values[1].key, "test/b");
+    EXPECT_TRUE(response.values[1].value == large_value);
+  }
+  const StoreResponse response =
+      RunTransaction({.condition = KeyValue{"test/a", {1}},
+                      .puts = {{"test/d", large_value}, {"test/e", large_value}},
+                      .deletions = {{"test/a", "test/c"}},
+                      .reads = {{"test/a"}, {"test/", "test0"}}});
+  EXPECT_EQ(response.status, StoreStatus::kApplied);
+  EXPECT_EQ(response.values.size(), 3U);
+}
+
+TEST_F(ClusterTest, EtcdKeepsDataThroughPausedAndWipedMembers) {
+  RunTransaction({.puts = {{"test", {7}}}});
+  const StoreRequest read{.reads = {{"test"}}};
+  Inject("kind=pause,etcd_member=0");
+  EXPECT_EQ(RunTransaction(read).values.at(0).value, Bytes{7});
+  Inject("kind=restart,etcd_member=0,wipe");
+  ASSERT_TRUE(WaitUntil([&] { return HasEtcdData(directory_, 0); }));
+  Inject("kind=kill,etcd_member=1");  // The quorum now needs the replaced member.
+  EXPECT_EQ(RunTransaction(read).values.at(0).value, Bytes{7});
+}
+
+}  // namespace
+}  // namespace hulmesh

@@ -1,0 +1,69 @@
+#include "cluster/host_file.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "hulmesh/error.h"
+
+namespace hulmesh {
+namespace {
+
+using testing::ElementsAre;
+
+std::vector<HostEntry> MakeHosts(int host_count) {
+  std::string text;
+  for (int index = 1; index <= host_count; ++index) text += fmt::format("127.0.0.{}\n", index);
+  return ParseHostFile(text);
+}
+
+TEST(HostFileTest, ReadsRangesWithByteOrderMarkAndCrlf) {
+  const auto hosts = ParseHostFile(
+      "\xEF\xBB\xBF"
+      "a 127.0.0.1 x=0 # first\r\n\r\nb\t127.0.0.2 x=1-2 etcd\r\n");
+  EXPECT_THAT(AssignMachines(hosts, MakeTorus({3, 2, 1})), ElementsAre(0, 1, 1, 0, 1, 1));
+  const Deployment deployment = MakeDeployment(hosts, "a", kDefaultBasePort);
+  EXPECT_THAT(deployment.host_ips, ElementsAre("127.0.0.1", "127.0.0.2"));
+  EXPECT_THAT(deployment.etcd_host_indexes, ElementsAre(1, 1, 1));
+}
+
+TEST(HostFileTest, EightHostsGetTheOctantsAndThreeGetEtcd) {
+  const Topology topology = MakeTorus({8, 8, 8});
+  const auto host_indexes = AssignMachines(MakeHosts(8), topology);
+  for (int machine = 0; machine < topology.GetMachineCount(); ++machine) {
+    const auto [x, y, z] = GetCoordinates(topology.GetShape(), machine);
+    EXPECT_EQ(host_indexes[machine], x / 4 + 2 * (y / 4) + 4 * (z / 4));
+  }
+  EXPECT_THAT(MakeDeployment(MakeHosts(8), "127.0.0.5", kDefaultBasePort).etcd_host_indexes,
+              ElementsAre(0, 1, 2));
+}
+
+TEST(HostFileTest, AnyHostCountGetsBalancedShares) {
+  for (int host_count = 1; host_count <= 30; ++host_count) {
+    const auto host_indexes = AssignMachines(MakeHosts(host_count), MakeTorus({5, 3, 2}));
+    for (int host = 0; host < host_count; ++host) {
+      EXPECT_NEAR(std::ranges::count(host_indexes, host), 30.0 / host_count, 0.99);
+    }
+  }
+}
+
+TEST(HostFileTest, ErrorsNameTheCause) {
+  const std::map<std::string, std::string> causes = {
+      {"# nothing", "lists no host"},
+      {"a 127.0.0.1\na 127.0.0.2", "line 2: host 'a' is listed twice"},
+      {"a 127.0.0.1\nb 192.0.2.1", "loopback"},
+      {"a 127.0.0.1 x=3-1", "'3-1' is not"},
+      {"a 127.0.0.1 w=1", "range='w'"},
+      {"a 127.0.0.1 x=0", "machine 1 of 2x1x1 on 0 hosts"},
+      {"a 127.0.0.1 x=0-1\nb 127.0.0.2 machines=1", "machine 1 of 2x1x1 on 2 hosts"},
+      {"a 127.0.0.1 x=0-1\nb 127.0.0.2", "host 'b' has no machine"}};
+  for (const auto& entry : causes) {
+    EXPECT_THAT(
+        [&] {
+          std::ignore = AssignMachines(ParseHostFile(entry.first), MakeTorus({2, 1, 1}));
+        },
+        testing::ThrowsMessage<InvalidArgument>(testing::HasSubstr(entry.second)));
+  }
+}
+
+}  // namespace
+}  // namespace hulmesh

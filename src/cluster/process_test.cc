@@ -1,0 +1,54 @@
+#include "cluster/process.h"
+
+#include <gtest/gtest.h>
+
+#include "hulmesh/error.h"
+#include "io/files.h"
+#include "io/temporary_directory.h"
+
+namespace hulmesh {
+namespace {
+
+class ProcessTest : public testing::Test {
+ protected:
+  ~ProcessTest() override { KillProcesses({&pid_path_, 1}); }
+
+  pid_t Spawn(const std::string& program) {
+    return SpawnProcess({{program, "60"}, directory_.GetPath() / "log", pid_path_});
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path pid_path_ = directory_.GetPath() / "pid";
+};
+
+TEST_F(ProcessTest, PausesAndKillsThroughThePidFile) {
+  const pid_t pid = Spawn("/bin/sleep");
+  EXPECT_EQ(FindProcess(pid_path_).value().pid, pid);
+  EXPECT_THROW(ClaimPidFile(pid_path_), Error);
+  EXPECT_TRUE(SetProcessPaused(pid_path_, true));
+  EXPECT_TRUE(FindProcess(pid_path_).value().is_paused);
+  EXPECT_EQ(KillProcesses({&pid_path_, 1}), 1);
+  EXPECT_FALSE(std::filesystem::exists(fmt::format("/proc/{}", pid)));
+}
+
+TEST_F(ProcessTest, SparesProcessWithSamePidAndOtherStartTimeOrBoot) {
+  const pid_t pid = Spawn("/bin/sleep");
+  const std::string content = ReadWholeFile(pid_path_);
+  const std::size_t stat_offset = content.find('\n') + 1;
+  std::string other_start = content.substr(0, stat_offset) + fmt::format("{} (sleep) S", pid);
+  for (int field = 0; field < 50; ++field) other_start += " 1";
+  const std::filesystem::path stale_path = directory_.GetPath() / "stale";
+  for (const std::string& stale : {other_start, "other boot\n" + content.substr(stat_offset)}) {
+    WritePrivateFile(stale_path, stale);
+    EXPECT_EQ(KillProcesses({&stale_path, 1}), 0);
+  }
+  EXPECT_TRUE(FindProcess(pid_path_).has_value());
+}
+
+TEST_F(ProcessTest, MissingProgramThrows) {
+  EXPECT_THROW(Spawn(directory_.GetPath() / "absent"), IoError);
+  EXPECT_FALSE(FindProcess(pid_path_).has_value());
+}
+
+}  // namespace
+}  // namespace hulmesh

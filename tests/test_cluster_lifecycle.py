@@ -1,0 +1,226 @@
+"""`up`, `down`, `node` and `fault`: cleanup, ordinary mistakes, credentials and several hosts."""
+
+import contextlib
+import json
+import os
+import random
+import resource
+import shutil
+import signal
+import socket
+import ssl
+import stat
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+SMALL_CLUSTER = ("--torus", "2x2x2", "--experts", "8")
+ETCD_PORT_COUNT = 6
+
+
+def list_processes(directory):
+    """Returns the pids of the live processes that have `directory` in their command line."""
+    pids = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            if bytes(directory) in path.read_bytes():
+                pids.append(int(path.parent.name))
+    return pids
+
+
+def wait_until(predicate, timeout=60):
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        assert time.monotonic() < deadline, "the condition did not become true"
+        time.sleep(0.01)
+
+
+def assert_fails_with(process, cause):
+    assert process.returncode == 1
+    assert len(process.stderr.splitlines()) == 1, process.stderr
+    assert cause in process.stderr
+
+
+def get_address(state_directory, port_offset):
+    deployment = json.loads((state_directory / "deployment.json").read_text())
+    ip = deployment["host_ips"][deployment["local_host_index"]]
+    return ip, deployment["base_port"] + port_offset
+
+
+def request_etcd_version(state_directory, port_offset, sends_certificate=True):
+    credentials = state_directory / "credentials"
+    context = ssl.create_default_context(cafile=credentials / "authority.crt")
+    if sends_certificate:
+        context.load_cert_chain(credentials / "cluster.crt", credentials / "cluster.key")
+    address = get_address(state_directory, port_offset)
+    connection = socket.create_connection(address, 30)
+    with context.wrap_socket(connection, server_hostname=address[0]) as stream:
+        stream.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+        return stream.recv(1000)
+
+
+def has_etcd_member_joined(state_directory, member):
+    """A member answers on its client port only after it has joined."""
+    with contextlib.suppress(OSError):
+        return b"200 OK" in request_etcd_version(state_directory, 2 * member)
+    return False
+
+
+def read_log(state_directory):
+    return (state_directory / "cluster.log").read_text()
+
+
+@pytest.fixture
+def state_directory(tmp_path, run_hulmesh):
+    """A directory name that is longer than a Unix socket's address."""
+    directory = tmp_path / ("s" * 120)
+    yield directory
+    run_hulmesh("down", "--state-dir", directory, "--remove", check=False)
+
+
+@pytest.fixture
+def run_up(run_hulmesh, state_directory):
+    def run_with_flags(*flags, **options):
+        return run_hulmesh("up", "--state-dir", state_directory, *flags, **options)
+
+    return run_with_flags
+
+
+@pytest.fixture
+def start_host(tmp_path, run_hulmesh):
+    """Returns a function that runs `up` for one of the hosts a, b and c of `tmp_path`/hosts."""
+    network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+    lines = [f"{name} {network}.{index + 1}\r\n" for index, name in enumerate("abc")]
+    (tmp_path / "hosts").write_text("".join(lines), encoding="utf-8-sig")
+    for name in ("keys", "other_keys"):
+        run_hulmesh("credentials", "--host-file", tmp_path / "hosts", "--output", tmp_path / name)
+
+    def start_with_flags(name, *flags, keys="keys", check=True):
+        return run_hulmesh(
+            *("up", "--state-dir", tmp_path / name, *SMALL_CLUSTER, *flags),
+            *("--host-file", tmp_path / "hosts", "--host", name, "--credentials", tmp_path / keys),
+            check=check,
+        )
+
+    yield start_with_flags
+    for name in "abc":
+        run_hulmesh("down", "--state-dir", tmp_path / name, "--remove", check=False)
+
+
+def test_down_and_up_keep_settings_and_history(run_up, run_hulmesh, state_directory):
+    run_up(*SMALL_CLUSTER)
+    assert len(list_processes(state_directory)) == 8 + 3
+    assert_fails_with(run_up(check=False), "already running")
+    run_hulmesh("down", "--state-dir", state_directory)
+    assert list_processes(state_directory) == []
+
+    assert_fails_with(run_up("--hidden", "64", check=False), "--hidden=64 contradicts")
+    assert "8 of 8 machines" in run_up().stdout
+    assert read_log(state_directory).count("epoch 1:") == 1
+    run_hulmesh("down", "--state-dir", state_directory, "--remove")
+    assert not state_directory.exists()
+
+
+@pytest.mark.parametrize("shape", ["1x1x1", "2x1x1", "3x1x2"])
+def test_narrow_torus_serves(run_up, shape):
+    assert "serving" in run_up("--torus", shape, "--experts", "8").stdout
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_interrupted_start_leaves_no_process(hulmesh_path, state_directory, signal_number):
+    command = [hulmesh_path, "up", "--state-dir", state_directory, "--torus", "4x4x4"]
+    with subprocess.Popen(
+        command, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)
+    ) as launcher:
+        wait_until((state_directory / "machines/63/pid").exists)
+        launcher.send_signal(signal_number)
+    assert launcher.returncode == -signal_number
+    wait_until(
+        lambda: not list_processes(state_directory),
+        timeout=60 if signal_number == signal.SIGKILL else 0,
+    )
+    assert os.listdir(state_directory) == ["cluster.log"]
+
+
+def test_failed_etcd_is_reported_and_leaves_no_process(run_up, state_directory, tmp_path):
+    program = tmp_path / "etcd"
+    program.write_text("#!/bin/sh\necho planned failure\n")
+    program.chmod(0o700)
+    process = run_up(*SMALL_CLUSTER, check=False, env={**os.environ, "PATH": str(tmp_path)})
+    assert_fails_with(process, "etcd member 0 exited: planned failure")
+    assert list_processes(state_directory) == []
+
+
+def test_ordinary_mistakes_get_one_line(run_up, run_hulmesh, state_directory):
+    assert_fails_with(run_up(check=False, env={**os.environ, "PATH": "/absent"}), "etcd-server")
+    process = run_up(
+        check=False, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))
+    )
+    assert_fails_with(process, "too few file descriptors")
+
+    run_up(*SMALL_CLUSTER, "--prepare-only")
+    address = get_address(state_directory, ETCD_PORT_COUNT + 3)
+    with socket.create_server(address):
+        assert_fails_with(run_up(check=False), f"{address[1]}: Address already in use")
+    process = run_hulmesh(
+        "fault", "--state-dir", state_directory, "kill", "--machine", 0, check=False
+    )
+    assert_fails_with(process, "without --allow-faults")
+
+    (state_directory / "cluster.json").unlink()
+    assert_fails_with(run_up(check=False), "is stale")
+
+
+def test_second_process_for_a_machine_is_refused(run_up, run_hulmesh, state_directory):
+    run_up(*SMALL_CLUSTER)
+    process = run_hulmesh("node", "--state-dir", state_directory, "--machine", 3, check=False)
+    assert_fails_with(process, "is in use by process")
+    assert len(list_processes(state_directory)) == 8 + 3
+
+
+def test_only_holders_of_the_credentials_are_admitted(run_up, state_directory):
+    run_up(*SMALL_CLUSTER)
+    credentials = state_directory / "credentials"
+    for directory in (state_directory, credentials, state_directory / "machines"):
+        assert stat.S_IMODE(directory.stat().st_mode) == 0o700
+    assert {stat.S_IMODE(path.stat().st_mode) for path in credentials.iterdir()} == {0o600}
+
+    with socket.create_connection(get_address(state_directory, ETCD_PORT_COUNT), 30) as link:
+        link.sendall(bytes(48))
+        assert link.recv(1) == b""
+    assert "rejected a link: the peer is not a Hulmesh node" in read_log(state_directory)
+
+    for port_offset in (0, 1):  # The client port and the peer port.
+        assert b"200 OK" in request_etcd_version(state_directory, port_offset)
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            request_etcd_version(state_directory, port_offset, sends_certificate=False)
+
+
+def test_three_hosts_form_one_cluster_and_replace_a_lost_host(start_host, run_hulmesh, tmp_path):
+    start_host("a", "--no-wait")
+    start_host("b", "--no-wait")
+    assert "3 of 8 machines (2x2x2) serving" in start_host("c").stdout
+
+    wait_until(lambda: has_etcd_member_joined(tmp_path / "c", 2))
+    run_hulmesh("down", "--state-dir", tmp_path / "c")
+    shutil.rmtree(tmp_path / "c")
+    start_host("c")
+    wait_until(lambda: has_etcd_member_joined(tmp_path / "c", 2))
+
+
+def test_host_with_other_credentials_is_rejected(start_host, tmp_path):
+    start_host("a", "--no-wait")
+    start_host("b", "--no-wait", keys="other_keys")
+    wait_until(lambda: "their credentials differ" in read_log(tmp_path / "b"))
+    process = start_host("c", "--timeout", 1, keys="other_keys", check=False)
+    assert_fails_with(process, "does not serve after 1 s")
+    assert list_processes(tmp_path / "c") == []
+
+
+def test_roofline_reports_a_positive_rate(run_hulmesh):
+    process = run_hulmesh("roofline", "--torus", "2x2x1", "--write-bytes", 65536, "--seconds", 0.2)
+    write_bytes, gigabytes_per_second, _ = process.stdout.splitlines()[1].split()
+    assert write_bytes == "65536"
+    assert float(gigabytes_per_second) > 0
