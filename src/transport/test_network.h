@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "transport/transport.h"
+
+namespace hulmesh {
+
+// For tests: the transports of a torus in epoch 1, joined by function calls.
+class TestNetwork {
+ public:
+  struct Machine : TransportListener {
+    void HandleNeighborMessage(Port /*port*/, ByteView message) override {
+      messages.emplace_back(message.begin(), message.end());
+    }
+    void HandleUnicast(Channel /*channel*/, MachineId /*sender*/, ByteView message) override {
+      messages.emplace_back(message.begin(), message.end());
+    }
+    void HandleStepRecord(StepStream& stream, Port port, ByteView record) override {
+      handle_step_record(stream, port, record);
+    }
+    [[nodiscard]] bool IsStepDecided(const StepKey& key) const override {
+      return decided_steps.contains(key);
+    }
+
+    std::unique_ptr<Transport> transport;
+    std::vector<Bytes> messages;
+    std::function<void(StepStream&, Port, ByteView)> handle_step_record;
+    std::set<StepKey> decided_steps;
+  };
+
+  explicit TestNetwork(std::array<int, 3> shape)
+      : config{.topology = MakeTorus(shape), .hidden_size = 4}, machines(config.GetMachineCount()) {
+    epoch = {.epoch = 1, .root = 0, .machines = std::vector<MemberRecord>(machines.size(), {1})};
+    for (std::size_t machine = 0; machine < machines.size(); ++machine) {
+      machines[machine].transport = std::make_unique<Transport>(config, machine, machines[machine]);
+      for (unsigned port = 0; port < kPortCount; ++port) {
+        if (!config.topology.HasLink(MakeLinkId(machine, port))) continue;
+        machines[machine].transport->HandleLinkUp(port);
+        epoch.machines[machine].live_ports |= 1U << port;
+      }
+    }
+    for (Machine& machine : machines) machine.transport->BeginEpoch(epoch, true);
+  }
+
+  // Moves frames until no link has any, except `stalled_link`.
+  void DeliverFrames(std::optional<LinkId> stalled_link = std::nullopt) {
+    for (bool has_moved = true; std::exchange(has_moved, false);) {
+      for (int link = 0; link < config.topology.GetLinkIdCount(); ++link) {
+        if (stalled_link == link) continue;
+        const ByteView view =
+            machines[link / kPortCount].transport->FillFrame(link % kPortCount, 1024, {});
+        if (view.empty()) continue;
+        const Bytes frame(view.begin(), view.end());
+        const Endpoint receiver = config.topology.GetEndpoint(link);
+        has_moved |=
+            machines[receiver.machine].transport->HandleLinkBytes(receiver.port, frame, {}) > 0;
+      }
+    }
+  }
+
+  ClusterConfig config;
+  std::vector<Machine> machines;
+  EpochRecord epoch;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,112 @@
+#include "transport/transport.h"
+
+#include <gmock/gmock.h>
+
+#include "transport/link_monitor.h"
+#include "transport/test_network.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+void SendTerm(Transport& transport, std::uint32_t sequence, std::uint32_t handle,
+              std::uint16_t priority) {
+  QueuedRecord record{.category = ByteCategory::kCombine, .priority = priority};
+  record.SetHeader(CombineHeader{{RecordType::kTerm, sizeof(CombineHeader) + 500}, handle, 1});
+  record.SetBody(SharedBuffer(Bytes(500)));
+  transport.SendStepRecord(transport.OpenStream({.sequence = sequence}, {}), 0, std::move(record));
+}
+
+// Records the handles that machine 1 receives from machine 0.
+void CollectHandles(TestNetwork& network, std::vector<std::uint32_t>& handles) {
+  network.machines[1].handle_step_record = [&handles](StepStream&, Port port, ByteView record) {
+    EXPECT_EQ(port, 1);
+    handles.push_back(std::uint32_t{ReadHeader<CombineHeader>(record).handle});
+  };
+}
+
+TEST(TransportTest, DeliversUnicastAcrossSeveralHopsInOrder) {
+  TestNetwork network({5, 3, 2});
+  network.machines[0].transport->SendUnicast(Channel::kControl, 22, Bytes{1});
+  network.machines[0].transport->SendUnicast(Channel::kControl, 22, Bytes{2});
+  network.DeliverFrames();
+  EXPECT_THAT(network.machines[22].messages, ElementsAre(Bytes{1}, Bytes{2}));
+}
+
+TEST(TransportTest, SendsOlderStepFirstAndThenByPriority) {
+  TestNetwork network({3, 1, 1});
+  std::vector<std::uint32_t> handles;
+  CollectHandles(network, handles);
+  Transport& sender = *network.machines[0].transport;
+  SendTerm(sender, 0, 10, 9);
+  SendTerm(sender, 1, 11, 0);
+  SendTerm(sender, 0, 12, 3);
+  network.DeliverFrames();
+  EXPECT_THAT(handles, ElementsAre(12, 10, 11));
+}
+
+TEST(TransportTest, DropsRecordsOfStaleEpochAndOfDecidedStep) {
+  TestNetwork network({3, 1, 1});
+  std::vector<std::uint32_t> handles;
+  CollectHandles(network, handles);
+  network.machines[1].decided_steps.insert({0, 7});
+  SendTerm(*network.machines[0].transport, 7, 1, 0);
+  network.DeliverFrames();
+  ++network.epoch.epoch;
+  network.machines[1].transport->BeginEpoch(network.epoch, true);
+  SendTerm(*network.machines[0].transport, 8, 2, 0);
+  network.DeliverFrames();
+  EXPECT_THAT(handles, IsEmpty());
+}
+
+TEST(TransportTest, RejectsFrameWithAnyFlippedPayloadBit) {
+  TestNetwork network({3, 1, 1});
+  network.machines[0].transport->SendUnicast(Channel::kControl, 1, Bytes{1, 2, 3});
+  const ByteView view = network.machines[0].transport->FillFrame(0, 1024, {});
+  const Bytes frame(view.begin(), view.end());
+  for (std::size_t index = offsetof(FrameHeader, epoch); index < frame.size(); ++index) {
+    Bytes corrupt = frame;
+    corrupt[index] ^= 4U;
+    EXPECT_THROW((void)network.machines[1].transport->HandleLinkBytes(1, corrupt, {}), CorruptData);
+  }
+  EXPECT_THAT(network.machines[1].messages, IsEmpty());
+}
+
+TEST(TransportTest, DetoursQueuedRecordsToTheSameNeighborPortWhenLinkIsDegraded) {
+  TestNetwork network({4, 4, 4});
+  std::vector<std::uint32_t> handles;
+  CollectHandles(network, handles);
+  Transport& sender = *network.machines[0].transport;
+  for (std::uint32_t handle = 0; handle < 50; ++handle) SendTerm(sender, 0, handle, 0);
+  NetworkView view = MakeHealthyView(network.config.topology);
+  view.link_capacities[0] = 0.001F;
+  sender.SetView(view);
+  network.DeliverFrames(0);
+  EXPECT_EQ(std::set(handles.begin(), handles.end()).size(), 50);
+  EXPECT_EQ(handles.size(), 50);
+  for (Port port = 1; port < kPortCount; ++port)
+    EXPECT_GT(sender.GetByteCounts(port).combine_bytes, 0);
+}
+
+TEST(LinkMonitorTest, MeasuresRateFromBusyTimeAndSeesRecovery) {
+  LinkMonitor monitor(1e6);
+  monitor.RecordCounters(0, {1000, 10ms});
+  EXPECT_NEAR(monitor.GetCapacity(0), 0.1, 1e-3);
+  monitor.RecordCounters(0, {2000, 11ms});
+  EXPECT_EQ(monitor.GetCapacity(0), 1);
+}
+
+TEST(LinkMonitorTest, ExtendsSilenceTimeoutWhenProcessIsScheduledLate) {
+  LinkMonitor monitor(0);
+  monitor.HandleLinkUp(0, 5, {});
+  EXPECT_FALSE(monitor.IsSilent(0, 600ms));
+  EXPECT_TRUE(monitor.IsSilent(0, 900ms));
+  monitor.RecordSchedulingDelay(300ms, 900ms);
+  EXPECT_FALSE(monitor.IsSilent(0, 2s));
+}
+
+}  // namespace
+}  // namespace hulmesh
