@@ -83,6 +83,7 @@ class Node::Implementation final : public TransportListener,
     for (const StepKey& key : exchange_.GetSubmittedSteps()) {
       SendToClient(exchange_.CloseStep(key), EncodeClientMessage(OutcomeExpired{key}));
       transport_.CloseStep(key);
+      store_->AbandonResults(key);
     }
   }
   void HandleOutcome(const Outcome& outcome, bool needs_telemetry) override {
