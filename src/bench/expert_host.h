@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "hulmesh/types.h"
 #include "topology/cluster_config.h"
@@ -22,7 +23,17 @@ class ExpertHost {
   virtual void ForgetOutputs() {}
 };
 
+struct PythonExpertOptions {
+  std::string function;  // "module:function", which takes (layer, expert, rows) and returns rows.
+  std::string interpreter = "python3";
+  int process_count = 4;
+};
+
 // `config` must outlive the host.
 [[nodiscard]] std::unique_ptr<ExpertHost> MakeBuiltinExpertHost(const ClusterConfig& config);
+
+// Throws Error if the function cannot be imported.
+[[nodiscard]] std::unique_ptr<ExpertHost> MakePythonExpertHost(const ClusterConfig& config,
+                                                               const PythonExpertOptions& options);
 
 }  // namespace hulmesh

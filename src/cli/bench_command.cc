@@ -1,0 +1,128 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <memory>
+
+#include "bench/bench_runner.h"
+#include "cli/command_registry.h"
+#include "cli/workload_flags.h"
+#include "cluster/cluster.h"
+#include "io/clock.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kMaxPrintedErrorCount = 10;
+
+// Replaces the last line of a terminal. Writes nothing to a file or a pipe.
+void ShowProgress(std::string_view text) {
+  if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "\r\033[K{}", text);
+}
+
+class BenchCommand {
+ public:
+  explicit BenchCommand(CLI::App& command) : flags_(command) {
+    command.add_option("--state-dir", state_directory_,
+                       "Uses this running cluster and its settings instead of starting one");
+    command.add_flag("--back-to-back", options_.is_back_to_back,
+                     "Reads the link counters once for a batch of steps, not after each step");
+    command
+        .add_option("--buffer-mib", buffer_mib_,
+                    "Memory for a batch of steps, which is generated, run and then checked")
+        ->check(CLI::Range(0, 1 << 20));
+    command.add_option("--timeout", options_.timeout_seconds, "Seconds that one step may take")
+        ->check(CLI::Range(0.001, 1e6));
+    CLI::Option* const expert = command.add_option(
+        "--expert", python_.function,
+        "A Python expert, module:function(layer, expert, rows); implies --expert-mode client");
+    command.add_option("--python", python_.interpreter, "The interpreter for --expert")
+        ->needs(expert);
+    command
+        .add_option("--expert-processes", python_.process_count,
+                    "Interpreters that share the experts of --expert")
+        ->needs(expert)
+        ->check(CLI::Range(1, 1024));
+  }
+
+  int Run() {
+    if (!state_directory_.empty()) {
+      const StateDirectory state_directory(state_directory_);
+      const Scenario scenario = flags_.MakeScenario(LoadClusterConfig(state_directory));
+      return RunOnCluster(state_directory, scenario, *MakeExpertHost(scenario.config), kUndefined);
+    }
+    Scenario scenario = flags_.MakeScenario();
+    if (!python_.function.empty() && !flags_.WasGiven("--expert-mode")) {
+      scenario.config.expert_mode = ExpertMode::kClient;
+    }
+    const std::unique_ptr<ExpertHost> experts = MakeExpertHost(scenario.config);
+    ShowProgress(fmt::format("starting {} machines", scenario.config.GetMachineCount()));
+    const Time start_time = ReadClock();
+    const TemporaryCluster cluster(scenario.config);
+    return RunOnCluster(cluster.GetStateDirectory(), scenario, *experts,
+                        std::chrono::duration<double>(ReadClock() - start_time).count());
+  }
+
+ private:
+  [[nodiscard]] std::unique_ptr<ExpertHost> MakeExpertHost(const ClusterConfig& config) const {
+    if (python_.function.empty()) return MakeBuiltinExpertHost(config);
+    Require(config.expert_mode == ExpertMode::kClient,
+            "--expert {} needs a cluster with --expert-mode client", python_.function);
+    Require(config.host_indexes.empty(),
+            "--expert {} needs a cluster on one host, where its outputs can be recorded",
+            python_.function);
+    return MakePythonExpertHost(config, python_);
+  }
+
+  int RunOnCluster(const StateDirectory& state_directory, const Scenario& scenario,
+                   ExpertHost& experts, double start_seconds) {
+    const ClusterConfig& config = scenario.config;
+    ShowProgress("");
+    fmt::print("{} on {}: {} machines, policy {}, link rate {}, hidden size {}\n",
+               scenario.spec.name, config.topology.GetName(), config.GetMachineCount(),
+               FormatPolicy(config.policy), FormatLinkRate(config.link_bytes_per_second),
+               config.hidden_size);
+    std::fflush(stdout);
+    options_.buffer_bytes = buffer_mib_ << 20U;
+    options_.on_step_completed = [&](std::uint64_t step) {
+      ShowProgress(fmt::format("{} of {} steps run", step + 1, scenario.step_count));
+    };
+    options_.on_step_checked = [&](const StepRecord& record) {
+      ShowProgress("");
+      fmt::print("{}\n", FormatStep(scenario, record));
+      std::fflush(stdout);
+    };
+    BenchResult result = RunBench(state_directory, scenario, experts, options_);
+    result.report.SetSummaryFields({{"cluster_start_seconds", start_seconds}});
+    flags_.PublishReport(result.report);
+    std::fflush(stdout);
+
+    for (std::size_t index = 0; index < std::min(result.errors.size(), kMaxPrintedErrorCount);
+         ++index) {
+      fmt::print(stderr, "hulmesh: {}\n", result.errors[index]);
+    }
+    return result.errors.empty() ? 0 : 1;
+  }
+
+  WorkloadFlags flags_;
+  std::string state_directory_;
+  PythonExpertOptions python_;
+  BenchOptions options_;
+  std::size_t buffer_mib_ = options_.buffer_bytes >> 20U;
+};
+
+CommandRunner DefineBenchCommand(CLI::App& command) {
+  command.description("Run a workload on a real cluster and check every token");
+  command.footer(
+      "Exits with 1 on a wrong result, and on a failure, loss or refusal that no injected fault\n"
+      "explains.\n\n"
+      "Examples:\n"
+      "  hulmesh bench --workload reference --link-rate 25Mbit --steps 20 --json run.json\n"
+      "  hulmesh bench --torus 4x4x4 --fault step=3,kind=kill,machine=40");
+  return [bench = std::make_shared<BenchCommand>(command)] { return bench->Run(); };
+}
+
+const CommandRegistration kRegistration("bench", DefineBenchCommand);
+
+}  // namespace
+}  // namespace hulmesh

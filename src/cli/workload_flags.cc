@@ -1,0 +1,118 @@
+#include "cli/workload_flags.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "workload/trace.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr int kMinDefaultStepCount = 10;
+constexpr const char* kGroup = "Workload";
+
+}  // namespace
+
+WorkloadFlags::WorkloadFlags(CLI::App& command) : cluster_flags_(command, DispatchDtype::kFp8) {
+  CLI::Option* const workload =
+      command
+          .add_option("--workload", spec_.name,
+                      fmt::format("One of: {}. It sets the defaults of --torus, --layers, --tokens "
+                                  "and the placement",
+                                  fmt::join(GetWorkloadNames(), ", ")))
+          ->group(kGroup);
+  CLI::Option* const tokens =
+      command
+          .add_option("--tokens", spec_.token_count,
+                      "Tokens a machine in each step, or their maximum (293 in most workloads)")
+          ->group(kGroup);
+  command.add_option("--seed", spec_.seed, "Selects the hot experts and the tokens")->group(kGroup);
+  command
+      .add_option("--trace", trace_path_,
+                  "Expert ids as .npy: [steps, machines, tokens, top_k], which needs --layers, or "
+                  "[passes, layers, machines, tokens, top_k]")
+      ->excludes(workload, tokens)
+      ->group(kGroup);
+  command
+      .add_option("--steps", step_count_,
+                  "Steps to run (default: the whole trace, or one pass of the layers and at least "
+                  "10); step s is layer s % layers")
+      ->group(kGroup);
+  command
+      .add_option("--fault", fault_texts_,
+                  "Repeatable: step=N,kind=KIND,machine=N[,direction=+x][,fraction=0.1][,one_way]"
+                  "[,wipe][,at=dispatch|combine|commit], with the kinds of `hulmesh fault`")
+      ->default_str("")
+      ->group(kGroup);
+  command.add_option("--json", json_path_, "Writes the full report to this file")->group(kGroup);
+}
+
+Scenario WorkloadFlags::MakeScenario() const {
+  ClusterConfig config = trace_path_.empty() ? MakeNamedConfig() : MakeTraceConfig();
+  config.allow_faults = config.allow_faults || !fault_texts_.empty();
+  return CompleteScenario(std::move(config));
+}
+
+Scenario WorkloadFlags::MakeScenario(const ClusterConfig& existing) const {
+  cluster_flags_.RequireAgreement(existing);
+  Require(existing.allow_faults || fault_texts_.empty(),
+          "--fault needs a cluster that was started with --allow-faults");
+  return CompleteScenario(existing);
+}
+
+ClusterConfig WorkloadFlags::MakeNamedConfig() const {
+  const WorkloadDefaults defaults = GetWorkloadDefaults(spec_.name);
+  ClusterConfig config = cluster_flags_.OverrideConfig({.topology = MakeTorus(defaults.shape),
+                                                        .layer_count = defaults.layer_count,
+                                                        .dispatch_dtype = DispatchDtype::kFp8});
+  if (!cluster_flags_.WasGiven("--placement") && !cluster_flags_.WasGiven("--replicas")) {
+    config.placement = MakeWorkloadPlacement(spec_, config);
+  }
+  return config;
+}
+
+ClusterConfig WorkloadFlags::MakeTraceConfig() const {
+  const Trace trace(trace_path_);
+  Require(trace.GetLayerCount() || cluster_flags_.WasGiven("--layers"),
+          "trace {} has no layer axis, so it needs --layers: step s is layer s % layers",
+          trace_path_);
+  return cluster_flags_.OverrideConfig({.topology = MakeTorus(WorkloadDefaults{}.shape),
+                                        .top_k = trace.GetTopK(),
+                                        .layer_count = trace.GetLayerCount().value_or(1),
+                                        .dispatch_dtype = DispatchDtype::kFp8});
+}
+
+Scenario WorkloadFlags::CompleteScenario(ClusterConfig config) const {
+  Require(step_count_.value_or(1) > 0, "--steps {} must be positive", step_count_.value_or(1));
+  Scenario scenario{.config = std::move(config), .spec = spec_, .trace_path = trace_path_};
+  if (trace_path_.empty()) {
+    scenario.workload = MakeWorkload(spec_, scenario.config);
+    scenario.step_count = std::max(kMinDefaultStepCount, scenario.config.layer_count);
+  } else {
+    const Trace trace(trace_path_);
+    scenario.spec.name = "trace";
+    scenario.workload = trace.MakeWorkload(scenario.config);
+    scenario.step_count = trace.GetStepCount();
+  }
+  if (step_count_) scenario.step_count = *step_count_;
+
+  for (const std::string& text : fault_texts_) {
+    const ScheduledFault& fault = scenario.faults.emplace_back(ParseScheduledFault(text));
+    ValidateFault(fault.fault, scenario.config);
+    Require(fault.step < scenario.step_count, "--fault {} is after the last step, which is {}",
+            text, scenario.step_count - 1);
+  }
+  std::ranges::stable_sort(scenario.faults, {},
+                           [](const auto& fault) { return std::pair(fault.step, fault.moment); });
+  if (!json_path_.empty()) RequireWritableFile(json_path_);
+  return scenario;
+}
+
+void WorkloadFlags::PublishReport(const RunReport& report) const {
+  fmt::print("\n{}", report.FormatSummary());
+  if (!json_path_.empty()) report.WriteJson(json_path_);
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/cluster_flags.h"
+#include "workload/run_report.h"
+#include "workload/scenario.h"
+
+namespace hulmesh {
+
+// The options that select a workload, its faults and its report, together with the cluster's
+// options. The object must outlive the parsing of the command line.
+class WorkloadFlags {
+ public:
+  explicit WorkloadFlags(CLI::App& command);
+
+  // Returns the scenario on a cluster that the flags and the workload's defaults describe.
+  [[nodiscard]] Scenario MakeScenario() const;
+  // Returns the scenario on an existing cluster. Throws InvalidArgument if a flag contradicts it.
+  [[nodiscard]] Scenario MakeScenario(const ClusterConfig& existing) const;
+
+  // `name` is a cluster option such as "--torus".
+  [[nodiscard]] bool WasGiven(std::string_view name) const { return cluster_flags_.WasGiven(name); }
+
+  // Prints the summary, and writes the JSON report if --json was given.
+  void PublishReport(const RunReport& report) const;
+
+ private:
+  [[nodiscard]] ClusterConfig MakeNamedConfig() const;
+  [[nodiscard]] ClusterConfig MakeTraceConfig() const;
+  [[nodiscard]] Scenario CompleteScenario(ClusterConfig config) const;
+
+  ClusterFlags cluster_flags_;
+  WorkloadSpec spec_;
+  std::string trace_path_;
+  std::optional<int> step_count_;
+  std::vector<std::string> fault_texts_;
+  std::string json_path_;
+};
+
+}  // namespace hulmesh
