@@ -70,7 +70,9 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
                                                               replica_count_);
                     }});
   AddFlag(command, "--placement", string(), "JSON file with a physical_to_logical_map",
-          ParseInto(&Config::placement, LoadPlacementFile))
+          [](Config& config, const string& path) {
+            config.placement = LoadPlacementFileFor(path, config.topology, config.layer_count);
+          })
       ->excludes(replicas);
   AddFlag(command, "--policy", string(FormatPolicy(defaults.policy)),
           "adaptive, static_tree, ecmp or dimension_order",

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "base/check.h"
 
@@ -26,6 +27,11 @@ std::vector<ExpertId> ParseRow(const nlohmann::json& slots, const std::string& l
     row.push_back(slot.get<ExpertId>());
   }
   return row;
+}
+
+std::string QuoteForShell(const std::string& text) {
+  if (std::regex_match(text, std::regex(R"([\w./:+-]+)"))) return text;
+  return "'" + std::regex_replace(text, std::regex("'"), R"('\'')") + "'";
 }
 
 }  // namespace
@@ -56,6 +62,25 @@ PlacementRows LoadPlacementFile(const std::filesystem::path& path) {
           "placement file {} has no key \"{}\"; `hulmesh import placement` reads other formats",
           path.string(), kMapKey);
   return ParsePlacementRows(*map, path.string());
+}
+
+PlacementRows LoadPlacementFileFor(const std::filesystem::path& path, const Topology& topology,
+                                   int layer_count) {
+  PlacementRows rows = LoadPlacementFile(path);
+  // A count of 1 is the default, which says nothing about the model's dense layers.
+  const bool has_layers = layer_count > 1;
+  const std::string command = fmt::format(
+      "hulmesh import placement {} --topology {}{} --output {}", QuoteForShell(path.string()),
+      QuoteForShell(topology.GetName()), has_layers ? fmt::format(" --layers {}", layer_count) : "",
+      QuoteForShell(path.stem().string() + ".mapped.json"));
+  Require(
+      rows[0].size() % topology.GetMachineCount() == 0,
+      "placement file {} has {} slots a row, not a multiple of the {} machines; map it with `{}`",
+      path.string(), rows[0].size(), topology.GetMachineCount(), command);
+  Require(!has_layers || std::ssize(rows) <= layer_count,
+          "placement file {} has {} rows for layers={}; drop the rows of dense layers with `{}`",
+          path.string(), rows.size(), layer_count, command);
+  return rows;
 }
 
 void WritePlacementFile(const std::filesystem::path& path, const PlacementRows& rows) {

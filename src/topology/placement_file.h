@@ -15,6 +15,11 @@ namespace hulmesh {
 // one row. Throws InvalidArgument. The constructor of Placement checks that the rows fit a cluster.
 [[nodiscard]] PlacementRows LoadPlacementFile(const std::filesystem::path& path);
 
+// Like LoadPlacementFile, but rejects a file that was made for another number of machines, or has
+// rows for dense layers, with the complete `hulmesh import` command that maps it.
+[[nodiscard]] PlacementRows LoadPlacementFileFor(const std::filesystem::path& path,
+                                                 const Topology& topology, int layer_count);
+
 // Writes the same format. Throws IoError.
 void WritePlacementFile(const std::filesystem::path& path, const PlacementRows& rows);
 

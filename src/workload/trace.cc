@@ -65,8 +65,8 @@ std::optional<int> Trace::GetLayerCount() const {
 std::unique_ptr<Workload> Trace::MakeWorkload(const ClusterConfig& config) const {
   const std::size_t machine_count = GetSizeFromEnd(3);
   Require(machine_count == static_cast<std::size_t>(config.GetMachineCount()),
-          "trace {} has {} machines, but {} has {}; set --torus, or map the trace with "
-          "`hulmesh import`",
+          "trace {} has {} machines, but {} has {}; give the same --torus as to "
+          "`hulmesh import trace`",
           name_, machine_count, config.topology.GetName(), config.GetMachineCount());
   Require(GetTopK() <= config.top_k, "trace {} has top_k={}, which exceeds --top-k {}", name_,
           GetTopK(), config.top_k);
