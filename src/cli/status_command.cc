@@ -1,0 +1,73 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <memory>
+#include <thread>
+
+#include "cli/command_registry.h"
+#include "monitor/prometheus_metrics.h"
+#include "monitor/status_json.h"
+#include "monitor/status_text.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr int kNotServingExitCode = 3;  // As `systemctl status` for a service that does not run.
+constexpr char kClearScreen[] = "\x1b[H\x1b[2J";
+
+struct StatusOptions {
+  std::filesystem::path state_directory;
+  bool use_json = false;
+  bool use_prometheus = false;
+  bool watch = false;
+  double interval_seconds = 1;
+  double timeout_seconds = 5;
+};
+
+std::string FormatSnapshot(const Snapshot& snapshot, const StatusOptions& options) {
+  if (options.use_prometheus) return FormatPrometheusMetrics(snapshot);
+  if (options.use_json) {
+    const int indent = options.watch ? -1 : 2;
+    return ConvertSnapshotToJson(snapshot, /*include_all_links=*/false).dump(indent) + "\n";
+  }
+  if (!options.watch) return FormatStatusText(snapshot);
+  return (isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n") + FormatStatusText(snapshot);
+}
+
+int RunStatus(const StatusOptions& options) {
+  while (true) {
+    const Snapshot snapshot =
+        TakeSnapshot(options.state_directory, Timeout(options.timeout_seconds));
+    fmt::print("{}", FormatSnapshot(snapshot, options));
+    if (!options.watch) return snapshot.status ? 0 : kNotServingExitCode;
+    if (std::fflush(stdout) != 0) return 1;
+    std::this_thread::sleep_for(Timeout(options.interval_seconds));
+  }
+}
+
+CommandRunner DefineStatus(CLI::App& command) {
+  auto options = std::make_shared<StatusOptions>();
+  command.description("Show the members, step times, degraded links and hot experts of a cluster");
+  command.add_option("--state-dir", options->state_directory, "State directory of the cluster")
+      ->required();
+  auto* json = command.add_flag("--json", options->use_json,
+                                "Print JSON; with --watch, one document per line");
+  auto* watch = command.add_flag("--watch", options->watch, "Repeat until interrupted");
+  command.add_flag("--prometheus", options->use_prometheus, "Print Prometheus metrics")
+      ->excludes(json, watch);
+  command.add_option("--interval", options->interval_seconds, "Seconds between updates of --watch")
+      ->check(CLI::Range(0.05, 3600.0));
+  command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for the root")
+      ->check(CLI::Range(0.05, 3600.0));
+  command.footer(
+      "The exit code is 0 if the cluster serves, and 3 if it is stopped or has no root.\n\n"
+      "Examples:\n"
+      "  hulmesh status --state-dir /tmp/cluster --watch\n"
+      "  hulmesh status --state-dir /tmp/cluster --json | jq .degraded_links");
+  return [options] { return RunStatus(*options); };
+}
+
+const CommandRegistration kRegistration("status", DefineStatus);
+
+}  // namespace
+}  // namespace hulmesh
