@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(hulmesh VERSION 0.1.0 LANGUAGES CXX)
 
 option(HULMESH_BUILD_TESTS "Build the tests and the microbenchmarks" ON)
+option(HULMESH_BUILD_PYTHON "Build the Python package" ON)
 set(HULMESH_SANITIZE "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
 
 if(NOT CMAKE_BUILD_TYPE)
@@ -41,3 +42,8 @@ foreach(module_list IN LISTS module_lists)
   add_subdirectory(${module_directory})
 endforeach()
 add_subdirectory(experiments)
+
+# An interpreter cannot load an extension that needs a sanitizer's runtime.
+if(HULMESH_BUILD_PYTHON AND NOT HULMESH_SANITIZE)
+  add_subdirectory(python)
+endif()

@@ -35,6 +35,9 @@ struct ClientOptions {
   int expert_thread_count = 0;
   int io_thread_count = 0;  // 0 selects a count that suits the ranks and the cores.
   Timeout timeout{60};      // For connecting, and the default of every call.
+  // Optional. A blocked call invokes it a few times a second, on the caller's thread. If it throws,
+  // the call cancels its step and propagates the exception.
+  std::function<void()> check_interrupt;
 };
 
 struct StepOptions {
@@ -47,13 +50,14 @@ struct StepOptions {
 };
 
 // A submitted step. Must not outlive its Client. The destructor waits for the step to complete.
+// Thread-safe. A moved-from object can only be assigned to or destroyed.
 class PendingStep {
  public:
   PendingStep(PendingStep&& other) noexcept;
   PendingStep& operator=(PendingStep&& other) noexcept;
   ~PendingStep();
 
-  [[nodiscard]] StepTicket GetTicket() const { return ticket_; }
+  [[nodiscard]] StepTicket GetTicket() const;
   // Returns whether Wait would return or throw at once, after waiting for at most `timeout`.
   [[nodiscard]] bool WaitFor(Timeout timeout) const;
   // Waits for the step, at most until its timeout. Returns and throws as Client::Exchange does.
@@ -70,7 +74,6 @@ class PendingStep {
 
   internal::ClientCore* core_;
   std::shared_ptr<internal::ClientStep> step_;
-  StepTicket ticket_;
 };
 
 // A two-call step between Dispatch and Combine. Must not outlive its Client. Destroying it without
@@ -82,14 +85,18 @@ class DispatchHandle {
   ~DispatchHandle();
 
   // One entry per rank of the client, ascending. It has no rows for a dead rank.
-  [[nodiscard]] const std::vector<ReceivedTokens>& GetReceived() const { return received_; }
+  [[nodiscard]] const std::vector<ReceivedTokens>& GetReceived() const { return *received_; }
+  // The same entries, which then outlive the handle.
+  [[nodiscard]] std::shared_ptr<const std::vector<ReceivedTokens>> ShareReceived() const {
+    return received_;
+  }
 
  private:
   friend class Client;
   explicit DispatchHandle(PendingStep step);
 
   PendingStep step_;
-  std::vector<ReceivedTokens> received_;
+  std::shared_ptr<const std::vector<ReceivedTokens>> received_;
 };
 
 // A connection to the nodes of some ranks. It reconnects by itself when a node restarts. All calls

@@ -47,7 +47,7 @@ const RankOutput& StepResult::operator[](int rank) const {
 }
 
 PendingStep::PendingStep(internal::ClientCore& core, std::shared_ptr<ClientStep> step)
-    : core_(&core), step_(std::move(step)), ticket_(step_->ticket) {}
+    : core_(&core), step_(std::move(step)) {}
 
 PendingStep::PendingStep(PendingStep&& other) noexcept = default;
 
@@ -55,7 +55,6 @@ PendingStep& PendingStep::operator=(PendingStep&& other) noexcept {
   const PendingStep replaced(std::move(*this));
   core_ = other.core_;
   step_ = std::move(other.step_);
-  ticket_ = other.ticket_;
   return *this;
 }
 
@@ -63,27 +62,29 @@ PendingStep::~PendingStep() {
   if (step_) core_->GetCoordinator().WaitForCompletion(*step_, TimePoint::max());
 }
 
+StepTicket PendingStep::GetTicket() const { return step_->ticket; }
+
 bool PendingStep::WaitFor(Timeout timeout) const {
-  return !step_ || core_->GetCoordinator().WaitForCompletion(*step_, MakeDeadline(timeout));
+  return core_->WaitInterruptibly(MakeDeadline(timeout), [&](TimePoint deadline) {
+    return core_->GetCoordinator().WaitForCompletion(*step_, deadline);
+  });
 }
 
 StepResult PendingStep::Wait() {
-  Require(step_ != nullptr, "the result of call {} has already been taken", ticket_.sequence);
-  core_->GetCoordinator().WaitForCompletion(*step_, TimePoint::max());
-  const auto step = std::move(step_);
-  if (step->error) std::rethrow_exception(step->error);
-  if (step->allow_refused) return std::move(step->result);
-  std::string refusals = DescribeRefusals(*step, core_->GetGroup());
-  if (refusals.empty()) return std::move(step->result);
+  core_->FinishStep(*step_, TimePoint::max());
+  if (step_->error) std::rethrow_exception(step_->error);
+  Require(!step_->is_result_taken.exchange(true), "the result of call {} has already been taken",
+          step_->ticket.sequence);
+  if (step_->allow_refused) return std::move(step_->result);
+  std::string refusals = DescribeRefusals(*step_, core_->GetGroup());
+  if (refusals.empty()) return std::move(step_->result);
   if (const auto failure = core_->GetExperts().TakeFailure(); !failure.empty()) {
     refusals += "; " + failure;
   }
-  throw TokensRefused(refusals, std::move(step->result));
+  throw TokensRefused(refusals, std::move(step_->result));
 }
 
-void PendingStep::Cancel() {
-  if (step_) core_->GetCoordinator().Cancel(*step_, "was cancelled");
-}
+void PendingStep::Cancel() { core_->GetCoordinator().Cancel(*step_, "was cancelled"); }
 
 DispatchHandle::DispatchHandle(PendingStep step) : step_(std::move(step)) {}
 
@@ -126,7 +127,8 @@ void Client::RejectStep(const std::string& reason, const StepOptions& options) {
 DispatchHandle Client::Dispatch(std::span<const TokenBatch> batches, const StepOptions& options) {
   const auto step = core_->SubmitStep(batches, options, /*is_two_call=*/true);
   DispatchHandle handle(PendingStep(*core_, step));
-  handle.received_ = internal::ReceiveDispatch(*core_, *step);
+  handle.received_ =
+      std::make_shared<std::vector<ReceivedTokens>>(internal::ReceiveDispatch(*core_, *step));
   if (handle.step_.WaitFor(Timeout::zero()) && step->error) std::rethrow_exception(step->error);
   return handle;
 }
@@ -135,19 +137,19 @@ StepResult Client::Combine(DispatchHandle& handle, std::span<const ExpertTerms> 
                            std::optional<Timeout> timeout) {
   PendingStep& pending = handle.step_;
   Require(pending.core_ == core_.get(), "the dispatch handle belongs to another client");
-  Require(pending.step_ != nullptr, "the dispatch handle of call {} has already been combined",
-          pending.ticket_.sequence);
+  Require(pending.step_ && !pending.step_->is_combined,
+          "the dispatch handle has already been combined");
   const TimePoint deadline = MakeDeadline(timeout.value_or(internal::kMaxTimeout));
-  internal::SendTerms(*core_, *pending.step_, handle.received_, terms);
-  if (!core_->GetCoordinator().WaitForCompletion(*pending.step_, deadline)) {
-    core_->GetCoordinator().Cancel(*pending.step_, "timed out");
-  }
+  internal::SendTerms(*core_, *pending.step_, handle.GetReceived(), terms);
+  core_->FinishStep(*pending.step_, deadline);
   return pending.Wait();
 }
 
 bool Client::Serve(std::optional<Timeout> duration) {
   Require(core_->GetGroup().hello.serves_experts, "serving needs an expert function");
-  return core_->GetExperts().WaitForFailure(duration ? MakeDeadline(*duration) : TimePoint::max());
+  return core_->WaitInterruptibly(
+      duration ? MakeDeadline(*duration) : TimePoint::max(),
+      [&](TimePoint deadline) { return core_->GetExperts().WaitForFailure(deadline); });
 }
 
 void Client::StopServing() { core_->GetExperts().StopWaiting(); }

@@ -12,6 +12,7 @@ namespace {
 // arrives before the client gives up.
 constexpr double kTimeoutMarginFraction = 0.2;
 constexpr Timeout kMaxTimeoutMargin{2};
+constexpr Timeout kInterruptCheckInterval{0.1};
 
 ClusterSettings GetSettings(const ClusterConfig& config) {
   const bool is_fp8 = config.dispatch_dtype == DispatchDtype::kFp8;
@@ -75,6 +76,7 @@ GroupDescription DescribeGroup(const StateDirectory& state_directory,
 
 ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOptions& options)
     : default_timeout_(options.timeout),
+      check_interrupt_(options.check_interrupt),
       group_(DescribeGroup(state_directory, options)),
       requests_(state_directory),
       connections_(group_, state_directory, options.io_thread_count, *this),
@@ -93,6 +95,26 @@ ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOption
 ClientCore::~ClientCore() {
   coordinator_.Drain();
   connections_.Stop();  // The I/O threads call the members that are destroyed before them.
+}
+
+bool ClientCore::WaitInterruptibly(TimePoint deadline,
+                                   const std::function<bool(TimePoint)>& wait) const {
+  if (!check_interrupt_) return wait(deadline);
+  while (!wait(std::min(deadline, MakeDeadline(kInterruptCheckInterval)))) {
+    if (Clock::now() >= deadline) return false;
+    check_interrupt_();
+  }
+  return true;
+}
+
+void ClientCore::FinishStep(ClientStep& step, TimePoint deadline) {
+  try {
+    const auto wait = [&](TimePoint end) { return coordinator_.WaitForCompletion(step, end); };
+    if (!WaitInterruptibly(deadline, wait)) coordinator_.Cancel(step, "timed out");
+  } catch (...) {
+    coordinator_.Cancel(step, "was interrupted");
+    throw;
+  }
 }
 
 std::shared_ptr<ClientStep> ClientCore::CreateStep(Timeout timeout) const {

@@ -19,8 +19,13 @@ class ClientCore final : private ConnectionListener {
                                                        bool is_two_call);
   void RejectStep(const std::string& reason, const StepOptions& options);
   [[nodiscard]] RequestLimits MakeLimits(std::optional<Timeout> timeout) const {
-    return {MakeDeadline(timeout.value_or(default_timeout_))};
+    return {MakeDeadline(timeout.value_or(default_timeout_)), {}, check_interrupt_};
   }
+  // Calls `wait` with deadlines up to `deadline` until it returns true, and returns whether it did.
+  // Checks for an interrupt in between.
+  bool WaitInterruptibly(TimePoint deadline, const std::function<bool(TimePoint)>& wait) const;
+  // Waits for `step`, and cancels it at `deadline` or on an interrupt.
+  void FinishStep(ClientStep& step, TimePoint deadline);
 
   [[nodiscard]] const GroupDescription& GetGroup() const { return group_; }
   [[nodiscard]] ConnectionPool& GetConnections() { return connections_; }
@@ -42,6 +47,7 @@ class ClientCore final : private ConnectionListener {
   void AssignBatches(const std::vector<TokenBatch>& batches, ClientStep& step);
 
   const Timeout default_timeout_;
+  const std::function<void()> check_interrupt_;
   const GroupDescription group_;
   const std::shared_ptr<OutputPool> output_pool_ = std::make_shared<OutputPool>();
   ClusterRequests requests_;

@@ -94,6 +94,7 @@ class ClientStep {
   ProgressReporter progress;
   std::vector<OpenRequests> open_requests;  // Used by the owner of the DispatchHandle only.
   std::atomic<bool> is_combined = false;
+  std::atomic<bool> is_result_taken = false;
 
   // Guarded by the StepCoordinator.
   bool is_started = false;   // It has been attached to the connections.

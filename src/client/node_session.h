@@ -12,8 +12,12 @@ namespace hulmesh::internal {
 struct RequestLimits {
   TimePoint deadline;
   std::stop_token stop;
+  std::function<void()> check_interrupt;  // Optional; may throw.
 
-  [[nodiscard]] bool IsExpired() const { return stop.stop_requested() || Clock::now() >= deadline; }
+  [[nodiscard]] bool IsExpired() const {
+    if (check_interrupt) check_interrupt();
+    return stop.stop_requested() || Clock::now() >= deadline;
+  }
 };
 
 // A blocking connection for requests that any node can answer. Not thread-safe.

@@ -9,7 +9,7 @@ namespace hulmesh::internal {
 namespace {
 
 constexpr Timeout kMembershipCheckInterval{0.2};
-constexpr Timeout kMembershipCheckTimeout{2};
+constexpr Timeout kMembershipCheckTimeout{1.5};
 constexpr std::size_t kReplyBatchBytes = 128 << 10;
 
 void WaitForBarrier(ClientCore& core, const ClientStep& step) {
@@ -32,11 +32,12 @@ void WaitForBarrier(ClientCore& core, const ClientStep& step) {
   while (!core.GetCoordinator().WaitForDecision(step, MakeDeadline(kMembershipCheckInterval),
                                                 is_finished) &&
          !is_finished()) {
+    const RequestLimits limits = core.MakeLimits(kMembershipCheckTimeout);
+    if (limits.check_interrupt) limits.check_interrupt();
     // The barrier has passed without some connected ranks. They are late, or paused and evicted.
     if (!has_complete_rank) continue;
     try {
-      const TimePoint deadline = std::min(step.deadline, MakeDeadline(kMembershipCheckTimeout));
-      members = core.GetRequests().GetStatus({deadline}).members;
+      members = core.GetRequests().GetStatus(limits).members;
     } catch (const Unavailable&) {
       // The step's timeout ends the wait if this persists.
     }

@@ -1,0 +1,22 @@
+if(NOT DEFINED Python_EXECUTABLE)
+  set(Python_EXECUTABLE /usr/bin/python3)
+endif()
+find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(pybind11 REQUIRED)
+
+set(package_directory ${PROJECT_BINARY_DIR}/python/hulmesh)
+file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
+pybind11_add_module(hulmesh_python NO_EXTRAS ${sources})
+target_link_libraries(hulmesh_python PRIVATE hulmesh_client)
+target_link_options(hulmesh_python PRIVATE LINKER:--exclude-libs,ALL)
+set_target_properties(hulmesh_python PROPERTIES OUTPUT_NAME _native
+                                                LIBRARY_OUTPUT_DIRECTORY ${package_directory})
+
+# The package in the build directory links to its sources and to the program.
+file(MAKE_DIRECTORY ${package_directory}/bin)
+file(GLOB package_files CONFIGURE_DEPENDS hulmesh/*.py hulmesh/*.pyi hulmesh/py.typed)
+foreach(package_file IN LISTS package_files)
+  cmake_path(GET package_file FILENAME name)
+  file(CREATE_LINK ${package_file} ${package_directory}/${name} SYMBOLIC)
+endforeach()
+file(CREATE_LINK ../../../bin/hulmesh ${package_directory}/bin/hulmesh SYMBOLIC)

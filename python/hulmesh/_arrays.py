@@ -1,0 +1,152 @@
+"""Conversions between NumPy arrays, PyTorch tensors and the buffers of the native client."""
+
+import sys
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hulmesh import _native
+from hulmesh.errors import InvalidArgument
+
+Array: TypeAlias = Any  # A NumPy array or a PyTorch CPU tensor.
+Rows: TypeAlias = Any  # A BF16 Array, or a pair of FP8 values and float32 scales.
+
+_ID_DTYPES = (np.dtype(np.int64), np.dtype(np.int32), np.dtype(np.int16))
+
+
+def is_tensor(value: object) -> bool:
+    # A program that has tensors has imported PyTorch, and no other program should have to.
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(value, torch.Tensor)
+
+
+def contains_tensor(rows: Rows) -> bool:
+    return is_tensor(rows[0] if isinstance(rows, tuple | list) else rows)
+
+
+def convert_to_numpy(value: Array, name: str) -> NDArray[Any]:
+    """Returns `value` without a copy. BF16 becomes uint16 bits and FP8 e4m3fn uint8 bits."""
+    if is_tensor(value):
+        import torch
+
+        if value.device.type != "cpu":
+            raise InvalidArgument(f"{name} is on device {value.device}; expected cpu")
+        tensor = value.detach()
+        if tensor.dtype == torch.bfloat16:
+            return tensor.view(torch.int16).numpy().view(np.uint16)
+        if tensor.dtype == torch.float8_e4m3fn:
+            return tensor.view(torch.uint8).numpy()
+        try:
+            return tensor.numpy()
+        except TypeError:
+            raise InvalidArgument(f"{name} has the unsupported dtype {tensor.dtype}") from None
+    array = np.asarray(value)
+    # The extension types of ml_dtypes, which JAX uses.
+    bit_dtype = {"bfloat16": np.uint16, "float8_e4m3fn": np.uint8}.get(array.dtype.type.__name__)
+    return array if bit_dtype is None else array.view(bit_dtype)
+
+
+def convert_from_numpy(array: NDArray[Any], as_tensor: bool) -> Array:
+    """The inverse of convert_to_numpy."""
+    if not as_tensor:
+        return array
+    import torch
+
+    if array.dtype == np.uint16:
+        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+    tensor = torch.from_numpy(array)
+    return tensor.view(torch.float8_e4m3fn) if array.dtype == np.uint8 else tensor
+
+
+def _check_matrix(
+    array: NDArray[Any], name: str, row_count: int | None, column_count: int, copy: bool
+) -> NDArray[Any]:
+    """Returns `array` contiguous and aligned. A `row_count` of None allows any."""
+    shape = array.shape
+    if len(shape) != 2 or shape[1] != column_count or row_count not in (None, shape[0]):
+        expected_rows = "tokens" if row_count is None else row_count
+        raise InvalidArgument(
+            f"{name} has shape {list(shape)}; expected [{expected_rows}, {column_count}]"
+        )
+    flags = array.flags
+    return array if flags.c_contiguous and flags.aligned and not copy else array.copy()
+
+
+def convert_bf16_rows(
+    rows: Array, name: str, row_count: int | None, hidden_size: int, copy: bool = False
+) -> NDArray[np.uint16]:
+    array = convert_to_numpy(rows, name)
+    if array.dtype != np.uint16:
+        raise InvalidArgument(
+            f"{name} has dtype {array.dtype}; expected bfloat16, or its bits as uint16"
+        )
+    return _check_matrix(array, name, row_count, hidden_size, copy)
+
+
+def _convert_floats(value: Array, name: str) -> NDArray[np.float32]:
+    if is_tensor(value) and value.is_floating_point():
+        value = value.float()
+    array = convert_to_numpy(value, name)
+    if array.dtype.kind != "f":
+        raise InvalidArgument(f"{name} has dtype {array.dtype}; expected float32")
+    return array.astype(np.float32, copy=False)
+
+
+def _convert_ids(value: Array, name: str) -> NDArray[np.signedinteger[Any]]:
+    if is_tensor(value) and value.is_floating_point():
+        raise InvalidArgument(f"{name} has dtype {value.dtype}; expected an integer type")
+    array = convert_to_numpy(value, name)
+    if array.dtype in _ID_DTYPES:
+        return array
+    if array.dtype.kind not in "iu" and array.size > 0:
+        raise InvalidArgument(f"{name} has dtype {array.dtype}; expected an integer type")
+    ids = array.astype(np.int64)
+    if array.dtype.kind == "u":
+        ids[ids < 0] = np.iinfo(np.int64).max  # A large uint64 must not become -1.
+    return ids
+
+
+def convert_batch(
+    rank: int, batch: tuple[Rows, Array, Array], settings: _native.ClusterSettings, copy: bool
+) -> "_native.Batch":
+    """Checks the dtypes and shapes of `(x, topk_idx, topk_weights)`. Raises InvalidArgument."""
+    if not isinstance(batch, tuple | list) or len(batch) != 3:
+        raise InvalidArgument("expected a tuple (x, topk_idx, topk_weights)")
+    x, topk_idx, topk_weights = batch
+    is_pair = isinstance(x, tuple | list) and len(x) == 2 and np.ndim(x[0]) != 1
+    if is_pair != settings.is_fp8:
+        raise InvalidArgument(
+            "x is a pair, but the cluster dispatches bf16"
+            if is_pair
+            else "the cluster dispatches fp8, so x must be a pair (values, scales)"
+        )
+    rows: NDArray[Any]
+    if is_pair:
+        rows = convert_to_numpy(x[0], "x values")
+        if rows.dtype != np.uint8:
+            raise InvalidArgument(
+                f"x values has dtype {rows.dtype}; expected float8_e4m3fn, or its bits as uint8"
+            )
+        rows = _check_matrix(rows, "x values", None, settings.hidden_size, copy)
+        scales = _convert_floats(x[1], "x scales")
+        scales = _check_matrix(scales, "x scales", len(rows), settings.scale_count, copy)
+    else:
+        rows, scales = convert_bf16_rows(x, "x", None, settings.hidden_size, copy), None
+    token_count, top_k = len(rows), settings.top_k
+    ids = _check_matrix(_convert_ids(topk_idx, "topk_idx"), "topk_idx", token_count, top_k, copy)
+    weights = _convert_floats(topk_weights, "topk_weights")
+    weights = _check_matrix(weights, "topk_weights", token_count, top_k, copy)
+    return rank, token_count, rows, scales, ids, ids.itemsize, weights
+
+
+def unpack_rows(packed: Any, settings: _native.ClusterSettings, as_tensor: bool) -> Rows:
+    """Converts a buffer of dispatch rows to the form in which their source passed them."""
+    hidden_size = settings.hidden_size
+    if not settings.is_fp8:
+        rows = np.frombuffer(packed, np.uint16).reshape(-1, hidden_size)
+        return convert_from_numpy(rows, as_tensor)
+    row_bytes = np.frombuffer(packed, np.uint8).reshape(-1, settings.row_bytes)
+    values = row_bytes[:, :hidden_size].copy()
+    scales = row_bytes[:, hidden_size:].copy().view(np.float32)
+    return convert_from_numpy(values, as_tensor), convert_from_numpy(scales, as_tensor)
