@@ -50,3 +50,18 @@ def start_cluster(run_hulmesh):
             return state_directory
 
         yield start_with_flags
+
+
+@pytest.fixture
+def start_dashboard(hulmesh_path):
+    """Returns a function that starts `hulmesh dashboard` on a free port and returns its URL."""
+    with contextlib.ExitStack() as cleanup:
+
+        def start_for_cluster(state_directory):
+            command = [hulmesh_path, "dashboard", "--state-dir", state_directory, "--port", "0"]
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+            cleanup.enter_context(process)
+            cleanup.callback(process.terminate)
+            return process.stdout.readline().split()[1]
+
+        yield start_for_cluster

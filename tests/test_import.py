@@ -1,0 +1,235 @@
+"""`hulmesh import` on files in the formats of vLLM, SGLang, EPLB and vllm-ascend."""
+
+import base64
+import io
+import json
+import re
+import shlex
+
+import numpy as np
+import pytest
+
+EXPERT_COUNT = 256
+TOP_K = 4
+MAP_KEY = "physical_to_logical_map"
+
+
+def make_routes(token_count, layer_count, seed=1):
+    """Returns [tokens, layers, TOP_K] of distinct experts. The first token uses expert 255."""
+    scores = np.random.default_rng(seed).random((token_count, layer_count, EXPERT_COUNT))
+    scores[0, :, 255] = -1
+    return np.argsort(scores)[..., :TOP_K]
+
+
+def encode_npy(array):
+    buffer = io.BytesIO()
+    np.save(buffer, array)
+    return buffer.getvalue()
+
+
+def encode_base64(content):
+    return base64.b64encode(content).decode()
+
+
+def encode_json_lines(documents):
+    return "".join(json.dumps(document) + "\n" for document in documents).encode()
+
+
+def make_vllm_response(routes):
+    return {"choices": [{"routed_experts": encode_base64(encode_npy(routes.astype(np.uint8)))}]}
+
+
+def make_sglang_response(routes, **fields):
+    content = routes.astype(fields.get("routed_experts_dtype", "int32")).tobytes()
+    return {"text": "", "meta_info": {"routed_experts": encode_base64(content), **fields}}
+
+
+def extract_routes(trace):
+    """Returns the tokens of a trace in order as [tokens, layers, top_k], without the padding."""
+    routes = trace.transpose(0, 2, 3, 1, 4).reshape(-1, trace.shape[1], trace.shape[4])
+    return routes[(routes >= 0).any(axis=(1, 2))]
+
+
+@pytest.fixture
+def run_import(run_hulmesh, tmp_path):
+    """Returns a function that imports `content` and returns the process and the output path."""
+
+    def import_content(kind, content, *flags, check=True):
+        input_path, output_path = tmp_path / "input", tmp_path / f"output_{kind}"
+        input_path.write_bytes(content)
+        process = run_hulmesh("import", kind, input_path, "-o", output_path, *flags, check=check)
+        return process, output_path
+
+    return import_content
+
+
+CAPTURE_ENCODERS = {
+    "vllm": lambda routes: json.dumps(make_vllm_response(routes), indent=2).encode(),
+    "vllm_json_lines": lambda routes: encode_json_lines(
+        make_vllm_response(part) for part in np.array_split(routes, 3)
+    ),
+    "vllm_batch_with_bom_and_crlf": lambda routes: (
+        b"\xef\xbb\xbf"
+        + encode_json_lines(
+            {"response": {"body": make_vllm_response(part)}} for part in np.array_split(routes, 2)
+        ).replace(b"\n", b"\r\n\r\n")
+    ),
+    "vllm_lists": lambda routes: json.dumps(
+        {
+            "choices": [{"routed_experts": routes[30:].tolist()}],
+            "prompt_routed_experts": routes[:30].tolist(),
+        }
+    ).encode(),
+    "npy": lambda routes: encode_npy(np.asfortranarray(routes.astype(">u2"))),
+    "sglang": lambda routes: json.dumps([make_sglang_response(routes)]).encode(),
+    "sglang_uint8": lambda routes: json.dumps(
+        make_sglang_response(routes, routed_experts_dtype="uint8")
+    ).encode(),
+}
+
+
+@pytest.mark.parametrize("capture_format", CAPTURE_ENCODERS)
+def test_trace_contains_each_captured_token_once(run_import, capture_format):
+    routes = make_routes(token_count=101, layer_count=3)
+    _, trace_path = run_import(
+        "trace",
+        CAPTURE_ENCODERS[capture_format](routes),
+        *("--torus", "2x2x2", "--tokens", 5, "--model-layers", 3, "--top-k", TOP_K),
+    )
+    trace = np.load(trace_path)
+    assert trace.shape == (3, 3, 8, 5, TOP_K)
+    np.testing.assert_array_equal(extract_routes(trace), routes)
+
+
+def test_zero_rows_are_reported_and_add_no_load_to_expert_zero(run_import, run_hulmesh):
+    routes = make_routes(token_count=64, layer_count=5)
+    routes[:, :2] = 0
+    routes[7, 3] = 0
+    process, trace_path = run_import(
+        "trace",
+        json.dumps(make_sglang_response(routes)).encode(),
+        *("--torus", "2x2x2", "--model-layers", 5, "--top-k", TOP_K),
+    )
+    assert "dense layers, in which no token has a route: 0, 1." in process.stdout
+    assert "1 of 192 rows" in process.stdout
+    routes[7, 3] = -1
+    np.testing.assert_array_equal(extract_routes(np.load(trace_path)), routes[:, 2:])
+    run_hulmesh("plan", "--torus", "2x2x2", *shlex.split(process.stdout.split("with:")[1]))
+
+
+def test_zero_is_an_expert_when_top_k_is_one(run_import):
+    routes = np.arange(16).reshape(16, 1, 1) % 4
+    _, trace_path = run_import("trace", encode_npy(routes), "--torus", "2x2x2")
+    np.testing.assert_array_equal(extract_routes(np.load(trace_path)), routes)
+
+
+SGLANG_CAPTURE = json.dumps(make_sglang_response(make_routes(3, 61))).encode()
+
+
+@pytest.mark.parametrize(
+    ("kind", "content", "flags", "expected_message"),
+    [
+        ("trace", SGLANG_CAPTURE, [], "--model-layers"),
+        ("trace", SGLANG_CAPTURE, ["--model-layers", 58, "--top-k", TOP_K], "includes dense"),
+        ("trace", b'{"choices": [{"routed_experts": null}]}', [], "--enable-return-routed"),
+        ("trace", b'{"routed_experts": "%%%"}', [], "not valid base64"),
+        ("trace", b'{"routed_experts": [[[1, 2]], [[3]]]}', [], "top_k=1, but earlier"),
+        ("trace", b'{"routed_experts": [[[1, 2]]]}\n{"routed', [], "document 2"),
+        ("trace", encode_npy(np.zeros((4, 2, 8), np.int32)), [], "no routing was captured"),
+        ("trace", encode_npy(np.full((4, 2, 8), 65535, np.uint16)), [], "expert id 65535"),
+        ("placement", b'{"logical_count": [[1, 2]]}', [], "hulmesh place"),
+        ("placement", b"PK\x03\x04", [], "numpy.save"),
+        ("placement", b"[[0, 1, 3]]", [], "no slot for expert 2"),
+        ("placement", b"[[0, 1, 2], [0, 1]]", [], "2 slots in row 1, but 3"),
+        ("placement", b"[[0, 1, 2]]", ["--ranks", 2], "not a multiple of --ranks 2"),
+        ("placement", b"[[0, 1], [1, 0]]", ["--layers", 3], "fewer than --layers 3"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_invalid_input_gives_one_line_and_no_file(
+    run_import, kind, content, flags, expected_message
+):
+    process, output_path = run_import(kind, content, *flags, check=False)
+    assert process.returncode == 1
+    assert expected_message in process.stderr
+    assert process.stderr.count("\n") == 1
+    assert not output_path.exists()
+
+
+def test_input_is_never_overwritten(run_hulmesh, tmp_path):
+    path = tmp_path / "placement.json"
+    path.write_text("[[0, 1]]")
+    process = run_hulmesh("import", "placement", path, "--output", path, check=False)
+    assert "is also an input" in process.stderr
+    assert path.read_text() == "[[0, 1]]"
+
+
+def make_slot_rows(layer_count):
+    """Returns [layers, 288]: each expert once, and 32 redundant slots."""
+    generator = np.random.default_rng(2)
+    return np.stack([generator.permutation(288) % EXPERT_COUNT for _ in range(layer_count)])
+
+
+def make_ascend_map(rows):
+    # The id fields descend: the loader of vllm-ascend ignores them.
+    layers = [
+        {
+            "layer_id": len(rows) - index,
+            "device_list": [
+                {"device_id": 143 - device, "device_expert": slots}
+                for device, slots in enumerate(row.reshape(144, 2).tolist())
+            ],
+        }
+        for index, row in enumerate(rows)
+    ]
+    return {"moe_layer_count": len(rows), "layer_list": layers}
+
+
+PLACEMENT_ENCODERS = {
+    "sglang": lambda rows: json.dumps({MAP_KEY: rows.tolist()}).encode(),
+    "eplb_json": lambda rows: json.dumps(rows.tolist()).encode(),
+    "eplb_npy": encode_npy,
+    "ascend": lambda rows: json.dumps(make_ascend_map(rows), indent=4).encode(),
+}
+
+
+def load_rows(path):
+    return np.array(json.loads(path.read_text())[MAP_KEY])
+
+
+@pytest.mark.parametrize("placement_format", PLACEMENT_ENCODERS)
+def test_slots_for_fewer_ranks_get_one_machine_each(run_import, placement_format):
+    rows = make_slot_rows(layer_count=3)
+    _, path = run_import("placement", PLACEMENT_ENCODERS[placement_format](rows))
+    mapped = load_rows(path)
+    assert mapped.shape == (3, 512)
+    np.testing.assert_array_equal(mapped[mapped >= 0].reshape(rows.shape), rows)
+
+
+def test_ranks_option_keeps_the_slots_of_a_rank_on_one_machine(run_import):
+    rows = make_slot_rows(layer_count=1)
+    _, path = run_import("placement", encode_npy(rows), "--ranks", 144)
+    machines = load_rows(path).reshape(512, 2)
+    np.testing.assert_array_equal(machines[machines[:, 0] >= 0], rows.reshape(144, 2))
+
+
+def test_rows_that_fit_are_unchanged_and_zero_rows_are_dropped(run_import):
+    rows = make_slot_rows(layer_count=4)
+    rows[0] = 0
+    process, path = run_import("placement", encode_npy(rows), "--torus", "2x2x2")
+    assert "dense layers: 0." in process.stdout
+    np.testing.assert_array_equal(load_rows(path), rows[1:])
+
+
+@pytest.mark.parametrize("row_count", [4, 7])
+def test_command_in_the_loader_error_gives_a_placement_that_loads(run_hulmesh, tmp_path, row_count):
+    rows = make_slot_rows(row_count)
+    (tmp_path / "sglang map.json").write_bytes(PLACEMENT_ENCODERS["sglang"](rows))
+    plan = ["plan", "--torus", "4x4x4", "--layers", 4, "--tokens", 4, "--steps", 1, "--placement"]
+    error = run_hulmesh(*plan, "sglang map.json", check=False, cwd=tmp_path).stderr
+    arguments = shlex.split(re.search("`hulmesh (import [^`]*)`", error)[1])
+    run_hulmesh(*arguments, cwd=tmp_path)
+    output_path = tmp_path / arguments[arguments.index("--output") + 1]
+    run_hulmesh(*plan, output_path)
+    mapped = load_rows(output_path)
+    np.testing.assert_array_equal(mapped[mapped >= 0].reshape(4, 288), rows[-4:])

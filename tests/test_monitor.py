@@ -1,0 +1,173 @@
+"""`hulmesh status`, the Prometheus metrics and the dashboard's access checks on real clusters."""
+
+import http.client
+import json
+import stat
+import subprocess
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+# The links are slow enough to be the bottleneck on 2 cores.
+CLUSTER_FLAGS = ("--torus", "3x3x1", "--experts", 9, "--top-k", 2, "--link-rate", "4Mbit")
+
+
+@pytest.fixture
+def state_directory(start_cluster):
+    return start_cluster(*CLUSTER_FLAGS, "--allow-faults")
+
+
+@pytest.fixture
+def run_command(run_hulmesh, state_directory):
+    return lambda command, *flags, **options: run_hulmesh(
+        command, "--state-dir", state_directory, *flags, **options
+    )
+
+
+def get_status(run_command, *flags):
+    return json.loads(run_command("status", "--json", *flags, check=False).stdout)
+
+
+def run_steps(run_command, step_count):
+    run_command("bench", "--workload", "uniform", "--tokens", 200, "--steps", step_count)
+
+
+def wait_for_status(run_command, is_expected):
+    deadline = time.monotonic() + 60
+    while not is_expected(status := get_status(run_command, "--timeout", 1)):
+        assert time.monotonic() < deadline, status
+        time.sleep(0.1)
+    return status
+
+
+def get_degraded_fractions(status):
+    return {
+        (link["machine"], link["direction"]): link["measured_fraction"]
+        for link in status["degraded_links"]
+    }
+
+
+def send_request(url, path, **headers):
+    connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=30)
+    connection.request("GET", path, headers=headers)
+    response = connection.getresponse()
+    return response.status, response.read().decode()
+
+
+def check_metrics(text):
+    """Runs promtool on `text` and returns its samples by series."""
+    process = subprocess.run(
+        ["promtool", "check", "metrics"], input=text, text=True, capture_output=True
+    )
+    assert process.returncode == 0, process.stdout + process.stderr
+    samples = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
+    return {series: float(value) for series, value in samples}
+
+
+def test_full_links_are_not_listed_as_degraded(run_command):
+    for _ in range(3):
+        run_steps(run_command, 1)
+        status = wait_for_status(run_command, lambda status: status["busiest_links"])
+        assert status["degraded_links"] == []
+    # A queue of more than 20 ms shows that the link was full.
+    assert status["busiest_links"][0]["peak_queue_bytes"] > 10_000
+    assert status["decided_step_count"] == 3
+    assert status["token_count"] == 3 * 9 * 200
+    assert 0 < status["estimated_ideal_seconds"] < status["recent_steps"][-1]["step_seconds"]
+
+
+@pytest.mark.parametrize(
+    ("flags", "expected_fractions"),
+    [
+        (["--fraction", 0.1], {(4, "+x"): 0.1, (5, "-x"): 0.1}),
+        (["--fraction", 0.5, "--one-way"], {(4, "+x"): 0.5}),
+    ],
+)
+def test_slowed_link_is_listed_within_two_steps_until_restored(
+    run_command, flags, expected_fractions
+):
+    link_flags = ("--machine", 4, "--direction", "+x")
+    expected = pytest.approx(expected_fractions, rel=0.2)
+    run_command("fault", "slow_link", *link_flags, *flags)
+    run_steps(run_command, 2)
+    assert get_degraded_fractions(get_status(run_command)) == expected
+    run_steps(run_command, 3)
+    assert get_degraded_fractions(get_status(run_command)) == expected
+    assert "4 +x to 5" in run_command("status").stdout.split("Degraded links")[1]
+
+    run_command("fault", "restore_link", *link_flags)
+    wait_for_status(run_command, lambda status: status["degraded_links"] == [])
+
+
+def test_status_names_dead_machine_its_expert_and_cut_link(run_command):
+    run_command("fault", "kill", "--machine", 0)
+    run_command("fault", "cut_link", "--machine", 4, "--direction", "+y")
+    status = wait_for_status(
+        run_command, lambda status: status.get("dead_machines") and status["down_links"]
+    )
+    assert status["dead_machines"] == status["unhosted_experts"] == [0]
+    down_links = [(link["machine"], link["direction"]) for link in status["down_links"]]
+    assert down_links == [(4, "+y"), (7, "-y")]
+    assert "8 of 9" in run_command("status").stdout
+
+
+def test_status_distinguishes_cluster_without_root_from_stopped_cluster(run_command):
+    for machine in range(9):
+        run_command("fault", "pause", "--machine", machine)
+    process = run_command("status", "--timeout", 0.5, check=False)
+    assert process.returncode == 3
+    assert "9 nodes run on this host, but no root answered" in process.stdout
+
+    run_command("down")
+    assert get_status(run_command)["state"] == "stopped"
+    assert (
+        check_metrics(run_command("status", "--prometheus", check=False).stdout)["hulmesh_up"] == 0
+    )
+
+
+def test_status_rejects_directory_without_cluster(run_hulmesh, tmp_path):
+    process = run_hulmesh("status", "--state-dir", tmp_path, check=False)
+    assert process.returncode == 1
+    assert str(tmp_path) in process.stderr
+
+
+def test_watch_prints_one_json_document_per_line(hulmesh_path, state_directory):
+    command = [hulmesh_path, "status", "--state-dir", state_directory, "--json", "--watch"]
+    with subprocess.Popen([*command, "--interval", "0.05"], stdout=subprocess.PIPE) as process:
+        try:
+            states = [json.loads(process.stdout.readline())["state"] for _ in range(3)]
+        finally:
+            process.terminate()
+    assert states == ["serving"] * 3
+
+
+def test_metrics_endpoint_covers_all_machines_and_passes_promtool(
+    run_command, state_directory, start_dashboard
+):
+    run_steps(run_command, 1)
+    url = start_dashboard(state_directory)
+    token = (state_directory / "credentials" / "dashboard.token").read_text()
+    status_code, text = send_request(url, "/metrics", Authorization=f"Bearer {token}")
+    assert status_code == 200
+    samples = check_metrics(text)
+    assert samples["hulmesh_members"] == 9
+    assert samples["hulmesh_tokens_total"] == 9 * 200
+    assert sum(series.startswith("hulmesh_link_capacity_ratio{") for series in samples) == 9 * 4
+
+
+def test_dashboard_requires_token_and_loopback_host(run_command, state_directory, start_dashboard):
+    url = start_dashboard(state_directory)
+    assert urlsplit(url).hostname == "127.0.0.1"
+    token_path = state_directory / "credentials" / "dashboard.token"
+    assert stat.S_IMODE(token_path.stat().st_mode) == 0o600
+    authorization = f"Bearer {urlsplit(url).fragment}"
+    for path in ("/status.json", "/metrics"):
+        assert send_request(url, path)[0] == 401
+        assert send_request(url, path, Authorization="Bearer " + "0" * 32)[0] == 401
+        assert send_request(url, path, Authorization=authorization, Host="other.invalid")[0] == 403
+        assert send_request(url, path, Authorization=authorization, Host="localhost:1")[0] == 200
+    assert urlsplit(url).fragment not in send_request(url, "/")[1]
+
+    process = run_command("dashboard", "--port", urlsplit(url).port, check=False, timeout=30)
+    assert "choose another --port" in process.stderr
