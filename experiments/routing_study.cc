@@ -54,6 +54,8 @@ void SetOption(const std::string& name, float value, RoutingOptions& options) {
       {"tail_depth_weight", &RoutingOptions::tail_depth_weight},
       {"tail_fraction", &RoutingOptions::tail_fraction},
       {"port_balance_weight", &RoutingOptions::port_balance_weight},
+      {"restart_count", &RoutingOptions::restart_count},
+      {"backup_spread_weight", &RoutingOptions::backup_spread_weight},
       {"early_fraction", &RoutingOptions::early_fraction},
       {"reference_fraction", &RoutingOptions::reference_fraction},
       {"feed_forward_gain", &RoutingOptions::feed_forward_gain},

@@ -33,7 +33,7 @@ void BatchPlannerBase::PlanNextToken(TokenRoute& route) {
     table_.reset();
     graph_ = state_.graph;
     link_costs_ = ComputeLinkCosts();
-    table_ = std::make_unique<RouteTable>(batch_, *graph_, link_costs_, hot_machines_, next_token_,
+    table_ = std::make_unique<RouteTable>(batch_, *graph_, link_costs_, guidance_.hot_machines, next_token_,
                                           end_token_);
   }
   route.token_index = next_token_;
@@ -69,14 +69,15 @@ Guidance BatchPlannerBase::AcceptGuidance(ByteView bytes) {
       guidance.link_prices.empty() || std::ssize(guidance.link_prices) == graph_->GetLinkIdCount(),
       "guidance has {} link prices for {} links", guidance.link_prices.size(),
       graph_->GetLinkIdCount());
-  needs_guidance_ = guidance.progress != Guidance::kFullProgress;
+  Require<CorruptData>(guidance.reference_load == 0 || guidance.reference_load >= 1, "guidance has reference_load={}", guidance.reference_load);
+needs_guidance_ = guidance.progress != Guidance::kFullProgress;
   return guidance;
 }
 
-void BatchPlannerBase::BeginRound(std::uint32_t end_token, MachineSet hot_machines) {
+void BatchPlannerBase::BeginRound(std::uint32_t end_token, Guidance guidance) {
   table_.reset();
   end_token_ = std::clamp(end_token, next_token_, batch_.GetTokenCount());
-  hot_machines_ = std::move(hot_machines);
+  guidance_ = std::move(guidance);
 }
 
 std::uint64_t BatchPlannerBase::ComputeSeed() const {

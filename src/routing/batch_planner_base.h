@@ -43,15 +43,15 @@ class BatchPlannerBase : public BatchPlanner {
   [[nodiscard]] std::vector<std::uint32_t> CountExperts() const;
   // Decodes and validates `bytes`, and notes whether more guidance follows.
   Guidance AcceptGuidance(ByteView bytes);
-  // Lets the tokens below `end_token` be planned, with new link costs and `hot_machines`.
-  void BeginRound(std::uint32_t end_token, MachineSet hot_machines);
+  // Lets the tokens below `end_token` be planned, with new link costs and `guidance`.
+  void BeginRound(std::uint32_t end_token, Guidance guidance);
   // Returns a seed that differs between sources and steps but not between runs.
   [[nodiscard]] std::uint64_t ComputeSeed() const;
 
   [[nodiscard]] const SourceState& GetState() const { return state_; }
   [[nodiscard]] const BatchContext& GetBatch() const { return batch_; }
   [[nodiscard]] const LinkGraph& GetGraph() const { return *graph_; }
-  [[nodiscard]] const MachineSet& GetHotMachines() const { return hot_machines_; }
+  [[nodiscard]] const Guidance& GetGuidance() const { return guidance_; }
   [[nodiscard]] std::uint32_t GetPlannedTokenCount() const { return next_token_; }
   // These two are valid during PlanRoutes and PlanBackupPath.
   [[nodiscard]] std::span<const Cost> GetLinkCosts() const { return link_costs_; }
@@ -61,7 +61,7 @@ class BatchPlannerBase : public BatchPlanner {
   const SourceState& state_;
   BatchContext batch_;
   std::shared_ptr<const LinkGraph> graph_;
-  MachineSet hot_machines_;
+  Guidance guidance_;
   bool needs_guidance_ = true;
   std::uint32_t next_token_ = 0;
   std::uint32_t end_token_;

@@ -91,8 +91,8 @@ DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& grap
   // In three dimensions a Steiner tree to k terminals with r replicas each has about
   // mean distance * (k * k / r)^(1/3) links.
   const float terminal_count = copy_count / static_cast<float>(token_count);
-  const float tree_size = graph.GetMeanDistance() * std::cbrt(terminal_count * terminal_count *
-                                                              copy_count / replica_count_sum);
+  demand.mean_replica_count = replica_count_sum / copy_count;
+ const float tree_size = graph.GetMeanDistance() * std::cbrt(terminal_count * terminal_count / demand.mean_replica_count);
   demand.mean_link_load = static_cast<float>(token_count) * tree_size *
                           static_cast<float>(GetDispatchLoad(config) + kSumLoad) /
                           graph.GetTotalCapacity();
@@ -101,7 +101,7 @@ DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& grap
 
 float GetReferenceLoad(const DemandEstimate& demand, const RoutingOptions& options) {
   return std::max(
-      {demand.mean_link_load, options.reference_fraction * demand.max_port_load, 1e-3F});
+      {demand.mean_link_load, options.reference_fraction * demand.max_port_load, 1.0F});
 }
 
 std::vector<float> ComputeFeedForwardPrices(const DemandEstimate& demand,

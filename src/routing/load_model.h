@@ -24,6 +24,7 @@ struct DemandEstimate {
   std::vector<float> port_loads;  // Per machine: its own results, spread over its links.
   float max_port_load = 0;
   float mean_link_load = 0;
+  float mean_replica_count = 1;  // Over token copies.
 };
 
 [[nodiscard]] DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,

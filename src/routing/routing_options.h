@@ -8,7 +8,7 @@ struct RoutingOptions {
   // A next hop's round-robin weight is exp(-excess cost / temperature). 0 takes the cheapest.
   float temperature = 0.25F;
   // Range of the random cost that is added to each attachment point.
-  float attachment_jitter = 0.5F;
+  float attachment_jitter = 0.2F;
   // Weight of a next hop's distance to the token's other experts, and the distance beyond the
   // tree's own at which an expert stops to count.
   float lookahead_weight = 0.5F;
@@ -22,6 +22,8 @@ struct RoutingOptions {
   // Cost of a hot machine's port that has received twice its share of a source's tokens.
   float port_balance_weight = 15.0F;
   // Share of a batch that is planned before the first guidance.
+  float restart_count = 3;
+  float backup_spread_weight = 8;
   float early_fraction = 0.03F;
 
   // Links are priced above the larger of the mean link load and this share of the busiest port.

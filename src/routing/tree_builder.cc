@@ -13,6 +13,7 @@ namespace {
 constexpr int kInfiniteCost = std::numeric_limits<int>::max() / 2;
 // Next hops whose excess cost is above this many temperatures get no traffic.
 constexpr float kMaxExcessTemperatures = 4;
+constexpr float kMaxPenaltyHops = 1000;
 
 int ConvertHopsToCost(float hops) { return static_cast<int>(hops * kHopCost); }
 
@@ -51,6 +52,44 @@ TreeBuilder::TreeBuilder(const RoutingOptions& options, const BatchContext& batc
 
 void TreeBuilder::BuildTree(const TreeInputs& inputs, std::span<const Terminal> terminals,
                             std::vector<RouteNode>& nodes) {
+  BeginTree(inputs, terminals);
+  int least_cost = CompleteTree(inputs);
+  const int restart_count = std::min(inputs.restart_count, static_cast<int>(terminals.size()) - 1);
+  for (int restart = 0; restart < restart_count; ++restart) {
+    best_nodes_ = nodes_;
+    BeginTree(inputs, terminals);
+    if (restart < open_count_) {
+      // The farthest terminals come first: the others can then attach along their paths.
+      const auto open_terminals = std::span(open_terminals_).first(open_count_);
+      std::ranges::nth_element(open_terminals, open_terminals.begin() + restart, std::greater(),
+                               &OpenTerminal::attachment_key);
+      ConnectTerminal(inputs, open_terminals[restart]);
+    }
+    if (const int cost = CompleteTree(inputs); cost < least_cost) {
+      least_cost = cost;
+    } else {
+      RestoreBestTree();
+    }
+  }
+  EmitTree(inputs.graph, nodes);
+  ++tree_count_;
+}
+
+void TreeBuilder::RestoreBestTree() {
+  ClearTree();
+  nodes_.swap(best_nodes_);
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    node_indexes_[nodes_[index].machine] = static_cast<NodeIndex>(index);
+  }
+}
+
+void TreeBuilder::ClearTree() {
+  for (const Node& node : nodes_) node_indexes_[node.machine] = kNoNode;
+  nodes_.clear();
+}
+
+void TreeBuilder::BeginTree(const TreeInputs& inputs, std::span<const Terminal> terminals) {
+  ClearTree();
   open_count_ = 0;
   served_slots_ = 0;
   for (const Terminal& terminal : terminals) {
@@ -61,30 +100,46 @@ void TreeBuilder::BuildTree(const TreeInputs& inputs, std::span<const Terminal> 
                                       .has_hot_host = terminal.has_hot_host};
   }
   AddNode(inputs, batch_.source, kNoNode, 0);
+}
+
+int TreeBuilder::CompleteTree(const TreeInputs& inputs) {
   while (open_count_ > 0) {
     ConnectTerminal(inputs, *std::ranges::min_element(std::span(open_terminals_).first(open_count_),
                                                       {}, &OpenTerminal::attachment_key));
   }
-  EmitTree(inputs.graph, nodes);
-  for (const Node& node : nodes_) node_indexes_[node.machine] = kNoNode;
-  nodes_.clear();
-  ++tree_count_;
+  int cost = 0;
+  for (std::size_t index = nodes_.size() - 1; index > 0; --index) {
+    Node& node = nodes_[index];
+    node.subtree_slots |= node.slots;
+    if (node.subtree_slots == 0) continue;
+    nodes_[node.parent].subtree_slots |= node.subtree_slots;
+    nodes_[node.parent].child_ports |= 1U << GetPort(node.inbound_link);
+    cost += inputs.link_costs[node.inbound_link] + node.port_penalty;
+  }
+  return cost;
 }
 
 void TreeBuilder::BuildPath(const TreeInputs& inputs, DistanceTable::Column distances,
                             std::vector<Port>& path) {
-  for (MachineId machine = batch_.source; distances[machine] > 0;) {
-    const LinkId link = path.empty() && inputs.hot_machines.Contains(machine)
-                            ? SelectSourceLink(inputs, distances)
-                            : SelectNextLink(inputs, machine, distances, 0);
-    path.push_back(GetPort(link));
-    machine = inputs.graph.GetReceiver(link);
-    if (machine == batch_.source) {  // The first link was a dead end.
-      path.clear();
-      const LinkId direct_link = SelectNextLink(inputs, machine, distances, 0);
-      path.push_back(GetPort(direct_link));
-      machine = inputs.graph.GetReceiver(direct_link);
+  if (distances[batch_.source] == 0) return;
+  // A source whose backups would fill much of one link spreads them, at the price of detours.
+  std::array<int, kPortCount> penalties{};
+  if (inputs.hot_machines.Contains(batch_.source)) {
+    penalties = ComputePortPenalties(inputs, batch_.source);
+  } else if (inputs.reference_load > 0) {
+    const float hops_per_path = options_.backup_spread_weight * kBackupLoad * GetBatchScale() / inputs.reference_load;
+    for (int port = 0; port < kPortCount; ++port) {
+      penalties[port] = ConvertHopsToCost(std::min(hops_per_path * static_cast<float>(path_counts_[port]), kMaxPenaltyHops));
     }
+  }
+  LinkId link = SelectSourceLink(inputs, distances, penalties);
+  ++path_counts_[GetPort(link)];
+  while (true) {
+    path.push_back(GetPort(link));
+    const MachineId machine = inputs.graph.GetReceiver(link);
+    if (distances[machine] == 0) break;
+    link = SelectNextLink(inputs, machine, distances, 0);
+    if (machine == batch_.source) path.clear();  // The first link was a dead end.
   }
   MachineId machine = batch_.source;
   for (const Port port : path) {
@@ -131,7 +186,7 @@ TreeBuilder::NodeIndex TreeBuilder::ExtendTree(const TreeInputs& inputs, NodeInd
   NodeIndex index = start;
   if (nodes_.size() == 1 && inputs.hot_machines.Contains(batch_.source) &&
       distances[batch_.source] > 0) {
-    index = FollowLink(inputs, index, SelectSourceLink(inputs, distances));
+    index = FollowLink(inputs, index, SelectSourceLink(inputs, distances, ComputePortPenalties(inputs, batch_.source)));
   }
   while ((served_slots_ & slots) == 0 && distances[nodes_[index].machine] > 0) {
     index =
@@ -180,7 +235,9 @@ void TreeBuilder::ConnectHotHost(const TreeInputs& inputs, MachineId host, SlotM
   }
   const NodeIndex neighbor =
       ExtendTree(inputs, best_start, inputs.table.GetDistancesTo(GetSender(best_link)), slots);
-  if ((served_slots_ & slots) == 0) FollowLink(inputs, neighbor, best_link);
+  if ((served_slots_ & slots) != 0) return;
+  const NodeIndex index = FollowLink(inputs, neighbor, best_link);
+  nodes_[index].port_penalty = penalties[GetPort(graph.GetReverseLink(best_link))];
 }
 
 // Smooth weighted round robin among the next hops that get closer. A hop's weight falls with its
@@ -236,10 +293,9 @@ LinkId TreeBuilder::SelectNextLink(const TreeInputs& inputs, MachineId machine,
   return best_link;
 }
 
-// Spreads the traffic of a hot source over all its ports, not only those that get closer.
+// Returns the cheapest first link with `penalties` added, even if it does not get closer.
 LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs,
-                                     DistanceTable::Column distances) const {
-  const std::array<int, kPortCount> penalties = ComputePortPenalties(inputs, batch_.source);
+                                     DistanceTable::Column distances, const std::array<int, kPortCount>& penalties) const {
   int best_cost = kInfiniteCost;
   LinkId best_link = 0;
   for (int port = 0; port < kPortCount; ++port) {
@@ -260,8 +316,7 @@ LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs,
 // hot machines are exempt, since only a tree that serves both ends should use them.
 std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(const TreeInputs& inputs,
                                                               MachineId machine) const {
-  constexpr float kPriorTreeCount = 8;
-  constexpr float kMaxPenaltyHops = 1000;
+  
   std::array<float, kPortCount> capacities{};
   float load_sum = 0;
   float capacity_sum = 0;
@@ -276,8 +331,7 @@ std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(const TreeInputs& 
   if (capacity_sum == 0) return penalties;
   const float mean_load = load_sum / capacity_sum;
   const float expected_load = (load_sum + kTermLoad) / capacity_sum *
-                              (static_cast<float>(batch_.GetTokenCount()) + kPriorTreeCount) /
-                              (static_cast<float>(tree_count_) + kPriorTreeCount);
+                              GetBatchScale();
   const float hops_per_load = options_.port_balance_weight / expected_load;
   for (int port = 0; port < kPortCount; ++port) {
     if (capacities[port] == 0) continue;
@@ -289,14 +343,17 @@ std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(const TreeInputs& 
   return penalties;
 }
 
+float TreeBuilder::GetBatchScale() const {
+  constexpr float kPriorTreeCount = 8;
+  return (static_cast<float>(batch_.GetTokenCount()) + kPriorTreeCount) /
+         (static_cast<float>(tree_count_) + kPriorTreeCount);
+}
+
 // Drops the branches that serve no slot, counts the loads, and writes the tree in preorder.
 void TreeBuilder::EmitTree(const LinkGraph& graph, std::vector<RouteNode>& nodes) {
-  for (std::size_t index = nodes_.size() - 1; index > 0; --index) {
-    const Node& node = nodes_[index];
-    const SlotMask slots = node.subtree_slots | node.slots;
+  for (const Node& node : std::span(nodes_).subspan(1)) {
+    const SlotMask slots = node.subtree_slots;
     if (slots == 0) continue;
-    nodes_[node.parent].subtree_slots |= slots;
-    nodes_[node.parent].child_ports |= 1U << GetPort(node.inbound_link);
     link_loads_[node.inbound_link] += dispatch_load_;
     link_loads_[graph.GetReverseLink(node.inbound_link)] +=
         (slots & (slots - 1)) == 0 ? kTermLoad : kSumLoad;

@@ -31,7 +31,7 @@ TreeInputs TreePlanner::MakeTreeInputs() const {
   } else if (remaining_count <= options.tail_fraction * static_cast<float>(token_count)) {
     depth_weight = options.tail_depth_weight;
   }
-  return {GetGraph(), GetLinkCosts(), GetTable(), GetHotMachines(), depth_weight};
+  return {GetGraph(), GetLinkCosts(), GetTable(), GetGuidance().hot_machines, depth_weight, GetGuidance().restart_count, GetGuidance().reference_load};
 }
 
 AdaptivePlanner::AdaptivePlanner(const SourceState& state, const BatchRequest& request)
@@ -45,7 +45,7 @@ AdaptivePlanner::AdaptivePlanner(const SourceState& state, const BatchRequest& r
   prices_ = ComputeFeedForwardPrices(demand, state.options);
   const auto early_count =
       static_cast<std::uint32_t>(state.options.early_fraction * static_cast<float>(token_count));
-  BeginRound(std::max(early_count, 1U), SelectHotMachines(demand, state.options));
+  BeginRound(std::max(early_count, 1U), {.hot_machines = SelectHotMachines(demand, state.options)});
 }
 
 std::vector<std::uint32_t> AdaptivePlanner::TakeReport() {
@@ -68,7 +68,7 @@ void AdaptivePlanner::ApplyGuidance(ByteView bytes) {
   const std::uint64_t end_token =
       (std::uint64_t{GetBatch().GetTokenCount()} * guidance.progress + offset) /
       Guidance::kFullProgress;
-  BeginRound(end_token, std::move(guidance.hot_machines));
+  BeginRound(end_token, std::move(guidance));
 }
 
 std::vector<Cost> AdaptivePlanner::ComputeLinkCosts() const {

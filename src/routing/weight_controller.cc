@@ -203,6 +203,9 @@ class PriceStepController final : public StepController {
 
   [[nodiscard]] Guidance MakeGuidance() const {
     Guidance guidance{.hot_machines = hot_machines_};
+if (prices_.empty()) return guidance;
+guidance.reference_load = GetReferenceLoad(demand_, options_);
+if (demand_.mean_replica_count > 1.3F && demand_.mean_link_load > 0.7F * demand_.max_port_load) guidance.restart_count = options_.restart_count;
     if (round_index_ < round_count_) {
       const float progress =
           std::lerp(options_.early_fraction, 1.0F,
