@@ -26,6 +26,7 @@ struct StudySettings {
   std::string topology;
   std::string policy = "adaptive";
   std::optional<int> token_count;
+  std::optional<int> layer_count;
   int first_seed = 1;
   int seed_count = 2;
   int step_count = 5;
@@ -67,6 +68,8 @@ void SetOption(const std::string& name, float value, RoutingOptions& options) {
       {"step_port_gain", &RoutingOptions::step_port_gain},
       {"average_weight", &RoutingOptions::average_weight},
       {"peak_fraction", &RoutingOptions::peak_fraction},
+      {"gain_decay", &RoutingOptions::gain_decay},
+      {"shared_port_limit", &RoutingOptions::shared_port_limit},
       {"round_growth", &RoutingOptions::round_growth},
       {"step_gain", &RoutingOptions::step_gain},
       {"price_slope", &RoutingOptions::price_slope},
@@ -147,10 +150,9 @@ double FindOtherLinkBytes(const Placement& placement, const StepTokens& tokens,
 std::vector<StepResult> RunWorkload(const StudySettings& settings, const WorkloadSpec& spec) {
   ClusterConfig config = MakeWorkloadConfig(spec);
   config.policy = ParsePolicy(settings.policy);
-  if (!settings.topology.empty()) {
-    config.topology = MakeTopology(settings.topology);
-    config.placement = MakeWorkloadPlacement(spec, config);
-  }
+  if (!settings.topology.empty()) config.topology = MakeTopology(settings.topology);
+  config.layer_count = settings.layer_count.value_or(config.layer_count);
+  config.placement = MakeWorkloadPlacement(spec, config);
   std::vector<double> sum_bytes{0};
   for (int count = 1; count <= config.top_k; ++count) {
     sum_bytes.push_back(EstimatePartialSumBytes(count, config.hidden_size));
@@ -176,6 +178,33 @@ std::vector<StepResult> RunWorkload(const StudySettings& settings, const Workloa
         {traffic.dispatch_bytes, traffic.combine_bytes, traffic.tree_link_count});
     result.other_link_ratio =
         FindOtherLinkBytes(placement, tokens, traffic) / result.metrics.switch_loads.overlapped;
+    // DBG
+    if (getenv("DBG")) {
+      std::vector<double> cc(tokens.GetMachineCount());
+      for (auto& b : tokens.expert_ids)
+        for (auto e : b) {
+          auto h = placement.GetHosts(tokens.layer, e);
+          for (auto m : h) cc[m] += 1.0 / h.size();
+        }
+      double mx = std::ranges::max(cc);
+      auto& S = result.metrics.switch_loads;
+      fmt::print("step {} ratio {:.3f} So/Sc {:.2f} mean/Sc {:.2f}\n", step,
+                 result.metrics.load_ratio, S.overlapped / S.combine,
+                 result.metrics.mean_link_bytes / S.combine);
+      auto w = accounting.GetController().GetLinkWeights(tokens.layer);
+      int l = std::ranges::max_element(traffic.combine_bytes) - traffic.combine_bytes.begin();
+      int m = l / 6;
+      fmt::print(" m {} own {:.2f} tok {}:", m, cc[m] / mx, tokens.GetTokenCount(m));
+      for (int p = 0; p < 6; ++p) {
+        int k = m * 6 + p;
+        fmt::print(" [c{:.2f} d{:.2f} n{:.2f} w{:.1f}]", traffic.combine_bytes[k] / S.combine,
+                   traffic.dispatch_bytes[k] / S.combine,
+                   cc[config.topology.GetEndpoint(k).machine] / mx,
+                   w[config.topology.GetReverseLink(k)]);
+      }
+      fmt::print("\n");
+    }
+    // END
     result.exact_tree_size = SampleExactTreeSize(LinkGraph(config.topology, view), placement,
                                                  tokens, settings.steiner_sample_count);
     result.traffic.dispatch_bytes = result.traffic.combine_bytes = std::vector<std::uint64_t>();
@@ -257,6 +286,7 @@ int main(int argc, char** argv) try {
   app.add_option("--topology", settings.topology, "Replaces the workload's torus");
   app.add_option("--policy", settings.policy);
   app.add_option("--tokens", settings.token_count);
+  app.add_option("--layers", settings.layer_count);
   app.add_option("--first-seed", settings.first_seed);
   app.add_option("--seeds", settings.seed_count)->check(CLI::PositiveNumber);
   app.add_option("--steps", settings.step_count)->check(CLI::PositiveNumber);

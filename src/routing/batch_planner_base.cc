@@ -33,8 +33,8 @@ void BatchPlannerBase::PlanNextToken(TokenRoute& route) {
     table_.reset();
     graph_ = state_.graph;
     link_costs_ = ComputeLinkCosts();
-    table_ = std::make_unique<RouteTable>(batch_, *graph_, link_costs_, guidance_.hot_machines, next_token_,
-                                          end_token_);
+    table_ = std::make_unique<RouteTable>(batch_, *graph_, link_costs_, guidance_.hot_machines,
+                                          next_token_, end_token_);
   }
   route.token_index = next_token_;
   route.nodes.clear();
@@ -69,8 +69,9 @@ Guidance BatchPlannerBase::AcceptGuidance(ByteView bytes) {
       guidance.link_prices.empty() || std::ssize(guidance.link_prices) == graph_->GetLinkIdCount(),
       "guidance has {} link prices for {} links", guidance.link_prices.size(),
       graph_->GetLinkIdCount());
-  Require<CorruptData>(guidance.reference_load == 0 || guidance.reference_load >= 1, "guidance has reference_load={}", guidance.reference_load);
-needs_guidance_ = guidance.progress != Guidance::kFullProgress;
+  Require<CorruptData>(guidance.reference_load == 0 || guidance.reference_load >= 1,
+                       "guidance has reference_load={}", guidance.reference_load);
+  needs_guidance_ = guidance.progress != Guidance::kFullProgress;
   return guidance;
 }
 

@@ -22,8 +22,8 @@ struct Guidance {
   // Sources plan up to this share of their tokens. kFullProgress marks the step's last guidance.
   std::uint16_t progress = kFullProgress;
   std::uint8_t restart_count = 0;  // Further trees to try for each token.
- float reference_load = 0;
- MachineSet hot_machines;
+  float reference_load = 0;
+  MachineSet hot_machines;
   Bytes link_prices;  // Empty, or the encoded price level of each LinkId.
   HULMESH_FIELDS(progress, restart_count, reference_load, hot_machines, link_prices)
 };

@@ -92,7 +92,8 @@ DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& grap
   // mean distance * (k * k / r)^(1/3) links.
   const float terminal_count = copy_count / static_cast<float>(token_count);
   demand.mean_replica_count = replica_count_sum / copy_count;
- const float tree_size = graph.GetMeanDistance() * std::cbrt(terminal_count * terminal_count / demand.mean_replica_count);
+  const float tree_size = graph.GetMeanDistance() *
+                          std::cbrt(terminal_count * terminal_count / demand.mean_replica_count);
   demand.mean_link_load = static_cast<float>(token_count) * tree_size *
                           static_cast<float>(GetDispatchLoad(config) + kSumLoad) /
                           graph.GetTotalCapacity();
@@ -100,8 +101,7 @@ DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& grap
 }
 
 float GetReferenceLoad(const DemandEstimate& demand, const RoutingOptions& options) {
-  return std::max(
-      {demand.mean_link_load, options.reference_fraction * demand.max_port_load, 1.0F});
+  return std::max({demand.mean_link_load, options.reference_fraction * demand.max_port_load, 1.0F});
 }
 
 std::vector<float> ComputeFeedForwardPrices(const DemandEstimate& demand,

@@ -13,7 +13,7 @@ namespace hulmesh {
 
 // Loads are counted in sixteenths of a combine record that holds one term.
 inline constexpr int kTermLoad = 16;
-inline constexpr int kSumLoad = 19;  // A combine record with an exact sum of several terms.
+inline constexpr int kSumLoad = 18;  // A combine record with an exact sum of several terms.
 inline constexpr int kBackupLoad = 16;
 
 [[nodiscard]] float GetBytesPerLoadUnit(const ClusterConfig& config);

@@ -41,6 +41,8 @@ struct RoutingOptions {
   float step_port_gain = 1.0F;
   float average_weight = 0.4F;
   float peak_fraction = 0.65F;
+  float gain_decay = 0;
+  float shared_port_limit = 1.1F;
   float round_growth = 1.0F;
   float step_gain = 0.5F;
   // Equilibrium price per unit of relative overload.

@@ -123,17 +123,20 @@ void TreeBuilder::BuildPath(const TreeInputs& inputs, DistanceTable::Column dist
                             std::vector<Port>& path) {
   if (distances[batch_.source] == 0) return;
   // A source whose backups would fill much of one link spreads them, at the price of detours.
+  const bool is_hot = inputs.hot_machines.Contains(batch_.source);
   std::array<int, kPortCount> penalties{};
-  if (inputs.hot_machines.Contains(batch_.source)) {
-    penalties = ComputePortPenalties(inputs, batch_.source);
+  if (is_hot) {
+    penalties = ComputePortPenalties(inputs, batch_.source, backup_loads_);
   } else if (inputs.reference_load > 0) {
-    const float hops_per_path = options_.backup_spread_weight * kBackupLoad * GetBatchScale() / inputs.reference_load;
+    const float hops_per_load =
+        options_.backup_spread_weight * GetBatchScale() / inputs.reference_load;
     for (int port = 0; port < kPortCount; ++port) {
-      penalties[port] = ConvertHopsToCost(std::min(hops_per_path * static_cast<float>(path_counts_[port]), kMaxPenaltyHops));
+      penalties[port] = ConvertHopsToCost(
+          std::min(hops_per_load * static_cast<float>(backup_loads_[port]), kMaxPenaltyHops));
     }
   }
   LinkId link = SelectSourceLink(inputs, distances, penalties);
-  ++path_counts_[GetPort(link)];
+  backup_loads_[GetPort(link)] += kBackupLoad;
   while (true) {
     path.push_back(GetPort(link));
     const MachineId machine = inputs.graph.GetReceiver(link);
@@ -186,7 +189,10 @@ TreeBuilder::NodeIndex TreeBuilder::ExtendTree(const TreeInputs& inputs, NodeInd
   NodeIndex index = start;
   if (nodes_.size() == 1 && inputs.hot_machines.Contains(batch_.source) &&
       distances[batch_.source] > 0) {
-    index = FollowLink(inputs, index, SelectSourceLink(inputs, distances, ComputePortPenalties(inputs, batch_.source)));
+    index = FollowLink(
+        inputs, index,
+        SelectSourceLink(inputs, distances,
+                         ComputePortPenalties(inputs, batch_.source, GetPortLoads(batch_.source))));
   }
   while ((served_slots_ & slots) == 0 && distances[nodes_[index].machine] > 0) {
     index =
@@ -211,7 +217,8 @@ void TreeBuilder::ConnectTerminal(const TreeInputs& inputs, OpenTerminal termina
 // Chooses the port of `host` first, so that its ports take turns even where that is a detour.
 void TreeBuilder::ConnectHotHost(const TreeInputs& inputs, MachineId host, SlotMask slots) {
   const LinkGraph& graph = inputs.graph;
-  const std::array<int, kPortCount> penalties = ComputePortPenalties(inputs, host);
+  const std::array<int, kPortCount> penalties =
+      ComputePortPenalties(inputs, host, GetPortLoads(host));
   int best_cost = kInfiniteCost;
   NodeIndex best_start = 0;
   LinkId best_link = 0;
@@ -294,8 +301,8 @@ LinkId TreeBuilder::SelectNextLink(const TreeInputs& inputs, MachineId machine,
 }
 
 // Returns the cheapest first link with `penalties` added, even if it does not get closer.
-LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs,
-                                     DistanceTable::Column distances, const std::array<int, kPortCount>& penalties) const {
+LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs, DistanceTable::Column distances,
+                                     const std::array<int, kPortCount>& penalties) const {
   int best_cost = kInfiniteCost;
   LinkId best_link = 0;
   for (int port = 0; port < kPortCount; ++port) {
@@ -311,34 +318,35 @@ LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs,
   return best_link;
 }
 
-// Returns a cost for each port of the hot `machine`: this batch's load on its outbound link above
+// Returns a cost for each port of the hot `machine`: its entry of `loads` above
 // the mean, relative to the load that the whole batch is expected to put on each. Links to other
 // hot machines are exempt, since only a tree that serves both ends should use them.
-std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(const TreeInputs& inputs,
-                                                              MachineId machine) const {
-  
+std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(
+    const TreeInputs& inputs, MachineId machine, std::span<const std::uint32_t> loads) const {
   std::array<float, kPortCount> capacities{};
+  std::array<bool, kPortCount> is_shared{};
   float load_sum = 0;
   float capacity_sum = 0;
   for (int port = 0; port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(machine, port);
-    if (inputs.hot_machines.Contains(inputs.graph.GetReceiver(link))) continue;
     capacities[port] = inputs.graph.GetCapacity(link);
+    is_shared[port] = inputs.hot_machines.Contains(inputs.graph.GetReceiver(link));
+    if (is_shared[port]) continue;
     capacity_sum += capacities[port];
-    load_sum += static_cast<float>(link_loads_[link]);
+    load_sum += static_cast<float>(loads[port]);
   }
   std::array<int, kPortCount> penalties{};
   if (capacity_sum == 0) return penalties;
   const float mean_load = load_sum / capacity_sum;
-  const float expected_load = (load_sum + kTermLoad) / capacity_sum *
-                              GetBatchScale();
+  const float expected_load = (load_sum + kTermLoad) / capacity_sum * GetBatchScale();
   const float hops_per_load = options_.port_balance_weight / expected_load;
   for (int port = 0; port < kPortCount; ++port) {
     if (capacities[port] == 0) continue;
-    const float load =
-        static_cast<float>(link_loads_[MakeLinkId(machine, port)]) / capacities[port];
-    penalties[port] =
-        ConvertHopsToCost(std::min(hops_per_load * (load - mean_load), kMaxPenaltyHops));
+    const float load = static_cast<float>(loads[port]) / capacities[port];
+    const float excess = is_shared[port]
+                             ? std::max(0.0F, load - options_.shared_port_limit * mean_load)
+                             : load - mean_load;
+    penalties[port] = ConvertHopsToCost(std::min(hops_per_load * excess, kMaxPenaltyHops));
   }
   return penalties;
 }

@@ -16,9 +16,9 @@ struct TreeInputs {
   std::span<const Cost> link_costs;
   const RouteTable& table;
   const MachineSet& hot_machines;
-  float depth_weight = 0;  // Cost of each hop between the source and an attachment point.
- int restart_count = 0;  // Attempts to find a cheaper tree than the first.
- float reference_load = 0;  // See GetReferenceLoad; 0 if unknown.
+  float depth_weight = 0;    // Cost of each hop between the source and an attachment point.
+  int restart_count = 0;     // Attempts to find a cheaper tree than the first.
+  float reference_load = 0;  // See GetReferenceLoad; 0 if unknown.
 };
 
 // Grows the multicast trees of one batch, nearest terminal first (Takahashi-Matsuyama), and keeps
@@ -47,7 +47,7 @@ class TreeBuilder {
     LinkId inbound_link = 0;
     int depth = 0;
     int attachment_cost = 0;
- int port_penalty = 0;
+    int port_penalty = 0;
     SlotMask slots = 0;
     SlotMask subtree_slots = 0;
     std::uint8_t child_ports = 0;
@@ -63,7 +63,7 @@ class TreeBuilder {
   };
 
   void ClearTree();
-void RestoreBestTree();
+  void RestoreBestTree();
   void BeginTree(const TreeInputs& inputs, std::span<const Terminal> terminals);
   // Connects the open terminals, marks the branches that serve a slot, and returns their cost.
   int CompleteTree(const TreeInputs& inputs);
@@ -77,12 +77,15 @@ void RestoreBestTree();
   void ConnectHotHost(const TreeInputs& inputs, MachineId host, SlotMask slots);
   LinkId SelectNextLink(const TreeInputs& inputs, MachineId machine,
                         DistanceTable::Column distances, SlotMask slots);
-  [[nodiscard]] LinkId SelectSourceLink(const TreeInputs& inputs,
-                                        DistanceTable::Column distances, const std::array<int, kPortCount>& penalties) const;
-// Returns the factor from the loads so far to those expected of the whole batch.
-[[nodiscard]] float GetBatchScale() const;
-  [[nodiscard]] std::array<int, kPortCount> ComputePortPenalties(const TreeInputs& inputs,
-                                                                 MachineId machine) const;
+  [[nodiscard]] LinkId SelectSourceLink(const TreeInputs& inputs, DistanceTable::Column distances,
+                                        const std::array<int, kPortCount>& penalties) const;
+  // Returns the factor from the loads so far to those expected of the whole batch.
+  [[nodiscard]] float GetBatchScale() const;
+  [[nodiscard]] std::array<int, kPortCount> ComputePortPenalties(
+      const TreeInputs& inputs, MachineId machine, std::span<const std::uint32_t> loads) const;
+  [[nodiscard]] std::span<const std::uint32_t> GetPortLoads(MachineId machine) const {
+    return GetLinkLoads().subspan(MakeLinkId(machine, 0), kPortCount);
+  }
   void EmitTree(const LinkGraph& graph, std::vector<RouteNode>& nodes);
 
   const RoutingOptions& options_;
@@ -93,11 +96,11 @@ void RestoreBestTree();
   std::vector<float> credits_;              // Per LinkId, for smooth weighted round robin.
   std::vector<std::uint32_t> link_loads_;
   std::uint32_t tree_count_ = 0;
- std::array<std::uint32_t, kPortCount> path_counts_{};  // By first port.
+  std::array<std::uint32_t, kPortCount> backup_loads_{};  // By first port.
 
   // The tree under construction.
   std::vector<Node> nodes_;
- std::vector<Node> best_nodes_;
+  std::vector<Node> best_nodes_;
   std::vector<NodeIndex> node_indexes_;  // Per machine.
   std::vector<NodeIndex> stack_;
   std::array<OpenTerminal, kMaxTopK> open_terminals_;

@@ -31,7 +31,13 @@ TreeInputs TreePlanner::MakeTreeInputs() const {
   } else if (remaining_count <= options.tail_fraction * static_cast<float>(token_count)) {
     depth_weight = options.tail_depth_weight;
   }
-  return {GetGraph(), GetLinkCosts(), GetTable(), GetGuidance().hot_machines, depth_weight, GetGuidance().restart_count, GetGuidance().reference_load};
+  return {GetGraph(),
+          GetLinkCosts(),
+          GetTable(),
+          GetGuidance().hot_machines,
+          depth_weight,
+          GetGuidance().restart_count,
+          GetGuidance().reference_load};
 }
 
 AdaptivePlanner::AdaptivePlanner(const SourceState& state, const BatchRequest& request)

@@ -125,8 +125,10 @@ class PriceStepController final : public StepController {
     if (layer.stable_step_count >= kConvergenceStepCount) return;
     const float record_count =
         reference / static_cast<float>(kTermLoad + GetDispatchLoad(state_.config));
-    round_count_ = static_cast<int>(
-        std::clamp(record_count / kMinRoundRecordCount, 1.0F, options_.max_round_count));
+    round_count_ = static_cast<int>(std::clamp(
+        record_count / kMinRoundRecordCount, 1.0F,
+        std::clamp(token_count_ / static_cast<float>(state_.config.GetMachineCount()) / 36,
+                   options_.max_round_count, 3 * options_.max_round_count)));
     backlogs_.resize(prices_.size());
   }
 
@@ -139,7 +141,10 @@ class PriceStepController final : public StepController {
     std::vector<float> errors = ComputeErrors(loads, prices_, options_.round_port_gain);
     for (std::size_t link = 0; link < errors.size(); ++link)
       backlogs_[link] += share * errors[link];
-    UpdatePrices(errors, is_warm_ ? options_.warm_round_gain : options_.round_gain, prices_);
+    UpdatePrices(errors,
+                 (is_warm_ ? options_.warm_round_gain : options_.round_gain) *
+                     std::pow(static_cast<float>(round_index_), -options_.gain_decay),
+                 prices_);
     // The layer keeps a moving average, which is free of the last round's noise.
     std::vector<float>& average = state_.layers[layer_].prices;
     for (std::size_t link = 0; link < average.size(); ++link) {
@@ -203,9 +208,10 @@ class PriceStepController final : public StepController {
 
   [[nodiscard]] Guidance MakeGuidance() const {
     Guidance guidance{.hot_machines = hot_machines_};
-if (prices_.empty()) return guidance;
-guidance.reference_load = GetReferenceLoad(demand_, options_);
-if (demand_.mean_replica_count > 1.3F && demand_.mean_link_load > 0.7F * demand_.max_port_load) guidance.restart_count = options_.restart_count;
+    if (prices_.empty()) return guidance;
+    guidance.reference_load = GetReferenceLoad(demand_, options_);
+    if (demand_.mean_replica_count > 1.3F && demand_.mean_link_load > 0.7F * demand_.max_port_load)
+      guidance.restart_count = options_.restart_count;
     if (round_index_ < round_count_) {
       const float progress =
           std::lerp(options_.early_fraction, 1.0F,

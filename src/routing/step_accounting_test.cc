@@ -1,0 +1,140 @@
+#include "routing/step_accounting.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "protocol/wire_sizes.h"
+#include "topology/topology_builders.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr int kTopK = 4;
+constexpr int kExpertCount = 32;
+constexpr int kTokenCount = 300;
+constexpr double kRowBytes = 2048;
+
+ClusterConfig MakeConfig(Topology topology, Policy policy = Policy::kAdaptive) {
+  ClusterConfig config{.topology = std::move(topology),
+                       .expert_count = kExpertCount,
+                       .top_k = kTopK,
+                       .layer_count = 2,
+                       .dispatch_dtype = DispatchDtype::kFp8,
+                       .policy = policy};
+  config.placement = MakeDefaultPlacement(config.topology, kExpertCount, 1);
+  return config;
+}
+
+StepAccounting MakeAccounting(const ClusterConfig& config, int thread_count = 2) {
+  return {config, {0, kRowBytes, 2100, 2240, 2340}, thread_count};
+}
+
+// Runs a step in which each token picks `hot_expert` and three random experts.
+StepTraffic RunSkewedStep(StepAccounting& accounting, const ClusterConfig& config, int layer,
+                          ExpertId hot_expert, int token_count = kTokenCount) {
+  std::mt19937 random(hot_expert);
+  std::vector<std::vector<ExpertId>> batches(config.GetMachineCount());
+  for (std::vector<ExpertId>& batch : batches) {
+    for (int index = 0; index < token_count * kTopK; ++index) {
+      const auto other =
+          static_cast<ExpertId>((hot_expert + 1 + random() % (kExpertCount - 1)) % kExpertCount);
+      batch.push_back(index % kTopK == 0 ? hot_expert : other);
+    }
+  }
+  return accounting.RunStep(layer,
+                            std::vector<std::span<const ExpertId>>(batches.begin(), batches.end()));
+}
+
+// Returns the busiest link's combine load over that of the hot host's port on an ideal switch.
+double ComputeCombineRatio(const StepTraffic& traffic, const NetworkView& view,
+                           double port_capacity = kPortCount) {
+  double max_load = 0;
+  for (std::size_t link = 0; link < traffic.combine_bytes.size(); ++link) {
+    if (traffic.combine_bytes[link] == 0) continue;
+    max_load = std::max(
+        max_load, static_cast<double>(traffic.combine_bytes[link]) / view.link_capacities[link]);
+  }
+  return max_load / ((view.members.GetCount() - 1) * kTokenCount * kRowBytes / port_capacity);
+}
+
+TEST(StepAccountingTest, CountsHeadersRowsAndBackupOfOneToken) {
+  ClusterConfig config = MakeConfig(MakeMesh({3, 1, 1}));
+  config.expert_count = 3;
+  config.placement = {{0, 1, 2}};
+  StepAccounting accounting = MakeAccounting(config);
+  const std::vector<ExpertId> token{0, 1, 2, kNoExpert};
+  const StepTraffic traffic =
+      accounting.RunStep(0, std::vector<std::span<const ExpertId>>{token, {}, {}});
+  EXPECT_EQ(traffic.tree_link_count, 2U);
+  EXPECT_EQ(traffic.max_tree_depth, 2);
+  EXPECT_EQ(traffic.combine_bytes[MakeLinkId(2, 1)], kCombineHeaderBytes + 2048);
+  EXPECT_EQ(traffic.combine_bytes[MakeLinkId(1, 1)], kCombineHeaderBytes + 2100);
+  EXPECT_GT(traffic.combine_bytes[MakeLinkId(0, 0)], kRowBytes);
+  EXPECT_EQ(traffic.dispatch_bytes[MakeLinkId(0, 0)] - traffic.dispatch_bytes[MakeLinkId(1, 0)],
+            kRouteNodeBytes + kRouteSlotBytes);
+}
+
+TEST(StepAccountingTest, ResultDoesNotDependOnThreadCount) {
+  const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  StepAccounting serial = MakeAccounting(config, 1);
+  StepAccounting parallel = MakeAccounting(config, 3);
+  EXPECT_EQ(RunSkewedStep(serial, config, 0, 5).combine_bytes,
+            RunSkewedStep(parallel, config, 0, 5).combine_bytes);
+}
+
+TEST(AdaptivePolicyTest, BalancesHotPortsFromFirstStepOfEachLayerAndAfterShift) {
+  for (const Topology& topology : {MakeTorus({4, 4, 4}), MakeRandomRegularGraph(64, 1)}) {
+    const ClusterConfig config = MakeConfig(topology);
+    StepAccounting accounting = MakeAccounting(config);
+    for (int step = 0; step < 12; ++step) {
+      const auto hot_expert = static_cast<ExpertId>(step % 2 + (step < 8 ? 0 : 20));
+      EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, step % 2, hot_expert),
+                                    MakeHealthyView(topology)),
+                1.1)
+          << topology.GetName() << " step " << step;
+    }
+  }
+}
+
+TEST(AdaptivePolicyTest, HasLessLoadedBusiestLinkThanEachBaseline) {
+  const auto measure_policy = [](Policy policy) {
+    const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}), policy);
+    StepAccounting accounting = MakeAccounting(config);
+    return std::ranges::max(RunSkewedStep(accounting, config, 0, 5).combine_bytes);
+  };
+  for (const Policy policy : {Policy::kStaticTree, Policy::kEcmp, Policy::kDimensionOrder}) {
+    EXPECT_LT(measure_policy(Policy::kAdaptive), measure_policy(policy)) << FormatPolicy(policy);
+  }
+}
+
+TEST(AdaptivePolicyTest, NeedsOneRoundOnceConvergedAndForSmallBatches) {
+  const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  StepAccounting accounting = MakeAccounting(config);
+  EXPECT_GT(RunSkewedStep(accounting, config, 0, 5).round_count, 1);
+  for (int step = 0; step < 4; ++step) RunSkewedStep(accounting, config, 0, 5);
+  EXPECT_EQ(RunSkewedStep(accounting, config, 0, 5).round_count, 1);
+  EXPECT_EQ(RunSkewedStep(accounting, config, 1, 9, 2).round_count, 1);
+}
+
+TEST(AdaptivePolicyTest, DrainsSlowPortOfHotHostInNextStepAndRefillsItAfterRecovery) {
+  for (const float fraction : {0.1F, 0.5F}) {
+    const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+    StepAccounting accounting = MakeAccounting(config);
+    for (int step = 0; step < 3; ++step) RunSkewedStep(accounting, config, 0, 5);
+    NetworkView view = MakeHealthyView(config.topology);
+    const LinkId link = MakeLinkId(config.MakePlacement().GetHosts(0, 5).front(), 2);
+    view.link_capacities[link] = fraction;
+    accounting.SetView(view);
+    EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, 0, 5), view, 5 + fraction),
+              1.2);
+    view.link_capacities[link] = 1;
+    accounting.SetView(view);
+    EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, 0, 5), view), 1.1);
+  }
+}
+
+}  // namespace
+}  // namespace hulmesh
