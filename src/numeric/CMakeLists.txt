@@ -1,2 +1,7 @@
 pkg_check_modules(HIGHWAY REQUIRED IMPORTED_TARGET GLOBAL libhwy)
 hulmesh_add_module(numeric DEPENDS hulmesh_base PkgConfig::HIGHWAY)
+
+if(HULMESH_BUILD_TESTS)
+  add_executable(expert_filter testing/expert_filter.cc)
+  target_link_libraries(expert_filter PRIVATE hulmesh_numeric)
+endif()

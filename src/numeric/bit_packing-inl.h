@@ -11,18 +11,80 @@
 #include "numeric/bf16_ops-inl.h"
 #include "numeric/sum_format.h"
 
-// Both functions handle one vector of a block's integers, from index `first`, and may access
-// kPayloadAccessBytes of `payload`. A vector of 8 or 16 integers starts on a byte boundary and is
-// permuted in registers; narrower vectors go through memory.
+// UnpackIntegers and PackIntegers handle one vector of a block's integers, from index `first`. They
+// require a `width` of at least kMinWidth and may access kPayloadAccessBytes of `payload`. A vector
+// of 8 or 16 integers starts on a byte boundary and is permuted in registers; narrower vectors go
+// through memory.
 HWY_BEFORE_NAMESPACE();
 namespace hulmesh::HWY_NAMESPACE {
 
-HWY_INLINE Words PermuteWords(Words words, Words indexes) {
-  const Words last_lane = hn::Set(kWordTag, GetLaneCount() - 1);
-  return hn::TableLookupLanes(words, hn::IndicesFromVec(kWordTag, hn::And(indexes, last_lane)));
+using LaneTable = std::array<std::uint32_t, kMaxLaneCount>;
+
+// Moves one source word into each lane: which word, by how many bits, and which bits to keep.
+struct WordMove {
+  LaneTable indexes;
+  LaneTable shifts;
+  LaneTable masks;
+};
+
+struct alignas(64) WidthTables {
+  // Per packed word, its integers. The first is shifted right and the others left.
+  std::array<WordMove, 4> pack;
+  // Per integer, the word with its last bit, shifted left, and the word below, shifted right. They
+  // align that last bit with bit 31.
+  WordMove unpack_upper;
+  WordMove unpack_lower;
+};
+
+// For vectors of 8 lanes, the indexes beyond the vector affect only bytes after its integers.
+constexpr WidthTables MakeWidthTables(unsigned width) {
+  WidthTables tables{};
+  for (unsigned lane = 0; lane < kMaxLaneCount; ++lane) {
+    const unsigned first_index = 32 * lane / width;
+    const unsigned skipped_bit_count = 32 * lane % width;
+    for (unsigned overlap = 0; overlap < tables.pack.size(); ++overlap) {
+      const unsigned shift = overlap == 0 ? skipped_bit_count : overlap * width - skipped_bit_count;
+      if (shift >= 32) break;
+      tables.pack[overlap].indexes[lane] = (first_index + overlap) % hn::MaxLanes(kWordTag);
+      tables.pack[overlap].shifts[lane] = shift;
+      tables.pack[overlap].masks[lane] = ~0U << shift;
+    }
+    const unsigned last_bit = (lane + 1) * width - 1;
+    tables.unpack_upper.indexes[lane] = last_bit / 32;
+    tables.unpack_upper.shifts[lane] = 31 - last_bit % 32;
+    tables.unpack_lower.indexes[lane] = lane * width / 32;
+    tables.unpack_lower.shifts[lane] = (last_bit + 1) % 32;
+    tables.unpack_lower.masks[lane] = ~(~0U << tables.unpack_upper.shifts[lane]);
+  }
+  return tables;
 }
 
-// Requires a `width` of at least 1.
+inline constexpr auto kWidthTables = [] {
+  std::array<WidthTables, kMaxWidth + 1 - kMinWidth> tables{};
+  for (int width = kMinWidth; width <= kMaxWidth; ++width) {
+    tables[width - kMinWidth] = MakeWidthTables(width);
+  }
+  return tables;
+}();
+
+HWY_INLINE Words LoadTable(const LaneTable& table) { return hn::Load(kWordTag, table.data()); }
+
+HWY_INLINE Words PermuteWords(Words words, const WordMove& move) {
+  return hn::TableLookupLanes(words, hn::IndicesFromVec(kWordTag, LoadTable(move.indexes)));
+}
+
+HWY_INLINE Words MoveLeft(Words words, const WordMove& move) {
+  return hn::Shl(PermuteWords(words, move), LoadTable(move.shifts));
+}
+
+HWY_INLINE Words MoveRight(Words words, const WordMove& move) {
+  return hn::Shr(PermuteWords(words, move), LoadTable(move.shifts));
+}
+
+HWY_INLINE Words SelectBits(const LaneTable& masks, Words if_set, Words if_clear) {
+  return hn::Xor(if_clear, hn::And(LoadTable(masks), hn::Xor(if_set, if_clear)));
+}
+
 HWY_INLINE Ints UnpackIntegers(const std::uint8_t* payload, int width, int first) {
   if (GetLaneCount() < 8) {
     alignas(64) std::array<std::int32_t, kMaxLaneCount> integers;
@@ -31,64 +93,35 @@ HWY_INLINE Ints UnpackIntegers(const std::uint8_t* payload, int width, int first
     }
     return hn::Load(kIntTag, integers.data());
   }
-  // Aligns the last bit of each integer with bit 31, from the word that holds it and the one below.
+  const WidthTables& tables = kWidthTables[width - kMinWidth];
   const Words words = LoadWords(payload + first * width / 8);
-  const Words ones = hn::Set(kWordTag, 1);
-  const Words last_bits = hn::Sub(hn::Mul(hn::Iota(kWordTag, 1), hn::Set(kWordTag, width)), ones);
-  const Words word_indexes = hn::ShiftRight<5>(last_bits);
-  const Words bit_mask = hn::Set(kWordTag, 31);
-  const Words upper = hn::Shl(PermuteWords(words, word_indexes), hn::AndNot(last_bits, bit_mask));
-  const Words lower = hn::Shr(hn::ShiftRight<1>(PermuteWords(words, hn::Sub(word_indexes, ones))),
-                              hn::And(last_bits, bit_mask));
-  return hn::ShiftRightSame(hn::BitCast(kIntTag, hn::Or(upper, lower)), 32 - width);
+  const Words aligned =
+      hn::OrAnd(MoveLeft(words, tables.unpack_upper), MoveRight(words, tables.unpack_lower),
+                LoadTable(tables.unpack_lower.masks));
+  return hn::ShiftRightSame(hn::BitCast(kIntTag, aligned), 32 - width);
 }
 
-// Per packed word: the integer that holds its bit 0, and how many lower bits that integer has.
-struct alignas(64) PackingTable {
-  std::array<std::uint32_t, kMaxLaneCount> first_indexes;
-  std::array<std::uint32_t, kMaxLaneCount> skipped_bit_counts;
-};
-
-inline constexpr auto kPackingTables = [] {
-  std::array<PackingTable, kMaxWidth + 1> tables{};
-  for (int width = kMinWidth; width <= kMaxWidth; ++width) {
-    for (int word = 0; word < kMaxLaneCount; ++word) {
-      tables[width].first_indexes[word] = 32 * word / width;
-      tables[width].skipped_bit_counts[word] = 32 * word % width;
-    }
-  }
-  return tables;
-}();
-
-// Requires a `width` of at least kMinWidth, and calls in ascending order of `first`.
+// Requires calls in ascending order of `first`.
 HWY_INLINE void PackIntegers(Ints integers, int width, int first, std::uint8_t* payload) {
-  const Words fields =
-      hn::And(hn::BitCast(kWordTag, integers), hn::Set(kWordTag, (1U << width) - 1));
+  const Words fields = hn::BitCast(kWordTag, integers);
   if (GetLaneCount() < 8) {
-    alignas(64) std::array<std::uint32_t, kMaxLaneCount> lanes;
+    alignas(64) LaneTable lanes;
     hn::Store(fields, kWordTag, lanes.data());
     for (int lane = 0; lane < GetLaneCount(); ++lane) {
       const int first_bit = (first + lane) * width;
       std::uint8_t* address = payload + first_bit / 8;
-      std::uint64_t bits = std::uint64_t{lanes[lane]} << (first_bit % 8);
+      std::uint64_t bits = std::uint64_t{lanes[lane] & ~(~0U << width)} << (first_bit % 8);
       if (first_bit % 8 != 0) bits |= *address;
       std::memcpy(address, &bits, 5);
     }
     return;
   }
-  const Words widths = hn::Set(kWordTag, width);
-  Words indexes = hn::Load(kWordTag, kPackingTables[width].first_indexes.data());
-  Words shifts = hn::Load(kWordTag, kPackingTables[width].skipped_bit_counts.data());
-  Words words = hn::Shr(PermuteWords(fields, indexes), shifts);
-  shifts = hn::Sub(widths, shifts);
-  HWY_UNROLL(3)
-  for (int overlap = 0; overlap < 3; ++overlap) {
-    indexes = hn::Add(indexes, hn::Set(kWordTag, 1));
-    const Words shifted =
-        hn::Shl(PermuteWords(fields, indexes), hn::And(shifts, hn::Set(kWordTag, 31)));
-    words = hn::Or(words, hn::IfThenElseZero(hn::Lt(shifts, hn::Set(kWordTag, 32)), shifted));
-    shifts = hn::Add(shifts, widths);
-  }
+  // Each integer overwrites the sign extension of the previous one.
+  const std::array<WordMove, 4>& moves = kWidthTables[width - kMinWidth].pack;
+  Words words = MoveRight(fields, moves[0]);
+  words = SelectBits(moves[1].masks, MoveLeft(fields, moves[1]), words);
+  words = SelectBits(moves[2].masks, MoveLeft(fields, moves[2]), words);
+  words = SelectBits(moves[3].masks, MoveLeft(fields, moves[3]), words);
   StoreWords(words, payload + first * width / 8);
 }
 

@@ -57,9 +57,12 @@ Bits FindLargestMagnitudeBits(ByteView bytes) {
   const std::size_t vector_bytes = std::size_t{4} * GetLaneCount();
   Words largest = hn::Zero(kWordTag);
   const auto include_words = [&](Words words) HWY_ATTR {
-    for (int shift = 1; shift < 32; shift += kBitCount) {
-      largest = hn::Max(largest, hn::ShiftLeftSame(words, shift));
-    }
+    // Moves each value to the top of the word, without its sign.
+    Words shifted = hn::ShiftLeft<1>(words);
+    if constexpr (kBitCount <= 16) shifted = hn::Max(shifted, hn::ShiftLeft<16>(shifted));
+    if constexpr (kBitCount == 8)
+      shifted = hn::Max(hn::Max(shifted, hn::ShiftLeft<9>(words)), hn::ShiftLeft<25>(words));
+    largest = hn::Max(largest, shifted);
   };
   for (; bytes.size() >= vector_bytes; bytes = bytes.subspan(vector_bytes)) {
     include_words(LoadWords(bytes.data()));

@@ -1,7 +1,7 @@
 #include <benchmark/benchmark.h>
 #include <hwy/targets.h>
 
-#include "numeric/sample_terms_testing.h"
+#include "numeric/testing/sample_terms.h"
 
 // The first argument of each benchmark is the hidden size. The inputs rotate, so that the branch
 // predictor cannot memorize one row.

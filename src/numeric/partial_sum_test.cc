@@ -5,8 +5,8 @@
 #include <numeric>
 
 #include "hulmesh/error.h"
-#include "numeric/sample_terms_testing.h"
-#include "numeric/simd_target_testing.h"
+#include "numeric/testing/sample_terms.h"
+#include "numeric/testing/simd_targets.h"
 
 namespace hulmesh {
 namespace {

@@ -115,39 +115,17 @@ ByteView AccumulateBlocks(Accumulation mode, ByteView encoded, int hidden_size, 
              : AccumulateBlocksInMode<Accumulation::kAdd>(encoded, hidden_size, row);
 }
 
-// The exponents of the highest and the lowest set bit among the values of a block.
-struct ExponentRange {
-  int highest;
-  int lowest;  // Below 1 for a bit under the normal range; above `highest` if all values are 0.
-};
+// Returns the float bits of the lowest set bit of each value, or 0 for 0. For a power of two, the
+// result may be lower by up to half, which costs at most one bit of width.
+HWY_INLINE Words GetLowestBits(Words magnitudes) {
+  const Words cleared = hn::And(magnitudes, hn::Sub(magnitudes, hn::Set(kWordTag, 1)));
+  return hn::BitCast(kWordTag,
+                     hn::Sub(hn::BitCast(kFloatTag, magnitudes), hn::BitCast(kFloatTag, cleared)));
+}
 
 HWY_INLINE Words LoadMagnitudes(const float* values) {
   return hn::And(hn::BitCast(kWordTag, hn::Load(kFloatTag, values)),
                  hn::Set(kWordTag, kMagnitudeMask));
-}
-
-HWY_INLINE Ints GetLowestBitExponents(Words magnitudes) {
-  const Ints significands =
-      hn::Or(hn::BitCast(kIntTag, magnitudes), hn::Set(kIntTag, 1 << kFloatMantissaBits));
-  const Floats lowest_bits = hn::ConvertTo(kFloatTag, hn::And(significands, hn::Neg(significands)));
-  const Words exponent_sums =
-      hn::ShiftRight<kFloatMantissaBits>(hn::Add(magnitudes, hn::BitCast(kWordTag, lowest_bits)));
-  return hn::IfThenElse(hn::RebindMask(kIntTag, hn::Eq(magnitudes, hn::Zero(kWordTag))),
-                        hn::Set(kIntTag, kNonFiniteExponent),
-                        hn::Sub(hn::BitCast(kIntTag, exponent_sums),
-                                hn::Set(kIntTag, kFloatExponentBias + kFloatMantissaBits)));
-}
-
-HWY_INLINE ExponentRange FindExponentRange(const float* values) {
-  Words largest = LoadMagnitudes(values);
-  Ints lowest = GetLowestBitExponents(largest);
-  for (int first = GetLaneCount(); first < kBlockSize; first += GetLaneCount()) {
-    const Words magnitudes = LoadMagnitudes(values + first);
-    largest = hn::Max(largest, magnitudes);
-    lowest = hn::Min(lowest, GetLowestBitExponents(magnitudes));
-  }
-  return {static_cast<int>(hn::GetLane(hn::MaxOfLanes(kWordTag, largest)) >> kFloatMantissaBits),
-          hn::GetLane(hn::MinOfLanes(kIntTag, lowest))};
 }
 
 // Sets the values that are not finite or have a bit below `min_exponent` to 0; returns their mask.
@@ -155,10 +133,11 @@ HWY_NOINLINE std::uint16_t RemoveExceptions(float* values, int min_exponent) {
   unsigned exception_mask = 0;
   for (int first = 0; first < kBlockSize; first += GetLaneCount()) {
     const Floats floats = hn::Load(kFloatTag, values + first);
-    const auto is_too_fine = hn::Lt(GetLowestBitExponents(LoadMagnitudes(values + first)),
-                                    hn::Set(kIntTag, min_exponent));
-    const auto is_exception =
-        hn::Or(hn::Not(hn::IsFinite(floats)), hn::RebindMask(kFloatTag, is_too_fine));
+    const Floats lowest_bits =
+        hn::BitCast(kFloatTag, GetLowestBits(LoadMagnitudes(values + first)));
+    const auto is_exception = hn::Or(hn::Not(hn::IsFinite(floats)),
+                                     hn::And(hn::Gt(lowest_bits, hn::Zero(kFloatTag)),
+                                             hn::Lt(lowest_bits, MakePowerOfTwo(min_exponent))));
     hn::Store(hn::IfThenZeroElse(is_exception, floats), kFloatTag, values + first);
     std::array<std::uint8_t, 8> mask_bytes{};
     hn::StoreMaskBits(kFloatTag, is_exception, mask_bytes.data());
@@ -167,37 +146,91 @@ HWY_NOINLINE std::uint16_t RemoveExceptions(float* values, int min_exponent) {
   return static_cast<std::uint16_t>(exception_mask);
 }
 
+// A range word describes a set of values. Its upper half is that of the largest magnitude, and its
+// lower half is the upper half of the negated lowest set bit. So the range of a union is the
+// maximum of each half, and the range of zeros is 0.
+constexpr int GetHighestExponent(std::uint32_t range) {
+  return static_cast<int>(range >> kFloatMantissaBits);
+}
+
+constexpr int GetLowestExponent(std::uint32_t range) {
+  return GetHighestExponent(0 - (range << 16U));
+}
+
+// Returns the ranges of adjacent pairs of lanes: those of `first`, then those of `second`.
+HWY_INLINE Words MergeAdjacentRanges(Words first, Words second) {
+#if HWY_TARGET == HWY_SCALAR
+  const Words lower_half = hn::Set(kWordTag, 0xFFFF);
+  return hn::Or(hn::AndNot(lower_half, hn::Max(first, second)),
+                hn::Max(hn::And(first, lower_half), hn::And(second, lower_half)));
+#else
+  const hn::Repartition<std::uint16_t, decltype(kWordTag)> half_tag;
+  return hn::BitCast(kWordTag,
+                     hn::Max(hn::BitCast(half_tag, hn::ConcatEven(kWordTag, second, first)),
+                             hn::BitCast(half_tag, hn::ConcatOdd(kWordTag, second, first))));
+#endif
+}
+
+// Returns in each lane the range of kRunLength consecutive values. This takes 3 instructions per
+// block, where reducing each block by itself takes 16.
+template <int kRunLength>
+HWY_INLINE Words FindRanges(const float* values) {
+  if constexpr (kRunLength == 1) {
+    const Words magnitudes = LoadMagnitudes(values);
+    return InterleaveUpperHalves(hn::Sub(hn::Zero(kWordTag), GetLowestBits(magnitudes)),
+                                 magnitudes);
+  } else {
+    return MergeAdjacentRanges(
+        FindRanges<kRunLength / 2>(values),
+        FindRanges<kRunLength / 2>(values + kRunLength / 2 * GetLaneCount()));
+  }
+}
+
+// Removes the non-finite values, writes the range of each block and returns the highest exponent.
+int FindBlockRanges(FloatRow& row, int block_count, std::uint32_t* ranges) {
+  const int padded_block_count = static_cast<int>(hwy::RoundUpTo(block_count, GetLaneCount()));
+  std::fill(GetBlockValues(row, block_count), GetBlockValues(row, padded_block_count), 0.0F);
+  std::fill_n(row.exception_masks.begin(), block_count, 0);
+  Words largest = hn::Zero(kWordTag);
+  for (int first = 0; first < block_count;) {
+    const Words group = FindRanges<kBlockSize>(GetBlockValues(row, first));
+    const auto is_non_finite =
+        hn::Eq(hn::ShiftRight<kFloatMantissaBits>(group), hn::Set(kWordTag, kNonFiniteExponent));
+    hn::StoreU(group, kWordTag, ranges + first);
+    if (!hn::AllFalse(kWordTag, is_non_finite)) [[unlikely]] {
+      for (int block = first; block < first + GetLaneCount(); ++block) {
+        if (GetHighestExponent(ranges[block]) != kNonFiniteExponent) continue;
+        row.exception_masks[block] = RemoveExceptions(GetBlockValues(row, block), 1);
+      }
+      continue;  // Computes the ranges of this group again.
+    }
+    largest = hn::Max(largest, group);
+    first += GetLaneCount();
+  }
+  return GetHighestExponent(hn::GetLane(hn::MaxOfLanes(kWordTag, largest)));
+}
+
 std::uint8_t* EncodeBlocks(FloatRow& row, int hidden_size, std::uint8_t* output) {
   const int block_count = GetBlockCount(hidden_size);
-  std::array<ExponentRange, GetBlockCount(kMaxHiddenSize)> ranges;
-  // This minimum keeps the unit of a block of width kMinWidth in the normal range.
-  int row_exponent = kMaxExponentOffset + kMinWidth;
-  for (int block = 0; block < block_count; ++block) {
-    float* values = GetBlockValues(row, block);
-    row.exception_masks[block] = 0;
-    ExponentRange range = FindExponentRange(values);
-    if (range.highest == kNonFiniteExponent) [[unlikely]] {
-      row.exception_masks[block] = RemoveExceptions(values, 1);
-      range = FindExponentRange(values);
-    }
-    row_exponent = std::max(row_exponent, range.highest);
-    ranges[block] = range;
-  }
-
+  std::array<std::uint32_t, GetBlockCount(kMaxHiddenSize)> ranges;
+  // The minimum keeps the unit of a block of width kMinWidth in the normal range.
+  const int row_exponent =
+      std::max(FindBlockRanges(row, block_count, ranges.data()), kMaxExponentOffset + kMinWidth);
   output[0] = static_cast<std::uint8_t>(row_exponent);
   std::uint8_t* payload = output + 1 + block_count;
   for (int block = 0; block < block_count; ++block) {
-    float* values = GetBlockValues(row, block);
-    const int highest = std::max(ranges[block].highest, row_exponent - kMaxExponentOffset);
-    const int min_exponent = std::max(highest - (kMaxWidth - 2), 1);
-    int lowest = ranges[block].lowest;
-    if (lowest < min_exponent) [[unlikely]] {
-      row.exception_masks[block] |= RemoveExceptions(values, min_exponent);
-      lowest = FindExponentRange(values).lowest;
-    }
-    if (lowest > highest) [[unlikely]] {
+    if (ranges[block] == 0) [[unlikely]] {
       output[1 + block] = BlockHeader{}.Encode();
       continue;
+    }
+    float* values = GetBlockValues(row, block);
+    const int highest =
+        std::max(GetHighestExponent(ranges[block]), row_exponent - kMaxExponentOffset);
+    const int min_exponent = std::max(highest - (kMaxWidth - 2), 1);
+    int lowest = GetLowestExponent(ranges[block]);
+    if (lowest < min_exponent) [[unlikely]] {
+      row.exception_masks[block] |= RemoveExceptions(values, min_exponent);
+      lowest = min_exponent;
     }
     const BlockHeader header{.width = std::max(highest - lowest + 2, kMinWidth),
                              .exponent_offset = row_exponent - highest};
