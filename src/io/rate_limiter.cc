@@ -44,7 +44,6 @@ void RateLimiter::RecordTransmission(std::size_t frame_bytes) {
 void RateLimiter::RecordStall(Duration duration, Time now) {
   AddCredit(now);
   credit_bytes_ -= std::clamp(credit_bytes_, 0.0, ConvertToBytes(duration));
-  busy_time_ += duration;
 }
 
 Time RateLimiter::GetNextTransmitTime() const {

@@ -75,12 +75,11 @@ TEST(RateLimiterTest, BusyTimeRevealsTheActualRate) {
   EXPECT_EQ(limiter.GetCounters().busy_time, 10ms);
 }
 
-TEST(RateLimiterTest, StallIsBusyTimeAndEarnsNoCredit) {
+TEST(RateLimiterTest, StallEarnsNoCredit) {
   RateLimiter limiter(kRate, 0s);
   SendAllowedBytes(limiter, kLargeBacklog, 0s);
   limiter.RecordStall(20ms, 20ms);
   EXPECT_EQ(limiter.GetBudget(kLargeBacklog, 20ms), 0U);
-  EXPECT_EQ(limiter.GetCounters().busy_time, 24ms);
 }
 
 TEST(RateLimiterTest, UnlimitedLinkAlwaysHasBudget) {

@@ -72,7 +72,9 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
     }
   }
   if (sent_bytes > 0 && !limiter_.IsUnlimited()) {
-    node.HandleInterfaceCounters(port_, limiter_.GetCounters());
+    InterfaceCounters counters = limiter_.GetCounters();
+    counters.busy_time = busy_time_meter_.Update(counters.busy_time, now);
+    node.HandleInterfaceCounters(port_, counters);
     if (crosses_hosts_ && socket_.HasOutput()) {
       stall_start_ = ReadTcpCounters(socket_.GetDescriptor()).network_time;
     }
@@ -118,7 +120,9 @@ void Link::Disconnect(Node& node, Time now) {
 // time, and the kernel tells them apart: a late receiver closes its window.
 void Link::MeasureStall(Time now) {
   if (socket_.HasOutput() || !stall_start_) return;
-  limiter_.RecordStall(ReadTcpCounters(socket_.GetDescriptor()).network_time - *stall_start_, now);
+  const Duration duration = ReadTcpCounters(socket_.GetDescriptor()).network_time - *stall_start_;
+  limiter_.RecordStall(duration, now);
+  busy_time_meter_.RecordStall(duration);
   stall_start_.reset();
 }
 

@@ -7,6 +7,7 @@
 #include "io/tcp_socket.h"
 #include "node/node.h"
 #include "runtime/admin_messages.h"
+#include "runtime/busy_time_meter.h"
 #include "runtime/link_connector.h"
 
 namespace hulmesh {
@@ -44,6 +45,7 @@ class Link {
   double nominal_bytes_per_second_;
   bool crosses_hosts_;
   RateLimiter limiter_;
+  BusyTimeMeter busy_time_meter_;
   BufferedSocket socket_;
   bool is_reset_requested_ = false;
   bool is_cut_ = false;
