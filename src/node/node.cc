@@ -275,7 +275,8 @@ NodeStatus Node::GetStatus() const {
           .is_serving = state.IsServing(),
           .has_all_links = has_all_links,
           .decided_step_count = state.history.GetDecidedStepCount(),
-          .open_token_count = implementation_->exchange_.GetOpenTokenCount()};
+          .open_token_count = implementation_->exchange_.GetOpenTokenCount(),
+          .under_replicated_count = implementation_->store_->GetUnderReplicatedCount()};
 }
 
 LinkByteCounts Node::GetLinkByteCounts(Port port) const {

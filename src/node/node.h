@@ -44,6 +44,7 @@ struct NodeStatus {
   bool has_all_links = false;  // Every connected port of the topology is in use in that epoch.
   std::uint64_t decided_step_count = 0;
   std::size_t open_token_count = 0;  // Tokens for which this machine waits for partial sums.
+  std::uint32_t under_replicated_count = 0;  // Stored results that a holder has not confirmed.
 };
 
 // The logic of one machine, as a state machine without sockets, clock or threads. The driver

@@ -1,0 +1,84 @@
+#include <fmt/core.h>
+
+#include <cstdio>
+#include <iostream>
+#include <memory>
+
+#include "cli/command_registry.h"
+#include "cli/workload_flags.h"
+#include "simulator/campaign.h"
+#include "simulator/workload_run.h"
+#include "workload/parallel.h"
+
+namespace hulmesh {
+namespace {
+
+struct SimulateFlags {
+  explicit SimulateFlags(CLI::App& command) : workload(command) {}
+
+  WorkloadFlags workload;
+  std::string seed_range;
+  int thread_count = GetAvailableCpuCount();
+  bool prints_events = false;
+};
+
+int RunWorkloadMode(const SimulateFlags& flags) {
+  const Scenario scenario = flags.workload.MakeScenario();
+  const auto print_step = [&](const StepRecord& record) {
+    fmt::print("{}\n", FormatStep(scenario, record));
+    std::fflush(stdout);
+  };
+  const WorkloadRunResult result =
+      SimulateWorkload(scenario, print_step, flags.prints_events ? &std::cout : nullptr);
+  flags.workload.PublishReport(result.report);
+  for (const std::string& error : result.errors) fmt::print(stderr, "error: {}\n", error);
+  return result.errors.empty() ? 0 : 1;
+}
+
+int RunCampaignMode(const CLI::App& command, const SimulateFlags& flags) {
+  CampaignOptions options{.thread_count = flags.thread_count,
+                          .trace = flags.prints_events ? &std::cout : nullptr};
+  ParseSeedRange(flags.seed_range, options);
+  for (const CLI::Option* option : command.parse_order()) {
+    const std::string name = option->get_name();
+    if (name == "--torus") {
+      options.shape = ParseShape(option->as<std::string>());
+    } else {
+      Require(name == "--campaign" || name == "--threads" || name == "--events",
+              "{} does not apply to --campaign, whose seeds select everything but --torus", name);
+    }
+  }
+  const CampaignResult result =
+      RunCampaign(options, [](std::uint64_t seed, const RandomRunResult& run) {
+        fmt::print("seed {}: {} [{}]\n", seed, run.violation, run.setup);
+        std::fflush(stdout);
+      });
+  fmt::print("{}\n", result.FormatSummary());
+  return result.violation_count == 0 ? 0 : 1;
+}
+
+CommandRunner DefineSimulateCommand(CLI::App& command) {
+  command.description("Run the real node logic in seeded virtual time");
+  command.footer(
+      "Examples:\n"
+      "  hulmesh simulate --torus 4x4x4 --steps 6 --fault step=2,kind=kill,machine=9\n"
+      "  hulmesh simulate --campaign 0-999\n"
+      "  hulmesh simulate --campaign 417 --events");
+  const auto flags = std::make_shared<SimulateFlags>(command);
+  CLI::Option* campaign = command.add_option(
+      "--campaign", flags->seed_range,
+      "Checks the promises on random clusters with random faults, for a seed or a range of seeds");
+  command.add_option("--threads", flags->thread_count, "Seeds that run at the same time")
+      ->check(CLI::Range(1, 1024))
+      ->needs(campaign);
+  command.add_flag("--events", flags->prints_events,
+                   "Prints faults, epochs, submissions and outcomes with their virtual times");
+  return [&command, campaign, flags] {
+    return campaign->count() > 0 ? RunCampaignMode(command, *flags) : RunWorkloadMode(*flags);
+  };
+}
+
+const CommandRegistration kRegistration("simulate", DefineSimulateCommand);
+
+}  // namespace
+}  // namespace hulmesh

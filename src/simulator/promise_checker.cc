@@ -1,0 +1,172 @@
+#include "simulator/promise_checker.h"
+
+#include <algorithm>
+
+#include "control/outcome_history.h"
+
+namespace hulmesh {
+
+PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
+    : cluster_(cluster), config_(cluster.GetConfig()) {
+  placements_.emplace(0, config_.MakePlacement());
+}
+
+const Outcome* PromiseChecker::FindOutcome(const StepKey& key) const {
+  const auto found = step_ids_.find(key);
+  return found == step_ids_.end() ? nullptr : &outcomes_[found->second];
+}
+
+void PromiseChecker::RecordEpoch(const EpochAnnouncement& announcement) {
+  const EpochRecord& record = announcement.record;
+  cluster_.GetScheduler().Trace("etcd records epoch={} root={} members={}", record.epoch,
+                                record.root, record.GetMembers().ToString());
+  Require<Error>(record.epoch == epochs_.size() + 1 && record.base_step_count == outcomes_.size(),
+                 "P2: epoch={} with base_step_count={} follows {} epochs and {} steps",
+                 record.epoch, record.base_step_count, epochs_.size(), outcomes_.size());
+  epochs_.push_back(record);
+  if (!announcement.placement) return;
+  placements_.try_emplace(record.placement_version, *announcement.placement,
+                          config_.GetMachineCount(), config_.expert_count, config_.layer_count);
+}
+
+void PromiseChecker::RecordOutcome(const Outcome& outcome, const MachineSet& unreliable_hosts) {
+  cluster_.GetScheduler().Trace("etcd records step={} group={} sequence={} with {} ranks: {}",
+                                outcome.step, outcome.key.group, outcome.key.sequence,
+                                outcome.results.size(),
+                                outcome.is_committed ? "committed" : outcome.failure_reason);
+  Require<Error>(outcome.step == outcomes_.size() && outcome.epoch == epochs_.size(),
+                 "P2: step={} in epoch={} follows {} steps and {} epochs", outcome.step,
+                 outcome.epoch, outcomes_.size(), epochs_.size());
+  const auto [entry, is_new] = step_ids_.emplace(outcome.key, outcome.step);
+  Require<Error>(is_new, "P2: one call has two outcomes: group={} sequence={} is step {} and {}",
+                 outcome.key.group, outcome.key.sequence, entry->second, outcome.step);
+  if (outcome.is_committed) {
+    CheckCommit(outcome);
+    last_committed_sequences_[outcome.key.group] = outcome.key.sequence;
+  }
+  outcomes_.push_back(outcome);
+  member_bounds_.push_back(outcome.is_committed ? ComputeBounds(outcome, unreliable_hosts)
+                                                : MemberBounds());
+}
+
+void PromiseChecker::CheckCommit(const Outcome& outcome) const {
+  const auto last = last_committed_sequences_.find(outcome.key.group);
+  Require<Error>(last == last_committed_sequences_.end() || last->second < outcome.key.sequence,
+                 "P2: calls commit out of order: step={} has sequence={}", outcome.step,
+                 outcome.key.sequence);
+  const StepInputs& step = steps_.at(outcome.key);
+  const MachineSet members = epochs_.back().GetMembers();
+  MachineSet ranks;
+  for (const RankResult& result : outcome.results) {
+    ranks.Insert(result.rank);
+    const auto input = step.inputs.find(result.rank);
+    Require<Error>(
+        input != step.inputs.end() && !input->second.is_absent &&
+            input->second.submit.rejection.empty() && input->second.submit.layer == outcome.layer &&
+            input->second.submit.token_count == result.token_count,
+        "P1: a commit does not match the submission: step={} rank={}", outcome.step, result.rank);
+    if (result.token_count == 0) continue;
+    MachineSet holders(std::span(&result.rank, 1));
+    for (const MachineId holder : result.backup_holders) {
+      if (holder != kNoMachine) holders.Insert(holder);
+    }
+    Require<Error>(holders.IsSubsetOf(members) &&
+                       holders.GetCount() == std::min(config_.copy_count, members.GetCount()),
+                   "P4: a commit has too few copies: step={} rank={} holders={}", outcome.step,
+                   result.rank, holders.ToString());
+  }
+  Require<Error>(ranks == (step.world & members),
+                 "P1: a commit omits a live rank: step={} has ranks={}, expected {}", outcome.step,
+                 ranks.ToString(), (step.world & members).ToString());
+}
+
+MemberBounds PromiseChecker::ComputeBounds(const Outcome& outcome,
+                                           const MachineSet& unreliable_hosts) const {
+  const StepInputs& step = steps_.at(outcome.key);
+  const MachineSet machines = MachineSet::MakeFull(config_.GetMachineCount());
+  MemberBounds bounds{.certain = machines - unreliable_hosts};
+  const EpochRecord& first_record = epochs_.at(step.first_epoch - 1);
+  for (Epoch epoch = step.first_epoch; epoch <= outcome.epoch; ++epoch) {
+    bounds.certain = bounds.certain & epochs_[epoch - 1].GetMembers();
+    bounds.possible = bounds.possible | epochs_[epoch - 1].GetMembers();
+  }
+  // A token that was finished under the previous placement stands. In two-call mode, a slot that
+  // moves to another replica after the barrier is refused together with that replica's own slots.
+  const bool has_new_placement = first_record.placement_version != epochs_.back().placement_version;
+  const bool is_two_call = step.inputs.begin()->second.submit.is_two_call;
+  if (has_new_placement) bounds.possible = machines;
+  if ((has_new_placement || is_two_call) && bounds.certain != bounds.possible) bounds.certain = {};
+  return bounds;
+}
+
+void PromiseChecker::RecordNotice(const Outcome& outcome) {
+  Require<Error>(outcome.step < outcomes_.size() && outcomes_[outcome.step] == outcome,
+                 "P2: a client got an outcome that etcd has not recorded: step={}", outcome.step);
+  announced_step_count_ = std::max(announced_step_count_, outcome.step + 1);
+}
+
+bool PromiseChecker::MustBeRetained(ResultId id) const {
+  if (released_steps_.contains(id.step)) return false;
+  const RankResult* result = outcomes_[id.step].FindResult(id.rank);
+  if (result == nullptr) return false;
+  if (result->token_count > 0 && !received_results_.contains(id)) return true;
+  return std::count_if(outcomes_.begin() + static_cast<std::ptrdiff_t>(id.step) + 1,
+                       outcomes_.end(), [](const Outcome& outcome) {
+                         return outcome.is_committed;
+                       }) < config_.retained_step_count;
+}
+
+void PromiseChecker::CheckOutput(ResultId id, const RankOutput& output) {
+  const Outcome& outcome = outcomes_.at(id.step);
+  const RankResult* result = outcome.FindResult(id.rank);
+  Require<Error>(result != nullptr && output.Matches(*result),
+                 "P1: rows do not match their outcome: step={} rank={}", id.step, id.rank);
+  if (!verified_results_.insert(id).second) return;
+  const CheckResult check =
+      CheckRankResults(config_, placements_.at(epochs_[outcome.epoch - 1].placement_version),
+                       member_bounds_[id.step],
+                       output.MakeExchange(id.rank, steps_.at(outcome.key).inputs.at(id.rank)),
+                       MakeBuiltinOracle(config_));
+  Require<Error>(check.counts.mismatch_count == 0, "P1: wrong result: step={}, {}", id.step,
+                 check.first_error);
+  Require<Error>(check.unexplained_refusal_count == 0, "P3: needless refusal: step={}, {}", id.step,
+                 check.first_error);
+  Require<Error>(check.counts.refused_count == result->refused_count,
+                 "P3: step={} rank={} has {} refusals, but its outcome has {}", id.step, id.rank,
+                 check.counts.refused_count, result->refused_count);
+  result_counts_ += check.counts;
+}
+
+void PromiseChecker::CheckFetch(ResultId id, const FetchReply& reply, const RankOutput& output,
+                                std::uint64_t announced_step_count, bool allows_loss) {
+  const auto require_status = [&](bool is_valid) {
+    Require<Error>(is_valid, "P4: fetch has the wrong status={}: step={} rank={}",
+                   static_cast<int>(reply.status), id.step, id.rank);
+  };
+  if (reply.status == FetchStatus::kUndecided) {
+    require_status(id.step >= announced_step_count);
+    return;
+  }
+  require_status(id.step < outcomes_.size());
+  const Outcome& outcome = outcomes_[id.step];
+  const RankResult* result = outcome.FindResult(id.rank);
+  // Beyond the history, nothing describes a result that has no file.
+  const bool is_forgotten = id.step + OutcomeHistory::kLength < outcomes_.size() &&
+                            (result == nullptr || result->token_count == 0);
+  switch (reply.status) {
+    case FetchStatus::kOk:
+      CheckOutput(id, output);
+      return require_status(reply.digest == result->digest);
+    case FetchStatus::kStepFailed:
+      return require_status(!outcome.is_committed);
+    case FetchStatus::kRankMissing:
+      return require_status(outcome.is_committed && result == nullptr);
+    case FetchStatus::kExpired:
+      return require_status(is_forgotten || (result != nullptr && !MustBeRetained(id)));
+    default:
+      return require_status(is_forgotten ||
+                            (result != nullptr && (allows_loss || !MustBeRetained(id))));
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,295 @@
+#include "simulator/random_faults.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "topology/copy_holders.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kUnlimitedBytes = std::numeric_limits<std::size_t>::max();
+constexpr Duration kUntilEnd = 1000h;
+
+}  // namespace
+
+RandomFaults::RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup,
+                           const PromiseChecker& checker)
+    : cluster_(cluster),
+      scheduler_(cluster.GetScheduler()),
+      setup_(setup),
+      checker_(checker),
+      machine_count_(setup.config.GetMachineCount()) {
+  cluster_.on_protocol_point = std::bind_front(&RandomFaults::HandlePoint, this);
+  cluster_.on_process_error = [this](MachineId machine, const Error& error) {
+    const bool has_disk_fault = (full_disks_ | corrupt_live_disks_).Contains(machine);
+    Require<Error>(has_disk_fault && dynamic_cast<const IoError*>(&error) != nullptr,
+                   "a node stopped without a cause: {} (machine {})", error.what(), machine);
+    ScheduleFault(scheduler_.DrawLogUniform(1ms, 3s),
+                  [this, machine] { cluster_.StartMachine(machine); });
+    if (has_ended_) cluster_.StartMachine(machine);
+  };
+}
+
+void RandomFaults::Start() {
+  is_starting_ = true;
+  const Duration traffic_time = setup_.call_count * (setup_.max_think_time / 2 + 10ms);
+  const std::size_t count = setup_.has_single_fault ? 1 : 1 + scheduler_.DrawIndex(10);
+  for (std::size_t index = 0; index < count; ++index) {
+    // A single fault is the cause of all epochs and repairs, and so cannot wait for one.
+    const auto last_point =
+        setup_.has_single_fault ? ProtocolPoint::kOutcomeAdopted : ProtocolPoint::kRepairing;
+    const auto point = ProtocolPoint(scheduler_.DrawIndex(static_cast<int>(last_point) + 1));
+    if (scheduler_.DrawBool(0.25)) {
+      scheduler_.ScheduleAfter(scheduler_.DrawDuration(traffic_time),
+                               [this] { InjectFault(scheduler_.DrawIndex(machine_count_)); });
+    } else if (point == ProtocolPoint::kEpochProposed || point == ProtocolPoint::kOutcomeProposed) {
+      triggers_.push_back({point, scheduler_.DrawIndex(std::min(setup_.call_count, 4U))});
+    } else {
+      const std::size_t machine_count = scheduler_.DrawBool(0.5) ? 1 : machine_count_;
+      triggers_.push_back({point, scheduler_.DrawIndex(setup_.call_count * machine_count)});
+    }
+  }
+  scheduler_.ScheduleAfter(scheduler_.DrawDuration(traffic_time / 2), [this] {
+    for (int machine = 0; machine < machine_count_; ++machine) {
+      old_disks_[machine] = cluster_.GetDisk(machine);
+    }
+  });
+}
+
+void RandomFaults::StopStarting() { is_starting_ = false; }
+
+void RandomFaults::EndFaults() {
+  scheduler_.Trace("all faults end");
+  has_ended_ = true;
+  cluster_.GetEtcd().unknown_probability = 0;
+  cluster_.GetEtcd().disconnected_machines = {};
+  const Topology& topology = setup_.config.topology;
+  for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
+    if (topology.HasLink(link)) cluster_.GetNetwork().SetFraction(link, 1);
+  }
+  for (int machine = 0; machine < machine_count_; ++machine) {
+    cluster_.GetDisk(machine).SetCapacity(kUnlimitedBytes);
+    cluster_.StartMachine(machine);
+    cluster_.SetPaused(machine, false);
+  }
+}
+
+void RandomFaults::HandlePoint(ProtocolPoint point, MachineId machine) {
+  std::erase_if(triggers_, [&](Trigger& trigger) {
+    if (trigger.point != point || trigger.remaining_count-- > 0) return false;
+    const Duration delay = scheduler_.DrawBool(0.5) ? 0ms : scheduler_.DrawLogUniform(10us, 10ms);
+    scheduler_.ScheduleAfter(delay, [this, machine] { InjectFault(machine); });
+    return true;
+  });
+}
+
+void RandomFaults::InjectFault(MachineId nearby_machine) {
+  if (!is_starting_) return;
+  ++fault_count_;
+  const Kind last_kind = setup_.has_single_fault ? Kind::kEtcdUnreachable : Kind::kCorruptLiveDisk;
+  const Kind kind = scheduler_.DrawBool(0.3)
+                        ? scheduler_.DrawChoice<Kind>({Kind::kKill, Kind::kKill, Kind::kPause})
+                        : Kind(scheduler_.DrawIndex(static_cast<int>(last_kind) + 1));
+  const MachineId machine = DrawTarget(nearby_machine);
+  Duration duration =
+      scheduler_.DrawLogUniform(scheduler_.DrawBool(0.5) ? Duration(1ms) : 500ms, 6s);
+  if (setup_.has_single_fault && kind <= Kind::kSlowLink && scheduler_.DrawBool(0.4)) {
+    duration = kUntilEnd;
+  }
+  static constexpr std::array kNames{"kill",
+                                     "pause",
+                                     "isolate",
+                                     "full disk",
+                                     "cut link",
+                                     "reset link",
+                                     "slow link",
+                                     "stall link",
+                                     "flap link",
+                                     "corrupt frame",
+                                     "etcd errors",
+                                     "etcd outage",
+                                     "etcd unreachable",
+                                     "partition",
+                                     "restart cluster",
+                                     "corrupt live disk"};
+  scheduler_.Trace("FAULT {} at machine {} for {} ms", kNames[static_cast<int>(kind)], machine,
+                   duration / 1ms);
+  if (kind >= Kind::kCutLink && kind <= Kind::kCorruptFrame) {
+    InjectLinkFault(kind, machine, duration);
+  } else if (kind >= Kind::kEtcdErrors && kind <= Kind::kEtcdUnreachable) {
+    InjectEtcdFault(kind, machine, duration);
+  } else {
+    victim_ = machine;
+    InjectMachineFault(kind, machine, duration);
+  }
+}
+
+MachineId RandomFaults::DrawTarget(MachineId nearby_machine) {
+  if (checker_.GetEpochs().empty()) return nearby_machine;
+  const EpochRecord& record = checker_.GetEpochs().back();
+  switch (scheduler_.DrawIndex(6)) {
+    case 0:
+      return record.root;
+    case 1:
+      return SelectCopyHolders(setup_.config, record.GetMembers(), nearby_machine).back();
+    case 2:
+      return checker_.GetPlacement().GetHosts(0, 0).front();  // Expert 0 is the hot one.
+    case 3:
+      return scheduler_.DrawIndex(machine_count_);
+    default:
+      return nearby_machine;
+  }
+}
+
+void RandomFaults::InjectMachineFault(Kind kind, MachineId machine, Duration duration) {
+  MemoryDisk& disk = cluster_.GetDisk(machine);
+  if (kind == Kind::kKill) {
+    KillMachine(machine, duration);
+  } else if (kind == Kind::kPause) {
+    cluster_.SetPaused(machine, true);
+    ScheduleFault(duration, [this, machine] { cluster_.SetPaused(machine, false); });
+  } else if (kind == Kind::kFullDisk) {
+    full_disks_.Insert(machine);
+    disk.SetCapacity(disk.GetUsedBytes() + scheduler_.DrawIndex(1000));
+    ScheduleFault(duration, [&disk] { disk.SetCapacity(kUnlimitedBytes); });
+  } else if (kind == Kind::kRestartCluster) {
+    RestartCluster();
+  } else if (kind == Kind::kCorruptLiveDisk) {
+    if (!TakeDiskLoss()) return;
+    corrupt_live_disks_.Insert(machine);
+    disk.CorruptFiles(0.5, scheduler_.GetRandom());
+  } else {
+    MachineSet machines(std::span(&machine, 1));
+    const std::size_t count = kind == Kind::kIsolate ? 0 : scheduler_.DrawIndex(machine_count_);
+    const bool is_contiguous = scheduler_.DrawBool(0.7);
+    for (std::size_t index = 0; index < count; ++index) {
+      machines.Insert(is_contiguous ? (machine + index) % machine_count_
+                                    : scheduler_.DrawIndex(machine_count_));
+    }
+    CutOff(machines, duration);
+  }
+}
+
+void RandomFaults::InjectLinkFault(Kind kind, MachineId machine, Duration duration) {
+  const Topology& topology = setup_.config.topology;
+  if (machine_count_ == 1) return;
+  LinkId link = 0;
+  do {
+    link = MakeLinkId(machine, static_cast<int>(scheduler_.DrawIndex(kPortCount)));
+  } while (!topology.HasLink(link));
+  scheduler_.Trace("the link is {}", FormatDirection(link % kPortCount));
+  SimulatedNetwork& network = cluster_.GetNetwork();
+  if (kind == Kind::kResetLink) {
+    network.ResetConnection(link);
+  } else if (kind == Kind::kStallLink) {
+    network.StallLink(link, duration);
+  } else if (kind == Kind::kCorruptFrame) {
+    network.CorruptNextFrame(link);
+  } else {
+    const double slow_fraction = scheduler_.DrawChoice<double>({0.5, 0.1, 0.01});
+    const bool is_cut = kind == Kind::kCutLink || setup_.config.link_bytes_per_second == 0 ||
+                        (kind == Kind::kFlapLink && scheduler_.DrawBool(0.5));
+    const double fraction = is_cut ? 0 : slow_fraction;
+    const bool is_one_way = scheduler_.DrawBool(0.5);
+    const int repetition_count = kind == Kind::kFlapLink ? 6 : 1;
+    const Duration period = 2 * duration / repetition_count;
+    for (int index = 0; index < repetition_count; ++index) {
+      ScheduleFault(index * period, [=, this, &topology] {
+        DegradeLink(link, fraction, period / 2);
+        if (!is_one_way) DegradeLink(topology.GetReverseLink(link), fraction, period / 2);
+      });
+    }
+  }
+}
+
+void RandomFaults::InjectEtcdFault(Kind kind, MachineId machine, Duration duration) {
+  SimulatedEtcd& etcd = cluster_.GetEtcd();
+  if (kind == Kind::kEtcdUnreachable) {
+    etcd.disconnected_machines.Insert(machine);
+    ScheduleFault(duration, [&etcd, machine] { etcd.disconnected_machines.Erase(machine); });
+  } else {
+    etcd.unknown_probability = kind == Kind::kEtcdOutage ? 1 : 0.6;
+    ScheduleFault(duration, [&etcd] { etcd.unknown_probability = 0; });
+  }
+}
+
+void RandomFaults::KillMachine(MachineId machine, Duration duration) {
+  const bool is_power_loss = scheduler_.DrawBool(0.3);
+  cluster_.KillMachine(machine, is_power_loss);
+  MemoryDisk& disk = cluster_.GetDisk(machine);
+  if (is_power_loss && (setup_.config.fsync || TakeDiskLoss())) {
+    scheduler_.Trace("the machine loses power");
+    disk.LoseUnsyncedData(scheduler_.GetRandom());
+  } else if (scheduler_.DrawBool(0.6) && TakeDiskLoss()) {
+    const std::size_t choice = scheduler_.DrawIndex(3);
+    scheduler_.Trace("the disk becomes {}", std::array{"empty", "old", "corrupt"}[choice]);
+    if (choice == 2) {
+      disk.CorruptFiles(0.5, scheduler_.GetRandom());
+    } else {
+      disk = choice == 0 ? MemoryDisk() : old_disks_[machine];
+      disk.SetCapacity(kUnlimitedBytes);
+    }
+  }
+  ScheduleFault(duration, [this, machine] { cluster_.StartMachine(machine); });
+}
+
+void RandomFaults::RestartCluster() {
+  const bool is_power_loss = setup_.config.fsync && scheduler_.DrawBool(0.7);
+  const Duration max_delay = scheduler_.DrawLogUniform(10ms, 4s);
+  for (int machine = 0; machine < machine_count_; ++machine) {
+    cluster_.KillMachine(machine, is_power_loss);
+    if (is_power_loss) cluster_.GetDisk(machine).LoseUnsyncedData(scheduler_.GetRandom());
+    ScheduleFault(scheduler_.DrawDuration(max_delay),
+                  [this, machine] { cluster_.StartMachine(machine); });
+  }
+}
+
+void RandomFaults::CutOff(const MachineSet& machines, Duration duration) {
+  const bool cuts_outbound = scheduler_.DrawBool(0.8);
+  const bool cuts_inbound = !cuts_outbound || scheduler_.DrawBool(0.6);
+  scheduler_.Trace("machines {} are cut off: outbound={} inbound={}", machines.ToString(),
+                   cuts_outbound, cuts_inbound);
+  const Topology& topology = setup_.config.topology;
+  for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
+    if (!topology.HasLink(link) || !machines.Contains(link / kPortCount) ||
+        machines.Contains(topology.GetEndpoint(link).machine)) {
+      continue;
+    }
+    if (cuts_outbound) DegradeLink(link, 0, duration);
+    if (cuts_inbound) DegradeLink(topology.GetReverseLink(link), 0, duration);
+  }
+}
+
+void RandomFaults::DegradeLink(LinkId link, double fraction, Duration duration) {
+  cluster_.GetNetwork().SetFraction(link, fraction);
+  ScheduleFault(duration, [this, link] { cluster_.GetNetwork().SetFraction(link, 1); });
+}
+
+bool RandomFaults::TakeDiskLoss() {
+  const std::vector<EpochRecord>& epochs = checker_.GetEpochs();
+  // A running node finds a corrupt file only when it reads it, so such a loss stays unrepaired.
+  if (cluster_.IsHealthy() && corrupt_live_disks_.IsEmpty() &&
+      cluster_.FindProcess(0)->GetNode().GetStatus().epoch == epochs.size()) {
+    lost_disk_count_ = 0;
+    repaired_epoch_count_ = epochs.size() - 1;
+  }
+  int copy_count = std::min(setup_.config.copy_count, machine_count_);
+  for (std::size_t index = repaired_epoch_count_; index < epochs.size(); ++index) {
+    copy_count = std::min(copy_count, epochs[index].GetMembers().GetCount());
+  }
+  if (lost_disk_count_ + 1 >= copy_count) return false;
+  ++lost_disk_count_;
+  return true;
+}
+
+void RandomFaults::ScheduleFault(Duration delay, Scheduler::Action action) {
+  scheduler_.ScheduleAfter(delay, [this, action = std::move(action)] {
+    if (!has_ended_) action();
+  });
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "simulator/promise_checker.h"
+#include "simulator/random_setup.h"
+
+namespace hulmesh {
+
+// Draws the faults of one run. Each starts at a protocol point or at a time, and ends by itself or
+// with EndFaults. Disks lose data only as far as the copy count must tolerate it.
+class RandomFaults {
+ public:
+  // The references must outlive this object.
+  RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup, const PromiseChecker& checker);
+
+  void Start();
+  // Cancels the faults that have not started.
+  void StopStarting();
+  // Restarts all machines and restores all links and etcd.
+  void EndFaults();
+
+  // The machine on which the single fault has acted, unless that was a fault of a link or etcd.
+  [[nodiscard]] std::optional<MachineId> GetVictim() const { return victim_; }
+  [[nodiscard]] std::size_t GetFaultCount() const { return fault_count_; }
+
+ private:
+  enum class Kind : std::uint8_t {
+    kKill,
+    kPause,
+    kIsolate,
+    kFullDisk,
+    kCutLink,
+    kResetLink,
+    kSlowLink,
+    kStallLink,
+    kFlapLink,
+    kCorruptFrame,
+    kEtcdErrors,
+    kEtcdOutage,
+    kEtcdUnreachable,
+    // The kinds from here on affect several machines.
+    kPartition,
+    kRestartCluster,
+    kCorruptLiveDisk,
+  };
+  struct Trigger {
+    ProtocolPoint point{};
+    std::size_t remaining_count = 0;
+  };
+
+  void HandlePoint(ProtocolPoint point, MachineId machine);
+  void InjectFault(MachineId nearby_machine);
+  [[nodiscard]] MachineId DrawTarget(MachineId nearby_machine);
+  void InjectMachineFault(Kind kind, MachineId machine, Duration duration);
+  void InjectLinkFault(Kind kind, MachineId machine, Duration duration);
+  void InjectEtcdFault(Kind kind, MachineId machine, Duration duration);
+  void KillMachine(MachineId machine, Duration duration);
+  void RestartCluster();
+  void CutOff(const MachineSet& machines, Duration duration);
+  void DegradeLink(LinkId link, double fraction, Duration duration);
+  // Returns true if one more disk may lose its data.
+  [[nodiscard]] bool TakeDiskLoss();
+  void ScheduleFault(Duration delay, Scheduler::Action action);
+
+  SimulatedCluster& cluster_;
+  Scheduler& scheduler_;
+  const RandomSetup& setup_;
+  const PromiseChecker& checker_;
+  const int machine_count_;
+  std::vector<Trigger> triggers_;
+  bool is_starting_ = false;
+  bool has_ended_ = false;
+  std::size_t fault_count_ = 0;
+  std::optional<MachineId> victim_;
+  std::map<MachineId, MemoryDisk> old_disks_;
+  MachineSet full_disks_;
+  MachineSet corrupt_live_disks_;
+  // Since all results were last known to have all their copies.
+  int lost_disk_count_ = 0;
+  std::size_t repaired_epoch_count_ = 0;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "simulator/simulated_etcd.h"
+#include "simulator/simulated_network.h"
+#include "simulator/simulated_process.h"
+#include "storage/memory_disk.h"
+
+namespace hulmesh {
+
+// Computation takes no virtual time; only these delays, the link rate and etcd do.
+struct SimulationTiming {
+  Duration link_latency = std::chrono::microseconds(20);
+  Duration link_jitter = std::chrono::microseconds(10);
+  Duration max_client_latency = std::chrono::microseconds(20);
+  Duration max_scheduling_delay = std::chrono::microseconds(50);
+  double split_probability = 0;  // That a frame or a client's write arrives in two parts.
+};
+
+// A moment in the work of one machine at which a fault can be injected.
+enum class ProtocolPoint : std::uint8_t {
+  kSubmitted,        // A client has sent a step to the machine.
+  kRelaying,         // It waits for partial sums.
+  kResultReturned,   // Its client has received a finished token.
+  kDiskWritten,      // It has written results or metadata.
+  kOutcomeProposed,  // It is the root and has sent an outcome to etcd.
+  kOutcomeAdopted,
+  kEpochProposed,
+  kEpochAdopted,
+  kRepairing,
+};
+
+// The machines, links and etcd of one simulation. Starts all processes.
+class SimulatedCluster {
+ public:
+  // `scheduler` must outlive the cluster, and must run no event afterwards.
+  SimulatedCluster(Scheduler& scheduler, ClusterConfig config, const SimulationTiming& timing);
+
+  [[nodiscard]] Scheduler& GetScheduler() { return scheduler_; }
+  [[nodiscard]] const ClusterConfig& GetConfig() const { return config_; }
+  [[nodiscard]] const SimulationTiming& GetTiming() const { return timing_; }
+  [[nodiscard]] SimulatedNetwork& GetNetwork() { return network_; }
+  [[nodiscard]] SimulatedEtcd& GetEtcd() { return etcd_; }
+  [[nodiscard]] MemoryDisk& GetDisk(MachineId machine) { return disks_[machine]; }
+  // Returns nullptr if the machine is down.
+  [[nodiscard]] SimulatedProcess* FindProcess(MachineId machine) const {
+    return processes_[machine].get();
+  }
+  // Includes the bytes of the machine's earlier processes.
+  [[nodiscard]] LinkByteCounts GetLinkByteCounts(LinkId link) const;
+  // True if all machines serve in one epoch that has all links, and no repair is outstanding.
+  [[nodiscard]] bool IsHealthy() const;
+
+  // Each of these three does nothing if the machine is already in that state.
+  void StartMachine(MachineId machine);
+  // If `is_silent`, as after a power loss, the neighbors see no connection close.
+  void KillMachine(MachineId machine, bool is_silent = false);
+  void SetPaused(MachineId machine, bool is_paused);
+
+  // Returns nullptr if the machine is down.
+  [[nodiscard]] std::shared_ptr<ClientSocket> ConnectClient(MachineId machine);
+  void SendToNode(ClientSocket& socket, Bytes bytes);
+  void CloseSocket(ClientSocket& socket);
+
+  // For the parts of the simulation.
+  [[nodiscard]] Duration DrawSchedulingDelay();
+  [[nodiscard]] Time DrawClientArrivalTime(OrderedChannel& channel);
+  void HandleProcessError(MachineId machine, const Error& error);
+  void ReachPoint(ProtocolPoint point, MachineId machine) const {
+    if (on_protocol_point) on_protocol_point(point, machine);
+  }
+
+  // The handler must schedule faults and not inject them directly.
+  std::function<void(ProtocolPoint, MachineId)> on_protocol_point;
+  // Called after a process has stopped because its node threw. By default the error is rethrown.
+  std::function<void(MachineId, const Error&)> on_process_error;
+
+ private:
+  Scheduler& scheduler_;
+  const ClusterConfig config_;
+  const SimulationTiming timing_;
+  SimulatedEtcd etcd_;
+  SimulatedNetwork network_;
+  std::vector<MemoryDisk> disks_;
+  std::vector<std::shared_ptr<SimulatedProcess>> processes_;
+  std::vector<LinkByteCounts> ended_process_counts_;  // Per LinkId.
+  ClientId client_count_ = 0;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,211 @@
+#include "simulator/simulated_process.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "simulator/simulated_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+// Lets virtual time advance while a node has ready work.
+constexpr Duration kMinRoundInterval = std::chrono::microseconds(5);
+
+// Passes `unconsumed` followed by `bytes` to `consume`, and returns what that leaves.
+template <typename Consumer>
+Bytes ConsumeBytes(Bytes unconsumed, ByteView bytes, Consumer consume) {
+  if (!unconsumed.empty()) {
+    unconsumed.insert(unconsumed.end(), bytes.begin(), bytes.end());
+    bytes = unconsumed;
+  }
+  const ByteView rest = bytes.subspan(consume(bytes));
+  return {rest.begin(), rest.end()};
+}
+
+}  // namespace
+
+SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine, Disk& disk)
+    : cluster_(cluster),
+      scheduler_(cluster.GetScheduler()),
+      machine_(machine),
+      links_(kPortCount,
+             Link{RateLimiter(cluster.GetConfig().link_bytes_per_second, scheduler_.GetTime())}),
+      node_(cluster.GetConfig(), {machine, scheduler_.GetRandom()() | 1U}, *this, disk,
+            scheduler_.GetTime()) {}
+
+void SimulatedProcess::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  WakeAt(scheduler_.GetTime());
+}
+
+void SimulatedProcess::WakeAt(Time time) {
+  if (time >= wake_time_ || is_paused_) return;
+  wake_time_ = time;
+  scheduler_.ScheduleAt(time + cluster_.DrawSchedulingDelay(), [weak = weak_from_this(), time] {
+    const std::shared_ptr<SimulatedProcess> process = weak.lock();
+    if (process && process->wake_time_ == time) process->RunRound();
+  });
+}
+
+void SimulatedProcess::DeliverLinkUp(Time time, Port port, std::uint32_t session) {
+  DeliverInput(time, [this, port, session] {
+    links_[port].session = session;
+    links_[port].unconsumed_bytes.clear();
+    node_.HandleLinkUp(port, session, scheduler_.GetTime());
+  });
+}
+
+void SimulatedProcess::DeliverLinkBytes(Time time, Port port, std::uint32_t session, Bytes bytes) {
+  DeliverInput(time, [this, port, session, bytes = std::move(bytes)] {
+    Link& link = links_[port];
+    if (link.session != session) return;
+    link.unconsumed_bytes = ConsumeBytes(
+        std::move(link.unconsumed_bytes), bytes,
+        [&](ByteView input) { return node_.HandleLinkBytes(port, input, scheduler_.GetTime()); });
+  });
+}
+
+void SimulatedProcess::DeliverLinkDown(Time time, Port port, std::uint32_t session) {
+  DeliverInput(time, [this, port, session] {
+    if (links_[port].session != session) return;
+    ResetLink(port);
+    node_.HandleLinkDown(port, scheduler_.GetTime());
+  });
+}
+
+void SimulatedProcess::DeliverClientBytes(Time time, ClientId client, Bytes bytes) {
+  DeliverInput(time, [this, client, bytes = std::move(bytes)] {
+    if (!clients_.contains(client)) return;
+    Bytes rest =
+        ConsumeBytes(std::move(clients_.at(client).unconsumed_bytes), bytes, [&](ByteView input) {
+          return node_.HandleClientBytes(client, input, scheduler_.GetTime());
+        });
+    if (clients_.contains(client)) clients_.at(client).unconsumed_bytes = std::move(rest);
+  });
+}
+
+void SimulatedProcess::DeliverClientClose(Time time, ClientId client) {
+  DeliverInput(time, [this, client] {
+    if (clients_.erase(client) > 0) node_.HandleClientClosed(client, scheduler_.GetTime());
+  });
+}
+
+void SimulatedProcess::SetLinkRate(Port port, double bytes_per_second) {
+  links_[port].limiter.SetRate(bytes_per_second, scheduler_.GetTime());
+  WakeAt(scheduler_.GetTime());
+}
+
+void SimulatedProcess::AcceptClient(const std::shared_ptr<ClientSocket>& socket) {
+  clients_.emplace(socket->id, Client{socket});
+}
+
+void SimulatedProcess::CloseAllClients() {
+  while (!clients_.empty()) CloseClient(clients_.begin()->first);
+}
+
+void SimulatedProcess::SendToClient(ClientId client, ByteView bytes) {
+  const auto found = clients_.find(client);
+  if (found == clients_.end()) return;
+  const std::shared_ptr<ClientSocket>& socket = found->second.socket;
+  scheduler_.ScheduleAt(cluster_.DrawClientArrivalTime(socket->to_client),
+                        [socket, messages = Bytes(bytes.begin(), bytes.end())] {
+                          if (!socket->is_closed_by_client) socket->on_bytes(messages);
+                        });
+}
+
+void SimulatedProcess::CloseClient(ClientId client) {
+  const auto entry = clients_.extract(client);
+  if (entry.empty()) return;
+  const std::shared_ptr<ClientSocket>& socket = entry.mapped().socket;
+  scheduler_.ScheduleAt(cluster_.DrawClientArrivalTime(socket->to_client), [socket] {
+    if (!socket->is_closed_by_client) socket->on_close();
+  });
+}
+
+void SimulatedProcess::ResetLink(Port port) {
+  cluster_.GetNetwork().CloseConnection(MakeLinkId(machine_, port),
+                                        std::exchange(links_[port].session, 0));
+}
+
+void SimulatedProcess::SendStoreRequest(const StoreRequest& request) {
+  cluster_.GetEtcd().SendRequest(machine_, request,
+                                 [weak = weak_from_this(), this](const StoreResponse& response) {
+                                   if (weak.expired()) return;
+                                   DeliverInput(scheduler_.GetTime(), [this, response] {
+                                     node_.HandleStoreResponse(response, scheduler_.GetTime());
+                                   });
+                                 });
+  if (FindProposedOutcome(request)) cluster_.ReachPoint(ProtocolPoint::kOutcomeProposed, machine_);
+  if (FindProposedEpoch(request)) cluster_.ReachPoint(ProtocolPoint::kEpochProposed, machine_);
+}
+
+void SimulatedProcess::Log(LogLevel /*level*/, std::string_view message) {
+  scheduler_.Trace("machine {}: {}", machine_, message);
+}
+
+void SimulatedProcess::DeliverInput(Time time, Scheduler::Action input) {
+  scheduler_.ScheduleAt(time, [weak = weak_from_this(), input = std::move(input)]() mutable {
+    const std::shared_ptr<SimulatedProcess> process = weak.lock();
+    if (!process) return;
+    process->inputs_.push_back(std::move(input));
+    process->WakeAt(process->scheduler_.GetTime());
+  });
+}
+
+void SimulatedProcess::RunRound() {
+  wake_time_ = kNever;
+  if (is_paused_) return;
+  const Time now = scheduler_.GetTime();
+  const NodeStatus previous_status = node_.GetStatus();
+  const std::uint64_t previous_write_count = cluster_.GetDisk(machine_).GetWriteCount();
+  Time next_time = kNever;
+  try {
+    for (const Scheduler::Action& input : std::exchange(inputs_, {})) input();
+    node_.Poll(now);
+    for (Port port = 0; port < kPortCount; ++port) {
+      next_time = std::min(next_time, TransmitFrames(port));
+    }
+  } catch (const Error& error) {
+    cluster_.HandleProcessError(machine_, error);
+    return;
+  }
+  for (Port port = 0; port < kPortCount; ++port) {
+    // A detour may have given the link a backlog after its turn.
+    if (links_[port].limiter.GetNextTransmitTime() == kNever && node_.GetQueuedBytes(port) > 0) {
+      next_time = now;
+    }
+  }
+  WakeAt(std::max(now + kMinRoundInterval, std::min(next_time, node_.GetNextDeadline())));
+
+  const NodeStatus status = node_.GetStatus();
+  if (status.epoch != previous_status.epoch) {
+    cluster_.ReachPoint(ProtocolPoint::kEpochAdopted, machine_);
+  }
+  if (status.decided_step_count != previous_status.decided_step_count) {
+    cluster_.ReachPoint(ProtocolPoint::kOutcomeAdopted, machine_);
+  }
+  if (status.open_token_count > 0) cluster_.ReachPoint(ProtocolPoint::kRelaying, machine_);
+  if (status.under_replicated_count > 0) cluster_.ReachPoint(ProtocolPoint::kRepairing, machine_);
+  if (cluster_.GetDisk(machine_).GetWriteCount() != previous_write_count) {
+    cluster_.ReachPoint(ProtocolPoint::kDiskWritten, machine_);
+  }
+}
+
+Time SimulatedProcess::TransmitFrames(Port port) {
+  const Time now = scheduler_.GetTime();
+  Link& link = links_[port];
+  bool has_sent = false;
+  while (const std::size_t budget = link.limiter.GetBudget(node_.GetQueuedBytes(port), now)) {
+    const ByteView frame = node_.FillFrame(port, budget, now);
+    if (frame.empty()) break;
+    link.limiter.RecordTransmission(frame.size());
+    cluster_.GetNetwork().SendFrame(MakeLinkId(machine_, port), link.session, frame);
+    has_sent = true;
+  }
+  if (has_sent && !link.limiter.IsUnlimited()) {
+    node_.HandleInterfaceCounters(port, link.limiter.GetCounters());
+  }
+  return link.limiter.GetNextTransmitTime();
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "io/rate_limiter.h"
+#include "node/node.h"
+#include "simulator/scheduler.h"
+
+namespace hulmesh {
+
+class SimulatedCluster;
+
+// Both ends of one client connection.
+struct ClientSocket {
+  ClientId id = 0;
+  MachineId machine = 0;
+  // The client's handlers. The bytes are whole messages. Neither is called after a local close.
+  std::function<void(ByteView)> on_bytes;
+  std::function<void()> on_close;
+  bool is_closed_by_client = false;
+  OrderedChannel to_node;
+  OrderedChannel to_client;
+};
+
+// One run of the daemon on one machine: the production Node and the event loop around it. Events
+// hold it by weak pointer, so that those of a killed process have no effect.
+class SimulatedProcess final : public NodeEnvironment,
+                               public std::enable_shared_from_this<SimulatedProcess> {
+ public:
+  // The references must outlive the process.
+  SimulatedProcess(SimulatedCluster& cluster, MachineId machine, Disk& disk);
+
+  [[nodiscard]] const Node& GetNode() const { return node_; }
+  [[nodiscard]] bool IsPaused() const { return is_paused_; }
+  void SetPaused(bool is_paused);
+  // Schedules a round of the event loop.
+  void WakeAt(Time time);
+
+  // Each of these runs in the process's next round after `time`.
+  void DeliverLinkUp(Time time, Port port, std::uint32_t session);
+  void DeliverLinkBytes(Time time, Port port, std::uint32_t session, Bytes bytes);
+  void DeliverLinkDown(Time time, Port port, std::uint32_t session);
+  void DeliverClientBytes(Time time, ClientId client, Bytes bytes);
+  void DeliverClientClose(Time time, ClientId client);
+
+  void SetLinkRate(Port port, double bytes_per_second);
+  void AcceptClient(const std::shared_ptr<ClientSocket>& socket);
+  void CloseAllClients();
+
+ private:
+  struct Link {
+    RateLimiter limiter;
+    std::uint32_t session = 0;  // 0 while the link is down.
+    Bytes unconsumed_bytes;
+  };
+  struct Client {
+    std::shared_ptr<ClientSocket> socket;
+    Bytes unconsumed_bytes;
+  };
+
+  void SendToClient(ClientId client, ByteView bytes) override;
+  void CloseClient(ClientId client) override;
+  void ResetLink(Port port) override;
+  void SendStoreRequest(const StoreRequest& request) override;
+  void Log(LogLevel level, std::string_view message) override;
+
+  void DeliverInput(Time time, Scheduler::Action input);
+  void RunRound();
+  // Returns the time at which the link can send more.
+  Time TransmitFrames(Port port);
+
+  SimulatedCluster& cluster_;
+  Scheduler& scheduler_;
+  const MachineId machine_;
+  std::vector<Link> links_;
+  std::map<ClientId, Client> clients_;
+  std::vector<Scheduler::Action> inputs_;
+  bool is_paused_ = false;
+  Time wake_time_ = kNever;
+  Node node_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,89 @@
+#include "simulator/simulated_requester.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+constexpr Duration kTimeoutIncrement = std::chrono::seconds(1);
+
+}  // namespace
+
+void SimulatedRequester::Fetch(StepId step, MachineId rank,
+                               std::function<void(const FetchReply&, RankOutput)> handle_reply) {
+  AddRequest(EncodeClientMessage(FetchRequest{.step = step, .rank = rank}),
+             [this, handle_reply = std::move(handle_reply),
+              output = RankOutput()](const ClientMessageView& message) mutable {
+               if (message.type == FetchRow::kType) {
+                 const auto row = Decode<FetchRow>(message.body);
+                 output.AddResult(cluster_.GetConfig(), row.token_count, row.result, false);
+                 return false;
+               }
+               handle_reply(Decode<FetchReply>(message.body), std::move(output));
+               return true;
+             });
+}
+
+void SimulatedRequester::QueryOutcome(
+    const OutcomeQuery& query, std::function<void(const std::optional<Outcome>&)> handle_reply) {
+  AddRequest(EncodeClientMessage(query),
+             [handle_reply = std::move(handle_reply)](const ClientMessageView& message) {
+               handle_reply(message.type == OutcomeExpired::kType
+                                ? std::nullopt
+                                : std::optional(Decode<OutcomeNotice>(message.body).outcome));
+               return true;
+             });
+}
+
+void SimulatedRequester::SendCommand(Bytes request,
+                                     std::function<void(const RequestReply&)> handle_reply) {
+  AddRequest(std::move(request),
+             [handle_reply = std::move(handle_reply)](const ClientMessageView& message) {
+               handle_reply(Decode<RequestReply>(message.body));
+               return true;
+             });
+}
+
+void SimulatedRequester::QueryStatus() {
+  AddRequest(EncodeClientMessage(StatusRequest{}), [](const ClientMessageView& message) {
+    const ClusterStatus status = Decode<StatusReply>(message.body).status;
+    Require<Error>(status.members.Contains(status.root), "the status has root={} and members={}",
+                   status.root, status.members.ToString());
+    return true;
+  });
+}
+
+void SimulatedRequester::AddRequest(Bytes message, AnswerHandler handle_answer) {
+  ++open_request_count_;
+  StartAttempt(requests_.emplace_back(Request{std::move(message), std::move(handle_answer)}));
+}
+
+void SimulatedRequester::StartAttempt(Request& request) {
+  if (!request.handle_answer) return;
+  Scheduler& scheduler = cluster_.GetScheduler();
+  const auto machine =
+      static_cast<MachineId>(scheduler.DrawIndex(cluster_.GetConfig().GetMachineCount()));
+  // A healthy cluster must answer through the node that has the request.
+  if (request.connection == nullptr || !cluster_.IsHealthy()) {
+    if (request.connection != nullptr) request.connection->Close();
+    scheduler.Trace("request type={} goes to machine {}", request.message[4], machine);
+    request.connection = &connections_.emplace_back(
+        cluster_, machine, /*group=*/0, /*serves_experts=*/false,
+        [this, &request](const ClientMessageView& message) { HandleMessage(request, message); });
+  }
+  request.timeout += kTimeoutIncrement;
+  scheduler.ScheduleAfter(request.timeout, [this, &request] { StartAttempt(request); });
+}
+
+void SimulatedRequester::HandleMessage(Request& request, const ClientMessageView& message) {
+  if (message.type == Welcome::kType) {
+    request.connection->SendBytes(request.message);
+  } else if (request.handle_answer(message)) {
+    request.handle_answer = nullptr;
+    request.connection->Close();
+    --open_request_count_;
+  }
+}
+
+}  // namespace hulmesh

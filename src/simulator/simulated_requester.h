@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "simulator/node_connection.h"
+#include "simulator/rank_data.h"
+
+namespace hulmesh {
+
+// Sends requests through random nodes. A request that gets no answer is repeated through another
+// node, so each handler is called exactly once if the cluster recovers.
+class SimulatedRequester {
+ public:
+  explicit SimulatedRequester(SimulatedCluster& cluster) : cluster_(cluster) {}
+
+  void Fetch(StepId step, MachineId rank,
+             std::function<void(const FetchReply&, RankOutput)> handle_reply);
+  // The argument is std::nullopt if the outcome has expired.
+  void QueryOutcome(const OutcomeQuery& query,
+                    std::function<void(const std::optional<Outcome>&)> handle_reply);
+  // For the requests that are answered with a RequestReply.
+  void SendCommand(Bytes request, std::function<void(const RequestReply&)> handle_reply);
+  void QueryStatus();
+
+  [[nodiscard]] std::size_t GetOpenRequestCount() const { return open_request_count_; }
+
+ private:
+  // Returns true for the last message of the answer.
+  using AnswerHandler = std::function<bool(const ClientMessageView&)>;
+  struct Request {
+    Bytes message;
+    AnswerHandler handle_answer;  // Empty once the request is complete.
+    NodeConnection* connection = nullptr;
+    Duration timeout{};
+  };
+
+  void AddRequest(Bytes message, AnswerHandler handle_answer);
+  void StartAttempt(Request& request);
+  void HandleMessage(Request& request, const ClientMessageView& message);
+
+  SimulatedCluster& cluster_;
+  std::deque<Request> requests_;
+  std::deque<NodeConnection> connections_;
+  std::size_t open_request_count_ = 0;
+};
+
+}  // namespace hulmesh
