@@ -48,8 +48,8 @@ install_conda_environment() {
 
 # configure_build DIRECTORY [CMAKE_ARGUMENT...]
 configure_build() {
-  cmake -S . -B "$1" -G Ninja --log-level=WARNING -DPython_EXECUTABLE="$PYTHON" \
-    -DPython3_EXECUTABLE="$PYTHON" -Wno-dev --no-warn-unused-cli "${@:2}"
+  cmake -S . -B "$1" -G Ninja --log-level=WARNING \
+    --no-warn-unused-cli "${@:2}" >/dev/null
 }
 
 # run_build DIRECTORY [TARGET...]

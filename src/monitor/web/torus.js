@@ -4,7 +4,10 @@
 const DIRECTIONS = ["+x", "-x", "+y", "-y", "+z", "-z"];
 // Per port: the far end of the link's line, in grid cells. The z links are diagonal.
 const LINK_OFFSETS = [[0.5, 0], [-0.5, 0], [0, -0.5], [0, 0.5], [0.31, -0.31], [-0.31, 0.31]];
-const HEAT_COLORS = [[232, 237, 244], [178, 203, 230], [247, 200, 96], [226, 98, 43], [122, 12, 46]];
+// Cool up to 60% of the highest load, so that the few links that limit a step stand out.
+const HEAT_COLORS = [
+  [238, 242, 247], [214, 226, 240], [184, 207, 232], [138, 176, 218], [245, 176, 66], [150, 18, 48],
+];
 const PLANE_PIXELS = 300;
 const MAX_CELL_PIXELS = 64;
 const MIN_CELL_PIXELS = 20;

@@ -18,10 +18,11 @@ function layOutTree(node, depth = 0, state = { rowCount: 0 }) {
 function createTreeEdge(parent, child) {
   const middle = (parent.x + child.x) / 2;
   const path = `M${parent.x},${parent.y} C${middle},${parent.y} ${middle - 16},${child.y} ${child.x},${child.y}`;
+  const labelY = child.y + (child.y > parent.y ? 14 : -6);
   return createSvgElement("g", {},
     createSvgElement("path", { d: path, fill: "none", stroke: "#a9b3c2", "stroke-width": 1.5 }),
     createSvgElement("text",
-      { x: child.x - TREE_NODE_RADIUS - 2, y: child.y - 5, "text-anchor": "end" }, child.direction));
+      { x: child.x - TREE_NODE_RADIUS - 2, y: labelY, "text-anchor": "end" }, child.direction));
 }
 
 function createTreeNode(node, isSource) {
