@@ -1,0 +1,190 @@
+"""A short fault run passes the history checker, and each falsification of its record fails."""
+
+import copy
+import dataclasses
+from fractions import Fraction
+
+import numpy as np
+import pytest
+from history_checker.checker import HistoryChecker
+from history_checker.exact_sum import round_to_bf16, sum_terms, widen_bf16
+from history_checker.history import (
+    FAILED,
+    FETCHED,
+    UNKNOWN,
+    Call,
+    Episode,
+    Fetch,
+    Outage,
+    ProgressWindow,
+    decode_array,
+    encode_array,
+    load_history,
+)
+from history_checker.scenario import ClientSettings, Scenario, record_attached, record_scenario
+
+SMALL_CLUSTER = {"torus": "2x2x2", "experts": 4, "top_k": 2, "hidden": 32, "call_timeout": 30}
+
+
+def list_promises(history):
+    return {violation.promise for violation in HistoryChecker(history).find_violations()}
+
+
+@pytest.fixture(scope="module")
+def recorded_history(hulmesh_path, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("record")
+    kinds = ["second_crash", "crash_corrupt", "pause", "cut_link"]
+    scenario = Scenario(**SMALL_CLUSTER, window=2, clients=2, episodes=len(kinds), kinds=kinds)
+    record_scenario(scenario, hulmesh_path, directory)
+    return load_history(directory)
+
+
+def test_promises_hold_with_builtin_experts(recorded_history):
+    checker = HistoryChecker(recorded_history)
+    assert checker.find_violations() == []
+    for name in ("faults", "rows verified", "lost ranks", "fetches fetched"):
+        assert checker.counts[name] > 0
+
+
+@pytest.mark.parametrize("expert_api", ["streaming", "two_call"])
+def test_promises_hold_with_client_experts(hulmesh_path, tmp_path, expert_api):
+    kinds = ["crash_wiped", "isolation"]
+    scenario = Scenario(**SMALL_CLUSTER, expert_api=expert_api, episodes=len(kinds), kinds=kinds)
+    record_scenario(scenario, hulmesh_path, tmp_path)
+    assert HistoryChecker(load_history(tmp_path)).find_violations() == []
+
+
+def test_attached_run_passes_on_healthy_cluster(hulmesh_path, start_cluster, tmp_path):
+    state_directory = start_cluster("--torus", "2x2x2", "--experts", 8, "--hidden", 32)
+    settings = ClientSettings(seconds=1, retain_steps=8, call_timeout=30)
+    record_attached(settings, hulmesh_path, state_directory, tmp_path)
+    assert HistoryChecker(load_history(tmp_path)).find_violations() == []
+
+
+def flip_bit(results):
+    result = next(result for result in results if not decode_array(result.refused, bool).all())
+    rows = decode_array(result.output, np.uint16) ^ np.uint16(1)
+    result.output = encode_array(rows)
+
+
+def find_fetch(history):
+    return next(
+        fetch
+        for fetch in history.get_events(Fetch)
+        if fetch.status == FETCHED and not decode_array(fetch.results[0].refused, bool).all()
+    )
+
+
+def change_result(history, calls):
+    flip_bit(calls[0].results)
+
+
+def drop_rank(history, calls):
+    calls[0].results.pop()
+
+
+def reuse_step_number(history, calls):
+    calls[1].step = calls[0].step
+
+
+def reorder_steps(history, calls):
+    for call in history.get_events(Call):
+        call.step = -call.step
+
+
+def refuse_live_expert(history, calls):
+    result = next(result for result in calls[0].results if result.output)
+    result.refused_experts = encode_array(~decode_array(result.refused_experts, bool))
+
+
+def serve_dead_experts(history, calls):
+    history.events.append(Outage([list(range(8))], calls[0].start, calls[0].end))
+
+
+def remove_explanations(history, calls):
+    for episode in history.get_events(Episode):
+        episode.affected_machines = []
+
+
+def change_fetched_result(history, calls):
+    flip_bit(find_fetch(history).results)
+
+
+def lose_stored_result(history, calls):
+    find_fetch(history).status = "ResultLost"
+
+
+def expire_result_early(history, calls):
+    find_fetch(history).status = "ResultExpired"
+
+
+def fail_step(history, calls):
+    calls[0].status = FAILED
+
+
+def leave_outcome_unknown(history, calls):
+    calls[0].status = UNKNOWN
+
+
+def exceed_deadline(history, calls):
+    calls[0].start -= 100
+
+
+def block_progress(history, calls):
+    window = history.get_events(ProgressWindow)[0]
+    history.events.append(dataclasses.replace(window, end=window.start))
+
+
+@pytest.mark.parametrize(
+    ("falsify_record", "promise"),
+    [
+        (change_result, "P1"),
+        (drop_rank, "P1"),
+        (reuse_step_number, "P2"),
+        (reorder_steps, "P2"),
+        (refuse_live_expert, "P3"),
+        (serve_dead_experts, "P3"),
+        (remove_explanations, "eviction"),
+        (change_fetched_result, "P4"),
+        (lose_stored_result, "P4"),
+        (expire_result_early, "P4"),
+        (fail_step, "availability"),
+        (leave_outcome_unknown, "outcome"),
+        (exceed_deadline, "deadline"),
+        (block_progress, "progress"),
+    ],
+)
+def test_falsified_record_violates_promise(recorded_history, falsify_record, promise):
+    history = copy.deepcopy(recorded_history)
+    falsify_record(history, history.get_events(Call))
+    assert promise in list_promises(history)
+
+
+@pytest.mark.parametrize(
+    ("terms", "expected"),
+    [
+        ([1, 2**-8], 1),
+        ([1, 2**-8, 2**-30], 1 + 2**-7),
+        ([1, 2**-8, 2**-100], 1 + 2**-7),
+        ([1 + 2**-7, 2**-8, -(2**-100)], 1 + 2**-7),
+        ([2.0**127, 2.0**127, -(2.0**127)], 2.0**127),
+        ([2.0**127, 2.0**127], np.inf),
+        ([2**-133, 2**-133], 2**-132),
+        ([-0.0, -0.0], 0.0),
+        ([np.inf, -np.inf], np.nan),
+    ],
+)
+def test_sum_rounds_once(terms, expected):
+    bits = round_to_bf16(np.array(terms, np.float64)).reshape(1, -1, 1)
+    assert sum_terms(bits).item() == np.float32(expected).view(np.uint32) >> 16
+
+
+def test_sum_is_nearest_to_rational_sum():
+    generator = np.random.default_rng(1)
+    values = np.ldexp(generator.standard_normal((300, 8, 1)), generator.integers(-60, 60, (300, 8, 1)))
+    terms = round_to_bf16(values)
+    for row, total in zip(widen_bf16(terms)[..., 0], sum_terms(terms)[:, 0], strict=True):
+        exact = sum(map(Fraction, row.tolist()))
+        candidates = widen_bf16(np.array([total, total - 1, total + 1])).tolist()
+        errors = [abs(Fraction(candidate) - exact) for candidate in candidates]
+        assert errors[0] == min(errors)

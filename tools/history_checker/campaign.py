@@ -1,0 +1,54 @@
+"""A fixed set of runs that covers all modes, each in a process of its own."""
+
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+MACHINE_FAULTS = "crash crash_wiped crash_old crash_corrupt second_crash pause isolation storm"
+LARGE_FLAGS = (
+    "--experts 256 --top-k 8 --hidden 32 --tokens 16 --clients 4 --link-rate 2Mbit "
+    "--call-timeout 30 --retain-steps 32"
+)
+LARGE_KINDS = f"--kinds {MACHINE_FAULTS} receive_only slow_link cut_link etcd_member"
+
+# The runs of a stage are concurrent. Stages follow each other.
+STAGES: dict[str, dict[str, str]] = {
+    "small": {
+        "one_client": "",
+        "window_2": "--torus 3x3x3 --window 2 --clients 3 --dispatch-dtype fp8",
+        "replicas": "--torus 4x4x4 --experts 32 --top-k 8 --hidden 32 --replicas 2 --window 2",
+        "groups": "--torus 3x3x3 --clients 2 --separate-groups --retain-steps 8",
+        "streaming": "--torus 3x3x2 --expert-api streaming --clients 2 --window 2 --replicas 2",
+        "two_call": "--torus 3x3x2 --expert-api two_call --clients 2",
+    },
+    "512": {"512": f"--torus 8x8x8 {LARGE_FLAGS} {LARGE_KINDS}"},
+    "512_streaming": {
+        "512_streaming": f"--torus 8x8x8 --expert-api streaming --window 2 --replicas 2 "
+        f"{LARGE_FLAGS} {LARGE_KINDS}"
+    },
+    "1000": {"1000": f"--torus 10x10x10 --window 2 {LARGE_FLAGS} {LARGE_KINDS}"},
+}
+STAGE_SECONDS = {"small": 100, "512": 70, "512_streaming": 30, "1000": 30}
+
+
+def run_campaign(stages: list[str], seed: int, program: Path, record_directory: Path) -> bool:
+    """Prints the report of each run, and returns whether all of them passed."""
+
+    def run_scenario(name: str, flags: str) -> bool:
+        command = [sys.executable, "-m", __package__, "run", *flags.split()]
+        command += ["--program", str(program), "--record-dir", str(record_directory / name)]
+        process = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+        print(f"== {name}: run {flags}\n{process.stdout}", flush=True)
+        return process.returncode == 0
+
+    results: list[bool] = []
+    for stage in stages:
+        flags = [
+            f"--seed {100 * seed + len(results) + index} --seconds {STAGE_SECONDS[stage]} {text}"
+            for index, text in enumerate(STAGES[stage].values())
+        ]
+        with ThreadPoolExecutor(len(flags)) as executor:
+            results += executor.map(run_scenario, STAGES[stage], flags)
+    print(f"{sum(results)} of {len(results)} runs passed")
+    return all(results)

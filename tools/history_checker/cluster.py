@@ -1,0 +1,92 @@
+"""Controls a cluster through the `hulmesh` command line."""
+
+import json
+import math
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from .history import Command, HistoryWriter
+
+COMMAND_TIMEOUT_SECONDS = 120
+PARALLEL_COMMAND_COUNT = 6
+DIRECTIONS = ("+x", "-x", "+y", "-y", "+z", "-z")
+
+Link = tuple[int, str]  # Machine and direction.
+
+
+class RunAborted(Exception):
+    """The run cannot continue. The record holds the reason."""
+
+
+class Torus:
+    def __init__(self, shape: list[int]) -> None:
+        self.shape = shape
+        self.machines = list(range(math.prod(shape)))
+
+    def get_coordinate(self, machine: int, axis: int) -> int:
+        return machine // math.prod(self.shape[:axis]) % self.shape[axis]
+
+    def get_neighbor(self, link: Link) -> int:
+        machine, (sign, axis_name) = link[0], tuple(link[1])
+        axis = "xyz".index(axis_name)
+        coordinate = self.get_coordinate(machine, axis)
+        distance = (coordinate + (1 if sign == "+" else -1)) % self.shape[axis] - coordinate
+        return machine + distance * math.prod(self.shape[:axis])
+
+    def list_boundary_links(self, machines: list[int]) -> list[Link]:
+        """Returns the links that lead from `machines` to the other machines."""
+        links = [(machine, direction) for machine in machines for direction in DIRECTIONS]
+        return [link for link in links if self.get_neighbor(link) not in machines]
+
+    def list_neighbors(self, machine: int) -> list[int]:
+        return sorted({self.get_neighbor(link) for link in self.list_boundary_links([machine])})
+
+
+class Cluster:
+    def __init__(self, program: Path, state_directory: Path, writer: HistoryWriter) -> None:
+        self.state_directory = state_directory
+        self._program = program
+        self.writer = writer
+
+    def _run_program(self, command: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+        words = [self._program, command, "--state-dir", self.state_directory, *arguments]
+        return subprocess.run(
+            list(map(str, words)), capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
+        )
+
+    def run_command(self, command: str, *arguments: object) -> None:
+        """Runs and records a command. Raises RunAborted if it fails."""
+        start = time.monotonic()
+        process = self._run_program(command, *arguments)
+        error = f"exit code {process.returncode}: {process.stderr}" if process.returncode else ""
+        text = " ".join(map(str, [command, *arguments]))
+        self.writer.append_event(Command(text, start, time.monotonic(), error))
+        if error:
+            raise RunAborted(f"{text}: {error}")
+
+    def inject_machine_fault(self, kind: str, machine: int, *flags: object) -> None:
+        self.run_command("fault", kind, "--machine", machine, *flags)
+
+    def inject_link_faults(self, kind: str, links: list[Link], *flags: object) -> None:
+        def inject_link_fault(link: Link) -> None:
+            self.inject_machine_fault(kind, link[0], f"--direction={link[1]}", *flags)
+
+        with ThreadPoolExecutor(PARALLEL_COMMAND_COUNT) as executor:
+            list(executor.map(inject_link_fault, links))
+
+    def inject_etcd_fault(self, kind: str, member: int) -> None:
+        self.run_command("fault", kind, "--etcd-member", member)
+
+    def get_status(self) -> dict[str, Any]:
+        document: dict[str, Any] = json.loads(self._run_program("status", "--json").stdout)
+        document.pop("recent_steps", None)
+        return document
+
+    def get_data_directory(self, machine: int) -> Path:
+        return self.state_directory / "machines" / str(machine) / "data"
+
+    def list_local_machines(self) -> list[int]:
+        return sorted(int(path.name) for path in (self.state_directory / "machines").iterdir())

@@ -1,0 +1,323 @@
+"""The fault episodes. Each injects faults into a healthy cluster and removes them again."""
+
+import os
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from .cluster import Link
+from .history import DrainSample, Episode
+from .recorder import Recorder, wait_until
+from .workload import list_expert_hosts, select_hot_experts
+
+ETCD_MEMBER_COUNT = 3
+FLIPPED_BYTE_COUNT = 16
+STORM_MACHINE_COUNT = 3
+
+
+def select_victim(recorder: Recorder, episode: Episode) -> int:
+    """Returns the root, a hot host or any machine; every machine is a relay and holds backups."""
+    hosts = list_expert_hosts(recorder.header, 0)[select_hot_experts(recorder.header)[0]]
+    candidates = {
+        "root": recorder.record_status()["root"],
+        "hot_host": min(hosts),
+        "random": recorder.select_machine(),
+    }
+    role = recorder.random.choice(["root", "hot_host", "random", "random"])
+    episode.kind += f" {role}"
+    episode.affected_machines.append(candidates[role])
+    return int(candidates[role])
+
+
+def select_link(recorder: Recorder, episode: Episode) -> Link:
+    machine = select_victim(recorder, episode)
+    episode.affected_machines.clear()  # The loss of one link evicts nobody.
+    return recorder.random.choice(recorder.torus.list_boundary_links([machine]))
+
+
+def fetch_recent_results(recorder: Recorder, first_step: int, victim: int, node: int) -> None:
+    """Fetches what `victim` stored, as a source or as a backup, starting at `first_step`."""
+    steps = range(first_step, min(first_step + 3, recorder.get_latest_step() + 1))
+    recorder.fetch_results(steps, [victim, *recorder.torus.list_neighbors(victim)], node)
+
+
+def corrupt_files(recorder: Recorder, directory: Path) -> None:
+    for path in sorted(path for path in directory.rglob("*") if path.is_file()):
+        content = bytearray(path.read_bytes())
+        if content and recorder.random.random() < 0.2:
+            del content[recorder.random.randrange(len(content)) :]
+        for _ in range(min(FLIPPED_BYTE_COUNT, len(content))):
+            content[recorder.random.randrange(len(content))] ^= 1 << recorder.random.randrange(8)
+        path.write_bytes(content)
+
+
+def run_crash(recorder: Recorder, episode: Episode, disk: str) -> None:
+    """Kills a machine and restarts it with a `disk` that is current, wiped, old or corrupt."""
+    cluster, victim = recorder.cluster, select_victim(recorder, episode)
+    data_directory = cluster.get_data_directory(victim)
+    snapshot_directory = cluster.state_directory.parent / "snapshot"
+    if disk == "old":
+        cluster.inject_machine_fault("pause", victim)
+        shutil.copytree(data_directory, snapshot_directory)
+        cluster.inject_machine_fault("resume", victim)
+        recorder.wait_for_recovery()
+    if recorder.random.random() < 0.4:
+        recorder.wait_for_acknowledgement()
+    else:
+        recorder.wait_for_random_phase()
+    step = recorder.get_latest_step()
+    cluster.inject_machine_fault("kill", victim)
+    with recorder.record_outage([victim]):
+        if recorder.random.random() < 0.8:  # Otherwise the restart races with the eviction.
+            fetch_recent_results(recorder, step, victim, recorder.select_machine([victim]))
+            recorder.wait_for_steps(2)
+            fetch_recent_results(recorder, step, victim, recorder.select_machine([victim]))
+    if disk == "old":
+        shutil.rmtree(data_directory)
+        snapshot_directory.rename(data_directory)
+    elif disk == "corrupt":
+        corrupt_files(recorder, data_directory)
+    cluster.inject_machine_fault("restart", victim, *(["--wipe"] if disk == "wiped" else []))
+    fetch_recent_results(recorder, step, victim, victim)
+
+
+def run_second_crash(recorder: Recorder, episode: Episode) -> None:
+    """Kills a machine and, after the repair, a neighbor; both lose their disks."""
+    cluster, first = recorder.cluster, select_victim(recorder, episode)
+    second = recorder.random.choice(recorder.torus.list_neighbors(first))
+    episode.affected_machines.append(second)
+    episode.fault_count = 2
+    step = recorder.wait_for_acknowledgement()
+    cluster.inject_machine_fault("kill", first)
+    with recorder.record_outage([first]):
+        recorder.wait_for_steps(4)  # The promised bound for the repair.
+        cluster.inject_machine_fault("kill", second)
+        with recorder.record_outage([second]):
+            recorder.wait_for_steps()
+            for victim in (first, second):
+                node = recorder.select_machine([first, second])
+                fetch_recent_results(recorder, step, victim, node)
+    for victim in (first, second):
+        cluster.inject_machine_fault("restart", victim, "--wipe")
+
+
+def hold_outage(recorder: Recorder, victim: int, step: int) -> None:
+    with recorder.record_outage([victim]):
+        if recorder.random.random() < 0.5:  # Ends around the time of the detection.
+            time.sleep(recorder.random.uniform(0, 1.5))
+        else:
+            recorder.wait_for_steps(2)
+            fetch_recent_results(recorder, step, victim, recorder.select_machine([victim]))
+
+
+def run_pause(recorder: Recorder, episode: Episode) -> None:
+    victim = select_victim(recorder, episode)
+    recorder.wait_for_random_phase()
+    step = recorder.get_latest_step()
+    recorder.cluster.inject_machine_fault("pause", victim)
+    hold_outage(recorder, victim, step)
+    recorder.cluster.inject_machine_fault("resume", victim)
+    fetch_recent_results(recorder, step, victim, victim)
+
+
+def run_isolation(recorder: Recorder, episode: Episode, flags: list[str]) -> None:
+    """Cuts all links of a machine; with --one-way, it still receives."""
+    victim = select_victim(recorder, episode)
+    links = recorder.torus.list_boundary_links([victim])
+    recorder.wait_for_random_phase()
+    step = recorder.get_latest_step()
+    recorder.cluster.inject_link_faults("cut_link", links, *flags)
+    hold_outage(recorder, victim, step)
+    recorder.cluster.inject_link_faults("restore_link", links)
+
+
+def run_link_fault(recorder: Recorder, episode: Episode, kind: str) -> None:
+    link = select_link(recorder, episode)
+    flags = recorder.random.choice([[], ["--one-way"]])
+    if kind == "slow_link":
+        flags += ["--fraction", recorder.random.choice(["0.5", "0.1", "0.01"])]
+    recorder.wait_for_random_phase()
+    recorder.cluster.inject_link_faults(kind, [link], *flags)
+    recorder.wait_for_steps(2)
+    recorder.cluster.inject_link_faults("restore_link", [link])
+
+
+def run_drain(recorder: Recorder, episode: Episode) -> None:
+    """Slows a link to 10% and samples its load two steps later."""
+    link = select_link(recorder, episode)
+    recorder.wait_for_status("healthy links", lambda status: not status["degraded_links"])
+    recorder.cluster.inject_link_faults("slow_link", [link], "--fraction", "0.1")
+    recorder.wait_for_steps(2)
+    document = recorder.cluster.get_status()
+    recorder.writer.append_event(DrainSample(*link, time.monotonic(), document))
+    recorder.cluster.inject_link_faults("restore_link", [link])
+    recorder.wait_for_status("healthy links", lambda status: not status["degraded_links"])
+
+
+def run_flapping_link(recorder: Recorder, episode: Episode) -> None:
+    link = select_link(recorder, episode)
+    for _ in range(4):
+        recorder.cluster.inject_link_faults("cut_link", [link])
+        time.sleep(recorder.random.uniform(0, 1.0))
+        recorder.cluster.inject_link_faults("restore_link", [link])
+        time.sleep(recorder.random.uniform(0, 0.2))
+
+
+def run_split(recorder: Recorder, episode: Episode) -> None:
+    """Cuts off a slab of up to half of the torus. The larger side, or one half, continues."""
+    torus = recorder.torus
+    axis = recorder.random.choice([axis for axis, size in enumerate(torus.shape) if size > 1])
+    size = torus.shape[axis]
+    offset, width = recorder.random.randrange(size), recorder.random.choice([1, size // 2])
+    slab = [
+        machine
+        for machine in torus.machines
+        if (torus.get_coordinate(machine, axis) + offset) % size < width
+    ]
+    sides = [slab, sorted(set(torus.machines) - set(slab))] if 2 * width == size else [slab]
+    episode.affected_machines = [machine for side in sides for machine in side]
+    links = torus.list_boundary_links(slab)
+    recorder.wait_for_random_phase()
+    recorder.cluster.inject_link_faults("cut_link", links)
+    with recorder.record_outage(*sides):
+        recorder.wait_for_steps(2)
+    recorder.cluster.inject_link_faults("restore_link", links)
+
+
+def run_storm(recorder: Recorder, episode: Episode) -> None:
+    """Overlaps faults, so that they hit elections, repairs and joins. At most one disk is wiped."""
+    cluster, generator = recorder.cluster, recorder.random
+    victims = episode.affected_machines
+    select_victim(recorder, episode)
+    while len(victims) < STORM_MACHINE_COUNT:
+        victims.append(recorder.select_machine(victims))
+    removals = {"kill": "restart", "pause": "resume"}
+    active_faults: dict[int, str] = {}
+    wipe_flags = ["--wipe"]
+    episode.fault_count = 0
+    while episode.fault_count < 5 or active_faults:
+        victim = generator.choice(victims if episode.fault_count < 5 else sorted(active_faults))
+        if victim not in active_faults:
+            active_faults[victim] = generator.choice(sorted(removals))
+            cluster.inject_machine_fault(active_faults[victim], victim)
+            episode.fault_count += 1
+        elif (removal := removals[active_faults.pop(victim)]) == "restart" and wipe_flags:
+            cluster.inject_machine_fault(removal, victim, wipe_flags.pop())
+        else:
+            cluster.inject_machine_fault(removal, victim)
+        time.sleep(generator.uniform(0, generator.choice([0.02, 0.5])))
+
+
+def run_etcd_loss(recorder: Recorder, episode: Episode, member_count: int) -> None:
+    fault, removal = recorder.random.choice([("kill", "restart"), ("pause", "resume")])
+    members = recorder.random.sample(range(ETCD_MEMBER_COUNT), member_count)
+    is_majority = 2 * member_count > ETCD_MEMBER_COUNT
+    episode.permits_failed_steps = episode.permits_unknown_outcomes = is_majority
+    recorder.wait_for_random_phase()
+    for member in members:
+        recorder.cluster.inject_etcd_fault(fault, member)
+    if is_majority:
+        with recorder.record_outage(recorder.torus.machines):
+            time.sleep(recorder.header.call_timeout + 1)
+    else:
+        recorder.wait_for_steps(3)
+    for member in members:
+        recorder.cluster.inject_etcd_fault(removal, member)
+
+
+def permit_group_failure(recorder: Recorder, episode: Episode) -> None:
+    """A faulty client may fail the steps of its own group, and its experts may be refused."""
+    is_dependent = recorder.pool.shares_group or recorder.header.expert_api != "builtin"
+    episode.permits_failed_steps = episode.permits_unknown_outcomes = is_dependent
+    if recorder.header.expert_api != "builtin":
+        episode.affected_machines = recorder.torus.machines
+
+
+def run_client_death(recorder: Recorder, episode: Episode) -> None:
+    pool = recorder.pool
+    permit_group_failure(recorder, episode)
+    recorder.wait_for_random_phase()
+    victim = recorder.random.choice(pool.clients)
+    episode.affected_machines = sorted({*episode.affected_machines, *victim.spec.ranks})
+    pool.kill_client(victim)
+    if not pool.shares_group:
+        recorder.wait_for_steps(2)
+    pool.stop_clients(margin=0)
+    pool.start_clients()
+
+
+def run_client_absence(recorder: Recorder, episode: Episode) -> None:
+    """Starts a group in which one client never submits."""
+    pool = recorder.pool
+    permit_group_failure(recorder, episode)
+    pool.stop_clients()
+    pool.start_clients(absent_count=1)
+    wait_until(lambda: all(client.progress.started_count > 0 for client in pool.clients))
+    pool.stop_clients(margin=0)
+    pool.start_clients()
+
+
+def run_client_stall(recorder: Recorder, episode: Episode) -> None:
+    permit_group_failure(recorder, episode)
+    recorder.wait_for_random_phase()
+    victim = recorder.random.choice(recorder.pool.clients)
+    episode.stalled_clients.append(victim.spec.name)
+    episode.permits_failed_steps = episode.permits_unknown_outcomes = True
+    assert victim.process.pid is not None
+    os.kill(victim.process.pid, signal.SIGSTOP)
+    time.sleep(recorder.random.choice([0.5, recorder.header.call_timeout + 1]))
+    os.kill(victim.process.pid, signal.SIGCONT)
+
+
+def run_cluster_restart(recorder: Recorder, episode: Episode) -> None:
+    """Runs `down` and `up` under load; the clients stay."""
+    episode.permits_failed_steps = episode.permits_unknown_outcomes = True
+    episode.affected_machines = recorder.torus.machines
+    recorder.wait_for_random_phase()
+    recorder.cluster.run_command("down")
+    recorder.cluster.run_command("up")
+
+
+EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
+    "crash": partial(run_crash, disk="current"),
+    "crash_wiped": partial(run_crash, disk="wiped"),
+    "crash_old": partial(run_crash, disk="old"),
+    "crash_corrupt": partial(run_crash, disk="corrupt"),
+    "second_crash": run_second_crash,
+    "pause": run_pause,
+    "isolation": partial(run_isolation, flags=[]),
+    "receive_only": partial(run_isolation, flags=["--one-way"]),
+    "slow_link": partial(run_link_fault, kind="slow_link"),
+    "cut_link": partial(run_link_fault, kind="cut_link"),
+    "drain": run_drain,
+    "flapping_link": run_flapping_link,
+    "split": run_split,
+    "storm": run_storm,
+    "etcd_member": partial(run_etcd_loss, member_count=1),
+    "etcd_majority": partial(run_etcd_loss, member_count=2),
+    "client_death": run_client_death,
+    "client_absence": run_client_absence,
+    "client_stall": run_client_stall,
+    "cluster_restart": run_cluster_restart,
+}
+
+
+def run_episode(recorder: Recorder, kind: str) -> None:
+    """Runs an episode, awaits the recovery, and fetches the steps from before and during it."""
+    step_before = recorder.get_latest_step()
+    episode = Episode(kind, time.monotonic(), fault_count=1)
+    try:
+        EPISODES[kind](recorder, episode)
+        recorder.wait_for_recovery()
+    finally:
+        episode.end = time.monotonic()
+        recorder.writer.append_event(episode)
+    resolved_steps = {client.progress.resolved_step for client in recorder.pool.clients}
+    steps = {step_before, recorder.random.randint(step_before, recorder.get_latest_step())}
+    steps.update(step for step in resolved_steps if step > step_before)
+    ranks = episode.affected_machines[:STORM_MACHINE_COUNT]
+    node = ranks[0] if ranks else recorder.select_machine()
+    recorder.fetch_results(sorted(steps), ranks, node)

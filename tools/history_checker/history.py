@@ -1,0 +1,205 @@
+"""The record of a run: one file of JSON lines per process, with CLOCK_MONOTONIC times."""
+
+import base64
+import dataclasses
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numpy as np
+
+ACKNOWLEDGED = "acknowledged"
+FAILED = "StepFailed"
+UNKNOWN = "OutcomeUnknown"
+FETCHED = "fetched"
+
+
+@dataclass
+class Header:
+    """What is needed to regenerate the inputs and to interpret the other events."""
+
+    seed: int
+    machine_count: int
+    expert_count: int
+    top_k: int
+    hidden_size: int
+    layer_count: int
+    is_fp8: bool
+    expert_api: str  # "builtin", "streaming" or "two_call".
+    token_count: int  # The largest batch of a rank.
+    window: int
+    retained_step_count: int
+    call_timeout: float
+    placement: list[list[int]]
+    has_external_faults: bool = False  # Status events then stand in for Episode events.
+
+
+@dataclass
+class RankResult:
+    """The arrays that a client received for one rank, as base64."""
+
+    rank: int
+    output: str
+    refused: str
+    refused_experts: str
+
+
+@dataclass
+class Call:
+    """One step as one client saw it. Its inputs are a function of seed, group and sequence."""
+
+    client: str
+    group: int
+    sequence: int
+    ranks: list[int]
+    start: float
+    end: float = 0
+    status: str = ACKNOWLEDGED  # Or the name of an exception.
+    message: str = ""
+    step: int | None = None
+    lost_ranks: list[int] = field(default_factory=list)
+    results: list[RankResult] = field(default_factory=list)
+
+
+@dataclass
+class Resolution:
+    """The answer of `get_outcome` for a call that raised OutcomeUnknown."""
+
+    client: str
+    group: int
+    sequence: int
+    end: float
+    status: str
+    message: str = ""
+    step: int | None = None
+    ranks: list[int] = field(default_factory=list)
+
+
+@dataclass
+class Fetch:
+    step: int
+    rank: int
+    node: int  # The machine through which the results were requested.
+    start: float
+    end: float = 0
+    status: str = FETCHED  # Or the name of an exception.
+    message: str = ""
+    results: list[RankResult] = field(default_factory=list)
+
+
+@dataclass
+class Command:
+    """A command that changed the cluster or a client. `error` is empty on success."""
+
+    text: str
+    start: float
+    end: float
+    error: str = ""
+
+
+@dataclass
+class Status:
+    """The output of `hulmesh status --json`."""
+
+    time: float
+    document: dict[str, Any]
+
+
+@dataclass
+class Outage:
+    """An interval in which all machines of at least one of `sides` cannot take part in a step."""
+
+    sides: list[list[int]]
+    start: float
+    end: float
+
+
+@dataclass
+class ProgressWindow:
+    """An interval within which each of `clients` must start a step and have it acknowledged."""
+
+    clients: list[str]
+    requires_all_machines: bool  # The step must have no lost rank and no refusal.
+    start: float
+    end: float
+
+
+@dataclass
+class DrainSample:
+    """The status two steps after a link was slowed to 10%."""
+
+    machine: int
+    direction: str
+    time: float
+    document: dict[str, Any]
+
+
+@dataclass
+class Episode:
+    """Faults, their removal and the recovery, with the effects that the promises permit."""
+
+    kind: str
+    start: float
+    end: float = 0
+    fault_count: int = 0
+    affected_machines: list[int] = field(default_factory=list)  # May be evicted.
+    permits_failed_steps: bool = False
+    permits_unknown_outcomes: bool = False
+    stalled_clients: list[str] = field(default_factory=list)
+
+
+Event = (
+    Header | Call | Resolution | Fetch | Command | Status | Outage | ProgressWindow | DrainSample
+) | Episode
+EventType = TypeVar("EventType", bound=Event)
+EVENT_TYPES = {event_type.__name__: event_type for event_type in Event.__args__}  # type: ignore[attr-defined]
+
+
+def encode_array(array: np.ndarray) -> str:
+    return base64.b64encode(array.tobytes()).decode()
+
+
+def decode_array(text: str, dtype: type) -> np.ndarray:
+    return np.frombuffer(base64.b64decode(text), dtype)
+
+
+def encode_result(rank: int, result: Any) -> RankResult:
+    arrays = (result.output, result.refused, result.refused_experts)
+    return RankResult(rank, *map(encode_array, arrays))
+
+
+class HistoryWriter:
+    """Appends the events of one process to its file."""
+
+    def __init__(self, record_directory: Path, name: str) -> None:
+        self._path = record_directory / f"{name}.jsonl"
+
+    def append_event(self, event: Event) -> None:
+        line = json.dumps([type(event).__name__, dataclasses.asdict(event)])
+        with self._path.open("a") as file:
+            file.write(line + "\n")
+
+
+class History:
+    def __init__(self, events: list[Event]) -> None:
+        self.events = events
+        headers = self.get_events(Header)
+        if len(headers) != 1:
+            raise ValueError(f"the record has header_count={len(headers)}, expected 1")
+        self.header = headers[0]
+
+    def get_events(self, event_type: type[EventType]) -> list[EventType]:
+        return [event for event in self.events if isinstance(event, event_type)]
+
+
+def load_history(record_directory: Path) -> History:
+    events = []
+    for path in sorted(record_directory.glob("*.jsonl")):
+        # The text after the last newline is empty, or the partial event of a killed client.
+        for line in path.read_text().split("\n")[:-1]:
+            type_name, fields = json.loads(line)
+            if "results" in fields:
+                fields["results"] = [RankResult(**result) for result in fields["results"]]
+            events.append(EVENT_TYPES[type_name](**fields))
+    return History(events)

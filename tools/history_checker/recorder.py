@@ -1,0 +1,131 @@
+"""The operations from which fault episodes are composed. It records and never judges."""
+
+import contextlib
+import random
+import time
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import hulmesh
+
+from .client_pool import ClientPool
+from .cluster import Cluster, RunAborted, Torus
+from .history import Command, Fetch, Outage, ProgressWindow, Status, encode_result
+
+# Bounds every wait for progress. It detects a hang and is not a speed target.
+PROGRESS_TIMEOUT_SECONDS = 40
+CLIENT_POLL_SECONDS = 0.001
+STATUS_POLL_SECONDS = 0.1
+FETCHED_RANK_COUNT = 8  # Random ranks per step, in addition to those next to a fault.
+
+
+def wait_until(condition: Callable[[], bool], poll_seconds: float = CLIENT_POLL_SECONDS) -> bool:
+    deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(poll_seconds)
+    return True
+
+
+class Recorder:
+    def __init__(self, cluster: Cluster, pool: ClientPool) -> None:
+        self.cluster = cluster
+        self.pool = pool
+        self.header = pool.header
+        self.writer = pool.writer
+        self.random = random.Random(self.header.seed)
+        self.torus = Torus(cluster.get_status()["shape"])
+        self.step_seconds = 0.1  # The latest measurement.
+
+    def record_status(self) -> dict[str, Any]:
+        document = self.cluster.get_status()
+        self.writer.append_event(Status(time.monotonic(), document))
+        return document
+
+    def wait_for_status(self, name: str, condition: Callable[[dict[str, Any]], bool]) -> None:
+        def is_satisfied() -> bool:
+            document = self.cluster.get_status()
+            return document["state"] == "serving" and condition(document)
+
+        start = time.monotonic()
+        error = "" if wait_until(is_satisfied, STATUS_POLL_SECONDS) else "timed out"
+        self.writer.append_event(Command(f"wait for {name}", start, time.monotonic(), error))
+        self.record_status()
+        if error:
+            raise RunAborted
+
+    def wait_for_repair(self) -> None:
+        self.wait_for_status("repair", lambda status: status["under_replicated_result_count"] == 0)
+
+    def wait_for_steps(self, step_count: int = 1, requires_all_machines: bool = False) -> None:
+        """Waits until each client has an acknowledgement of its `step_count`-th next call."""
+        start = time.monotonic()
+        clients = self.pool.clients
+        counter = "complete_count" if requires_all_machines else "acknowledged_count"
+        targets = [client.progress.started_count + step_count for client in clients]
+        has_progress = wait_until(
+            lambda: all(
+                getattr(client.progress, counter) >= target
+                for client, target in zip(clients, targets, strict=True)
+            )
+        )
+        names = [client.spec.name for client in clients]
+        window = ProgressWindow(names, requires_all_machines, start, time.monotonic())
+        self.writer.append_event(window)
+        if not has_progress:
+            self.record_status()
+            raise RunAborted
+
+    def wait_for_recovery(self) -> None:
+        self.wait_for_status("all members", lambda status: not status["dead_machines"])
+        self.wait_for_steps(requires_all_machines=True)
+        self.wait_for_repair()
+
+    def wait_for_acknowledgement(self) -> int:
+        """Returns the number of the next acknowledged step, as soon as a client has it."""
+        previous_step = self.get_latest_step()
+        wait_until(lambda: self.get_latest_step() > previous_step, poll_seconds=0)
+        return self.get_latest_step()
+
+    def wait_for_random_phase(self) -> None:
+        """Returns at a random time of a step: in dispatch, combine or commit."""
+        self.wait_for_acknowledgement()
+        start = time.monotonic()
+        self.wait_for_acknowledgement()
+        self.step_seconds = time.monotonic() - start
+        time.sleep(self.random.random() * self.step_seconds)
+
+    def get_latest_step(self) -> int:
+        return max(int(client.progress.acknowledged_step) for client in self.pool.clients)
+
+    @contextlib.contextmanager
+    def record_outage(self, *sides: list[int]) -> Iterator[None]:
+        """Declares that all machines of one of `sides` are unavailable within the block."""
+        start = time.monotonic()
+        try:
+            yield
+        finally:
+            self.writer.append_event(Outage(list(sides), start, time.monotonic()))
+
+    def fetch_results(self, steps: Iterable[int], ranks: Iterable[int], node: int) -> None:
+        """Fetches `ranks` and some random ones of each step, through `node` only."""
+        sample = self.random.sample(self.pool.ranks, min(FETCHED_RANK_COUNT, len(self.pool.ranks)))
+        ranks = list(dict.fromkeys([*ranks, *sample]))
+        # The ranks of a client determine the nodes that it asks first.
+        with hulmesh.connect(self.cluster.state_directory, ranks=[node]) as client:
+            for step in steps:
+                for rank in ranks:
+                    fetch = Fetch(step, rank, node, time.monotonic())
+                    try:
+                        result = client.fetch(step, rank=rank, timeout=self.header.call_timeout)
+                        fetch.results = [encode_result(rank, result)]
+                    except hulmesh.Error as error:
+                        fetch.status, fetch.message = type(error).__name__, str(error)
+                    fetch.end = time.monotonic()
+                    self.writer.append_event(fetch)
+                    if fetch.status == "Unavailable":
+                        return
+
+    def select_machine(self, excluded: Iterable[int] = ()) -> int:
+        return self.random.choice(sorted(set(self.torus.machines) - set(excluded)))

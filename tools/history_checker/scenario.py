@@ -1,0 +1,140 @@
+"""The settings of one run, and the two ways to record it."""
+
+import contextlib
+import shutil
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import hulmesh
+
+from .client_pool import ClientPool
+from .cluster import Cluster, RunAborted
+from .episodes import EPISODES, run_episode
+from .history import Header, HistoryWriter
+from .recorder import Recorder
+
+ATTACHED_SAMPLE_SECONDS = 0.25
+
+
+@dataclass
+class ClientSettings:
+    seed: int = 1
+    tokens: int = 32
+    clients: int = 1
+    separate_groups: bool = False
+    expert_api: str = "builtin"
+    call_timeout: float = 8
+    retain_steps: int = 64
+    seconds: float = 60
+
+
+@dataclass
+class Scenario(ClientSettings):
+    torus: str = "4x3x2"
+    experts: int = 12
+    top_k: int = 4
+    hidden: int = 128
+    layers: int = 3
+    dispatch_dtype: str = "bf16"
+    link_rate: str = "5Mbit"
+    replicas: int = 1
+    window: int = 1
+    episodes: int = 1000
+    kinds: list[str] = field(default_factory=lambda: list(EPISODES))
+
+    def list_up_flags(self) -> list[str]:
+        names = "torus experts top_k hidden layers dispatch_dtype link_rate replicas window"
+        flags = [
+            f"--{name.replace('_', '-')}={getattr(self, name)}"
+            for name in [*names.split(), "retain_steps"]
+        ]
+        expert_mode = "builtin" if self.expert_api == "builtin" else "client"
+        return [*flags, f"--expert-mode={expert_mode}", "--allow-faults"]
+
+
+def create_recorder(
+    options: ClientSettings, cluster: Cluster, record_directory: Path, has_external_faults: bool
+) -> Recorder:
+    with hulmesh.connect(cluster.state_directory) as client:
+        settings, placement = client.settings, client.get_placement()
+    header = Header(
+        seed=options.seed,
+        machine_count=settings.machine_count,
+        expert_count=settings.expert_count,
+        top_k=settings.top_k,
+        hidden_size=settings.hidden_size,
+        layer_count=settings.layer_count,
+        is_fp8=settings.is_fp8,
+        expert_api=options.expert_api,
+        token_count=options.tokens,
+        window=1 if options.expert_api == "two_call" else settings.window,
+        retained_step_count=options.retain_steps,
+        call_timeout=options.call_timeout,
+        placement=placement,
+        has_external_faults=has_external_faults,
+    )
+    cluster.writer.append_event(header)
+    pool = ClientPool(
+        header,
+        cluster.state_directory,
+        record_directory,
+        cluster.writer,
+        cluster.list_local_machines(),
+        options.clients,
+        shares_group=not options.separate_groups,
+    )
+    return Recorder(cluster, pool)
+
+
+def run_schedule(scenario: Scenario, recorder: Recorder) -> None:
+    """Runs the episode kinds in shuffled rounds, so that each occurs equally often."""
+    deadline = time.monotonic() + scenario.seconds
+    recorder.pool.start_clients()
+    recorder.wait_for_recovery()
+    kinds: list[str] = []
+    for _ in range(scenario.episodes):
+        if time.monotonic() > deadline:
+            break
+        kinds = kinds or recorder.random.sample(scenario.kinds, len(scenario.kinds))
+        run_episode(recorder, kinds.pop())
+    recorder.pool.stop_clients()
+
+
+def record_scenario(scenario: Scenario, program: Path, record_directory: Path) -> None:
+    """Starts a cluster, records it under faults, saves its log and removes it."""
+    with contextlib.ExitStack() as cleanup:
+        parent = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="hulmesh-")))
+        cluster = Cluster(program, parent / "state", HistoryWriter(record_directory, "recorder"))
+        cluster.run_command("up", *scenario.list_up_flags())
+        cleanup.enter_context(contextlib.suppress(RunAborted))
+        cleanup.callback(cluster.run_command, "down")
+        cleanup.callback(shutil.copy, cluster.state_directory / "cluster.log", record_directory)
+        recorder = create_recorder(scenario, cluster, record_directory, has_external_faults=False)
+        cleanup.callback(recorder.pool.kill_clients)
+        run_schedule(scenario, recorder)
+
+
+def record_attached(
+    options: ClientSettings, program: Path, state_directory: Path, record_directory: Path
+) -> None:
+    """Drives the local ranks of a running cluster. Faults come from elsewhere, if at all."""
+    cluster = Cluster(program, state_directory, HistoryWriter(record_directory, "recorder"))
+    recorder = create_recorder(options, cluster, record_directory, has_external_faults=True)
+    with contextlib.ExitStack() as cleanup, contextlib.suppress(RunAborted):
+        cleanup.callback(recorder.pool.kill_clients)
+        recorder.record_status()
+        recorder.pool.start_clients()
+        deadline = time.monotonic() + options.seconds
+        while time.monotonic() < deadline:
+            step = recorder.get_latest_step()
+            time.sleep(ATTACHED_SAMPLE_SECONDS)
+            status = recorder.record_status()
+            dead_ranks = set(status.get("dead_machines", recorder.pool.ranks))
+            if step >= 0 and (nodes := sorted(set(recorder.pool.ranks) - dead_ranks)):
+                ranks = sorted(dead_ranks.intersection(recorder.pool.ranks))[:1]
+                recorder.fetch_results([step], ranks, recorder.random.choice(nodes))
+        recorder.wait_for_steps()
+        recorder.pool.stop_clients()
+        recorder.record_status()

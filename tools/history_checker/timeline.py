@@ -1,0 +1,56 @@
+"""What the injected faults permit and require during an interval."""
+
+import itertools
+
+from .history import Episode, History, Outage, Status
+
+# A peer's silence just before a fault is removed can still cause an eviction this much later.
+EVICTION_DELAY_SECONDS = 1.5
+# How long before or after a status sample an external fault may take effect.
+EXTERNAL_FAULT_MARGIN_SECONDS = 5.0
+
+
+def infer_episodes(statuses: list[Status]) -> list[Episode]:
+    """Returns an episode for each status sample that shows a fault or a new epoch."""
+    episodes = []
+    for previous, current in itertools.pairwise([*statuses[:1], *statuses]):
+        document = current.document
+        is_serving = document["state"] == "serving"
+        dead_machines = document.get("dead_machines", [])
+        if is_serving and not dead_machines and document["epoch"] == previous.document.get("epoch"):
+            continue
+        episodes.append(
+            Episode(
+                kind="external",
+                start=previous.time - EXTERNAL_FAULT_MARGIN_SECONDS,
+                end=current.time + EXTERNAL_FAULT_MARGIN_SECONDS,
+                affected_machines=dead_machines,
+                permits_failed_steps=not is_serving,
+                permits_unknown_outcomes=not is_serving,
+            )
+        )
+    return episodes
+
+
+class Timeline:
+    def __init__(self, history: History) -> None:
+        self._outages = history.get_events(Outage)
+        self._episodes = history.get_events(Episode)
+        if history.header.has_external_faults:
+            self._episodes += infer_episodes(history.get_events(Status))
+
+    def find_episodes(self, start: float, end: float) -> list[Episode]:
+        return [item for item in self._episodes if item.start <= end and start <= item.end]
+
+    def find_affected_machines(self, start: float, end: float) -> set[int]:
+        """Returns the machines that may be unavailable at some time of the interval."""
+        episodes = self.find_episodes(start - EVICTION_DELAY_SECONDS, end)
+        return {machine for episode in episodes for machine in episode.affected_machines}
+
+    def find_covering_outages(self, start: float, end: float) -> list[Outage]:
+        return [item for item in self._outages if item.start <= start and end <= item.end]
+
+    def find_dead_machines(self, start: float, end: float) -> set[int]:
+        """Returns the machines that are certainly unavailable during the whole interval."""
+        outages = self.find_covering_outages(start, end)
+        return {machine for item in outages if len(item.sides) == 1 for machine in item.sides[0]}

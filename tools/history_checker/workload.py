@@ -1,0 +1,100 @@
+"""Seeded inputs, which differ in every step and rank, and their network-free results."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from hulmesh.reference import run_builtin_expert
+
+from .exact_sum import compute_terms, round_to_bf16, sum_terms
+from .history import Header
+
+HOT_EXPERT_WEIGHT = 4
+EXPERTS_PER_HOT_EXPERT = 32
+UNUSED_SLOT_PROBABILITY = 0.02
+WIDE_WEIGHT_PROBABILITY = 0.002  # Of a weight scaled by up to 2^60 either way.
+FP8_SCALE_BLOCK = 128
+
+
+@dataclass
+class StepInputs:
+    """The tokens of all machines; those of rank r are rows offsets[r] to offsets[r + 1]."""
+
+    layer: int
+    offsets: np.ndarray
+    values: np.ndarray
+    scales: np.ndarray | None
+    expert_ids: np.ndarray
+    weights: np.ndarray
+
+    def get_token_slice(self, rank: int) -> slice:
+        return slice(self.offsets[rank], self.offsets[rank + 1])
+
+    def get_rows(self, tokens: slice | np.ndarray) -> Any:
+        if self.scales is None:
+            return self.values[tokens]
+        return self.values[tokens], self.scales[tokens]
+
+    def get_batch(self, rank: int) -> tuple[Any, np.ndarray, np.ndarray]:
+        tokens = self.get_token_slice(rank)
+        return self.get_rows(tokens), self.expert_ids[tokens], self.weights[tokens]
+
+
+def select_hot_experts(header: Header) -> np.ndarray:
+    hot_count = max(1, header.expert_count // EXPERTS_PER_HOT_EXPERT)
+    return np.random.default_rng(header.seed).permutation(header.expert_count)[:hot_count]
+
+
+def list_expert_hosts(header: Header, layer: int) -> list[set[int]]:
+    row = header.placement[layer % len(header.placement)]
+    hosts: list[set[int]] = [set() for _ in range(header.expert_count)]
+    for slot, expert in enumerate(row):
+        if expert >= 0:
+            hosts[expert].add(slot // (len(row) // header.machine_count))
+    return hosts
+
+
+def generate_inputs(header: Header, group: int, sequence: int) -> StepInputs:
+    generator = np.random.default_rng([header.seed, group, sequence])
+    counts = generator.integers(
+        header.token_count // 2, header.token_count + 1, header.machine_count
+    )
+    counts[generator.random(header.machine_count) < 0.03] = 0
+    offsets = np.concatenate([[0], np.cumsum(counts)])
+    row_shape, slot_shape = (offsets[-1], header.hidden_size), (offsets[-1], header.top_k)
+
+    # The smallest exponential variates over the popularity are a draw without replacement.
+    keys = generator.standard_exponential((offsets[-1], header.expert_count), np.float32)
+    keys[:, select_hot_experts(header)] /= HOT_EXPERT_WEIGHT
+    expert_ids = np.argpartition(keys, header.top_k - 1)[:, : header.top_k].astype(np.int32)
+    expert_ids[generator.random(slot_shape) < UNUSED_SLOT_PROBABILITY] = -1
+
+    is_wide = generator.random(slot_shape) < WIDE_WEIGHT_PROBABILITY
+    exponents = generator.integers(-60, 61, slot_shape) * is_wide
+    weights = np.ldexp(generator.uniform(0.05, 1, slot_shape), exponents).astype(np.float32)
+
+    scales = None
+    if header.is_fp8:
+        values = generator.integers(0, 0x7F, row_shape, np.uint8)  # 0x7F is NaN.
+        scale_count = -(-header.hidden_size // FP8_SCALE_BLOCK)
+        scales = generator.uniform(0.001, 0.01, (offsets[-1], scale_count)).astype(np.float32)
+    else:
+        values = round_to_bf16(generator.standard_normal(row_shape, np.float32))
+    return StepInputs(sequence % header.layer_count, offsets, values, scales, expert_ids, weights)
+
+
+def run_client_expert(layer: int, expert: int | np.ndarray, rows: Any) -> np.ndarray:
+    """Flips sign, low exponent and mantissa bits. `expert` may be a column, one entry per row."""
+    bits = rows[0].astype(np.uint16) | 0x3C00 if isinstance(rows, tuple) else rows
+    key = (np.asarray(expert, np.int64) * 40503 + layer * 9973 + 1) & 0x81FF
+    return bits ^ key.astype(np.uint16)
+
+
+def compute_expected_rows(header: Header, inputs: StepInputs) -> np.ndarray:
+    run_expert = run_builtin_expert if header.expert_api == "builtin" else run_client_expert
+    outputs = np.zeros((*inputs.expert_ids.shape, header.hidden_size), np.uint16)
+    for expert in range(header.expert_count):
+        tokens, slots = np.nonzero(inputs.expert_ids == expert)
+        if len(tokens) > 0:
+            outputs[tokens, slots] = run_expert(inputs.layer, expert, inputs.get_rows(tokens))
+    return sum_terms(compute_terms(inputs.weights, outputs))
