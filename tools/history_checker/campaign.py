@@ -8,7 +8,7 @@ from pathlib import Path
 MACHINE_FAULTS = "crash crash_wiped crash_old crash_corrupt second_crash pause isolation storm"
 LARGE_FLAGS = (
     "--experts 256 --top-k 8 --hidden 32 --tokens 16 --clients 4 --link-rate 2Mbit "
-    "--call-timeout 30 --retain-steps 32"
+    "--call-timeout 30 --retain-steps 64"
 )
 LARGE_KINDS = f"--kinds {MACHINE_FAULTS} receive_only slow_link cut_link etcd_member"
 

@@ -241,7 +241,6 @@ def run_client_death(recorder: Recorder, episode: Episode) -> None:
     permit_group_failure(recorder, episode)
     recorder.wait_for_random_phase()
     victim = recorder.random.choice(pool.clients)
-    episode.affected_machines = sorted({*episode.affected_machines, *victim.spec.ranks})
     pool.kill_client(victim)
     if not pool.shares_group:
         recorder.wait_for_steps(2)

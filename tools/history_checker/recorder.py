@@ -108,12 +108,22 @@ class Recorder:
         finally:
             self.writer.append_event(Outage(list(sides), start, time.monotonic()))
 
+    def _connect_to_node(self, node: int) -> hulmesh.Client:
+        """Returns a client that asks `node` first. Retries, since the node may be starting."""
+        deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+        while True:
+            try:
+                return hulmesh.connect(self.cluster.state_directory, ranks=[node])
+            except hulmesh.Unavailable:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(CLIENT_POLL_SECONDS)
+
     def fetch_results(self, steps: Iterable[int], ranks: Iterable[int], node: int) -> None:
-        """Fetches `ranks` and some random ones of each step, through `node` only."""
+        """Fetches `ranks` and some random ones of each step, through `node`."""
         sample = self.random.sample(self.pool.ranks, min(FETCHED_RANK_COUNT, len(self.pool.ranks)))
         ranks = list(dict.fromkeys([*ranks, *sample]))
-        # The ranks of a client determine the nodes that it asks first.
-        with hulmesh.connect(self.cluster.state_directory, ranks=[node]) as client:
+        with self._connect_to_node(node) as client:
             for step in steps:
                 for rank in ranks:
                     fetch = Fetch(step, rank, node, time.monotonic())

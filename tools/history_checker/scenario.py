@@ -26,7 +26,7 @@ class ClientSettings:
     separate_groups: bool = False
     expert_api: str = "builtin"
     call_timeout: float = 8
-    retain_steps: int = 64
+    retain_steps: int = 512
     seconds: float = 60
 
 
