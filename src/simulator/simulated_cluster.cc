@@ -78,6 +78,7 @@ std::shared_ptr<ClientSocket> SimulatedCluster::ConnectClient(MachineId machine)
 void SimulatedCluster::SendToNode(ClientSocket& socket, Bytes bytes) {
   SimulatedProcess* process = FindProcess(socket.machine);
   if (process == nullptr) return;
+  if (edit_client_bytes) edit_client_bytes(bytes);
   if (scheduler_.DrawBool(timing_.split_probability)) {
     const auto middle = bytes.begin() + static_cast<int>(scheduler_.DrawIndex(bytes.size()));
     process->DeliverClientBytes(DrawClientArrivalTime(socket.to_node), socket.id,

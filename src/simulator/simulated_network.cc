@@ -29,6 +29,7 @@ void SimulatedNetwork::SendFrame(LinkId link, std::uint32_t session, ByteView fr
   if (wire.has_lost_bytes || receiver == nullptr) return;
 
   Bytes bytes(frame.begin(), frame.end());
+  if (cluster_.edit_frame) cluster_.edit_frame(bytes);
   if (std::exchange(wire.corrupts_next_frame, false)) {
     const std::size_t size = scheduler_.DrawBool(0.5) ? kFrameHeaderBytes : bytes.size();
     bytes[scheduler_.DrawIndex(size)] ^= 1U << scheduler_.DrawIndex(8);
