@@ -9,7 +9,15 @@ constexpr std::size_t kMaxBudgetBytes = kMaxFrameBytes / 4;
 // A degraded link keeps the records that it can send within this time.
 constexpr double kRetainedBacklogSeconds = 0.005;
 
-std::uint64_t HashFrame(ByteView frame) { return HashBytes(frame.subspan(sizeof(std::uint64_t))); }
+// The low bits of the checksum depend on the size alone. Otherwise a receiver would wait for the
+// end of a frame whose size is corrupt, and the heartbeats inside that frame would keep the link
+// live.
+constexpr std::uint64_t kSizeCheckMask = 0xFFFF;
+
+std::uint64_t HashFrame(ByteView frame) {
+  return (HashBytes(frame.subspan(sizeof(std::uint64_t))) & ~kSizeCheckMask) |
+         (MixBits(frame.size()) & kSizeCheckMask);
+}
 
 std::uint8_t* GetFrameBuffer() {
   thread_local const auto kBuffer = std::make_unique_for_overwrite<std::uint8_t[]>(kMaxFrameBytes);
@@ -31,6 +39,8 @@ std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes, Time now) {
     const std::size_t size = header.size;
     Require<CorruptData>(size >= sizeof(header) && size <= kMaxFrameBytes,
                          "frame size={} is outside [{}, {}]", size, sizeof(header), kMaxFrameBytes);
+    Require<CorruptData>(((header.checksum ^ MixBits(size)) & kSizeCheckMask) == 0,
+                         "frame size={} fails its checksum", size);
     if (bytes.size() - offset < size) break;
     const ByteView frame = bytes.subspan(offset, size);
     offset += size;
