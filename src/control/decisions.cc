@@ -38,6 +38,8 @@ void ControlPlane::AdoptEpoch(const EpochAnnouncement& announcement) {
   checkpoint.epoch = record.epoch;
   host_.SaveCheckpoint(checkpoint);
 
+  // A neighbor that had the epoch without the link states behind it would evict live members.
+  FloodLinkStates();
   for (Port port = 0; port < kPortCount; ++port) {
     neighbors_[port].next_step.reset();
     AnnounceEpoch(port);

@@ -110,8 +110,8 @@ void Leadership::EvaluateCandidacy(const MachineSet& component, Time now) {
     for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
       has_all_links &= !topology.HasLink(link) || state_.link_states.GetLiveSession(link) != 0;
     }
-    read_time = state_.record.epoch != 0 || has_all_links
-                    ? now
+    read_time = state_.is_member || has_all_links
+                    ? candidacy_time_
                     : std::min(read_time, last_change_time_ + kStartStableTime);
   }
   if (now >= read_time) {
@@ -150,8 +150,14 @@ void Leadership::HandleRead(const DecisionLog::Decisions& decisions, Time now) {
       head.epoch, head.decided_step_count, seen.epoch, seen.decided_step_count);
   must_check_store_ = false;
   for (const Bytes& outcome : decisions.outcomes) host_.AdoptOutcome(outcome);
+  const Epoch known_epoch = state_.record.epoch;
   if (decisions.epoch) host_.AdoptEpoch(*decisions.epoch);
   evaluation_time_ = now + kEvaluationDelay;
+  // The link states that led to an epoch may take longer to arrive than its record in etcd.
+  if (state_.record.epoch != known_epoch && state_.is_member) {
+    candidacy_time_ = now + kJoinStableTime;
+    return;
+  }
   const MachineSet component = state_.link_states.FindComponent();
   if (head.epoch == state_.record.epoch && SelectCandidate(component) == state_.machine &&
       HasQuorum(component)) {

@@ -60,6 +60,7 @@ class Leadership {
   Time last_change_time_;
   Time first_difference_time_ = kNever;  // Since then the link states differ from the epoch.
   Time last_read_time_;
+  Time candidacy_time_{};  // The earliest at which this machine may try to become the root.
   Time resignation_end_ = kNever;
 };
 
