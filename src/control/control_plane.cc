@@ -86,7 +86,7 @@ void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, Byt
   } else {
     Require<CorruptData>(type == OutcomeAnnouncement::kType, "control message has type={}",
                          static_cast<int>(type));
-    AdoptOutcome(Decode<OutcomeAnnouncement>(body).outcome);
+    AdoptOutcome(Decode<OutcomeAnnouncement>(body));
   }
 }
 

@@ -20,7 +20,7 @@ class ControlHost {
   // The ClusterState and the transport have the new epoch.
   virtual void HandleEpochBegin() = 0;
   virtual void HandleViewChanged() = 0;
-  // The outcomes before the next one are too old to obtain.
+  // The history has skipped outcomes that are too old to obtain. HandleOutcome follows.
   virtual void HandleHistoryGap() = 0;
   virtual void HandleOutcome(const Outcome& outcome, bool needs_telemetry) = 0;
   virtual void HandleGuidance(const StepKey& key, ByteView guidance) = 0;
@@ -77,7 +77,7 @@ class ControlPlane : private RootHost {
   };
 
   void AdoptEpoch(const EpochAnnouncement& announcement) override;
-  void AdoptOutcome(ByteView encoded_outcome) override;
+  void AdoptOutcome(const OutcomeAnnouncement& announcement) override;
   void SendControl(MachineId destination, ByteView message) override;
   void SendStoreRequest(const StoreRequest& request) override { host_.SendStoreRequest(request); }
   void Log(LogLevel level, std::string_view message) override { host_.Log(level, message); }

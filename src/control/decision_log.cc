@@ -10,6 +10,7 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(200);
 constexpr const char* kHeadKey = "head";
 constexpr const char* kEpochKey = "epoch";
 constexpr const char* kPlacementKey = "placement";
+constexpr const char* kExpiredCallsKey = "calls";
 constexpr const char* kOutcomeKeyEnd = "outcome0";  // Sorts after all outcome keys.
 
 std::string MakeOutcomeKey(StepId step) { return fmt::format("outcome/{:020}", step); }
@@ -25,6 +26,7 @@ void DecisionLog::StartRead(StepId first_step, Time now) {
   StartRequest({.reads = {{kHeadKey},
                           {kEpochKey},
                           {kPlacementKey},
+                          {kExpiredCallsKey},
                           {MakeOutcomeKey(first_step), kOutcomeKeyEnd}}},
                now);
 }
@@ -38,7 +40,8 @@ void DecisionLog::StartEpochWrite(const EpochAnnouncement& announcement, Time no
   StartWrite(head, std::move(request), {.is_write = true, .epoch = announcement}, now);
 }
 
-void DecisionLog::StartOutcomeWrite(const Outcome& outcome, Time now) {
+void DecisionLog::StartOutcomeWrite(const Outcome& outcome,
+                                    const std::vector<StepKey>& expired_calls, Time now) {
   HULMESH_CHECK(outcome.step == head_.decided_step_count && outcome.epoch == head_.epoch,
                 "outcome step={} epoch={} does not follow the head with {} steps in epoch={}",
                 outcome.step, outcome.epoch, head_.decided_step_count, head_.epoch);
@@ -46,6 +49,7 @@ void DecisionLog::StartOutcomeWrite(const Outcome& outcome, Time now) {
   StoreRequest request{.puts = {{MakeOutcomeKey(outcome.step), encoded}}};
   if (outcome.step >= OutcomeHistory::kLength) {
     request.deletions.push_back({MakeOutcomeKey(outcome.step - OutcomeHistory::kLength)});
+    request.puts.push_back({kExpiredCallsKey, Encode(expired_calls)});
   }
   StartWrite({head_.epoch, outcome.step + 1, incarnation_, HashBytes(encoded)}, std::move(request),
              {.is_write = true, .outcomes = {encoded}}, now);
@@ -107,6 +111,8 @@ DecisionLog::Decisions DecisionLog::ParseRead(const StoreResponse& response) {
     } else if (entry.key == kPlacementKey) {
       Require<Error>(decisions.epoch.has_value(), "etcd holds a placement but no epoch");
       decisions.epoch->placement = Decode<PlacementRows>(entry.value);
+    } else if (entry.key == kExpiredCallsKey) {
+      decisions.expired_calls = Decode<std::vector<StepKey>>(entry.value);
     } else {
       decisions.outcomes.push_back(entry.value);
     }

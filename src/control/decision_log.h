@@ -25,6 +25,7 @@ class DecisionLog {
     bool is_write = false;
     bool is_conflict = false;  // Another root has moved the head. The other fields are empty.
     std::vector<Bytes> outcomes;
+    std::vector<StepKey> expired_calls;  // Of a read: those before the oldest outcome in etcd.
     std::optional<EpochAnnouncement> epoch;
   };
 
@@ -35,7 +36,8 @@ class DecisionLog {
   void StartRead(StepId first_step, Time now);
   // The writes need the head of a completed operation.
   void StartEpochWrite(const EpochAnnouncement& announcement, Time now);
-  void StartOutcomeWrite(const Outcome& outcome, Time now);
+  void StartOutcomeWrite(const Outcome& outcome, const std::vector<StepKey>& expired_calls,
+                         Time now);
   // Forgets the operation, which may still apply. A read must come next.
   void Abandon() { request_.reset(); }
 

@@ -12,7 +12,7 @@ class DecisionLogTest : public testing::Test, public RootHost {
   DecisionLogTest() { log.StartEpochWrite({{.epoch = 1}}, {}); }
 
   void AdoptEpoch(const EpochAnnouncement& /*announcement*/) override {}
-  void AdoptOutcome(ByteView /*encoded_outcome*/) override {}
+  void AdoptOutcome(const OutcomeAnnouncement& /*announcement*/) override {}
   void SendControl(MachineId /*destination*/, ByteView /*message*/) override {}
   void SendStoreRequest(const StoreRequest& request) override { requests.push_back(request); }
   void Log(LogLevel /*level*/, std::string_view /*message*/) override {}
@@ -54,7 +54,7 @@ TEST_F(DecisionLogTest, ReportsConflictWhenAnotherRootHoldsHead) {
 
 TEST_F(DecisionLogTest, IgnoresResponseToEarlierOperation) {
   ASSERT_TRUE(log.HandleResponse(MakeResponse(requests[0], StoreStatus::kApplied)));
-  log.StartOutcomeWrite({.epoch = 1}, {});
+  log.StartOutcomeWrite({.epoch = 1}, {}, {});
   EXPECT_FALSE(log.HandleResponse(MakeResponse(requests[0], StoreStatus::kConditionFailed)));
   EXPECT_TRUE(log.IsBusy());
 }

@@ -100,7 +100,8 @@ void ControlPlane::AnnounceEpoch(Port port) {
   transport_.SendToNeighbor(port, SharedBuffer(EncodeControlMessage(announcement)), true);
 }
 
-void ControlPlane::AdoptOutcome(ByteView encoded_outcome) {
+void ControlPlane::AdoptOutcome(const OutcomeAnnouncement& announcement) {
+  const ByteView encoded_outcome = announcement.outcome;
   auto decoded = Decode<Outcome>(encoded_outcome);
   OutcomeHistory& history = state_.history;
   if (decoded.step < history.GetDecidedStepCount()) return;
@@ -111,16 +112,16 @@ void ControlPlane::AdoptOutcome(ByteView encoded_outcome) {
       "the outcome of step={} differs from the one that this machine has seen: etcd was "
       "restored from an old disk",
       decoded.step);
-  if (decoded.step > history.GetDecidedStepCount()) host_.HandleHistoryGap();
-  const Outcome& outcome = history.Append(std::move(decoded));
+  const bool follows_gap = decoded.step > history.GetDecidedStepCount();
+  const Outcome& outcome = history.Append(std::move(decoded), announcement.expired_calls);
+  if (follows_gap) host_.HandleHistoryGap();
 
-  std::optional<SharedBuffer> announcement;
+  std::optional<SharedBuffer> message;
   for (const Port port : state_.child_ports) {
     std::optional<StepId>& next_step = neighbors_[port].next_step;
     if (!next_step || *next_step > outcome.step) continue;
-    if (!announcement)
-      announcement.emplace(EncodeControlMessage(OutcomeAnnouncement{encoded_outcome}));
-    transport_.SendToNeighbor(port, *announcement, false);
+    if (!message) message.emplace(EncodeControlMessage(announcement));
+    transport_.SendToNeighbor(port, *message, false);
     next_step = outcome.step + 1;
   }
   if (outcome.step >= checkpoint.decided_step_count) {
@@ -139,8 +140,9 @@ void ControlPlane::SendOutcomes(Port port) {
   StepId step = std::max(next_step.value_or(0), history.GetFirstStep());
   for (; step < history.GetDecidedStepCount(); ++step) {
     const Bytes outcome = Encode(*history.Find(step));
-    transport_.SendToNeighbor(
-        port, SharedBuffer(EncodeControlMessage(OutcomeAnnouncement{outcome})), false);
+    OutcomeAnnouncement announcement{outcome};
+    if (step == history.GetFirstStep()) announcement.expired_calls = history.GetExpiredCalls();
+    transport_.SendToNeighbor(port, SharedBuffer(EncodeControlMessage(announcement)), false);
   }
   next_step = step;
 }

@@ -149,7 +149,9 @@ void Leadership::HandleRead(const DecisionLog::Decisions& decisions, Time now) {
       "etcd was restored from an old disk",
       head.epoch, head.decided_step_count, seen.epoch, seen.decided_step_count);
   must_check_store_ = false;
-  for (const Bytes& outcome : decisions.outcomes) host_.AdoptOutcome(outcome);
+  for (const Bytes& outcome : decisions.outcomes) {
+    host_.AdoptOutcome({outcome, decisions.expired_calls});
+  }
   const Epoch known_epoch = state_.record.epoch;
   if (decisions.epoch) host_.AdoptEpoch(*decisions.epoch);
   evaluation_time_ = now + kEvaluationDelay;
@@ -167,7 +169,7 @@ void Leadership::HandleRead(const DecisionLog::Decisions& decisions, Time now) {
 
 void Leadership::HandleWrite(const DecisionLog::Decisions& decisions, Time now) {
   if (!decisions.epoch) {
-    host_.AdoptOutcome(decisions.outcomes.front());
+    host_.AdoptOutcome({decisions.outcomes.front()});
     return;
   }
   const EpochRecord& record = decisions.epoch->record;
@@ -198,7 +200,7 @@ void Leadership::ProposeNextDecision(Time now) {
       evaluation_time_ = now;
     }
   } else if (const std::optional<Outcome> outcome = steps.FindNextOutcome(now)) {
-    log_.StartOutcomeWrite(*outcome, now);
+    log_.StartOutcomeWrite(*outcome, state_.history.GetNextExpiredCalls(), now);
   }
 }
 

@@ -1,30 +1,54 @@
 #pragma once
 
 #include <deque>
+#include <span>
+#include <vector>
 
 #include "protocol/outcome.h"
 
 namespace hulmesh {
 
-// The latest outcomes, without gaps.
+// The latest outcomes, without gaps. For older outcomes it keeps the last call of each group, so
+// that a client that lags behind the history cannot get a second outcome for a call.
 class OutcomeHistory {
  public:
   // Machines and etcd keep this many outcomes.
   static constexpr std::size_t kLength = 128;
+  static constexpr std::size_t kMaxExpiredGroupCount = 256;
 
   [[nodiscard]] std::uint64_t GetDecidedStepCount() const { return first_step_ + outcomes_.size(); }
   [[nodiscard]] StepId GetFirstStep() const { return first_step_; }
 
-  // Requires `outcome.step >= GetDecidedStepCount()`. A gap discards all earlier outcomes.
-  const Outcome& Append(Outcome outcome) {
+  // Requires `outcome.step >= GetDecidedStepCount()`. A gap discards all earlier outcomes, and
+  // `expired_calls` then stands for them.
+  const Outcome& Append(Outcome outcome, std::span<const StepKey> expired_calls) {
     if (outcome.step > GetDecidedStepCount()) {
       outcomes_.clear();
       first_step_ = outcome.step;
+      expired_calls_.assign(expired_calls.begin(), expired_calls.end());
     } else if (outcomes_.size() == kLength) {
+      AddExpiredCall(outcomes_.front().key, expired_calls_);
       outcomes_.pop_front();
       ++first_step_;
     }
     return outcomes_.emplace_back(std::move(outcome));
+  }
+
+  // Returns each group's last call before the history, for the groups that were last active.
+  [[nodiscard]] const std::vector<StepKey>& GetExpiredCalls() const { return expired_calls_; }
+  // Returns what GetExpiredCalls will return after the next outcome.
+  [[nodiscard]] std::vector<StepKey> GetNextExpiredCalls() const {
+    std::vector<StepKey> calls = expired_calls_;
+    if (outcomes_.size() == kLength) AddExpiredCall(outcomes_.front().key, calls);
+    return calls;
+  }
+  // For a call that is not in the history: true if it must not get an outcome any more.
+  [[nodiscard]] bool IsExpired(const StepKey& key) const {
+    return key.sequence < GetNextExpiredSequence(key.group);
+  }
+  // True if calls of `group` may have left the history without a record.
+  [[nodiscard]] bool MayHaveForgotten(std::uint64_t group) const {
+    return expired_calls_.size() == kMaxExpiredGroupCount && GetNextExpiredSequence(group) == 0;
   }
 
   // The lookups return nullptr if nothing matches.
@@ -40,9 +64,9 @@ class OutcomeHistory {
     const auto found = std::find_if(outcomes_.rbegin(), outcomes_.rend(), predicate);
     return found == outcomes_.rend() ? nullptr : &*found;
   }
-  // Returns the sequence number after all those of `group` in the history.
+  // Returns the sequence number after all the decided ones of `group`.
   [[nodiscard]] std::uint32_t GetNextSequence(std::uint64_t group) const {
-    std::uint32_t sequence = 0;
+    std::uint32_t sequence = GetNextExpiredSequence(group);
     for (const Outcome& outcome : outcomes_) {
       if (outcome.key.group == group) sequence = std::max(sequence, outcome.key.sequence + 1);
     }
@@ -50,6 +74,22 @@ class OutcomeHistory {
   }
 
  private:
+  static void AddExpiredCall(StepKey key, std::vector<StepKey>& calls) {
+    const auto previous = std::ranges::find(calls, key.group, &StepKey::group);
+    if (previous != calls.end()) {
+      key = std::max(key, *previous);
+      calls.erase(previous);
+    } else if (calls.size() == kMaxExpiredGroupCount) {
+      calls.erase(calls.begin());
+    }
+    calls.push_back(key);
+  }
+  [[nodiscard]] std::uint32_t GetNextExpiredSequence(std::uint64_t group) const {
+    const auto found = std::ranges::find(expired_calls_, group, &StepKey::group);
+    return found == expired_calls_.end() ? 0 : found->sequence + 1;
+  }
+
+  std::vector<StepKey> expired_calls_;  // The most recent group is last.
   StepId first_step_ = 0;
   std::deque<Outcome> outcomes_;
 };

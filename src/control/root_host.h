@@ -24,7 +24,7 @@ class RootHost {
 
   // Both take a decision that etcd has recorded, update the ClusterState, and pass it on.
   virtual void AdoptEpoch(const EpochAnnouncement& announcement) = 0;
-  virtual void AdoptOutcome(ByteView encoded_outcome) = 0;
+  virtual void AdoptOutcome(const OutcomeAnnouncement& announcement) = 0;
   // Sends an encoded control message. One that the root sends to itself goes down the tree.
   virtual void SendControl(MachineId destination, ByteView message) = 0;
   virtual void SendStoreRequest(const StoreRequest& request) = 0;

@@ -68,7 +68,9 @@ void RootService::HandleOutcomeQuery(const Requester& requester, const OutcomeQu
                                      Time now) {
   if (const Outcome* outcome = state_.history.Find(query.key)) {
     SendReply(requester, OutcomeNotice{*outcome});
-  } else if (query.earliest_step < state_.history.GetFirstStep()) {
+  } else if (state_.history.IsExpired(query.key) ||
+             (query.earliest_step < state_.history.GetFirstStep() &&
+              state_.history.MayHaveForgotten(query.key.group))) {
     SendReply(requester, OutcomeExpired{query.key});
   } else {
     outcome_requesters_.emplace(query.key, requester);

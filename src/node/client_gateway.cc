@@ -110,8 +110,11 @@ void ClientGateway::HandleMessage(ClientId client, std::uint64_t group,
 }
 
 void ClientGateway::HandleSubmit(ClientId client, std::uint64_t group, Submit submit) {
-  if (const Outcome* outcome = state_.history.Find(StepKey{group, submit.sequence})) {
+  const StepKey key{group, submit.sequence};
+  if (const Outcome* outcome = state_.history.Find(key)) {
     environment_.SendToClient(client, EncodeClientMessage(OutcomeNotice{*outcome}));
+  } else if (state_.history.IsExpired(key)) {
+    environment_.SendToClient(client, EncodeClientMessage(OutcomeExpired{key}));
   } else {
     exchange_.HandleSubmit(client, group, std::move(submit));
   }

@@ -81,6 +81,11 @@ class Node::Implementation final : public TransportListener,
   void HandleViewChanged() override { exchange_.SetView(state_.view); }
   void HandleHistoryGap() override {
     for (const StepKey& key : exchange_.GetSubmittedSteps()) {
+      const OutcomeHistory& history = state_.history;
+      if (history.Find(key) != nullptr ||
+          !(history.IsExpired(key) || history.MayHaveForgotten(key.group))) {
+        continue;
+      }
       SendToClient(exchange_.CloseStep(key), EncodeClientMessage(OutcomeExpired{key}));
       transport_.CloseStep(key);
       store_->AbandonResults(key);

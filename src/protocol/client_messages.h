@@ -120,7 +120,8 @@ struct OutcomeQuery {
   HULMESH_FIELDS(key, earliest_step)
 };
 
-// The outcome, if there was one, is older than the history that the cluster keeps.
+// The outcome, if there was one, is older than the history that the cluster keeps. This is final,
+// and also answers a Submit.
 struct OutcomeExpired {
   static constexpr auto kType = ClientMessageType::kOutcomeExpired;
   StepKey key;

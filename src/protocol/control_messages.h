@@ -98,7 +98,9 @@ struct OutcomeSubscription {
 struct OutcomeAnnouncement {
   static constexpr auto kType = ControlMessageType::kOutcomeAnnouncement;
   ByteView outcome;  // An encoded Outcome.
-  HULMESH_FIELDS(outcome)
+  // If the receiver cannot get the previous outcome: OutcomeHistory::GetExpiredCalls at this one.
+  std::vector<StepKey> expired_calls;
+  HULMESH_FIELDS(outcome, expired_calls)
 };
 
 enum class ReportKind : std::uint8_t {

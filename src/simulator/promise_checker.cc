@@ -105,6 +105,15 @@ void PromiseChecker::RecordNotice(const Outcome& outcome) {
   announced_step_count_ = std::max(announced_step_count_, outcome.step + 1);
 }
 
+void PromiseChecker::CheckExpiredCall(const StepKey& key) const {
+  const bool has_left_history = std::ranges::any_of(outcomes_, [&](const Outcome& outcome) {
+    return outcome.step + OutcomeHistory::kLength < outcomes_.size() &&
+           outcome.key.group == key.group && outcome.key.sequence >= key.sequence;
+  });
+  Require<Error>(has_left_history, "P2: a call expires too early: group={} sequence={}", key.group,
+                 key.sequence);
+}
+
 bool PromiseChecker::MustBeRetained(ResultId id) const {
   if (released_steps_.contains(id.step)) return false;
   const RankResult* result = outcomes_[id.step].FindResult(id.rank);

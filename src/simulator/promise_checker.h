@@ -34,6 +34,7 @@ class PromiseChecker {
   // `unreliable_hosts` are the machines whose experts' client was disconnected during the step.
   void RecordOutcome(const Outcome& outcome, const MachineSet& unreliable_hosts);
   void RecordNotice(const Outcome& outcome);
+  void CheckExpiredCall(const StepKey& key) const;
   void RecordReceipt(ResultId id) { received_results_.insert(id); }
   // Called when the request is sent.
   void RecordRelease(StepId step) { released_steps_.insert(step); }

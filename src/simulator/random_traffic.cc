@@ -76,6 +76,8 @@ void RandomTraffic::Driver::HandleCallEnd(CallResult result) {
       traffic_.checker_.RecordReceipt(id);
       client.SendReceipt(rank, id.step);
     }
+  } else {
+    traffic_.checker_.CheckExpiredCall(result.key);
   }
   ScheduleCall();
 }

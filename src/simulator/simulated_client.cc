@@ -99,7 +99,9 @@ void SimulatedClient::HandleMessage(MachineId rank, const ClientMessageView& mes
                    outcome.key.group);
     if (Call* call = FindCall(outcome.key.sequence)) call->notified_ranks.Insert(rank);
     DecideCall(outcome.key.sequence, outcome);
-  } else if (message.type != OutcomeExpired::kType) {
+  } else if (message.type == OutcomeExpired::kType) {
+    DecideCall(Decode<OutcomeExpired>(message.body).key.sequence, std::nullopt);
+  } else {
     HandleTwoCallMessage(rank, message);
   }
 }
