@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kMaxForwardedBytes = 2 << 20;
 constexpr std::size_t kMaxErrorLength = 1024;
+// Larger than any window, so the client already has the outcome of a call this far behind.
+constexpr std::uint32_t kMaxCallLag = 32;
 
 std::vector<std::vector<ExpertId>> GetHostedExperts(const PlacementRows& rows, MachineId machine,
                                                     int machine_count) {
@@ -116,6 +118,13 @@ void ClientGateway::HandleSubmit(ClientId client, std::uint64_t group, Submit su
   } else if (state_.history.IsExpired(key)) {
     environment_.SendToClient(client, EncodeClientMessage(OutcomeExpired{key}));
   } else {
+    // While this machine is evicted, its client gets the outcomes through other nodes and moves on.
+    for (const StepKey& earlier : exchange_.GetSubmittedSteps()) {
+      if (earlier.group != group || std::uint64_t{earlier.sequence} + kMaxCallLag > key.sequence)
+        continue;
+      exchange_.CloseStep(earlier);
+      store_.AbandonResults(earlier);
+    }
     exchange_.HandleSubmit(client, group, std::move(submit));
   }
 }
