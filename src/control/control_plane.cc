@@ -35,8 +35,8 @@ void ControlPlane::HandleMessage(std::optional<Port> port, MachineId sender, Byt
     case Report::kType:
       HandleReport(Decode<Report>(body));
       break;
-    case Guidance::kType: {
-      const auto guidance = Decode<Guidance>(body);
+    case GuidanceMessage::kType: {
+      const auto guidance = Decode<GuidanceMessage>(body);
       if (state_.history.Find(guidance.key) != nullptr) break;
       SendToChildren(message);
       if (guidance.needs_telemetry) steps_with_telemetry_.insert(guidance.key);

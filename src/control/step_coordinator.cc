@@ -102,7 +102,7 @@ void StepCoordinator::SendGuidance(const StepKey& key, PendingStep& step,
     if (step.needs_telemetry) next_status_telemetry_time_ = now + kStatusTelemetryInterval;
   }
   host_.SendControl(state_.machine,
-                    EncodeControlMessage(Guidance{key, step.needs_telemetry, content}));
+                    EncodeControlMessage(GuidanceMessage{key, step.needs_telemetry, content}));
 }
 
 void StepCoordinator::HandleTelemetry(const Report& report) {

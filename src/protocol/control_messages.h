@@ -151,7 +151,7 @@ struct Progress {
   HULMESH_FIELDS(report)
 };
 
-struct Guidance {
+struct GuidanceMessage {
   static constexpr auto kType = ControlMessageType::kGuidance;
   StepKey key;
   bool needs_telemetry = false;

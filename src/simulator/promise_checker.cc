@@ -125,7 +125,7 @@ bool PromiseChecker::MustBeRetained(ResultId id) const {
                        }) < config_.retained_step_count;
 }
 
-void PromiseChecker::CheckOutput(ResultId id, const RankOutput& output) {
+void PromiseChecker::CheckOutput(ResultId id, const ReceivedRows& output) {
   const Outcome& outcome = outcomes_.at(id.step);
   const RankResult* result = outcome.FindResult(id.rank);
   Require<Error>(result != nullptr && output.Matches(*result),
@@ -146,7 +146,7 @@ void PromiseChecker::CheckOutput(ResultId id, const RankOutput& output) {
   result_counts_ += check.counts;
 }
 
-void PromiseChecker::CheckFetch(ResultId id, const FetchReply& reply, const RankOutput& output,
+void PromiseChecker::CheckFetch(ResultId id, const FetchReply& reply, const ReceivedRows& output,
                                 std::uint64_t announced_step_count, bool allows_loss) {
   const auto require_status = [&](bool is_valid) {
     Require<Error>(is_valid, "P4: fetch has the wrong status={}: step={} rank={}",

@@ -42,10 +42,10 @@ class PromiseChecker {
   // Returns the number of steps for which some client has seen an outcome, or a later one.
   [[nodiscard]] std::uint64_t GetAnnouncedStepCount() const { return announced_step_count_; }
   [[nodiscard]] bool MustBeRetained(ResultId id) const;
-  void CheckOutput(ResultId id, const RankOutput& output);
+  void CheckOutput(ResultId id, const ReceivedRows& output);
   // `announced_step_count` is that of the moment of the request. `allows_loss` is for moments at
   // which all holders of a copy may be outside the membership.
-  void CheckFetch(ResultId id, const FetchReply& reply, const RankOutput& output,
+  void CheckFetch(ResultId id, const FetchReply& reply, const ReceivedRows& output,
                   std::uint64_t announced_step_count, bool allows_loss);
 
   [[nodiscard]] const ResultCounts& GetResultCounts() const { return result_counts_; }

@@ -246,7 +246,7 @@ void RandomTraffic::SendRandomRequest(Driver& driver) {
 void RandomTraffic::FetchAndCheck(ResultId id, bool allows_loss) {
   requester_.Fetch(id.step, id.rank,
                    [=, this, announced_step_count = checker_.GetAnnouncedStepCount()](
-                       const FetchReply& reply, const RankOutput& output) {
+                       const FetchReply& reply, const ReceivedRows& output) {
                      checker_.CheckFetch(id, reply, output, announced_step_count, allows_loss);
                    });
 }

@@ -16,7 +16,7 @@ struct RankInput {
 };
 
 // The rows that a client has received for one rank in one step.
-class RankOutput {
+class ReceivedRows {
  public:
   // Throws Error if the row does not fit, or contradicts an earlier one when `allows_change` is
   // off.

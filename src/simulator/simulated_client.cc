@@ -161,7 +161,7 @@ void SimulatedClient::CollectResults(std::uint32_t sequence) {
   Call* call = FindCall(sequence);
   if (call == nullptr || std::exchange(call->is_collected, true)) return;
   const std::optional<Outcome>& outcome = call->result.outcome;
-  std::map<MachineId, RankOutput>& outputs = call->result.outputs;
+  std::map<MachineId, ReceivedRows>& outputs = call->result.outputs;
   for (const auto& entry : connections_) {
     const MachineId rank = entry.first;
     const RankResult* result = outcome ? outcome->FindResult(rank) : nullptr;
@@ -170,7 +170,7 @@ void SimulatedClient::CollectResults(std::uint32_t sequence) {
     if (result == nullptr) continue;
     ++call->fetch_count;
     requester_.Fetch(outcome->step, rank,
-                     [this, call, rank](const FetchReply& reply, RankOutput output) {
+                     [this, call, rank](const FetchReply& reply, ReceivedRows output) {
                        if (reply.status == FetchStatus::kOk) {
                          call->result.outputs[rank] = std::move(output);
                        }

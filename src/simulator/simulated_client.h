@@ -13,7 +13,7 @@ struct CallResult {
   StepKey key;
   std::optional<Outcome> outcome;  // Empty if it was older than the cluster's history.
   // For the client's ranks that the outcome includes, unless their fetch failed.
-  std::map<MachineId, RankOutput> outputs;
+  std::map<MachineId, ReceivedRows> outputs;
 };
 
 // Supplies the inputs of simulated clients and observes what they get.

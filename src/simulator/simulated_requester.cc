@@ -11,10 +11,10 @@ constexpr Duration kTimeoutIncrement = std::chrono::seconds(1);
 }  // namespace
 
 void SimulatedRequester::Fetch(StepId step, MachineId rank,
-                               std::function<void(const FetchReply&, RankOutput)> handle_reply) {
+                               std::function<void(const FetchReply&, ReceivedRows)> handle_reply) {
   AddRequest(EncodeClientMessage(FetchRequest{.step = step, .rank = rank}),
              [this, handle_reply = std::move(handle_reply),
-              output = RankOutput()](const ClientMessageView& message) mutable {
+              output = ReceivedRows()](const ClientMessageView& message) mutable {
                if (message.type == FetchRow::kType) {
                  const auto row = Decode<FetchRow>(message.body);
                  output.AddResult(cluster_.GetConfig(), row.token_count, row.result, false);

@@ -16,7 +16,7 @@ class SimulatedRequester {
   explicit SimulatedRequester(SimulatedCluster& cluster) : cluster_(cluster) {}
 
   void Fetch(StepId step, MachineId rank,
-             std::function<void(const FetchReply&, RankOutput)> handle_reply);
+             std::function<void(const FetchReply&, ReceivedRows)> handle_reply);
   // The argument is std::nullopt if the outcome has expired.
   void QueryOutcome(const OutcomeQuery& query,
                     std::function<void(const std::optional<Outcome>&)> handle_reply);
