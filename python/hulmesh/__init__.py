@@ -1,5 +1,6 @@
 """Mixture-of-Experts dispatch and combine on a torus with no switch."""
 
+from hulmesh import reference
 from hulmesh._native import ClusterSettings
 from hulmesh.client import Client, connect
 from hulmesh.errors import (
@@ -41,4 +42,5 @@ __all__ = [
     "TokensRefused",
     "Unavailable",
     "connect",
+    "reference",
 ]
