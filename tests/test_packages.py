@@ -1,0 +1,51 @@
+"""An installation and the Debian package run the main job outside the checkout."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
+BUILD_DIRECTORY = SOURCE_DIRECTORY / "build"
+
+
+def run_command(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+
+
+def install_with_cmake(directory):
+    run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", directory / "usr")
+
+
+def extract_debian_package(directory):
+    run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+    (package,) = directory.glob("*.deb")
+    dependencies = run_command("dpkg-deb", "--field", package, "Depends")
+    assert "etcd-server" in dependencies and "libfmt9" in dependencies
+    run_command("dpkg-deb", "--extract", package, directory)
+
+
+@pytest.mark.parametrize("install", [install_with_cmake, extract_debian_package])
+def test_installed_program_library_and_python_package_work(install, tmp_path, start_cluster):
+    install(tmp_path)
+    prefix = tmp_path / "usr"
+    examples = prefix / "share/doc/hulmesh/examples"
+    options = {
+        "cwd": tmp_path,
+        "env": os.environ | {"PYTHONPATH": str(prefix / "lib/python3/dist-packages")},
+    }
+    run_command(
+        prefix / "bin/hulmesh", "bench", "--torus=2x2x2", "--tokens=8", "--steps=2", **options
+    )
+    output = run_command(sys.executable, examples / "quick_start.py", **options)
+    assert "100 tokens equal the reference" in output
+
+    build = tmp_path / "example"
+    run_command(
+        "cmake", "-GNinja", "-S", examples / "cpp", "-B", build, f"-DCMAKE_PREFIX_PATH={prefix}"
+    )
+    run_command("cmake", "--build", build)
+    state_directory = start_cluster("--torus=2x2x2", "--top-k=2", "--expert-mode=client")
+    assert run_command(build / "exchange_example", state_directory).endswith(" = 8\n")
