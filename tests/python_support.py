@@ -1,0 +1,61 @@
+"""Inputs, experts and expected results for the tests of the Python package."""
+
+import numpy as np
+
+import hulmesh
+from hulmesh import reference
+from hulmesh.reference import convert_bf16_to_float, round_to_bf16
+
+
+def start_small_cluster(torus="2x2x2", **flags):
+    defaults = {"experts": 16, "top_k": 4, "hidden": 64, "layers": 2, "link_rate": "unlimited"}
+    return hulmesh.LocalCluster(torus, **(defaults | flags))
+
+
+def make_batch(settings, token_count, seed=0):
+    random = np.random.default_rng(seed)
+    shape = (token_count, settings.hidden_size)
+    if settings.is_fp8:
+        scales = random.uniform(0.001, 0.01, (token_count, settings.scale_count))
+        x = (random.integers(0, 0x7F, shape, np.uint8), scales.astype(np.float32))
+    else:
+        x = round_to_bf16(random.standard_normal(shape))
+    scores = random.random((token_count, settings.expert_count), np.float32)
+    topk_idx = np.argsort(scores, axis=1)[:, : settings.top_k].copy()
+    return x, topk_idx, random.random(topk_idx.shape, np.float32)
+
+
+def make_batches(client, token_count, seed=0):
+    return {rank: make_batch(client.settings, token_count, [seed, rank]) for rank in client.ranks}
+
+
+def run_scaling_expert(layer, expert, rows):
+    return round_to_bf16(convert_bf16_to_float(rows) * np.float32(1 + expert + 0.25 * layer))
+
+
+def compute_expected(batch, layer=0, expert_fn=reference.run_builtin_expert):
+    return reference.run_exchange(*batch, layer=layer, expert_fn=expert_fn)
+
+
+def assert_results_equal(result, batches, layer=0, expert_fn=reference.run_builtin_expert):
+    for rank, batch in batches.items():
+        assert not result[rank].refused.any()
+        np.testing.assert_array_equal(
+            result[rank].output, compute_expected(batch, layer, expert_fn)
+        )
+
+
+def list_hosted_experts(client, machine):
+    slots = np.reshape(client.get_placement()[0], (client.settings.machine_count, -1))[machine]
+    return slots[slots >= 0]
+
+
+def assert_refuses_only(rank_result, batch, experts, expert_fn=reference.run_builtin_expert):
+    refused_slots = np.isin(batch[1], experts)
+    refused = refused_slots.any(axis=1)
+    assert refused.any() and not refused.all()
+    np.testing.assert_array_equal(rank_result.refused_experts, refused_slots)
+    np.testing.assert_array_equal(rank_result.refused, refused)
+    assert np.isnan(convert_bf16_to_float(rank_result.output[refused])).all()
+    expected = compute_expected(batch, expert_fn=expert_fn)
+    np.testing.assert_array_equal(rank_result.output[~refused], expected[~refused])

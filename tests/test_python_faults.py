@@ -1,0 +1,117 @@
+"""What a client sees when the nodes of its own ranks die, stall or restart."""
+
+import time
+
+import numpy as np
+import pytest
+
+import hulmesh
+from python_support import (
+    assert_refuses_only,
+    assert_results_equal,
+    list_hosted_experts,
+    make_batch,
+    make_batches,
+    run_scaling_expert,
+    start_small_cluster,
+)
+from test_python_experts import combine_slot_terms
+
+
+@pytest.fixture
+def cluster():
+    with start_small_cluster(allow_faults=True) as cluster:
+        yield cluster
+
+
+def exchange_until_no_rank_is_lost(client, batches):
+    deadline = time.monotonic() + 60
+    while (result := client.exchange(batches, allow_refused=True)).lost_ranks:
+        assert time.monotonic() < deadline
+    return result
+
+
+@pytest.mark.parametrize(("fault", "repair"), [("kill", "restart"), ("pause", "resume")])
+def test_rank_is_lost_while_its_machine_is_down_and_returns(cluster, fault, repair):
+    with cluster.connect() as client:
+        batches = make_batches(client, 40)
+        before = client.exchange(batches)
+        cluster.inject_fault(fault, machine=5)
+        np.testing.assert_array_equal(client.fetch(before.step, 5).output, before[5].output)
+
+        with pytest.raises(hulmesh.TokensRefused, match="is unavailable") as refusal:
+            client.exchange(batches)
+        result = refusal.value.result
+        assert result.lost_ranks == [5] and 5 not in result
+        with pytest.raises(hulmesh.RankLost):
+            result[5]
+        with pytest.raises(hulmesh.RankLost):
+            client.fetch(result.step, 5)
+        assert_refuses_only(result[0], batches[0], list_hosted_experts(client, 5))
+        assert_refuses_only(
+            client.fetch(result.step, 0), batches[0], list_hosted_experts(client, 5)
+        )
+
+        cluster.inject_fault(repair, machine=5)
+        exchange_until_no_rank_is_lost(client, batches)
+        assert_results_equal(client.exchange(batches), batches)
+
+
+def test_connecting_needs_one_live_rank(cluster):
+    cluster.inject_fault("kill", machine=2)
+    with pytest.raises(hulmesh.Unavailable, match=r"ranks=\[2\]"):
+        cluster.connect([2])
+    with cluster.connect([2, 3]) as client:
+        assert client.exchange({}).lost_ranks == [2]
+
+
+def test_sole_client_of_a_dead_node_learns_the_outcome_from_another(cluster):
+    with cluster.connect([2]) as client:
+        cluster.inject_fault("kill", machine=2)
+        with pytest.raises(hulmesh.StepFailed):
+            client.exchange({2: make_batch(client.settings, 3)})
+
+
+def test_client_of_a_dead_node_fails_no_step_of_its_peers(cluster):
+    with cluster.connect([0], world=[0, 2]) as peer, cluster.connect([2], world=[0, 2]) as client:
+        cluster.inject_fault("kill", machine=2)
+        for _ in range(2):
+            step = client.submit({})
+            # Longer than the root waits before it fails a queried step that is not in flight.
+            with pytest.raises(hulmesh.OutcomeUnknown):
+                step.result(timeout=2.5)
+            assert peer.exchange({}).step == step.result().step
+            assert step.result().lost_ranks == [2]
+
+
+def test_timeout_gives_an_unknown_outcome_that_is_resolved_later(cluster):
+    with cluster.connect([4]) as client:
+        batch = make_batch(client.settings, 20000)  # The upload stalls in a full socket.
+        cluster.inject_fault("pause", machine=4)
+        with pytest.raises(hulmesh.OutcomeUnknown) as unknown:
+            client.exchange({4: batch}, timeout=0.3)
+        outcome = client.get_outcome(unknown.value)
+        assert not outcome.is_committed
+        with pytest.raises(hulmesh.StepFailed):
+            client.fetch(outcome.step, 4)
+
+        cluster.inject_fault("resume", machine=4)
+        batches = {4: make_batch(client.settings, 5)}
+        assert_results_equal(exchange_until_no_rank_is_lost(client, batches), batches)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_dispatch_and_combine_continue_without_a_machine(fault):
+    with (
+        start_small_cluster(allow_faults=True, expert_mode="client") as cluster,
+        cluster.connect() as client,
+    ):
+        batches = make_batches(client, 40)
+        experts = list_hosted_experts(client, 6)
+        handle = client.dispatch(batches, allow_refused=True)
+        cluster.inject_fault(fault, machine=6)
+        for _ in range(2):  # First between the two calls, then before them.
+            result = combine_slot_terms(client, handle)
+            assert result.lost_ranks == [6]
+            assert_refuses_only(result[1], batches[1], experts, run_scaling_expert)
+            handle = client.dispatch(batches, allow_refused=True)

@@ -1,0 +1,133 @@
+"""PyTorch tensors, the DeepEP interface and the examples. `scripts/test examples` runs these."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import hulmesh
+from python_support import compute_expected, make_batch, start_small_cluster
+
+torch = pytest.importorskip("torch")
+
+RANK_COUNT, EXPERT_COUNT, TOP_K, HIDDEN_SIZE = 3, 12, 4, 256
+
+
+def get_bits(tensor):
+    return tensor.view(torch.int16).numpy().view(np.uint16)
+
+
+def test_non_contiguous_bf16_tensors_with_gradients_round_trip():
+    with (
+        start_small_cluster(expert_mode="client") as cluster,
+        cluster.connect(expert_fn=lambda layer, expert, rows: rows * 2, tensors=True) as client,
+    ):
+        x = torch.randn(64, 10, requires_grad=True).bfloat16().T
+        ids = torch.tensor([[1, 7, -1, 12]]).expand(10, 4)
+        result = client.exchange({0: (x, ids, torch.full((10, 4), 0.5, dtype=torch.bfloat16))})
+        assert torch.equal(result[0].output, x * 3)
+        assert result[0].refused.dtype == torch.bool and result[1].output.shape == (0, 64)
+        assert torch.equal(client.fetch(result.step, 0).output, x * 3)
+        with pytest.raises(hulmesh.InvalidArgument, match="rank 0: x has dtype float16"):
+            client.exchange({0: (x.half(), ids, ids.float())})
+
+
+def test_fp8_tensors_with_column_major_scales_equal_their_bits():
+    with (
+        start_small_cluster(dispatch_dtype="fp8", hidden=300) as cluster,
+        cluster.connect() as client,
+    ):
+        (values, scales), ids, weights = batch = make_batch(client.settings, 7)
+        x = (torch.tensor(values).view(torch.float8_e4m3fn), torch.tensor(scales.T.copy()).T)
+        output = client.exchange({0: (x, torch.tensor(ids), torch.tensor(weights))})[0].output
+        assert output.dtype == torch.bfloat16
+        np.testing.assert_array_equal(get_bits(output), compute_expected(batch))
+
+
+def make_rank_input(rank):
+    generator = torch.Generator().manual_seed(rank)
+    token_count = [20, 0, 33][rank]
+    x = torch.randint(-8, 8, (token_count, HIDDEN_SIZE), generator=generator).bfloat16()
+    ids = torch.randint(-1, EXPERT_COUNT, (token_count, TOP_K), generator=generator)
+    return x, ids, torch.randn(token_count, TOP_K, generator=generator)
+
+
+def check_deep_ep_rank(rank, store_path, state_dir):
+    from hulmesh import deep_ep
+
+    distributed = torch.distributed
+    distributed.init_process_group("gloo", f"file://{store_path}", rank=rank, world_size=RANK_COUNT)
+    buffer = deep_ep.Buffer(distributed.group.WORLD, 1 << 20, state_dir=state_dir)
+    x, ids, weights = make_rank_input(rank)
+    all_x, all_ids, all_weights = map(
+        torch.cat, zip(*map(make_rank_input, range(RANK_COUNT)), strict=True)
+    )
+    is_local = all_ids // 4 == rank
+    rows = is_local.any(dim=1)
+
+    per_rank, per_node, per_expert, in_rank, event = buffer.get_dispatch_layout(ids, EXPERT_COUNT)
+    event.current_stream_wait()
+    assert torch.equal(in_rank, torch.stack([(ids // 4 == r).any(1) for r in range(RANK_COUNT)], 1))
+    assert per_rank.dtype == per_expert.dtype == torch.int32 and per_node is None
+    assert per_rank.tolist() == in_rank.sum(0).tolist()
+    assert per_expert.tolist() == [(ids == expert).sum() for expert in range(EXPERT_COUNT)]
+    layout = (None, per_rank, per_node, in_rank, per_expert)
+
+    recv_x, recv_ids, recv_weights, counts, handle, _ = buffer.dispatch(x, *layout, ids, weights, 8)
+    assert torch.equal(recv_x, all_x[rows]) and recv_ids.dtype == torch.int64
+    assert torch.equal(recv_ids, torch.where(is_local, all_ids % 4, -1)[rows])
+    assert torch.equal(recv_weights, (all_weights * is_local)[rows])
+    assert counts == [((all_ids == 4 * rank + e).sum().item() + 7) // 8 * 8 for e in range(4)]
+    expected = x * in_rank.sum(dim=1, keepdim=True)
+    combined, combined_weights, _ = buffer.combine(recv_x, handle, recv_weights, bias=(x, x))
+    assert torch.equal(combined, expected + 2 * x)
+    assert torch.equal(combined_weights, weights * (ids >= 0))
+    with pytest.raises(hulmesh.InvalidArgument, match="has been combined"):
+        buffer.combine(recv_x, handle)
+
+    # The backward pass repeats the routing.
+    assert torch.equal(buffer.dispatch(-x, handle)[0], -recv_x)
+    assert torch.equal(buffer.combine(-recv_x, handle)[0], -expected)
+
+    with pytest.raises(hulmesh.InvalidArgument if rank == 0 else hulmesh.StepFailed):
+        buffer.dispatch(x, *layout, ids + (EXPERT_COUNT if rank == 0 else 0), weights)
+
+    padded_x, padded_ids, _, counts, handle, _ = buffer.dispatch(
+        x, *layout, ids, num_worst_tokens=60
+    )
+    assert len(padded_x) == 60 and counts == [] and (padded_ids[len(recv_x) :] == -1).all()
+    assert torch.equal(buffer.combine(padded_x, handle)[0], expected)
+
+    if state_dir is None:
+        fp8 = (x.to(torch.float8_e4m3fn), torch.ones(len(x), HIDDEN_SIZE // 128))
+        (values, scales), _, recv_weights, _, handle, _ = buffer.dispatch(
+            fp8, *layout, ids, weights
+        )
+        assert torch.equal(values.bfloat16(), recv_x) and scales.shape == (len(recv_x), 2)
+        combined, combined_weights, _ = buffer.combine(values.bfloat16(), handle, recv_weights)
+        assert torch.equal(combined, expected)
+        assert torch.equal(combined_weights, weights * (ids >= 0))
+    buffer.destroy()
+    distributed.destroy_process_group()
+
+
+def test_deep_ep_buffer_starts_its_own_cluster(tmp_path):
+    torch.multiprocessing.spawn(check_deep_ep_rank, (tmp_path / "store", None), RANK_COUNT)
+
+
+def test_deep_ep_buffer_uses_a_running_cluster(tmp_path):
+    placement = [[*range(EXPERT_COUNT), -1, -1, -1, -1]]
+    flags = {"experts": EXPERT_COUNT, "hidden": HIDDEN_SIZE, "expert_mode": "client"}
+    with start_small_cluster("2x2x1", placement=placement, **flags) as cluster:
+        arguments = (tmp_path / "store", cluster.state_dir)
+        torch.multiprocessing.spawn(check_deep_ep_rank, arguments, RANK_COUNT)
+
+
+@pytest.mark.parametrize("name", ["deepseek_v3_moe.py", "deep_ep_layer.py"])
+def test_example_passes_its_own_check(name):
+    path = Path(__file__).parent.parent / "examples" / name
+    environment = os.environ | {"PYTHONPATH": str(Path(hulmesh.__file__).parent.parent)}
+    subprocess.run([sys.executable, path], env=environment, check=True, timeout=300)
