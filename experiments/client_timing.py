@@ -1,0 +1,95 @@
+"""Times the Python and the C++ client alternately on the same cluster and the same shapes.
+
+ninja -C build hulmesh hulmesh_python client_timing
+PYTHONPATH=build/python /usr/bin/python3 experiments/client_timing.py
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+
+import hulmesh
+
+CPP_PROGRAM = Path(__file__).parent.parent / "build" / "bin" / "client_timing"
+
+
+def time_python(
+    cluster: hulmesh.LocalCluster, mode: str, token_count: int, step_count: int
+) -> float:
+    """Returns the median milliseconds of a step, including the conversion of every result."""
+    expert_fn = (lambda layer, expert, rows: rows) if mode == "expert_fn" else None
+    with cluster.connect(expert_fn=expert_fn) as client:
+        settings, random = client.settings, np.random.default_rng(1)
+        batches = {}
+        for rank in client.ranks:
+            x: object = np.full((token_count, settings.hidden_size), 0x3C3C, np.uint16)
+            if settings.is_fp8:
+                scales = np.full((token_count, settings.scale_count), 0x3C3C3C3C, np.uint32)
+                x = (np.full(np.shape(x), 0x3C, np.uint8), scales.view(np.float32))
+            scores = random.random((token_count, settings.expert_count))
+            ids = np.argsort(scores, axis=1)[:, : settings.top_k].copy()
+            batches[rank] = (x, ids, np.full(ids.shape, 0.125, np.float32))
+
+        def run_step() -> list[object]:
+            if mode == "two_call":
+                handle = client.dispatch(batches)
+                result = client.combine({rank: handle[rank].x for rank in handle}, handle)
+            else:
+                result = client.exchange(batches)
+            return [each.output for each in result.values()]
+
+        seconds = []
+        for _ in range(step_count):
+            start = time.perf_counter()
+            run_step()
+            seconds.append(time.perf_counter() - start)
+    return 1000 * statistics.median(seconds)
+
+
+def time_cpp(cluster: hulmesh.LocalCluster, mode: str, token_count: int, step_count: int) -> float:
+    command = [CPP_PROGRAM, cluster.state_dir, mode, str(token_count), str(step_count)]
+    return json.loads(subprocess.check_output(command))["call"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--torus", default="2x2x2")
+    parser.add_argument("--hidden", type=int, default=7168)
+    parser.add_argument("--tokens", type=int, nargs="+", default=[1, 293])
+    parser.add_argument("--steps", type=int, default=15)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument(
+        "--cases",
+        nargs="+",
+        default=["builtin:fp8", "builtin:bf16", "expert_fn:bf16", "two_call:bf16"],
+    )
+    options = parser.parse_args()
+    for case in options.cases:
+        mode, dtype = case.split(":")
+        with hulmesh.LocalCluster(
+            options.torus,
+            hidden=options.hidden,
+            dispatch_dtype=dtype,
+            link_rate="unlimited",
+            expert_mode="builtin" if mode == "builtin" else "client",
+        ) as cluster:
+            for token_count in options.tokens:
+                arguments = (cluster, mode, token_count, options.steps)
+                runs = [
+                    (time_cpp(*arguments), time_python(*arguments)) for _ in range(options.repeats)
+                ]
+                cpp, python = np.round(runs, 1).T
+                ratio = np.median(python) / np.median(cpp)
+                print(
+                    f"{case} tokens={token_count}: C++ {cpp} ms, Python {python} ms, {ratio:.2f}",
+                    flush=True,
+                )
+
+
+if __name__ == "__main__":
+    main()
