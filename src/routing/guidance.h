@@ -21,11 +21,13 @@ struct Guidance {
 
   // Sources plan up to this share of their tokens. kFullProgress marks the step's last guidance.
   std::uint16_t progress = kFullProgress;
-  std::uint8_t restart_count = 0;  // Further trees to try for each token.
-  float reference_load = 0;
+  bool prefers_small_trees = false;  // Rather than shallow ones.
+  bool restarts_trees = false;       // Try several trees for each token.
+  float reference_load = 0;          // See GetReferenceLoad; 0 if the step is not priced.
   MachineSet hot_machines;
   Bytes link_prices;  // Empty, or the encoded price level of each LinkId.
-  HULMESH_FIELDS(progress, restart_count, reference_load, hot_machines, link_prices)
+  HULMESH_FIELDS(progress, prefers_small_trees, restarts_trees, reference_load, hot_machines,
+                 link_prices)
 };
 
 }  // namespace hulmesh

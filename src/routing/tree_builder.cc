@@ -14,6 +14,12 @@ constexpr int kInfiniteCost = std::numeric_limits<int>::max() / 2;
 // Next hops whose excess cost is above this many temperatures get no traffic.
 constexpr float kMaxExcessTemperatures = 4;
 constexpr float kMaxPenaltyHops = 1000;
+// Range of the random cost that separates equal attachment points and equal ports.
+constexpr int kTieBreakingCost = kHopCost / 4;
+// A terminal that is this much farther from a next hop than from the tree does not attract it.
+constexpr int kLookaheadRange = 3 * kHopCost / 2;
+// A link between two hot machines is penalized above this multiple of the other ports' mean load.
+constexpr float kSharedPortLoadLimit = 1.1F;
 
 int ConvertHopsToCost(float hops) { return static_cast<int>(hops * kHopCost); }
 
@@ -156,9 +162,8 @@ TreeBuilder::NodeIndex TreeBuilder::AddNode(const TreeInputs& inputs, MachineId 
   const auto index = static_cast<NodeIndex>(nodes_.size());
   Node node{.machine = machine, .parent = parent, .inbound_link = link};
   if (parent != kNoNode) node.depth = nodes_[parent].depth + 1;
-  node.attachment_cost =
-      ConvertHopsToCost(inputs.depth_weight * static_cast<float>(node.depth)) +
-      static_cast<int>(random_.DrawBelow(ConvertHopsToCost(options_.attachment_jitter)));
+  node.attachment_cost = ConvertHopsToCost(inputs.depth_weight * static_cast<float>(node.depth)) +
+                         static_cast<int>(random_.DrawBelow(kTieBreakingCost));
   for (int open_index = open_count_ - 1; open_index >= 0; --open_index) {
     OpenTerminal& terminal = open_terminals_[open_index];
     const int distance = terminal.distances[machine];
@@ -233,7 +238,7 @@ void TreeBuilder::ConnectHotHost(const TreeInputs& inputs, MachineId host, SlotM
       key = std::min(key, cost << 16U | index);
     }
     const int cost = static_cast<int>(key >> 16U) + inputs.link_costs[link] + penalties[port] +
-                     static_cast<int>(random_.DrawBelow(kHopCost / 4));
+                     static_cast<int>(random_.DrawBelow(kTieBreakingCost));
     if (cost < best_cost) {
       best_cost = cost;
       best_start = static_cast<NodeIndex>(key);
@@ -263,14 +268,14 @@ LinkId TreeBuilder::SelectNextLink(const TreeInputs& inputs, MachineId machine,
   }
   if (count == 1) return links[0];
 
-  const int range = ConvertHopsToCost(options_.lookahead_range);
   int least_cost = kInfiniteCost;
   for (int index = 0; index < count; ++index) {
     const MachineId next = inputs.graph.GetReceiver(links[index]);
     int lookahead = 0;
     for (int open_index = 0; open_index < open_count_; ++open_index) {
       const OpenTerminal& terminal = open_terminals_[open_index];
-      const int change = std::min(terminal.distances[next] - terminal.tree_distance, range);
+      const int change =
+          std::min(terminal.distances[next] - terminal.tree_distance, kLookaheadRange);
       lookahead += terminal.slots == slots ? 0 : change;
     }
     costs[index] += static_cast<int>(options_.lookahead_weight * static_cast<float>(lookahead));
@@ -318,9 +323,9 @@ LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs, DistanceTable::Co
   return best_link;
 }
 
-// Returns a cost for each port of the hot `machine`: its entry of `loads` above
-// the mean, relative to the load that the whole batch is expected to put on each. Links to other
-// hot machines are exempt, since only a tree that serves both ends should use them.
+// Returns a cost for each port of the hot `machine`: its entry of `loads` above the mean, relative
+// to the load that the whole batch is expected to put on each port. A link to another hot machine
+// gets no reward for a low load, since only a tree that serves both of its ends should use it.
 std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(
     const TreeInputs& inputs, MachineId machine, std::span<const std::uint32_t> loads) const {
   std::array<float, kPortCount> capacities{};
@@ -343,9 +348,8 @@ std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(
   for (int port = 0; port < kPortCount; ++port) {
     if (capacities[port] == 0) continue;
     const float load = static_cast<float>(loads[port]) / capacities[port];
-    const float excess = is_shared[port]
-                             ? std::max(0.0F, load - options_.shared_port_limit * mean_load)
-                             : load - mean_load;
+    const float excess = is_shared[port] ? std::max(0.0F, load - kSharedPortLoadLimit * mean_load)
+                                         : load - mean_load;
     penalties[port] = ConvertHopsToCost(std::min(hops_per_load * excess, kMaxPenaltyHops));
   }
   return penalties;
@@ -357,7 +361,7 @@ float TreeBuilder::GetBatchScale() const {
          (static_cast<float>(tree_count_) + kPriorTreeCount);
 }
 
-// Drops the branches that serve no slot, counts the loads, and writes the tree in preorder.
+// Counts the loads of the branches that serve a slot, and writes them in preorder.
 void TreeBuilder::EmitTree(const LinkGraph& graph, std::vector<RouteNode>& nodes) {
   for (const Node& node : std::span(nodes_).subspan(1)) {
     const SlotMask slots = node.subtree_slots;

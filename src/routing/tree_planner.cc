@@ -7,11 +7,19 @@
 #include "routing/load_model.h"
 
 namespace hulmesh {
+namespace {
+
+// Just below 1, so that each expert is reached in the fewest hops and branches are still shared.
+constexpr float kSmallBatchDepthWeight = 0.9F;
+
+}  // namespace
 
 TreePlanner::TreePlanner(const SourceState& state, const BatchRequest& request)
     : BatchPlannerBase(state, request),
       builder_(state.options, GetBatch(), GetGraph().GetMachineCount(),
-               GetDispatchLoad(state.config), ComputeSeed()) {}
+               GetDispatchLoad(state.config), ComputeSeed()) {
+  BeginRound(GetBatch().GetTokenCount(), {.prefers_small_trees = true});
+}
 
 void TreePlanner::PlanRoutes(std::vector<Terminal>& terminals, TokenRoute& route) {
   builder_.BuildTree(MakeTreeInputs(), terminals, route.nodes);
@@ -25,19 +33,22 @@ TreeInputs TreePlanner::MakeTreeInputs() const {
   const RoutingOptions& options = GetState().options;
   const std::uint32_t token_count = GetBatch().GetTokenCount();
   const auto remaining_count = static_cast<float>(token_count - GetPlannedTokenCount());
-  float depth_weight = options.depth_weight;
+  const Guidance& guidance = GetGuidance();
+  float depth_weight =
+      guidance.prefers_small_trees ? options.volume_depth_weight : options.port_depth_weight;
   if (token_count <= kSmallBatchTokenCount) {
-    depth_weight = 0.9F;
-  } else if (remaining_count <= options.tail_fraction * static_cast<float>(token_count)) {
+    depth_weight = kSmallBatchDepthWeight;
+  } else if (remaining_count <= options.tail_fraction * static_cast<float>(token_count) &&
+             !guidance.prefers_small_trees) {
     depth_weight = options.tail_depth_weight;
   }
-  return {GetGraph(),
-          GetLinkCosts(),
-          GetTable(),
-          GetGuidance().hot_machines,
-          depth_weight,
-          GetGuidance().restart_count,
-          GetGuidance().reference_load};
+  return {.graph = GetGraph(),
+          .link_costs = GetLinkCosts(),
+          .table = GetTable(),
+          .hot_machines = guidance.hot_machines,
+          .depth_weight = depth_weight,
+          .restart_count = guidance.restarts_trees ? static_cast<int>(options.restart_count) : 0,
+          .reference_load = guidance.reference_load};
 }
 
 AdaptivePlanner::AdaptivePlanner(const SourceState& state, const BatchRequest& request)

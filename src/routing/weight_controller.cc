@@ -7,6 +7,7 @@
 #include "routing/guidance.h"
 #include "routing/link_prices.h"
 #include "routing/load_model.h"
+#include "routing/price_feedback.h"
 
 namespace hulmesh {
 namespace {
@@ -14,15 +15,30 @@ namespace {
 // A round must put about this many records on a link at the reference load; with fewer, its
 // measurement is mostly noise.
 constexpr float kMinRoundRecordCount = 40;
-// Steps with the same demand after which a layer's prices count as converged.
+// With this many tokens per source and round, a round's distance table costs less than its trees.
+constexpr float kAmortizedRoundTokenCount = 36;
+// Progress is (round / round count)^kRoundGrowth, so the first corrections come early.
+constexpr float kRoundGrowth = 1.2F;
+// Sources balance a hot machine's ports over the whole batch, so one round makes up for a price
+// change on all earlier rounds. These gains apply to the differences among those ports.
+constexpr float kRoundPortGain = 0.2F;
+constexpr float kStepPortGain = 1.4F;
+// A layer's prices are reused unless a machine's demand changes by this share of the reference.
+constexpr float kMaxDemandChange = 0.3F;
+// A layer needs only one round after this many steps in a row in which no link exceeded the busiest
+// port's own load by more than kConvergedLoadRatio.
 constexpr int kConvergenceStepCount = 2;
+constexpr float kConvergedLoadRatio = 1.08F;
+// Below this ratio of the mean link to the busiest port, larger trees do not lengthen a step.
+constexpr float kPortLimitedRatio = 0.75F;
+constexpr float kMinRestartReplicaCount = 1.3F;
 
-// What the root has learned about one layer.
+// What the root has learned about one layer. The vectors are empty before its first priced step.
 struct LayerState {
-  std::vector<float> prices;               // Per LinkId; empty before the first large step.
-  std::vector<float> feed_forward_prices;  // The part of `prices` that the expert counts gave.
-  std::vector<float> port_loads;           // The demand for which `prices` were learned.
-  int stable_step_count = 0;
+  std::vector<float> levels;               // Per LinkId.
+  std::vector<float> feed_forward_levels;  // The part of `levels` that the expert counts gave.
+  std::vector<float> port_loads;           // The demand for which `levels` were learned.
+  int converged_step_count = 0;
 };
 
 struct ControllerState {
@@ -33,25 +49,23 @@ struct ControllerState {
   std::vector<LayerState> layers;
 };
 
-// Returns the largest change of a machine's load, with both demands scaled to the same total, as a
-// share of the reference load.
-float MeasureDemandChange(std::span<const float> previous_loads, const DemandEstimate& demand,
-                          float reference) {
-  const float scale = std::reduce(demand.port_loads.begin(), demand.port_loads.end()) /
+// Returns the largest change of a machine's load, with both demands scaled to the same total.
+float MeasureDemandChange(std::span<const float> previous_loads, std::span<const float> loads) {
+  const float scale = std::reduce(loads.begin(), loads.end()) /
                       std::reduce(previous_loads.begin(), previous_loads.end());
   float change = 0;
-  for (std::size_t machine = 0; machine < previous_loads.size(); ++machine) {
-    if (demand.port_loads[machine] == 0) continue;  // A dead host invalidates no other price.
-    change =
-        std::max(change, std::abs(demand.port_loads[machine] - scale * previous_loads[machine]));
+  for (std::size_t machine = 0; machine < loads.size(); ++machine) {
+    if (loads[machine] == 0) continue;  // A dead host invalidates no other price.
+    change = std::max(change, std::abs(loads[machine] - scale * previous_loads[machine]));
   }
-  return change / reference;
+  return change;
 }
 
+// For the policies other than Policy::kAdaptive it only collects the expert counts.
 class PriceStepController final : public StepController {
  public:
   PriceStepController(ControllerState& state, int layer)
-      : state_(state), options_(state.options), layer_(layer) {}
+      : state_(state), options_(state.options), layer_index_(layer), layer_(state.layers[layer]) {}
 
   Bytes ComputeGuidance(std::span<const std::uint32_t> summed_report) override {
     std::vector<std::uint32_t> report(summed_report.begin(), summed_report.end());
@@ -67,24 +81,26 @@ class PriceStepController final : public StepController {
     return Encode(MakeGuidance());
   }
 
-  [[nodiscard]] bool NeedsTelemetry() const override { return !prices_.empty(); }
+  [[nodiscard]] bool NeedsTelemetry() const override { return !levels_.empty(); }
 
   void ApplyTelemetry(std::span<const LinkTelemetry> telemetry) override {
     if (!NeedsTelemetry()) return;
-    HULMESH_CHECK(telemetry.size() == prices_.size(), "telemetry has {} entries for {} links",
-                  telemetry.size(), prices_.size());
-    std::vector<float> loads(telemetry.size());
+    HULMESH_CHECK(telemetry.size() == levels_.size(), "telemetry has {} entries for {} links",
+                  telemetry.size(), levels_.size());
     const float bytes_per_unit = GetBytesPerLoadUnit(state_.config);
-    std::ranges::transform(telemetry, loads.begin(), [&](const LinkTelemetry& link) {
-      return (static_cast<float>(link.dispatch_bytes + link.combine_bytes) +
-              options_.queue_weight * static_cast<float>(link.peak_queue_bytes)) /
+    std::vector<float> loads = MeasureLoads([&](LinkId link) {
+      return static_cast<float>(telemetry[link].dispatch_bytes + telemetry[link].combine_bytes) /
              bytes_per_unit;
     });
-    LayerState& layer = state_.layers[layer_];
-    const std::vector<float> errors = ComputeErrors(loads, layer.prices, options_.step_port_gain);
-    UpdatePrices(errors, options_.step_gain, layer.prices);
-    const bool is_balanced = peak_load_ < 1.08F * demand_.max_port_load;
-    layer.stable_step_count = is_balanced ? layer.stable_step_count + 1 : 0;
+    const bool is_converged = std::ranges::max(loads) < kConvergedLoadRatio * demand_.max_port_load;
+    layer_.converged_step_count = is_converged ? layer_.converged_step_count + 1 : 0;
+    for (LinkId link = 0; link < loads.size(); ++link) {
+      if (!state_.graph->IsUsable(link)) continue;
+      loads[link] += options_.queue_weight * static_cast<float>(telemetry[link].peak_queue_bytes) /
+                     (bytes_per_unit * state_.graph->GetCapacity(link));
+    }
+    UpdateLevels(options_, ComputeErrors(loads, layer_.levels, kStepPortGain), options_.step_gain,
+                 layer_.levels);
   }
 
   [[nodiscard]] std::vector<std::uint32_t> GetExpertCounts() const override {
@@ -94,153 +110,113 @@ class PriceStepController final : public StepController {
  private:
   // Sets the step's first prices and its number of rounds.
   void BeginPricing(std::uint32_t token_count, std::span<const std::uint32_t> expert_counts) {
+    const ClusterConfig& config = state_.config;
     expert_counts_.assign(expert_counts.begin(), expert_counts.end());
     token_count_ = static_cast<float>(token_count);
-    if (state_.config.policy != Policy::kAdaptive) return;
-    demand_ = EstimateDemand(state_.config, *state_.graph, *state_.placement, layer_, token_count,
+    const float batch_size = token_count_ / static_cast<float>(config.GetMachineCount());
+    if (config.policy != Policy::kAdaptive || batch_size <= kSmallBatchTokenCount) return;
+    demand_ = EstimateDemand(config, *state_.graph, *state_.placement, layer_index_, token_count,
                              expert_counts);
-    const bool is_small = token_count <= kSmallBatchTokenCount * state_.config.GetMachineCount();
-    if (is_small || demand_.max_port_load == 0) return;
+    const float record_count = GetReferenceLoad(demand_, options_) /
+                               static_cast<float>(kTermLoad + GetDispatchLoad(config));
+    if (record_count < kMinRoundRecordCount) return;
 
-    const float reference = GetReferenceLoad(demand_, options_);
     hot_machines_ = SelectHotMachines(demand_, options_);
-    std::vector<float> feed_forward_prices = ComputeFeedForwardPrices(demand_, options_);
-    for (float& p : feed_forward_prices) p = ConvertPriceToLevel(p);
-    prices_ = feed_forward_prices;
-    LayerState& layer = state_.layers[layer_];
-    if (!layer.prices.empty() && MeasureDemandChange(layer.port_loads, demand_, reference) < 0.3F) {
-      for (std::size_t link = 0; link < prices_.size(); ++link) {
-        prices_[link] =
-            std::clamp(prices_[link] + layer.prices[link] - layer.feed_forward_prices[link], 0.0F,
-                       kMaxPriceLevel);
-      }
-      is_warm_ = true;
-    } else {
-      layer.stable_step_count = 0;
-    }
-    layer.prices = prices_;
-    layer.feed_forward_prices = std::move(feed_forward_prices);
-    layer.port_loads = demand_.port_loads;
+    InitializeLevels();
+    backlogs_.resize(levels_.size());
+    if (layer_.converged_step_count >= kConvergenceStepCount) return;
+    const float max_round_count = std::clamp(batch_size / kAmortizedRoundTokenCount,
+                                             options_.round_count, 3 * options_.round_count);
+    round_count_ = static_cast<int>(std::min(record_count / kMinRoundRecordCount, max_round_count));
+  }
 
-    if (layer.stable_step_count >= kConvergenceStepCount) return;
-    const float record_count =
-        reference / static_cast<float>(kTermLoad + GetDispatchLoad(state_.config));
-    round_count_ = static_cast<int>(std::clamp(
-        record_count / kMinRoundRecordCount, 1.0F,
-        std::clamp(token_count_ / static_cast<float>(state_.config.GetMachineCount()) / 36,
-                   options_.max_round_count, 3 * options_.max_round_count)));
-    backlogs_.resize(prices_.size());
+  // Starts from the feed-forward prices, plus the layer's learned part if its demand is similar.
+  void InitializeLevels() {
+    std::vector<float> feed_forward_levels = ComputeFeedForwardPrices(demand_, options_);
+    std::ranges::transform(feed_forward_levels, feed_forward_levels.begin(), ConvertPriceToLevel);
+    levels_ = feed_forward_levels;
+    is_warm_ =
+        !layer_.levels.empty() && MeasureDemandChange(layer_.port_loads, demand_.port_loads) <
+                                      kMaxDemandChange * GetReferenceLoad(demand_, options_);
+    if (is_warm_) {
+      for (std::size_t link = 0; link < levels_.size(); ++link) {
+        const float learned_level = layer_.levels[link] - layer_.feed_forward_levels[link];
+        levels_[link] = std::clamp(levels_[link] + learned_level, 0.0F, kMaxPriceLevel);
+      }
+    }
+    layer_ = {levels_, std::move(feed_forward_levels), demand_.port_loads,
+              is_warm_ ? layer_.converged_step_count : 0};
   }
 
   void ApplyRoundLoads(std::uint32_t token_count, std::span<const std::uint32_t> round_loads) {
-    if (token_count == 0 || backlogs_.empty()) return;
+    if (token_count == 0 || levels_.empty()) return;
     const float share = static_cast<float>(token_count) / token_count_;
-    std::vector<float> loads(round_loads.size());
-    std::ranges::transform(round_loads, loads.begin(),
-                           [&](std::uint32_t load) { return static_cast<float>(load) / share; });
-    std::vector<float> errors = ComputeErrors(loads, prices_, options_.round_port_gain);
+    const std::vector<float> loads =
+        MeasureLoads([&](LinkId link) { return static_cast<float>(round_loads[link]) / share; });
+    const std::vector<float> errors = ComputeErrors(loads, levels_, kRoundPortGain);
     for (std::size_t link = 0; link < errors.size(); ++link)
       backlogs_[link] += share * errors[link];
-    UpdatePrices(errors,
-                 (is_warm_ ? options_.warm_round_gain : options_.round_gain) *
-                     std::pow(static_cast<float>(round_index_), -options_.gain_decay),
-                 prices_);
-    // The layer keeps a moving average, which is free of the last round's noise.
-    std::vector<float>& average = state_.layers[layer_].prices;
-    for (std::size_t link = 0; link < average.size(); ++link) {
-      average[link] += options_.average_weight * (prices_[link] - average[link]);
-    }
+    const float gain = is_warm_ ? options_.warm_round_gain : options_.cold_round_gain;
+    UpdateLevels(options_, errors, gain / std::sqrt(static_cast<float>(round_index_)), levels_);
+    layer_.levels = levels_;
   }
 
-  // Returns, per LinkId, the overload that the link's price level does not account for, given the
-  // `loads` of a whole step. Differences among a hot machine's ports are scaled by `port_gain`.
-  [[nodiscard]] std::vector<float> ComputeErrors(std::vector<float> loads,
-                                                 std::span<const float> levels, float port_gain) {
+  // Returns get_load(link) / capacity for each LinkId, and replaces the estimate of the mean.
+  template <typename Function>
+  std::vector<float> MeasureLoads(Function get_load) {
     const LinkGraph& graph = *state_.graph;
-    demand_.mean_link_load = std::reduce(loads.begin(), loads.end()) / graph.GetTotalCapacity();
-    float weighted_sum = 0;
-    float weight_sum = 0;
+    std::vector<float> loads(graph.GetLinkIdCount());
+    demand_.mean_link_load = 0;
     for (LinkId link = 0; link < loads.size(); ++link) {
-      loads[link] = graph.IsUsable(link) ? loads[link] / graph.GetCapacity(link) : 0;
-      const float weight =
-          std::pow(ConvertLevelToPrice(levels[link]), 2.0F) * graph.GetCapacity(link);
-      weighted_sum += weight * loads[link];
-      weight_sum += weight;
+      if (!graph.IsUsable(link)) continue;
+      const float load = get_load(link);
+      loads[link] = load / graph.GetCapacity(link);
+      demand_.mean_link_load += load / graph.GetTotalCapacity();
     }
-    peak_load_ = std::ranges::max(loads);
-    const float reference = std::max(GetReferenceLoad(demand_, options_),
-                                     options_.peak_fraction * weighted_sum / (weight_sum + 1));
-    const float slope = options_.peak_level /
-                        std::max(demand_.max_port_load / GetReferenceLoad(demand_, options_) - 1,
-                                 options_.peak_level / options_.price_slope);
-    std::vector<float> errors(loads.size());
-    for (LinkId link = 0; link < loads.size(); ++link) {
-      const float link_reference =
-          hot_machines_.Contains(GetSender(link))
-              ? std::min(reference, options_.hot_reference_fraction * demand_.max_port_load)
-              : reference;
-      errors[link] = std::min(loads[link] / link_reference - 1 - levels[link] / slope, 1.0F);
-    }
-    for (const MachineId machine : hot_machines_.ToVector()) {
-      std::vector<LinkId> links;
-      float error_sum = 0;
-      for (int port = 0; port < kPortCount; ++port) {
-        const LinkId link = MakeLinkId(machine, port);
-        if (hot_machines_.Contains(graph.GetReceiver(link))) continue;
-        links.push_back(link);
-        error_sum += errors[link];
-      }
-      for (const LinkId link : links) {
-        errors[link] =
-            std::lerp(error_sum / static_cast<float>(links.size()), errors[link], port_gain);
-      }
-    }
-    return errors;
+    return loads;
   }
 
-  void UpdatePrices(std::span<const float> errors, float gain, std::vector<float>& levels) const {
-    for (std::size_t link = 0; link < levels.size(); ++link) {
-      levels[link] = std::clamp(
-          levels[link] + gain * errors[link] / (1 + options_.level_damping * levels[link]), 0.0F,
-          kMaxPriceLevel);
-    }
+  [[nodiscard]] std::vector<float> ComputeErrors(std::span<const float> loads,
+                                                 std::span<const float> levels,
+                                                 float port_gain) const {
+    return ComputeLoadErrors(*state_.graph, options_, demand_, hot_machines_, loads, levels,
+                             port_gain);
   }
 
   [[nodiscard]] Guidance MakeGuidance() const {
-    Guidance guidance{.hot_machines = hot_machines_};
-    if (prices_.empty()) return guidance;
-    guidance.reference_load = GetReferenceLoad(demand_, options_);
-    if (demand_.mean_replica_count > 1.3F && demand_.mean_link_load > 0.7F * demand_.max_port_load)
-      guidance.restart_count = options_.restart_count;
+    if (levels_.empty()) return {};
+    const bool is_port_limited = demand_.mean_link_load < kPortLimitedRatio * demand_.max_port_load;
+    Guidance guidance{
+        .prefers_small_trees = !is_port_limited,
+        .restarts_trees = !is_port_limited && demand_.mean_replica_count > kMinRestartReplicaCount,
+        .reference_load = GetReferenceLoad(demand_, options_),
+        .hot_machines = hot_machines_};
     if (round_index_ < round_count_) {
+      const float round_share = static_cast<float>(round_index_) / static_cast<float>(round_count_);
       const float progress =
-          std::lerp(options_.early_fraction, 1.0F,
-                    std::pow(static_cast<float>(round_index_) / static_cast<float>(round_count_),
-                             options_.round_growth));
+          std::lerp(options_.early_fraction, 1.0F, std::pow(round_share, kRoundGrowth));
       guidance.progress = static_cast<std::uint16_t>(progress * Guidance::kFullProgress);
     }
-    for (std::size_t link = 0; link < prices_.size(); ++link) {
-      const float price =
-          prices_[link] + (backlogs_.empty() ? 0 : options_.backlog_gain * backlogs_[link]);
-      guidance.link_prices.push_back(EncodePriceLevel(price));
+    for (std::size_t link = 0; link < levels_.size(); ++link) {
+      guidance.link_prices.push_back(
+          EncodePriceLevel(levels_[link] + options_.backlog_gain * backlogs_[link]));
     }
     return guidance;
   }
 
   ControllerState& state_;
   const RoutingOptions& options_;
-  int layer_;
+  int layer_index_;
+  LayerState& layer_;
   int round_index_ = 0;
   int round_count_ = 1;
   float token_count_ = 0;
-  float peak_load_ = 0;
   bool is_warm_ = false;
-
   std::vector<std::uint32_t> expert_counts_;
   DemandEstimate demand_;
   MachineSet hot_machines_;
-  std::vector<float> prices_;    // Per LinkId; empty if the step is not priced.
-  std::vector<float> backlogs_;  // Per LinkId: overload so far, in shares of the step.
+  std::vector<float> levels_;    // Per LinkId; empty if the step is not priced.
+  std::vector<float> backlogs_;  // Per LinkId: the rounds' errors, weighted by their token shares.
 };
 
 class PriceController final : public WeightController {
@@ -252,7 +228,7 @@ class PriceController final : public WeightController {
 
   void SetView(const NetworkView& view) override {
     state_.graph = std::make_unique<LinkGraph>(state_.config.topology, view);
-    for (LayerState& layer : state_.layers) layer.stable_step_count = 0;
+    for (LayerState& layer : state_.layers) layer.converged_step_count = 0;
   }
 
   void SetPlacement(std::shared_ptr<const Placement> placement) override {
@@ -269,8 +245,8 @@ class PriceController final : public WeightController {
   [[nodiscard]] std::vector<float> GetLinkWeights(int layer) const override {
     if (!state_.graph) return {};
     const LinkGraph& graph = *state_.graph;
-    std::vector<float> prices = state_.layers[layer].prices;
-    for (float& p : prices) p = ConvertLevelToPrice(p);
+    std::vector<float> prices = state_.layers[layer].levels;
+    std::ranges::transform(prices, prices.begin(), ConvertLevelToPrice);
     const std::vector<Cost> costs = state_.config.policy == Policy::kAdaptive
                                         ? ComputeEdgeCosts(state_.config, graph, prices)
                                         : MakeHopCosts(graph);
