@@ -20,6 +20,7 @@ enum class RandomStream : std::uint8_t {
   kExpertIds,
   kValuePool,
   kTokenValues,
+  kBoundSample,
 };
 
 // A SplitMix64 generator. Unlike the standard distributions, its results do not depend on the

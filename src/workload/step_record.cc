@@ -53,12 +53,15 @@ Json ConvertStepToJson(const Scenario& scenario, const StepRecord& record) {
                {"overlapped_ratio", metrics.overlapped_ratio},
                {"bound_ratio", metrics.bound.ratio},
                {"bound_limit", FormatBoundLimit(metrics.bound.limit)},
+               {"bound_is_sampled", metrics.bound.is_sampled},
+               {"volume_bound_ratio", metrics.bound.volume_ratio},
                {"load_promise_missed", record.MissesLoadPromise()},
                {"busiest_link", metrics.busiest_link},
                {"busiest_link_bytes", metrics.busiest_link_bytes},
                {"mean_link_bytes", metrics.mean_link_bytes},
                {"total_link_bytes", metrics.total_link_bytes},
                {"links_per_token", metrics.links_per_token},
+               {"switch_dispatch_link_bytes", metrics.switch_loads.dispatch},
                {"switch_link_bytes", metrics.switch_loads.overlapped}});
   if (record.MissesLoadPromise()) json["load_promise_note"] = DescribePromiseMiss(metrics);
   if (record.step_seconds) {
