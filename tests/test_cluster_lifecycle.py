@@ -1,5 +1,6 @@
 """`up`, `down`, `node` and `fault`: cleanup, ordinary mistakes, credentials and several hosts."""
 
+import concurrent.futures
 import contextlib
 import json
 import os
@@ -208,6 +209,25 @@ def test_three_hosts_form_one_cluster_and_replace_a_lost_host(start_host, run_hu
     shutil.rmtree(tmp_path / "c")
     start_host("c")
     wait_until(lambda: has_etcd_member_joined(tmp_path / "c", 2))
+
+
+def test_benchmarks_of_three_hosts_share_steps_and_faults(start_host, run_hulmesh, tmp_path):
+    for name in "abc":
+        start_host(name, "--allow-faults", *(["--no-wait"] if name != "c" else []))
+
+    def run_bench(name):
+        run_hulmesh(
+            *("bench", "--state-dir", tmp_path / name, "--json", tmp_path / f"{name}.json"),
+            *("--tokens", 50, "--steps", 5, "--fault", "step=2,kind=kill,machine=7"),
+            *("--fault", "step=1,kind=slow_link,machine=0,direction=+z,fraction=0.5"),
+        )
+        return json.loads((tmp_path / f"{name}.json").read_text())["steps"]
+
+    with concurrent.futures.ThreadPoolExecutor(3) as executor:
+        first_steps, *_, last_steps = zip(*executor.map(run_bench, "abc"), strict=True)
+    assert sum(step["verified_count"] for step in first_steps) == 8 * 50
+    assert sum(step["token_count"] for step in last_steps) == 7 * 50
+    assert len({step["cluster_step"] for step in last_steps}) == 1
 
 
 def test_host_with_other_credentials_is_rejected(start_host, tmp_path):

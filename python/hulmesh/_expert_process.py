@@ -1,8 +1,8 @@
 """Runs the function of `hulmesh bench --expert` on batches that arrive on standard input, a socket.
 
 A request is int32 layer, expert and row count, and then the dispatch rows. A reply is the uint16
-length of an error message, and then the message or, if it is empty, the BF16 rows. One reply without
-rows reports the import of the function.
+length of an error message, and then the message or, if it is empty, the BF16 rows. One reply
+without rows reports the import of the function.
 """
 
 import os

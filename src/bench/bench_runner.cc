@@ -49,8 +49,8 @@ std::vector<Fault> FindExistingFaults(const StateDirectory& state_directory,
 }
 
 ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const MachineId> ranks,
-                                ExpertHost& experts, double timeout_seconds) {
-  ClientOptions options{.ranks{ranks.begin(), ranks.end()}, .timeout = Timeout(timeout_seconds)};
+                                ExpertHost& experts) {
+  ClientOptions options{.ranks{ranks.begin(), ranks.end()}};
   if (static_cast<int>(ranks.size()) < config.GetMachineCount()) {
     options.world.resize(config.GetMachineCount());
     std::iota(options.world.begin(), options.world.end(), 0);
@@ -72,19 +72,25 @@ class BenchRun {
         experts_(experts),
         options_(options),
         ranks_(ListLocalMachines(state_directory)),
-        placement_(config_.MakePlacement()),
+
         generator_(config_, scenario.spec.seed),
         membership_(scenario, FindExistingFaults(state_directory, config_, ranks_)),
         probe_(state_directory),
         link_meter_(config_.GetMachineCount(), config_.link_bytes_per_second),
         result_{RunReport(scenario, "bench")},
-        client_(state_directory.GetRoot(),
-                MakeClientOptions(config_, ranks_, experts, options.timeout_seconds)) {}
+        client_(state_directory.GetRoot(), MakeClientOptions(config_, ranks_, experts)) {}
 
   BenchResult Run() {
     for (std::uint64_t step = 0; step < scenario_.step_count && !is_stopped_;) {
       step_count_ = PrepareBatch(step);
-      RunBatch();
+      try {
+        RunBatch();
+      } catch (const Error& error) {
+        if (step == 0) throw;
+        // The earlier batches are still reported.
+        result_.errors.push_back(fmt::format("the batch from step {}: {}", step, error.what()));
+        break;
+      }
       CheckBatch();
       step += step_count_;
     }
@@ -94,6 +100,8 @@ class BenchRun {
 
  private:
   [[nodiscard]] bool IsBackToBack() const { return options_.is_back_to_back || config_.window > 1; }
+
+  [[nodiscard]] Timeout GetStepTimeout() const { return Timeout(options_.timeout_seconds); }
 
   // Counts the tokens of all hosts, so that they divide the steps alike.
   std::size_t PrepareBatch(std::uint64_t first_step) {
@@ -120,19 +128,24 @@ class BenchRun {
 
   void SubmitStep(BenchStep& step) {
     const auto faults = scenario_.GetFaultsOfStep(step.GetStep());
-    step.Submit(client_, membership_.GetSources(step.GetStep()),
+    step.Submit(client_, membership_.GetSources(step.GetStep()), GetStepTimeout(),
                 faults.empty()
                     ? nullptr
                     : std::make_unique<FaultInjector>(state_directory_, config_, faults));
   }
 
   void RunBatch() {
+    // An operator may have installed another placement since the cluster started.
+    placement_ = Placement(client_.GetPlacement(), config_.GetMachineCount(), config_.expert_count,
+                           config_.layer_count);
     samples_.clear();
     bounds_.clear();
     const double initial_cpu_seconds = MeasureNodeCpuSeconds(state_directory_);
     const double initial_client_cpu_seconds = MeasureOwnCpuSeconds();
     // An empty step keeps the other hosts' preparation out of the first timed step.
-    if (static_cast<int>(ranks_.size()) < config_.GetMachineCount()) client_.Exchange({});
+    if (static_cast<int>(ranks_.size()) < config_.GetMachineCount()) {
+      client_.Exchange({}, {.timeout = GetStepTimeout()});
+    }
     SampleCounters();
 
     const Time start_time = ReadClock();
@@ -143,8 +156,9 @@ class BenchRun {
       }
       BenchStep& step = steps_[index];
       step.Wait();
-      bounds_.push_back(membership_.GetBounds(step.GetStep()));
-      if (step.IsAcknowledged()) membership_.RecordOutcome(step.GetLostRanks());
+      bounds_.push_back(membership_.CompleteStep(
+          step.GetStep(),
+          step.IsAcknowledged() ? std::optional(step.GetLostRanks()) : std::nullopt));
       if (step.IsOutcomeUnknown()) {
         is_stopped_ = true;
         step_count_ = submitted_count;
@@ -190,16 +204,17 @@ class BenchRun {
     std::vector<const StepTokens*> tokens;
     std::vector<float> capacities =
         membership_.GetViewBefore(steps_[first].GetStep()).link_capacities;
-    NetworkView view;
     for (std::size_t index = first; index < first + count; ++index) {
       records.push_back(CheckStep(steps_[index], bounds_[index]));
       tokens.push_back(&steps_[index].GetTokens());
-      view = membership_.GetViewBefore(steps_[index].GetStep() + 1);
+      const NetworkView& next_view = membership_.GetViewBefore(steps_[index].GetStep() + 1);
       for (LinkId link = 0; link < capacities.size(); ++link) {
-        capacities[link] = std::max(capacities[link], view.link_capacities[link]);
+        capacities[link] = std::max(capacities[link], next_view.link_capacities[link]);
       }
     }
-    RemoveMachines(config_.topology, steps_[first + count - 1].GetLostRanks(), view);
+    const BenchStep& last_step = steps_[first + count - 1];
+    const NetworkView view =
+        membership_.GetFinalView(last_step.GetStep(), last_step.GetLostRanks());
     LinkTraffic traffic = link_meter_.MeasureInterval(first_sample, last_sample, capacities);
     const std::vector<StepMetrics> metrics =
         ComputeIntervalMetrics(config_, placement_, view, tokens, ranks_.size(), traffic);
@@ -212,11 +227,6 @@ class BenchRun {
   }
 
   void CheckBatch() {
-    // An operator may have installed another placement since the cluster started.
-    if (!is_stopped_) {
-      placement_ = Placement(client_.GetPlacement(), config_.GetMachineCount(),
-                             config_.expert_count, config_.layer_count);
-    }
     const std::size_t interval_step_count = IsBackToBack() ? step_count_ : 1;
     for (std::size_t index = 0; index + 1 < samples_.size(); ++index) {
       CheckInterval(index, interval_step_count, samples_[index], samples_[index + 1]);

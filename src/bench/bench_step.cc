@@ -41,7 +41,7 @@ void BenchStep::Prepare(std::uint64_t step, StepTokens tokens,
   });
 }
 
-void BenchStep::Submit(Client& client, const MachineSet& sources,
+void BenchStep::Submit(Client& client, const MachineSet& sources, Timeout timeout,
                        std::unique_ptr<FaultInjector> injector) {
   RemoveTokensOfDeadMachines(sources, tokens_);
   std::vector<TokenBatch> batches;
@@ -55,7 +55,7 @@ void BenchStep::Submit(Client& client, const MachineSet& sources,
                        .weights = buffers_[index].values.weights,
                        .output = buffers_[index].output});
   }
-  StepOptions options{.layer = tokens_.layer, .allow_refused = true};
+  StepOptions options{.layer = tokens_.layer, .timeout = timeout, .allow_refused = true};
   injector_ = std::move(injector);
   if (injector_) {
     options.on_progress = std::bind_front(&FaultInjector::ReportProgress, injector_.get());

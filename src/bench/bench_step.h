@@ -23,7 +23,8 @@ class BenchStep {
   // Generates the inputs of the local ranks.
   void Prepare(std::uint64_t step, StepTokens tokens, const TokenValueGenerator& generator);
   // Submits the tokens of `sources`. `injector` is null if the step has no faults.
-  void Submit(Client& client, const MachineSet& sources, std::unique_ptr<FaultInjector> injector);
+  void Submit(Client& client, const MachineSet& sources, Timeout timeout,
+              std::unique_ptr<FaultInjector> injector);
   // Waits for the outcome and for the step's faults.
   void Wait();
   // Checks every submitted token, and then clears the refused and lost ones in GetTokens().

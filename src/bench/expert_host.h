@@ -25,7 +25,7 @@ class ExpertHost {
 
 struct PythonExpertOptions {
   std::string function;  // "module:function", which takes (layer, expert, rows) and returns rows.
-  std::string interpreter = "python3";
+  std::string interpreter = "/usr/bin/python3";
   int process_count = 4;
 };
 

@@ -28,6 +28,15 @@ const NetworkView& MembershipTracker::GetViewBefore(std::uint64_t step) const {
   return views_[CountFaultsBefore(scenario_, step)];
 }
 
+NetworkView MembershipTracker::GetFinalView(std::uint64_t step,
+                                            const MachineSet& lost_ranks) const {
+  // A fault at the commit may remove a machine only after the outcome has included it.
+  const MachineSet removed = GetViewBefore(step).members - GetViewBefore(step + 1).members;
+  NetworkView view = GetViewBefore(removed.IsSubsetOf(lost_ranks) ? step + 1 : step);
+  RemoveMachines(scenario_.config.topology, lost_ranks, view);
+  return view;
+}
+
 MachineSet MembershipTracker::GetSources(std::uint64_t step) const {
   return GetViewBefore(step).members - lost_ranks_;
 }
@@ -35,33 +44,34 @@ MachineSet MembershipTracker::GetSources(std::uint64_t step) const {
 std::pair<std::uint64_t, std::uint64_t> MembershipTracker::GetOverlappingSteps(
     std::uint64_t step) const {
   const std::uint64_t window = scenario_.config.window;
-  return {step + 1 - std::min(step + 1, window), step + window};
+  // Another host may inject a step's fault after this host has submitted the next step.
+  const std::uint64_t lag = scenario_.config.host_indexes.empty() ? window - 1 : window;
+  return {step - std::min(step, lag), step + window};
 }
 
-MemberBounds MembershipTracker::GetBounds(std::uint64_t step) const {
+MemberBounds MembershipTracker::CompleteStep(std::uint64_t step,
+                                             const std::optional<MachineSet>& lost_ranks) {
+  const MachineSet machines = MachineSet::MakeFull(scenario_.config.GetMachineCount());
   const auto [first_step, end_step] = GetOverlappingSteps(step);
-  const std::size_t first_view = CountFaultsBefore(scenario_, first_step);
-  const std::size_t last_view = CountFaultsBefore(scenario_, end_step);
-  MemberBounds bounds{.certain = MachineSet::MakeFull(scenario_.config.GetMachineCount())};
-  MachineSet once_absent;
-  for (std::size_t index = 0; index <= last_view; ++index) {
-    MachineSet absent =
-        MachineSet::MakeFull(scenario_.config.GetMachineCount()) - views_[index].members;
+  const std::size_t first_fault = CountFaultsBefore(scenario_, first_step);
+  MachineSet possible = views_[first_fault].members;
+  MachineSet removed = machines - possible;
+  for (std::size_t index = first_fault; index < CountFaultsBefore(scenario_, end_step); ++index) {
+    possible = possible | views_[index + 1].members;
+    removed = removed | (machines - views_[index + 1].members);
     // A restart removes a machine although it is a member of the views before and after.
-    if (index > 0 && scenario_.faults[index - 1].fault.kind == FaultKind::kRestart &&
-        !scenario_.faults[index - 1].fault.etcd_member) {
-      const ScheduledFault& restart = scenario_.faults[index - 1];
-      once_absent.Insert(restart.fault.machine);
-      // A restart at the commit of one step is first seen in the next.
-      if (restart.step + 1 >= first_step) bounds.certain.Erase(restart.fault.machine);
-    }
-    once_absent = once_absent | absent;
-    if (index < first_view) continue;
-    bounds.certain = bounds.certain - absent;
-    bounds.possible = bounds.possible | views_[index].members;
+    const Fault& fault = scenario_.faults[index].fault;
+    if (fault.kind == FaultKind::kRestart && !fault.etcd_member) removed.Insert(fault.machine);
   }
-  bounds.certain = bounds.certain - (lost_ranks_ & once_absent);
-  return bounds;
+  const MachineSet certain = machines - removed - recovering_machines_;
+  if (lost_ranks) {
+    lost_ranks_ = *lost_ranks;
+    recovering_machines_ = recovering_machines_ & lost_ranks_;
+    // An operator may repair a machine that was down before the run.
+    possible = possible | (machines - views_.front().members - lost_ranks_);
+  }
+  recovering_machines_ = recovering_machines_ | removed;
+  return {certain, possible};
 }
 
 bool MembershipTracker::IsNearFault(std::uint64_t step) const {

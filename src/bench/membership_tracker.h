@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -18,14 +19,16 @@ class MembershipTracker {
 
   // Returns the view after the faults of all steps before `step`.
   [[nodiscard]] const NetworkView& GetViewBefore(std::uint64_t step) const;
+  // Returns the view at the end of `step`, whose outcome excludes `lost_ranks`.
+  [[nodiscard]] NetworkView GetFinalView(std::uint64_t step, const MachineSet& lost_ranks) const;
   // Returns the machines that submit tokens in `step`.
   [[nodiscard]] MachineSet GetSources(std::uint64_t step) const;
-  // Requires that the outcomes of all earlier steps are recorded.
-  [[nodiscard]] MemberBounds GetBounds(std::uint64_t step) const;
+  // Records the outcome of the next step and returns the bounds for checking it. `lost_ranks` is
+  // empty if the step failed.
+  [[nodiscard]] MemberBounds CompleteStep(std::uint64_t step,
+                                          const std::optional<MachineSet>& lost_ranks);
   // Returns whether a fault may take effect, or be detected, while `step` is in flight.
   [[nodiscard]] bool IsNearFault(std::uint64_t step) const;
-
-  void RecordOutcome(const MachineSet& lost_ranks) { lost_ranks_ = lost_ranks; }
 
  private:
   // The steps [first, end) whose faults can take effect while `step` is in flight.
@@ -35,7 +38,8 @@ class MembershipTracker {
   const Scenario& scenario_;
   // Entry i is the view after the first i faults of the scenario.
   std::vector<NetworkView> views_;
-  MachineSet lost_ranks_;  // In the latest outcome.
+  MachineSet lost_ranks_;           // In the latest outcome.
+  MachineSet recovering_machines_;  // Removed by a fault, and in no outcome since.
 };
 
 }  // namespace hulmesh

@@ -37,8 +37,7 @@ class BenchCommand {
         "--expert", python_.function,
         "A Python expert, module:function(layer, expert, rows); implies --expert-mode client");
     command.add_option("--python", python_.interpreter, "The interpreter for --expert")
-        ->envname("HULMESH_PYTHON")
-        ->needs(expert);
+        ->envname("HULMESH_PYTHON");
     command
         .add_option("--expert-processes", python_.process_count,
                     "Interpreters that share the experts of --expert")

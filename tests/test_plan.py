@@ -1,0 +1,132 @@
+"""Runs `hulmesh plan`, which also covers the trace reader and the workload flags."""
+
+import json
+
+import numpy as np
+import pytest
+
+TRACE = np.random.default_rng(1).integers(0, 100, (4, 6, 20, 3))
+TRACE_FLAGS = ("--torus", "3x2x1", "--layers", 2)
+
+
+@pytest.fixture
+def run_plan(run_hulmesh, tmp_path):
+    def run_command(*flags):
+        run_hulmesh("plan", *flags, "--json", "report.json", cwd=tmp_path)
+        return json.loads((tmp_path / "report.json").read_text())
+
+    return run_command
+
+
+@pytest.fixture
+def get_plan_error(run_hulmesh, tmp_path):
+    def run_command(*flags):
+        process = run_hulmesh("plan", *flags, check=False, cwd=tmp_path)
+        assert process.returncode == 1
+        assert len(process.stderr.splitlines()) == 1
+        return process.stderr
+
+    return run_command
+
+
+def list_loads(report):
+    return [
+        (step["layer"], step["load_ratio"], step["mean_link_bytes"]) for step in report["steps"]
+    ]
+
+
+def test_reference_keeps_load_promise_and_has_no_results_or_times(run_plan):
+    for step in run_plan("--steps", 2)["steps"]:
+        assert step["token_count"] == 150016
+        assert 0 < step["bound_ratio"] <= step["load_ratio"] <= 1.2
+        assert not {"verified_count", "step_seconds", "time_ratio"} & step.keys()
+
+
+def test_step_above_promise_names_its_limit(run_plan):
+    report = run_plan("--workload", "uniform", "--tokens", 50, "--steps", 1)
+    step = report["steps"][0]
+    assert report["summary"]["load_promise_missed_steps"] == [0]
+    assert f"above 1.2: the {step['bound_limit']} limit is" in step["load_promise_note"]
+
+
+def test_dead_machine_has_no_tokens_or_traffic(run_plan):
+    flags = ("--workload", "hot_ring", "--torus", "3x3x3", "--experts", 16, "--steps", 2)
+    report = run_plan(*flags, "--fault", "step=1,kind=kill,machine=4")
+    assert [step["token_count"] for step in report["steps"]] == [27 * 293, 26 * 293]
+    assert report["steps"][1]["unroutable_token_count"] > 0
+    details = report["link_details"][-1]
+    assert details["dead_machines"] == [4]
+    assert details["dispatch_bytes"][24:30] == [0] * 6
+
+
+def test_saved_trace_repeats_workload(run_plan, tmp_path):
+    flags = ("--workload", "layer_cycle", "--layers", 2, "--steps", 4, "--tokens", 9)
+    named = run_plan(*flags, "--torus", "2x2x2", "--save-trace", "trace.npy")
+    assert np.load(tmp_path / "trace.npy").shape == (2, 2, 8, 9, 8)
+    assert list_loads(run_plan("--trace", "trace.npy", "--torus", "2x2x2")) == list_loads(named)
+
+
+def test_all_encodings_of_trace_give_same_plan(run_plan, tmp_path):
+    def plan_trace(array, version=None):
+        with open(tmp_path / "trace.npy", "wb") as file:
+            np.lib.format.write_array(file, array, version)
+        return list_loads(run_plan("--trace", "trace.npy", *TRACE_FLAGS))
+
+    expected = plan_trace(TRACE)
+    assert len(expected) == 4
+    for dtype in ("i1", "u1", "<i2", ">i2", ">u2", "<i4", ">u4", ">i8", "<u8"):
+        assert plan_trace(TRACE.astype(dtype)) == expected, dtype
+    assert plan_trace(TRACE, (2, 0)) == plan_trace(TRACE, (3, 0)) == expected
+    assert plan_trace(np.asfortranarray(TRACE)) == expected
+    assert plan_trace(np.asfortranarray(TRACE.reshape(2, 2, 6, 20, 3))) == expected
+
+
+@pytest.mark.parametrize(
+    ("array", "expected"),
+    [
+        (TRACE.astype(np.float32), "element type '<f4'"),
+        (TRACE[0], "shape [6, 20, 3]"),
+        (TRACE[:0], "is empty"),
+        (TRACE[:, :5], "has 5 machines, but 3x2x1 has 6"),
+        (np.full_like(TRACE, 256), "expert id 256"),
+        (np.full_like(TRACE, -2), "expert id -2"),
+        (np.full(TRACE.shape, 2**64 - 1, np.uint64), "expert id"),
+        (TRACE.reshape(1, 4, 6, 20, 3), "has 4 layers, but --layers is 2"),
+    ],
+)
+def test_rejects_invalid_trace(get_plan_error, tmp_path, array, expected):
+    np.save(tmp_path / "trace.npy", array)
+    assert expected in get_plan_error("--trace", "trace.npy", *TRACE_FLAGS)
+
+
+def test_rejects_damaged_trace_file(get_plan_error, tmp_path):
+    path = tmp_path / "trace.npy"
+    np.save(path, TRACE)
+    content = path.read_bytes()
+    for damaged, expected in [
+        (content[:-1], "truncated"),
+        (content[:30], "truncated"),
+        (content * 2, "after its array"),
+        (b"", "not a .npy file"),
+    ]:
+        path.write_bytes(damaged)
+        assert expected in get_plan_error("--trace", path, *TRACE_FLAGS)
+
+
+def test_trace_without_layer_axis_needs_layers(get_plan_error, tmp_path):
+    np.save(tmp_path / "trace.npy", TRACE)
+    assert "needs --layers" in get_plan_error("--trace", "trace.npy", "--torus", "3x2x1")
+
+
+@pytest.mark.parametrize(
+    ("flags", "expected"),
+    [
+        (("--workload", "skewed"), "--workload skewed is unknown"),
+        (("--steps", 0), "--steps 0"),
+        (("--fault", "step=10,kind=kill,machine=1"), "after the last step"),
+        (("--fault", "step=1,kind=kill,machine=512"), "512"),
+        (("--json", "missing/report.json"), "cannot write missing/report.json"),
+    ],
+)
+def test_rejects_invalid_flags_before_first_step(get_plan_error, flags, expected):
+    assert expected in get_plan_error(*flags)
