@@ -65,21 +65,23 @@ def test_connecting_needs_one_live_rank(cluster):
         assert client.exchange({}).lost_ranks == [2]
 
 
-def test_sole_client_of_a_dead_node_learns_the_outcome_from_another(cluster):
-    with cluster.connect([2]) as client:
-        cluster.inject_fault("kill", machine=2)
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_sole_client_of_a_dead_node_learns_the_outcome_from_another(cluster, fault):
+    with cluster.connect([2], timeout=120) as client:
+        cluster.inject_fault(fault, machine=2)
         with pytest.raises(hulmesh.StepFailed):
             client.exchange({2: make_batch(client.settings, 3)})
 
 
-def test_client_of_a_dead_node_fails_no_step_of_its_peers(cluster):
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_client_of_a_dead_node_fails_no_step_of_its_peers(cluster, fault):
     with cluster.connect([0], world=[0, 2]) as peer, cluster.connect([2], world=[0, 2]) as client:
-        cluster.inject_fault("kill", machine=2)
+        cluster.inject_fault(fault, machine=2)
         for _ in range(2):
             step = client.submit({})
             # Longer than the root waits before it fails a queried step that is not in flight.
             with pytest.raises(hulmesh.OutcomeUnknown):
-                step.result(timeout=2.5)
+                step.result(timeout=2.5 if fault == "kill" else 4.5)
             assert peer.exchange({}).step == step.result().step
             assert step.result().lost_ranks == [2]
 

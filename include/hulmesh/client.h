@@ -117,8 +117,8 @@ class Client {
   // Sends each token to its experts and returns, per token, with both roundings to nearest even,
   //   bf16(exact sum over the slots of bf16(weight * expert output)).
   // A rank of the client without a batch submits no tokens. Throws StepFailed, OutcomeUnknown,
-  // TokensRefused or ResultLost. An invalid argument throws InvalidArgument and
-  // fails the step for the other clients of the group.
+  // TokensRefused, ResultLost, or ResultExpired if the group is far ahead of this client. An
+  // invalid argument throws InvalidArgument and fails the step for the other clients of the group.
   StepResult Exchange(std::span<const TokenBatch> batches, const StepOptions& options = {});
   // Starts an Exchange and returns at once. A step beyond the cluster's window waits its turn.
   [[nodiscard]] PendingStep Submit(std::span<const TokenBatch> batches,

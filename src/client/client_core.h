@@ -39,6 +39,7 @@ class ClientCore final : private ConnectionListener {
   void HandleOutcomeNotice(std::size_t rank_index, ByteView body) override {
     coordinator_.HandleOutcomeNotice(rank_index, body);
   }
+  void HandleOutcomeExpired(const StepKey& key) override { coordinator_.HandleOutcomeExpired(key); }
   void HandleExpertRequests(std::size_t rank_index, RequestBuffer requests) override {
     experts_.AddRequests(rank_index, std::move(requests));
   }

@@ -198,6 +198,12 @@ TEST_F(ClientTest, CompletesStepsInOrderAndHoldsStepBeyondWindow) {
   EXPECT_EQ(steps[0].Wait().step, kStep);
 }
 
+TEST_F(ClientTest, EndsStepWhoseOutcomeHasExpired) {
+  PendingStep step = SubmitStep();
+  nodes_[1]->Send(OutcomeExpired{{nodes_[1]->GetGroup(), ReceiveUpload()}});
+  EXPECT_THROW(step.Wait(), ResultExpired);
+}
+
 TEST_F(ClientTest, LeavesCallerMemoryAloneAfterCancellation) {
   caller_output_.resize(kHiddenSize);
   PendingStep step = SubmitStep();

@@ -43,6 +43,11 @@ std::uint64_t GenerateGroupId() {
   return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
+ResultExpired MakeExpiredError(const StepKey& key) {
+  return ResultExpired(
+      fmt::format("the outcome of call {} is older than the cluster's history", key.sequence));
+}
+
 void SleepBeforeRetry(const RequestLimits& limits) {
   std::this_thread::sleep_for(std::min(GetRemainingTime(limits.deadline), kRetryInterval));
 }
@@ -108,6 +113,16 @@ void ClusterRequests::Release(StepId step, const RequestLimits& limits) {
   Require<Error>(reply.error.empty(), "step {} was not released: {}", step, reply.error);
 }
 
+bool ClusterRequests::IsAnyNodeServing(std::span<const MachineId> machines,
+                                       const RequestLimits& limits) const {
+  try {
+    const NodeSession session(state_directory_, machines, request_group_, limits);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 std::uint32_t ClusterRequests::GetNextSequence(std::uint64_t group, const RequestLimits& limits) {
   return OpenSession(group, limits).GetWelcome().next_sequence;
 }
@@ -117,9 +132,7 @@ Outcome ClusterRequests::QueryOutcome(const StepTicket& ticket, const RequestLim
   const Bytes query = EncodeClientMessage(OutcomeQuery{key, ticket.earliest_step});
   Outcome outcome;
   const auto handle_message = [&](const ClientMessageView& message) {
-    Require<ResultExpired>(message.type != ClientMessageType::kOutcomeExpired,
-                           "the outcome of call {} is older than the cluster's history",
-                           ticket.sequence);
+    if (message.type == ClientMessageType::kOutcomeExpired) throw MakeExpiredError(key);
     if (message.type != ClientMessageType::kOutcomeNotice) return false;
     outcome = Decode<OutcomeNotice>(message.body).outcome;
     return outcome.key == key;

@@ -9,6 +9,7 @@
 namespace hulmesh::internal {
 
 [[nodiscard]] std::uint64_t GenerateGroupId();
+[[nodiscard]] ResultExpired MakeExpiredError(const StepKey& key);
 
 // The requests that any node of this host can answer. Each one moves on to another node if its node
 // dies or stalls, and throws Unavailable when its limits expire. Thread-safe.
@@ -20,6 +21,8 @@ class ClusterRequests {
   [[nodiscard]] PlacementRows GetPlacement(const RequestLimits& limits);
   void ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits);
   void Release(StepId step, const RequestLimits& limits);
+  [[nodiscard]] bool IsAnyNodeServing(std::span<const MachineId> machines,
+                                      const RequestLimits& limits) const;
   // Returns the sequence after the latest step of `group` that a node knows. Has no side effect.
   [[nodiscard]] std::uint32_t GetNextSequence(std::uint64_t group, const RequestLimits& limits);
   // Waits for the outcome, also while no node is running. Throws ResultExpired.

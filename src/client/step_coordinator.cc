@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/outcome_search.h"
+
 namespace hulmesh::internal {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr milliseconds kWelcomeGracePeriod{1000};
 // or that is disconnected, and for the missing rows of a connected node.
 constexpr milliseconds kNoticeGracePeriod{100};
 constexpr milliseconds kRowGracePeriod{1000};
+// After this long without a result row, the client checks that one of its nodes is serving.
+constexpr milliseconds kStallPeriod{1000};
 // Receipts wait this long for the next Submit, to share its write and the wake-up of the node.
 constexpr milliseconds kReceiptDelay{5};
 constexpr milliseconds kDrainTimeout{1000};
@@ -148,13 +152,9 @@ void StepCoordinator::HandleOutcomeNotice(std::size_t rank_index, ByteView body)
     // Every connection gets the same outcome, so all but the first need only its leading fields.
     Reader reader(body);
     reader.Take<StepId>();
-    const auto key = reader.Take<StepKey>();
-    const auto found = std::find_if(steps_.begin(), steps_.end(), [&](const auto& step) {
-      return key == StepKey{step->ticket.group, step->ticket.sequence};
-    });
-    if (found == steps_.end()) return;
-    ClientStep& step = **found;
-    if (step.is_detached) return;
+    ClientStep* const found = FindAttachedStep(reader.Take<StepKey>());
+    if (found == nullptr) return;
+    ClientStep& step = *found;
     const bool is_first = !step.outcome;
     if (is_first) SetOutcome(step, Decode<OutcomeNotice>(body).outcome);
     step.result.times.last_notice = Clock::now();
@@ -166,6 +166,24 @@ void StepCoordinator::HandleOutcomeNotice(std::size_t rank_index, ByteView body)
   } catch (const CorruptData&) {
     // The step gets its outcome from another notice, or ends at its timeout.
   }
+}
+
+void StepCoordinator::HandleOutcomeExpired(const StepKey& key) {
+  const std::lock_guard lock(mutex_);
+  ClientStep* step = FindAttachedStep(key);
+  if (step == nullptr || step->outcome) return;
+  DetachStep(*step);
+  step->outcome.emplace();  // Frees its position in the window.
+  if (!step->is_complete) Complete(*step, std::make_exception_ptr(MakeExpiredError(key)));
+  AdvanceSteps();
+}
+
+ClientStep* StepCoordinator::FindAttachedStep(const StepKey& key) const {
+  for (const auto& step : steps_) {
+    const bool is_attached = step->is_started && !step->is_detached;
+    if (is_attached && key == StepKey{step->ticket.group, step->ticket.sequence}) return step.get();
+  }
+  return nullptr;
 }
 
 void StepCoordinator::SetOutcome(ClientStep& step, Outcome outcome) {
@@ -241,10 +259,14 @@ void StepCoordinator::AdvanceStep(const std::shared_ptr<ClientStep>& step,
   const bool is_overdue = Clock::now() >= step->deadline;
   if (!is_overdue) ScheduleWakeup(step->deadline);
   if (is_overdue && !step->is_complete) Abandon(*step, "timed out");
-  if (step->is_started && !step->outcome && !step->is_querying_outcome &&
-      (is_overdue || !connections_.HasReadyConnection())) {
+  if (!step->is_started || step->outcome || step->is_querying_outcome) return;
+  const TimePoint stall_time =
+      std::max(step->result.times.submitted, step->progress.GetLastRowTime()) + kStallPeriod;
+  if (is_overdue || Clock::now() >= stall_time || !connections_.HasReadyConnection()) {
     step->is_querying_outcome = true;
     RunInBackground([this, step] { QueryOutcome(*step); });
+  } else {
+    ScheduleWakeup(stall_time);
   }
 }
 
@@ -373,36 +395,13 @@ void StepCoordinator::RunInBackground(std::function<void()> task) {
 }
 
 void StepCoordinator::QueryOutcome(ClientStep& step) {
-  const RequestLimits limits{TimePoint::max(), step.background_task_stop.get_token()};
-  // A query fails a step that is not in flight. The other clients of the group may just not have
-  // submitted it yet, so a client whose nodes are dead waits until they have.
-  const RequestLimits peer_limits{step.cluster_deadline, limits.stop};
-  for (; group_.HasPeers() && !peer_limits.IsExpired(); SleepBeforeRetry(peer_limits)) {
-    try {
-      if (requests_.GetNextSequence(step.ticket.group, peer_limits) > step.ticket.sequence) break;
-    } catch (const Error&) {
-      // No node is serving at the moment.
-    }
-  }
-  while (!limits.IsExpired()) {
-    Outcome outcome;
-    try {
-      outcome = requests_.QueryOutcome(step.ticket, limits);
-    } catch (const ResultExpired&) {
-      const std::lock_guard lock(mutex_);
-      if (!step.is_complete) Abandon(step, "is older than the cluster's history");
-      if (!step.outcome) step.outcome.emplace();
-      DetachStep(step);
-      AdvanceSteps();
-      return;
-    } catch (const Error&) {
-      SleepBeforeRetry(limits);
-      continue;
-    }
+  try {
+    std::optional<Outcome> outcome = SearchForOutcome(group_, connections_, requests_, step);
     const std::lock_guard lock(mutex_);
-    if (!step.outcome) SetOutcome(step, std::move(outcome));
+    if (outcome && !step.outcome) SetOutcome(step, std::move(*outcome));
     AdvanceSteps();
-    return;
+  } catch (const ResultExpired&) {
+    HandleOutcomeExpired({step.ticket.group, step.ticket.sequence});
   }
 }
 

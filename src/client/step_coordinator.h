@@ -41,6 +41,7 @@ class StepCoordinator {
 
   void HandleStateChange();
   void HandleOutcomeNotice(std::size_t rank_index, ByteView body);
+  void HandleOutcomeExpired(const StepKey& key);
 
  private:
   void RunTimers(const std::stop_token& stop);
@@ -50,6 +51,7 @@ class StepCoordinator {
   void ScheduleWakeup(TimePoint time);
   void StartStep(const std::shared_ptr<ClientStep>& step);
   void DetachStep(ClientStep& step);
+  [[nodiscard]] ClientStep* FindAttachedStep(const StepKey& key) const;
   void SetOutcome(ClientStep& step, Outcome outcome);
   [[nodiscard]] bool AreDeliveriesFinished(ClientStep& step);
   void VerifyResults(const std::shared_ptr<ClientStep>& step);
