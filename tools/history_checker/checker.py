@@ -110,7 +110,8 @@ class HistoryChecker:
         steps = np.array([call.step for call in acknowledged])
         ends = np.array([call.end for call in acknowledged])
         for call in acknowledged:
-            if ((ends < call.start) & (steps > call.step)).any():
+            # A client whose ranks are all lost is told of steps that its group took without it.
+            if call.results and ((ends < call.start) & (steps > call.step)).any():
                 yield Violation(
                     "P2", call.end, f"{describe_call(call)} began after a later step completed"
                 )
