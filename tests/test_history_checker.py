@@ -181,7 +181,9 @@ def test_sum_rounds_once(terms, expected):
 
 def test_sum_is_nearest_to_rational_sum():
     generator = np.random.default_rng(1)
-    values = np.ldexp(generator.standard_normal((300, 8, 1)), generator.integers(-60, 60, (300, 8, 1)))
+    values = np.ldexp(
+        generator.standard_normal((300, 8, 1)), generator.integers(-60, 60, (300, 8, 1))
+    )
     terms = round_to_bf16(values)
     for row, total in zip(widen_bf16(terms)[..., 0], sum_terms(terms)[:, 0], strict=True):
         exact = sum(map(Fraction, row.tolist()))

@@ -90,3 +90,12 @@ class Cluster:
 
     def list_local_machines(self) -> list[int]:
         return sorted(int(path.name) for path in (self.state_directory / "machines").iterdir())
+
+    def create_single_node_view(self, machine: int, parent: Path) -> Path:
+        """Returns a state directory like that of a host which runs only `machine`."""
+        view, root = parent / f"view{machine}", self.state_directory.resolve()
+        if not view.exists():
+            (view / "machines").mkdir(parents=True)
+            for name in ("cluster.json", f"machines/{machine}"):
+                (view / name).symlink_to(root / name)
+        return view

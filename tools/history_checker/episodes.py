@@ -58,7 +58,7 @@ def run_crash(recorder: Recorder, episode: Episode, disk: str) -> None:
     """Kills a machine and restarts it with a `disk` that is current, wiped, old or corrupt."""
     cluster, victim = recorder.cluster, select_victim(recorder, episode)
     data_directory = cluster.get_data_directory(victim)
-    snapshot_directory = cluster.state_directory.parent / "snapshot"
+    snapshot_directory = recorder.scratch_directory / "snapshot"
     if disk == "old":
         cluster.inject_machine_fault("pause", victim)
         shutil.copytree(data_directory, snapshot_directory)
@@ -136,7 +136,7 @@ def run_isolation(recorder: Recorder, episode: Episode, flags: list[str]) -> Non
 
 def run_link_fault(recorder: Recorder, episode: Episode, kind: str) -> None:
     link = select_link(recorder, episode)
-    flags = recorder.random.choice([[], ["--one-way"]])
+    flags = ["--one-way"] if recorder.random.random() < 0.5 else []
     if kind == "slow_link":
         flags += ["--fraction", recorder.random.choice(["0.5", "0.1", "0.01"])]
     recorder.wait_for_random_phase()

@@ -4,6 +4,7 @@ import contextlib
 import random
 import time
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 from typing import Any
 
 import hulmesh
@@ -29,14 +30,14 @@ def wait_until(condition: Callable[[], bool], poll_seconds: float = CLIENT_POLL_
 
 
 class Recorder:
-    def __init__(self, cluster: Cluster, pool: ClientPool) -> None:
+    def __init__(self, cluster: Cluster, pool: ClientPool, scratch_directory: Path) -> None:
+        self.scratch_directory = scratch_directory
         self.cluster = cluster
         self.pool = pool
         self.header = pool.header
         self.writer = pool.writer
         self.random = random.Random(self.header.seed)
         self.torus = Torus(cluster.get_status()["shape"])
-        self.step_seconds = 0.1  # The latest measurement.
 
     def record_status(self) -> dict[str, Any]:
         document = self.cluster.get_status()
@@ -93,8 +94,7 @@ class Recorder:
         self.wait_for_acknowledgement()
         start = time.monotonic()
         self.wait_for_acknowledgement()
-        self.step_seconds = time.monotonic() - start
-        time.sleep(self.random.random() * self.step_seconds)
+        time.sleep(self.random.random() * (time.monotonic() - start))
 
     def get_latest_step(self) -> int:
         return max(int(client.progress.acknowledged_step) for client in self.pool.clients)
@@ -109,11 +109,12 @@ class Recorder:
             self.writer.append_event(Outage(list(sides), start, time.monotonic()))
 
     def _connect_to_node(self, node: int) -> hulmesh.Client:
-        """Returns a client that asks `node` first. Retries, since the node may be starting."""
+        """Returns a client that can reach only `node`. Retries, since it may be starting."""
+        state_directory = self.cluster.create_single_node_view(node, self.scratch_directory)
         deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
         while True:
             try:
-                return hulmesh.connect(self.cluster.state_directory, ranks=[node])
+                return hulmesh.connect(state_directory, ranks=[node])
             except hulmesh.Unavailable:
                 if time.monotonic() > deadline:
                     raise

@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import tempfile
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -54,9 +55,10 @@ class Scenario(ClientSettings):
         return [*flags, f"--expert-mode={expert_mode}", "--allow-faults"]
 
 
-def create_recorder(
+@contextlib.contextmanager
+def open_recorder(
     options: ClientSettings, cluster: Cluster, record_directory: Path, has_external_faults: bool
-) -> Recorder:
+) -> Iterator[Recorder]:
     with hulmesh.connect(cluster.state_directory) as client:
         settings, placement = client.settings, client.get_placement()
     header = Header(
@@ -85,7 +87,14 @@ def create_recorder(
         options.clients,
         shares_group=not options.separate_groups,
     )
-    return Recorder(cluster, pool)
+    try:
+        with (
+            tempfile.TemporaryDirectory(prefix="hulmesh-") as scratch_directory,
+            contextlib.suppress(RunAborted),
+        ):
+            yield Recorder(cluster, pool, Path(scratch_directory))
+    finally:
+        pool.kill_clients()
 
 
 def run_schedule(scenario: Scenario, recorder: Recorder) -> None:
@@ -108,12 +117,12 @@ def record_scenario(scenario: Scenario, program: Path, record_directory: Path) -
         parent = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="hulmesh-")))
         cluster = Cluster(program, parent / "state", HistoryWriter(record_directory, "recorder"))
         cluster.run_command("up", *scenario.list_up_flags())
-        cleanup.enter_context(contextlib.suppress(RunAborted))
         cleanup.callback(cluster.run_command, "down")
         cleanup.callback(shutil.copy, cluster.state_directory / "cluster.log", record_directory)
-        recorder = create_recorder(scenario, cluster, record_directory, has_external_faults=False)
-        cleanup.callback(recorder.pool.kill_clients)
-        run_schedule(scenario, recorder)
+        with open_recorder(
+            scenario, cluster, record_directory, has_external_faults=False
+        ) as recorder:
+            run_schedule(scenario, recorder)
 
 
 def record_attached(
@@ -121,9 +130,7 @@ def record_attached(
 ) -> None:
     """Drives the local ranks of a running cluster. Faults come from elsewhere, if at all."""
     cluster = Cluster(program, state_directory, HistoryWriter(record_directory, "recorder"))
-    recorder = create_recorder(options, cluster, record_directory, has_external_faults=True)
-    with contextlib.ExitStack() as cleanup, contextlib.suppress(RunAborted):
-        cleanup.callback(recorder.pool.kill_clients)
+    with open_recorder(options, cluster, record_directory, has_external_faults=True) as recorder:
         recorder.record_status()
         recorder.pool.start_clients()
         deadline = time.monotonic() + options.seconds
