@@ -66,7 +66,7 @@ CampaignResult RunCampaign(
     const std::function<void(std::uint64_t seed, const RandomRunResult&)>& on_violation) {
   Require(options.trace == nullptr || options.seed_count == 1,
           "--events needs a single seed, but --campaign has {}", options.seed_count);
-  for (const int signal_number : {SIGABRT, SIGSEGV, SIGFPE})
+  for (const int signal_number : {SIGABRT, SIGSEGV, SIGBUS, SIGFPE})
     std::signal(signal_number, ReportCrash);
   CampaignResult result;
   std::mutex mutex;

@@ -84,7 +84,13 @@ MemberBounds PromiseChecker::ComputeBounds(const Outcome& outcome,
                                            const MachineSet& unreliable_hosts) const {
   const StepInputs& step = steps_.at(outcome.key);
   const MachineSet machines = MachineSet::MakeFull(config_.GetMachineCount());
-  MemberBounds bounds{.certain = machines - unreliable_hosts};
+  MemberBounds bounds{.certain = machines};
+  // A token that a disconnected worker has received is refused, not sent to another replica.
+  for (int expert = 0; expert < config_.expert_count; ++expert) {
+    const MachineSet hosts(GetPlacement().GetHosts(outcome.layer, expert));
+    if (!(hosts & unreliable_hosts).IsEmpty()) bounds.certain = bounds.certain - hosts;
+  }
+  bounds.certain = bounds.certain - unreliable_hosts;
   const EpochRecord& first_record = epochs_.at(step.first_epoch - 1);
   for (Epoch epoch = step.first_epoch; epoch <= outcome.epoch; ++epoch) {
     bounds.certain = bounds.certain & epochs_[epoch - 1].GetMembers();
@@ -146,6 +152,22 @@ void PromiseChecker::CheckOutput(ResultId id, const ReceivedRows& output) {
   result_counts_ += check.counts;
 }
 
+// A holder that fails before it sees the outcome can identify its copy only while the outcome is
+// in the history. That loses a result only if all of its holders fail, which P4 does not cover.
+bool PromiseChecker::HaveAllHoldersFailed(const Outcome& outcome, const RankResult& result) const {
+  const StepId history_end = outcome.step + OutcomeHistory::kLength;
+  const auto has_failed = [&](MachineId holder) {
+    if (holder == kNoMachine) return true;
+    const std::uint64_t incarnation = epochs_[outcome.epoch - 1].machines[holder].incarnation;
+    return std::ranges::any_of(std::span(epochs_).subspan(outcome.epoch),
+                               [&](const EpochRecord& record) {
+                                 return record.machines[holder].incarnation != incarnation;
+                               });
+  };
+  return history_end < outcomes_.size() && has_failed(result.rank) &&
+         std::ranges::all_of(result.backup_holders, has_failed);
+}
+
 void PromiseChecker::CheckFetch(ResultId id, const FetchReply& reply, const ReceivedRows& output,
                                 std::uint64_t announced_step_count, bool allows_loss) {
   const auto require_status = [&](bool is_valid) {
@@ -174,7 +196,8 @@ void PromiseChecker::CheckFetch(ResultId id, const FetchReply& reply, const Rece
       return require_status(is_forgotten || (result != nullptr && !MustBeRetained(id)));
     default:
       return require_status(is_forgotten ||
-                            (result != nullptr && (allows_loss || !MustBeRetained(id))));
+                            (result != nullptr && (allows_loss || !MustBeRetained(id) ||
+                                                   HaveAllHoldersFailed(outcome, *result))));
   }
 }
 

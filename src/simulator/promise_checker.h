@@ -52,6 +52,7 @@ class PromiseChecker {
 
  private:
   void CheckCommit(const Outcome& outcome) const;
+  [[nodiscard]] bool HaveAllHoldersFailed(const Outcome& outcome, const RankResult& result) const;
   [[nodiscard]] MemberBounds ComputeBounds(const Outcome& outcome,
                                            const MachineSet& unreliable_hosts) const;
 

@@ -127,6 +127,10 @@ void CopyCatalog::WriteCommits() {
   for (const auto& [id, segment] : committed_) segment->WriteCommit();
 }
 
+void CopyCatalog::SyncCommits() {
+  for (const auto& [id, segment] : committed_) segment->SyncCommit();
+}
+
 void CopyCatalog::RecycleFile(const std::string& file_name) {
   if (free_files_.size() < kMaxFreeFileCount) {
     free_files_.push_back(file_name);

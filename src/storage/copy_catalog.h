@@ -45,6 +45,7 @@ class CopyCatalog {
   void DropExpired(const RetentionLedger& ledger);
   // Writes the commit records that are only in memory.
   void WriteCommits();
+  void SyncCommits();
 
  private:
   void RecycleFile(const std::string& file_name);

@@ -11,7 +11,7 @@
 namespace hulmesh {
 namespace {
 
-// Commit records and the ledger are written lazily: after a crash, the outcome history (128 steps)
+// Commit records are synced and the ledger is written lazily: after a crash, the outcome history
 // restores the former and the other holders restore the latter.
 constexpr Duration kFlushInterval = std::chrono::milliseconds(100);
 constexpr int kMaxUnflushedOutcomeCount = 64;
@@ -69,6 +69,7 @@ class FileResultStore final : public ResultStore {
     }
     context_.catalog.DropExpired(context_.ledger);
     ++unflushed_outcome_count_;
+    has_unwritten_commits_ = true;
     needs_flush_ = true;
   }
 
@@ -94,6 +95,7 @@ class FileResultStore final : public ResultStore {
     if (!deferred_messages_.empty()) HandleDeferredMessages();
     coordinator_.ResumeRequests();
     if (!needs_flush_) return;
+    if (std::exchange(has_unwritten_commits_, false)) context_.catalog.WriteCommits();
     if (flush_time_ == kNever) flush_time_ = now + kFlushInterval;
     if (now >= flush_time_ || unflushed_outcome_count_ >= kMaxUnflushedOutcomeCount) Flush();
   }
@@ -210,7 +212,7 @@ class FileResultStore final : public ResultStore {
     flush_time_ = kNever;
     unflushed_outcome_count_ = 0;
     source_.SendReceipts();
-    context_.catalog.WriteCommits();
+    context_.catalog.SyncCommits();
     context_.ledger.Save(context_.config.fsync);
     if (context_.config.fsync) checkpoint_file_.Sync();
   }
@@ -224,6 +226,7 @@ class FileResultStore final : public ResultStore {
   std::vector<DeferredMessage> deferred_messages_;
   bool needs_offers_ = false;
   Time pending_sweep_time_ = kNever;
+  bool has_unwritten_commits_ = false;
   bool needs_flush_ = false;
   Time flush_time_ = kNever;
   int unflushed_outcome_count_ = 0;

@@ -76,6 +76,8 @@ class Segment {
   void SetCommit(const CommitRecord& commit);
   // Writes the commit record if it is not yet in the file.
   void WriteCommit();
+  // With `fsync`, makes a written commit record survive a power loss.
+  void SyncCommit();
 
   [[nodiscard]] const std::string& GetFileName() const { return file_name_; }
   [[nodiscard]] const SegmentHeader& GetHeader() const { return header_; }
@@ -103,6 +105,7 @@ class Segment {
   bool fsync_;
   std::optional<CommitRecord> commit_;
   bool is_commit_written_ = false;
+  bool needs_commit_sync_ = false;
   Bytes token_bitmap_;
   std::uint32_t record_count_ = 0;
   std::uint32_t refused_count_ = 0;
