@@ -174,9 +174,11 @@ void Leadership::HandleWrite(const DecisionLog::Decisions& decisions, Time now) 
   }
   const EpochRecord& record = decisions.epoch->record;
   LogEpoch(record);
-  host_.AdoptEpoch(*decisions.epoch);
   evaluation_time_ = now;
-  if (state_.record.epoch != record.epoch) return;
+  // A machine that read the epoch from etcd may have spread it before this response arrived. The
+  // reports that followed it found no service, so only another epoch makes the members repeat them.
+  if (state_.record.epoch >= record.epoch) return;
+  host_.AdoptEpoch(*decisions.epoch);
   if (!weights_) weights_ = MakeWeightController(state_.config);
   weights_->SetPlacement(state_.placement);
   weights_->SetView(state_.view);
