@@ -1,0 +1,213 @@
+#include "storage/result_store.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "storage/file_block.h"
+#include "storage/test_store_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+TEST(ResultStoreTest, ConfirmsOnlyAfterHolderHasAllTokensInAnyOrder) {
+  TestStoreCluster cluster;
+  const StepKey key{1, 0};
+  cluster.GetStore(0).BeginResults(key, 3);
+  for (const std::uint32_t token : {2, 0, 1}) cluster.AppendToken(0, key, token);
+  EXPECT_FALSE(cluster.GetStore(0).GetConfirmedResult(key));
+  std::reverse(cluster.messages.begin(), cluster.messages.end());
+  cluster.DeliverMessages();
+  const RankResult result = cluster.GetStore(0).GetConfirmedResult(key).value_or(RankResult());
+  EXPECT_EQ(result.token_count, 3);
+  EXPECT_EQ(result.refused_count, 1);
+  EXPECT_EQ(result.backup_holders[0], 1);
+  EXPECT_EQ(cluster.sent_message_count, 4);  // Three records and one confirmation.
+}
+
+TEST(ResultStoreTest, RankWithoutTokensNeedsNoFileOrMessage) {
+  TestStoreCluster cluster;
+  cluster.GetStore(0).BeginResults({1, 0}, 0);
+  EXPECT_EQ(cluster.GetStore(0).GetConfirmedResult({1, 0}), RankResult{.rank = 0});
+  EXPECT_EQ(cluster.sent_message_count, 0);
+  EXPECT_EQ(cluster.disks[0].GetWriteCount(), 0);
+}
+
+TEST(ResultStoreTest, NewEpochVoidsConfirmationAndResendsOnlyMissingTokens) {
+  TestStoreCluster cluster;
+  const StepKey key{1, 0};
+  cluster.GetStore(0).BeginResults(key, 10);
+  for (std::uint32_t token = 0; token < 10; ++token) cluster.AppendToken(0, key, token);
+  cluster.messages.resize(8);
+  cluster.DeliverMessages();
+  cluster.sent_message_count = 0;
+  cluster.BeginEpoch();
+  cluster.DeliverMessages();
+  EXPECT_EQ(cluster.sent_message_count,
+            5);  // Inventory request and reply, 2 records, confirmation.
+  EXPECT_TRUE(cluster.GetStore(0).GetConfirmedResult(key));
+  cluster.BeginEpoch();
+  EXPECT_FALSE(cluster.GetStore(0).GetConfirmedResult(key));
+}
+
+TEST(ResultStoreTest, RepairLetsResultsSurviveSuccessiveDiskLosses) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(0, 2000);  // Several transfer windows.
+  for (const MachineId machine : {0, 1, 3}) {
+    cluster.Kill(machine);
+    cluster.BeginEpoch();
+    cluster.DeliverMessages();
+    EXPECT_EQ(cluster.Fetch(2, step, 0), FetchStatus::kOk) << "after machine " << machine;
+  }
+}
+
+TEST(ResultStoreTest, ReportsLossOfAllCopies) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(0, 5);
+  cluster.Kill(0);
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.Fetch(2, step, 0), FetchStatus::kLost);
+}
+
+TEST(ResultStoreTest, FetchUsesOtherCopyAndRepairsCorruptOne) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(0, 50);
+  cluster.disks[0].WriteFile("segment-0", 5000, Bytes(8, 0xAB));
+  EXPECT_EQ(cluster.Fetch(2, step, 0), FetchStatus::kOk);
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.Fetch(2, step, 0), FetchStatus::kOk);
+}
+
+TEST(ResultStoreTest, CommitsRecoveredCopyWhenOutcomeIsPassedAgain) {
+  TestStoreCluster cluster;
+  const Outcome outcome = cluster.PrepareStep(0, 5);
+  cluster.Kill(0);
+  cluster.Kill(1);
+  cluster.RecordOutcome(outcome);
+  cluster.Start(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.Fetch(3, outcome.step, 0), FetchStatus::kOk);
+}
+
+TEST(ResultStoreTest, NeverServesCopyWhoseDigestDiffersFromOutcome) {
+  TestStoreCluster cluster;
+  Outcome outcome = cluster.PrepareStep(0, 5);
+  ++outcome.results[0].digest;
+  cluster.RecordOutcome(outcome);
+  EXPECT_EQ(cluster.Fetch(0, outcome.step, 0), FetchStatus::kLost);
+}
+
+TEST(ResultStoreTest, SyncedResultsSurvivePowerLossOnAllHolders) {
+  TestStoreCluster cluster(/*fsync=*/true);
+  const StepId step = cluster.CommitStep(0, 50);
+  std::mt19937_64 random(1);
+  for (const MachineId machine : {0, 1}) {
+    cluster.Kill(machine);
+    cluster.disks[machine].LoseUnsyncedData(random);
+    cluster.Start(machine);
+  }
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.Fetch(2, step, 0), FetchStatus::kOk);
+}
+
+TEST(ResultStoreTest, ExpiresReceivedResultsAndReusesTheirFiles) {
+  TestStoreCluster cluster;
+  StepId step = 0;
+  for (int count = 0; count < 50; ++count) {
+    step = cluster.CommitStep(0, 3);
+    cluster.GetStore(0).MarkReceived(step);
+  }
+  EXPECT_EQ(cluster.Fetch(2, step - 2, 0), FetchStatus::kExpired);
+  EXPECT_EQ(cluster.Fetch(2, step - 1, 0), FetchStatus::kOk);
+  // 3 segments and 2 ledger files.
+  for (const MachineId machine : {0, 1}) EXPECT_LE(cluster.disks[machine].ListFiles().size(), 5);
+}
+
+TEST(ResultStoreTest, RetainsUnreceivedResultsBeyondHistoryUntilReleased) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(0, 3);
+  for (int count = 0; count < 200; ++count) {
+    cluster.GetStore(2).MarkReceived(cluster.CommitStep(2, 1));
+  }
+  cluster.Kill(0);
+  cluster.Kill(1);
+  cluster.Start(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.Fetch(3, step, 0), FetchStatus::kOk);
+  EXPECT_EQ(cluster.Release(3, step), "");
+  cluster.Start(0);  // Its disk still has the copy.
+  cluster.BeginEpoch();
+  cluster.DeliverMessages();
+  for (const MachineId machine : {0, 1, 2, 3}) {
+    EXPECT_EQ(cluster.Fetch(machine, step, 0), FetchStatus::kExpired);
+  }
+}
+
+TEST(ResultStoreTest, DropsSurplusCopyOnlyAfterHoldersHaveTheirs) {
+  TestStoreCluster cluster;
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  const StepId step = cluster.CommitStep(0, 3);  // Held by machines 0 and 3.
+  cluster.Start(1);
+  cluster.BeginEpoch();
+  cluster.PollStores();
+  EXPECT_EQ(cluster.GetStore(3).GetUnderReplicatedCount(), 1);
+  cluster.DeliverMessages();
+  EXPECT_EQ(cluster.GetStore(3).GetUnderReplicatedCount(), 0);
+  cluster.Kill(0);
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.Fetch(3, step, 0), FetchStatus::kLost);
+  cluster.Start(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.Fetch(3, step, 0), FetchStatus::kOk);
+}
+
+TEST(ResultStoreTest, DescribesStepsWithoutResults) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(0, 0);
+  cluster.RecordOutcome({.step = step + 1, .key = {2, 0}, .failure_reason = "timeout"});
+  EXPECT_EQ(cluster.Fetch(1, step, 0), FetchStatus::kOk);
+  EXPECT_EQ(cluster.Fetch(1, step, 2), FetchStatus::kRankMissing);
+  EXPECT_EQ(cluster.Fetch(1, step, 999), FetchStatus::kRankMissing);
+  EXPECT_EQ(cluster.Fetch(1, step + 1, 0), FetchStatus::kStepFailed);
+  EXPECT_EQ(cluster.Fetch(1, step + 2, 0), FetchStatus::kUndecided);
+  EXPECT_THAT(cluster.Release(1, step + 2), HasSubstr("no outcome yet"));
+}
+
+TEST(ResultStoreTest, FullDiskThrowsInsteadOfConfirming) {
+  TestStoreCluster cluster;
+  cluster.disks[1].SetCapacity(100);
+  EXPECT_THROW(static_cast<void>(cluster.PrepareStep(0, 3)), IoError);
+  EXPECT_FALSE(cluster.GetStore(0).GetConfirmedResult({1, 0}));
+}
+
+TEST(ResultStoreTest, TornCheckpointLeavesPreviousOne) {
+  TestStoreCluster cluster;
+  cluster.GetStore(0).SaveCheckpoint({.epoch = 4});
+  cluster.GetStore(0).SaveCheckpoint({.epoch = 5});
+  cluster.Start(0);
+  EXPECT_EQ(cluster.GetStore(0).LoadCheckpoint().epoch, 5);
+  cluster.disks[0].WriteFile("checkpoint-0", 20, Bytes(4, 0xFF));
+  cluster.Start(0);
+  EXPECT_EQ(cluster.GetStore(0).LoadCheckpoint().epoch, 4);
+}
+
+TEST(ResultStoreTest, RefusesDiskOfAnotherFormatVersion) {
+  TestStoreCluster cluster;
+  cluster.disks[0].WriteFile("segment-0", 0, EncodeBlock(Bytes(10), kStorageFormatVersion + 1));
+  EXPECT_THAT([&] { cluster.Start(0); }, ThrowsMessage<IoError>(HasSubstr("format version=2")));
+}
+
+TEST(ResultStoreTest, RejectsMalformedMessages) {
+  TestStoreCluster cluster;
+  EXPECT_THROW(cluster.GetStore(0).HandleMessage(1, Bytes{200}), CorruptData);
+  EXPECT_THROW(cluster.GetStore(0).HandleMessage(1, Bytes{1, 2, 3}), CorruptData);
+}
+
+}  // namespace
+}  // namespace hulmesh

@@ -1,0 +1,69 @@
+#include "storage/segment.h"
+
+#include <gtest/gtest.h>
+
+#include "storage/memory_disk.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::uint32_t kRowBytes = 2048;
+
+Segment WriteSegment(Disk& disk, std::uint64_t nonce, std::uint32_t token_count,
+                     std::uint32_t written_count) {
+  Segment segment(disk, "segment-0", {nonce, {}, token_count, kRowBytes}, false);
+  for (std::uint32_t token = 0; token < written_count; ++token) {
+    segment.AppendRecord({token, 0, Bytes(kRowBytes, token)});
+  }
+  return segment;
+}
+
+TEST(SegmentTest, CoalescesWrites) {
+  MemoryDisk disk;
+  WriteSegment(disk, 1, 293, 293);
+  EXPECT_EQ(disk.GetWriteCount(), 10);
+  WriteSegment(disk, 2, 4, 4);
+  EXPECT_EQ(disk.GetWriteCount(), 11);
+}
+
+TEST(SegmentTest, DoesNotCompleteReusedFileWithRecordsOfEarlierUse) {
+  MemoryDisk disk;
+  WriteSegment(disk, 1, 100, 100);
+  EXPECT_NE(Segment::Recover(disk, "segment-0", kRowBytes, false), nullptr);
+  WriteSegment(disk, 2, 100, 70);
+  EXPECT_EQ(Segment::Recover(disk, "segment-0", kRowBytes, false), nullptr);
+}
+
+TEST(SegmentTest, NoCorruptByteChangesRecoveredContent) {
+  MemoryDisk disk;
+  Segment segment = WriteSegment(disk, 1, 2, 2);
+  const CommitRecord commit{.step = 7, .result = {.token_count = 2, .digest = segment.GetDigest()}};
+  segment.SetCommit(commit);
+  segment.WriteCommit();
+  int intact_count = 0;
+  for (std::uint64_t offset = 0; offset < segment.GetEndOffset(); ++offset) {
+    MemoryDisk corrupt_disk = disk;
+    std::array<std::uint8_t, 1> byte{};
+    ASSERT_EQ(disk.ReadFile("segment-0", offset, byte), 1);
+    byte[0] ^= 1U;
+    corrupt_disk.WriteFile("segment-0", offset, byte);
+    const auto recovered = Segment::Recover(corrupt_disk, "segment-0", kRowBytes, false);
+    if (!recovered) continue;
+    EXPECT_LT(offset, Segment::kFirstRecordOffset);
+    EXPECT_TRUE(recovered->Matches(commit.result));
+    EXPECT_EQ(recovered->GetCommit().value_or(commit), commit);
+    if (recovered->GetCommit()) ++intact_count;
+  }
+  EXPECT_EQ(intact_count, 34);  // The padding after the two blocks.
+}
+
+TEST(SegmentTest, RejectsTokenOutsideCountAndIgnoresDuplicate) {
+  MemoryDisk disk;
+  Segment segment = WriteSegment(disk, 1, 3, 1);
+  EXPECT_THROW(segment.AppendRecord({3, 0, Bytes(kRowBytes)}), CorruptData);
+  EXPECT_THROW(segment.AppendRecord({1, 0, Bytes(2)}), CorruptData);
+  EXPECT_FALSE(segment.AppendRecord({0, 0, Bytes(kRowBytes)}));
+}
+
+}  // namespace
+}  // namespace hulmesh
