@@ -40,19 +40,20 @@ struct RoutingOptions {
   // Change of a price level per unit of error: after a round of a step with new demand, after a
   // round of a step with known demand, and after a step.
   float cold_round_gain = 1.7F;
-  float warm_round_gain = 0.6F;
+  float warm_round_gain = 0.8F;
   float step_gain = 0.7F;
   // Gains are divided by 1 + level_damping * level.
   float level_damping = 0.75F;
   // Weight of the error that the earlier rounds of a step have accumulated.
-  float backlog_gain = 0.65F;
+  float backlog_gain = 1.2F;
   // The equilibrium level is proportional to the overload: peak_level on the busiest port, but at
   // most max_level_slope per unit of overload.
   float peak_level = 3.2F;
-  float max_level_slope = 32;
+  float max_level_slope = 45;
   // Weight of a link's peak queue depth in its measured load.
   float queue_weight = 0.1F;
-  // Rounds in a step whose prices have not converged; very large batches get up to 3 times as many.
+  // Rounds in a step whose prices have not converged. A step that is limited by volume gets
+  // 1.5 times as many, and one with very large batches up to 3 times.
   float round_count = 8;
 };
 

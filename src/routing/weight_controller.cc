@@ -125,8 +125,9 @@ class PriceStepController final : public StepController {
     InitializeLevels();
     backlogs_.resize(levels_.size());
     if (layer_.converged_step_count >= kConvergenceStepCount) return;
-    const float max_round_count = std::clamp(batch_size / kAmortizedRoundTokenCount,
-                                             options_.round_count, 3 * options_.round_count);
+    // If volume is the limit, each percent of imbalance on any link lengthens the step.
+    const float base_round_count = (IsPortLimited() ? 1 : 1.5F) * options_.round_count;
+    const float max_round_count = std::clamp(batch_size / kAmortizedRoundTokenCount, base_round_count, 3 * options_.round_count);
     round_count_ = static_cast<int>(std::min(record_count / kMinRoundRecordCount, max_round_count));
   }
 
@@ -183,9 +184,11 @@ class PriceStepController final : public StepController {
                              port_gain);
   }
 
-  [[nodiscard]] Guidance MakeGuidance() const {
+  [[nodiscard]] bool IsPortLimited() const { return demand_.mean_link_load < kPortLimitedRatio * demand_.max_port_load; }
+
+[[nodiscard]] Guidance MakeGuidance() const {
     if (levels_.empty()) return {};
-    const bool is_port_limited = demand_.mean_link_load < kPortLimitedRatio * demand_.max_port_load;
+    const bool is_port_limited = IsPortLimited();
     Guidance guidance{
         .prefers_small_trees = !is_port_limited,
         .restarts_trees = !is_port_limited && demand_.mean_replica_count > kMinRestartReplicaCount,
