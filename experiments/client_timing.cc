@@ -1,11 +1,12 @@
 // Times the C++ client on a running cluster; client_timing.py compares it with Python.
 // Usage: client_timing STATE_DIR builtin|expert_fn|two_call TOKENS_PER_RANK STEP_COUNT
-// Prints the median milliseconds of a whole call and of its phases as JSON.
+// Prints the median milliseconds of a whole call, of its CPU time and of its phases as JSON.
 
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <cstring>
+#include <ctime>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -68,6 +69,7 @@ void TimeSteps(const char* state_directory, const std::string& mode, std::size_t
   }
   std::map<std::string, std::vector<double>> samples;
   for (int step = 0; step < step_count; ++step) {
+    const std::clock_t cpu_start = std::clock();
     const auto start = Clock::now();
     const StepTimes times =
         (mode == "two_call" ? RunTwoCallStep(client, batches) : client.Exchange(batches)).times;
@@ -75,6 +77,7 @@ void TimeSteps(const char* state_directory, const std::string& mode, std::size_t
     const auto add_sample = [&](const char* name, Clock::duration duration) {
       samples[name].push_back(std::chrono::duration<double, std::milli>(duration).count());
     };
+    samples["cpu"].push_back(1e3 * static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC);
     add_sample("call", end - start);
     add_sample("upload", times.upload_end - start);
     add_sample("until_first_row", times.first_result_row - start);

@@ -6,7 +6,6 @@ PYTHONPATH=build/python /usr/bin/python3 experiments/client_timing.py
 
 import argparse
 import json
-import statistics
 import subprocess
 import time
 from pathlib import Path
@@ -20,8 +19,8 @@ CPP_PROGRAM = Path(__file__).parent.parent / "build" / "bin" / "client_timing"
 
 def time_python(
     cluster: hulmesh.LocalCluster, mode: str, token_count: int, step_count: int
-) -> float:
-    """Returns the median milliseconds of a step, including the conversion of every result."""
+) -> list[float]:
+    """Returns the median wall and CPU milliseconds of a step that reads every result."""
     expert_fn = (lambda layer, expert, rows: rows) if mode == "expert_fn" else None
     with cluster.connect(expert_fn=expert_fn) as client:
         settings, random = client.settings, np.random.default_rng(1)
@@ -45,15 +44,18 @@ def time_python(
 
         seconds = []
         for _ in range(step_count):
-            start = time.perf_counter()
+            start, cpu_start = time.perf_counter(), time.process_time()
             run_step()
-            seconds.append(time.perf_counter() - start)
-    return 1000 * statistics.median(seconds)
+            seconds.append((time.perf_counter() - start, time.process_time() - cpu_start))
+    return list(1000 * np.median(seconds, axis=0))
 
 
-def time_cpp(cluster: hulmesh.LocalCluster, mode: str, token_count: int, step_count: int) -> float:
+def time_cpp(
+    cluster: hulmesh.LocalCluster, mode: str, token_count: int, step_count: int
+) -> list[float]:
     command = [CPP_PROGRAM, cluster.state_dir, mode, str(token_count), str(step_count)]
-    return json.loads(subprocess.check_output(command))["call"]
+    medians = json.loads(subprocess.check_output(command))
+    return [medians["call"], medians["cpu"]]
 
 
 def main() -> None:
@@ -83,12 +85,11 @@ def main() -> None:
                 runs = [
                     (time_cpp(*arguments), time_python(*arguments)) for _ in range(options.repeats)
                 ]
-                cpp, python = np.round(runs, 1).T
-                ratio = np.median(python) / np.median(cpp)
-                print(
-                    f"{case} tokens={token_count}: C++ {cpp} ms, Python {python} ms, {ratio:.2f}",
-                    flush=True,
-                )
+                for name, (cpp, python) in zip(("wall", "CPU"), np.round(runs, 1).T, strict=True):
+                    ratio = np.median(python) / np.median(cpp)
+                    print(
+                        f"{case} tokens={token_count} {name} ms: C++ {cpp} Python {python} {ratio:.2f}"
+                    )
 
 
 if __name__ == "__main__":

@@ -115,6 +115,7 @@ struct ExpertBatch {
   std::size_t row_count = 0;
   std::span<const std::byte> rows;  // `row_count` dispatch rows.
   std::span<std::uint16_t> output;  // To be filled: unweighted BF16 [row_count, hidden_size].
+  std::shared_ptr<void> storage;    // A copy keeps `rows` valid after the call.
 };
 
 // If it throws, the tokens of the batch are refused and the hosting client reports ExpertFailed.
@@ -128,11 +129,12 @@ using PlacementCallback = std::function<void(int rank, const PlacementMap& exper
 struct ReceivedTokens {
   int rank = 0;
   std::size_t row_count = 0;
-  std::vector<std::byte> rows;              // `row_count` dispatch rows.
+  std::span<const std::byte> rows;          // `row_count` dispatch rows.
   std::vector<std::int32_t> source_ranks;   // [row_count]
   std::vector<std::int32_t> token_indexes;  // [row_count]: the index in the source's batch.
   std::vector<std::int32_t> expert_ids;     // [row_count, top_k]; -1 in slots of other ranks.
   std::vector<float> weights;               // [row_count, top_k]; 0 in slots of other ranks.
+  std::shared_ptr<void> storage;            // Owns `rows`.
 };
 
 // The expert results of one rank for Client::Combine.

@@ -64,7 +64,7 @@ def connect(
     ranks: list[int],
     world: list[int],
     group_name: str,
-    expert_callback: Callable[[int, int, bytearray], Any] | None,
+    expert_callback: Callable[[int, int, SharedBytes], Any] | None,
     placement_callback: Callable[[int, list[list[int]]], None] | None,
     expert_thread_count: int,
     timeout: float,

@@ -49,17 +49,17 @@ def _convert_timeout(timeout: float | None) -> float | None:
 
 def _wrap_expert_function(
     expert_fn: ExpertFunction, settings: _native.ClusterSettings, as_tensor: bool
-) -> Callable[[int, int, bytearray], Any]:
+) -> Callable[[int, int, Any], Any]:
     if as_tensor:
         import torch
 
         # The gradient mode belongs to a thread, so the caller's does not reach the expert threads.
         expert_fn = torch.no_grad()(expert_fn)
 
-    def run_expert(layer: int, expert: int, packed: bytearray) -> Any:
+    def run_expert(layer: int, expert: int, packed: Any) -> Any:
         try:
             output = expert_fn(layer, expert, unpack_rows(packed, settings, as_tensor))
-            row_count = len(packed) // settings.row_bytes
+            row_count = memoryview(packed).nbytes // settings.row_bytes
             name = "the output of expert_fn"
             return convert_bf16_rows(output, name, row_count, settings.hidden_size)
         except Exception:

@@ -18,7 +18,7 @@ using TicketTuple = std::tuple<std::uint64_t, std::uint32_t, std::uint64_t>;
 // rank, token_count, rows, scales, expert ids, bytes per expert id, weights
 using BatchTuple =
     std::tuple<int, std::size_t, py::object, py::object, py::object, int, py::object>;
-using ExpertCallback = std::function<py::object(int layer, int expert, py::bytearray rows)>;
+using ExpertCallback = std::function<py::object(int layer, int expert, SharedBytes rows)>;
 using ReleaseGil = py::call_guard<py::gil_scoped_release>;
 
 std::optional<Timeout> ConvertTimeout(Seconds seconds) {
@@ -81,14 +81,21 @@ auto StartStep(const std::shared_ptr<Client>& client, const std::vector<BatchTup
   return step;
 }
 
+// Keeps a thread's Python state between calls, which is costly to create and holds the expert
+// function's thread-local variables.
+struct PythonThreadState {
+  py::gil_scoped_acquire acquire;
+  py::gil_scoped_release release;
+};
+
 void CallExpert(const ExpertCallback& callback, const ExpertBatch& batch) {
+  thread_local const PythonThreadState thread_state;
   const py::gil_scoped_acquire acquire;
-  // A copy, since Python may keep its argument.
-  const py::bytearray rows(reinterpret_cast<const char*>(batch.rows.data()), batch.rows.size());
   BorrowedBuffers buffers;
-  const auto output = buffers.Borrow<std::uint16_t>(callback(batch.layer, batch.expert, rows));
+  const auto output = buffers.Borrow<std::uint16_t>(
+      callback(batch.layer, batch.expert, ShareBytes(batch.storage, batch.rows)));
   if (output.size() != batch.output.size()) throw InvalidArgument("the output has the wrong size");
-  std::copy(output.begin(), output.end(), batch.output.begin());
+  CallWithoutGil([&] { std::copy(output.begin(), output.end(), batch.output.begin()); });
 }
 
 std::shared_ptr<Client> Connect(const std::string& state_directory, std::vector<int> ranks,

@@ -140,8 +140,14 @@ StepResult Client::Combine(DispatchHandle& handle, std::span<const ExpertTerms> 
   Require(pending.step_ && !pending.step_->is_combined,
           "the dispatch handle has already been combined");
   const TimePoint deadline = MakeDeadline(timeout.value_or(internal::kMaxTimeout));
-  internal::SendTerms(*core_, *pending.step_, handle.GetReceived(), terms);
-  core_->FinishStep(*pending.step_, deadline);
+  try {
+    internal::SendTerms(*core_, *pending.step_, handle.GetReceived(), terms);
+    core_->FinishStep(*pending.step_, deadline);
+  } catch (...) {
+    core_->GetConnections().CopyBorrowedBytes();
+    throw;
+  }
+  core_->GetConnections().CopyBorrowedBytes();
   return pending.Wait();
 }
 
@@ -171,7 +177,7 @@ RankOutput Client::Fetch(std::uint64_t step, int rank, std::optional<Timeout> ti
   Require(rank >= 0 && rank < settings.machine_count, "rank={} is outside [0, machine_count={})",
           rank, settings.machine_count);
   return core_->GetRequests().Fetch(step, static_cast<MachineId>(rank), nullptr,
-                                    settings.hidden_size, core_->GetOutputPool(),
+                                    settings.hidden_size, *core_->GetGroup().memory_pool,
                                     core_->MakeLimits(timeout));
 }
 

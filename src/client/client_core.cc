@@ -81,7 +81,7 @@ ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOption
       requests_(state_directory),
       connections_(group_, state_directory, options.io_thread_count, *this),
       experts_(group_, options, connections_),
-      coordinator_(group_, connections_, requests_, *output_pool_) {
+      coordinator_(group_, connections_, requests_) {
   const TimePoint deadline = MakeDeadline(default_timeout_);
   try {
     connections_.Start();
@@ -162,7 +162,7 @@ void ClientCore::AssignBatches(const std::vector<TokenBatch>& batches, ClientSte
   for (const TokenBatch& batch : batches) {
     if (batch.output.empty()) element_count += batch.token_count * hidden_size;
   }
-  const std::shared_ptr<void> storage = output_pool_->Allocate(2 * element_count);
+  const std::shared_ptr<void> storage = group_.memory_pool->Allocate(2 * element_count);
   std::span unassigned(static_cast<std::uint16_t*>(storage.get()), element_count);
   for (std::size_t index = 0; index < batches.size(); ++index) {
     const TokenBatch& batch = batches[index];

@@ -30,7 +30,6 @@ class ClientCore final : private ConnectionListener {
   [[nodiscard]] const GroupDescription& GetGroup() const { return group_; }
   [[nodiscard]] ConnectionPool& GetConnections() { return connections_; }
   [[nodiscard]] ClusterRequests& GetRequests() { return requests_; }
-  [[nodiscard]] OutputPool& GetOutputPool() { return *output_pool_; }
   [[nodiscard]] ExpertService& GetExperts() { return experts_; }
   [[nodiscard]] StepCoordinator& GetCoordinator() { return coordinator_; }
 
@@ -50,7 +49,6 @@ class ClientCore final : private ConnectionListener {
   const Timeout default_timeout_;
   const std::function<void()> check_interrupt_;
   const GroupDescription group_;
-  const std::shared_ptr<OutputPool> output_pool_ = std::make_shared<OutputPool>();
   ClusterRequests requests_;
   ConnectionPool connections_;
   ExpertService experts_;

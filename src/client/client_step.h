@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/deadline.h"
+#include "client/memory_pool.h"
 #include "client/result_assembler.h"
 #include "hulmesh/client.h"
 #include "protocol/outcome.h"
@@ -19,6 +20,11 @@ namespace hulmesh::internal {
 struct RequestBuffer {
   std::uint64_t connection_generation = 0;
   Bytes messages;
+};
+
+struct DispatchRequests {
+  std::uint64_t connection_generation = 0;
+  MessageLog messages;
 };
 
 // The two-call requests of one rank that still need a reply, in the order of ReceivedTokens.
@@ -36,7 +42,7 @@ struct RankStep {
   bool is_submit_sent = false;  // On the current connection, like the next field.
   std::size_t sent_token_count = 0;
 
-  RequestBuffer dispatch_requests;
+  DispatchRequests dispatch_requests;
   bool is_dispatch_complete = false;
   bool is_dispatch_collected = false;
 

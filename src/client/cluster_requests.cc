@@ -151,7 +151,7 @@ Outcome ClusterRequests::QueryOutcome(const StepTicket& ticket, const RequestLim
 }
 
 RankOutput ClusterRequests::Fetch(StepId step, MachineId rank, const RankResult* expected,
-                                  int hidden_size, OutputPool& pool, const RequestLimits& limits) {
+                                  int hidden_size, MemoryPool& pool, const RequestLimits& limits) {
   const Bytes request = EncodeClientMessage(FetchRequest{.step = step, .rank = rank});
   const TimePoint retry_deadline = std::min(MakeDeadline(kFetchRetryPeriod), limits.deadline);
   Timeout idle_timeout = kFirstFetchIdleTimeout;

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <memory>
 
+#include "client/memory_pool.h"
 #include "client/node_session.h"
-#include "client/output_pool.h"
 
 namespace hulmesh::internal {
 
@@ -30,7 +30,7 @@ class ClusterRequests {
   // Throws as Client::Fetch does. If `expected` is not null, the step is known to be committed with
   // that result.
   [[nodiscard]] RankOutput Fetch(StepId step, MachineId rank, const RankResult* expected,
-                                 int hidden_size, OutputPool& pool, const RequestLimits& limits);
+                                 int hidden_size, MemoryPool& pool, const RequestLimits& limits);
 
  private:
   [[nodiscard]] NodeSession OpenSession(std::uint64_t group, const RequestLimits& limits);

@@ -78,6 +78,10 @@ void ConnectionPool::StartWriting() {
   for (const IoThread& thread : threads_) eventfd_write(thread.wakeup.Get(), 1);
 }
 
+void ConnectionPool::CopyBorrowedBytes() {
+  for (const auto& connection : connections_) connection->CopyBorrowedBytes();
+}
+
 bool ConnectionPool::HasReadyConnection() const {
   return std::any_of(connections_.begin(), connections_.end(),
                      [](const auto& connection) { return connection->IsReady(); });

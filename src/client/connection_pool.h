@@ -23,6 +23,8 @@ class ConnectionPool {
   void Stop();
   // Makes the threads call StartWriting on all connections.
   void StartWriting();
+  // Makes the connections copy what they have not yet written of the caller's memory.
+  void CopyBorrowedBytes();
 
   [[nodiscard]] std::size_t GetSize() const { return connections_.size(); }
   [[nodiscard]] RankConnection& operator[](std::size_t rank_index) {

@@ -35,7 +35,6 @@ struct ExpertService::Workspace {
   std::vector<ExpertRequest> requests;
   std::vector<bool> is_refused;  // Per request.
   std::vector<SlotTask> tasks;
-  std::vector<std::byte> rows;
   std::vector<std::uint16_t> outputs;
   Bytes replies;  // One ExpertReply per request, in order.
 };
@@ -155,11 +154,12 @@ void ExpertService::RunExperts(int rank, Workspace& workspace) {
   for (auto begin = tasks.begin(); begin != tasks.end();) {
     const auto end = std::upper_bound(begin, tasks.end(), *begin, precedes);
     const std::size_t row_count = end - begin;
-    workspace.rows.resize(std::max(workspace.rows.size(), row_count * settings.row_bytes));
+    const auto storage = group_.memory_pool->Allocate(row_count * settings.row_bytes);
+    const std::span rows(static_cast<std::byte*>(storage.get()), row_count * settings.row_bytes);
     workspace.outputs.resize(std::max(workspace.outputs.size(), row_count * hidden_size));
     const std::span<const SlotTask> batch_tasks(begin, end);
     for (std::size_t row = 0; row < row_count; ++row) {
-      std::memcpy(&workspace.rows[row * settings.row_bytes],
+      std::memcpy(&rows[row * settings.row_bytes],
                   workspace.requests[batch_tasks[row].request_index].row.data(),
                   settings.row_bytes);
     }
@@ -168,8 +168,9 @@ void ExpertService::RunExperts(int rank, Workspace& workspace) {
                    .layer = begin->layer,
                    .expert = begin->expert,
                    .row_count = row_count,
-                   .rows = std::span(workspace.rows).first(row_count * settings.row_bytes),
-                   .output = std::span(workspace.outputs).first(row_count * hidden_size)});
+                   .rows = rows,
+                   .output = std::span(workspace.outputs).first(row_count * hidden_size),
+                   .storage = storage});
     const auto* outputs = reinterpret_cast<const std::uint8_t*>(workspace.outputs.data());
     for (std::size_t row = 0; row < row_count; ++row) {
       const SlotTask& task = batch_tasks[row];

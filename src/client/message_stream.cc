@@ -9,7 +9,7 @@ namespace hulmesh::internal {
 namespace {
 
 constexpr std::size_t kReadBytes = 256 << 10;
-constexpr std::size_t kMaxSegmentsPerWrite = 16;
+constexpr std::size_t kMaxSegmentsPerWrite = 256;
 
 bool IsTransient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
 
@@ -34,7 +34,7 @@ void MessageStream::CopyBorrowedBytes() {
 
 void MessageStream::Flush() {
   while (HasOutput()) {
-    std::array<iovec, kMaxSegmentsPerWrite> vectors{};
+    std::array<iovec, kMaxSegmentsPerWrite> vectors;
     msghdr header{.msg_iov = vectors.data(),
                   .msg_iovlen = std::min(output_.size(), vectors.size())};
     std::size_t offered_bytes = 0;

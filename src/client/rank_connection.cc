@@ -15,10 +15,6 @@ constexpr std::size_t kFirstRowsMessageBytes = 16 << 10;
 constexpr std::size_t kRowsMessageBytes = 64 << 10;
 constexpr int kRowsMessagesPerEvent = 2;
 
-void AppendBytes(ByteView bytes, Bytes& output) {
-  output.insert(output.end(), bytes.begin(), bytes.end());
-}
-
 ExpertRequest DecodeExpertRequest(ByteView body, const ClusterSettings& settings) {
   auto request = Decode<ExpertRequest>(body);
   const bool are_slots_valid =
@@ -135,7 +131,8 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
       [[fallthrough]];
     case ClientMessageType::kPreparePlacement:
       Require<CorruptData>(group_.hello.serves_experts, "unexpected request for experts");
-      AppendBytes(encoded, events.expert_requests.messages);
+      events.expert_requests.messages.insert(events.expert_requests.messages.end(), encoded.begin(),
+                                             encoded.end());
       break;
     case ClientMessageType::kDispatchComplete:
       if (const auto* step = FindStep(Decode<DispatchComplete>(message.body).sequence)) {
@@ -170,7 +167,7 @@ void RankConnection::HandleTwoCallRequest(const ExpertRequest& request, ByteView
   if (step == nullptr || (*step)->ranks[rank_index_].is_dispatch_collected) {
     stream_->Enqueue(EncodeClientMessage(ExpertReply{.request_id = request.request_id}));
   } else {
-    AppendBytes(encoded, (*step)->ranks[rank_index_].dispatch_requests.messages);
+    (*step)->ranks[rank_index_].dispatch_requests.messages.Append(encoded, *group_.memory_pool);
   }
 }
 
@@ -270,6 +267,23 @@ void RankConnection::SendReplies(std::uint64_t connection_generation, Bytes mess
   Write(0, 0);
 }
 
+void RankConnection::SendBorrowedReplies(std::uint64_t connection_generation,
+                                         std::span<const ExpertReply> replies) {
+  const std::lock_guard lock(mutex_);
+  if (!stream_ || connection_generation != generation_ || replies.empty()) return;
+  for (const ExpertReply& reply : replies) {
+    Bytes header;
+    AppendMessageHeader(ExpertReply{.request_id = reply.request_id}, reply.terms.size(), header);
+    stream_->Enqueue(std::move(header), reply.terms);
+  }
+  Write(0, 0);
+}
+
+void RankConnection::CopyBorrowedBytes() {
+  const std::lock_guard lock(mutex_);
+  if (stream_) stream_->CopyBorrowedBytes();
+}
+
 RankConnection::Status RankConnection::GetStatus() {
   const std::lock_guard lock(mutex_);
   return {.state = state_, .welcome = welcome_, .fatal_error = fatal_error_};
@@ -290,7 +304,7 @@ bool RankConnection::IsDispatchComplete(const ClientStep& step) {
   return step.ranks[rank_index_].is_dispatch_complete;
 }
 
-RequestBuffer RankConnection::CollectDispatch(ClientStep& step) {
+DispatchRequests RankConnection::CollectDispatch(ClientStep& step) {
   const std::lock_guard lock(mutex_);
   RankStep& rank = step.ranks[rank_index_];
   rank.is_dispatch_collected = true;

@@ -29,6 +29,7 @@ struct GroupDescription {
   std::vector<int> ranks;
   MachineSet world;
   Hello hello;
+  std::shared_ptr<MemoryPool> memory_pool = std::make_shared<MemoryPool>();
 
   // Returns whether other clients take part in the steps.
   [[nodiscard]] bool HasPeers() const {
@@ -67,6 +68,10 @@ class RankConnection {
   void QueueReceipt(StepId step);
   // Writes `messages`, unless the connection has been replaced since `connection_generation`.
   void SendReplies(std::uint64_t connection_generation, Bytes messages);
+  // The same without a copy: the terms must stay valid until CopyBorrowedBytes.
+  void SendBorrowedReplies(std::uint64_t connection_generation,
+                           std::span<const ExpertReply> replies);
+  void CopyBorrowedBytes();
 
   [[nodiscard]] Status GetStatus();
   [[nodiscard]] bool IsReady() const { return state_ == State::kReady; }
@@ -74,7 +79,7 @@ class RankConnection {
   [[nodiscard]] bool HasResults(const ClientStep& step, const RankResult& expected);
   [[nodiscard]] bool IsDispatchComplete(const ClientStep& step);
   // Returns the two-call requests that have arrived. Later ones are refused.
-  [[nodiscard]] RequestBuffer CollectDispatch(ClientStep& step);
+  [[nodiscard]] DispatchRequests CollectDispatch(ClientStep& step);
 
  private:
   struct ReceivedEvents;

@@ -40,11 +40,10 @@ void FillRowTimes(const ClientStep& step, StepTimes& times) {
 }  // namespace
 
 StepCoordinator::StepCoordinator(const GroupDescription& group, ConnectionPool& connections,
-                                 ClusterRequests& requests, OutputPool& output_pool)
+                                 ClusterRequests& requests)
     : group_(group),
       connections_(connections),
       requests_(requests),
-      output_pool_(output_pool),
       timer_thread_([this](const std::stop_token& stop) { RunTimers(stop); }) {}
 
 StepCoordinator::~StepCoordinator() {
@@ -412,8 +411,9 @@ void StepCoordinator::FetchResults(ClientStep& step, const std::vector<std::size
   try {
     for (const std::size_t index : rank_indexes) {
       const auto rank = static_cast<MachineId>(group_.ranks[index]);
-      const RankOutput fetched = requests_.Fetch(outcome.step, rank, outcome.FindResult(rank),
-                                                 group_.settings.hidden_size, output_pool_, limits);
+      const RankOutput fetched =
+          requests_.Fetch(outcome.step, rank, outcome.FindResult(rank), group_.settings.hidden_size,
+                          *group_.memory_pool, limits);
       const std::lock_guard lock(mutex_);
       if (step.is_complete) return;  // The caller's memory may be gone.
       step.ranks[index].results.CopyRows(fetched);

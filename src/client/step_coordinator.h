@@ -18,7 +18,7 @@ class StepCoordinator {
  public:
   // The references must outlive the coordinator.
   StepCoordinator(const GroupDescription& group, ConnectionPool& connections,
-                  ClusterRequests& requests, OutputPool& output_pool);
+                  ClusterRequests& requests);
   ~StepCoordinator();
 
   // Waits for the nodes' Welcomes, but only briefly for the last ones. Throws Unavailable.
@@ -68,7 +68,6 @@ class StepCoordinator {
   const GroupDescription& group_;
   ConnectionPool& connections_;
   ClusterRequests& requests_;
-  OutputPool& output_pool_;
 
   std::mutex mutex_;
   std::condition_variable has_progress_;  // For callers.

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Timeout kMembershipCheckInterval{0.2};
 constexpr Timeout kMembershipCheckTimeout{1.5};
-constexpr std::size_t kReplyBatchBytes = 128 << 10;
 
 void WaitForBarrier(ClientCore& core, const ClientStep& step) {
   ConnectionPool& connections = core.GetConnections();
@@ -44,11 +43,14 @@ void WaitForBarrier(ClientCore& core, const ClientStep& step) {
   }
 }
 
-ReceivedTokens DecodeRequests(const ClusterSettings& settings, ByteView messages,
+ReceivedTokens DecodeRequests(const GroupDescription& group, const MessageLog& messages,
                               std::vector<std::uint64_t>& request_ids) {
+  const ClusterSettings& settings = group.settings;
   std::vector<ExpertRequest> requests;
-  while (const auto message = TakeClientMessage(messages)) {
-    requests.push_back(Decode<ExpertRequest>(message->body));
+  for (ByteView segment : messages.GetSegments()) {
+    while (const auto message = TakeClientMessage(segment)) {
+      requests.push_back(Decode<ExpertRequest>(message->body));
+    }
   }
   std::sort(requests.begin(), requests.end(), [](const auto& left, const auto& right) {
     return std::tie(left.source, left.token_index, left.request_id) <
@@ -56,14 +58,15 @@ ReceivedTokens DecodeRequests(const ClusterSettings& settings, ByteView messages
   });
   const std::size_t top_k = settings.top_k;
   ReceivedTokens tokens{.row_count = requests.size()};
-  tokens.rows.reserve(requests.size() * settings.row_bytes);
+  tokens.storage = group.memory_pool->Allocate(requests.size() * settings.row_bytes);
+  auto* const rows = static_cast<std::byte*>(tokens.storage.get());
+  tokens.rows = {rows, requests.size() * settings.row_bytes};
   tokens.expert_ids.assign(requests.size() * top_k, kNoExpert);
   tokens.weights.resize(requests.size() * top_k);
   for (std::size_t row = 0; row < requests.size(); ++row) {
     const ExpertRequest& request = requests[row];
-    const auto bytes = std::as_bytes(request.row);
     request_ids.push_back(request.request_id);
-    tokens.rows.insert(tokens.rows.end(), bytes.data(), bytes.data() + bytes.size());
+    std::memcpy(rows + row * settings.row_bytes, request.row.data(), settings.row_bytes);
     tokens.source_ranks.push_back(request.source);
     tokens.token_indexes.push_back(static_cast<std::int32_t>(request.token_index));
     for (const SlotAssignment& slot : request.slots) {
@@ -81,14 +84,12 @@ std::size_t CountSlots(std::span<const std::int32_t> expert_ids) {
 // Sends one reply per open request, with the terms that `get_terms` returns for its row.
 template <typename GetTerms>
 void SendReplies(RankConnection& connection, OpenRequests requests, GetTerms get_terms) {
-  Bytes replies;
+  std::vector<ExpertReply> replies;
+  replies.reserve(requests.request_ids.size());
   for (std::size_t row = 0; row < requests.request_ids.size(); ++row) {
-    if (replies.empty()) replies.reserve(kReplyBatchBytes * 5 / 4);
-    AppendClientMessage(ExpertReply{requests.request_ids[row], get_terms(row)}, replies);
-    if (replies.size() >= kReplyBatchBytes || row + 1 == requests.request_ids.size()) {
-      connection.SendReplies(requests.connection_generation, std::exchange(replies, {}));
-    }
+    replies.push_back({requests.request_ids[row], get_terms(row)});
   }
+  connection.SendBorrowedReplies(requests.connection_generation, replies);
 }
 
 }  // namespace
@@ -99,10 +100,10 @@ std::vector<ReceivedTokens> ReceiveDispatch(ClientCore& core, ClientStep& step) 
   std::vector<ReceivedTokens> received;
   step.open_requests.resize(group.ranks.size());
   for (std::size_t index = 0; index < group.ranks.size(); ++index) {
-    const RequestBuffer buffer = core.GetConnections()[index].CollectDispatch(step);
+    const DispatchRequests buffer = core.GetConnections()[index].CollectDispatch(step);
     OpenRequests& requests = step.open_requests[index];
     requests.connection_generation = buffer.connection_generation;
-    received.push_back(DecodeRequests(group.settings, buffer.messages, requests.request_ids));
+    received.push_back(DecodeRequests(group, buffer.messages, requests.request_ids));
     received.back().rank = group.ranks[index];
   }
   return received;

@@ -9,7 +9,8 @@ namespace hulmesh::internal {
 // requests. Stores what is needed to answer them in `step`.
 [[nodiscard]] std::vector<ReceivedTokens> ReceiveDispatch(ClientCore& core, ClientStep& step);
 
-// Answers the requests of `step`. Throws InvalidArgument before it sends anything.
+// Answers the requests of `step`. Throws InvalidArgument before it sends anything. The
+// connections borrow `terms` until ConnectionPool::CopyBorrowedBytes.
 void SendTerms(ClientCore& core, ClientStep& step, const std::vector<ReceivedTokens>& received,
                std::span<const ExpertTerms> terms);
 

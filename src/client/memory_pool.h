@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/types.h"
+
+namespace hulmesh::internal {
+
+// Provides memory for rows and reuses it, since a page fault costs more than copying the page. It
+// keeps at most twice as many free bytes as were once in use together.
+// Create it with std::make_shared. Thread-safe.
+class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
+ public:
+  // Returns uninitialized memory, which may outlive the pool.
+  [[nodiscard]] std::shared_ptr<void> Allocate(std::size_t byte_count);
+
+ private:
+  struct Unmapper {
+    std::size_t byte_count;
+    void operator()(void* address) const;
+  };
+  using Mapping = std::unique_ptr<void, Unmapper>;
+
+  Mapping TakeMapping(std::size_t byte_count);
+  void ReturnMapping(Mapping mapping);
+
+  std::mutex mutex_;
+  std::deque<Mapping> free_mappings_;  // Oldest first.
+  std::size_t free_bytes_ = 0;
+  std::size_t used_bytes_ = 0;
+  std::size_t peak_used_bytes_ = 0;
+};
+
+// An append-only sequence of messages in memory of a pool. Not thread-safe.
+class MessageLog {
+ public:
+  void Append(ByteView message, MemoryPool& pool);
+  // Each segment holds whole messages.
+  [[nodiscard]] const std::vector<std::span<std::uint8_t>>& GetSegments() const {
+    return segments_;
+  }
+
+ private:
+  std::vector<std::shared_ptr<void>> storage_;
+  std::vector<std::span<std::uint8_t>> segments_;
+  std::size_t last_capacity_ = 0;
+};
+
+}  // namespace hulmesh::internal
