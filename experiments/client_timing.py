@@ -87,9 +87,7 @@ def main() -> None:
                 ]
                 for name, (cpp, python) in zip(("wall", "CPU"), np.round(runs, 1).T, strict=True):
                     ratio = np.median(python) / np.median(cpp)
-                    print(
-                        f"{case} tokens={token_count} {name} ms: C++ {cpp} Python {python} {ratio:.2f}"
-                    )
+                    print(case, token_count, name, f"C++ {cpp} Python {python} ratio {ratio:.2f}")
 
 
 if __name__ == "__main__":

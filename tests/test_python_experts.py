@@ -39,7 +39,7 @@ def combine_slot_terms(client, handle, layer=0):
 
 
 def test_expert_function_gives_the_reference_result(cluster):
-    with cluster.connect(expert_fn=run_scaling_expert, expert_thread_count=2) as client:
+    with cluster.connect(expert_fn=run_scaling_expert, expert_concurrency=2) as client:
         for layer in (0, 1):
             batches = make_batches(client, 500, layer)
             assert_results_equal(
@@ -208,3 +208,18 @@ def test_misused_handle_is_an_error(cluster):
         del later_handle  # Refuses its tokens, so that the next step can start.
         result = combine_slot_terms(client, client.dispatch(batches))
         assert_results_equal(result, batches, 0, run_scaling_expert)
+
+
+def test_expert_function_may_keep_its_rows_and_reuse_its_output(cluster):
+    kept_rows = []
+    output = np.empty((1 << 16, 64), np.uint16)
+
+    def run_expert(layer, expert, rows):
+        kept_rows.append((rows, rows.copy()))
+        output[: len(rows)] = run_scaling_expert(layer, expert, rows)
+        return output[: len(rows)]
+
+    with cluster.connect(expert_fn=run_expert) as client:
+        batches = make_batches(client, 4000)
+        assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
+    assert all(np.array_equal(rows, copy) for rows, copy in kept_rows)

@@ -66,7 +66,7 @@ def connect(
     group_name: str,
     expert_callback: Callable[[int, int, SharedBytes], Any] | None,
     placement_callback: Callable[[int, list[list[int]]], None] | None,
-    expert_thread_count: int,
+    expert_concurrency: int,
     timeout: float,
     /,
 ) -> Client: ...

@@ -273,7 +273,7 @@ def connect(
     group_name: str = "",
     expert_fn: ExpertFunction | None = None,
     placement_fn: PlacementFunction | None = None,
-    expert_thread_count: int = 1,
+    expert_concurrency: int = 1,
     tensors: bool = False,
     timeout: float = 60,
 ) -> Client:
@@ -285,7 +285,8 @@ def connect(
         world: The ranks of all clients that take each step together. They pass the same `world`
             and `group_name` and make the same sequence of calls. By default, `ranks`.
         expert_fn: `expert_fn(layer, expert, rows)` returns the unweighted BF16 outputs of `rows`.
-            It runs on `expert_thread_count` background threads. Needs `--expert-mode client`.
+            It runs on background threads, at most `expert_concurrency` calls at a time. Needs
+            `--expert-mode client`.
         placement_fn: `placement_fn(rank, experts)` prepares `rank` for the experts (one list, or
             one per layer) of a new placement. An exception prevents the placement.
         tensors: Gives `expert_fn` and the caller PyTorch tensors in place of NumPy arrays.
@@ -304,7 +305,7 @@ def connect(
         group_name,
         expert_callback,
         placement_fn,
-        _convert_integer(expert_thread_count, "expert_thread_count", 1, 1025),
+        _convert_integer(expert_concurrency, "expert_concurrency", 1, 1025),
         float(timeout),
     )
     client = Client(native, tensors)
