@@ -49,17 +49,17 @@ std::vector<LinkStatus> FindBusiestLinks(std::vector<LinkStatus> links) {
 
 json DescribeHotExperts(const ClusterConfig& config, const ClusterStatus& status) {
   const std::vector<std::uint32_t>& counts = status.expert_counts;
+  const double mean_count =
+      std::accumulate(counts.begin(), counts.end(), 0.0) / config.expert_count;
   std::vector<int> experts(counts.size());
   std::iota(experts.begin(), experts.end(), 0);
-  std::erase_if(experts, [&](int expert) { return counts[expert] == 0; });
+  std::erase_if(experts, [&](int expert) { return counts[expert] <= mean_count; });
   std::stable_sort(experts.begin(), experts.end(),
                    [&](int left, int right) { return counts[left] > counts[right]; });
   experts.resize(std::min(experts.size(), kListedExpertCount));
 
   const Placement placement = config.MakePlacement();
   const int layer = status.recent_steps.empty() ? 0 : status.recent_steps.back().layer;
-  const double mean_count =
-      std::accumulate(counts.begin(), counts.end(), 0.0) / config.expert_count;
   json descriptions = json::array();
   for (const int expert : experts) {
     const auto hosts = placement.GetHosts(layer, expert);

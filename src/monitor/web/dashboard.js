@@ -22,7 +22,8 @@ expertPanel.note.append("In the latest step.");
 
 // The status describes only the present, so the page keeps what it has seen, by step number.
 const idealSecondsByStep = new Map();
-const degradationSteps = new Map();
+const degradationSteps = new Map(); // The step is -1 if the page opened after it.
+let isFirstStatus = true;
 
 function formatLinkName(link) {
   return `${link.machine} ${link.direction}`;
@@ -30,19 +31,21 @@ function formatLinkName(link) {
 
 function recordHistory(status) {
   const steps = status.recent_steps;
-  if (steps.length === 0) return;
-  const latestStep = steps.at(-1).step;
+  const latestStep = steps.at(-1)?.step ?? 0;
   if (status.estimated_ideal_seconds !== null) {
     idealSecondsByStep.set(latestStep, status.estimated_ideal_seconds);
   }
   for (const step of idealSecondsByStep.keys()) {
-    if (step < steps[0].step || step > latestStep) idealSecondsByStep.delete(step);
+    if (step < steps[0]?.step || step > latestStep) idealSecondsByStep.delete(step);
   }
   // One marker for both directions of a link.
   const names = status.degraded_links.map(
     ({ machine, neighbor }) => `${Math.min(machine, neighbor)}\u2013${Math.max(machine, neighbor)}`);
   for (const name of degradationSteps.keys()) if (!names.includes(name)) degradationSteps.delete(name);
-  for (const name of names) if (!degradationSteps.has(name)) degradationSteps.set(name, latestStep);
+  for (const name of names) {
+    if (!degradationSteps.has(name)) degradationSteps.set(name, isFirstStatus ? -1 : latestStep);
+  }
+  isFirstStatus = false;
 }
 
 function listMarkers(steps) {
