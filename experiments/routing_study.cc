@@ -177,18 +177,18 @@ std::vector<StepResult> RunWorkload(const StudySettings& settings, const Workloa
           for (auto m : h) cc[m] += 1.0 / h.size();
         }
       double mx = std::ranges::max(cc);
-      auto& S = result.metrics.switch_loads;
+      auto& loads = result.metrics.switch_loads;
       fmt::print("step {} ratio {:.3f} So/Sc {:.2f} mean/Sc {:.2f}\n", step,
-                 result.metrics.load_ratio, S.overlapped / S.combine,
-                 result.metrics.mean_link_bytes / S.combine);
+                 result.metrics.load_ratio, loads.overlapped / loads.combine,
+                 result.metrics.mean_link_bytes / loads.combine);
       auto w = accounting.GetController().GetLinkWeights(tokens.layer);
       int l = std::ranges::max_element(traffic.combine_bytes) - traffic.combine_bytes.begin();
       int m = l / 6;
       fmt::print(" m {} own {:.2f} tok {}:", m, cc[m] / mx, tokens.GetTokenCount(m));
       for (int p = 0; p < 6; ++p) {
         int k = m * 6 + p;
-        fmt::print(" [c{:.2f} d{:.2f} n{:.2f} w{:.1f}]", traffic.combine_bytes[k] / S.combine,
-                   traffic.dispatch_bytes[k] / S.combine,
+        fmt::print(" [c{:.2f} d{:.2f} n{:.2f} w{:.1f}]", traffic.combine_bytes[k] / loads.combine,
+                   traffic.dispatch_bytes[k] / loads.combine,
                    cc[config.topology.GetEndpoint(k).machine] / mx,
                    w[config.topology.GetReverseLink(k)]);
       }

@@ -5,6 +5,7 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 # The Python package is built for Debian's interpreter, whichever python3 is first in PATH.
+# shellcheck disable=SC2034 # Used by the scripts that source this file.
 readonly PYTHON=/usr/bin/python3
 
 print_stage() { printf '\n== %s [%d s]\n' "$1" "$SECONDS"; }

@@ -103,7 +103,7 @@ def solve_minimum_load(trace, hosts, capacities):
 
 
 def draw_trace(popularity, top_k, pattern_count):
-    """Returns [machines, tokens, top_k]. Each machine repeats few patterns, to keep the LP small."""
+    """Returns [machines, tokens, top_k]. Few patterns per machine keep the LP small."""
     random = np.random.default_rng(0)
     keys = np.log(popularity) + random.gumbel(size=(MACHINE_COUNT, pattern_count, len(popularity)))
     return np.tile(np.argsort(-keys)[..., :top_k], (1, TOKEN_COUNT // pattern_count, 1))

@@ -8,8 +8,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import hulmesh
 import numpy as np
+
+import hulmesh
 
 from .exact_sum import compute_terms
 from .history import (

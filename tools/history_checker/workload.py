@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+
 from hulmesh.reference import run_builtin_expert
 
 from .exact_sum import compute_terms, round_to_bf16, sum_terms
