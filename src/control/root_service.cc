@@ -5,6 +5,9 @@ namespace {
 
 // etcd accepts requests of up to 1.5 MiB.
 constexpr std::size_t kMaxPlacementBytes = 1 << 20;
+// A status reply is large and has control priority, so clients that poll would otherwise starve the
+// steps on the root's links. Replies use at most this share of one link; see journal/many_hosts.md.
+constexpr double kStatusLinkShare = 0.25;
 
 }  // namespace
 
@@ -17,10 +20,17 @@ RootService::RootService(const ClusterState& state, RootHost& host, WeightContro
       steps_(state, host, weights, status) {}
 
 template <typename Message>
-void RootService::SendReply(const Requester& requester, const Message& message) {
+std::size_t RootService::SendReply(const Requester& requester, const Message& message) {
   const Bytes client_message = EncodeClientMessage(message);
   host_.SendControl(requester.machine,
                     EncodeControlMessage(RootReply{requester.request_id, client_message}));
+  return client_message.size();
+}
+
+std::size_t RootService::AnswerStatusQuery(const StatusQuery& query) {
+  return SendReply(query.requester,
+                   StatusReply{query.request.request_id,
+                               status_.MakeStatus(state_, weights_, steps_.GetPendingStepCount())});
 }
 
 const PlacementRows* RootService::GetPreparedPlacement() const {
@@ -54,9 +64,12 @@ void RootService::HandleRequest(MachineId sender, const RootRequest& request, Ti
   const std::optional<ClientMessageView> message = TakeClientMessage(bytes);
   Require<CorruptData>(message.has_value(), "request for the root is truncated");
   if (message->type == StatusRequest::kType) {
-    SendReply(requester,
-              StatusReply{Decode<StatusRequest>(message->body).request_id,
-                          status_.MakeStatus(state_, weights_, steps_.GetPendingStepCount())});
+    const StatusQuery query{requester, Decode<StatusRequest>(message->body)};
+    if (sender == state_.machine || state_.config.link_bytes_per_second == 0) {
+      AnswerStatusQuery(query);
+    } else {
+      status_queries_.push_back(query);
+    }
   } else if (message->type == OutcomeQuery::kType) {
     HandleOutcomeQuery(requester, Decode<OutcomeQuery>(message->body), now);
   } else {
@@ -115,8 +128,20 @@ void RootService::RejectProposal(const std::string& error) {
   proposal_.reset();
 }
 
+Time RootService::GetNextDeadline() const {
+  return std::min(proposal_ ? proposal_->deadline : kNever,
+                  status_queries_.empty() ? kNever : next_status_reply_time_);
+}
+
 void RootService::Poll(Time now) {
-  if (now < GetNextDeadline()) return;
+  if (!status_queries_.empty() && now >= next_status_reply_time_) {
+    const std::chrono::duration<double> interval(
+        static_cast<double>(AnswerStatusQuery(status_queries_.front())) /
+        (kStatusLinkShare * state_.config.link_bytes_per_second));
+    status_queries_.pop_front();
+    next_status_reply_time_ = now + std::chrono::ceil<Duration>(interval);
+  }
+  if (!proposal_ || now < proposal_->deadline) return;
   RejectProposal(fmt::format("timeout: the workers of ranks {} have not prepared the placement",
                              (state_.view.members - proposal_->prepared_machines).ToString()));
 }

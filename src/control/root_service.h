@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -27,12 +28,16 @@ class RootService {
   void HandleRequest(MachineId sender, const RootRequest& request, Time now);
   void HandleOutcome(const Outcome& outcome, Time now);
   void Poll(Time now);
-  [[nodiscard]] Time GetNextDeadline() const { return proposal_ ? proposal_->deadline : kNever; }
+  [[nodiscard]] Time GetNextDeadline() const;
 
  private:
   struct Requester {
     MachineId machine = 0;
     std::uint64_t request_id = 0;
+  };
+  struct StatusQuery {
+    Requester requester;
+    StatusRequest request;
   };
   struct PlacementProposal {
     Requester requester;
@@ -45,8 +50,10 @@ class RootService {
   void HandleApplyPlacement(const Requester& requester, ApplyPlacementRequest request, Time now);
   void RejectProposal(const std::string& error);
   [[nodiscard]] bool IsCurrentProposal(const Report& report) const;
+  // Both return the size of the reply.
+  std::size_t AnswerStatusQuery(const StatusQuery& query);
   template <typename Message>
-  void SendReply(const Requester& requester, const Message& message);
+  std::size_t SendReply(const Requester& requester, const Message& message);
 
   const ClusterState& state_;
   RootHost& host_;
@@ -54,6 +61,8 @@ class RootService {
   StatusRecorder& status_;
   StepCoordinator steps_;
   std::multimap<StepKey, Requester> outcome_requesters_;
+  std::deque<StatusQuery> status_queries_;  // From other machines.
+  Time next_status_reply_time_{};
   std::optional<PlacementProposal> proposal_;
   std::uint32_t proposal_count_ = 0;
 };

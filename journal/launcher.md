@@ -1,0 +1,50 @@
+# Starting and stopping a cluster
+
+## Ports
+
+A cluster needs up to 4,102 ports, several clusters may start at the same moment, and a restarted node
+must get its address back.
+
+| Option | Why not |
+|---|---|
+| Bind port 0 and pass the socket | The port is ephemeral. While its node is dead, any of the 1,536 outgoing connections or their retries may take it. |
+| Probe a free range on 127.0.0.1 | Two launchers race between probe and bind, and the non-ephemeral range holds only about 20 clusters of 1,000. |
+| **A random address in 127.0.0.0/8, and ports below 32,768** | Chosen. Clusters no longer compete, and one host is the same code path as many: an address and a base port. |
+
+## Leaving nothing behind
+
+A signal handler cannot cover SIGKILL, and `PR_SET_PDEATHSIG` cannot be revoked from outside when `up`
+succeeds. So a helper process holds a socket to the launcher and cleans up when it reads the end of
+the stream. The handler for Ctrl-C only closes that socket and waits.
+
+If the parent wrote the pid file after `posix_spawn`, a kill between the two would leak a node, and
+the launcher spends much of its time there. The child therefore writes its own pid file between
+`clone(CLONE_VM | CLONE_VFORK)` and `exec`, while it still holds the guard's socket. The file is a copy
+of `/proc/self/stat`, which needs no formatting and has the start time. `fork` would copy the page
+tables of a benchmark with gigabytes of input 512 times.
+
+Nodes get their own process group but not their own session. With `sched_autogroup_enabled=1`, a
+session per node would give a many-threaded client the CPU share of a single node.
+
+## etcd
+
+Starting the three members at once made `up` take 2.3 s for 8 machines. Each new member asks its peers
+whether it is already bootstrapped, and waits 1 s for each peer that listens but is itself still asking.
+Starting each one when the previous one has created its log gave 0.5-0.6 s.
+
+At log level `warn`, etcd 3.4 writes "ignoring common name in gRPC-gateway proxy request" for every
+transaction, so the level is `error`.
+
+A member without data must not come back under its old identity, because it has forgotten its votes.
+`hulmesh etcd` removes and adds it through the other two. etcd refuses the addition until those have
+been connected for 5 s, so it retries. One gap remains: a host that is replaced by a new directory
+while the other two members are unreachable looks like a first start.
+
+Requests use a thread and a keep-alive connection each, created on demand. With one thread, a request to
+a paused member would hold up its own repetition for the 3 s of the read timeout.
+
+## A cut link
+
+The sender discards frames at the wire's rate. If the node gives up on the link meanwhile, the socket
+is kept open until the fault ends, since a FIN would tell the peer what a cut cable cannot. The fault is
+a file that the node reads at start and on request, so it also reaches a node that is paused or dead.
