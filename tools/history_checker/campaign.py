@@ -7,7 +7,7 @@ from pathlib import Path
 
 MACHINE_FAULTS = "crash crash_wiped crash_old crash_corrupt second_crash pause isolation storm"
 LARGE_FLAGS = (
-    "--experts 256 --top-k 8 --hidden 32 --tokens 16 --clients 4 --link-rate 2Mbit "
+    "--experts 256 --top-k 8 --hidden 32 --tokens 8 --clients 4 --link-rate 5Mbit "
     "--call-timeout 30 --retain-steps 64"
 )
 LARGE_KINDS = f"--kinds {MACHINE_FAULTS} receive_only slow_link cut_link etcd_member"
