@@ -1,10 +1,14 @@
 """Controls a cluster through the `hulmesh` command line."""
 
+import contextlib
 import json
 import math
+import ssl
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
+from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -77,13 +81,26 @@ class Cluster:
         with ThreadPoolExecutor(PARALLEL_COMMAND_COUNT) as executor:
             list(executor.map(inject_link_fault, links))
 
-    def inject_etcd_fault(self, kind: str, member: int) -> None:
-        self.run_command("fault", kind, "--etcd-member", member)
+    def inject_etcd_fault(self, kind: str, member: int, *flags: object) -> None:
+        self.run_command("fault", kind, "--etcd-member", member, *flags)
 
     def get_status(self) -> dict[str, Any]:
         document: dict[str, Any] = json.loads(self._run_program("status", "--json").stdout)
         document.pop("recent_steps", None)
         return document
+
+    def is_etcd_healthy(self, member: int) -> bool:
+        """Asks a member of this single-host cluster whether it is part of a quorum."""
+        deployment = json.loads((self.state_directory / "deployment.json").read_text())
+        credentials = self.state_directory / "credentials"
+        context = ssl.create_default_context(cafile=credentials / "authority.crt")
+        context.load_cert_chain(credentials / "cluster.crt", credentials / "cluster.key")
+        address = deployment["host_ips"][0], deployment["base_port"] + 2 * member
+        connection = HTTPSConnection(*address, timeout=2, context=context)
+        with contextlib.closing(connection), contextlib.suppress(OSError, HTTPException):
+            connection.request("GET", "/health")
+            return connection.getresponse().status == HTTPStatus.OK
+        return False
 
     def get_data_directory(self, machine: int) -> Path:
         return self.state_directory / "machines" / str(machine) / "data"

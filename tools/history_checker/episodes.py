@@ -224,8 +224,11 @@ def run_etcd_loss(recorder: Recorder, episode: Episode, member_count: int) -> No
             time.sleep(recorder.header.call_timeout + 1)
     else:
         recorder.wait_for_steps(3)
+    wipes_disk = removal == "restart" and not is_majority and recorder.random.random() < 0.5
     for member in members:
-        recorder.cluster.inject_etcd_fault(removal, member)
+        recorder.cluster.inject_etcd_fault(removal, member, *(["--wipe"] if wipes_disk else []))
+    for member in members:  # Until it has rejoined, the next loss would be that of a majority.
+        recorder.wait_for_condition("etcd", partial(recorder.cluster.is_etcd_healthy, member))
 
 
 def permit_group_failure(recorder: Recorder, episode: Episode) -> None:
@@ -280,6 +283,21 @@ def run_cluster_restart(recorder: Recorder, episode: Episode) -> None:
     recorder.cluster.run_command("up")
 
 
+def run_placement_change(recorder: Recorder, episode: Episode) -> None:
+    """Moves all experts under load, and moves them back. It permits no effect on any step."""
+    episode.fault_count = 0
+    original = recorder.header.placement
+    shift = recorder.random.randrange(1, recorder.header.expert_count)
+    shifted = [
+        [(expert + shift) % recorder.header.expert_count if expert >= 0 else -1 for expert in row]
+        for row in original
+    ]
+    for placement in (shifted, original):
+        recorder.wait_for_random_phase()
+        recorder.apply_placement(placement)
+        recorder.wait_for_steps(requires_all_machines=True)
+
+
 EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     "crash": partial(run_crash, disk="current"),
     "crash_wiped": partial(run_crash, disk="wiped"),
@@ -301,6 +319,7 @@ EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     "client_absence": run_client_absence,
     "client_stall": run_client_stall,
     "cluster_restart": run_cluster_restart,
+    "placement_change": run_placement_change,
 }
 
 

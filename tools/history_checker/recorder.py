@@ -44,17 +44,20 @@ class Recorder:
         self.writer.append_event(Status(time.monotonic(), document))
         return document
 
+    def wait_for_condition(self, name: str, condition: Callable[[], bool]) -> None:
+        start = time.monotonic()
+        error = "" if wait_until(condition, STATUS_POLL_SECONDS) else "timed out"
+        self.writer.append_event(Command(f"wait for {name}", start, time.monotonic(), error))
+        if error:
+            self.record_status()
+            raise RunAborted
+
     def wait_for_status(self, name: str, condition: Callable[[dict[str, Any]], bool]) -> None:
         def is_satisfied() -> bool:
             document = self.cluster.get_status()
             return document["state"] == "serving" and condition(document)
 
-        start = time.monotonic()
-        error = "" if wait_until(is_satisfied, STATUS_POLL_SECONDS) else "timed out"
-        self.writer.append_event(Command(f"wait for {name}", start, time.monotonic(), error))
-        self.record_status()
-        if error:
-            raise RunAborted
+        self.wait_for_condition(name, is_satisfied)
 
     def wait_for_repair(self) -> None:
         self.wait_for_status("repair", lambda status: status["under_replicated_result_count"] == 0)
@@ -137,6 +140,17 @@ class Recorder:
                     self.writer.append_event(fetch)
                     if fetch.status == "Unavailable":
                         return
+
+    def apply_placement(self, placement: list[list[int]]) -> None:
+        start, message = time.monotonic(), ""
+        try:
+            with hulmesh.connect(self.cluster.state_directory) as client:
+                client.apply_placement(placement, timeout=PROGRESS_TIMEOUT_SECONDS)
+        except hulmesh.Error as error:
+            message = str(error)
+        self.writer.append_event(Command("apply placement", start, time.monotonic(), message))
+        if message:
+            raise RunAborted
 
     def select_machine(self, excluded: Iterable[int] = ()) -> int:
         return self.random.choice(sorted(set(self.torus.machines) - set(excluded)))
