@@ -28,7 +28,10 @@ void RequestCoordinator::HandleQueryReply(MachineId sender, const QueryReply& re
   Request& request = found->second;
   --request.awaited_reply_count;
   if (request.phase == Phase::kAskIfDecided) {
-    if (reply.answer == QueryAnswer::kYes) {
+    // A majority of the machines may have replaced an epoch of a minority without its knowledge.
+    const bool may_be_obsolete =
+        2 * context_.members.GetCount() < context_.config.GetMachineCount();
+    if (reply.answer == QueryAnswer::kYes || may_be_obsolete) {
       request.phase = Phase::kAwaitOutcome;
       request.awaited_reply_count = 0;
     } else if (request.awaited_reply_count == 0) {
