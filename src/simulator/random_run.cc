@@ -92,6 +92,8 @@ class RandomRun {
     Require<Error>(outcome.key.sequence < final_sequence_,
                    "progress: a step fails after all faults have ended: {}",
                    outcome.failure_reason);
+    Require<Error>(!setup_.has_unbounded_timeouts, "progress: a step fails before its deadline: {}",
+                   outcome.failure_reason);
     MachineSet survivors = setup_.groups[outcome.key.group - 1].world;
     if (const auto victim = faults_.GetVictim()) survivors.Erase(*victim);
     Require<Error>(!setup_.has_single_fault || survivors.IsEmpty(),
@@ -148,7 +150,7 @@ class RandomRun {
 RandomRunResult RunRandomSeed(std::uint64_t seed, std::optional<std::array<int, 3>> shape,
                               std::ostream* trace) {
   Scheduler scheduler(seed, trace);
-  const RandomSetup setup = DrawSetup(scheduler, shape);
+  const RandomSetup setup = DrawSetup(scheduler, seed, shape);
   RandomRunResult result{.setup = setup.Describe()};
   scheduler.Trace("seed {}: {}", seed, result.setup);
   RandomRun run(scheduler, setup);

@@ -62,12 +62,13 @@ GroupSetup DrawGroup(Scheduler& scheduler, const ClusterConfig& config) {
 std::string RandomSetup::Describe() const {
   std::string text = fmt::format(
       "{}, torus={} policy={} rate={} experts={} ({}) top_k={} hidden={} window={} copies={} "
-      "retain={} fsync={} calls={} max_tokens={}",
+      "retain={} fsync={} calls={} max_tokens={} unbounded_timeouts={}",
       has_single_fault ? "single fault" : "overlapping faults", config.topology.GetName(),
       FormatPolicy(config.policy), FormatLinkRate(config.link_bytes_per_second),
       config.expert_count, config.expert_mode == ExpertMode::kClient ? "client" : "builtin",
       config.top_k, config.hidden_size, config.window, config.copy_count,
-      config.retained_step_count, config.fsync, call_count, max_token_count);
+      config.retained_step_count, config.fsync, call_count, max_token_count,
+      has_unbounded_timeouts);
   for (const GroupSetup& group : groups) {
     text += fmt::format(", {}group {} in {} clients", group.is_two_call ? "two-call " : "",
                         group.world.ToString(), group.client_ranks.size());
@@ -75,7 +76,8 @@ std::string RandomSetup::Describe() const {
   return text;
 }
 
-RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> shape) {
+RandomSetup DrawSetup(Scheduler& scheduler, std::uint64_t seed,
+                      std::optional<std::array<int, 3>> shape) {
   const std::vector<std::array<int, 3>> small_shapes = {
       {1, 1, 1}, {2, 1, 1}, {3, 1, 1}, {1, 4, 1}, {1, 1, 5}, {2, 2, 1}, {2, 2, 1}, {3, 2, 1},
       {3, 2, 1}, {2, 2, 2}, {2, 2, 2}, {2, 2, 2}, {3, 3, 1}, {3, 2, 2}, {2, 4, 2}, {3, 3, 3}};
@@ -105,6 +107,17 @@ RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> sh
     setup.client_fault_probability = scheduler.DrawChoice<double>({0, 0, 0.2});
   }
   setup.receipt_probability = scheduler.DrawChoice<double>({1, 1, 0.9, 0.3});
+
+  // A second generator adds variants without changing the other draws of a seed.
+  Scheduler variants(MixBits(seed), nullptr);
+  setup.has_unbounded_timeouts =
+      variants.DrawBool(0.6) && !setup.has_single_fault && setup.client_fault_probability == 0;
+  if (variants.DrawBool(0.02) && machine_count <= 4 && setup.call_count < 100) {
+    // Fills the source's window and needs several file writes and transfer windows.
+    setup.config.hidden_size = 4096;
+    setup.config.link_bytes_per_second *= 100;
+    setup.max_token_count = 200;
+  }
   return setup;
 }
 

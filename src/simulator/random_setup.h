@@ -21,6 +21,8 @@ struct RandomSetup {
   // With a single fault and correct clients, no step may fail for the survivors and no other
   // machine may be evicted. Otherwise faults overlap, and progress is required once they end.
   bool has_single_fault = false;
+  // The clients are correct and outwait all overlapping faults, so no step may fail.
+  bool has_unbounded_timeouts = false;
   std::vector<GroupSetup> groups;
   std::uint32_t call_count = 0;  // Per group.
   std::uint32_t max_token_count = 0;
@@ -33,7 +35,8 @@ struct RandomSetup {
 };
 
 // Draws a torus of at most 27 machines unless `shape` is given.
-[[nodiscard]] RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> shape);
+[[nodiscard]] RandomSetup DrawSetup(Scheduler& scheduler, std::uint64_t seed,
+                                    std::optional<std::array<int, 3>> shape);
 [[nodiscard]] PlacementRows DrawPlacement(Scheduler& scheduler, const ClusterConfig& config);
 
 }  // namespace hulmesh

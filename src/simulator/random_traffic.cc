@@ -197,6 +197,7 @@ RankInput RandomTraffic::DrawInput(const StepKey& key, MachineId rank) {
 
 Duration RandomTraffic::DrawTimeout() {
   if (setup_.has_single_fault || is_final_) return kLongTimeout;
+  if (setup_.has_unbounded_timeouts) return 24h;
   return scheduler_.DrawBool(fault_probability_) ? scheduler_.DrawLogUniform(1ms, 1s) : 4s;
 }
 

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kGroup = 1;
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kStepTimeout = 1h;
+constexpr Duration kDispatchFaultDelay = 1ms;  // Unless a result returns earlier.
 
 void InjectSimulatedFault(SimulatedCluster& cluster, const Fault& fault) {
   cluster.GetScheduler().Trace("FAULT {}", FormatFault(fault));
@@ -112,6 +113,7 @@ class WorkloadRun final : public ClientDelegate {
   }
   void HandleResultRow(const StepKey& key) override {
     Step& step = steps_.at(key.sequence);
+    ScheduleFaults(step, FaultMoment::kDispatch);
     if (++step.result_count == (step.token_count + 1) / 2) {
       ScheduleFaults(step, FaultMoment::kCombine);
     }
@@ -206,14 +208,16 @@ class WorkloadRun final : public ClientDelegate {
       const std::vector<ScheduledFault> faults = scenario_.GetFaultsOfStep(sequence);
       step.faults.assign(faults.begin(), faults.end());
       client_.StartCall(kStepTimeout);
-      ScheduleFaults(step, FaultMoment::kDispatch, 1ms);
+      scheduler_.ScheduleAfter(kDispatchFaultDelay, [this, sequence] {
+        if (steps_.contains(sequence)) ScheduleFaults(steps_.at(sequence), FaultMoment::kDispatch);
+      });
     }
   }
 
   // Injects the step's faults up to `moment`.
-  void ScheduleFaults(Step& step, FaultMoment moment, Duration delay = {}) {
+  void ScheduleFaults(Step& step, FaultMoment moment) {
     for (; !step.faults.empty() && step.faults.front().moment <= moment; step.faults.pop_front()) {
-      scheduler_.ScheduleAfter(delay, [this, fault = step.faults.front().fault] {
+      scheduler_.ScheduleAfter(0ms, [this, fault = step.faults.front().fault] {
         InjectSimulatedFault(cluster_, fault);
         fault_state_.ApplyFault(fault);
         victims_ = victims_ | (machines_ - fault_state_.ComputeView().members);

@@ -1,0 +1,79 @@
+#include "simulator/workload_run.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace hulmesh {
+namespace {
+
+// 32 experts on 4x4x4, of which 8 are hot. Times are virtual and so the same on every host.
+Scenario MakeScenario(int token_count, std::uint64_t step_count,
+                      const std::vector<std::string>& faults) {
+  Scenario scenario{.spec = {.token_count = token_count}, .step_count = step_count};
+  ClusterConfig& config = scenario.config;
+  config = MakeWorkloadConfig(scenario.spec, std::array{4, 4, 4});
+  config.expert_count = 32;
+  config.hidden_size = 256;
+  config.link_bytes_per_second = 5e6 / 8;
+  config.placement = MakeWorkloadPlacement(scenario.spec, config);
+  scenario.workload = MakeWorkload(scenario.spec, config);
+  for (const std::string& fault : faults) scenario.faults.push_back(ParseScheduledFault(fault));
+  return scenario;
+}
+
+std::vector<StepRecord> Simulate(const Scenario& scenario) {
+  const WorkloadRunResult result = SimulateWorkload(
+      scenario, [](const StepRecord&) {}, nullptr);
+  EXPECT_THAT(result.errors, ::testing::IsEmpty());
+  return result.report.GetSteps();
+}
+
+TEST(WorkloadRunTest, KeepsLoadPromiseAndDrainsAroundSlowLink) {
+  const Scenario scenario = MakeScenario(
+      128, 4, {"step=1,kind=slow_link,machine=5,direction=+x,fraction=0.1,at=dispatch"});
+  const std::vector<StepRecord> steps = Simulate(scenario);
+  for (const int step : {0, 2, 3}) {
+    EXPECT_LE(steps[step].metrics.load_ratio, kPromisedLoadRatio) << "step " << step;
+  }
+  EXPECT_LE(steps[1].GetTimeRatio(scenario.config), 1.5 * steps[0].GetTimeRatio(scenario.config));
+  for (const StepRecord& record : steps) {
+    EXPECT_EQ(record.results, ResultCounts{.verified_count = record.token_count});
+  }
+}
+
+TEST(WorkloadRunTest, StaticTreesStallOnSlowLink) {
+  Scenario scenario = MakeScenario(16, 1, {});
+  scenario.config.policy = Policy::kStaticTree;
+  const StepRecord healthy = Simulate(scenario).front();
+  const LinkId link = healthy.metrics.busiest_link;
+  scenario.faults.push_back({.moment = FaultMoment::kDispatch,
+                             .fault = {.kind = FaultKind::kSlowLink,
+                                       .machine = static_cast<MachineId>(link / kPortCount),
+                                       .port = static_cast<Port>(link % kPortCount)}});
+  EXPECT_GT(Simulate(scenario).front().step_seconds, 2 * healthy.step_seconds.value_or(0));
+}
+
+class RootFaultTest : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(RootFaultTest, FailsNoStepAndRefusesOnlyTokensOfDeadHost) {
+  const std::vector<StepRecord> steps =
+      Simulate(MakeScenario(8, 3, {fmt::format("step=1,machine=0,{}", GetParam())}));
+  for (const StepRecord& record : steps) EXPECT_TRUE(record.is_acknowledged);
+  const ResultCounts counts = steps[2].results.value_or(ResultCounts());
+  EXPECT_GT(counts.refused_count, 0);
+  EXPECT_EQ(counts.verified_count + counts.refused_count, 63 * 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllMoments, RootFaultTest,
+                         ::testing::Values("kind=kill,at=dispatch", "kind=kill,at=combine",
+                                           "kind=kill,at=commit", "kind=pause,at=combine"));
+
+TEST(WorkloadRunTest, WipedMachineServesItsExpertsAgainWithTwoStepsInFlight) {
+  Scenario scenario = MakeScenario(8, 8, {"step=1,kind=restart,machine=0,wipe"});
+  scenario.config.window = 2;
+  scenario.config.expert_mode = ExpertMode::kClient;
+  EXPECT_EQ(Simulate(scenario).back().results, ResultCounts{.verified_count = 512});
+}
+
+}  // namespace
+}  // namespace hulmesh

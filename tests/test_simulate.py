@@ -1,0 +1,44 @@
+"""End-to-end tests of `hulmesh simulate`."""
+
+import json
+
+SMALL_RUN = (
+    "--torus",
+    "3x2x2",
+    "--experts",
+    "12",
+    "--top-k",
+    "2",
+    "--hidden",
+    "64",
+    "--tokens",
+    "8",
+)
+
+
+def test_same_seed_gives_same_report_with_a_crash(run_hulmesh, tmp_path):
+    reports = []
+    for name in ("first.json", "second.json"):
+        fault = "step=1,kind=kill,machine=3,at=dispatch"
+        run_hulmesh(
+            "simulate", *SMALL_RUN, "--steps", "3", "--fault", fault, "--json", tmp_path / name
+        )
+        reports.append(json.loads((tmp_path / name).read_text()))
+    assert reports[0]["steps"] == reports[1]["steps"]
+    steps = reports[0]["steps"]
+    assert [step["status"] for step in steps] == ["acknowledged"] * 3
+    assert [step["lost_count"] for step in steps] == [0, 8, 0]
+    assert steps[0]["verified_count"] == 96
+    assert all(step["time_ratio"] >= 1 for step in steps)
+
+
+def test_campaign_prints_events_of_one_seed(run_hulmesh):
+    output = run_hulmesh("simulate", "--campaign", "3", "--torus", "2x2x1", "--events").stdout
+    assert "torus=2x2x1" in output
+    assert "1 seeds, 0 violations" in output
+
+
+def test_campaign_rejects_workload_flags(run_hulmesh):
+    result = run_hulmesh("simulate", "--campaign", "0-9", "--steps", "3", check=False)
+    assert result.returncode != 0
+    assert "--steps does not apply to --campaign" in result.stderr
