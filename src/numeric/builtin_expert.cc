@@ -1,6 +1,7 @@
 #include "numeric/builtin_expert.h"
 
 #include <array>
+#include <numeric>
 
 #include "base/hash.h"
 
@@ -47,7 +48,10 @@ std::uint32_t HashRow(ByteView row) {
     const Words mixed = MixWords(hn::Add(LoadPartialWords(row), counters));
     sums = hn::Add(sums, hn::IfThenElseZero(hn::FirstN(kWordTag, (row.size() + 3) / 4), mixed));
   }
-  return hn::GetLane(hn::SumOfLanes(kWordTag, sums));
+  // GCC's AVX-512 reduction adds signed integers, whose overflow is undefined.
+  std::array<std::uint32_t, kMaxLaneCount> lanes{};
+  hn::StoreU(sums, kWordTag, lanes.data());
+  return std::accumulate(lanes.begin(), lanes.end(), std::uint32_t{0});
 }
 
 // Returns the largest magnitude among sign-magnitude values of type `Bits`. NaN is the largest.
