@@ -67,6 +67,7 @@ void SetOption(const std::string& name, float value, RoutingOptions& options) {
       {"backlog_gain", &RoutingOptions::backlog_gain},
       {"peak_level", &RoutingOptions::peak_level},
       {"max_level_slope", &RoutingOptions::max_level_slope},
+      {"shared_link_weight", &RoutingOptions::shared_link_weight},
       {"queue_weight", &RoutingOptions::queue_weight},
       {"round_count", &RoutingOptions::round_count},
   };
@@ -168,33 +169,6 @@ std::vector<StepResult> RunWorkload(const StudySettings& settings, const Workloa
         {traffic.dispatch_bytes, traffic.combine_bytes, traffic.tree_link_count});
     result.other_link_ratio =
         FindOtherLinkBytes(placement, tokens, traffic) / result.metrics.switch_loads.overlapped;
-    // DBG
-    if (getenv("DBG")) {
-      std::vector<double> cc(tokens.GetMachineCount());
-      for (auto& b : tokens.expert_ids)
-        for (auto e : b) {
-          auto h = placement.GetHosts(tokens.layer, e);
-          for (auto m : h) cc[m] += 1.0 / h.size();
-        }
-      double mx = std::ranges::max(cc);
-      auto& loads = result.metrics.switch_loads;
-      fmt::print("step {} ratio {:.3f} So/Sc {:.2f} mean/Sc {:.2f}\n", step,
-                 result.metrics.load_ratio, loads.overlapped / loads.combine,
-                 result.metrics.mean_link_bytes / loads.combine);
-      auto w = accounting.GetController().GetLinkWeights(tokens.layer);
-      int l = std::ranges::max_element(traffic.combine_bytes) - traffic.combine_bytes.begin();
-      int m = l / 6;
-      fmt::print(" m {} own {:.2f} tok {}:", m, cc[m] / mx, tokens.GetTokenCount(m));
-      for (int p = 0; p < 6; ++p) {
-        int k = m * 6 + p;
-        fmt::print(" [c{:.2f} d{:.2f} n{:.2f} w{:.1f}]", traffic.combine_bytes[k] / loads.combine,
-                   traffic.dispatch_bytes[k] / loads.combine,
-                   cc[config.topology.GetEndpoint(k).machine] / mx,
-                   w[config.topology.GetReverseLink(k)]);
-      }
-      fmt::print("\n");
-    }
-    // END
     result.exact_tree_size = SampleExactTreeSize(LinkGraph(config.topology, view), placement,
                                                  tokens, settings.steiner_sample_count);
     result.traffic.dispatch_bytes = result.traffic.combine_bytes = std::vector<std::uint64_t>();

@@ -11,6 +11,8 @@ namespace {
 // Each hot machine adds up to kPortCount columns to the distance tables.
 constexpr std::size_t kMaxHotMachineCount = 64;
 constexpr int kReplicaBalancingIterationCount = 8;
+// Relative price increase of a hot machine's outer links for each hot neighbor.
+constexpr float kCutPriceGain = 0.7F;
 // A typical subtree in a dispatch record.
 constexpr std::size_t kTypicalRouteBytes = 8 * kRouteNodeBytes + 3 * kRouteSlotBytes;
 
@@ -104,7 +106,8 @@ float GetReferenceLoad(const DemandEstimate& demand, const RoutingOptions& optio
   return std::max({demand.mean_link_load, options.reference_fraction * demand.max_port_load, 1.0F});
 }
 
-std::vector<float> ComputeFeedForwardPrices(const DemandEstimate& demand,
+std::vector<float> ComputeFeedForwardPrices(const LinkGraph& graph, const DemandEstimate& demand,
+                                            const MachineSet& hot_machines,
                                             const RoutingOptions& options) {
   const float reference = GetReferenceLoad(demand, options);
   std::vector<float> prices(demand.port_loads.size() * kPortCount);
@@ -112,8 +115,23 @@ std::vector<float> ComputeFeedForwardPrices(const DemandEstimate& demand,
     const float load =
         demand.port_loads[machine] + options.transit_fraction * demand.mean_link_load;
     if (load <= reference) continue;
-    std::fill_n(&prices[MakeLinkId(machine, 0)], kPortCount,
-                options.feed_forward_gain * (load / reference - 1));
+    const float price = options.feed_forward_gain * (load / reference - 1);
+    std::fill_n(&prices[MakeLinkId(machine, 0)], kPortCount, price);
+    if (!hot_machines.Contains(machine)) continue;
+    // Adjacent hot machines share a cut, whose links are worth more than those between them.
+    std::vector<LinkId> cut_links;
+    int hot_neighbor_count = 0;
+    for (int port = 0; port < kPortCount; ++port) {
+      const LinkId link = MakeLinkId(machine, port);
+      if (!graph.IsUsable(link)) continue;
+      if (hot_machines.Contains(graph.GetReceiver(link))) {
+        ++hot_neighbor_count;
+      } else {
+        cut_links.push_back(link);
+      }
+    }
+    for (const LinkId link : cut_links)
+      prices[link] *= 1 + kCutPriceGain * static_cast<float>(hot_neighbor_count);
   }
   return prices;
 }

@@ -36,7 +36,9 @@ struct DemandEstimate {
 [[nodiscard]] float GetReferenceLoad(const DemandEstimate& demand, const RoutingOptions& options);
 
 // Returns a price per LinkId, in hops, that keeps transit traffic off the links of busy hosts.
-[[nodiscard]] std::vector<float> ComputeFeedForwardPrices(const DemandEstimate& demand,
+[[nodiscard]] std::vector<float> ComputeFeedForwardPrices(const LinkGraph& graph,
+                                                          const DemandEstimate& demand,
+                                                          const MachineSet& hot_machines,
                                                           const RoutingOptions& options);
 
 // Returns the machines whose ports the sources balance explicitly.

@@ -60,9 +60,12 @@ std::vector<float> ComputeLoadErrors(const LinkGraph& graph, const RoutingOption
 
   std::vector<float> errors(loads.size());
   for (LinkId link = 0; link < loads.size(); ++link) {
-    const float overload =
-        loads[link] / (hot_machines.Contains(GetSender(link)) ? hot_reference : reference) - 1;
-    errors[link] = std::min(overload - levels[link] * overload_per_level, kMaxError);
+    float load_ratio = loads[link] / reference;
+    if (hot_machines.Contains(GetSender(link))) {
+      load_ratio = loads[link] / hot_reference;
+      if (hot_machines.Contains(graph.GetReceiver(link))) load_ratio *= options.shared_link_weight;
+    }
+    errors[link] = std::min(load_ratio - 1 - levels[link] * overload_per_level, kMaxError);
   }
   ScalePortDifferences(graph, hot_machines, port_gain, errors);
   return errors;

@@ -50,6 +50,11 @@ struct RoutingOptions {
   // most max_level_slope per unit of overload.
   float peak_level = 3.2F;
   float max_level_slope = 45;
+  // Weight of the load on a link between two hot machines. The default gives the shortest step. At
+  // 0.8 the `hot_ring` workload's load ratio is 2% lower and its busiest link 9% busier, so lower
+  // it only if dispatch and combine do not overlap (journal/routing-prices.md).
+  float shared_link_weight = 0.93F;
+
   // Weight of a link's peak queue depth in its measured load.
   float queue_weight = 0.1F;
   // Rounds in a step whose prices have not converged. A step that is limited by volume gets

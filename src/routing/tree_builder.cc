@@ -19,7 +19,7 @@ constexpr int kTieBreakingCost = kHopCost / 4;
 // A terminal that is this much farther from a next hop than from the tree does not attract it.
 constexpr int kLookaheadRange = 3 * kHopCost / 2;
 // A link between two hot machines is penalized above this multiple of the other ports' mean load.
-constexpr float kSharedPortLoadLimit = 1.1F;
+constexpr float kSharedPortLoadLimit = 1.4F;
 
 int ConvertHopsToCost(float hops) { return static_cast<int>(hops * kHopCost); }
 

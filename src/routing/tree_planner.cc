@@ -59,10 +59,11 @@ AdaptivePlanner::AdaptivePlanner(const SourceState& state, const BatchRequest& r
   const DemandEstimate demand =
       EstimateDemand(state.config, GetGraph(), *state.placement, request.layer, token_count,
                      std::span(report).subspan(kReportHeaderSize));
-  prices_ = ComputeFeedForwardPrices(demand, state.options);
+  const MachineSet hot_machines = SelectHotMachines(demand, state.options);
+  prices_ = ComputeFeedForwardPrices(GetGraph(), demand, hot_machines, state.options);
   const auto early_count =
       static_cast<std::uint32_t>(state.options.early_fraction * static_cast<float>(token_count));
-  BeginRound(std::max(early_count, 1U), {.hot_machines = SelectHotMachines(demand, state.options)});
+  BeginRound(std::max(early_count, 1U), {.hot_machines = hot_machines});
 }
 
 std::vector<std::uint32_t> AdaptivePlanner::TakeReport() {

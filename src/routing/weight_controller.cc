@@ -127,13 +127,15 @@ class PriceStepController final : public StepController {
     if (layer_.converged_step_count >= kConvergenceStepCount) return;
     // If volume is the limit, each percent of imbalance on any link lengthens the step.
     const float base_round_count = (IsPortLimited() ? 1 : 1.5F) * options_.round_count;
-    const float max_round_count = std::clamp(batch_size / kAmortizedRoundTokenCount, base_round_count, 3 * options_.round_count);
+    const float max_round_count = std::clamp(batch_size / kAmortizedRoundTokenCount,
+                                             base_round_count, 3 * options_.round_count);
     round_count_ = static_cast<int>(std::min(record_count / kMinRoundRecordCount, max_round_count));
   }
 
   // Starts from the feed-forward prices, plus the layer's learned part if its demand is similar.
   void InitializeLevels() {
-    std::vector<float> feed_forward_levels = ComputeFeedForwardPrices(demand_, options_);
+    std::vector<float> feed_forward_levels =
+        ComputeFeedForwardPrices(*state_.graph, demand_, hot_machines_, options_);
     std::ranges::transform(feed_forward_levels, feed_forward_levels.begin(), ConvertPriceToLevel);
     levels_ = feed_forward_levels;
     is_warm_ =
@@ -184,9 +186,11 @@ class PriceStepController final : public StepController {
                              port_gain);
   }
 
-  [[nodiscard]] bool IsPortLimited() const { return demand_.mean_link_load < kPortLimitedRatio * demand_.max_port_load; }
+  [[nodiscard]] bool IsPortLimited() const {
+    return demand_.mean_link_load < kPortLimitedRatio * demand_.max_port_load;
+  }
 
-[[nodiscard]] Guidance MakeGuidance() const {
+  [[nodiscard]] Guidance MakeGuidance() const {
     if (levels_.empty()) return {};
     const bool is_port_limited = IsPortLimited();
     Guidance guidance{
