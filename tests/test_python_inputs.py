@@ -277,6 +277,21 @@ except KeyboardInterrupt:
     assert (process.returncode, process.stdout) == (0, "interrupted\n")
 
 
+def test_forked_child_cannot_use_or_disturb_the_client(cluster):
+    script = """
+client = hulmesh.connect(sys.argv[1], [3])
+if os.fork() == 0:
+    with client:
+        try:
+            client.exchange({})
+        except hulmesh.Error as error:
+            print(error)
+    sys.exit()
+print(os.wait()[1], list(client.exchange({})))
+"""
+    assert run_script(script, cluster.state_dir).stdout.endswith("connect after the fork\n0 [3]\n")
+
+
 def test_local_cluster_stops_when_its_process_is_killed():
     script = """
 print(hulmesh.LocalCluster("2x1x1").state_dir, flush=True)

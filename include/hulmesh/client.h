@@ -49,8 +49,8 @@ struct StepOptions {
   std::function<void(std::size_t received_row_count, std::size_t total_row_count)> on_progress;
 };
 
-// A submitted step. Must not outlive its Client. The destructor waits for the step to complete.
-// Thread-safe. A moved-from object can only be assigned to or destroyed.
+// A submitted step. It keeps the connections of its Client open. The destructor waits for the step
+// to complete. Thread-safe. A moved-from object can only be assigned to or destroyed.
 class PendingStep {
  public:
   PendingStep(PendingStep&& other) noexcept;
@@ -70,14 +70,15 @@ class PendingStep {
  private:
   friend class Client;
   friend class DispatchHandle;
-  PendingStep(internal::ClientCore& core, std::shared_ptr<internal::ClientStep> step);
+  PendingStep(std::shared_ptr<internal::ClientCore> core,
+              std::shared_ptr<internal::ClientStep> step);
 
-  internal::ClientCore* core_;
+  std::shared_ptr<internal::ClientCore> core_;
   std::shared_ptr<internal::ClientStep> step_;
 };
 
-// A two-call step between Dispatch and Combine. Must not outlive its Client. Destroying it without
-// a Combine refuses the received tokens.
+// A two-call step between Dispatch and Combine. It keeps the connections open. Destroying it
+// without a Combine refuses the received tokens.
 class DispatchHandle {
  public:
   DispatchHandle(DispatchHandle&& other) noexcept;
@@ -160,7 +161,7 @@ class Client {
   void ApplyPlacement(const PlacementMap& placement, std::optional<Timeout> timeout = {});
 
  private:
-  std::unique_ptr<internal::ClientCore> core_;
+  std::shared_ptr<internal::ClientCore> core_;
 };
 
 }  // namespace hulmesh

@@ -70,7 +70,7 @@ def _wrap_expert_function(
 
 
 class Client:
-    """A connection to the nodes of some ranks; see `connect`. Thread-safe, but not fork-safe.
+    """A connection to the nodes of some ranks; see `connect`. Thread-safe.
 
     `ranks` lists the ranks in ascending order, and `settings` describes the cluster. A `timeout` is
     in seconds; None selects that of `connect`.
@@ -81,6 +81,7 @@ class Client:
         self.settings = native.get_settings()
         self._native: _native.Client | None = native
         self._tensors = tensors
+        self._process_id = os.getpid()
         self._open_steps: weakref.WeakSet[PendingStep | DispatchHandle] = weakref.WeakSet()
 
     def __enter__(self) -> Self:
@@ -90,9 +91,9 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Cancels the steps in flight, ends `serve` and disconnects."""
+        """Cancels the steps in flight, ends `serve` and disconnects. Not for `expert_fn`."""
         native, self._native = self._native, None
-        if native is None:
+        if native is None or os.getpid() != self._process_id:
             return
         atexit.unregister(self.close)
         native.stop_serving()
@@ -228,6 +229,8 @@ class Client:
         native = self._native
         if native is None:
             raise Error("the client is closed")
+        if os.getpid() != self._process_id:
+            raise Error(f"the client belongs to process {self._process_id}; connect after the fork")
         return native
 
     def _convert_batches(self, batches: Batches, copy: bool) -> list["_native.Batch"]:

@@ -286,9 +286,12 @@ class Buffer:
         row_count = len(step[self.rank].topk_idx)
         if len(x) not in (row_count, max(row_count, handle.padded_row_count)):
             raise InvalidArgument(f"x has {len(x)} rows, but dispatch received {row_count}")
-        result = handle.client.combine({self.rank: x[:row_count]}, step)
         handle.step = None
-        return result[self.rank].output
+        try:
+            return handle.client.combine({self.rank: x[:row_count]}, step)[self.rank].output
+        except InvalidArgument:
+            handle.step = step
+            raise
 
     def _combine_weights(self, handle: _Handle, weights: torch.Tensor) -> torch.Tensor:
         """Sums float32 `weights` in a further step, split into BF16 parts that add up exactly."""

@@ -47,12 +47,14 @@ class PendingStep:
         flight, so that this call can be repeated.
         """
         native = self._state
-        if isinstance(native, _native.PendingStep):
-            if not native.wait_for(float("inf") if timeout is None else timeout):
-                message = f"call {self.ticket.sequence} is still in flight after {timeout=}"
-                raise OutcomeUnknown(message, self.ticket)
-            self._store_result(native)
-        del native  # The traceback of an exception must not keep the connections open.
+        try:
+            if isinstance(native, _native.PendingStep):
+                if not native.wait_for(float("inf") if timeout is None else timeout):
+                    message = f"call {self.ticket.sequence} is still in flight after {timeout=}"
+                    raise OutcomeUnknown(message, self.ticket)
+                self._store_result(native)
+        finally:
+            del native  # The traceback of an exception must not keep the connections open.
         if isinstance(self._state, Error):
             raise self._state
         return cast(StepResult, self._state)

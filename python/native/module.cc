@@ -3,6 +3,7 @@
 #include <pybind11/functional.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <tuple>
@@ -38,12 +39,15 @@ auto CallWithoutGil(Function function) {
   return function();
 }
 
-// Destructors that wait for the client's threads must let those threads take the GIL.
+// Destructors that wait for the client's threads must let those threads take the GIL. A forked
+// child does not have the threads, so it destroys nothing.
 struct DeleteWithoutGil {
   template <typename Value>
   void operator()(Value* value) const {
-    CallWithoutGil([&] { delete value; });
+    if (getpid() == process_id) CallWithoutGil([&] { delete value; });
   }
+
+  pid_t process_id = getpid();
 };
 
 // A PendingStep or DispatchHandle, with what has to outlive it.

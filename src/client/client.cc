@@ -46,14 +46,15 @@ const RankOutput& StepResult::operator[](int rank) const {
   throw InvalidArgument(fmt::format("rank {} is not one of this client's ranks", rank));
 }
 
-PendingStep::PendingStep(internal::ClientCore& core, std::shared_ptr<ClientStep> step)
-    : core_(&core), step_(std::move(step)) {}
+PendingStep::PendingStep(std::shared_ptr<internal::ClientCore> core,
+                         std::shared_ptr<ClientStep> step)
+    : core_(std::move(core)), step_(std::move(step)) {}
 
 PendingStep::PendingStep(PendingStep&& other) noexcept = default;
 
 PendingStep& PendingStep::operator=(PendingStep&& other) noexcept {
   const PendingStep replaced(std::move(*this));
-  core_ = other.core_;
+  core_ = std::move(other.core_);
   step_ = std::move(other.step_);
   return *this;
 }
@@ -104,7 +105,7 @@ DispatchHandle::~DispatchHandle() {
 }
 
 Client::Client(const std::filesystem::path& state_directory, const ClientOptions& options)
-    : core_(std::make_unique<internal::ClientCore>(state_directory, options)) {}
+    : core_(std::make_shared<internal::ClientCore>(state_directory, options)) {}
 
 Client::~Client() = default;
 
@@ -117,7 +118,7 @@ StepResult Client::Exchange(std::span<const TokenBatch> batches, const StepOptio
 }
 
 PendingStep Client::Submit(std::span<const TokenBatch> batches, const StepOptions& options) {
-  return {*core_, core_->SubmitStep(batches, options, /*is_two_call=*/false)};
+  return {core_, core_->SubmitStep(batches, options, /*is_two_call=*/false)};
 }
 
 void Client::RejectStep(const std::string& reason, const StepOptions& options) {
@@ -126,7 +127,7 @@ void Client::RejectStep(const std::string& reason, const StepOptions& options) {
 
 DispatchHandle Client::Dispatch(std::span<const TokenBatch> batches, const StepOptions& options) {
   const auto step = core_->SubmitStep(batches, options, /*is_two_call=*/true);
-  DispatchHandle handle(PendingStep(*core_, step));
+  DispatchHandle handle(PendingStep(core_, step));
   handle.received_ =
       std::make_shared<std::vector<ReceivedTokens>>(internal::ReceiveDispatch(*core_, *step));
   if (handle.step_.WaitFor(Timeout::zero()) && step->error) std::rethrow_exception(step->error);
@@ -136,9 +137,8 @@ DispatchHandle Client::Dispatch(std::span<const TokenBatch> batches, const StepO
 StepResult Client::Combine(DispatchHandle& handle, std::span<const ExpertTerms> terms,
                            std::optional<Timeout> timeout) {
   PendingStep& pending = handle.step_;
-  Require(pending.core_ == core_.get(), "the dispatch handle belongs to another client");
-  Require(pending.step_ && !pending.step_->is_combined,
-          "the dispatch handle has already been combined");
+  Require(pending.core_ == core_, "the dispatch handle belongs to another client");
+  Require(!pending.step_->is_combined, "the dispatch handle has already been combined");
   const TimePoint deadline = MakeDeadline(timeout.value_or(internal::kMaxTimeout));
   try {
     internal::SendTerms(*core_, *pending.step_, handle.GetReceived(), terms);

@@ -206,13 +206,15 @@ TEST_F(ClientTest, EndsStepWhoseOutcomeHasExpired) {
 
 TEST_F(ClientTest, LeavesCallerMemoryAloneAfterCancellation) {
   caller_output_.resize(kHiddenSize);
-  PendingStep step = SubmitStep();
-  const std::uint32_t sequence = ReceiveUpload();
-  step.Cancel();
-  nodes_[1]->Send(ResultRow{sequence, correct_result_});
-  SendNotice(1);
-  EXPECT_THROW(step.Wait(), OutcomeUnknown);
-  client_.reset();
+  {
+    PendingStep step = SubmitStep();
+    const std::uint32_t sequence = ReceiveUpload();
+    step.Cancel();
+    nodes_[1]->Send(ResultRow{sequence, correct_result_});
+    SendNotice(1);
+    EXPECT_THROW(step.Wait(), OutcomeUnknown);
+  }
+  client_.reset();  // Waits for the notice, which follows the row.
   EXPECT_THAT(caller_output_, Each(0));
 }
 

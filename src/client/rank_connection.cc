@@ -181,9 +181,9 @@ void RankConnection::Write(std::size_t message_bytes, int max_message_count) {
     ClientStep* step = FindUnsentStep();
     if (step == nullptr) break;
     RankStep& rank = step->ranks[rank_index_];
-    // A Submit shares its write with queued receipts. Later rows wait for an empty queue, which
-    // bounds the delay of expert replies.
-    if (rank.is_submit_sent) {
+    // A Submit shares its write with queued receipts. Otherwise an upload waits for an empty queue,
+    // which bounds the delay of expert replies and the memory that a paused node ties up.
+    if (rank.is_submit_sent || (epoll_events_ & EPOLLOUT) != 0) {
       stream_->Flush();
       if (stream_->HasOutput()) break;
     }
