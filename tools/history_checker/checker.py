@@ -295,15 +295,24 @@ class HistoryChecker:
                 for outcome in outcomes
             )
         if fetch.status == "ResultExpired":
-            started_keys = {
-                (call.group, call.sequence) for call in self._calls if call.start < fetch.end
-            }
-            newer_count = sum(
-                first.status == ACKNOWLEDGED and (first.step or 0) > fetch.step
-                for key, (first, *_) in self._outcomes.items()
-                if key in started_keys
-            )
-            return newer_count >= self._header.retained_step_count
+            if any(isinstance(item, Resolution) and item.is_abandoned for item in outcomes):
+                return False
+            return self._count_newer_steps(fetch) >= self._header.retained_step_count
         # The recorder's own schedules never fetch while two machines are unavailable.
         affected = self.timeline.find_affected_machines(fetch.start, fetch.end)
         return self._header.has_external_faults and (len(affected) > 1 or fetch.node in affected)
+
+    def _count_newer_steps(self, fetch: Fetch) -> int:
+        """Returns an upper bound on the steps acknowledged after the fetched one, until then."""
+        if self._header.has_external_faults:  # The steps of other hosts are not in the record.
+            statuses = [item for item in self._history.get_events(Status) if item.time > fetch.end]
+            counts = (status.document.get("decided_step_count") for status in statuses)
+            return next(filter(None, counts), 0) - 1 - fetch.step
+        started_keys = {
+            (call.group, call.sequence) for call in self._calls if call.start < fetch.end
+        }
+        return sum(
+            first.status == ACKNOWLEDGED and (first.step or 0) > fetch.step
+            for key, (first, *_) in self._outcomes.items()
+            if key in started_keys or first.end < fetch.end
+        )

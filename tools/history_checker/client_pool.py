@@ -35,15 +35,20 @@ class ClientPool:
         self.clients: list[RunningClient] = []
         self._started_count = 0
 
+    def allocate_group(self) -> int:
+        self._started_count += 1
+        return self._started_count - 1
+
     def start_clients(self, absent_count: int = 0) -> None:
         """Starts new groups, in which the last `absent_count` clients do not exist."""
         context = multiprocessing.get_context("spawn")
         first_group = self._started_count
         for index in range(self.client_count - absent_count):
             ranks = self.ranks[index :: self.client_count]
+            own_group = self.allocate_group()
             spec = ClientSpec(
-                name=f"client{self._started_count}",
-                group=first_group if self.shares_group else self._started_count,
+                name=f"client{own_group}",
+                group=first_group if self.shares_group else own_group,
                 ranks=ranks,
                 world=self.ranks if self.shares_group else ranks,
             )
@@ -52,7 +57,6 @@ class ClientPool:
             process = context.Process(target=run_client, args=arguments, daemon=True)
             process.start()
             self.clients.append(RunningClient(spec, progress, process))
-            self._started_count += 1
 
     def kill_client(self, client: RunningClient) -> None:
         start = time.monotonic()

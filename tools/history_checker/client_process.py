@@ -49,6 +49,19 @@ class ClientSpec:
     world: list[int]
 
 
+def resolve_call(client: Any, call: Call, ticket: Any) -> Resolution:
+    resolution = Resolution(call.client, call.group, call.sequence, 0, ACKNOWLEDGED)
+    try:
+        outcome = client.get_outcome(ticket, timeout=RESOLUTION_TIMEOUT_SECONDS)
+        resolution.status = ACKNOWLEDGED if outcome.is_committed else FAILED
+        resolution.message = outcome.failure_reason
+        resolution.step, resolution.ranks = outcome.step, outcome.ranks
+    except hulmesh.Error as error:
+        resolution.status, resolution.message = type(error).__name__, str(error)
+    resolution.end = time.monotonic()
+    return resolution
+
+
 class ClientProcess:
     def __init__(
         self, header: Header, spec: ClientSpec, progress: ClientProgress, record_directory: Path
@@ -102,7 +115,10 @@ class ClientProcess:
         while len(self._pending) > (0 if self._unresolved else pending_limit):
             self._finish_call(*self._pending.popleft())
         while self._unresolved:
-            self._resolve_call(client, *self._unresolved.pop(0))
+            resolution = resolve_call(client, *self._unresolved.pop(0))
+            self._writer.append_event(resolution)
+            if resolution.step is not None:
+                self._progress.resolved_step = resolution.step
 
     def _finish_call(self, call: Call, wait_for_result: Callable[[], Any]) -> None:
         try:
@@ -122,19 +138,6 @@ class ClientProcess:
         self._progress.acknowledged_count = call.sequence + 1
         if not result.lost_ranks and not any(each.refused.any() for each in result.values()):
             self._progress.complete_count = call.sequence + 1
-
-    def _resolve_call(self, client: Any, call: Call, ticket: Any) -> None:
-        resolution = Resolution(call.client, call.group, call.sequence, 0, ACKNOWLEDGED)
-        try:
-            outcome = client.get_outcome(ticket, timeout=RESOLUTION_TIMEOUT_SECONDS)
-            resolution.status = ACKNOWLEDGED if outcome.is_committed else FAILED
-            resolution.message = outcome.failure_reason
-            resolution.step, resolution.ranks = outcome.step, outcome.ranks
-            self._progress.resolved_step = outcome.step
-        except hulmesh.Error as error:
-            resolution.status, resolution.message = type(error).__name__, str(error)
-        resolution.end = time.monotonic()
-        self._writer.append_event(resolution)
 
 
 def run_client(

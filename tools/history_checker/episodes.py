@@ -8,14 +8,19 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+import hulmesh
+
+from .client_process import resolve_call
 from .cluster import Link
-from .history import DrainSample, Episode
+from .history import Call, DrainSample, Episode
 from .recorder import Recorder, wait_until
-from .workload import list_expert_hosts, select_hot_experts
+from .workload import generate_inputs, list_expert_hosts, select_hot_experts
 
 ETCD_MEMBER_COUNT = 3
 FLIPPED_BYTE_COUNT = 16
 STORM_MACHINE_COUNT = 3
+UPLOAD_SECONDS = 0.3
+ABANDONED_STEP_AGE = 12  # More than the default of --retain-steps.
 
 
 def select_victim(recorder: Recorder, episode: Episode) -> int:
@@ -274,6 +279,34 @@ def run_client_stall(recorder: Recorder, episode: Episode) -> None:
     os.kill(victim.process.pid, signal.SIGCONT)
 
 
+def run_abandoned_step(recorder: Recorder, episode: Episode) -> None:
+    """Disconnects a client while etcd delays its step. The results must outlast the retention."""
+    if recorder.header.expert_api != "builtin":
+        episode.fault_count = 0
+        return
+    cluster, rank, group = (
+        recorder.cluster,
+        recorder.select_machine(),
+        recorder.pool.allocate_group(),
+    )
+    inputs = generate_inputs(recorder.header, group, 0)
+    call = Call(f"client{group}", group, 0, [rank], time.monotonic())
+    with hulmesh.connect(cluster.state_directory, ranks=[rank]) as client:
+        for member in range(ETCD_MEMBER_COUNT):
+            cluster.inject_etcd_fault("pause", member)
+        pending_step = client.submit({rank: inputs.get_batch(rank)}, inputs.layer)
+        time.sleep(UPLOAD_SECONDS)
+    for member in range(ETCD_MEMBER_COUNT):
+        cluster.inject_etcd_fault("resume", member)
+    with hulmesh.connect(cluster.state_directory) as client:
+        resolution = resolve_call(client, call, pending_step.ticket)
+    resolution.is_abandoned = True
+    recorder.writer.append_event(resolution)
+    recorder.wait_for_steps(ABANDONED_STEP_AGE)
+    if resolution.step is not None:
+        recorder.fetch_results([resolution.step], [rank], recorder.select_machine())
+
+
 def run_cluster_restart(recorder: Recorder, episode: Episode) -> None:
     """Runs `down` and `up` under load; the clients stay."""
     episode.permits_failed_steps = episode.permits_unknown_outcomes = True
@@ -318,6 +351,7 @@ EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     "client_death": run_client_death,
     "client_absence": run_client_absence,
     "client_stall": run_client_stall,
+    "abandoned_step": run_abandoned_step,
     "cluster_restart": run_cluster_restart,
     "placement_change": run_placement_change,
 }

@@ -64,7 +64,7 @@ class Call:
 
 @dataclass
 class Resolution:
-    """The answer of `get_outcome` for a call that raised OutcomeUnknown."""
+    """The answer of `get_outcome` for a call that did not return its outcome."""
 
     client: str
     group: int
@@ -74,6 +74,7 @@ class Resolution:
     message: str = ""
     step: int | None = None
     ranks: list[int] = field(default_factory=list)
+    is_abandoned: bool = False  # The client disconnected before the step could commit.
 
 
 @dataclass
