@@ -21,6 +21,7 @@ from .history import (
     ProgressWindow,
     RankResult,
     Resolution,
+    Status,
     decode_array,
 )
 from .timeline import Timeline
