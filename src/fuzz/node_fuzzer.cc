@@ -86,7 +86,7 @@ void ForgeClientMessages(FuzzedDataProvider& input, EditSchedule& schedule, Byte
 }
 
 RandomSetup MakeSetup(Scheduler& scheduler) {
-  RandomSetup setup = DrawSetup(scheduler, std::array{4, 1, 1});
+  RandomSetup setup = DrawSetup(scheduler, /*seed=*/1, std::array{4, 1, 1});
   setup.groups.resize(1);
   setup.call_count = 3;
   setup.max_token_count = 3;
