@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/outcome_history.h"
+#include "storage/file_block.h"
 
 namespace hulmesh {
 
@@ -103,6 +104,32 @@ MemberBounds PromiseChecker::ComputeBounds(const Outcome& outcome,
   if (has_new_placement) bounds.possible = machines;
   if ((has_new_placement || is_two_call) && bounds.certain != bounds.possible) bounds.certain = {};
   return bounds;
+}
+
+void PromiseChecker::CheckStoredCopies(const Outcome& outcome,
+                                       const MachineSet& corrupt_disks) const {
+  if (outcome.results.empty()) return;
+  const RankResult& result = outcome.results[MixBits(outcome.step) % outcome.results.size()];
+  if (result.token_count == 0) return;
+  std::vector<MachineId> holders(result.backup_holders.begin(), result.backup_holders.end());
+  holders.push_back(result.rank);
+  for (const MachineId holder : holders) {
+    if (holder == kNoMachine || corrupt_disks.Contains(holder)) continue;
+    // A machine that has crashed since its confirmation may have lost its disk.
+    const SimulatedProcess* process = cluster_.FindProcess(holder);
+    if (process == nullptr || !process->GetNode().GetStatus().is_serving) continue;
+    Disk& disk = cluster_.GetDisk(holder);
+    const bool has_copy = std::ranges::any_of(disk.ListFiles(), [&](const std::string& name) {
+      if (!name.starts_with(Segment::kFilePrefix)) return false;
+      const std::optional<Bytes> header = ReadBlock(disk, name, 0);
+      if (!header || Decode<SegmentHeader>(*header).id.key != outcome.key) return false;
+      const auto segment = Segment::Recover(disk, name, config_.GetResultRowBytes(), false);
+      return segment && segment->Matches(result);
+    });
+    Require<Error>(has_copy,
+                   "P4: a step commits before its copy is stored: step={} rank={} holder={}",
+                   outcome.step, result.rank, holder);
+  }
 }
 
 void PromiseChecker::RecordNotice(const Outcome& outcome) {

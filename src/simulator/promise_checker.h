@@ -33,6 +33,8 @@ class PromiseChecker {
   void RecordEpoch(const EpochAnnouncement& announcement);
   // `unreliable_hosts` are the machines whose experts' client was disconnected during the step.
   void RecordOutcome(const Outcome& outcome, const MachineSet& unreliable_hosts);
+  // Reads one rank's copies from the disks of their holders, at the moment of the commit.
+  void CheckStoredCopies(const Outcome& outcome, const MachineSet& corrupt_disks) const;
   void RecordNotice(const Outcome& outcome);
   void CheckExpiredCall(const StepKey& key) const;
   void RecordReceipt(ResultId id) { received_results_.insert(id); }

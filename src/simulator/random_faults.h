@@ -25,6 +25,7 @@ class RandomFaults {
 
   // The machine on which the single fault has acted, unless that was a fault of a link or etcd.
   [[nodiscard]] std::optional<MachineId> GetVictim() const { return victim_; }
+  [[nodiscard]] const MachineSet& GetCorruptLiveDisks() const { return corrupt_live_disks_; }
   [[nodiscard]] std::size_t GetFaultCount() const { return fault_count_; }
 
  private:

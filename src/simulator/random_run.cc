@@ -88,6 +88,7 @@ class RandomRun {
 
   void HandleOutcome(const Outcome& outcome) {
     checker_.RecordOutcome(outcome, traffic_.FindUnreliableHosts(outcome.key));
+    checker_.CheckStoredCopies(outcome, faults_.GetCorruptLiveDisks());
     if (outcome.is_committed) return;
     Require<Error>(outcome.key.sequence < final_sequence_,
                    "progress: a step fails after all faults have ended: {}",

@@ -2,13 +2,11 @@
 
 #include <algorithm>
 #include <charconv>
-#include <string_view>
 #include <utility>
 
 namespace hulmesh {
 namespace {
 
-constexpr std::string_view kSegmentPrefix = "segment-";
 // Overwriting a file whose pages are cached needs no allocation in the kernel.
 constexpr std::size_t kMaxFreeFileCount = 8;
 
@@ -18,9 +16,10 @@ CopyCatalog::CopyCatalog(const ClusterConfig& config, std::uint64_t incarnation,
     : config_(config), disk_(disk), nonce_counter_(MixBits(incarnation)) {
   std::vector<std::string> unused_files;
   for (const std::string& name : disk.ListFiles()) {
-    if (!name.starts_with(kSegmentPrefix)) continue;
+    if (!name.starts_with(Segment::kFilePrefix)) continue;
     std::uint64_t file_index = 0;
-    std::from_chars(name.data() + kSegmentPrefix.size(), name.data() + name.size(), file_index);
+    std::from_chars(name.data() + Segment::kFilePrefix.size(), name.data() + name.size(),
+                    file_index);
     next_file_index_ = std::max(next_file_index_, file_index + 1);
 
     auto segment = Segment::Recover(disk, name, config.GetResultRowBytes(), config.fsync);
@@ -40,7 +39,7 @@ CopyCatalog::CopyCatalog(const ClusterConfig& config, std::uint64_t incarnation,
 std::unique_ptr<Segment> CopyCatalog::CreateSegment(const AttemptId& id,
                                                     std::uint32_t token_count) {
   if (free_files_.empty()) {
-    free_files_.push_back(fmt::format("{}{}", kSegmentPrefix, next_file_index_++));
+    free_files_.push_back(fmt::format("{}{}", Segment::kFilePrefix, next_file_index_++));
   }
   const SegmentHeader header{.nonce = MixBits(++nonce_counter_),
                              .id = id,

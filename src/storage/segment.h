@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/outcome.h"
@@ -53,6 +54,7 @@ struct SegmentHeader {
 // one checksummed record per token in arrival order.
 class Segment {
  public:
+  static constexpr std::string_view kFilePrefix = "segment-";
   static constexpr std::uint64_t kFirstRecordOffset = 160;
 
   // Starts an empty segment. The file may hold earlier content; nothing is written yet.
