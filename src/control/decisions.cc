@@ -52,6 +52,8 @@ void ControlPlane::AdoptEpoch(const EpochAnnouncement& announcement) {
   for (const auto& [request_id, request] : forwarded_requests_)
     SendForwardedRequest(request_id, request);
   host_.HandleEpochBegin();
+  reported_history_round_ = record.base_step_count / kHistoryReportInterval;
+  SendHistoryReports();
 }
 
 void ControlPlane::InstallEpoch(const EpochAnnouncement& announcement) {
@@ -132,6 +134,13 @@ void ControlPlane::AdoptOutcome(const OutcomeAnnouncement& announcement) {
   if (RootService* service = leadership_.GetService()) service->HandleOutcome(outcome, now_);
   const bool needs_telemetry = steps_with_telemetry_.erase(outcome.key) > 0 && outcome.is_committed;
   host_.HandleOutcome(outcome, needs_telemetry);
+  SendHistoryReports();
+}
+
+void ControlPlane::SendHistoryReports() {
+  while (reported_history_round_ < state_.history.GetDecidedStepCount() / kHistoryReportInterval) {
+    SendMemberReport({.kind = ReportKind::kHistory, .round = ++reported_history_round_}, {}, {});
+  }
 }
 
 void ControlPlane::SendOutcomes(Port port) {

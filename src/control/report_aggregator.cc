@@ -44,7 +44,7 @@ std::optional<Report> ReportAggregator::AddReport(const Report& report, Time now
   pending.deadline = std::min(pending.deadline, GetReportDeadline(report, now));
 
   if (!(pending.report.world & state_.subtree).IsSubsetOf(pending.report.ranks)) {
-    if (report.id.kind != ReportKind::kTelemetry) {
+    if (report.id.kind != ReportKind::kTelemetry && report.id.kind != ReportKind::kHistory) {
       pending.progress_time = std::min(
           pending.progress_time, now + std::max((pending.deadline - now) / 2, kMinProgressDelay));
     }
@@ -77,7 +77,7 @@ Time ReportAggregator::GetNextDeadline() const {
 
 void ReportAggregator::CloseStep(const StepKey& key) {
   std::erase_if(pending_, [&](const auto& entry) {
-    return entry.first.key == key && entry.first.kind != ReportKind::kTelemetry;
+    return entry.first.key == key && entry.first.kind < ReportKind::kTelemetry;
   });
 }
 

@@ -10,6 +10,14 @@ constexpr Duration kUnknownStepTimeout = std::chrono::seconds(2);
 // Steps that are too small to learn from still refresh the status this often.
 constexpr Duration kStatusTelemetryInterval = std::chrono::seconds(1);
 
+// The root records at most this many outcomes more than every member has confirmed. A member behind
+// a silent link would otherwise miss more than the history holds, and could not identify its
+// copies.
+constexpr std::uint64_t kMaxUnconfirmedOutcomeCount = 2 * kHistoryReportInterval + 8;
+// A new epoch has no confirmation yet. This reaches past its first history report.
+constexpr std::uint64_t kInitialOutcomeCount = kHistoryReportInterval + 8;
+static_assert(kMaxUnconfirmedOutcomeCount + kInitialOutcomeCount <= OutcomeHistory::kLength);
+
 template <typename Item>
 std::vector<Item> DecodeItems(ByteView bytes) {
   std::vector<Item> items;
@@ -22,7 +30,11 @@ std::vector<Item> DecodeItems(ByteView bytes) {
 
 StepCoordinator::StepCoordinator(const ClusterState& state, RootHost& host,
                                  WeightController& weights, StatusRecorder& status)
-    : state_(state), host_(host), weights_(weights), status_(status) {}
+    : state_(state),
+      host_(host),
+      weights_(weights),
+      status_(status),
+      step_count_limit_(state.record.base_step_count + kInitialOutcomeCount) {}
 
 StepCoordinator::PendingStep* StepCoordinator::OpenStep(const StepKey& key, Time now) {
   if (const auto found = steps_.find(key); found != steps_.end()) return &found->second;
@@ -65,6 +77,11 @@ void StepCoordinator::HandleProgress(const Report& report, Time now) {
 void StepCoordinator::HandleReport(const Report& report, Time now) {
   if (report.id.kind == ReportKind::kTelemetry) {
     HandleTelemetry(report);
+    return;
+  }
+  if (report.id.kind == ReportKind::kHistory) {
+    step_count_limit_ = std::max(
+        step_count_limit_, report.id.round * kHistoryReportInterval + kMaxUnconfirmedOutcomeCount);
     return;
   }
   PendingStep* step = RecordReport(report, now);
@@ -133,7 +150,8 @@ bool StepCoordinator::HasStartedSteps() const {
 }
 
 template <typename Visitor>
-void StepCoordinator::VisitOldestSteps(Visitor visit) const {
+void StepCoordinator::VisitDecidableSteps(Visitor visit) const {
+  if (state_.history.GetDecidedStepCount() >= step_count_limit_) return;
   std::optional<std::uint64_t> group;
   for (const auto& [key, step] : steps_) {
     if (std::exchange(group, key.group) != key.group) visit(key, step);
@@ -142,7 +160,7 @@ void StepCoordinator::VisitOldestSteps(Visitor visit) const {
 
 std::optional<Outcome> StepCoordinator::FindNextOutcome(Time now) const {
   const std::pair<const StepKey, PendingStep>* next = nullptr;
-  VisitOldestSteps([&](const StepKey& key, const PendingStep& step) {
+  VisitDecidableSteps([&](const StepKey& key, const PendingStep& step) {
     const bool is_decidable =
         step.results || now >= step.deadline || (step.is_submitted && !step.summary.error.empty());
     if (is_decidable && (next == nullptr || step.start_time < next->second.start_time)) {
@@ -193,7 +211,7 @@ void StepCoordinator::HandleOutcome(const Outcome& outcome, Time now) {
 
 Time StepCoordinator::GetNextDeadline() const {
   Time deadline = kNever;
-  VisitOldestSteps([&](const StepKey&, const PendingStep& step) {
+  VisitDecidableSteps([&](const StepKey&, const PendingStep& step) {
     deadline = std::min(deadline, step.deadline);
   });
   return deadline;

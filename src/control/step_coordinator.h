@@ -55,13 +55,15 @@ class StepCoordinator {
   void SendGuidance(const StepKey& key, PendingStep& step, const PackedCounts& counts, Time now);
   void HandleTelemetry(const Report& report);
   [[nodiscard]] std::string DescribeTimeout(const PendingStep& step) const;
+  // Visits the oldest step of each group, or none while a member lags too far behind.
   template <typename Visitor>
-  void VisitOldestSteps(Visitor visit) const;
+  void VisitDecidableSteps(Visitor visit) const;
 
   const ClusterState& state_;
   RootHost& host_;
   WeightController& weights_;
   StatusRecorder& status_;
+  std::uint64_t step_count_limit_;
   std::map<StepKey, PendingStep> steps_;
   std::map<StepKey, std::unique_ptr<StepController>> controllers_awaiting_telemetry_;
   bool holds_new_steps_ = false;

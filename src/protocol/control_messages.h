@@ -108,8 +108,11 @@ enum class ReportKind : std::uint8_t {
   kDelivered,  // Two-call mode: all tokens have reached their experts.
   kFinished,   // `items` are RankResults.
   kTelemetry,  // From all members after an outcome. `items` are MachineTelemetry.
+  kHistory,    // From all members, once they have `round` * kHistoryReportInterval outcomes.
   kPlacement,  // From all members; `key.sequence` is PlacementPreparation::proposal.
 };
+
+inline constexpr std::uint64_t kHistoryReportInterval = 32;
 
 struct ReportId {
   StepKey key;
