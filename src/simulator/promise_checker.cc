@@ -6,6 +6,17 @@
 #include "storage/file_block.h"
 
 namespace hulmesh {
+namespace {
+
+MachineSet GetHolders(const RankResult& result) {
+  MachineSet holders(std::span(&result.rank, 1));
+  for (const MachineId holder : result.backup_holders) {
+    if (holder != kNoMachine) holders.Insert(holder);
+  }
+  return holders;
+}
+
+}  // namespace
 
 PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
     : cluster_(cluster), config_(cluster.GetConfig()) {
@@ -67,10 +78,7 @@ void PromiseChecker::CheckCommit(const Outcome& outcome) const {
             input->second.submit.token_count == result.token_count,
         "P1: a commit does not match the submission: step={} rank={}", outcome.step, result.rank);
     if (result.token_count == 0) continue;
-    MachineSet holders(std::span(&result.rank, 1));
-    for (const MachineId holder : result.backup_holders) {
-      if (holder != kNoMachine) holders.Insert(holder);
-    }
+    const MachineSet holders = GetHolders(result);
     Require<Error>(holders.IsSubsetOf(members) &&
                        holders.GetCount() == std::min(config_.copy_count, members.GetCount()),
                    "P4: a commit has too few copies: step={} rank={} holders={}", outcome.step,
@@ -106,15 +114,11 @@ MemberBounds PromiseChecker::ComputeBounds(const Outcome& outcome,
   return bounds;
 }
 
-void PromiseChecker::CheckStoredCopies(const Outcome& outcome,
-                                       const MachineSet& corrupt_disks) const {
+void PromiseChecker::CheckStoredCopies(const Outcome& outcome) const {
   if (outcome.results.empty()) return;
   const RankResult& result = outcome.results[MixBits(outcome.step) % outcome.results.size()];
   if (result.token_count == 0) return;
-  std::vector<MachineId> holders(result.backup_holders.begin(), result.backup_holders.end());
-  holders.push_back(result.rank);
-  for (const MachineId holder : holders) {
-    if (holder == kNoMachine || corrupt_disks.Contains(holder)) continue;
+  for (const MachineId holder : (GetHolders(result) - corrupt_disks_).ToVector()) {
     // A machine that has crashed since its confirmation may have lost its disk.
     const SimulatedProcess* process = cluster_.FindProcess(holder);
     if (process == nullptr || !process->GetNode().GetStatus().is_serving) continue;
@@ -184,15 +188,15 @@ void PromiseChecker::CheckOutput(ResultId id, const ReceivedRows& output) {
 bool PromiseChecker::HaveAllHoldersFailed(const Outcome& outcome, const RankResult& result) const {
   const StepId history_end = outcome.step + OutcomeHistory::kLength;
   const auto has_failed = [&](MachineId holder) {
-    if (holder == kNoMachine) return true;
     const std::uint64_t incarnation = epochs_[outcome.epoch - 1].machines[holder].incarnation;
     return std::ranges::any_of(std::span(epochs_).subspan(outcome.epoch),
                                [&](const EpochRecord& record) {
                                  return record.machines[holder].incarnation != incarnation;
                                });
   };
-  return history_end < outcomes_.size() && has_failed(result.rank) &&
-         std::ranges::all_of(result.backup_holders, has_failed);
+  const std::vector<MachineId> intact_holders = (GetHolders(result) - corrupt_disks_).ToVector();
+  return intact_holders.empty() ||
+         (history_end < outcomes_.size() && std::ranges::all_of(intact_holders, has_failed));
 }
 
 void PromiseChecker::CheckFetch(ResultId id, const FetchReply& reply, const ReceivedRows& output,

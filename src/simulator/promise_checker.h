@@ -34,9 +34,12 @@ class PromiseChecker {
   // `unreliable_hosts` are the machines whose experts' client was disconnected during the step.
   void RecordOutcome(const Outcome& outcome, const MachineSet& unreliable_hosts);
   // Reads one rank's copies from the disks of their holders, at the moment of the commit.
-  void CheckStoredCopies(const Outcome& outcome, const MachineSet& corrupt_disks) const;
+  void CheckStoredCopies(const Outcome& outcome) const;
   void RecordNotice(const Outcome& outcome);
   void CheckExpiredCall(const StepKey& key) const;
+  // Files of a running machine were corrupted, possibly those of a step in flight.
+  void RecordDiskCorruption(MachineId machine) { corrupt_disks_.Insert(machine); }
+  [[nodiscard]] const MachineSet& GetCorruptDisks() const { return corrupt_disks_; }
   void RecordReceipt(ResultId id) { received_results_.insert(id); }
   // Called when the request is sent.
   void RecordRelease(StepId step) { released_steps_.insert(step); }
@@ -70,6 +73,7 @@ class PromiseChecker {
   std::uint64_t announced_step_count_ = 0;
   std::set<ResultId> received_results_;
   std::set<StepId> released_steps_;
+  MachineSet corrupt_disks_;
   std::set<ResultId> verified_results_;
   ResultCounts result_counts_;
 };

@@ -17,7 +17,7 @@ constexpr Duration kUntilEnd = 1000h;
 }  // namespace
 
 RandomFaults::RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup,
-                           const PromiseChecker& checker)
+                           PromiseChecker& checker)
     : cluster_(cluster),
       scheduler_(cluster.GetScheduler()),
       setup_(setup),
@@ -25,7 +25,7 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup,
       machine_count_(setup.config.GetMachineCount()) {
   cluster_.on_protocol_point = std::bind_front(&RandomFaults::HandlePoint, this);
   cluster_.on_process_error = [this](MachineId machine, const Error& error) {
-    const bool has_disk_fault = (full_disks_ | corrupt_live_disks_).Contains(machine);
+    const bool has_disk_fault = (full_disks_ | checker_.GetCorruptDisks()).Contains(machine);
     Require<Error>(has_disk_fault && dynamic_cast<const IoError*>(&error) != nullptr,
                    "a node stopped without a cause: {} (machine {})", error.what(), machine);
     ScheduleFault(scheduler_.DrawLogUniform(1ms, 3s),
@@ -160,7 +160,7 @@ void RandomFaults::InjectMachineFault(Kind kind, MachineId machine, Duration dur
     RestartCluster();
   } else if (kind == Kind::kCorruptLiveDisk) {
     if (!TakeDiskLoss()) return;
-    corrupt_live_disks_.Insert(machine);
+    checker_.RecordDiskCorruption(machine);
     disk.CorruptFiles(0.5, scheduler_.GetRandom());
   } else {
     MachineSet machines(std::span(&machine, 1));
@@ -272,7 +272,7 @@ void RandomFaults::DegradeLink(LinkId link, double fraction, Duration duration) 
 bool RandomFaults::TakeDiskLoss() {
   const std::vector<EpochRecord>& epochs = checker_.GetEpochs();
   // A running node finds a corrupt file only when it reads it, so such a loss stays unrepaired.
-  if (cluster_.IsHealthy() && corrupt_live_disks_.IsEmpty() &&
+  if (cluster_.IsHealthy() && checker_.GetCorruptDisks().IsEmpty() &&
       cluster_.FindProcess(0)->GetNode().GetStatus().epoch == epochs.size()) {
     lost_disk_count_ = 0;
     repaired_epoch_count_ = epochs.size() - 1;

@@ -15,7 +15,7 @@ namespace hulmesh {
 class RandomFaults {
  public:
   // The references must outlive this object.
-  RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup, const PromiseChecker& checker);
+  RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup, PromiseChecker& checker);
 
   void Start();
   // Cancels the faults that have not started.
@@ -25,7 +25,7 @@ class RandomFaults {
 
   // The machine on which the single fault has acted, unless that was a fault of a link or etcd.
   [[nodiscard]] std::optional<MachineId> GetVictim() const { return victim_; }
-  [[nodiscard]] const MachineSet& GetCorruptLiveDisks() const { return corrupt_live_disks_; }
+
   [[nodiscard]] std::size_t GetFaultCount() const { return fault_count_; }
 
  private:
@@ -70,7 +70,7 @@ class RandomFaults {
   SimulatedCluster& cluster_;
   Scheduler& scheduler_;
   const RandomSetup& setup_;
-  const PromiseChecker& checker_;
+  PromiseChecker& checker_;
   const int machine_count_;
   std::vector<Trigger> triggers_;
   bool is_starting_ = false;
@@ -79,7 +79,7 @@ class RandomFaults {
   std::optional<MachineId> victim_;
   std::map<MachineId, MemoryDisk> old_disks_;
   MachineSet full_disks_;
-  MachineSet corrupt_live_disks_;
+
   // Since all results were last known to have all their copies.
   int lost_disk_count_ = 0;
   std::size_t repaired_epoch_count_ = 0;

@@ -72,8 +72,7 @@ class RandomRun {
                    "progress: the survivors of a single fault do not finish their calls");
     if (setup_.config.copy_count == 1) return;
     traffic_.AuditResults(/*allows_loss=*/false);
-    AwaitCondition("requests get no answer during a single fault",
-                   [&] { return traffic_.AreRequestsFinished(); });
+    AwaitAnswers("requests get no answer during a single fault");
   }
 
   void HandleEpoch(const EpochAnnouncement& announcement) {
@@ -88,7 +87,7 @@ class RandomRun {
 
   void HandleOutcome(const Outcome& outcome) {
     checker_.RecordOutcome(outcome, traffic_.FindUnreliableHosts(outcome.key));
-    checker_.CheckStoredCopies(outcome, faults_.GetCorruptLiveDisks());
+    checker_.CheckStoredCopies(outcome);
     if (outcome.is_committed) return;
     Require<Error>(outcome.key.sequence < final_sequence_,
                    "progress: a step fails after all faults have ended: {}",
@@ -123,6 +122,13 @@ class RandomRun {
     Require<Error>(RunUntil(condition, kRecoveryTimeout), "progress: {}", failure);
   }
 
+  // Waits for all requests that exist now.
+  void AwaitAnswers(std::string_view failure) {
+    const SimulatedRequester& requester = traffic_.GetRequester();
+    const std::size_t request_count = requester.GetRequestCount();
+    AwaitCondition(failure, [&] { return requester.GetAnsweredCount() >= request_count; });
+  }
+
   void AwaitHealthyCluster() {
     AwaitCondition("the cluster does not become healthy",
                    [&] { return cluster_.IsHealthy() && traffic_.AreClientsConnected(); });
@@ -133,8 +139,7 @@ class RandomRun {
     Require<Error>(RunUntil([&] { return traffic_.AreCallsFinished(); },
                             kRecoveryTimeout + setup_.call_count * 5s),
                    "progress: calls do not finish after all faults have ended");
-    AwaitCondition("requests get no answer after all faults have ended",
-                   [&] { return traffic_.AreRequestsFinished(); });
+    AwaitAnswers("requests get no answer after all faults have ended");
   }
 
   Scheduler& scheduler_;

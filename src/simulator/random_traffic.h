@@ -27,7 +27,7 @@ class RandomTraffic {
 
   // With `exempt_rank`, the client that owns it need not have finished.
   [[nodiscard]] bool AreCallsFinished(std::optional<MachineId> exempt_rank = {}) const;
-  [[nodiscard]] bool AreRequestsFinished() const { return requester_.GetOpenRequestCount() == 0; }
+  [[nodiscard]] const SimulatedRequester& GetRequester() const { return requester_; }
   [[nodiscard]] bool AreClientsConnected();
   // Returns the machines whose experts' client was disconnected at some time during the step.
   [[nodiscard]] MachineSet FindUnreliableHosts(const StepKey& key);

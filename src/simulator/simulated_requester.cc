@@ -55,7 +55,6 @@ void SimulatedRequester::QueryStatus() {
 }
 
 void SimulatedRequester::AddRequest(Bytes message, AnswerHandler handle_answer) {
-  ++open_request_count_;
   StartAttempt(requests_.emplace_back(Request{std::move(message), std::move(handle_answer)}));
 }
 
@@ -82,7 +81,9 @@ void SimulatedRequester::HandleMessage(Request& request, const ClientMessageView
   } else if (request.handle_answer(message)) {
     request.handle_answer = nullptr;
     request.connection->Close();
-    --open_request_count_;
+    while (answered_count_ < requests_.size() && !requests_[answered_count_].handle_answer) {
+      ++answered_count_;
+    }
   }
 }
 

@@ -24,7 +24,9 @@ class SimulatedRequester {
   void SendCommand(Bytes request, std::function<void(const RequestReply&)> handle_reply);
   void QueryStatus();
 
-  [[nodiscard]] std::size_t GetOpenRequestCount() const { return open_request_count_; }
+  [[nodiscard]] std::size_t GetRequestCount() const { return requests_.size(); }
+  // Returns the number of requests before the oldest one that has no answer.
+  [[nodiscard]] std::size_t GetAnsweredCount() const { return answered_count_; }
 
  private:
   // Returns true for the last message of the answer.
@@ -43,7 +45,7 @@ class SimulatedRequester {
   SimulatedCluster& cluster_;
   std::deque<Request> requests_;
   std::deque<NodeConnection> connections_;
-  std::size_t open_request_count_ = 0;
+  std::size_t answered_count_ = 0;
 };
 
 }  // namespace hulmesh
