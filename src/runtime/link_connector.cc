@@ -11,6 +11,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// The kernel would repeat a lost SYN after 1 s and 3 s. Dialing anew sooner brings all links of a
+// host back together, so that it does not rejoin through a few of them.
+constexpr Duration kConnectTimeout = 300ms;
 constexpr Duration kHandshakeTimeout = 3s;
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 200ms;
@@ -18,6 +21,11 @@ constexpr Duration kWarningInterval = 60s;
 constexpr std::size_t kMaxAttemptCount = 32;
 
 }  // namespace
+
+// A socket accepts the greeting as soon as it is connected.
+Time LinkConnector::Attempt::GetDeadline() const {
+  return start_time + (socket.HasOutput() ? kConnectTimeout : kHandshakeTimeout);
+}
 
 LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& deployment,
                              const ClusterIdentity& identity, MachineId machine)
@@ -33,7 +41,8 @@ void LinkConnector::AddTo(PollSet& poll_set) const {
 }
 
 Time LinkConnector::GetNextDeadline(const Demands& demands) const {
-  Time deadline = attempts_.empty() ? kNever : attempts_.front().deadline;
+  Time deadline = kNever;
+  for (const Attempt& attempt : attempts_) deadline = std::min(deadline, attempt.GetDeadline());
   for (Port port = 0; port < kPortCount; ++port) {
     if (NeedsDial(port, demands)) deadline = std::min(deadline, dialers_[port].retry_time);
   }
@@ -55,7 +64,7 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
       ++attempt;
       continue;
     }
-    if (attempt->dialed_port) ScheduleRedial(*attempt->dialed_port, is_alive, now);
+    if (attempt->dialed_port) ScheduleRedial(*attempt->dialed_port, is_alive, attempt->start_time);
     if (is_alive) {
       connections.push_back({attempt->handshake.GetPort().value_or(0),
                              attempt->handshake.GetSession(), std::move(attempt->socket)});
@@ -75,7 +84,7 @@ void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> 
                                  Time now) {
   attempts_.push_back({BufferedSocket(std::move(descriptor)),
                        LinkHandshake(identity_, config_.topology, machine_, dialed_port),
-                       dialed_port, now + kHandshakeTimeout});
+                       dialed_port, now});
   attempts_.back().socket.Queue(attempts_.back().handshake.TakeOutput());
 }
 
@@ -110,15 +119,15 @@ bool LinkConnector::AdvanceAttempt(Attempt& attempt, const PollSet& poll_set,
   attempt.socket.Queue(attempt.handshake.TakeOutput());
   attempt.socket.Flush();
   return !is_rejected && !attempt.socket.HasEnded() &&
-         (attempt.handshake.IsComplete() || now < attempt.deadline);
+         (attempt.handshake.IsComplete() || now < attempt.GetDeadline());
 }
 
-void LinkConnector::ScheduleRedial(Port port, bool has_succeeded, Time now) {
+void LinkConnector::ScheduleRedial(Port port, bool has_succeeded, Time attempt_time) {
   Dialer& dialer = dialers_[port];
   dialer.is_active = false;
   dialer.backoff =
       has_succeeded ? kMinBackoff : std::clamp(2 * dialer.backoff, kMinBackoff, kMaxBackoff);
-  dialer.retry_time = now + dialer.backoff;
+  dialer.retry_time = attempt_time + dialer.backoff;
 }
 
 }  // namespace hulmesh

@@ -42,7 +42,9 @@ class LinkConnector {
     BufferedSocket socket;
     LinkHandshake handshake;
     std::optional<Port> dialed_port;
-    Time deadline;
+    Time start_time;
+
+    [[nodiscard]] Time GetDeadline() const;
   };
   struct Dialer {
     bool is_active = false;
@@ -55,7 +57,7 @@ class LinkConnector {
   void AcceptConnections(Time now);
   // Returns false if the attempt has failed.
   bool AdvanceAttempt(Attempt& attempt, const PollSet& poll_set, const Demands& demands, Time now);
-  void ScheduleRedial(Port port, bool has_succeeded, Time now);
+  void ScheduleRedial(Port port, bool has_succeeded, Time attempt_time);
 
   const ClusterConfig& config_;
   const Deployment& deployment_;
