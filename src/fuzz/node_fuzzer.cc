@@ -20,31 +20,34 @@ enum class Target {
 
 constexpr std::uint64_t kSetupCount = 32;
 constexpr int kMaxEditCount = 4;
-constexpr Duration kStageTimeout = 10s;
+constexpr Duration kStageTimeout = 700ms;  // A stage without edits takes about 50 ms.
 
 // Selects the messages to edit: each edit follows a number of unchanged messages.
 class EditSchedule {
  public:
-  explicit EditSchedule(FuzzedDataProvider& input) : input_(input) { DrawSkipCount(); }
+  explicit EditSchedule(FuzzedDataProvider& input)
+      : input_(input), remaining_edit_count_(input.ConsumeIntegralInRange(1, kMaxEditCount)) {
+    DrawSkipCount();
+  }
 
   bool TakeEdit() {
-    if (skip_count_-- > 0 || edit_count_ == kMaxEditCount || input_.remaining_bytes() == 0) {
+    if (skip_count_-- > 0 || remaining_edit_count_ == 0 || input_.remaining_bytes() == 0) {
       return false;
     }
-    ++edit_count_;
+    --remaining_edit_count_;
     DrawSkipCount();
     return true;
   }
 
  private:
   void DrawSkipCount() {
-    const int maximum = input_.PickValueInArray({3, 60, 600});
+    const int maximum = input_.PickValueInArray({3, 25, 200});
     skip_count_ = input_.ConsumeIntegralInRange(0, maximum);
   }
 
   FuzzedDataProvider& input_;
+  int remaining_edit_count_;
   int skip_count_ = 0;
-  int edit_count_ = 0;
 };
 
 // Edits single records, and repairs their sizes and the frame's size and checksum.
