@@ -7,7 +7,7 @@ namespace {
 constexpr std::size_t kMaxPlacementBytes = 1 << 20;
 // A status reply is large and has control priority, so clients that poll would otherwise starve the
 // steps on the root's links. Replies use at most this share of one link; see journal/many_hosts.md.
-constexpr double kStatusLinkShare = 0.25;
+constexpr double kStatusLinkShare = 0.5;
 
 }  // namespace
 
