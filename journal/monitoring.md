@@ -42,7 +42,7 @@ Chart.js 3.9 is one Debian package without dependencies, and draws the line char
 plain SVG. What the screenshots of real runs changed:
 
 - A color ramp that was warm from 50% made a well-balanced torus (mean link at 62% of the busiest) orange everywhere. It now stays
-  blue up to 60%, and the eight hot machines are the only red shapes.
+  blue up to 70%, and the eight hot machines are the only red shapes.
 - "Hot experts" listed the top eight even if four of them were at 0.6 times the mean. It now lists only those above the mean.
 - A link that was degraded before the page opened got a fault marker at the latest step, which was wrong. It now gets none.
 - The root's timer showed 0.55 s for a step in which a machine died, among steps of 1.5 s: it had restarted with the epoch.

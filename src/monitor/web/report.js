@@ -58,14 +58,14 @@ function listSummaryTiles({ summary }) {
     { value: formatSeconds(summary.step_seconds_p50), label: "step time, p50" },
     { value: formatSeconds(summary.step_seconds_p99), label: "step time, p99" },
     { value: formatRatio(summary.time_ratio_p50), label: "time over ideal switch, p50" },
-    { value: formatRatio(summary.load_ratio_max), label: "load over ideal switch, max" },
+    { value: formatRatio(summary.load_ratio_p50), label: `load ratio, p50 (max ${formatRatio(summary.load_ratio_max)})` },
     {
       value: formatCount(summary.verified_count),
       label: `verified of ${formatCount(summary.token_count)} tokens`,
     },
     {
       value: formatCount(summary.mismatch_count),
-      label: `wrong, ${formatCount(summary.refused_count)} refused, ${formatCount(summary.lost_count)} lost`,
+      label: "wrong results",
       isAlert: summary.mismatch_count > 0,
     },
   ].filter((tile) => tile.value !== MISSING_VALUE);
@@ -137,13 +137,15 @@ function showSelectedRun() {
 stepPanel.note.append("From the first submission to the last acknowledgement. Faults are red.");
 ratioPanel.note.append("The load ratio: the larger of dispatch and combine.");
 comparisonPanel.body.append(createTable(
-  ["run", "from", "workload", "step p50", "step p99", "time ratio p50", "load ratio max",
-    "links a token", "failed steps"],
-  runs.map(({ label, sourceName, workload, summary }) => [
-    label, sourceName, workload, formatSeconds(summary.step_seconds_p50),
+  ["run", "from", "workload", "faults", "step p50", "step p99", "time ratio p50", "load ratio max",
+    "links a token", "failed steps", "refused", "lost"],
+  runs.map(({ label, sourceName, workload, steps, summary }) => [
+    label, sourceName, workload, steps.flatMap((step) => step.faults).length,
+    formatSeconds(summary.step_seconds_p50),
     formatSeconds(summary.step_seconds_p99), formatRatio(summary.time_ratio_p50),
     formatRatio(summary.load_ratio_max), summary.links_per_token_mean?.toFixed(1) ?? MISSING_VALUE,
-    formatCount(summary.failed_step_count)])));
+    formatCount(summary.failed_step_count), formatCount(summary.refused_count),
+    formatCount(summary.lost_count)])));
 runSelector.addEventListener("change", showSelectedRun);
 stepSelector.addEventListener("change", showSelectedStep);
 showSelectedRun();

@@ -4,9 +4,10 @@
 const DIRECTIONS = ["+x", "-x", "+y", "-y", "+z", "-z"];
 // Per port: the far end of the link's line, in grid cells. The z links are diagonal.
 const LINK_OFFSETS = [[0.5, 0], [-0.5, 0], [0, -0.5], [0, 0.5], [0.31, -0.31], [-0.31, 0.31]];
-// Cool up to 60% of the highest load, so that the few links that limit a step stand out.
+// Cool up to 70% of the highest load, so that the few links that limit a step stand out.
 const HEAT_COLORS = [
-  [238, 242, 247], [214, 226, 240], [184, 207, 232], [138, 176, 218], [245, 176, 66], [150, 18, 48],
+  [240, 243, 248], [226, 234, 244], [210, 223, 239], [192, 211, 234], [166, 194, 226],
+  [128, 168, 214], [240, 150, 50], [150, 18, 48],
 ];
 const PLANE_PIXELS = 300;
 const MAX_CELL_PIXELS = 64;
