@@ -30,9 +30,9 @@ struct ClientOptions {
   // Serves the experts of `ranks`. Requires `--expert-mode client`.
   ExpertFunction expert_function;
   PlacementCallback placement_callback;  // Optional. Requires `expert_function`.
-  // Threads that call the two functions above concurrently. 0 means one per rank, at most one per
-  // core.
-  int expert_thread_count = 0;
+  // The limit on concurrent calls of the two functions above, which run on background threads. 0
+  // means one per rank, at most one per core.
+  int expert_concurrency = 0;
   int io_thread_count = 0;  // 0 selects a count that suits the ranks and the cores.
   Timeout timeout{60};      // For connecting, and the default of every call.
   // Optional. A blocked call invokes it a few times a second, on the caller's thread. If it throws,

@@ -9,7 +9,6 @@
 #include <tuple>
 
 #include "buffers.h"
-#include "call_limiter.h"
 #include "hulmesh/client.h"
 
 namespace hulmesh::python {
@@ -22,8 +21,6 @@ using BatchTuple =
     std::tuple<int, std::size_t, py::object, py::object, py::object, int, py::object>;
 using ExpertCallback = std::function<py::object(int layer, int expert, SharedBytes rows)>;
 using ReleaseGil = py::call_guard<py::gil_scoped_release>;
-
-constexpr int kMaxDefaultThreadCount = 4;
 
 std::optional<Timeout> ConvertTimeout(Seconds seconds) {
   return seconds ? std::optional(Timeout(*seconds)) : std::nullopt;
@@ -108,26 +105,15 @@ void CallExpert(const ExpertCallback& callback, const ExpertBatch& batch) {
 std::shared_ptr<Client> Connect(const std::string& state_directory, std::vector<int> ranks,
                                 std::vector<int> world, std::string group_name,
                                 const ExpertCallback& expert_callback,
-                                const PlacementCallback& placement_callback,
-                                int concurrent_call_count, double timeout) {
-  const int thread_count = std::max(
-      concurrent_call_count, std::min(static_cast<int>(ranks.size()), kMaxDefaultThreadCount));
+                                const PlacementCallback& placement_callback, int expert_concurrency,
+                                double timeout) {
   ClientOptions options{.ranks = std::move(ranks),
                         .world = std::move(world),
                         .group_name = std::move(group_name),
-                        .expert_thread_count = thread_count,
+                        .placement_callback = placement_callback,
+                        .expert_concurrency = expert_concurrency,
                         .timeout = Timeout(timeout)};
-  const auto limiter = std::make_shared<CallLimiter>(concurrent_call_count);
-  if (expert_callback) {
-    options.expert_function = [=](const ExpertBatch& batch) {
-      limiter->Call([&] { CallExpert(expert_callback, batch); });
-    };
-  }
-  if (placement_callback) {
-    options.placement_callback = [=](int rank, const PlacementMap& experts) {
-      limiter->Call([&] { placement_callback(rank, experts); });
-    };
-  }
+  if (expert_callback) options.expert_function = std::bind_front(CallExpert, expert_callback);
   // Only the main thread handles signals.
   const py::module_ threading = py::module_::import("threading");
   const auto main_thread = threading.attr("main_thread")().attr("ident").cast<std::uint64_t>();

@@ -10,13 +10,14 @@ namespace {
 
 // Bounds a thread's memory and the delay of the first reply.
 constexpr std::size_t kMaxBatchBytes = 8 << 20;
+constexpr std::size_t kReplyBatchBytes = 64 << 10;  // Written while it is still in the cache.
+constexpr std::size_t kMinThreadCount = 4;          // Unless there are too few ranks or cores.
 
 struct SlotTask {
   std::uint16_t layer;
   ExpertId expert;
-  float weight;
-  std::size_t request_index;
-  std::size_t term_offset;  // In Workspace::replies.
+  const std::uint8_t* row;
+  std::size_t slot_index;  // Counts the slots of all requests, in order.
 };
 
 std::string DescribeCurrentException() {
@@ -33,10 +34,9 @@ std::string DescribeCurrentException() {
 
 struct ExpertService::Workspace {
   std::vector<ExpertRequest> requests;
-  std::vector<bool> is_refused;  // Per request.
   std::vector<SlotTask> tasks;
   std::vector<std::uint16_t> outputs;
-  Bytes replies;  // One ExpertReply per request, in order.
+  std::vector<const std::uint8_t*> slot_outputs;  // By slot_index; null if the expert failed.
 };
 
 ExpertService::ExpertService(const GroupDescription& group, const ClientOptions& options,
@@ -47,9 +47,11 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
       connections_(connections) {
   if (!expert_function_) return;
   requests_.resize(group.ranks.size());
-  const std::size_t thread_count = options.expert_thread_count > 0
-                                       ? options.expert_thread_count
-                                       : std::min(group.ranks.size(), CountAvailableCores());
+  const std::size_t useful_count = std::min(group.ranks.size(), CountAvailableCores());
+  free_call_count_ = options.expert_concurrency > 0 ? options.expert_concurrency : useful_count;
+  // Threads beyond the concurrency weight and send the outputs of earlier calls.
+  const std::size_t thread_count =
+      std::max(free_call_count_, std::min(useful_count + 1, kMinThreadCount));
   for (std::size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this](const std::stop_token& stop) { RunWorker(stop); });
   }
@@ -68,7 +70,9 @@ void ExpertService::RunWorker(const std::stop_token& stop) {
   Workspace workspace;
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
-    if (!has_requests_.wait(lock, stop, [&] { return !waiting_ranks_.empty(); })) return;
+    const auto can_run = [&] { return !waiting_ranks_.empty() && free_call_count_ > 0; };
+    if (!has_requests_.wait(lock, stop, can_run)) return;
+    --free_call_count_;
     const std::size_t rank_index = waiting_ranks_.front();
     waiting_ranks_.pop_front();
     std::deque<RequestBuffer>& queue = requests_[rank_index];
@@ -80,10 +84,8 @@ void ExpertService::RunWorker(const std::stop_token& stop) {
       byte_count += queue.front().messages.size();
       buffers.push_back(std::move(queue.front()));
     }
-    if (!queue.empty()) {
-      waiting_ranks_.push_back(rank_index);
-      has_requests_.notify_one();
-    }
+    if (!queue.empty()) waiting_ranks_.push_back(rank_index);
+    if (can_run()) has_requests_.notify_one();
     lock.unlock();
     ProcessRequests(rank_index, buffers, workspace);
   }
@@ -108,41 +110,22 @@ void ExpertService::ProcessRequests(std::size_t rank_index,
     }
   }
   RunExperts(rank, workspace);
-
-  const auto& is_refused = workspace.is_refused;
-  if (std::find(is_refused.begin(), is_refused.end(), true) != is_refused.end()) {
-    const Bytes complete_replies = std::exchange(workspace.replies, {});
-    ByteView input = complete_replies;
-    for (const bool is_request_refused : is_refused) {
-      auto reply = Decode<ExpertReply>(TakeClientMessage(input).value().body);
-      if (is_request_refused) reply.terms = {};
-      AppendClientMessage(reply, workspace.replies);
-    }
+  {
+    const std::lock_guard lock(mutex_);
+    ++free_call_count_;
+    if (!waiting_ranks_.empty()) has_requests_.notify_one();
   }
-  connection.SendReplies(generation, std::exchange(workspace.replies, {}));
+  SendTerms(connection, generation, workspace);
 }
 
 void ExpertService::RunExperts(int rank, Workspace& workspace) {
   const ClusterSettings& settings = group_.settings;
   const std::size_t hidden_size = settings.hidden_size;
-  const std::size_t term_bytes = 2 * hidden_size;
   std::vector<SlotTask>& tasks = workspace.tasks;
-
-  // Lay the replies out first, so that each term is written once, at its final position.
-  const std::size_t header_bytes = EncodeClientMessage(ExpertReply{}).size();
   tasks.clear();
-  std::size_t reply_bytes = 0;
   for (const ExpertRequest& request : workspace.requests) {
-    reply_bytes += header_bytes + request.slots.size() * term_bytes;
-  }
-  workspace.replies.reserve(reply_bytes);
-  for (std::size_t index = 0; index < workspace.requests.size(); ++index) {
-    const ExpertRequest& request = workspace.requests[index];
-    AppendMessageHeader(ExpertReply{.request_id = request.request_id},
-                        request.slots.size() * term_bytes, workspace.replies);
     for (const SlotAssignment& slot : request.slots) {
-      tasks.push_back({request.layer, slot.expert, slot.weight, index, workspace.replies.size()});
-      workspace.replies.resize(workspace.replies.size() + term_bytes);
+      tasks.push_back({request.layer, slot.expert, request.row.data(), tasks.size()});
     }
   }
   const auto precedes = [](const SlotTask& left, const SlotTask& right) {
@@ -150,38 +133,50 @@ void ExpertService::RunExperts(int rank, Workspace& workspace) {
   };
   std::stable_sort(tasks.begin(), tasks.end(), precedes);
 
-  workspace.is_refused.assign(workspace.requests.size(), false);
+  workspace.outputs.resize(std::max(workspace.outputs.size(), tasks.size() * hidden_size));
+  workspace.slot_outputs.assign(tasks.size(), nullptr);
   for (auto begin = tasks.begin(); begin != tasks.end();) {
-    const auto end = std::upper_bound(begin, tasks.end(), *begin, precedes);
-    const std::size_t row_count = end - begin;
-    const auto storage = group_.memory_pool->Allocate(row_count * settings.row_bytes);
-    const std::span rows(static_cast<std::byte*>(storage.get()), row_count * settings.row_bytes);
-    workspace.outputs.resize(std::max(workspace.outputs.size(), row_count * hidden_size));
-    const std::span<const SlotTask> batch_tasks(begin, end);
-    for (std::size_t row = 0; row < row_count; ++row) {
-      std::memcpy(&rows[row * settings.row_bytes],
-                  workspace.requests[batch_tasks[row].request_index].row.data(),
-                  settings.row_bytes);
+    const std::span<const SlotTask> batch(begin,
+                                          std::upper_bound(begin, tasks.end(), *begin, precedes));
+    const auto storage = group_.memory_pool->Allocate(batch.size() * settings.row_bytes);
+    const std::span rows(static_cast<std::byte*>(storage.get()), batch.size() * settings.row_bytes);
+    const std::span output(&workspace.outputs[(begin - tasks.begin()) * hidden_size],
+                           batch.size() * hidden_size);
+    for (std::size_t row = 0; row < batch.size(); ++row) {
+      std::memcpy(&rows[row * settings.row_bytes], batch[row].row, settings.row_bytes);
     }
-    const bool has_output =
-        RunExpert({.rank = rank,
-                   .layer = begin->layer,
-                   .expert = begin->expert,
-                   .row_count = row_count,
-                   .rows = rows,
-                   .output = std::span(workspace.outputs).first(row_count * hidden_size),
-                   .storage = storage});
-    const auto* outputs = reinterpret_cast<const std::uint8_t*>(workspace.outputs.data());
-    for (std::size_t row = 0; row < row_count; ++row) {
-      const SlotTask& task = batch_tasks[row];
-      if (has_output) {
-        ComputeTerm(task.weight, outputs + row * term_bytes, settings.hidden_size,
-                    &workspace.replies[task.term_offset]);
-      } else {
-        workspace.is_refused[task.request_index] = true;
+    if (RunExpert({rank, begin->layer, begin->expert, batch.size(), rows, output, storage})) {
+      for (std::size_t row = 0; row < batch.size(); ++row) {
+        workspace.slot_outputs[batch[row].slot_index] =
+            reinterpret_cast<const std::uint8_t*>(&output[row * hidden_size]);
       }
     }
-    begin = end;
+    begin += std::ssize(batch);
+  }
+}
+
+void ExpertService::SendTerms(RankConnection& connection, std::uint64_t generation,
+                              const Workspace& workspace) const {
+  const int hidden_size = group_.settings.hidden_size;
+  const std::size_t term_bytes = std::size_t{2} * hidden_size;
+  std::span<const std::uint8_t* const> outputs = workspace.slot_outputs;
+  Bytes replies;
+  for (const ExpertRequest& request : workspace.requests) {
+    const auto slot_outputs = outputs.first(request.slots.size());
+    outputs = outputs.subspan(slot_outputs.size());
+    const bool is_refused = std::count(slot_outputs.begin(), slot_outputs.end(), nullptr) > 0;
+    const std::size_t term_count = is_refused ? 0 : slot_outputs.size();
+    if (replies.empty()) replies.reserve(2 * kReplyBatchBytes);
+    AppendMessageHeader(ExpertReply{.request_id = request.request_id}, term_count * term_bytes,
+                        replies);
+    for (std::size_t slot = 0; slot < term_count; ++slot) {
+      replies.resize(replies.size() + term_bytes);
+      ComputeTerm(request.slots[slot].weight, slot_outputs[slot], hidden_size,
+                  &replies[replies.size() - term_bytes]);
+    }
+    if (replies.size() >= kReplyBatchBytes || &request == &workspace.requests.back()) {
+      connection.SendReplies(generation, std::exchange(replies, {}));
+    }
   }
 }
 

@@ -11,8 +11,8 @@
 namespace hulmesh::internal {
 
 // Answers ExpertRequests and PreparePlacements with the caller's functions, on its own threads. A
-// thread takes all requests that wait for a rank, so batches grow when the experts are slow.
-// Thread-safe.
+// thread takes all requests that wait for a rank when it may call, so batches grow when the experts
+// are slow. Thread-safe.
 class ExpertService {
  public:
   // `group` and `connections` must outlive the service.
@@ -33,6 +33,8 @@ class ExpertService {
   void ProcessRequests(std::size_t rank_index, const std::vector<RequestBuffer>& buffers,
                        Workspace& workspace);
   void RunExperts(int rank, Workspace& workspace);
+  void SendTerms(RankConnection& connection, std::uint64_t generation,
+                 const Workspace& workspace) const;
   [[nodiscard]] bool RunExpert(const ExpertBatch& batch);
   [[nodiscard]] PlacementPrepared PrepareExperts(int rank, const PreparePlacement& request) const;
 
@@ -45,6 +47,7 @@ class ExpertService {
   std::condition_variable_any has_requests_;
   std::vector<std::deque<RequestBuffer>> requests_;  // Per rank.
   std::deque<std::size_t> waiting_ranks_;            // The indexes of the nonempty queues.
+  std::size_t free_call_count_ = 0;
   std::condition_variable has_failure_;
   std::string failure_;
   bool is_waiting_stopped_ = false;
