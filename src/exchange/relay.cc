@@ -5,10 +5,12 @@
 namespace hulmesh {
 namespace {
 
+constexpr std::uint16_t kDispatchLead = 32;
+
 // Links send the tokens that are early in their sources' order first, so that the children of a
 // relay finish at about the same time. Dispatch runs ahead, which keeps the hot experts supplied.
 std::uint16_t GetDispatchPriority(std::uint8_t progress) { return progress; }
-std::uint16_t GetCombinePriority(std::uint8_t progress) { return progress + 32; }
+std::uint16_t GetCombinePriority(std::uint8_t progress) { return progress + kDispatchLead; }
 
 }  // namespace
 
@@ -53,11 +55,8 @@ void Relay::HandleRecord(Port port, ByteView record) {
 }
 
 void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView route, ByteView row) {
-  const std::uint32_t handle = AllocateEntry();
+  const std::uint32_t handle = entries_.Insert({header.handle, parent_port, header.progress});
   Entry& entry = entries_[handle];
-  entry.parent_handle = header.handle;
-  entry.parent_port = parent_port;
-  entry.progress = header.progress;
   header.handle = handle;
 
   local_slots_.clear();
@@ -82,7 +81,6 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   Require<CorruptData>(reader.GetSlots() != 0, "route has no slot");
   entry.slots = reader.GetSlots();
   entry.missing_slots = entry.slots;
-  entry.refused_slots = 0;
   entry.undelivered_count = stream_.tag.is_two_call != 0 ? child_count : 0;
   ++open_token_count_;
 
@@ -97,18 +95,8 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   if (stream_.tag.is_two_call != 0 && child_count == 0) HandleDelivered(entry);
 }
 
-std::uint32_t Relay::AllocateEntry() {
-  if (free_handles_.empty()) {
-    entries_.emplace_back();
-    return entries_.size() - 1;
-  }
-  const std::uint32_t handle = free_handles_.back();
-  free_handles_.pop_back();
-  return handle;
-}
-
 Relay::Entry& Relay::GetEntry(std::uint32_t handle) {
-  Require<CorruptData>(handle < entries_.size(), "relay handle={} is unknown", handle);
+  Require<CorruptData>(handle < entries_.GetCapacity(), "relay handle={} is unknown", handle);
   return entries_[handle];
 }
 
@@ -142,25 +130,30 @@ void Relay::AddContribution(std::uint32_t handle, SlotMask slots, SlotMask refus
   entry.refused_slots |= refused_slots;
   if (entry.missing_slots != 0) {
     for (const PartialSumView& sum : sums) {
-      entry.sums.push_back({SharedBuffer(sum.bytes), sum.is_single_term});
+      entry.first_sum_index =
+          held_sums_.Insert({SharedBuffer(sum.bytes), sum.is_single_term, entry.first_sum_index});
     }
     return;
   }
 
   thread_local std::vector<PartialSumView> inputs;
   inputs.assign(sums.begin(), sums.end());
-  for (const HeldSum& sum : entry.sums)
-    inputs.push_back({sum.buffer.GetView(), sum.is_single_term});
+  for (std::uint32_t index = entry.first_sum_index; index != kNoIndex;
+       index = held_sums_[index].next_index) {
+    inputs.push_back({held_sums_[index].buffer.GetView(), held_sums_[index].is_single_term});
+  }
   if (entry.parent_port == kLocalPort) {
     listener_.HandleTokenComplete(stream_.tag.GetKey(), entry.parent_handle, entry.refused_slots,
                                   inputs);
   } else {
     SendSum(entry, inputs);
   }
-  entry.sums.clear();
+  while (entry.first_sum_index != kNoIndex) {
+    entry.first_sum_index = held_sums_.Remove(entry.first_sum_index).next_index;
+  }
   --open_token_count_;
   // In two-call mode a kDelivered record can still arrive for the handle.
-  if (stream_.tag.is_two_call == 0) free_handles_.push_back(handle);
+  if (stream_.tag.is_two_call == 0) entries_.Remove(handle);
 }
 
 void Relay::SendSum(const Entry& entry, std::span<const PartialSumView> sums) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
+#include "base/slab.h"
 #include "numeric/partial_sum.h"
 #include "protocol/client_messages.h"
 #include "transport/transport.h"
@@ -61,9 +61,13 @@ class Relay {
  private:
   static constexpr Port kLocalPort = kPortCount;
 
+  static constexpr std::uint32_t kNoIndex = UINT32_MAX;
+
+  // A contribution that waits for the others of its token.
   struct HeldSum {
     SharedBuffer buffer;
     bool is_single_term = false;
+    std::uint32_t next_index = kNoIndex;
   };
   // One token that passes through this machine.
   struct Entry {
@@ -74,11 +78,10 @@ class Relay {
     SlotMask slots = 0;
     SlotMask missing_slots = 0;  // 0 for a free entry.
     SlotMask refused_slots = 0;
-    std::vector<HeldSum> sums;
+    std::uint32_t first_sum_index = kNoIndex;
   };
 
   void DistributeToken(Port parent_port, DispatchHeader header, ByteView route, ByteView row);
-  [[nodiscard]] std::uint32_t AllocateEntry();
   [[nodiscard]] Entry& GetEntry(std::uint32_t handle);
   void HandleDelivered(Entry& entry);
   // `sums` need to stay valid only during the call.
@@ -91,8 +94,8 @@ class Relay {
   Transport& transport_;
   StepStream& stream_;
   RelayListener& listener_;
-  std::vector<Entry> entries_;
-  std::vector<std::uint32_t> free_handles_;
+  Slab<Entry> entries_;  // Indexed by handle.
+  Slab<HeldSum> held_sums_;
   std::size_t open_token_count_ = 0;
   std::vector<SlotAssignment> local_slots_;
 };

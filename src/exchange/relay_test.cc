@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "exchange/route_codec.h"
 #include "transport/test_network.h"
 

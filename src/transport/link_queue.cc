@@ -10,14 +10,7 @@ void LinkQueue::Push(QueuedRecord&& record) {
     ++record.stream->queued_record_count;
   }
   byte_count_ += record.GetSize();
-  if (free_indexes_.empty()) {
-    free_indexes_.push_back(records_.size());
-    records_.emplace_back();
-  }
-  const std::uint32_t index = free_indexes_.back();
-  free_indexes_.pop_back();
-  records_[index] = std::move(record);
-  heap_.push_back({(rank << 32U) | arrival_count_++, index});
+  heap_.push_back({(rank << 32U) | arrival_count_++, records_.Insert(std::move(record))});
   std::push_heap(heap_.begin(), heap_.end());
 }
 
@@ -28,11 +21,9 @@ void LinkQueue::Pop() {
 }
 
 void LinkQueue::ReleaseRecord(std::uint32_t index) {
-  QueuedRecord& record = records_[index];
+  const QueuedRecord record = records_.Remove(index);
   byte_count_ -= record.GetSize();
   if (record.stream != nullptr) --record.stream->queued_record_count;
-  record.buffer = {};
-  free_indexes_.push_back(index);
 }
 
 }  // namespace hulmesh

@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "base/slab.h"
 #include "protocol/link_records.h"
 #include "transport/shared_buffer.h"
 
@@ -101,8 +102,7 @@ class LinkQueue {
   void ReleaseRecord(std::uint32_t index);
 
   std::vector<HeapEntry> heap_;
-  std::vector<QueuedRecord> records_;
-  std::vector<std::uint32_t> free_indexes_;
+  Slab<QueuedRecord> records_;
   std::uint32_t arrival_count_ = 0;  // Since the queue was last empty.
   std::size_t byte_count_ = 0;
 };
