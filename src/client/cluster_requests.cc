@@ -68,7 +68,7 @@ NodeSession ClusterRequests::OpenSession(std::uint64_t group, const RequestLimit
 void ClusterRequests::RepeatAttempts(const char* description, const RequestLimits& limits,
                                      const std::function<bool(NodeSession&)>& attempt) {
   while (true) {
-    NodeSession session = OpenSession(request_group_, limits);
+    NodeSession session = OpenSession(kNoGroup, limits);
     if (attempt(session)) return;
     first_machine_ = session.GetMachine() + 1;
     SleepBeforeRetry(limits);

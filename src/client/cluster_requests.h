@@ -43,8 +43,8 @@ class ClusterRequests {
 
   const StateDirectory state_directory_;
   const std::vector<MachineId> machines_;
-  const std::uint64_t request_group_ = GenerateGroupId();  // Submits no step.
-  std::atomic<MachineId> first_machine_ = 0;               // Where the search for a node starts.
+
+  std::atomic<MachineId> first_machine_ = 0;  // Where the search for a node starts.
 };
 
 // Sleeps for the interval between two attempts, unless `limits` expire earlier.

@@ -59,6 +59,12 @@ void ClientGateway::HandleHello(ClientId client, const ClientMessageView& messag
   const auto hello = Decode<Hello>(message.body);
   Require<CorruptData>(!hello.serves_experts || state_.config.expert_mode == ExpertMode::kClient,
                        "an expert function needs a cluster with --expert-mode client");
+  // Two jobs in one group would use the same sequence numbers and get each other's results.
+  for (const auto& [other_client, other] : connections_) {
+    Require<CorruptData>(hello.group == kNoGroup || hello.group != other.hello.group,
+                         "another client already drives rank={} in this world and group",
+                         state_.machine);
+  }
   connections_[client] = {hello};
 }
 

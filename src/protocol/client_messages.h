@@ -16,6 +16,9 @@ namespace hulmesh {
 
 inline constexpr std::size_t kMaxClientMessageBytes = 32 << 20;
 
+// The group of a connection that submits no step. Any other group has one connection per node.
+inline constexpr std::uint64_t kNoGroup = 0;
+
 enum class ClientMessageType : std::uint8_t {
   // From the client.
   kHello = 1,
