@@ -40,7 +40,7 @@ void ControlPlane::HandleMessage(std::optional<Port> port, MachineId sender, Byt
       if (state_.history.Find(guidance.key) != nullptr) break;
       SendToChildren(message);
       if (guidance.needs_telemetry) steps_with_telemetry_.insert(guidance.key);
-      host_.HandleGuidance(guidance.key, guidance.content);
+      host_.HandleGuidance(guidance);
       break;
     }
     case DispatchBarrier::kType:

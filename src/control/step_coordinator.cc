@@ -26,6 +26,26 @@ std::vector<Item> DecodeItems(ByteView bytes) {
   return items;
 }
 
+// Returns the time in which the hosts of the busiest expert can return its results.
+std::uint32_t ComputeMinimumMicroseconds(const ClusterState& state, int layer,
+                                         std::span<const std::uint32_t> expert_counts) {
+  const ClusterConfig& config = state.config;
+  if (config.link_bytes_per_second == 0) return 0;
+  double row_count = 0;
+  for (std::size_t expert = 0; expert < expert_counts.size(); ++expert) {
+    const std::span<const MachineId> hosts = state.placement->GetHosts(layer, expert);
+    const auto host_count = static_cast<double>(std::ranges::count_if(
+        hosts, [&](MachineId host) { return state.view.members.Contains(host); }));
+    if (host_count == 0) continue;
+    // The tokens of the hosts themselves cross no link.
+    const double remote_share = 1 - host_count / state.view.members.GetCount();
+    row_count = std::max(row_count, expert_counts[expert] * remote_share / host_count);
+  }
+  const double seconds = row_count * static_cast<double>(config.GetResultRowBytes()) /
+                         (kPortCount * config.link_bytes_per_second);
+  return static_cast<std::uint32_t>(std::min<double>(1e6 * seconds, UINT32_MAX));
+}
+
 }  // namespace
 
 StepCoordinator::StepCoordinator(const ClusterState& state, RootHost& host,
@@ -114,12 +134,16 @@ void StepCoordinator::SendGuidance(const StepKey& key, PendingStep& step,
   if (is_first) step.controller = weights_.BeginStep(step.summary.layer);
   const Bytes content = step.controller->ComputeGuidance(sums);
   if (is_first) {
-    status_.RecordDemand(step.summary.layer, step.controller->GetExpertCounts());
+    std::vector<std::uint32_t> expert_counts = step.controller->GetExpertCounts();
+    step.minimum_microseconds =
+        ComputeMinimumMicroseconds(state_, step.summary.layer, expert_counts);
+    status_.RecordDemand(step.summary.layer, std::move(expert_counts));
     step.needs_telemetry = step.controller->NeedsTelemetry() || now >= next_status_telemetry_time_;
     if (step.needs_telemetry) next_status_telemetry_time_ = now + kStatusTelemetryInterval;
   }
   host_.SendControl(state_.machine,
-                    EncodeControlMessage(GuidanceMessage{key, step.needs_telemetry, content}));
+                    EncodeControlMessage(GuidanceMessage{key, step.needs_telemetry,
+                                                         step.minimum_microseconds, content}));
 }
 
 void StepCoordinator::HandleTelemetry(const Report& report) {

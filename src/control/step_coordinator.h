@@ -43,6 +43,7 @@ class StepCoordinator {
     std::optional<PackedCounts> held_demand;
     std::unique_ptr<StepController> controller;
     bool needs_telemetry = false;
+    std::uint32_t minimum_microseconds = 0;
     bool is_delivered = false;
     MachineSet delivered_ranks;
     MachineSet finished_ranks;

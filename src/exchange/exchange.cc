@@ -70,8 +70,8 @@ void Exchange::HandleStepRecord(StepStream& stream, Port port, ByteView record) 
   OpenRelay(stream).HandleRecord(port, record);
 }
 
-void Exchange::HandleGuidance(const StepKey& key, ByteView guidance) {
-  if (Source* source = FindSource(key)) source->HandleGuidance(guidance);
+void Exchange::HandleGuidance(const GuidanceMessage& guidance) {
+  if (Source* source = FindSource(guidance.key)) source->HandleGuidance(guidance);
 }
 
 void Exchange::HandleBarrier(const StepKey& key) {
@@ -96,19 +96,19 @@ std::vector<StepKey> Exchange::GetSubmittedSteps() const {
 
 void Exchange::Poll(bool is_serving) {
   worker_bridge_.Poll(now_);
-  has_ready_work_ = false;
+  source_deadline_ = kNever;
   if (!is_serving) return;
   for (auto& [key, source] : sources_) {
     if (!source.HasAttempt()) {
       source.BeginAttempt(*planner_, OpenRelay(transport_.OpenStream(source.GetTag(), now_)),
                           members_, backup_holders_, now_);
     }
-    has_ready_work_ |= source.Poll(now_);
+    source_deadline_ = std::min(source_deadline_, source.Poll(now_));
   }
 }
 
 Time Exchange::GetNextDeadline() const {
-  return has_ready_work_ ? now_ : worker_bridge_.GetNextDeadline();
+  return std::min(source_deadline_, worker_bridge_.GetNextDeadline());
 }
 
 std::size_t Exchange::GetOpenTokenCount() const {

@@ -29,7 +29,7 @@ class Exchange : private RelayListener {
   [[nodiscard]] WorkerBridge& GetWorkerBridge() { return worker_bridge_; }
 
   void HandleStepRecord(StepStream& stream, Port port, ByteView record);
-  void HandleGuidance(const StepKey& key, ByteView guidance);
+  void HandleGuidance(const GuidanceMessage& guidance);
   void HandleBarrier(const StepKey& key);
   // Forgets a step and returns the connection that submitted it, or 0. Must precede
   // Transport::CloseStep.
@@ -63,7 +63,7 @@ class Exchange : private RelayListener {
   WorkerBridge worker_bridge_;
   std::list<Relay> relays_;
   std::map<StepKey, Source> sources_;
-  bool has_ready_work_ = false;
+  Time source_deadline_ = kNever;
 };
 
 }  // namespace hulmesh

@@ -7,6 +7,11 @@ namespace {
 
 // Bounds the result bytes of one source's tokens in flight, and so the memory of all queues.
 constexpr std::size_t kWindowBytes = 1 << 20;
+// A source sends this share of its tokens at once, and spreads the others over kPacedShare of the
+// step's minimum duration. A burst would fill cold queues and take the CPU from the hot experts.
+// Measurements: journal/node-cpu-cost.md.
+constexpr double kInitialShare = 0.05;
+constexpr double kPacedShare = 0.85;
 constexpr int kTokensPerPoll = 32;
 constexpr std::size_t kClientBatchBytes = 32 << 10;
 constexpr std::size_t kMaxRejectionLength = 1024;
@@ -89,7 +94,7 @@ void Source::AppendRows(ByteView rows) {
 
 void Source::BeginAttempt(Planner& planner, Relay& relay, const MachineSet& members,
                           std::span<const MachineId> backup_holders, Time now) {
-  Attempt& attempt = attempt_.emplace(Attempt{.relay = &relay});
+  Attempt& attempt = attempt_.emplace(Attempt{.relay = &relay, .start_time = now});
   attempt.backup_holders.assign(backup_holders.begin(), backup_holders.end());
   for (std::uint32_t token = 0; token < submit_.token_count; ++token) {
     if (is_finished_[token]) continue;
@@ -107,13 +112,14 @@ void Source::BeginAttempt(Planner& planner, Relay& relay, const MachineSet& memb
   SendReports(attempt, now);
 }
 
-void Source::HandleGuidance(ByteView guidance) {
+void Source::HandleGuidance(const GuidanceMessage& guidance) {
   if (!attempt_) return;
   Attempt& attempt = *attempt_;
   Require<CorruptData>(attempt.guidance_count < attempt.report_count,
                        "guidance precedes its report");
   while (attempt.planner->CanPlanToken()) PlanToken(attempt);
-  attempt.planner->ApplyGuidance(guidance);
+  attempt.planner->ApplyGuidance(guidance.content);
+  attempt.minimum_duration = std::chrono::microseconds(guidance.minimum_microseconds);
   ++attempt.guidance_count;
 }
 
@@ -134,8 +140,8 @@ void Source::HandleTokenComplete(std::uint32_t token_index, SlotMask refused_slo
   FinishToken(token_index, refused_slots, sums, token.mapped());
 }
 
-bool Source::Poll(Time now) {
-  if (!attempt_ || !submit_.rejection.empty()) return false;
+Time Source::Poll(Time now) {
+  if (!attempt_ || !submit_.rejection.empty()) return kNever;
   Attempt& attempt = *attempt_;
   int work_count = 0;
   for (; work_count < kTokensPerPoll; ++work_count) {
@@ -143,14 +149,14 @@ bool Source::Poll(Time now) {
     const bool plans_token = attempt.planner->CanPlanToken() &&
                              (attempt.planned_tokens.empty() || attempt.planner->NeedsGuidance());
     if (plans_token) PlanToken(attempt);
-    if (CanSendToken(attempt)) {
+    if (now >= GetSendTime(attempt)) {
       SendToken(attempt);
     } else if (!plans_token) {
       break;
     }
   }
   SendReports(attempt, now);
-  return work_count == kTokensPerPoll;
+  return work_count == kTokensPerPoll ? now : GetSendTime(attempt);
 }
 
 void Source::PlanToken(Attempt& attempt) {
@@ -169,16 +175,22 @@ void Source::PlanToken(Attempt& attempt) {
        route.backup_paths});
 }
 
-bool Source::CanSendToken(const Attempt& attempt) const {
-  if (attempt.planned_tokens.empty()) return false;
+Time Source::GetSendTime(const Attempt& attempt) const {
+  if (attempt.planned_tokens.empty()) return kNever;
   // The first guidance shows that all ranks are connected, and so the workers among them.
-  if (config_.expert_mode == ExpertMode::kClient && attempt.guidance_count == 0) return false;
+  if (config_.expert_mode == ExpertMode::kClient && attempt.guidance_count == 0) return kNever;
   // In two-call mode no result returns before all tokens are sent.
   if (!submit_.is_two_call &&
       attempt.tokens_in_flight.size() * config_.GetResultRowBytes() >= kWindowBytes) {
-    return false;
+    return kNever;
   }
-  return attempt.planned_tokens.front().token_index < rows_.size() / config_.GetDispatchRowBytes();
+  if (attempt.planned_tokens.front().token_index >= rows_.size() / config_.GetDispatchRowBytes())
+    return kNever;
+  const double progress =
+      static_cast<double>(attempt.sent_count) / static_cast<double>(attempt.token_indexes.size());
+  return attempt.start_time +
+         std::chrono::duration_cast<Duration>(attempt.minimum_duration *
+                                              (progress - kInitialShare) * kPacedShare);
 }
 
 void Source::SendToken(Attempt& attempt) {

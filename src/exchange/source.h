@@ -35,13 +35,13 @@ class Source {
   void BeginAttempt(Planner& planner, Relay& relay, const MachineSet& members,
                     std::span<const MachineId> backup_holders, Time now);
   void EndAttempt() { attempt_.reset(); }
-  void HandleGuidance(ByteView guidance);
+  void HandleGuidance(const GuidanceMessage& guidance);
   void HandleBarrier();
   void HandleTokenDelivered();
   void HandleTokenComplete(std::uint32_t token_index, SlotMask refused_slots,
                            std::span<const PartialSumView> sums);
-  // Does a bounded amount of work, and returns true if more is ready.
-  bool Poll(Time now);
+  // Does a bounded amount of work, and returns the time of the next call that needs no input.
+  [[nodiscard]] Time Poll(Time now);
 
  private:
   using BackupPaths = decltype(TokenRoute::backup_paths);
@@ -54,6 +54,8 @@ class Source {
   };
   struct Attempt {
     Relay* relay = nullptr;
+    Time start_time{};
+    Duration minimum_duration{};
     std::vector<std::uint32_t> token_indexes;  // Maps the planner's indexes to the client's.
     std::vector<ExpertId> expert_ids;
     std::vector<MachineId> pinned_hosts;
@@ -71,7 +73,8 @@ class Source {
 
   [[nodiscard]] Report MakeReport(ReportKind kind, Time now) const;
   void PlanToken(Attempt& attempt);
-  [[nodiscard]] bool CanSendToken(const Attempt& attempt) const;
+  // Returns when the next planned token is due, or kNever if it waits for something else.
+  [[nodiscard]] Time GetSendTime(const Attempt& attempt) const;
   void SendToken(Attempt& attempt);
   void SendReports(Attempt& attempt, Time now);
   void FinishToken(std::uint32_t token_index, SlotMask refused_slots,

@@ -102,8 +102,8 @@ class Node::Implementation final : public TransportListener,
         {outcome.key, ReportKind::kTelemetry},
         streams.empty() ? Bytes{} : Encode(MakeTelemetry(state_.machine, streams.front())), {});
   }
-  void HandleGuidance(const StepKey& key, ByteView guidance) override {
-    exchange_.HandleGuidance(key, guidance);
+  void HandleGuidance(const GuidanceMessage& guidance) override {
+    exchange_.HandleGuidance(guidance);
   }
   void HandleBarrier(const StepKey& key) override { exchange_.HandleBarrier(key); }
   void HandlePlacementPreparation(const PlacementPreparation& preparation) override {
@@ -258,6 +258,10 @@ void Node::HandleClientClosed(ClientId client, Time now) {
 void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
   implementation_->now_ = now;
   implementation_->control_.HandleStoreResponse(response);
+}
+
+void Node::HandleSchedulingDelay(Duration delay) {
+  implementation_->monitor_.RecordSchedulingDelay(delay, implementation_->now_);
 }
 
 void Node::Poll(Time now) {

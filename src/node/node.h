@@ -82,6 +82,9 @@ class Node {
 
   void HandleStoreResponse(const StoreResponse& response, Time now);
 
+  // Reports how long a round of the driver took beyond its planned start. Neighbors on an
+  // overloaded host are as late, so the node waits longer before it suspects them.
+  void HandleSchedulingDelay(Duration delay);
   // Runs timers and deferred work. The driver must first deliver the input that is ready.
   void Poll(Time now);
   // Returns the latest time for the next Poll; it is at most `now` if work is pending.

@@ -158,8 +158,10 @@ struct GuidanceMessage {
   static constexpr auto kType = ControlMessageType::kGuidance;
   StepKey key;
   bool needs_telemetry = false;
+  // A lower bound on the step's duration, from its busiest expert. 0 on unlimited links.
+  std::uint32_t minimum_microseconds = 0;
   ByteView content;
-  HULMESH_FIELDS(key, needs_telemetry, content)
+  HULMESH_FIELDS(key, needs_telemetry, minimum_microseconds, content)
 };
 
 struct DispatchBarrier {

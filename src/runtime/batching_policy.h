@@ -14,12 +14,12 @@ namespace hulmesh {
 // Measurements: journal/event_loop.md.
 class BatchingPolicy {
  public:
-  static constexpr Duration kMaxDelay = std::chrono::milliseconds(3);
+  static constexpr Duration kMaxDelay = std::chrono::milliseconds(6);
   // A delay that collects more than this per link saves no further CPU time.
   static constexpr double kSufficientBatchBytes = 64 << 10;
   // Utilizations of all links, in both directions, with no delay and with the full delay.
   static constexpr double kLightUtilization = 0.05;
-  static constexpr double kHeavyUtilization = 0.30;
+  static constexpr double kHeavyUtilization = 0.25;
   static constexpr Duration kAveragingTime = std::chrono::milliseconds(4);
 
   // Unlimited links (a rate of 0) get no delay: a saturated CPU batches their input by itself.

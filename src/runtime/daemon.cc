@@ -64,10 +64,12 @@ class Daemon final : public NodeEnvironment {
 
   // Waits for input or a deadline, reads all sockets, polls the node, and writes to all sockets.
   void RunRound() {
-    WaitForEvents();
+    const Duration wake_delay = WaitForEvents();
     const Time start = ReadClock();
     std::size_t link_bytes = DeliverInput();
-    node_.Poll(ReadClock());
+    poll_time_ = ReadClock();
+    node_.HandleSchedulingDelay(wake_delay + (poll_time_ - start));
+    node_.Poll(poll_time_);
     for (Link& link : links_) link_bytes += link.Transmit(poll_set_, node_);
     clients_.Flush(poll_set_);
     next_round_time_ = batching_.FinishRound(link_bytes, start);
@@ -109,7 +111,8 @@ class Daemon final : public NodeEnvironment {
     return demands;
   }
 
-  void WaitForEvents() {
+  // Returns how much later than planned the wait ended.
+  Duration WaitForEvents() {
     const Time node_deadline = node_.GetNextDeadline();
     Time deadline =
         std::min({node_deadline, connector_.GetNextDeadline(GetLinkDemands()), trim_time_});
@@ -122,9 +125,12 @@ class Daemon final : public NodeEnvironment {
     clients_.AddTo(poll_set_);
     admin_.AddTo(poll_set_);
     poll_set_.Add(etcd_.GetEventDescriptor());
-    std::this_thread::sleep_for(std::clamp(node_deadline, Time::zero(), next_round_time_) -
-                                ReadClock());
+    const Time now = ReadClock();
+    const Time sleep_end = node_deadline <= poll_time_ ? now : std::max(now, next_round_time_);
+    std::this_thread::sleep_for(sleep_end - now);
+    const Duration oversleep = ReadClock() - sleep_end;
     poll_set_.WaitUntil(deadline);
+    return std::max(oversleep, ReadClock() - std::max(deadline, sleep_end));
   }
 
   // Returns the bytes received on links.
@@ -174,6 +180,7 @@ class Daemon final : public NodeEnvironment {
   FileDisk disk_;
   PollSet poll_set_;
   BatchingPolicy batching_;
+  Time poll_time_{};
   Time next_round_time_{};
   Time trim_time_{};
   Node node_;  // Last, because its constructor may use the environment.

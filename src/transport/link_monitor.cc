@@ -12,8 +12,10 @@ constexpr Duration kHeartbeatInterval = 200ms;
 // A heartbeat that is due this soon is sent with the others, which saves wake-ups.
 constexpr Duration kHeartbeatSlack = 50ms;
 constexpr Duration kBaseSilenceTimeout = 700ms;
-constexpr int kSchedulingDelayFactor = 8;
-constexpr Duration kMaxSchedulingDelay = 2s;
+// Delays up to this are normal at full load, and do not lengthen the detection of a failure.
+constexpr Duration kNormalSchedulingDelay = 30ms;
+constexpr int kSchedulingDelayFactor = 20;
+constexpr Duration kMaxSchedulingDelay = 1s;
 constexpr Duration kDelayHalfLife = 3s;
 // A link is silent while it pays for its largest record.
 constexpr double kLargeRecordBytes = 128 << 10;
@@ -55,7 +57,8 @@ void LinkMonitor::RecordSchedulingDelay(Duration delay, Time now) {
     scheduling_delay_ /= 2;
     delay_decay_time_ = now + kDelayHalfLife;
   }
-  scheduling_delay_ = std::max(scheduling_delay_, std::min(delay, kMaxSchedulingDelay));
+  scheduling_delay_ =
+      std::max(scheduling_delay_, std::min(delay - kNormalSchedulingDelay, kMaxSchedulingDelay));
 }
 
 bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
