@@ -116,7 +116,7 @@ void ClusterRequests::Release(StepId step, const RequestLimits& limits) {
 bool ClusterRequests::IsAnyNodeServing(std::span<const MachineId> machines,
                                        const RequestLimits& limits) const {
   try {
-    const NodeSession session(state_directory_, machines, request_group_, limits);
+    const NodeSession session(state_directory_, machines, kNoGroup, limits);
     return true;
   } catch (const Error&) {
     return false;

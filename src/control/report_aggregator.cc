@@ -27,6 +27,7 @@ void MergeReportHeader(const Report& report, Report& merged) {
        report.world != merged.world)) {
     merged.error = fmt::format("{}, but {}", DescribeCall(merged), DescribeCall(report));
   }
+  merged.is_after_barrier |= report.is_after_barrier;
   merged.ranks = merged.ranks | report.ranks;
 }
 

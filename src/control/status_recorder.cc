@@ -2,7 +2,16 @@
 
 namespace hulmesh {
 
-void StatusRecorder::RecordOutcome(const Outcome& outcome, Duration duration) {
+void StatusRecorder::RecordStart(const StepKey& key, Time now) {
+  // A step whose ranks have all died gets no outcome, and would stay forever.
+  constexpr std::size_t kMaxStartTimeCount = 1024;
+  if (start_times_.size() >= kMaxStartTimeCount) start_times_.clear();
+  start_times_.emplace(key, now);
+}
+
+void StatusRecorder::RecordOutcome(const Outcome& outcome, Time now) {
+  const auto start = start_times_.extract(outcome.key);
+  const Duration duration = start.empty() ? Duration{} : now - start.mapped();
   StepStatus step{outcome.step, outcome.epoch, outcome.layer, outcome.is_committed};
   step.seconds = std::chrono::duration<double>(duration).count();
   for (const RankResult& result : outcome.results) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "control/cluster_state.h"
 #include "protocol/cluster_status.h"
 #include "routing/weight_controller.h"
@@ -9,7 +11,9 @@ namespace hulmesh {
 // Keeps the root's statistics for status reports.
 class StatusRecorder {
  public:
-  void RecordOutcome(const Outcome& outcome, Duration duration);
+  // The first call for a step counts, so that its time includes the attempts of earlier epochs.
+  void RecordStart(const StepKey& key, Time now);
+  void RecordOutcome(const Outcome& outcome, Time now);
   void RecordDemand(int layer, std::vector<std::uint32_t> expert_counts);
   void RecordTelemetry(std::vector<LinkTelemetry> telemetry) { telemetry_ = std::move(telemetry); }
 
@@ -18,6 +22,7 @@ class StatusRecorder {
 
  private:
   ClusterStatus totals_;
+  std::map<StepKey, Time> start_times_;
   int layer_ = 0;
   std::vector<LinkTelemetry> telemetry_;
 };

@@ -61,6 +61,7 @@ StepCoordinator::PendingStep* StepCoordinator::OpenStep(const StepKey& key, Time
   if (state_.history.Find(key) != nullptr) return nullptr;
   PendingStep& step = steps_[key];
   step.start_time = now;
+  status_.RecordStart(key, now);
   step.deadline = now + kUnknownStepTimeout;
   const Outcome* later = state_.history.FindLatest([&](const Outcome& outcome) {
     return outcome.is_committed && outcome.key.group == key.group && outcome.key > key;
@@ -141,9 +142,9 @@ void StepCoordinator::SendGuidance(const StepKey& key, PendingStep& step,
     step.needs_telemetry = step.controller->NeedsTelemetry() || now >= next_status_telemetry_time_;
     if (step.needs_telemetry) next_status_telemetry_time_ = now + kStatusTelemetryInterval;
   }
-  host_.SendControl(state_.machine,
-                    EncodeControlMessage(GuidanceMessage{key, step.needs_telemetry,
-                                                         step.minimum_microseconds, content}));
+  host_.SendControl(state_.machine, EncodeControlMessage(GuidanceMessage{
+                                        key, step.needs_telemetry, step.summary.is_after_barrier,
+                                        step.minimum_microseconds, content}));
 }
 
 void StepCoordinator::HandleTelemetry(const Report& report) {
@@ -224,7 +225,7 @@ void StepCoordinator::HandleOutcome(const Outcome& outcome, Time now) {
   const auto entry = steps_.extract(outcome.key);
   if (entry.empty()) return;
   PendingStep& step = entry.mapped();
-  status_.RecordOutcome(outcome, now - step.start_time);
+  status_.RecordOutcome(outcome, now);
   if (!outcome.is_committed) {
     host_.Log(LogLevel::kWarning,
               fmt::format("step {} failed: {}", outcome.step, outcome.failure_reason));

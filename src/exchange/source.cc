@@ -121,6 +121,7 @@ void Source::HandleGuidance(const GuidanceMessage& guidance) {
   attempt.planner->ApplyGuidance(guidance.content);
   attempt.minimum_duration = std::chrono::microseconds(guidance.minimum_microseconds);
   ++attempt.guidance_count;
+  if (guidance.is_after_barrier && !has_delivered_tokens_) has_withdrawn_ = true;
 }
 
 void Source::HandleBarrier() {
@@ -197,6 +198,7 @@ void Source::SendToken(Attempt& attempt) {
   PlannedToken token = std::move(attempt.planned_tokens.front());
   attempt.planned_tokens.pop_front();
   const std::uint8_t progress = attempt.sent_count++ * 256 / attempt.token_indexes.size();
+  if (has_withdrawn_) return;
   if (token.route.empty()) {
     FinishToken(token.token_index, token.refused_slots, {}, token.backup_paths);
     return;
@@ -233,6 +235,7 @@ Report Source::MakeReport(ReportKind kind, Time now) const {
           .ranks = MachineSet(std::span(&machine_, 1)),
           .layer = submit_.layer,
           .is_two_call = submit_.is_two_call,
+          .is_after_barrier = has_passed_barrier_,
           .timeout_nanoseconds = std::max(deadline_ - now, Duration{}).count(),
           .error = submit_.rejection};
 }
@@ -251,18 +254,24 @@ void Source::SendReports(Attempt& attempt, Time now) {
   if (attempt.sent_count < attempt.token_indexes.size()) return;
   if (submit_.is_two_call) {
     if (attempt.undelivered_count > 0) return;
+    has_delivered_tokens_ = true;
     if (!std::exchange(attempt.has_reported_delivery, true)) {
       host_.SendReport(MakeReport(ReportKind::kDelivered, now));
     }
     if (!has_passed_barrier_) return;
   }
-  if (attempt.has_reported_result || finished_count_ < submit_.token_count) return;
-  if (const std::optional<RankResult> result = host_.GetConfirmedResult(tag_.GetKey())) {
-    attempt.has_reported_result = true;
-    Report report = MakeReport(ReportKind::kFinished, now);
-    report.items = Encode(*result);
-    host_.SendReport(report);
+  if (attempt.has_reported_result) return;
+  Bytes items;
+  if (!has_withdrawn_) {
+    if (finished_count_ < submit_.token_count) return;
+    const std::optional<RankResult> result = host_.GetConfirmedResult(tag_.GetKey());
+    if (!result) return;
+    items = Encode(*result);
   }
+  attempt.has_reported_result = true;
+  Report report = MakeReport(ReportKind::kFinished, now);
+  report.items = std::move(items);
+  host_.SendReport(report);
 }
 
 }  // namespace hulmesh

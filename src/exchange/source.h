@@ -90,6 +90,9 @@ class Source {
   Bytes rows_;
   bool ignores_rows_ = false;
   bool has_passed_barrier_ = false;
+  bool has_delivered_tokens_ = false;  // In any attempt.
+  // The rank joined a two-call step after its barrier. It sends nothing and is reported as lost.
+  bool has_withdrawn_ = false;
   std::vector<bool> is_finished_;
   std::uint32_t finished_count_ = 0;
   // Two-call mode: the host to which each slot was sent, since only that host has its result.

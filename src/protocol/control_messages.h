@@ -140,11 +140,13 @@ struct Report {
   MachineSet ranks;
   std::uint16_t layer = 0;
   bool is_two_call = false;
+  bool is_after_barrier = false;          // One of `ranks` has passed the dispatch barrier.
   Duration::rep timeout_nanoseconds = 0;  // Until the earliest deadline of `ranks`.
   std::string error;                      // The first reason to fail the step.
   PackedCounts counts;                    // Added element by element.
   Bytes items;                            // Concatenated.
-  HULMESH_FIELDS(id, world, ranks, layer, is_two_call, timeout_nanoseconds, error, counts, items)
+  HULMESH_FIELDS(id, world, ranks, layer, is_two_call, is_after_barrier, timeout_nanoseconds, error,
+                 counts, items)
 };
 
 // A report without counts and items, sent straight to the root for an overdue subtree or an error.
@@ -158,10 +160,11 @@ struct GuidanceMessage {
   static constexpr auto kType = ControlMessageType::kGuidance;
   StepKey key;
   bool needs_telemetry = false;
+  bool is_after_barrier = false;  // A rank has passed the dispatch barrier in an earlier epoch.
   // A lower bound on the step's duration, from its busiest expert. 0 on unlimited links.
   std::uint32_t minimum_microseconds = 0;
   ByteView content;
-  HULMESH_FIELDS(key, needs_telemetry, minimum_microseconds, content)
+  HULMESH_FIELDS(key, needs_telemetry, is_after_barrier, minimum_microseconds, content)
 };
 
 struct DispatchBarrier {
