@@ -10,7 +10,7 @@
 namespace hulmesh {
 namespace {
 
-// Each seed that has ever shown a violation; journal/simulator_findings.md has the causes.
+// Each seed that has ever shown a violation; journal/simulator-findings.md has the causes.
 constexpr std::array kRegressionSeeds{
     32,   159,  241,   295,   417,   543,   605,   669,   757,  769,  811,  911,  1192, 1387,
     1408, 1811, 1861,  1984,  2001,  2046,  2072,  2079,  2126, 2254, 2277, 2314, 2376, 2377,

@@ -1,0 +1,65 @@
+# The simulator and what it found
+
+## Problem
+
+Real clusters reach a few faults a second and rarely hit a window of 100 microseconds. The node is a state machine without I/O,
+so a virtual-time driver can run the production code through about 1,000 faults a second on 8 cores and replay any of them.
+
+The difficulty is the oracle. "The step may fail" is too weak: a router that loses a message and times out would pass.
+
+| Oracle | Weakness | Kept as |
+|---|---|---|
+| Safety only, then progress after all faults end | A lost message shows only if no later epoch repairs it and no deadline hides it | Runs with overlapping faults and short deadlines |
+| One fault, and no step may fail | Misses bugs that need two faults | 40% of the runs |
+| Overlapping faults, correct clients, no deadline, and no step may fail | Says nothing about client mistakes | Added later; no new violation |
+
+Faults start at protocol points and not only at random times: steps take milliseconds and the gaps between them up to a second,
+so most random times fall into an idle cluster.
+
+## Bugs in the product
+
+The first 10,000 seeds had 95 violations. None was a wrong sum. The first two causes and the fourth explain most of them.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 32, 605, 2277 | Steps time out for good, with no new epoch | One flipped bit in a frame's size field. The receiver waited for up to 4 MiB, and the heartbeats that it swallowed kept the link live. | 16 bits of the checksum cover the size alone and are checked first |
+| 417, 757, 2001 | One call has two outcomes; a group is blocked until a deadline | A client whose node was away for more than 128 steps submitted calls that had left the history. In the other direction, a node closed undecided calls when it skipped history. At 200 steps a second a pause of 1 s is enough. | The history keeps each group's last expired call (256 groups), in etcd too |
+| 159 | Two healthy machines are evicted, with no fault at all | The first epoch overtook the link states, which are batched for 30 ms. Its receiver knew half of the members and replaced it. | Link states are flooded ahead of an epoch; an epoch read from etcd starts a delay |
+| 2046, 3834 | A node closes a correct client's connection | An evicted node collected every submission while the client went on through other nodes | Submissions 32 calls behind are dropped |
+| 543, 4857 | Results on an intact disk are lost | Commit records were written lazily; see [result-storage.md](result-storage.md) | Written with the outcome |
+| 10038, 15605 | A step or a query waits for good in a healthy cluster | etcd's answer to an epoch write was lost. Another machine read the epoch and spread it, and the reports reached a root that had no service yet. | The root starts another epoch |
+| 33575 | A fetch calls a decided step undecided | Three of eight machines still believed in their epoch after the other five had replaced it | A minority waits |
+| 63521, 68271 | **One cut link or isolated machine loses acknowledged results** | For the 0.7 s of detection, a subtree got no outcomes, while another group committed more than 128 steps. The subtree stayed a member, skipped the outcome of its own step and discarded its copies. Both seeds have one copy, but with two the holders are neighbors and mostly in the same subtree. | Members confirm every 32nd outcome, and the root stays at most 72 ahead |
+
+The last one appeared twice in 60,000 seeds, and only because 8% of the runs on small tori are longer than the history.
+
+One campaign also died of a bus error, which was not reproduced. Two structs with the same name in different modules (a
+violation of the one-definition rule) were renamed at the same time and are the likely cause. UndefinedBehaviorSanitizer stopped
+in GCC's AVX-512 lane reduction, which adds signed integers.
+
+## Errors in the checker
+
+| Seeds | Expected wrongly | Now |
+|---|---|---|
+| 241, 1861 | No refusal if any replica has a worker | A token that a disconnecting worker has received is refused, by design. Only that expert's hosts are excused. |
+| 99236 | A result survives one corrupt disk | The cluster had shrunk to that one machine before the commit. A loss is excused if all recorded holders are corrupt. |
+| 4857 | A result survives while any disk has it | Excused if all of its holders failed and the step has left the history |
+| 65820 | At some moment no request is open | A lagging client kept making new ones. All requests that exist at the start of the wait must be answered. |
+
+## Planted bugs
+
+Each was put into the product by itself and run on seeds 0-1999.
+
+| Planted bug | Seeds that fail |
+|---|---|
+| Reporting before the holder has confirmed | 1, when only later fetches were checked; 155 after adding a look at the holders' disks at each commit |
+| Accepting frames of another epoch | 14 |
+| Adding a contribution twice | 469 |
+| No sync with `--fsync` | 14 |
+| Expiring results without the client's receipt | 814 |
+| Dropping a surplus copy before the holders have theirs | 1 |
+
+The last row is a weak spot of the campaign. `DropsSurplusCopyOnlyAfterHoldersHaveTheirs` in the store's tests covers it directly.
+
+A seed names a run only for one version of the code: any change in timing moves the faults to other moments. The cluster, the
+clients and the kind of run stay the same, so old seeds remain useful but are no proof that a bug stays fixed.
