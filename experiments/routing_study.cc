@@ -56,6 +56,7 @@ void SetOption(const std::string& name, float value, RoutingOptions& options) {
       {"port_balance_weight", &RoutingOptions::port_balance_weight},
       {"backup_spread_weight", &RoutingOptions::backup_spread_weight},
       {"early_fraction", &RoutingOptions::early_fraction},
+      {"dispatch_weight", &RoutingOptions::dispatch_weight},
       {"reference_fraction", &RoutingOptions::reference_fraction},
       {"hot_fraction", &RoutingOptions::hot_fraction},
       {"feed_forward_gain", &RoutingOptions::feed_forward_gain},
@@ -67,7 +68,6 @@ void SetOption(const std::string& name, float value, RoutingOptions& options) {
       {"backlog_gain", &RoutingOptions::backlog_gain},
       {"peak_level", &RoutingOptions::peak_level},
       {"max_level_slope", &RoutingOptions::max_level_slope},
-      {"shared_link_weight", &RoutingOptions::shared_link_weight},
       {"queue_weight", &RoutingOptions::queue_weight},
       {"round_count", &RoutingOptions::round_count},
   };

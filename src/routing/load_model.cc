@@ -70,14 +70,16 @@ float GetBytesPerLoadUnit(const ClusterConfig& config) {
   return static_cast<float>(kCombineHeaderBytes + config.GetResultRowBytes()) / kTermLoad;
 }
 
-int GetDispatchLoad(const ClusterConfig& config) {
+int GetDispatchLoad(const ClusterConfig& config, const RoutingOptions& options) {
   const auto bytes =
       static_cast<float>(kDispatchHeaderBytes + kTypicalRouteBytes + config.GetDispatchRowBytes());
-  return static_cast<int>(std::lround(bytes / GetBytesPerLoadUnit(config)));
+  return static_cast<int>(
+      std::lround(options.dispatch_weight * bytes / GetBytesPerLoadUnit(config)));
 }
 
-DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,
-                              const Placement& placement, int layer, std::uint32_t token_count,
+DemandEstimate EstimateDemand(const ClusterConfig& config, const RoutingOptions& options,
+                              const LinkGraph& graph, const Placement& placement, int layer,
+                              std::uint32_t token_count,
                               std::span<const std::uint32_t> expert_counts) {
   DemandEstimate demand{.port_loads = ComputePortLoads(graph, placement, layer, expert_counts)};
   demand.max_port_load = std::ranges::max(demand.port_loads);
@@ -97,7 +99,7 @@ DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& grap
   const float tree_size = graph.GetMeanDistance() *
                           std::cbrt(terminal_count * terminal_count / demand.mean_replica_count);
   demand.mean_link_load = static_cast<float>(token_count) * tree_size *
-                          static_cast<float>(GetDispatchLoad(config) + kSumLoad) /
+                          static_cast<float>(GetDispatchLoad(config, options) + kSumLoad) /
                           graph.GetTotalCapacity();
   return demand;
 }
@@ -148,11 +150,11 @@ MachineSet SelectHotMachines(const DemandEstimate& demand, const RoutingOptions&
   return MachineSet(machines);
 }
 
-std::vector<Cost> ComputeEdgeCosts(const ClusterConfig& config, const LinkGraph& graph,
-                                   std::span<const float> prices) {
-  const auto dispatch_load = static_cast<float>(GetDispatchLoad(config));
-  const float dispatch_weight = kHopCost * dispatch_load / (dispatch_load + kSumLoad);
-  const float combine_weight = kHopCost - dispatch_weight;
+std::vector<Cost> ComputeEdgeCosts(const ClusterConfig& config, const RoutingOptions& options,
+                                   const LinkGraph& graph, std::span<const float> prices) {
+  const auto dispatch_load = static_cast<float>(GetDispatchLoad(config, options));
+  const float dispatch_cost = kHopCost * dispatch_load / (dispatch_load + kSumLoad);
+  const float combine_cost = kHopCost - dispatch_cost;
   std::vector<float> link_costs(graph.GetLinkIdCount());
   for (LinkId link = 0; link < link_costs.size(); ++link) {
     link_costs[link] = 1 / std::max(graph.GetCapacity(link), 1e-6F);
@@ -161,8 +163,8 @@ std::vector<Cost> ComputeEdgeCosts(const ClusterConfig& config, const LinkGraph&
   const auto max_cost = static_cast<float>(graph.GetMaxLinkCost());
   std::vector<Cost> edge_costs(link_costs.size());
   for (LinkId link = 0; link < link_costs.size(); ++link) {
-    const float cost = dispatch_weight * link_costs[link] +
-                       combine_weight * link_costs[graph.GetReverseLink(link)];
+    const float cost =
+        dispatch_cost * link_costs[link] + combine_cost * link_costs[graph.GetReverseLink(link)];
     edge_costs[link] = static_cast<Cost>(std::min(cost + 0.5F, max_cost));
   }
   return edge_costs;

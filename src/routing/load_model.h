@@ -17,7 +17,8 @@ inline constexpr int kSumLoad = 18;  // A combine record with an exact sum of se
 inline constexpr int kBackupLoad = 16;
 
 [[nodiscard]] float GetBytesPerLoadUnit(const ClusterConfig& config);
-[[nodiscard]] int GetDispatchLoad(const ClusterConfig& config);
+// Returns the load of a dispatch record, multiplied by options.dispatch_weight.
+[[nodiscard]] int GetDispatchLoad(const ClusterConfig& config, const RoutingOptions& options);
 
 // Loads per link of full capacity that follow from a step's expert counts alone.
 struct DemandEstimate {
@@ -27,7 +28,8 @@ struct DemandEstimate {
   float mean_replica_count = 1;  // Over token copies.
 };
 
-[[nodiscard]] DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,
+[[nodiscard]] DemandEstimate EstimateDemand(const ClusterConfig& config,
+                                            const RoutingOptions& options, const LinkGraph& graph,
                                             const Placement& placement, int layer,
                                             std::uint32_t token_count,
                                             std::span<const std::uint32_t> expert_counts);
@@ -48,6 +50,7 @@ struct DemandEstimate {
 // Returns the cost of each LinkId as a tree edge: the dispatch on the link and the combine on its
 // reverse. `prices` is empty or has one entry per LinkId.
 [[nodiscard]] std::vector<Cost> ComputeEdgeCosts(const ClusterConfig& config,
+                                                 const RoutingOptions& options,
                                                  const LinkGraph& graph,
                                                  std::span<const float> prices);
 

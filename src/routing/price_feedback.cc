@@ -9,6 +9,9 @@ namespace hulmesh {
 namespace {
 
 constexpr float kMaxError = 1;
+constexpr float kTunedMeanDistance = 6;  // That of 8x8x8.
+constexpr float kMinGainScale = 0.4F;
+constexpr float kMaxGainScale = 1.2F;
 
 // Returns the mean load of the most expensive links. It exceeds the busiest port's own load where a
 // cut is the limit, as around adjacent hot hosts.
@@ -60,19 +63,19 @@ std::vector<float> ComputeLoadErrors(const LinkGraph& graph, const RoutingOption
 
   std::vector<float> errors(loads.size());
   for (LinkId link = 0; link < loads.size(); ++link) {
-    float load_ratio = loads[link] / reference;
-    if (hot_machines.Contains(GetSender(link))) {
-      load_ratio = loads[link] / hot_reference;
-      if (hot_machines.Contains(graph.GetReceiver(link))) load_ratio *= options.shared_link_weight;
-    }
+    const float load_ratio =
+        loads[link] / (hot_machines.Contains(GetSender(link)) ? hot_reference : reference);
     errors[link] = std::min(load_ratio - 1 - levels[link] * overload_per_level, kMaxError);
   }
   ScalePortDifferences(graph, hot_machines, port_gain, errors);
   return errors;
 }
 
-void UpdateLevels(const RoutingOptions& options, std::span<const float> errors, float gain,
-                  std::span<float> levels) {
+void UpdateLevels(const LinkGraph& graph, const RoutingOptions& options,
+                  std::span<const float> errors, float gain, std::span<float> levels) {
+  // Price changes add up along a path, so a graph with longer paths needs a lower gain.
+  const float distance_ratio = kTunedMeanDistance / std::max(graph.GetMeanDistance(), 1.0F);
+  gain *= std::clamp(distance_ratio * distance_ratio, kMinGainScale, kMaxGainScale);
   for (std::size_t link = 0; link < levels.size(); ++link) {
     const float change = gain * errors[link] / (1 + options.level_damping * levels[link]);
     levels[link] = std::clamp(levels[link] + change, 0.0F, kMaxPriceLevel);

@@ -25,7 +25,7 @@ namespace hulmesh {
                                                    std::span<const float> loads,
                                                    std::span<const float> levels, float port_gain);
 
-void UpdateLevels(const RoutingOptions& options, std::span<const float> errors, float gain,
-                  std::span<float> levels);
+void UpdateLevels(const LinkGraph& graph, const RoutingOptions& options,
+                  std::span<const float> errors, float gain, std::span<float> levels);
 
 }  // namespace hulmesh

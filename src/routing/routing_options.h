@@ -27,11 +27,14 @@ struct RoutingOptions {
   // Share of a batch that is planned before the first guidance.
   float early_fraction = 0.03F;
 
+  // Weight of dispatch bytes in a link's load. 1 balances both phases together, which limits the
+  // step time; lower values favor the combine phase by itself, which sets the load ratio.
+  float dispatch_weight = 0.78F;
   // Links are priced above the reference load: the larger of the mean link load and this share of
   // the busiest port.
-  float reference_fraction = 0.74F;
+  float reference_fraction = 0.65F;
   // A host whose own results exceed this share of the reference load is hot.
-  float hot_fraction = 0.83F;
+  float hot_fraction = 0.9F;
   // Price of a host's links per unit of expected load above the reference.
   float feed_forward_gain = 6;
   // Transit load that the feed-forward price expects on a host's links, as a share of the mean.
@@ -50,11 +53,6 @@ struct RoutingOptions {
   // most max_level_slope per unit of overload.
   float peak_level = 3.2F;
   float max_level_slope = 45;
-  // Weight of the load on a link between two hot machines. The default gives the shortest step. At
-  // 0.8 the `hot_ring` workload's load ratio is 2% lower and its busiest link 9% busier, so lower
-  // it only if dispatch and combine do not overlap (journal/routing-prices.md).
-  float shared_link_weight = 0.93F;
-
   // Weight of a link's peak queue depth in its measured load.
   float queue_weight = 0.1F;
   // Rounds in a step whose prices have not converged. A step that is limited by volume gets

@@ -120,7 +120,7 @@ TEST(AdaptivePolicyTest, NeedsOneRoundOnceConvergedAndForSmallBatches) {
 }
 
 TEST(AdaptivePolicyTest, DrainsSlowPortOfHotHostInNextStepAndRefillsItAfterRecovery) {
-  for (const float fraction : {0.1F, 0.5F}) {
+  for (const float fraction : {0.1F, 0.25F, 0.5F}) {
     const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
     StepAccounting accounting = MakeAccounting(config);
     for (int step = 0; step < 3; ++step) RunSkewedStep(accounting, config, 0, 5);

@@ -18,8 +18,10 @@ constexpr float kMaxPenaltyHops = 1000;
 constexpr int kTieBreakingCost = kHopCost / 4;
 // A terminal that is this much farther from a next hop than from the tree does not attract it.
 constexpr int kLookaheadRange = 3 * kHopCost / 2;
-// A link between two hot machines is penalized above this multiple of the other ports' mean load.
-constexpr float kSharedPortLoadLimit = 1.4F;
+// A hot machine's port with less capacity is drained instead of being given its share.
+constexpr float kMinBalancedCapacity = 0.2F;
+// A port that has no share is penalized above this multiple of the other ports' mean load.
+constexpr float kUnbalancedPortLoadLimit = 1.4F;
 
 int ConvertHopsToCost(float hops) { return static_cast<int>(hops * kHopCost); }
 
@@ -45,6 +47,7 @@ TreeBuilder::TreeBuilder(const RoutingOptions& options, const BatchContext& batc
       batch_(batch),
       dispatch_load_(dispatch_load),
       random_(seed),
+      rounding_offset_(static_cast<float>(random_.DrawBelow(256)) / 256),
       round_robin_weights_{1},
       credits_(MakeLinkId(machine_count, 0)),
       link_loads_(credits_.size()),
@@ -329,14 +332,15 @@ LinkId TreeBuilder::SelectSourceLink(const TreeInputs& inputs, DistanceTable::Co
 std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(
     const TreeInputs& inputs, MachineId machine, std::span<const std::uint32_t> loads) const {
   std::array<float, kPortCount> capacities{};
-  std::array<bool, kPortCount> is_shared{};
+  std::array<bool, kPortCount> has_no_share{};
   float load_sum = 0;
   float capacity_sum = 0;
   for (int port = 0; port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(machine, port);
     capacities[port] = inputs.graph.GetCapacity(link);
-    is_shared[port] = inputs.hot_machines.Contains(inputs.graph.GetReceiver(link));
-    if (is_shared[port]) continue;
+    has_no_share[port] = capacities[port] < kMinBalancedCapacity ||
+                         inputs.hot_machines.Contains(inputs.graph.GetReceiver(link));
+    if (has_no_share[port]) continue;
     capacity_sum += capacities[port];
     load_sum += static_cast<float>(loads[port]);
   }
@@ -347,9 +351,12 @@ std::array<int, kPortCount> TreeBuilder::ComputePortPenalties(
   const float hops_per_load = options_.port_balance_weight / expected_load;
   for (int port = 0; port < kPortCount; ++port) {
     if (capacities[port] == 0) continue;
-    const float load = static_cast<float>(loads[port]) / capacities[port];
-    const float excess = is_shared[port] ? std::max(0.0F, load - kSharedPortLoadLimit * mean_load)
-                                         : load - mean_load;
+    // One record is a large share of a slow port's quota, so each source rounds that differently.
+    const float rounding = rounding_offset_ * kTermLoad * (1 - capacities[port]);
+    const float load = (static_cast<float>(loads[port]) + rounding) / capacities[port];
+    const float excess = has_no_share[port]
+                             ? std::max(0.0F, load - kUnbalancedPortLoadLimit * mean_load)
+                             : load - mean_load;
     penalties[port] = ConvertHopsToCost(std::min(hops_per_load * excess, kMaxPenaltyHops));
   }
   return penalties;

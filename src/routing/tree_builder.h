@@ -92,6 +92,7 @@ class TreeBuilder {
   const BatchContext& batch_;
   int dispatch_load_;
   SplitMix random_;
+  float rounding_offset_;                   // In [0, 1).
   std::vector<float> round_robin_weights_;  // By excess cost.
   std::vector<float> credits_;              // Per LinkId, for smooth weighted round robin.
   std::vector<std::uint32_t> link_loads_;

@@ -17,7 +17,7 @@ constexpr float kSmallBatchDepthWeight = 0.9F;
 TreePlanner::TreePlanner(const SourceState& state, const BatchRequest& request)
     : BatchPlannerBase(state, request),
       builder_(state.options, GetBatch(), GetGraph().GetMachineCount(),
-               GetDispatchLoad(state.config), ComputeSeed()) {
+               GetDispatchLoad(state.config, state.options), ComputeSeed()) {
   BeginRound(GetBatch().GetTokenCount(), {.prefers_small_trees = true});
 }
 
@@ -57,8 +57,8 @@ AdaptivePlanner::AdaptivePlanner(const SourceState& state, const BatchRequest& r
   if (token_count <= kSmallBatchTokenCount) return;
   const std::vector<std::uint32_t> report = CountExperts();
   const DemandEstimate demand =
-      EstimateDemand(state.config, GetGraph(), *state.placement, request.layer, token_count,
-                     std::span(report).subspan(kReportHeaderSize));
+      EstimateDemand(state.config, state.options, GetGraph(), *state.placement, request.layer,
+                     token_count, std::span(report).subspan(kReportHeaderSize));
   const MachineSet hot_machines = SelectHotMachines(demand, state.options);
   prices_ = ComputeFeedForwardPrices(GetGraph(), demand, hot_machines, state.options);
   const auto early_count =
@@ -90,7 +90,7 @@ void AdaptivePlanner::ApplyGuidance(ByteView bytes) {
 }
 
 std::vector<Cost> AdaptivePlanner::ComputeLinkCosts() const {
-  return ComputeEdgeCosts(GetState().config, GetGraph(), prices_);
+  return ComputeEdgeCosts(GetState().config, GetState().options, GetGraph(), prices_);
 }
 
 }  // namespace hulmesh

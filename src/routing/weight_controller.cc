@@ -30,7 +30,7 @@ constexpr float kMaxDemandChange = 0.3F;
 constexpr int kConvergenceStepCount = 2;
 constexpr float kConvergedLoadRatio = 1.08F;
 // Below this ratio of the mean link to the busiest port, larger trees do not lengthen a step.
-constexpr float kPortLimitedRatio = 0.75F;
+constexpr float kPortLimitedRatio = 0.7F;
 constexpr float kMinRestartReplicaCount = 1.3F;
 
 // What the root has learned about one layer. The vectors are empty before its first priced step.
@@ -89,7 +89,8 @@ class PriceStepController final : public StepController {
                   telemetry.size(), levels_.size());
     const float bytes_per_unit = GetBytesPerLoadUnit(state_.config);
     std::vector<float> loads = MeasureLoads([&](LinkId link) {
-      return static_cast<float>(telemetry[link].dispatch_bytes + telemetry[link].combine_bytes) /
+      return (options_.dispatch_weight * static_cast<float>(telemetry[link].dispatch_bytes) +
+              static_cast<float>(telemetry[link].combine_bytes)) /
              bytes_per_unit;
     });
     const bool is_converged = std::ranges::max(loads) < kConvergedLoadRatio * demand_.max_port_load;
@@ -99,8 +100,8 @@ class PriceStepController final : public StepController {
       loads[link] += options_.queue_weight * static_cast<float>(telemetry[link].peak_queue_bytes) /
                      (bytes_per_unit * state_.graph->GetCapacity(link));
     }
-    UpdateLevels(options_, ComputeErrors(loads, layer_.levels, kStepPortGain), options_.step_gain,
-                 layer_.levels);
+    UpdateLevels(*state_.graph, options_, ComputeErrors(loads, layer_.levels, kStepPortGain),
+                 options_.step_gain, layer_.levels);
   }
 
   [[nodiscard]] std::vector<std::uint32_t> GetExpertCounts() const override {
@@ -115,10 +116,10 @@ class PriceStepController final : public StepController {
     token_count_ = static_cast<float>(token_count);
     const float batch_size = token_count_ / static_cast<float>(config.GetMachineCount());
     if (config.policy != Policy::kAdaptive || batch_size <= kSmallBatchTokenCount) return;
-    demand_ = EstimateDemand(config, *state_.graph, *state_.placement, layer_index_, token_count,
-                             expert_counts);
+    demand_ = EstimateDemand(config, options_, *state_.graph, *state_.placement, layer_index_,
+                             token_count, expert_counts);
     const float record_count = GetReferenceLoad(demand_, options_) /
-                               static_cast<float>(kTermLoad + GetDispatchLoad(config));
+                               static_cast<float>(kTermLoad + GetDispatchLoad(config, options_));
     if (record_count < kMinRoundRecordCount) return;
 
     hot_machines_ = SelectHotMachines(demand_, options_);
@@ -160,7 +161,8 @@ class PriceStepController final : public StepController {
     for (std::size_t link = 0; link < errors.size(); ++link)
       backlogs_[link] += share * errors[link];
     const float gain = is_warm_ ? options_.warm_round_gain : options_.cold_round_gain;
-    UpdateLevels(options_, errors, gain / std::sqrt(static_cast<float>(round_index_)), levels_);
+    UpdateLevels(*state_.graph, options_, errors,
+                 gain / std::sqrt(static_cast<float>(round_index_)), levels_);
     layer_.levels = levels_;
   }
 
@@ -254,9 +256,10 @@ class PriceController final : public WeightController {
     const LinkGraph& graph = *state_.graph;
     std::vector<float> prices = state_.layers[layer].levels;
     std::ranges::transform(prices, prices.begin(), ConvertLevelToPrice);
-    const std::vector<Cost> costs = state_.config.policy == Policy::kAdaptive
-                                        ? ComputeEdgeCosts(state_.config, graph, prices)
-                                        : MakeHopCosts(graph);
+    const std::vector<Cost> costs =
+        state_.config.policy == Policy::kAdaptive
+            ? ComputeEdgeCosts(state_.config, state_.options, graph, prices)
+            : MakeHopCosts(graph);
     std::vector<float> weights(costs.size());
     for (LinkId link = 0; link < costs.size(); ++link) {
       if (graph.IsUsable(link)) weights[link] = static_cast<float>(costs[link]) / kHopCost;
