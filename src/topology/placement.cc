@@ -63,7 +63,7 @@ Placement::Placement(PlacementRows rows, int machine_count, int expert_count, in
             "map it to this topology with `hulmesh import placement`",
             layer, row.size(), machine_count);
     const std::size_t slots_per_machine = row.size() / machine_count;
-    std::vector<std::vector<MachineId>> hosts_by_expert(expert_count);
+    HostLists hosts_by_expert(expert_count);
     for (std::size_t slot = 0; slot < row.size(); ++slot) {
       if (row[slot] == kNoExpert) continue;
       Require(row[slot] >= 0 && row[slot] < expert_count,
@@ -83,10 +83,9 @@ Placement::Placement(PlacementRows rows, int machine_count, int expert_count, in
   }
 }
 
-std::vector<ExpertId> MakePlacementRow(const std::vector<std::vector<MachineId>>& hosts_by_expert,
-                                       int machine_count) {
+std::vector<ExpertId> MakePlacementRow(const HostLists& hosts_by_expert, int machine_count,
+                                       std::size_t slots_per_machine) {
   std::vector<std::vector<ExpertId>> experts_by_machine(machine_count);
-  std::size_t slots_per_machine = 1;
   for (std::size_t expert = 0; expert < hosts_by_expert.size(); ++expert) {
     for (const MachineId host : hosts_by_expert[expert]) {
       experts_by_machine[host].push_back(static_cast<ExpertId>(expert));
@@ -112,7 +111,7 @@ PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count, i
   // Consecutive machines of `order` are distinct and far apart, which suits the replicas of one
   // expert. Without replicas, experts ascend with the machine index, as serving frameworks expect.
   if (replica_count == 1) std::ranges::sort(slot_hosts);
-  std::vector<std::vector<MachineId>> hosts_by_expert(expert_count);
+  HostLists hosts_by_expert(expert_count);
   for (int slot = 0; slot < slot_count; ++slot) {
     hosts_by_expert[slot / replica_count].push_back(slot_hosts[slot]);
   }
@@ -125,7 +124,7 @@ PlacementRows MakeRandomPlacement(const Topology& topology, int expert_count, in
   ValidateReplicaCount(machine_count, expert_count, replica_count);
   std::mt19937_64 random(seed);
   std::vector<MachineId> unused_machines;
-  std::vector<std::vector<MachineId>> hosts_by_expert(expert_count);
+  HostLists hosts_by_expert(expert_count);
   for (std::vector<MachineId>& hosts : hosts_by_expert) {
     while (std::ssize(hosts) < replica_count) {
       if (unused_machines.empty()) {

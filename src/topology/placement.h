@@ -44,8 +44,12 @@ class Placement {
 [[nodiscard]] PlacementRows MakeRandomPlacement(const Topology& topology, int expert_count,
                                                 int replica_count, std::uint64_t seed);
 
-// Returns the shortest row that puts each expert `e` on the machines `hosts_by_expert[e]`.
-[[nodiscard]] std::vector<ExpertId> MakePlacementRow(
-    const std::vector<std::vector<MachineId>>& hosts_by_expert, int machine_count);
+using HostLists = std::vector<std::vector<MachineId>>;  // Per expert.
+
+// Returns the row that puts each expert on its hosts. It has `slots_per_machine` slots on each
+// machine, or more if the hosts need them.
+[[nodiscard]] std::vector<ExpertId> MakePlacementRow(const HostLists& hosts_by_expert,
+                                                     int machine_count,
+                                                     std::size_t slots_per_machine = 1);
 
 }  // namespace hulmesh

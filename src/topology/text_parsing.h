@@ -12,6 +12,8 @@
 
 namespace hulmesh {
 
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
 // Returns the value of `text`, or std::nullopt unless all of it is one decimal number in range.
 template <typename Number>
 [[nodiscard]] std::optional<Number> ParseNumber(std::string_view text) {

@@ -13,8 +13,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-
 void ConnectPorts(std::vector<Endpoint>& endpoints, Endpoint first, Endpoint second) {
   endpoints[MakeLinkId(first.machine, first.port)] = second;
   endpoints[MakeLinkId(second.machine, second.port)] = first;

@@ -1,0 +1,199 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "cli/command_registry.h"
+#include "cli/output_path.h"
+#include "cli/workload_flags.h"
+#include "hulmesh/client.h"
+#include "monitor/snapshot.h"
+#include "placer/counts_file.h"
+#include "placer/placement_repair.h"
+#include "placer/placement_search.h"
+#include "topology/placement_file.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr const char* kExamples =
+    "Examples:\n"
+    "  hulmesh place --trace trace.npy --layers 58 --slots 1024 --output placement.json\n"
+    "  hulmesh place --counts counts.json --torus 8x8x8 --slots 512 --output placement.json\n"
+    "  hulmesh place --state-dir /tmp/mesh --placement placement.json --apply\n"
+    "  hulmesh place --state-dir /tmp/mesh --exclude-dead --apply";
+
+class PlaceCommand {
+ public:
+  explicit PlaceCommand(CLI::App& command) : command_(command), flags_(command) {
+    command.description("Compute an expert placement that suits the topology, or install one");
+    command.footer(kExamples);
+    command.remove_option(command.get_option("--fault"));
+    command.remove_option(command.get_option("--json"));
+    // These stay valid, so that the flags of a `plan` command can be reused, but have no effect.
+    for (const char* name :
+         {"--hidden", "--dispatch-dtype", "--link-rate", "--policy", "--expert-mode",
+          "--allow-faults", "--window", "--copies", "--retain-steps", "--fsync"}) {
+      command.get_option(name)->group("");
+    }
+    command
+        .add_option("--counts", counts_path_,
+                    "Tokens per expert, [experts] or [layers, experts]: JSON, .npy or CSV")
+        ->excludes("--workload", "--trace");
+    command.get_option("--placement")->excludes("--workload", "--trace", "--counts");
+    command.add_option("--first-step", first_step_,
+                       "The first step to read of a trace or workload");
+    command.add_option("--slots", slot_count_,
+                       "Replicas of all experts in a layer (default: as in the current placement)");
+    command
+        .add_option("--sweeps", search_options_.sweep_count, "Search effort; time grows with it")
+        ->check(CLI::Range(1, 100000));
+    command.add_option("-o,--output", output_path_, "Writes the placement to this JSON file");
+    CLI::Option* const state_directory = command.add_option(
+        "--state-dir", state_directory_, "Takes the topology and the model from a running cluster");
+    command.add_flag("--apply", applies_, "Installs the placement between two steps")
+        ->needs(state_directory);
+    command
+        .add_flag("--exclude-dead", excludes_dead_,
+                  "Uses live machines only. Without --trace, --workload or --counts, moves only "
+                  "the experts that have no live host")
+        ->needs(state_directory);
+    command.add_option("--timeout", timeout_seconds_, "Seconds to wait for the cluster")
+        ->check(CLI::Range(0.05, 86400.0));
+  }
+
+  int Run() {
+    ValidateFlags();
+    if (!state_directory_.empty()) {
+      snapshot_ = TakeSnapshot(state_directory_, Timeout(timeout_seconds_));
+      Require<Error>(snapshot_.status.has_value(),
+                     "the cluster of --state-dir {} does not serve: {}", state_directory_.string(),
+                     snapshot_.error);
+    }
+    const PlacementRows rows = HasDemand() ? SearchRows() : AdaptExistingRows();
+    if (!output_path_.empty()) {
+      WritePlacementFile(output_path_, rows);
+      fmt::print("Wrote {} ({} x {} slots).\n", output_path_.string(), rows.size(), rows[0].size());
+    }
+    if (applies_) ApplyRows(rows);
+    return 0;
+  }
+
+ private:
+  [[nodiscard]] bool WasGiven(const char* name) const { return command_.count(name) > 0; }
+  [[nodiscard]] bool HasDemand() const {
+    return WasGiven("--trace") || WasGiven("--workload") || WasGiven("--counts");
+  }
+
+  void ValidateFlags() const {
+    Require(applies_ || !output_path_.empty(), "give --output FILE, --apply or both");
+    Require(HasDemand() || (WasGiven("--state-dir") && !slot_count_ && !WasGiven("--replicas") &&
+                            (excludes_dead_ || WasGiven("--placement") || !applies_)),
+            "give --trace, --workload or --counts; or --state-dir with --placement or "
+            "--exclude-dead, and without --slots and --replicas");
+    if (output_path_.empty()) return;
+    for (const char* name : {"--trace", "--counts", "--topology"}) {
+      if (!WasGiven(name)) continue;
+      const std::filesystem::path input = command_.get_option(name)->as<std::string>();
+      RequireOutputDiffersFromInputs(output_path_, {&input, 1});
+    }
+    RequireWritableFile(output_path_);
+  }
+
+  [[nodiscard]] PlacementRows SearchRows() {
+    const Scenario scenario =
+        snapshot_.status ? flags_.MakeScenario(snapshot_.config) : flags_.MakeScenario();
+    ClusterConfig config = scenario.config;
+    const MachineSet members =
+        excludes_dead_ ? snapshot_.status->members : MachineSet::MakeFull(config.GetMachineCount());
+    const std::vector<LayerDemand> demands =
+        counts_path_.empty() ? CollectDemands(*scenario.workload,
+                                              {first_step_, scenario.step_count}, config, members)
+                             : SynthesizeDemands(LoadCounts(config), config.top_k, members);
+    search_options_.slot_count = slot_count_.value_or(CountUsableSlots(config, members));
+    search_options_.seed = scenario.spec.seed;
+    fmt::print("Placing {} experts in {} slots on {} machines, for {} layers.\n",
+               config.expert_count, search_options_.slot_count, members.GetCount(), demands.size());
+    std::fflush(stdout);
+    return SearchPlacement(config.topology, members, demands, search_options_);
+  }
+
+  // The file sets the expert count of `config`, unless a flag or a running cluster has set it.
+  [[nodiscard]] ExpertCounts LoadCounts(ClusterConfig& config) const {
+    ExpertCounts counts = LoadCountsFile(counts_path_);
+    const int expert_count = static_cast<int>(counts[0].size());
+    const auto is_fixed = [&](const char* name) { return snapshot_.status || WasGiven(name); };
+    Require(!is_fixed("--experts") || expert_count == config.expert_count,
+            "--counts {} has {} experts; expected {}", counts_path_.string(), expert_count,
+            config.expert_count);
+    Require(!is_fixed("--layers") || counts.size() == 1 || std::ssize(counts) == config.layer_count,
+            "--counts {} has {} layers; expected 1 or {}, without rows for dense layers",
+            counts_path_.string(), counts.size(), config.layer_count);
+    if (expert_count != config.expert_count) {
+      config.placement =
+          MakeDefaultPlacement(config.topology, expert_count,
+                               static_cast<int>(config.MakePlacement().GetHosts(0, 0).size()));
+      config.expert_count = expert_count;
+    }
+    return counts;
+  }
+
+  // Returns the used slots of the current placement, as far as `members` have room for them.
+  [[nodiscard]] static int CountUsableSlots(const ClusterConfig& config,
+                                            const MachineSet& members) {
+    const std::vector<ExpertId>& row = config.placement[0];
+    const auto used_count = std::ssize(row) - std::ranges::count(row, kNoExpert);
+    const auto capacity = std::ssize(row) / config.GetMachineCount() * members.GetCount();
+    return std::max(config.expert_count, static_cast<int>(std::min(used_count, capacity)));
+  }
+
+  [[nodiscard]] PlacementRows AdaptExistingRows() const {
+    ClusterConfig config = snapshot_.config;
+    if (WasGiven("--placement")) {
+      config.placement = LoadPlacementFileFor(command_.get_option("--placement")->as<std::string>(),
+                                              config.topology, config.layer_count);
+    }
+    const Placement placement = config.MakePlacement();
+    if (!excludes_dead_) return config.placement;
+    // The cluster reports the counts of the latest step, which say nothing about other layers.
+    std::vector<double> counts(config.expert_count, 1);
+    const std::vector<std::uint32_t>& latest_counts = snapshot_.status->expert_counts;
+    if (config.layer_count == 1 && latest_counts.size() == counts.size()) {
+      std::ranges::transform(latest_counts, counts.begin(), [](double count) { return count + 1; });
+    }
+    return RepairPlacement(config.topology, snapshot_.status->members, placement, {counts});
+  }
+
+  void ApplyRows(const PlacementRows& rows) const {
+    Client(state_directory_, {.timeout = Timeout(timeout_seconds_)}).ApplyPlacement(rows);
+    fmt::print("The cluster uses the new placement.\n");
+    const MachineSet dead_machines =
+        MachineSet::MakeFull(snapshot_.config.GetMachineCount()) - snapshot_.status->members;
+    if (!excludes_dead_ && !dead_machines.IsEmpty()) {
+      fmt::print("Machines {} are dead; --exclude-dead moves their experts.\n",
+                 dead_machines.ToString());
+    }
+  }
+
+  const CLI::App& command_;
+  WorkloadFlags flags_;
+  std::filesystem::path counts_path_;
+  std::filesystem::path output_path_;
+  std::filesystem::path state_directory_;
+  std::uint32_t first_step_ = 0;
+  std::optional<int> slot_count_;
+  SearchOptions search_options_;
+  bool applies_ = false;
+  bool excludes_dead_ = false;
+  double timeout_seconds_ = 60;
+  Snapshot snapshot_;  // Has a status if --state-dir was given.
+};
+
+CommandRunner DefinePlaceCommand(CLI::App& command) {
+  return [place = std::make_shared<PlaceCommand>(command)] { return place->Run(); };
+}
+
+const CommandRegistration kRegistration("place", DefinePlaceCommand);
+
+}  // namespace
+}  // namespace hulmesh

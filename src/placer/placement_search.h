@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+
+#include "placer/layer_demand.h"
+#include "topology/placement.h"
+
+namespace hulmesh {
+
+struct SearchOptions {
+  int slot_count = 0;     // Replicas of all experts together, in each layer.
+  int sweep_count = 100;  // The search takes time in proportion to it.
+  std::uint64_t seed = 1;
+};
+
+// Returns one row per demand, with hosts among `members` only and as few slots on a machine as
+// `slot_count` allows. Chooses replica counts and positions that make trees small and keep the
+// busiest ports near the mean link load. Deterministic. Throws InvalidArgument.
+[[nodiscard]] PlacementRows SearchPlacement(const Topology& topology, const MachineSet& members,
+                                            std::span<const LayerDemand> demands,
+                                            const SearchOptions& options);
+
+}  // namespace hulmesh

@@ -1,0 +1,72 @@
+#include "placer/port_load_model.h"
+
+#include <algorithm>
+
+namespace hulmesh {
+namespace {
+
+// A machine bears this share of another's load, divided by their distance: traffic to a host
+// crosses every cut around it. journal/placement-search.md compares other functions.
+constexpr double kNeighborShare = 0.26;
+
+double RaiseToSeventhPower(double value) {
+  static_assert(PortLoadModel::kExponent == 8);
+  const double cube = value * value * value;
+  return cube * cube * value;
+}
+
+}  // namespace
+
+PortLoadModel::PortLoadModel(const MachineGraph& graph, double reference_load)
+    : graph_(graph), scales_(graph.GetMachineCount()), loads_(graph.GetMachineCount()) {
+  for (std::size_t distance = 2; distance < shares_.size(); ++distance) {
+    shares_[distance] = kNeighborShare / static_cast<double>(distance);
+  }
+  // Routes avoid hot ports, so only a region's excess over an even distribution adds to their load.
+  double share_sum = 0;
+  for (const MachineId machine : graph.GetMembers()) {
+    share_sum += shares_[graph.GetDistances(graph.GetMembers().front())[machine]];
+    const auto link_count = static_cast<double>(graph.GetNeighbors(machine).size());
+    scales_[machine] = 1 / (reference_load * std::max(1.0, link_count));
+  }
+  shares_[0] = 1;
+  shares_[1] = kNeighborShare;
+  for (double& share : shares_) share -= share_sum / static_cast<double>(graph.GetMembers().size());
+}
+
+void PortLoadModel::AddLoad(MachineId machine, double load) {
+  const std::uint8_t* distances = graph_.GetDistances(machine);
+  for (std::size_t target = 0; target < loads_.size(); ++target) {
+    loads_[target] += load * shares_[distances[target]];
+  }
+}
+
+void PortLoadModel::SpreadLoad(std::span<const MachineId> machines, double load) {
+  for (const MachineId machine : machines) {
+    AddLoad(machine, load / static_cast<double>(machines.size()));
+  }
+}
+
+double PortLoadModel::ComputePenalty() const {
+  double penalty = 0;
+  for (std::size_t machine = 0; machine < loads_.size(); ++machine) {
+    const double utilization = loads_[machine] * scales_[machine];
+    penalty += RaiseToSeventhPower(utilization) * utilization;
+  }
+  return penalty;
+}
+
+std::vector<double> PortLoadModel::ComputePrices() const {
+  std::vector<double> prices(loads_.size());
+  for (const MachineId target : graph_.GetMembers()) {
+    const double slope =
+        kExponent * RaiseToSeventhPower(loads_[target] * scales_[target]) * scales_[target];
+    const std::uint8_t* distances = graph_.GetDistances(target);
+    for (std::size_t machine = 0; machine < prices.size(); ++machine) {
+      prices[machine] += slope * shares_[distances[machine]];
+    }
+  }
+  return prices;
+}
+
+}  // namespace hulmesh
