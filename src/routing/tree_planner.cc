@@ -9,8 +9,9 @@
 namespace hulmesh {
 namespace {
 
-// Just below 1, so that each expert is reached in the fewest hops and branches are still shared.
-constexpr float kSmallBatchDepthWeight = 0.9F;
+// Close to 1, which would give each expert the fewest hops, but far enough below it that a shared
+// link outweighs the tie-breaking noise.
+constexpr float kSmallBatchDepthWeight = 0.75F;
 
 }  // namespace
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "routing/guidance.h"
 #include "routing/link_prices.h"
@@ -236,8 +237,19 @@ class PriceController final : public WeightController {
   }
 
   void SetView(const NetworkView& view) override {
-    state_.graph = std::make_unique<LinkGraph>(state_.config.topology, view);
-    for (LayerState& layer : state_.layers) layer.converged_step_count = 0;
+    const auto previous =
+        std::exchange(state_.graph, std::make_unique<LinkGraph>(state_.config.topology, view));
+    if (!previous) return;
+    for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
+      if (previous->GetCapacity(link) == view.link_capacities[link]) continue;
+      // What was learned about the sender's ports does not hold for the new capacity.
+      const LinkId first = MakeLinkId(GetSender(link), 0);
+      for (LayerState& layer : state_.layers) {
+        if (layer.levels.empty()) continue;
+        std::copy_n(&layer.feed_forward_levels[first], kPortCount, &layer.levels[first]);
+        layer.converged_step_count = 0;
+      }
+    }
   }
 
   void SetPlacement(std::shared_ptr<const Placement> placement) override {
