@@ -25,7 +25,7 @@ from .history import (
     decode_array,
 )
 from .timeline import Timeline
-from .workload import StepInputs, compute_expected_rows, generate_inputs, list_expert_hosts
+from .workload import StepInputs, compute_expected_rows_of_ranks, generate_inputs, list_expert_hosts
 
 DEADLINE_SLACK_SECONDS = 5.0
 # A link at 10% that carries this part of the busiest link's bytes takes 2.5 times as long.
@@ -191,8 +191,10 @@ class HistoryChecker:
                     yield Violation("P1", fetch.end, f"{describe_fetch(fetch)}: the step failed")
             return
         inputs = generate_inputs(self._header, *key)
-        expected_rows = compute_expected_rows(self._header, inputs)
         calls = [call for call in outcomes if isinstance(call, Call) and call.status != FAILED]
+        ranks = {result.rank for call in calls for result in call.results}
+        ranks |= {result.rank for fetch in fetches for result in fetch.results}
+        expected_rows = compute_expected_rows_of_ranks(self._header, inputs, ranks)
         for call in calls:
             yield from self._check_ranks(call, calls[0])
             yield from self._check_refusals(call, inputs)

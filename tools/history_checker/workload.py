@@ -99,3 +99,19 @@ def compute_expected_rows(header: Header, inputs: StepInputs) -> np.ndarray:
         if len(tokens) > 0:
             outputs[tokens, slots] = run_expert(inputs.layer, expert, inputs.get_rows(tokens))
     return sum_terms(compute_terms(inputs.weights, outputs))
+
+
+def compute_expected_rows_of_ranks(
+    header: Header, inputs: StepInputs, ranks: set[int]
+) -> np.ndarray:
+    """Leaves the rows of other ranks zero: one host of many has only a share of the ranks."""
+    token_ranks = np.repeat(np.arange(header.machine_count), np.diff(inputs.offsets))
+    tokens = np.isin(token_ranks, list(ranks))
+    rows = np.zeros(inputs.values.shape, np.uint16)
+    if tokens.any():
+        scales = None if inputs.scales is None else inputs.scales[tokens]
+        arrays = inputs.values[tokens], scales, inputs.expert_ids[tokens], inputs.weights[tokens]
+        rows[tokens] = compute_expected_rows(
+            header, StepInputs(inputs.layer, inputs.offsets, *arrays)
+        )
+    return rows
