@@ -1,5 +1,7 @@
 #include "runtime/link.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/clock.h"
 
 namespace hulmesh {
@@ -113,7 +115,9 @@ void Link::Disconnect(Node& node, Time now) {
   is_reset_requested_ = false;
   has_lost_bytes_ = false;
   stall_start_.reset();
-  if (was_up) node.HandleLinkDown(port_, now);
+  if (!was_up) return;
+  spdlog::debug("link {} lost its connection", FormatDirection(port_));
+  node.HandleLinkDown(port_, now);
 }
 
 // A full socket means a slow network or a receiver that waits for a CPU. Only the first is busy
