@@ -49,12 +49,6 @@ def describe_fetch(fetch: Fetch) -> str:
     return f"fetch of step={fetch.step} rank={fetch.rank} through node={fetch.node}"
 
 
-def is_complete(call: Call) -> bool:
-    """Returns whether the call was acknowledged with no lost rank and no refusal."""
-    has_refusal = any(decode_array(result.refused, bool).any() for result in call.results)
-    return call.status == ACKNOWLEDGED and not call.lost_ranks and not has_refusal
-
-
 class HistoryChecker:
     def __init__(self, history: History) -> None:
         self.counts: Counter[str] = Counter()
@@ -127,7 +121,7 @@ class HistoryChecker:
                 if window.start <= call.start
                 and call.end <= window.end
                 and call.status == ACKNOWLEDGED
-                and (not window.requires_all_machines or is_complete(call))
+                and (not window.requires_all_machines or call.is_complete())
             }
             if blocked_clients := set(window.clients) - progressing_clients:
                 yield Violation(
@@ -192,6 +186,8 @@ class HistoryChecker:
             return
         inputs = generate_inputs(self._header, *key)
         calls = [call for call in outcomes if isinstance(call, Call) and call.status != FAILED]
+        if any(call.skips_experts for call in calls):
+            inputs.expert_ids[:] = -1
         ranks = {result.rank for call in calls for result in call.results}
         ranks |= {result.rank for fetch in fetches for result in fetch.results}
         expected_rows = compute_expected_rows_of_ranks(self._header, inputs, ranks)

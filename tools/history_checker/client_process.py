@@ -49,6 +49,19 @@ class ClientSpec:
     world: list[int]
 
 
+def complete_call(call: Call, wait_for_result: Callable[[], Any]) -> hulmesh.Error | None:
+    """Stores the result of a step, or its exception, in `call`. Returns the exception."""
+    try:
+        result = wait_for_result()
+    except hulmesh.Error as error:
+        call.end, call.status, call.message = time.monotonic(), type(error).__name__, str(error)
+        call.step = getattr(error, "step", None)
+        return error
+    call.end, call.step, call.lost_ranks = time.monotonic(), result.step, result.lost_ranks
+    call.results = [encode_result(rank, result[rank]) for rank in result]
+    return None
+
+
 def resolve_call(client: Any, call: Call, ticket: Any) -> Resolution:
     resolution = Resolution(call.client, call.group, call.sequence, 0, ACKNOWLEDGED)
     try:
@@ -121,23 +134,17 @@ class ClientProcess:
                 self._progress.resolved_step = resolution.step
 
     def _finish_call(self, call: Call, wait_for_result: Callable[[], Any]) -> None:
-        try:
-            result = wait_for_result()
-        except hulmesh.Error as error:
-            call.end, call.status, call.message = time.monotonic(), type(error).__name__, str(error)
-            call.step = getattr(error, "step", None)
-            self._writer.append_event(call)
-            if isinstance(error, hulmesh.OutcomeUnknown):
-                self._unresolved.append((call, error.ticket))
-            time.sleep(ERROR_BACKOFF_SECONDS)
-            return
-        call.end, call.step, call.lost_ranks = time.monotonic(), result.step, result.lost_ranks
-        self._progress.acknowledged_step = result.step
-        call.results = [encode_result(rank, result[rank]) for rank in result]
+        error = complete_call(call, wait_for_result)
         self._writer.append_event(call)
-        self._progress.acknowledged_count = call.sequence + 1
-        if not result.lost_ranks and not any(each.refused.any() for each in result.values()):
-            self._progress.complete_count = call.sequence + 1
+        if error is None:
+            self._progress.acknowledged_step = call.step
+            self._progress.acknowledged_count = call.sequence + 1
+            if call.is_complete():
+                self._progress.complete_count = call.sequence + 1
+            return
+        if isinstance(error, hulmesh.OutcomeUnknown):
+            self._unresolved.append((call, error.ticket))
+        time.sleep(ERROR_BACKOFF_SECONDS)
 
 
 def run_client(

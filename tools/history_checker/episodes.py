@@ -10,7 +10,7 @@ from pathlib import Path
 
 import hulmesh
 
-from .client_process import resolve_call
+from .client_process import complete_call, resolve_call
 from .cluster import Link
 from .history import Call, DrainSample, Episode
 from .recorder import Recorder, wait_until
@@ -107,6 +107,31 @@ def run_second_crash(recorder: Recorder, episode: Episode) -> None:
                 fetch_recent_results(recorder, step, victim, node)
     for victim in (first, second):
         cluster.inject_machine_fault("restart", victim, "--wipe")
+
+
+def run_blocked_backup(recorder: Recorder, episode: Episode) -> None:
+    """Cuts half of a machine's links, takes a step there, and kills it at the acknowledgement.
+
+    Backups overtake tokens, so a crash alone rarely finds one missing. This step has no tokens on
+    the links, so it can reach the root while its backup is being dropped.
+    """
+    cluster, victim = recorder.cluster, select_victim(recorder, episode)
+    links = recorder.torus.list_boundary_links([victim])
+    links = recorder.random.sample(links, len(links) // 2)
+    group = recorder.pool.allocate_group()
+    inputs = generate_inputs(recorder.header, group, 0)
+    inputs.expert_ids[:] = -1
+    with hulmesh.connect(cluster.state_directory, ranks=[victim]) as client:
+        cluster.inject_link_faults("cut_link", links, "--one-way")
+        call = Call(f"client{group}", group, 0, [victim], time.monotonic(), skips_experts=True)
+        batches, timeout = {victim: inputs.get_batch(victim)}, recorder.header.call_timeout
+        complete_call(call, partial(client.exchange, batches, inputs.layer, timeout=timeout))
+        cluster.inject_machine_fault("kill", victim)
+    recorder.writer.append_event(call)
+    if call.step is not None:
+        recorder.fetch_results([call.step], [victim], recorder.select_machine([victim]))
+    cluster.inject_machine_fault("restart", victim, "--wipe")
+    cluster.inject_link_faults("restore_link", links)
 
 
 def hold_outage(recorder: Recorder, victim: int, step: int) -> None:
@@ -337,6 +362,7 @@ EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     "crash_old": partial(run_crash, disk="old"),
     "crash_corrupt": partial(run_crash, disk="corrupt"),
     "second_crash": run_second_crash,
+    "blocked_backup": run_blocked_backup,
     "pause": run_pause,
     "isolation": partial(run_isolation, flags=[]),
     "receive_only": partial(run_isolation, flags=["--one-way"]),

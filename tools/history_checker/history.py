@@ -60,6 +60,12 @@ class Call:
     step: int | None = None
     lost_ranks: list[int] = field(default_factory=list)
     results: list[RankResult] = field(default_factory=list)
+    skips_experts: bool = False  # All expert ids are -1, so only backups and control use links.
+
+    def is_complete(self) -> bool:
+        """Returns whether the call was acknowledged with no lost rank and no refusal."""
+        has_refusal = any(decode_array(result.refused, bool).any() for result in self.results)
+        return self.status == ACKNOWLEDGED and not self.lost_ranks and not has_refusal
 
 
 @dataclass
