@@ -13,8 +13,11 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kSampleCount = 2048;
-constexpr std::size_t kSamplesPerTask = 128;
+// A tree costs about 0.1 ms, so the full sample is drawn only if volume may be the limit.
+constexpr std::size_t kPilotSampleCount = 192;
+constexpr std::size_t kFullSampleCount = 2048;
+constexpr double kPilotMargin = 1.3;
+constexpr std::size_t kSamplesPerTask = 64;
 
 // Returns a value that is below the population's mean except with a probability of about 1e-4. The
 // first margin covers the observed variance, the second small values too rare to be in the sample.
@@ -27,7 +30,7 @@ double ComputeLowerConfidenceLimit(const std::vector<double>& samples) {
 }
 
 // The busiest link has at least the mean load, and each token needs the links of a Steiner tree.
-TorusBound ComputeVolumeBound(const BoundProblem& problem) {
+TorusBound ComputeVolumeBound(const BoundProblem& problem, std::size_t sample_count) {
   std::vector<std::size_t> first_indexes = {0};  // Per machine, among the tokens of all members.
   for (int machine = 0; machine < problem.tokens.GetMachineCount(); ++machine) {
     const bool is_member = problem.view.members.Contains(machine);
@@ -35,8 +38,8 @@ TorusBound ComputeVolumeBound(const BoundProblem& problem) {
                             (is_member ? problem.tokens.GetTokenCount(machine) : 0));
   }
   const std::size_t token_count = first_indexes.back();
-  const bool is_sampled = token_count > kSampleCount;
-  std::vector<double> tree_sizes(std::min(token_count, kSampleCount));
+  const bool is_sampled = token_count > sample_count;
+  std::vector<double> tree_sizes(std::min(token_count, sample_count));
   RunInParallel((tree_sizes.size() + kSamplesPerTask - 1) / kSamplesPerTask, [&](std::size_t task) {
     TreeSizeBound tree_size_bound(problem);
     Random random(task, RandomStream::kBoundSample);
@@ -76,7 +79,10 @@ TorusBound ComputeTorusBound(const ClusterConfig& config, const Placement& place
         (MachineSet(placement.GetHosts(tokens.layer, expert)) & view.members).ToVector());
   }
   const TorusBound cut_bound = ComputeCutBound(problem);
-  const TorusBound volume_bound = ComputeVolumeBound(problem);
+  TorusBound volume_bound = ComputeVolumeBound(problem, kPilotSampleCount);
+  if (volume_bound.is_sampled && kPilotMargin * volume_bound.ratio > cut_bound.ratio) {
+    volume_bound = ComputeVolumeBound(problem, kFullSampleCount);
+  }
   TorusBound bound = volume_bound.ratio > cut_bound.ratio ? volume_bound : cut_bound;
   bound.volume_ratio = volume_bound.ratio;
   return bound;
