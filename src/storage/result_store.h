@@ -17,7 +17,7 @@ namespace hulmesh {
 enum class StoragePriority : std::uint8_t {
   kControl,  // Small messages; ahead of all data.
   kBackup,   // Ahead of dispatch and combine.
-  kBulk,     // Repair and fetch; uses only idle capacity.
+  kBulk,     // Repair and fetch; gets idle capacity, and a small share of a saturated link.
 };
 
 // What a ResultStore needs from its node. No method calls back into the store.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <vector>
 
 #include "base/slab.h"
@@ -69,42 +70,54 @@ struct QueuedRecord {
   std::array<ByteView, 2> parts;
 };
 
-// The records that wait for one link, ordered by class, step, priority and arrival.
+// The records that wait for one link, ordered by class, step, priority and arrival. While bulk
+// records wait, they get a fixed small share of the link, so that repair and fetch cannot starve.
 class LinkQueue {
  public:
   void Push(QueuedRecord&& record);
   // The next three require a queue that is not empty.
-  [[nodiscard]] const QueuedRecord& GetFront() const { return records_[heap_.front().index]; }
+  [[nodiscard]] const QueuedRecord& GetFront() const { return records_[GetFrontEntry().index]; }
   // Lower is earlier. Comparable between the queues of one machine.
-  [[nodiscard]] std::uint32_t GetFrontRank() const { return heap_.front().key >> 32U; }
+  [[nodiscard]] std::uint32_t GetFrontRank() const { return GetFrontEntry().key >> 32U; }
   void Pop();
 
-  [[nodiscard]] bool IsEmpty() const { return heap_.empty(); }
+  [[nodiscard]] bool IsEmpty() const { return heap_.empty() && bulk_entries_.empty(); }
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
 
   template <typename Predicate>
   void RemoveIf(Predicate predicate) {
-    std::erase_if(heap_, [&](const HeapEntry& entry) {
+    const auto release_if_selected = [&](const Entry& entry) {
       if (!predicate(records_[entry.index])) return false;
       ReleaseRecord(entry.index);
       return true;
-    });
+    };
+    std::erase_if(bulk_entries_, release_if_selected);
+    std::erase_if(heap_, release_if_selected);
     std::make_heap(heap_.begin(), heap_.end());
   }
 
  private:
-  struct HeapEntry {
+  struct Entry {
     std::uint64_t key = 0;
     std::uint32_t index = 0;
-    bool operator<(const HeapEntry& other) const { return key > other.key; }
+    bool operator<(const Entry& other) const { return key > other.key; }
   };
 
-  void ReleaseRecord(std::uint32_t index);
+  [[nodiscard]] bool IsBulkNext() const {
+    return !bulk_entries_.empty() && (heap_.empty() || bulk_debt_bytes_ == 0);
+  }
+  [[nodiscard]] const Entry& GetFrontEntry() const {
+    return IsBulkNext() ? bulk_entries_.front() : heap_.front();
+  }
+  // Returns the size of the record.
+  std::size_t ReleaseRecord(std::uint32_t index);
 
-  std::vector<HeapEntry> heap_;
+  std::vector<Entry> heap_;
+  std::deque<Entry> bulk_entries_;
   Slab<QueuedRecord> records_;
-  std::uint32_t arrival_count_ = 0;  // Since the queue was last empty.
+  std::uint32_t arrival_count_ = 0;  // Since the heap was last empty.
   std::size_t byte_count_ = 0;
+  std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
 };
 
 }  // namespace hulmesh

@@ -48,6 +48,18 @@ TEST(TransportTest, SendsOlderStepFirstAndThenByPriority) {
   EXPECT_THAT(handles, ElementsAre(12, 10, 11));
 }
 
+TEST(TransportTest, GivesBulkRecordsOneSixteenthOfSaturatedLink) {
+  TestNetwork network({3, 1, 1});
+  Transport& sender = *network.machines[0].transport;
+  for (std::uint32_t handle = 0; handle < 1000; ++handle) {
+    SendTerm(sender, 0, handle, 0);
+    sender.SendUnicast(Channel::kBulk, 1, Bytes(500));
+  }
+  const auto frame_bytes = static_cast<double>(sender.FillFrame(0, 256 << 10, {}).size());
+  EXPECT_NEAR(static_cast<double>(sender.GetByteCounts(0).storage_bytes) / frame_bytes, 1.0 / 16,
+              0.01);
+}
+
 TEST(TransportTest, DropsRecordsOfStaleEpochAndOfDecidedStep) {
   TestNetwork network({3, 1, 1});
   std::vector<std::uint32_t> handles;
