@@ -1,0 +1,50 @@
+# The Python binding
+
+## Problem
+
+Python has to be within 10% of C++ at 293 tokens of hidden size 7168, work with Debian's NumPy 1.24 and
+with the NumPy 2 that comes with PyTorch, and not require PyTorch.
+
+## Arrays
+
+| Option | Judgement |
+|---|---|
+| `pybind11::array` | Not built: Debian's pybind11 2.10 predates NumPy 2 and its changed C structures |
+| DLPack | Not built: NumPy has neither BF16 nor FP8, so bit views are needed anyway |
+| **The buffer protocol, with dtypes and shapes checked in Python** | Chosen. The same binary runs under NumPy 1.24 and 2.4, and error messages are easy to write. |
+
+`exchange` borrows the caller's arrays. `submit` and `dispatch` copy them by default: the client may
+send the rows again after a node restarts, and a caller that has got control back will reuse its buffer.
+
+## The worst gap: `expert_fn`
+
+`experiments/client_timing.py`, real processes, 2x2x2, 293 tokens a rank, hidden 7168, an identity expert.
+The host was overloaded by other jobs, so CPU time of the client is the better column. Ratios are Python
+over C++, medians of 3 to 7 alternating runs. With built-in experts and with two calls the CPU ratio was
+between 0.98 and 1.06 from the start.
+
+| Version | CPU | Wall |
+|---|---|---|
+| One thread; rows copied into a `bytearray`; output copied under the GIL | 1.62 | 1.08 |
+| Rows handed over without a copy; output copied without the GIL; Python thread state kept (measured together) | 1.18 | 1.32 |
+| Four threads, and a semaphore around each Python call | 1.43 | 1.25 |
+| Four threads; a thread takes its permit before it takes the waiting requests | 0.97 | 1.02 |
+
+The third row was a wrong guess. It was meant to weight and send in parallel while Python runs one call
+at a time. The likely cause of the loss: idle threads took each request as it arrived and then queued for
+the semaphore, so batches stayed small and every call needed a hand-over between threads. When the permit
+comes first, requests accumulate while Python is busy. That limit now lives in the C++ client as
+`expert_concurrency`. A later series of the final version gave 1.07 and 1.02. An idle host may show a larger
+wall-time gap, since Python gathers and calls on one thread at a time and C++ on one per rank.
+
+## DeepEP
+
+A look-alike that needs a running cluster with the right shape is not one changed import, because DeepEP
+learns the shape from the arguments of `dispatch`. So rank 0 starts a cluster per shape at the first call.
+Stopping it from rank 0 would race with the other ranks' last notices, and `atexit` does not run in a
+forked or killed worker. Instead every user holds a shared `flock`, and a shell waits for the exclusive
+lock and runs `hulmesh down`. `LocalCluster` uses the same mechanism.
+
+DeepEP's `combine` also sums float32 weights, while a step carries only BF16 rows. Sending them through
+`torch.distributed` would bypass the torus. They travel in a second step, each split into three BF16
+values, which is exact when one rank contributes to a slot. It doubles the traffic of such a call.
