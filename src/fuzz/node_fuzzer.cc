@@ -104,7 +104,9 @@ void RunSteps(SimulatedCluster& cluster, const RandomSetup& setup, RandomTraffic
   traffic.AddCalls(setup.call_count, /*is_final=*/false);
   scheduler.RunUntil([&] { return traffic.AreCallsFinished(); }, kStageTimeout);
   traffic.AuditResults(/*allows_loss=*/true);
-  scheduler.RunUntil([&] { return traffic.AreRequestsFinished(); }, kStageTimeout);
+  const SimulatedRequester& requester = traffic.GetRequester();
+  scheduler.RunUntil([&] { return requester.GetAnsweredCount() == requester.GetRequestCount(); },
+                     kStageTimeout);
   // A new epoch and the repair of copies consume the state that the edits have left.
   cluster.KillMachine(0);
   scheduler.RunFor(300ms);
