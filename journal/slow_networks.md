@@ -29,4 +29,6 @@ probably real: at this rate the hosts' network is near its limit, as the run at 
 no faster, shows.
 
 A link that traffic avoids has no stalls, so its window ends after 3 s and the link is tried again. A
-network that stays slow is therefore reported as degraded most of the time, not all of the time.
+network that stays slow should therefore be reported as degraded most of the time, not all of the time.
+The one run that was to check the reported rates against a known cap timed out, so their accuracy on a
+real network is unmeasured.
