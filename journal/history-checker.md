@@ -28,6 +28,7 @@ order and no lost row.
 | A fetch through a hot host timed out after 8 s | 2 of 186 fetches through it, none of 744 through others (2 Mbit/s, window 2) | Fetches had the lowest priority, and that host's links are always busy. |
 | Repair took over 40 s | One run; 11 copies were left | The same, with 512 retained steps: about 5 MB for links of 250 KB/s |
 | `ResultLost` with no fault active | One fetch, 135 steps old | First guess: the starved holder. In fact the rank had no tokens, so there was no copy, and the outcome had left the history of 128. |
+| Steps failed during an isolation and a split | Two concurrent runs, in the same 40 s of host overload; steps took up to 4 s before the split | The link timeout grows with the scheduling delay, so the eviction took 10 and 11 s, beyond the calls' 8 s. |
 
 ## Mistakes in the checker
 
@@ -38,6 +39,8 @@ order and no lost row.
   told of old steps: 22 false reports in one split. The rule now binds calls with a served rank.
 - **A wiped etcd member counted as recovered at once.** The next episode killed another member 0.4 s
   later, which is the loss of a majority. The recorder now waits for the member's `/health`.
+- **The steps of a killed client were not counted** toward the retention period, so one expiry looked
+  early. A step number that is missing from the record now counts.
 - With 64 retained steps, fetches late in an episode met expired results and proved nothing. The
   default is 512, and one run of the campaign keeps 8.
 - A run under `nice` on the overloaded host failed steps at their 8 s timeout; even steps without a

@@ -310,8 +310,11 @@ class HistoryChecker:
         started_keys = {
             (call.group, call.sequence) for call in self._calls if call.start < fetch.end
         }
-        return sum(
-            first.status == ACKNOWLEDGED and (first.step or 0) > fetch.step
+        statuses_by_step = {
+            first.step or 0: first.status
             for key, (first, *_) in self._outcomes.items()
             if key in started_keys or first.end < fetch.end
-        )
+        }
+        # A step that is missing from the record is that of a killed client, and may have committed.
+        newer_steps = range(fetch.step + 1, max(statuses_by_step, default=0) + 1)
+        return sum(statuses_by_step.get(step) != FAILED for step in newer_steps)
