@@ -17,6 +17,7 @@
 #include "runtime/file_disk.h"
 #include "runtime/link.h"
 #include "runtime/link_fault.h"
+#include "runtime/watched_disk.h"
 
 namespace hulmesh {
 namespace {
@@ -56,7 +57,8 @@ class Daemon final : public NodeEnvironment {
         admin_(state_directory.GetAdminSocketPath(machine),
                [this](AdminCommand command) { return HandleAdminCommand(command); }),
         etcd_(deployment_, state_directory.GetCredentialsDirectory()),
-        disk_(state_directory.GetDataDirectory(machine)),
+        file_disk_(state_directory.GetDataDirectory(machine)),
+        disk_(file_disk_, [this] { std::ranges::for_each(links_, &Link::SendHeartbeat); }),
         batching_(config_.link_bytes_per_second),
         node_(config_, options_, *this, disk_, ReadClock()) {
     LoadLinkFaults();
@@ -177,7 +179,8 @@ class Daemon final : public NodeEnvironment {
   ClientServer clients_;
   AdminServer admin_;
   EtcdClient etcd_;
-  FileDisk disk_;
+  FileDisk file_disk_;
+  WatchedDisk disk_;
   PollSet poll_set_;
   BatchingPolicy batching_;
   Time poll_time_{};

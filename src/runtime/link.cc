@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/clock.h"
+#include "transport/transport.h"
 
 namespace hulmesh {
 namespace {
@@ -82,6 +83,12 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
     }
   }
   return sent_bytes;
+}
+
+void Link::SendHeartbeat() {
+  if (!IsUp() || is_cut_) return;
+  socket_.Send(MakeEmptyFrame());
+  socket_.Flush();
 }
 
 PortReport Link::MakeReport(const Node& node) const {

@@ -19,6 +19,14 @@ std::uint64_t HashFrame(ByteView frame) {
          (MixBits(frame.size()) & kSizeCheckMask);
 }
 
+// Writes the header of `frame`.
+ByteView SealFrame(std::span<std::uint8_t> frame, Epoch epoch) {
+  StoreUnaligned(frame.data(),
+                 FrameHeader{.size = static_cast<std::uint32_t>(frame.size()), .epoch = epoch});
+  StoreUnaligned(frame.data(), HashFrame(frame));
+  return frame;
+}
+
 std::uint8_t* GetFrameBuffer() {
   thread_local const auto kBuffer = std::make_unique_for_overwrite<std::uint8_t[]>(kMaxFrameBytes);
   return kBuffer.get();
@@ -31,6 +39,12 @@ std::uint8_t* WriteHeader(const Header& header, std::uint8_t* output) {
 }
 
 }  // namespace
+
+Bytes MakeEmptyFrame() {
+  Bytes frame(sizeof(FrameHeader));
+  SealFrame(frame, 0);
+  return frame;
+}
 
 std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes, Time now) {
   std::size_t offset = 0;
@@ -144,11 +158,7 @@ ByteView Transport::FillFrame(Port port, std::size_t budget_bytes, Time now) {
   } while (end < budget_end);
   if (counted_end == frame) return {};
 
-  const ByteView result(frame, end);
-  StoreUnaligned(frame,
-                 FrameHeader{.size = static_cast<std::uint32_t>(result.size()), .epoch = epoch_});
-  StoreUnaligned(frame, HashFrame(result));
-  return result;
+  return SealFrame({frame, end}, epoch_);
 }
 
 void Transport::CountSentBytes(Port port, const QueuedRecord& record, std::size_t size, Time now) {
