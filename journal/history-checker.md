@@ -19,13 +19,13 @@ on 32 cores that other builds and experiments kept at a load average of 250 to 4
 
 ## What it found
 
-About 900 faults on 8 to 64 processes, 56 on 512 and 7 on 1,000 gave no wrong row, no step out of
+About 1,000 faults on 8 to 64 processes, 56 on 512 and 10 on 1,000 gave no wrong row, no step out of
 order and no lost row.
 
 | Finding | Evidence | Cause |
 |---|---|---|
 | In two-call mode, all tokens of a rejoining rank were refused, naming healthy experts | 4 steps in 3 of the first 4 two-call runs | The rank joined after the previous epoch's dispatch barrier. It is now reported as lost; 118 faults then passed, with the failing seeds. |
-| A fetch through a hot host timed out after 8 s | 2 of 186 fetches through it, none of 744 through others (2 Mbit/s, window 2) | Fetches had the lowest priority, and that host's links are always busy. |
+| A fetch through a hot host timed out after 8 s | 2 of 186 fetches through it, none of 744 through others (2 Mbit/s, window 2) | Fetches had the lowest priority, and that host's links are always busy. With a guaranteed share of 1/16, the same schedule passed (16 faults). |
 | Repair took over 40 s | One run; 11 copies were left | The same, with 512 retained steps: about 5 MB for links of 250 KB/s |
 | `ResultLost` with no fault active | One fetch, 135 steps old | First guess: the starved holder. In fact the rank had no tokens, so there was no copy, and the outcome had left the history of 128. |
 | Steps failed during an isolation and a split | Two concurrent runs, in the same 40 s of host overload; steps took up to 4 s before the split | The link timeout grows with the scheduling delay, so the eviction took 10 and 11 s, beyond the calls' 8 s. |
@@ -54,6 +54,6 @@ showed too. Each bug must now cause its own kind of violation, and the unchanged
 
 | Bug | First attempt | Why it escaped | What exposes it |
 |---|---|---|---|
-| Overlapping masks | 52 wrong results | | The patch also delivers a duplicate, since a correct run has none. |
+| Overlapping masks | 52 wrong results | With top-2 it escaped: the one duplicated token in 16 steps never met an incomplete sum. | The patch must also deliver duplicates, since a correct run has none; now one token of each rank. |
 | Acknowledging before the backup | Missed in 18 faults | Backups overtake tokens, so they arrive long before the last rank reports. | `blocked_backup`: cut three outbound links and take a step that has no tokens on links. 5 of 6 episodes lost a result. |
 | Stale epoch | Missed in 8 faults | The relays' handle and mask checks reject most stale records, and reset the link. | Fewer slots, so that masks coincide, and 128 tokens a rank: 22 wrong results in 7 faults with top-1 |
