@@ -84,9 +84,30 @@ void PromiseChecker::CheckCommit(const Outcome& outcome) const {
                    "P4: a commit has too few copies: step={} rank={} holders={}", outcome.step,
                    result.rank, holders.ToString());
   }
-  Require<Error>(ranks == (step.world & members),
+  MachineSet required_ranks = step.world & members;
+  if (step.inputs.begin()->second.submit.is_two_call) {
+    // A process that was not a member when the barrier passed withdraws from the step.
+    for (const MachineId rank : required_ranks.ToVector()) {
+      for (Epoch epoch = step.first_epoch; epoch < outcome.epoch; ++epoch) {
+        if (epochs_[epoch - 1].machines[rank].incarnation !=
+            epochs_.back().machines[rank].incarnation) {
+          required_ranks.Erase(rank);
+        }
+      }
+    }
+  }
+  Require<Error>(required_ranks.IsSubsetOf(ranks) && ranks.IsSubsetOf(step.world & members),
                  "P1: a commit omits a live rank: step={} has ranks={}, expected {}", outcome.step,
-                 ranks.ToString(), (step.world & members).ToString());
+                 ranks.ToString(), required_ranks.ToString());
+}
+
+MachineSet PromiseChecker::AddReplicaHosts(const MachineSet& machines, int layer) const {
+  MachineSet result = machines;
+  for (int expert = 0; expert < config_.expert_count; ++expert) {
+    const MachineSet hosts(GetPlacement().GetHosts(layer, expert));
+    if (!(hosts & machines).IsEmpty()) result = result | hosts;
+  }
+  return result;
 }
 
 MemberBounds PromiseChecker::ComputeBounds(const Outcome& outcome,
@@ -94,23 +115,22 @@ MemberBounds PromiseChecker::ComputeBounds(const Outcome& outcome,
   const StepInputs& step = steps_.at(outcome.key);
   const MachineSet machines = MachineSet::MakeFull(config_.GetMachineCount());
   MemberBounds bounds{.certain = machines};
-  // A token that a disconnected worker has received is refused, not sent to another replica.
-  for (int expert = 0; expert < config_.expert_count; ++expert) {
-    const MachineSet hosts(GetPlacement().GetHosts(outcome.layer, expert));
-    if (!(hosts & unreliable_hosts).IsEmpty()) bounds.certain = bounds.certain - hosts;
-  }
-  bounds.certain = bounds.certain - unreliable_hosts;
-  const EpochRecord& first_record = epochs_.at(step.first_epoch - 1);
   for (Epoch epoch = step.first_epoch; epoch <= outcome.epoch; ++epoch) {
     bounds.certain = bounds.certain & epochs_[epoch - 1].GetMembers();
     bounds.possible = bounds.possible | epochs_[epoch - 1].GetMembers();
   }
-  // A token that was finished under the previous placement stands. In two-call mode, a slot that
-  // moves to another replica after the barrier is refused together with that replica's own slots.
-  const bool has_new_placement = first_record.placement_version != epochs_.back().placement_version;
-  const bool is_two_call = step.inputs.begin()->second.submit.is_two_call;
-  if (has_new_placement) bounds.possible = machines;
-  if ((has_new_placement || is_two_call) && bounds.certain != bounds.possible) bounds.certain = {};
+  // A machine that refuses a token does so although another replica might serve it.
+  MachineSet refusing_hosts = unreliable_hosts;
+  if (step.inputs.begin()->second.submit.is_two_call) {
+    // A slot that moves to a replica after the barrier is refused with that replica's own slots.
+    refusing_hosts =
+        refusing_hosts | AddReplicaHosts(bounds.possible - bounds.certain, outcome.layer);
+  }
+  bounds.certain = bounds.certain - AddReplicaHosts(refusing_hosts, outcome.layer);
+  // A token that was finished under the previous placement stands.
+  if (epochs_.at(step.first_epoch - 1).placement_version != epochs_.back().placement_version) {
+    bounds = {bounds.certain == machines ? machines : MachineSet(), machines};
+  }
   return bounds;
 }
 
