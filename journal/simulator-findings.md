@@ -29,6 +29,7 @@ The first 10,000 seeds had 95 violations. None was a wrong sum. The first two ca
 | 543, 4857 | Results on an intact disk are lost | Commit records were written lazily; see [result-storage.md](result-storage.md) | Written with the outcome |
 | 10038, 15605 | A step or a query waits for good in a healthy cluster | etcd's answer to an epoch write was lost. Another machine read the epoch and spread it, and the reports reached a root that had no service yet. | The root starts another epoch |
 | 33575 | A fetch calls a decided step undecided | Three of eight machines still believed in their epoch after the other five had replaced it | A minority waits |
+| 5668 | A release calls a decided step undecided | An evicted machine read the outcome from etcd and told its client while the root was still repeating the write | The root answers once its write is resolved |
 | 63521, 68271 | **One cut link or isolated machine loses acknowledged results** | For the 0.7 s of detection, a subtree got no outcomes, while another group committed more than 128 steps. The subtree stayed a member, skipped the outcome of its own step and discarded its copies. Both seeds have one copy, but with two the holders are neighbors and mostly in the same subtree. | Members confirm every 32nd outcome, and the root stays at most 72 ahead |
 
 The last one appeared twice in 60,000 seeds, and only because 8% of the runs on small tori are longer than the history.
@@ -44,6 +45,7 @@ in GCC's AVX-512 lane reduction, which adds signed integers.
 | 241, 1861 | No refusal if any replica has a worker | A token that a disconnecting worker has received is refused, by design. Only that expert's hosts are excused. |
 | 99236 | A result survives one corrupt disk | The cluster had shrunk to that one machine before the commit. A loss is excused if all recorded holders are corrupt. |
 | 4857 | A result survives while any disk has it | Excused if all of its holders failed and the step has left the history |
+| 86, 145, 167 | Every member of the world is in a commit | A rank that joins a two-call step after its barrier now withdraws. Its absence is accepted only if its process was outside an earlier epoch of that step. The campaign had missed the refusals that led to this change, because it excused every refusal in a two-call step with a membership change; now only replicas of the affected experts are excused. |
 | 65820 | At some moment no request is open | A lagging client kept making new ones. All requests that exist at the start of the wait must be answered. |
 
 ## Planted bugs

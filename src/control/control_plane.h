@@ -64,6 +64,7 @@ class ControlPlane : private RootHost {
 
   void Poll(std::uint32_t under_replicated_count);
   [[nodiscard]] Time GetNextDeadline() const;
+  [[nodiscard]] bool IsDecisionInDoubt() const { return leadership_.IsDecisionInDoubt(); }
 
  private:
   struct Neighbor {

@@ -17,6 +17,10 @@ class Leadership {
 
   // Returns nullptr unless this machine has written the current epoch and still holds the head.
   [[nodiscard]] RootService* GetService() { return service_ ? &*service_ : nullptr; }
+  // True on the epoch's root while it waits for etcd, and after it has given up its role.
+  [[nodiscard]] bool IsDecisionInDoubt() const {
+    return state_.record.root == state_.machine && (!service_ || log_.IsBusy());
+  }
   [[nodiscard]] bool HasResigned() const { return resignation_end_ != kNever; }
 
   void HandleLinkStatesChanged(Time now);

@@ -150,6 +150,7 @@ class Node::Implementation final : public TransportListener,
   [[nodiscard]] std::uint64_t GetDecidedStepCount() const override {
     return state_.history.GetDecidedStepCount();
   }
+  [[nodiscard]] bool IsDecisionInDoubt() const override { return control_.IsDecisionInDoubt(); }
 
   void CloseLink(Port port) {
     monitor_.HandleLinkDown(port);

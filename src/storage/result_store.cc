@@ -186,13 +186,23 @@ class FileResultStore final : public ResultStore {
     }
   }
 
+  // A machine outside the membership can read an outcome from etcd before the root has its answer.
+  template <typename Message>
+  [[nodiscard]] bool IsAnswerInDoubt(const Message& message) const {
+    if constexpr (std::is_same_v<Message, Query>) {
+      return !context_.IsDecided(message.id.step) && context_.host.IsDecisionInDoubt();
+    }
+    return false;
+  }
+
   // Returns std::nullopt and keeps the message if it depends on outcomes that have not arrived.
   template <typename Message>
   std::optional<Message> TakeOrDefer(MachineId sender, Reader& reader) {
     auto message = reader.Take<Message>();
     const std::uint64_t required_step_count =
         std::max(context_.base_step_count, GetRequiredStepCount(message));
-    if (context_.host.GetDecidedStepCount() >= required_step_count) return message;
+    if (context_.host.GetDecidedStepCount() >= required_step_count && !IsAnswerInDoubt(message))
+      return message;
     deferred_messages_.push_back({sender, required_step_count, Encode(Message::kType, message)});
     return std::nullopt;
   }

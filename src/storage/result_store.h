@@ -36,6 +36,8 @@ class StorageHost {
   [[nodiscard]] virtual const Outcome* FindOutcome(StepId step) const = 0;
   [[nodiscard]] virtual const Outcome* FindOutcome(const StepKey& key) const = 0;
   [[nodiscard]] virtual std::uint64_t GetDecidedStepCount() const = 0;
+  // True on the root while etcd may hold an outcome that no member has.
+  [[nodiscard]] virtual bool IsDecisionInDoubt() const = 0;
 };
 
 using BackupPaths = std::array<std::vector<Port>, kMaxCopyCount - 1>;

@@ -140,6 +140,7 @@ class TestStoreCluster {
     [[nodiscard]] std::uint64_t GetDecidedStepCount() const override {
       return cluster_.outcomes_.size();
     }
+    [[nodiscard]] bool IsDecisionInDoubt() const override { return false; }
 
    private:
     TestStoreCluster& cluster_;
