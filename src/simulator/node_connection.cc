@@ -44,13 +44,17 @@ void NodeConnection::Connect() {
     Reconnect();
     return;
   }
+  socket_->to_node = closed_channel_;
   socket_->on_bytes = [this](ByteView bytes) { HandleBytes(bytes); };
   socket_->on_close = [this] { Reconnect(); };
   cluster_.SendToNode(*socket_, EncodeClientMessage(hello_));
 }
 
 void NodeConnection::DropSocket() {
-  if (socket_) cluster_.CloseSocket(*socket_);
+  if (socket_) {
+    cluster_.CloseSocket(*socket_);
+    closed_channel_ = socket_->to_node;
+  }
   socket_.reset();
   ready_time_ = kNever;
 }

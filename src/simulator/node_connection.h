@@ -44,6 +44,7 @@ class NodeConnection {
   const Hello hello_;
   MessageHandler handle_message_;
   std::shared_ptr<ClientSocket> socket_;
+  OrderedChannel closed_channel_;  // A local socket's close is visible before the next connection.
   Time ready_time_ = kNever;
   bool is_closed_ = false;
 };
