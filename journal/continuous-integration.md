@@ -1,0 +1,27 @@
+# Fitting all checks into 90 minutes on 2 cores
+
+## Problem
+
+The checks compile the sources four times: release, sanitizers, fuzzers and clang-tidy. They must pass on 2 cores, on a machine with nothing installed.
+
+## Decisions
+
+- **An explicit list of 33 clang-tidy checks.** Version 14 matches every check against all system headers, so whole groups and the static
+  analyzer were left out without a trial. The list takes 4 CPU seconds a file (589 s for 140 files).
+- **Separate sanitizer and fuzzer builds.** One clang build would save a compilation, but the unit tests would run with coverage hooks, which
+  take a quarter of the time in a profile of `node_fuzzer`. Two compilers also find different defects: only g++'s sanitizer reported a signed
+  overflow inside an AVX-512 reduction, and only the clang build crashed on two types with one name.
+- **`policy-rc.d` during the installation, then `update-rc.d disable`.** Stopping the services afterwards would leave Prometheus listening on all
+  interfaces for a moment, and would fail the installation if etcd's port were in use.
+
+CPU seconds by stage, with about 250 source files and a partly filled compiler cache: lint 1,200, release build and unit tests 1,000, sanitizer build and tests 1,800.
+With the fuzzers and 5 minutes of pytest, that suggests 45 to 50 minutes on 2 cores. The whole sequence was not timed there.
+
+## A clean Debian 12 root
+
+With a debootstrap root, a user with sudo and 2 cores, the first run failed: Chromium did not start. It needs user namespaces, which a chroot refuses, or the
+package `chromium-sandbox`, which `--no-install-recommends` had left out. The package is now listed.
+
+The demo passes there with 18 tokens a machine at 1.56 Mbit/s, but shows the limits of scaling down: 12 CPU seconds a step on 2 cores that other programs
+also used, a time ratio of 2.7, and a load ratio of 1.20 to 1.22 in the steps before any fault. Larger batches should reduce the share of control
+bytes, but a run with 64 tokens did not end within its limit of 150 s on those cores, so the demo keeps the proportional size.
