@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <memory>
 
 #include "cli/command_registry.h"
@@ -115,6 +116,10 @@ class PlaceCommand {
     fmt::print("Placing {} experts in {} slots on {} machines, for {} layers.\n",
                config.expert_count, search_options_.slot_count, members.GetCount(), demands.size());
     std::fflush(stdout);
+    search_options_.on_layer_placed = [](std::size_t layer) {
+      fmt::print("Placed layer {}.\n", layer);
+      std::fflush(stdout);
+    };
     return SearchPlacement(config.topology, members, demands, search_options_);
   }
 

@@ -278,6 +278,7 @@ PlacementRows SearchPlacement(const Topology& topology, const MachineSet& member
       search.RunSweep(static_cast<double>(sweep) / options.sweep_count);
     }
     rows[layer] = search.MakeRow();
+    if (options.on_layer_placed) options.on_layer_placed(layer);
   });
   return rows;
 }

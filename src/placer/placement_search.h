@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "placer/layer_demand.h"
@@ -11,6 +12,8 @@ struct SearchOptions {
   int slot_count = 0;     // Replicas of all experts together, in each layer.
   int sweep_count = 100;  // The search takes time in proportion to it.
   std::uint64_t seed = 1;
+  // Optional. Called on several threads at once.
+  std::function<void(std::size_t layer)> on_layer_placed;
 };
 
 // Returns one row per demand, with hosts among `members` only and as few slots on a machine as
