@@ -6,7 +6,7 @@ One process has to drive up to 1,000 ranks, with 160 MB in and 300 MB out per st
 only about 40 ms to software. Any of its nodes may be dead or paused at any moment. The same library
 must stay cheap for one token.
 
-All figures are from real processes on a 32-core host that other jobs kept at a load average of 250 to
+All figures are from real processes on a 32-core host with a load average of 250 to
 450. Wall times varied by a factor of 2 to 5 between identical runs, so the decisions rest on the CPU
 time of the client process (`experiments/client_timing.cc`; median per step, three alternating runs).
 

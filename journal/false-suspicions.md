@@ -9,7 +9,7 @@ refuses tokens whose experts are alive. Both happened.
 ## CPU overload
 
 The first rule added 8 times the node's own lateness to the 0.7 s timeout, on the theory that its
-neighbors on the same host are as late. On a host shared with builds, 512 processes still reset links
+neighbors on the same host are as late. On an overloaded host, 512 processes still reset links
 in 2 of 10 and 2 of 6 steps (load ratio 1.6-2.2 instead of 1.05), and one run evicted two machines.
 
 The theory was right and the measurement was wrong. Lateness was the time past the node's own

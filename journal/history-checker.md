@@ -5,7 +5,7 @@
 The simulator and `hulmesh bench` share code and assumptions with the node. The promises needed a
 check that knows only what a user knows, on real processes. The rules were written from the promises
 alone, before the first run and without reading the node. All figures here are from real processes
-on 32 cores that other builds and experiments kept at a load average of 250 to 440.
+on 32 cores with a load average of 250 to 440.
 
 ## Design
 
@@ -41,6 +41,8 @@ order and no lost row.
   later, which is the loss of a majority. The recorder now waits for the member's `/health`.
 - **The steps of a killed client were not counted** toward the retention period, so one expiry looked
   early. A step number that is missing from the record now counts.
+- **`ResultLost` for a rank without rows** is accepted once the step has left the history of 128. The
+  answer is misleading, but no row is lost, and the manual states it.
 - With 64 retained steps, fetches late in an episode met expired results and proved nothing. The
   default is 512, and one run of the campaign keeps 8.
 - A run under `nice` on the overloaded host failed steps at their 8 s timeout; even steps without a

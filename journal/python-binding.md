@@ -19,7 +19,7 @@ send the rows again after a node restarts, and a caller that has got control bac
 ## The worst gap: `expert_fn`
 
 `experiments/client_timing.py`, real processes, 2x2x2, 293 tokens a rank, hidden 7168, an identity expert.
-The host was overloaded by other jobs, so CPU time of the client is the better column. Ratios are Python
+The host was overloaded, so CPU time of the client is the better column. Ratios are Python
 over C++, medians of 3 to 7 alternating runs. With built-in experts and with two calls the CPU ratio was
 between 0.98 and 1.06 from the start.
 

@@ -39,7 +39,7 @@ mismatch, which a test shows.
 On 512 processes at 25 Mbit/s, with the counter reads, `tokens_per_second` was 55,849 against 56,027
 from the mean step time. The nodes' byte counts equalled the kernel's exactly (103,834,766,275 bytes
 in 8 steps), and `plan` was within 0.7% of the measured mean link and 1.1% of the load ratio in every
-step. The host was shared with other work, so the times of that run are no performance result.
+step. The host had other load, so the times of that run are no performance result.
 
 ## Which refusals are right
 

@@ -46,7 +46,7 @@ in GCC's AVX-512 lane reduction, which adds signed integers.
 | 99236 | A result survives one corrupt disk | The cluster had shrunk to that one machine before the commit. A loss is excused if all recorded holders are corrupt. |
 | 4857 | A result survives while any disk has it | Excused if all of its holders failed and the step has left the history |
 | 86, 145, 167 | Every member of the world is in a commit | A rank that joins a two-call step after its barrier now withdraws. Its absence is accepted only if its process was outside an earlier epoch of that step. The campaign had missed the refusals that led to this change, because it excused every refusal in a two-call step with a membership change; now only replicas of the affected experts are excused. |
-| 92783 | A node accepts a client that reconnects | The model let a new connection overtake the close of the old one, which local sockets do not. They are now ordered. |
+| 92783 | A node accepts a client that reconnects | The model let a new connection overtake the close of the old one, which local sockets do not. They are now ordered. The daemon can still read the new hello before the old connection's end; the real client then connects again, which the simulator does not exercise. |
 | 65820 | At some moment no request is open | A lagging client kept making new ones. All requests that exist at the start of the wait must be answered. |
 
 ## Planted bugs

@@ -6,7 +6,7 @@ namespace {
 // etcd accepts requests of up to 1.5 MiB.
 constexpr std::size_t kMaxPlacementBytes = 1 << 20;
 // A status reply is large and has control priority, so clients that poll would otherwise starve the
-// steps on the root's links. Replies use at most this share of one link; see journal/many_hosts.md.
+// steps on the root's links. Replies use at most this share of one link; see journal/many-hosts.md.
 constexpr double kStatusLinkShare = 0.5;
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace hulmesh {
 // Adds the stalls of a real network to the busy time of the emulated wire. Stalls come in lumps,
 // and a healthy network has some, so they are not added as they occur. Instead the wire's time is
 // scaled by the slowdown that both of the last two windows have shown.
-// Measurements: journal/slow_networks.md.
+// Measurements: journal/slow-networks.md.
 class BusyTimeMeter {
  public:
   static constexpr Duration kWindowBusyTime = std::chrono::milliseconds(250);

@@ -37,9 +37,10 @@ that crawled through those. With a new dial every 300 ms, no call after a rejoin
 With 512 nodes on one 8-core host and unlimited links, runs had 9-16 epochs and steps of 6-11 s. `ps`
 showed nodes in `wait_transaction_locked`, ext4's journal, just before neighbors reset their links. The
 development host has no journal and never shows it. One run had refusals for live experts, so a machine
-was presumably evicted. This is open. The candidates are a thread that sends heartbeats while the loop
+was presumably evicted. The candidates were a thread that sends heartbeats while the loop
 is inside a disk call, with a limit so that a hung disk still leads to eviction, or result files that are
-mapped and written without system calls.
+mapped and written without system calls. The first was built ([false-suspicions.md](false-suspicions.md)),
+and tested with an injected stall but not on these hosts.
 
 ## Congestion control and stall accounting
 
