@@ -12,7 +12,9 @@ constexpr std::size_t kWindowBytes = 1 << 20;
 // Measurements: journal/node-cpu-cost.md.
 constexpr double kInitialShare = 0.05;
 constexpr double kPacedShare = 0.85;
-constexpr int kTokensPerPoll = 32;
+// The distance table has left the cache by the next poll, so many tokens are planned at once.
+constexpr int kPlannedTokensPerPoll = 96;
+constexpr int kSentTokensPerPoll = 32;
 constexpr std::size_t kClientBatchBytes = 32 << 10;
 constexpr std::size_t kMaxRejectionLength = 1024;
 
@@ -144,20 +146,21 @@ void Source::HandleTokenComplete(std::uint32_t token_index, SlotMask refused_slo
 Time Source::Poll(Time now) {
   if (!attempt_ || !submit_.rejection.empty()) return kNever;
   Attempt& attempt = *attempt_;
-  int work_count = 0;
-  for (; work_count < kTokensPerPoll; ++work_count) {
-    // A round's report needs its tokens planned; after the last round they are planned on demand.
-    const bool plans_token = attempt.planner->CanPlanToken() &&
-                             (attempt.planned_tokens.empty() || attempt.planner->NeedsGuidance());
-    if (plans_token) PlanToken(attempt);
-    if (now >= GetSendTime(attempt)) {
-      SendToken(attempt);
-    } else if (!plans_token) {
-      break;
+  // A round's report needs its tokens planned; after the last round they are planned on demand.
+  const auto needs_planning = [&] {
+    return attempt.planner->CanPlanToken() &&
+           (attempt.planned_tokens.empty() || attempt.planner->NeedsGuidance());
+  };
+  if (needs_planning()) {
+    for (int count = 0; count < kPlannedTokensPerPoll && attempt.planner->CanPlanToken(); ++count) {
+      PlanToken(attempt);
     }
   }
+  for (int count = 0; count < kSentTokensPerPoll && now >= GetSendTime(attempt); ++count) {
+    SendToken(attempt);
+  }
   SendReports(attempt, now);
-  return work_count == kTokensPerPoll ? now : GetSendTime(attempt);
+  return needs_planning() ? now : GetSendTime(attempt);
 }
 
 void Source::PlanToken(Attempt& attempt) {

@@ -14,12 +14,12 @@ namespace hulmesh {
 // Measurements: journal/event_loop.md.
 class BatchingPolicy {
  public:
-  static constexpr Duration kMaxDelay = std::chrono::milliseconds(6);
+  static constexpr Duration kMaxDelay = std::chrono::milliseconds(10);
   // A delay that collects more than this per link saves no further CPU time.
-  static constexpr double kSufficientBatchBytes = 64 << 10;
+  static constexpr double kSufficientBatchBytes = 128 << 10;
   // Utilizations of all links, in both directions, with no delay and with the full delay.
-  static constexpr double kLightUtilization = 0.05;
-  static constexpr double kHeavyUtilization = 0.25;
+  static constexpr double kLightUtilization = 0.03;
+  static constexpr double kHeavyUtilization = 0.6;
   static constexpr Duration kAveragingTime = std::chrono::milliseconds(4);
 
   // Unlimited links (a rate of 0) get no delay: a saturated CPU batches their input by itself.

@@ -1,6 +1,7 @@
 #include "runtime/daemon.h"
 
 #include <malloc.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -35,6 +36,13 @@ void ConfigureAllocator() {
   mallopt(M_TRIM_THRESHOLD, 1 << 30);
   mallopt(M_TOP_PAD, 1 << 20);
   // NOLINTEND(concurrency-mt-unsafe)
+}
+
+// A process that wakes up then does not preempt another in the middle of its round, which would
+// evict that round's data from the cache. It affects only speed, so a refusal is ignored.
+void SelectBatchScheduling() {
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
 ClusterIdentity LoadIdentity(const StateDirectory& state_directory) {
@@ -193,6 +201,7 @@ class Daemon final : public NodeEnvironment {
 
 void RunDaemon(const StateDirectory& state_directory, MachineId machine) {
   ConfigureAllocator();
+  SelectBatchScheduling();
   RaiseDescriptorLimit(kDaemonDescriptorCount);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   Daemon daemon(state_directory, machine);

@@ -24,6 +24,7 @@ class BlockPool {
     } else {
       block = free_blocks.back();
       free_blocks.pop_back();
+      if (!free_blocks.empty()) PrefetchBlock(free_blocks.back(), size);
     }
     ASAN_UNPOISON_MEMORY_REGION(block, size);
     return block;
@@ -61,6 +62,14 @@ class BlockPool {
     const std::size_t last_line = (size - 1) / kLineBytes;
     const std::size_t shift = std::max<std::size_t>(std::bit_width(last_line), 4) - 4;
     return {8 * shift + (last_line >> shift), (((last_line >> shift) + 1) << shift) * kLineBytes};
+  }
+
+  // A copy into a cold block fills the store buffer and stalls the instructions after it.
+  static void PrefetchBlock(const std::uint8_t* block, std::size_t size) {
+    constexpr std::size_t kMaxPrefetchBytes = 4 << 10;
+    for (std::size_t offset = 0; offset < std::min(size, kMaxPrefetchBytes); offset += kLineBytes) {
+      __builtin_prefetch(block + offset, /*rw=*/1);
+    }
   }
 
   std::uint8_t* CarveBlock(std::size_t size) {
