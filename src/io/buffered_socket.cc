@@ -12,7 +12,6 @@ namespace {
 constexpr std::size_t kReadBytes = 320 << 10;
 // A longer tail grows in place, so that a large message is not copied again with each read.
 constexpr std::size_t kMaxCopiedTailBytes = 320 << 10;
-constexpr int kMaxReadCount = 8;  // Per Receive, so that one sender cannot starve the others.
 constexpr std::size_t kMaxIdleCapacity = 512 << 10;
 
 std::uint8_t* GetReadBuffer() {
@@ -31,29 +30,24 @@ void ErasePrefix(Bytes& bytes, std::size_t size) {
 
 std::size_t BufferedSocket::Receive(const Consumer& consumer) {
   std::uint8_t* const buffer = GetReadBuffer();
-  std::size_t received_bytes = 0;
-  for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
-    const bool copies_tail = input_tail_.size() <= kMaxCopiedTailBytes;
-    const std::size_t offset = copies_tail ? input_tail_.size() : 0;
-    const ssize_t result = recv(descriptor_.Get(), buffer + offset, kReadBytes, 0);
-    if (result <= 0) {
-      has_ended_ = result == 0 || errno != EAGAIN;
-      break;
-    }
-    const auto size = static_cast<std::size_t>(result);
-    received_bytes += size;
-    if (copies_tail) {
-      std::ranges::copy(input_tail_, buffer);
-      const ByteView input(buffer, offset + size);
-      const ByteView tail = input.subspan(consumer(input));
-      input_tail_.assign(tail.begin(), tail.end());
-    } else {
-      input_tail_.insert(input_tail_.end(), buffer, buffer + size);
-      ReplayTail(consumer);
-    }
-    if (size < kReadBytes) break;
+  const bool copies_tail = input_tail_.size() <= kMaxCopiedTailBytes;
+  const std::size_t offset = copies_tail ? input_tail_.size() : 0;
+  const ssize_t result = recv(descriptor_.Get(), buffer + offset, kReadBytes, 0);
+  if (result <= 0) {
+    has_ended_ = result == 0 || errno != EAGAIN;
+    return 0;
   }
-  return received_bytes;
+  const auto size = static_cast<std::size_t>(result);
+  if (copies_tail) {
+    std::ranges::copy(input_tail_, buffer);
+    const ByteView input(buffer, offset + size);
+    const ByteView tail = input.subspan(consumer(input));
+    input_tail_.assign(tail.begin(), tail.end());
+  } else {
+    input_tail_.insert(input_tail_.end(), buffer, buffer + size);
+    ReplayTail(consumer);
+  }
+  return size;
 }
 
 void BufferedSocket::ReplayTail(const Consumer& consumer) {

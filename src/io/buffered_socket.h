@@ -28,7 +28,7 @@ class BufferedSocket {
   [[nodiscard]] std::uint64_t GetWrittenBytes() const { return written_bytes_; }
   void AddTo(PollSet& poll_set) const { poll_set.Add(descriptor_, HasOutput()); }
 
-  // Passes the earlier tail and the available input, up to a few MiB, to `consumer`. Returns the
+  // Passes the earlier tail and the available input, up to 320 KiB, to `consumer`. Returns the
   // number of new bytes.
   std::size_t Receive(const Consumer& consumer);
   // Passes the tail to `consumer` again, after a change of the protocol on the stream.

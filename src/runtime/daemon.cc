@@ -27,6 +27,8 @@ using namespace std::chrono_literals;
 
 // Free memory goes back to the kernel this long after the latest round that moved step data.
 constexpr Duration kIdleTrimDelay = 5s;
+// This much input from one link is forwarded at once, while it is still in the cache.
+constexpr std::size_t kEarlyTransmitBytes = 128 << 10;
 constexpr std::size_t kBusyRoundBytes = 16 << 10;
 
 // By default malloc would unmap a step's buffers and fault them in again in the next step.
@@ -80,7 +82,7 @@ class Daemon final : public NodeEnvironment {
     poll_time_ = ReadClock();
     node_.HandleSchedulingDelay(wake_delay + (poll_time_ - start));
     node_.Poll(poll_time_);
-    for (Link& link : links_) link_bytes += link.Transmit(poll_set_, node_);
+    link_bytes += TransmitFrames();
     clients_.Flush(poll_set_);
     next_round_time_ = batching_.FinishRound(link_bytes, start);
     if (link_bytes >= kBusyRoundBytes) trim_time_ = start + kIdleTrimDelay;
@@ -143,10 +145,21 @@ class Daemon final : public NodeEnvironment {
     return std::max(oversleep, ReadClock() - std::max(deadline, sleep_end));
   }
 
-  // Returns the bytes received on links.
+  // Returns the bytes sent.
+  std::size_t TransmitFrames() {
+    std::size_t sent_bytes = 0;
+    for (Link& link : links_) sent_bytes += link.Transmit(poll_set_, node_);
+    return sent_bytes;
+  }
+
+  // Returns the bytes received and sent on links.
   std::size_t DeliverInput() {
     std::size_t link_bytes = 0;
-    for (Link& link : links_) link_bytes += link.Receive(poll_set_, node_);
+    for (Link& link : links_) {
+      const std::size_t received_bytes = link.Receive(poll_set_, node_);
+      link_bytes += received_bytes;
+      if (received_bytes >= kEarlyTransmitBytes) link_bytes += TransmitFrames();
+    }
     for (auto& connection : connector_.HandleEvents(poll_set_, GetLinkDemands(), ReadClock())) {
       Link& link = links_[connection.port];
       link.Attach(std::move(connection), node_, ReadClock());
