@@ -6,11 +6,22 @@
 #include "routing/load_model.h"
 
 namespace hulmesh {
+namespace {
+
+bool HasLostCapacity(const LinkGraph& before, const LinkGraph& after) {
+  for (int link = 0; link < before.GetLinkIdCount(); ++link) {
+    if (after.GetCapacity(link) < before.GetCapacity(link)) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 BatchPlannerBase::BatchPlannerBase(const SourceState& state, const BatchRequest& request)
     : state_(state),
       batch_{request, state.placement.get(), state.source, state.config.top_k},
       graph_(state.graph),
+      latest_graph_(state.graph),
       end_token_(batch_.GetTokenCount()) {
   HULMESH_CHECK(graph_ && state.placement, "source={} has no view or no placement", state.source);
   HULMESH_CHECK(request.expert_ids.size() % batch_.top_k == 0 &&
@@ -29,9 +40,16 @@ void BatchPlannerBase::ApplyGuidance(ByteView guidance) { AcceptGuidance(guidanc
 
 void BatchPlannerBase::PlanNextToken(TokenRoute& route) {
   HULMESH_CHECK(CanPlanToken(), "token {} is beyond the round's limit", next_token_);
-  if (!table_ || graph_ != state_.graph) {
-    table_.reset();
-    graph_ = state_.graph;
+  if (latest_graph_ != state_.graph) {
+    latest_graph_ = state_.graph;
+    // A recovered link waits for the next batch. Within this one, the port balance would send it
+    // a whole step's share in the time that remains.
+    if (HasLostCapacity(*graph_, *latest_graph_)) {
+      table_.reset();
+      graph_ = latest_graph_;
+    }
+  }
+  if (!table_) {
     link_costs_ = ComputeLinkCosts();
     table_ = std::make_unique<RouteTable>(batch_, *graph_, link_costs_, guidance_.hot_machines,
                                           next_token_, end_token_);

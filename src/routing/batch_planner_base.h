@@ -61,6 +61,7 @@ class BatchPlannerBase : public BatchPlanner {
   const SourceState& state_;
   BatchContext batch_;
   std::shared_ptr<const LinkGraph> graph_;
+  std::shared_ptr<const LinkGraph> latest_graph_;  // The last one compared with `graph_`.
   Guidance guidance_;
   bool needs_guidance_ = true;
   std::uint32_t next_token_ = 0;
