@@ -37,6 +37,7 @@ The last one appeared twice in 60,000 seeds, and only because 8% of the runs on 
 One campaign also died of a bus error, which was not reproduced. Two structs with the same name in different modules (a
 violation of the one-definition rule) were renamed at the same time and are the likely cause. UndefinedBehaviorSanitizer stopped
 in GCC's AVX-512 lane reduction, which adds signed integers.
+A later run of seeds 0-1999 with both sanitizers (7,039 faults) was clean.
 
 ## Errors in the checker
 
