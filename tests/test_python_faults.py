@@ -117,3 +117,14 @@ def test_dispatch_and_combine_continue_without_a_machine(fault):
             assert result.lost_ranks == [6]
             assert_refuses_only(result[1], batches[1], experts, run_scaling_expert)
             handle = client.dispatch(batches, allow_refused=True)
+
+
+def test_unknown_outcome_is_resolved_after_other_groups_have_filled_the_history(cluster):
+    with cluster.connect([0], world=[0, 1]) as client, cluster.connect([1], world=[0, 1]) as peer:
+        step = client.submit({})
+        step.cancel()
+        step_number = peer.exchange({}).step
+        with cluster.connect([2]) as other:
+            for _ in range(140):
+                other.exchange({})
+        assert client.get_outcome(step.ticket).step == step_number

@@ -166,6 +166,10 @@ StepOutcome Client::GetOutcome(const StepTicket& ticket, std::optional<Timeout> 
     outcome = core_->GetRequests().QueryOutcome(ticket, core_->MakeLimits(timeout));
   } catch (const Unavailable& error) {
     throw OutcomeUnknown(error.what(), ticket);
+  } catch (const ResultExpired&) {
+    std::optional<Outcome> received = core_->GetCoordinator().FindLateOutcome(ticket);
+    if (!received) throw;
+    outcome = std::move(*received);
   }
   StepOutcome result{outcome.step, outcome.is_committed, outcome.failure_reason, {}};
   for (const RankResult& included : outcome.results) result.ranks.push_back(included.rank);

@@ -194,7 +194,22 @@ void StepCoordinator::SetOutcome(ClientStep& step, Outcome outcome) {
   }
   step.outcome = std::move(outcome);
   step.result.times.first_notice = step.result.times.last_notice = Clock::now();
+  KeepLateOutcome(step);
   if (step.is_two_call) has_progress_.notify_all();
+}
+
+void StepCoordinator::KeepLateOutcome(const ClientStep& step) {
+  constexpr std::size_t kMaxLateOutcomeCount = 256;
+  if (!step.error || !step.outcome) return;
+  if (late_outcomes_.size() == kMaxLateOutcomeCount) late_outcomes_.pop_front();
+  late_outcomes_.push_back(*step.outcome);
+}
+
+std::optional<Outcome> StepCoordinator::FindLateOutcome(const StepTicket& ticket) {
+  const std::lock_guard lock(mutex_);
+  const auto found =
+      std::ranges::find(late_outcomes_, StepKey{ticket.group, ticket.sequence}, &Outcome::key);
+  return found == late_outcomes_.end() ? std::nullopt : std::optional(*found);
 }
 
 void StepCoordinator::RunTimers(const std::stop_token& stop) {
@@ -366,6 +381,7 @@ void StepCoordinator::Complete(ClientStep& step, std::exception_ptr error) {
   step.progress.Stop();
   step.error = std::move(error);
   step.is_complete = true;
+  KeepLateOutcome(step);
   has_progress_.notify_all();
 }
 

@@ -39,6 +39,10 @@ class StepCoordinator {
   // Completes `step` with OutcomeUnknown. `cause` is a predicate, such as "timed out".
   void Cancel(ClientStep& step, const std::string& cause);
 
+  // Returns the outcome of a call that ended with an error, if this client has received it. It
+  // outlasts the cluster's history, which other groups can fill while this process is stalled.
+  [[nodiscard]] std::optional<Outcome> FindLateOutcome(const StepTicket& ticket);
+
   void HandleStateChange();
   void HandleOutcomeNotice(std::size_t rank_index, ByteView body);
   void HandleOutcomeExpired(const StepKey& key);
@@ -53,6 +57,7 @@ class StepCoordinator {
   void DetachStep(ClientStep& step);
   [[nodiscard]] ClientStep* FindAttachedStep(const StepKey& key) const;
   void SetOutcome(ClientStep& step, Outcome outcome);
+  void KeepLateOutcome(const ClientStep& step);
   [[nodiscard]] bool AreDeliveriesFinished(ClientStep& step);
   void VerifyResults(const std::shared_ptr<ClientStep>& step);
   void Acknowledge(ClientStep& step);
@@ -78,6 +83,7 @@ class StepCoordinator {
   std::uint64_t decided_step_count_ = 0;
   // A step stays, and keeps its position in the window, until it is both complete and decided.
   std::deque<std::shared_ptr<ClientStep>> steps_;
+  std::deque<Outcome> late_outcomes_;
   bool is_stopped_ = false;
   std::list<std::future<void>> background_tasks_;
   std::jthread timer_thread_;
