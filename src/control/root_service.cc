@@ -3,7 +3,7 @@
 namespace hulmesh {
 namespace {
 
-// etcd accepts requests of up to 1.5 MiB.
+// A placement must fit one frame and one etcd request.
 constexpr std::size_t kMaxPlacementBytes = 1 << 20;
 // A status reply is large and has control priority, so clients that poll would otherwise starve the
 // steps on the root's links. Replies use at most this share of one link; see journal/many-hosts.md.

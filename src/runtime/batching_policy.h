@@ -11,7 +11,7 @@ namespace hulmesh {
 // Decides how long the event loop ignores its sockets after a round. A write with its read costs
 // about 12 us whatever its size, so under load a short delay saves most system calls and wake-ups.
 // In light traffic it would only add latency to each hop, so it shrinks to zero.
-// Measurements: journal/event_loop.md.
+// Measurements: journal/event-loop.md.
 class BatchingPolicy {
  public:
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(10);

@@ -3,7 +3,7 @@
 ## Problem
 
 512 processes share 32 cores and move about 14 GB in 1.1 s. `hulmesh roofline` (512 processes, this
-host, one run of 0.7 s per size, other builds running) shows that the cost is per write until about
+host, one run of 0.7 s per size, not otherwise idle) shows that the cost is per write until about
 16 KiB:
 
 | Bytes per write | 256 | 4 KiB | 16 KiB | 64 KiB | 256 KiB |
@@ -29,8 +29,8 @@ comparison.
 ## Batching
 
 After a round, `BatchingPolicy` makes the loop sleep without watching its sockets. The sleep grows
-with the recent utilization of the node's links and is zero in light traffic. The node's own deadline
-cuts it short. Unlimited links get no sleep, because a saturated CPU batches by itself.
+with the recent utilization of the node's links and is zero in light traffic. Only work that the node
+already has ready cancels it. [node-cpu-cost.md](node-cpu-cost.md) has its tuning. Unlimited links get no sleep, because a saturated CPU batches by itself.
 
 ## The token bucket
 
