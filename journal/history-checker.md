@@ -59,3 +59,11 @@ showed too. Each bug must now cause its own kind of violation, and the unchanged
 | Overlapping masks | 52 wrong results | With top-2 it escaped: the one duplicated token in 16 steps never met an incomplete sum. | The patch must also deliver duplicates, since a correct run has none; now one token of each rank. |
 | Acknowledging before the backup | Missed in 18 faults | Backups overtake tokens, so they arrive long before the last rank reports. | `blocked_backup`: cut three outbound links and take a step that has no tokens on links. 5 of 6 episodes lost a result. |
 | Stale epoch | Missed in 8 faults | The relays' handle and mask checks reject most stale records, and reset the link. | Fewer slots, so that masks coincide, and 128 tokens a rank: 22 wrong results in 7 faults with top-1 |
+
+## The campaign on an idle host
+
+On commit `b24b59d`, 8 of 9 runs passed: 182 faults on small tori, 43 at 512 processes and 9 at 1,000.
+The detection timeouts of the overloaded host did not recur. The ninth run found a new fault: a client
+that was stopped for 9 s could not resolve its `OutcomeUnknown`, because another group had meanwhile
+filled the history of 128 outcomes. The faster host had exposed it. The notice was in the client's
+socket all along, so the client now keeps the outcomes of its failed calls. The same seed then passed.

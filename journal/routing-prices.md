@@ -87,3 +87,13 @@ traffic until the step ends.
 Sources add `1 / capacity` to a link's cost from their own view, so a change applies to the next
 token. The root keeps its learned levels, except on the ports of a machine whose link changed: those
 left a recovered port underused (load ratio 1.13 in the step after the recovery).
+
+## A link that recovers within a step
+
+On real processes, the step in which a hot machine's slow link was restored took 1.47-1.48 times the
+normal time ratio, longer than with the link still slow. Each source balances a hot machine's ports over
+its whole batch. When the drained port came back, it was far below its share, so it got nearly all of the
+remaining tokens and a whole step's load in the rest of the step.
+
+An open batch now adopts a new view only if some link has lost capacity. The same case gave 1.19 (one
+run), which is what the restored capacity in the ideal time explains.
