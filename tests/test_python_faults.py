@@ -123,8 +123,13 @@ def test_unknown_outcome_is_resolved_after_other_groups_have_filled_the_history(
     with cluster.connect([0], world=[0, 1]) as client, cluster.connect([1], world=[0, 1]) as peer:
         step = client.submit({})
         step.cancel()
-        step_number = peer.exchange({}).step
+        # The cancellation races with the upload, and either outcome is valid.
+        try:
+            expected = (peer.exchange({}).step, True)
+        except hulmesh.StepFailed as failure:
+            expected = (failure.step, False)
         with cluster.connect([2]) as other:
             for _ in range(140):
                 other.exchange({})
-        assert client.get_outcome(step.ticket).step == step_number
+        outcome = client.get_outcome(step.ticket)
+        assert (outcome.step, outcome.is_committed) == expected
