@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bit>
 #include <chrono>
 #include <cstddef>
@@ -41,6 +42,9 @@ inline constexpr Time kNever = Time::max();
 
 using Bytes = std::vector<std::uint8_t>;
 using ByteView = std::span<const std::uint8_t>;
+
+// The ports from a source to each of its backup holders.
+using BackupPaths = std::array<std::vector<Port>, kMaxCopyCount - 1>;
 
 enum class DispatchDtype : std::uint8_t { kBf16, kFp8 };
 inline constexpr int kFp8BlockSize = 128;

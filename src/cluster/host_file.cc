@@ -95,7 +95,6 @@ std::uint16_t FindHost(const std::vector<HostEntry>& hosts, const Topology& topo
 }  // namespace
 
 std::vector<HostEntry> ParseHostFile(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   Require(text.find('\0') == text.npos, "the host file has null bytes; save it as UTF-8");
   std::vector<HostEntry> hosts;

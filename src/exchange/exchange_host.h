@@ -21,7 +21,7 @@ class ExchangeHost {
   // These three have the contracts of the ResultStore methods with the same names.
   virtual void BeginResults(const StepKey& key, std::uint32_t token_count) = 0;
   virtual void AppendResult(const StepKey& key, const TokenResult& result,
-                            const decltype(TokenRoute::backup_paths)& paths) = 0;
+                            const BackupPaths& paths) = 0;
   [[nodiscard]] virtual std::optional<RankResult> GetConfirmedResult(const StepKey& key) const = 0;
 };
 

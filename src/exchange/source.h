@@ -44,8 +44,6 @@ class Source {
   [[nodiscard]] Time Poll(Time now);
 
  private:
-  using BackupPaths = decltype(TokenRoute::backup_paths);
-
   struct PlannedToken {
     std::uint32_t token_index = 0;
     SlotMask refused_slots = 0;

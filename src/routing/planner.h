@@ -37,7 +37,7 @@ struct TokenRoute {
   // path per host.
   std::vector<RouteNode> nodes;
   // The ports from the source to each of BatchRequest::backup_holders.
-  std::array<std::vector<Port>, kMaxCopyCount - 1> backup_paths;
+  BackupPaths backup_paths;
 };
 
 // The spans must outlive the BatchPlanner.

@@ -40,8 +40,6 @@ class StorageHost {
   [[nodiscard]] virtual bool IsDecisionInDoubt() const = 0;
 };
 
-using BackupPaths = std::array<std::vector<Port>, kMaxCopyCount - 1>;
-
 // Stores this machine's results and its copies of other machines' results, and runs backup,
 // retention, repair and fetch. Throws IoError if the disk fails, and CorruptData for a malformed
 // message. Not thread-safe.
