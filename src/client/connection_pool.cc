@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <array>
@@ -10,10 +11,28 @@
 namespace hulmesh::internal {
 namespace {
 
-constexpr auto kReconnectInterval = std::chrono::milliseconds(50);
+constexpr std::chrono::nanoseconds kReconnectInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kRanksPerThread = 4;
 constexpr std::size_t kMaxThreadCount = 16;
 constexpr int kOtherDescriptorCount = 128;
+// The counter of an edge-triggered eventfd or timerfd never has to be read.
+constexpr std::uint32_t kEdgeEvents = EPOLLIN | EPOLLET;
+constexpr std::uint32_t kOneShotEvents = EPOLLIN | EPOLLONESHOT;
+
+FileDescriptor CreateEpoll() {
+  return FileDescriptor(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "create an epoll"));
+}
+
+FileDescriptor CreateEvent() {
+  return FileDescriptor(CheckSystemCall(eventfd(0, EFD_CLOEXEC), "create an eventfd"));
+}
+
+void WatchDescriptor(const FileDescriptor& epoll, int operation, const FileDescriptor& descriptor,
+                     std::uint32_t events, void* tag) {
+  epoll_event event{.events = events, .data = {.ptr = tag}};
+  CheckSystemCall(epoll_ctl(epoll.Get(), operation, descriptor.Get(), &event),
+                  "watch descriptor={}", descriptor.Get());
+}
 
 std::size_t SelectThreadCount(std::size_t rank_count, int requested_count) {
   if (requested_count > 0) return std::min<std::size_t>(requested_count, rank_count);
@@ -44,38 +63,62 @@ std::size_t CountAvailableCores() {
 
 ConnectionPool::ConnectionPool(const GroupDescription& group, const StateDirectory& state_directory,
                                int thread_count, ConnectionListener& listener)
-    : threads_(SelectThreadCount(group.ranks.size(), thread_count)) {
+    : loops_(SelectThreadCount(group.ranks.size(), thread_count)) {
   RaiseDescriptorLimit(static_cast<int>(group.ranks.size()) + kOtherDescriptorCount);
-  for (IoThread& thread : threads_) {
-    thread.epoll = FileDescriptor(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "create an epoll"));
-    thread.wakeup = FileDescriptor(CheckSystemCall(eventfd(0, EFD_CLOEXEC), "create an eventfd"));
-    // Edge-triggered, so that the counter never has to be read.
-    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
-    CheckSystemCall(epoll_ctl(thread.epoll.Get(), EPOLL_CTL_ADD, thread.wakeup.Get(), &event),
-                    "watch an eventfd");
+  for (EventLoop& loop : loops_) {
+    loop.epoll = CreateEpoll();
+    loop.wakeup = CreateEvent();
+    loop.reconnect_timer = FileDescriptor(
+        CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "create a timerfd"));
+    for (FileDescriptor* descriptor : {&loop.wakeup, &loop.reconnect_timer}) {
+      WatchDescriptor(loop.epoll, EPOLL_CTL_ADD, *descriptor, kEdgeEvents, descriptor);
+    }
   }
   for (std::size_t index = 0; index < group.ranks.size(); ++index) {
-    IoThread& thread = threads_[index % threads_.size()];
+    EventLoop& loop = loops_[index % loops_.size()];
     const auto machine = static_cast<MachineId>(group.ranks[index]);
     connections_.push_back(std::make_unique<RankConnection>(
-        group, index, state_directory.GetClientSocketPath(machine), thread.epoll.Get(), listener));
-    thread.connections.push_back(connections_.back().get());
+        group, index, state_directory.GetClientSocketPath(machine), loop.epoll.Get(), listener));
+    loop.connections.push_back(connections_.back().get());
   }
 }
+
+void ConnectionPool::SetTask(Task task, std::size_t concurrency) {
+  task_ = std::move(task);
+  task_concurrency_ = concurrency;
+  shared_epoll_ = CreateEpoll();
+  task_event_ = CreateEvent();
+  stop_event_ = CreateEvent();
+  WatchDescriptor(shared_epoll_, EPOLL_CTL_ADD, task_event_, kEdgeEvents, nullptr);
+  WatchDescriptor(shared_epoll_, EPOLL_CTL_ADD, stop_event_, EPOLLIN, nullptr);
+  for (EventLoop& loop : loops_) {
+    WatchDescriptor(shared_epoll_, EPOLL_CTL_ADD, loop.epoll, kOneShotEvents, &loop);
+  }
+}
+
+void ConnectionPool::RequestTaskCall() { eventfd_write(task_event_.Get(), 1); }
 
 void ConnectionPool::Start() {
   for (const auto& connection : connections_) connection->Connect();
-  for (IoThread& thread : threads_) thread.thread = std::jthread(RunEventLoop, std::cref(thread));
+  for (EventLoop& loop : loops_) ScheduleReconnect(loop);
+  if (!task_) {
+    for (EventLoop& loop : loops_) threads_.emplace_back(RunDedicatedThread, std::ref(loop));
+    return;
+  }
+  while (threads_.size() < loops_.size() + task_concurrency_) {
+    threads_.emplace_back([this](const std::stop_token& stop) { RunSharedThread(stop); });
+  }
 }
 
 void ConnectionPool::Stop() {
-  for (IoThread& thread : threads_) thread.thread.request_stop();
+  for (std::jthread& thread : threads_) thread.request_stop();
   StartWriting();
-  for (IoThread& thread : threads_) thread.thread = {};
+  if (task_) eventfd_write(stop_event_.Get(), 1);
+  threads_.clear();
 }
 
 void ConnectionPool::StartWriting() {
-  for (const IoThread& thread : threads_) eventfd_write(thread.wakeup.Get(), 1);
+  for (const EventLoop& loop : loops_) eventfd_write(loop.wakeup.Get(), 1);
 }
 
 void ConnectionPool::CopyBorrowedBytes() {
@@ -87,26 +130,47 @@ bool ConnectionPool::HasReadyConnection() const {
                      [](const auto& connection) { return connection->IsReady(); });
 }
 
-void ConnectionPool::RunEventLoop(const std::stop_token& stop, const IoThread& thread) {
-  Bytes buffer;
+void ConnectionPool::HandleEvents(EventLoop& loop, int timeout_milliseconds, Bytes& buffer) {
   std::array<epoll_event, 64> events{};
-  std::optional<TimePoint> reconnect_time = Clock::now() + kReconnectInterval;
+  const int event_count =
+      epoll_wait(loop.epoll.Get(), events.data(), events.size(), timeout_milliseconds);
+  for (int index = 0; index < event_count; ++index) {
+    void* const tag = events[index].data.ptr;
+    if (tag == &loop.wakeup) {
+      for (RankConnection* connection : loop.connections) connection->StartWriting();
+    } else if (tag == &loop.reconnect_timer) {
+      loop.is_reconnect_scheduled = false;
+      if (!Reconnect(loop.connections)) ScheduleReconnect(loop);
+    } else if (!static_cast<RankConnection*>(tag)->HandleEvents(events[index].events, buffer)) {
+      ScheduleReconnect(loop);
+    }
+  }
+}
+
+void ConnectionPool::ScheduleReconnect(EventLoop& loop) {
+  if (std::exchange(loop.is_reconnect_scheduled, true)) return;
+  const itimerspec time{.it_value = {.tv_nsec = kReconnectInterval.count()}};
+  timerfd_settime(loop.reconnect_timer.Get(), 0, &time, nullptr);
+}
+
+void ConnectionPool::RunDedicatedThread(const std::stop_token& stop, EventLoop& loop) {
+  Bytes buffer;
+  while (!stop.stop_requested()) HandleEvents(loop, -1, buffer);
+}
+
+void ConnectionPool::RunSharedThread(const std::stop_token& stop) {
+  Bytes buffer;
   while (!stop.stop_requested()) {
-    const int timeout =
-        reconnect_time ? static_cast<int>(GetRemainingTime(*reconnect_time).count()) : -1;
-    const int event_count = epoll_wait(thread.epoll.Get(), events.data(), events.size(), timeout);
-    for (int index = 0; index < event_count; ++index) {
-      auto* connection = static_cast<RankConnection*>(events[index].data.ptr);
-      if (connection == nullptr) {
-        for (RankConnection* each : thread.connections) each->StartWriting();
-      } else if (!connection->HandleEvents(events[index].events, buffer) && !reconnect_time) {
-        reconnect_time = Clock::now() + kReconnectInterval;
+    epoll_event event{};
+    if (epoll_wait(shared_epoll_.Get(), &event, 1, -1) != 1) continue;
+    if (auto* const loop = static_cast<EventLoop*>(event.data.ptr)) {
+      {
+        const std::lock_guard lock(loop->mutex);
+        HandleEvents(*loop, 0, buffer);
       }
+      WatchDescriptor(shared_epoll_, EPOLL_CTL_MOD, loop->epoll, kOneShotEvents, loop);
     }
-    if (reconnect_time && Clock::now() >= *reconnect_time) {
-      reconnect_time.reset();
-      if (!Reconnect(thread.connections)) reconnect_time = Clock::now() + kReconnectInterval;
-    }
+    task_(stop);
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <mutex>
 #include <stop_token>
 #include <thread>
 #include <vector>
@@ -13,11 +15,19 @@ namespace hulmesh::internal {
 // The connections of a client's ranks, and the I/O threads that serve and restore them.
 class ConnectionPool {
  public:
+  using Task = std::function<void(const std::stop_token& stop)>;
+
   // The references must outlive the pool. A `thread_count` of 0 selects one automatically.
   ConnectionPool(const GroupDescription& group, const StateDirectory& state_directory,
                  int thread_count, ConnectionListener& listener);
   ~ConnectionPool() { Stop(); }
 
+  // Makes every thread call `task` after it has handled events, so that their work is done without
+  // waking another thread. Up to `concurrency` calls may block without delaying any connection.
+  // Must precede Start. Measurements: journal/client-experts.md.
+  void SetTask(Task task, std::size_t concurrency);
+  // Makes one more thread call the task.
+  void RequestTaskCall();
   // Makes the first attempt to connect, and starts the threads. Throws IoError.
   void Start();
   void Stop();
@@ -33,16 +43,29 @@ class ConnectionPool {
   [[nodiscard]] bool HasReadyConnection() const;
 
  private:
-  struct IoThread {
+  // Some of the connections. One thread at a time handles their events.
+  struct EventLoop {
     FileDescriptor epoll;
     FileDescriptor wakeup;
+    FileDescriptor reconnect_timer;
+    bool is_reconnect_scheduled = false;
     std::vector<RankConnection*> connections;
-    std::jthread thread;
+    std::mutex mutex;  // Never contended; it orders the memory accesses of successive threads.
   };
 
-  static void RunEventLoop(const std::stop_token& stop, const IoThread& thread);
+  static void HandleEvents(EventLoop& loop, int timeout_milliseconds, Bytes& buffer);
+  static void ScheduleReconnect(EventLoop& loop);
+  static void RunDedicatedThread(const std::stop_token& stop, EventLoop& loop);
+  void RunSharedThread(const std::stop_token& stop);
 
-  std::vector<IoThread> threads_;
+  std::vector<EventLoop> loops_;
+  // With a task, the threads take turns at the loops, which `shared_epoll_` reports to one of them.
+  Task task_;
+  std::size_t task_concurrency_ = 0;
+  FileDescriptor shared_epoll_;
+  FileDescriptor task_event_;
+  FileDescriptor stop_event_;
+  std::vector<std::jthread> threads_;
   std::vector<std::unique_ptr<RankConnection>> connections_;
 };
 

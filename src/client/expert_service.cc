@@ -11,7 +11,6 @@ namespace {
 // Bounds a thread's memory and the delay of the first reply.
 constexpr std::size_t kMaxBatchBytes = 8 << 20;
 constexpr std::size_t kReplyBatchBytes = 64 << 10;  // Written while it is still in the cache.
-constexpr std::size_t kMinThreadCount = 4;          // Unless there are too few ranks or cores.
 
 struct SlotTask {
   std::uint16_t layer;
@@ -47,31 +46,24 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
       connections_(connections) {
   if (!expert_function_) return;
   requests_.resize(group.ranks.size());
-  const std::size_t useful_count = std::min(group.ranks.size(), CountAvailableCores());
-  free_call_count_ = options.expert_concurrency > 0 ? options.expert_concurrency : useful_count;
-  // Threads beyond the concurrency weight and send the outputs of earlier calls.
-  const std::size_t thread_count =
-      std::max(free_call_count_, std::min(useful_count + 1, kMinThreadCount));
-  for (std::size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this](const std::stop_token& stop) { RunWorker(stop); });
-  }
+  free_call_count_ = options.expert_concurrency > 0
+                         ? options.expert_concurrency
+                         : std::min(group.ranks.size(), CountAvailableCores());
+  connections.SetTask(std::bind_front(&ExpertService::ServeRequests, this), free_call_count_);
 }
 
 void ExpertService::AddRequests(std::size_t rank_index, RequestBuffer requests) {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   requests_[rank_index].push_back(std::move(requests));
-  if (requests_[rank_index].size() > 1) return;
-  waiting_ranks_.push_back(rank_index);
-  lock.unlock();
-  has_requests_.notify_one();
+  if (requests_[rank_index].size() == 1) waiting_ranks_.push_back(rank_index);
 }
 
-void ExpertService::RunWorker(const std::stop_token& stop) {
-  Workspace workspace;
+void ExpertService::ServeRequests(const std::stop_token& stop) {
+  thread_local Workspace workspace;
+  const auto can_run = [&] { return !waiting_ranks_.empty() && free_call_count_ > 0; };
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
-    const auto can_run = [&] { return !waiting_ranks_.empty() && free_call_count_ > 0; };
-    if (!has_requests_.wait(lock, stop, can_run)) return;
+    if (!can_run()) return;
     --free_call_count_;
     const std::size_t rank_index = waiting_ranks_.front();
     waiting_ranks_.pop_front();
@@ -85,8 +77,9 @@ void ExpertService::RunWorker(const std::stop_token& stop) {
       buffers.push_back(std::move(queue.front()));
     }
     if (!queue.empty()) waiting_ranks_.push_back(rank_index);
-    if (can_run()) has_requests_.notify_one();
+    const bool needs_thread = can_run();
     lock.unlock();
+    if (needs_thread) connections_.RequestTaskCall();
     ProcessRequests(rank_index, buffers, workspace);
   }
 }
@@ -110,11 +103,11 @@ void ExpertService::ProcessRequests(std::size_t rank_index,
     }
   }
   RunExperts(rank, workspace);
-  {
-    const std::lock_guard lock(mutex_);
-    ++free_call_count_;
-    if (!waiting_ranks_.empty()) has_requests_.notify_one();
-  }
+  std::unique_lock lock(mutex_);
+  // The next call overlaps with the weighting and sending of this one's outputs.
+  const bool needs_thread = free_call_count_++ == 0 && !waiting_ranks_.empty();
+  lock.unlock();
+  if (needs_thread) connections_.RequestTaskCall();
   SendTerms(connection, generation, workspace);
 }
 

@@ -3,19 +3,19 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
+#include <stop_token>
 #include <vector>
 
 #include "client/connection_pool.h"
 
 namespace hulmesh::internal {
 
-// Answers ExpertRequests and PreparePlacements with the caller's functions, on its own threads. A
-// thread takes all requests that wait for a rank when it may call, so batches grow when the experts
-// are slow. Thread-safe.
+// Answers ExpertRequests and PreparePlacements with the caller's functions, on the threads of the
+// connection pool. A thread takes all requests that wait for a rank when it may call, so batches
+// grow when the experts are slow. Thread-safe.
 class ExpertService {
  public:
-  // `group` and `connections` must outlive the service.
+  // `group` and `connections` must outlive the service. The pool starts later and stops earlier.
   ExpertService(const GroupDescription& group, const ClientOptions& options,
                 ConnectionPool& connections);
 
@@ -29,7 +29,8 @@ class ExpertService {
  private:
   struct Workspace;
 
-  void RunWorker(const std::stop_token& stop);
+  // Returns when no request waits, or the limit on concurrent calls is reached.
+  void ServeRequests(const std::stop_token& stop);
   void ProcessRequests(std::size_t rank_index, const std::vector<RequestBuffer>& buffers,
                        Workspace& workspace);
   void RunExperts(int rank, Workspace& workspace);
@@ -43,15 +44,14 @@ class ExpertService {
   const PlacementCallback placement_callback_;
   ConnectionPool& connections_;
 
+  // No thread is woken while this is held: it could preempt the holder, and stall all ranks.
   std::mutex mutex_;
-  std::condition_variable_any has_requests_;
   std::vector<std::deque<RequestBuffer>> requests_;  // Per rank.
   std::deque<std::size_t> waiting_ranks_;            // The indexes of the nonempty queues.
   std::size_t free_call_count_ = 0;
   std::condition_variable has_failure_;
   std::string failure_;
   bool is_waiting_stopped_ = false;
-  std::vector<std::jthread> threads_;
 };
 
 }  // namespace hulmesh::internal

@@ -1,6 +1,7 @@
 #include "client/rank_connection.h"
 
 #include <sys/epoll.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 
@@ -14,6 +15,8 @@ namespace {
 constexpr std::size_t kFirstRowsMessageBytes = 16 << 10;
 constexpr std::size_t kRowsMessageBytes = 64 << 10;
 constexpr int kRowsMessagesPerEvent = 2;
+// Holds the replies that fill all links of a node between two of its rounds.
+constexpr int kExpertSendBufferBytes = 1 << 20;
 
 ExpertRequest DecodeExpertRequest(ByteView body, const ClusterSettings& settings) {
   auto request = Decode<ExpertRequest>(body);
@@ -53,6 +56,9 @@ bool RankConnection::Connect() {
   const std::lock_guard lock(mutex_);
   FileDescriptor socket = ConnectToUnixSocket(socket_path_);
   if (!socket.IsOpen()) return false;
+  if (group_.settings.has_client_experts) {
+    setsockopt(socket.Get(), SOL_SOCKET, SO_SNDBUF, &kExpertSendBufferBytes, sizeof(int));
+  }
   stream_.emplace(std::move(socket));
   SetEpollEvents(EPOLL_CTL_ADD, EPOLLIN);
   state_ = State::kAwaitingWelcome;

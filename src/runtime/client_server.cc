@@ -11,6 +11,8 @@ namespace {
 
 // Holds the results of a typical step, so that a late client costs no further wake-ups.
 constexpr int kSendBufferBytes = 1 << 20;
+// Most of the smallest send buffer that a client may have.
+constexpr std::size_t kBacklogBytes = 160 << 10;
 
 }  // namespace
 
@@ -22,19 +24,22 @@ void ClientServer::AddTo(PollSet& poll_set) const {
   for (const auto& [id, client] : clients_) client.socket.AddTo(poll_set);
 }
 
-void ClientServer::Receive(const PollSet& poll_set, Node& node) {
+bool ClientServer::Receive(const PollSet& poll_set, Node& node) {
+  bool has_backlog = false;
   for (auto& entry : clients_) {
     Client& client = entry.second;
     if (!poll_set.IsReadable(client.socket.GetDescriptor())) continue;
-    client.socket.Receive([&node, &entry](ByteView bytes) {
+    const auto consume = [&node, &entry](ByteView bytes) {
       return entry.second.is_closing ? bytes.size()
                                      : node.HandleClientBytes(entry.first, bytes, ReadClock());
-    });
+    };
+    has_backlog |= client.socket.Receive(consume) >= kBacklogBytes;
     if (client.socket.HasEnded() && !std::exchange(client.is_closing, true)) {
       node.HandleClientClosed(entry.first, ReadClock());
     }
   }
   if (poll_set.IsReadable(listener_)) AcceptClients();
+  return has_backlog;
 }
 
 void ClientServer::Flush(const PollSet& poll_set) {

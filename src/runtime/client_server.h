@@ -16,7 +16,9 @@ class ClientServer {
   explicit ClientServer(const std::filesystem::path& socket_path);
 
   void AddTo(PollSet& poll_set) const;
-  void Receive(const PollSet& poll_set, Node& node);
+  // Reads once from each client. Returns whether one probably has more to send; a delay of the next
+  // round would then limit its throughput.
+  [[nodiscard]] bool Receive(const PollSet& poll_set, Node& node);
   // Writes once to each client that has output.
   void Flush(const PollSet& poll_set);
 

@@ -85,6 +85,7 @@ class Daemon final : public NodeEnvironment {
     link_bytes += TransmitFrames();
     clients_.Flush(poll_set_);
     next_round_time_ = batching_.FinishRound(link_bytes, start);
+    if (has_client_backlog_) next_round_time_ = start;
     if (link_bytes >= kBusyRoundBytes) trim_time_ = start + kIdleTrimDelay;
     if (start >= trim_time_) {
       malloc_trim(0);
@@ -164,7 +165,7 @@ class Daemon final : public NodeEnvironment {
       Link& link = links_[connection.port];
       link.Attach(std::move(connection), node_, ReadClock());
     }
-    clients_.Receive(poll_set_, node_);
+    has_client_backlog_ = clients_.Receive(poll_set_, node_);
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) {
       for (const StoreResponse& response : etcd_.TakeResponses()) {
         node_.HandleStoreResponse(response, ReadClock());
@@ -204,6 +205,7 @@ class Daemon final : public NodeEnvironment {
   WatchedDisk disk_;
   PollSet poll_set_;
   BatchingPolicy batching_;
+  bool has_client_backlog_ = false;
   Time poll_time_{};
   Time next_round_time_{};
   Time trim_time_{};
