@@ -105,7 +105,7 @@ class ControlPlane : private RootHost {
   Leadership leadership_;
   std::array<Neighbor, kPortCount> neighbors_;
   std::set<StepKey> steps_with_telemetry_;
-  std::uint32_t reported_history_round_ = 0;
+  std::uint32_t next_history_round_ = 0;
   std::map<std::uint64_t, ForwardedRequest> forwarded_requests_;
   std::uint64_t next_request_id_ = 0;
   Time flood_time_ = kNever;

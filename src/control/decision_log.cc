@@ -41,12 +41,14 @@ void DecisionLog::StartEpochWrite(const EpochAnnouncement& announcement, Time no
 }
 
 void DecisionLog::StartOutcomeWrite(const Outcome& outcome,
-                                    const std::vector<StepKey>& expired_calls, Time now) {
+                                    const std::vector<StepKey>& expired_calls,
+                                    StoreRequest archive_writes, Time now) {
   HULMESH_CHECK(outcome.step == head_.decided_step_count && outcome.epoch == head_.epoch,
                 "outcome step={} epoch={} does not follow the head with {} steps in epoch={}",
                 outcome.step, outcome.epoch, head_.decided_step_count, head_.epoch);
   const Bytes encoded = Encode(outcome);
-  StoreRequest request{.puts = {{MakeOutcomeKey(outcome.step), encoded}}};
+  StoreRequest request = std::move(archive_writes);
+  request.puts.push_back({MakeOutcomeKey(outcome.step), encoded});
   if (outcome.step >= OutcomeHistory::kLength) {
     request.deletions.push_back({MakeOutcomeKey(outcome.step - OutcomeHistory::kLength)});
     request.puts.push_back({kExpiredCallsKey, Encode(expired_calls)});

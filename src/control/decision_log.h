@@ -37,7 +37,7 @@ class DecisionLog {
   // The writes need the head of a completed operation.
   void StartEpochWrite(const EpochAnnouncement& announcement, Time now);
   void StartOutcomeWrite(const Outcome& outcome, const std::vector<StepKey>& expired_calls,
-                         Time now);
+                         StoreRequest archive_writes, Time now);
   // Forgets the operation, which may still apply. A read must come next.
   void Abandon() { request_.reset(); }
 

@@ -54,7 +54,7 @@ TEST_F(DecisionLogTest, ReportsConflictWhenAnotherRootHoldsHead) {
 
 TEST_F(DecisionLogTest, IgnoresResponseToEarlierOperation) {
   ASSERT_TRUE(log.HandleResponse(MakeResponse(requests[0], StoreStatus::kApplied)));
-  log.StartOutcomeWrite({.epoch = 1}, {}, {});
+  log.StartOutcomeWrite({.epoch = 1}, {}, {}, {});
   EXPECT_FALSE(log.HandleResponse(MakeResponse(requests[0], StoreStatus::kConditionFailed)));
   EXPECT_TRUE(log.IsBusy());
 }

@@ -52,7 +52,7 @@ void ControlPlane::AdoptEpoch(const EpochAnnouncement& announcement) {
   for (const auto& [request_id, request] : forwarded_requests_)
     SendForwardedRequest(request_id, request);
   host_.HandleEpochBegin();
-  reported_history_round_ = record.base_step_count / kHistoryReportInterval;
+  next_history_round_ = record.base_step_count / kHistoryReportInterval;
   SendHistoryReports();
 }
 
@@ -138,8 +138,9 @@ void ControlPlane::AdoptOutcome(const OutcomeAnnouncement& announcement) {
 }
 
 void ControlPlane::SendHistoryReports() {
-  while (reported_history_round_ < state_.history.GetDecidedStepCount() / kHistoryReportInterval) {
-    SendMemberReport({.kind = ReportKind::kHistory, .round = ++reported_history_round_}, {}, {});
+  while (state_.IsServing() &&
+         next_history_round_ <= state_.history.GetDecidedStepCount() / kHistoryReportInterval) {
+    SendMemberReport({.kind = ReportKind::kHistory, .round = next_history_round_++}, {}, {});
   }
 }
 

@@ -202,7 +202,9 @@ void Leadership::ProposeNextDecision(Time now) {
       evaluation_time_ = now;
     }
   } else if (const std::optional<Outcome> outcome = steps.FindNextOutcome(now)) {
-    log_.StartOutcomeWrite(*outcome, state_.history.GetNextExpiredCalls(), now);
+    log_.StartOutcomeWrite(*outcome, state_.history.GetNextExpiredCalls(),
+                           state_.history.MakeArchiveWrites(outcome->step, state_.view.members),
+                           now);
   }
 }
 

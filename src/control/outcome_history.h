@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "protocol/outcome.h"
+#include "protocol/outcome_archive.h"
 
 namespace hulmesh {
 
@@ -14,6 +14,7 @@ class OutcomeHistory {
  public:
   // Machines and etcd keep this many outcomes.
   static constexpr std::size_t kLength = 128;
+  static_assert(kLength % kArchiveChunkLength == 0);
   static constexpr std::size_t kMaxExpiredGroupCount = 256;
 
   [[nodiscard]] std::uint64_t GetDecidedStepCount() const { return first_step_ + outcomes_.size(); }
@@ -49,6 +50,24 @@ class OutcomeHistory {
   // True if calls of `group` may have left the history without a record.
   [[nodiscard]] bool MayHaveForgotten(std::uint64_t group) const {
     return expired_calls_.size() == kMaxExpiredGroupCount && GetNextExpiredSequence(group) == 0;
+  }
+  // False if the call is certain to have no outcome before the history.
+  [[nodiscard]] bool MayHaveExpired(const StepKey& key) const {
+    return (IsExpired(key) || MayHaveForgotten(key.group)) && Find(key) == nullptr;
+  }
+
+  // Returns the writes that must accompany the outcome of `step`. Before a chunk of outcomes starts
+  // to leave the history, they archive it. `members` must have confirmed that chunk.
+  [[nodiscard]] StoreRequest MakeArchiveWrites(StepId step, const MachineSet& members) const {
+    StoreRequest request;
+    if (step < kLength || step % kArchiveChunkLength != 0) return request;
+    const auto get_outcome = [this](StepId archived_step) -> const Outcome& {
+      const Outcome* outcome = Find(archived_step);
+      HULMESH_CHECK(outcome != nullptr, "step={} is outside the history", archived_step);
+      return *outcome;
+    };
+    AppendArchiveWrites(step - kLength, get_outcome, members, request);
+    return request;
   }
 
   // The lookups return nullptr if nothing matches.

@@ -14,9 +14,16 @@ constexpr Duration kStatusTelemetryInterval = std::chrono::seconds(1);
 // a silent link would otherwise miss more than the history holds, and could not identify its
 // copies.
 constexpr std::uint64_t kMaxUnconfirmedOutcomeCount = 2 * kHistoryReportInterval + 8;
-// A new epoch has no confirmation yet. This reaches past its first history report.
-constexpr std::uint64_t kInitialOutcomeCount = kHistoryReportInterval + 8;
-static_assert(kMaxUnconfirmedOutcomeCount + kInitialOutcomeCount <= OutcomeHistory::kLength);
+// The members have thus stored their commit records of a chunk before it is archived.
+static_assert(kHistoryReportInterval == kArchiveChunkLength &&
+              kMaxUnconfirmedOutcomeCount + kArchiveChunkLength <= OutcomeHistory::kLength);
+
+// Until the members of a new epoch have confirmed their history, no chunk may be archived.
+std::uint64_t ComputeInitialStepCountLimit(std::uint64_t base_step_count) {
+  return std::max<std::uint64_t>(
+      OutcomeHistory::kLength,
+      (base_step_count + kArchiveChunkLength - 1) / kArchiveChunkLength * kArchiveChunkLength);
+}
 
 template <typename Item>
 std::vector<Item> DecodeItems(ByteView bytes) {
@@ -54,7 +61,7 @@ StepCoordinator::StepCoordinator(const ClusterState& state, RootHost& host,
       host_(host),
       weights_(weights),
       status_(status),
-      step_count_limit_(state.record.base_step_count + kInitialOutcomeCount) {}
+      step_count_limit_(ComputeInitialStepCountLimit(state.record.base_step_count)) {}
 
 StepCoordinator::PendingStep* StepCoordinator::OpenStep(const StepKey& key, Time now) {
   if (const auto found = steps_.find(key); found != steps_.end()) return &found->second;

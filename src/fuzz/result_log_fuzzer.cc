@@ -30,7 +30,7 @@ Bytes WriteSegment(Disk& disk) {
                                 .token_count = kTokenCount,
                                 .refused_count = segment.GetRefusedCount(),
                                 .digest = segment.GetDigest()}});
-  segment.WriteCommit();
+  segment.StoreCommit();
   return records;
 }
 

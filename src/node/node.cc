@@ -81,11 +81,7 @@ class Node::Implementation final : public TransportListener,
   void HandleViewChanged() override { exchange_.SetView(state_.view); }
   void HandleHistoryGap() override {
     for (const StepKey& key : exchange_.GetSubmittedSteps()) {
-      const OutcomeHistory& history = state_.history;
-      if (history.Find(key) != nullptr ||
-          !(history.IsExpired(key) || history.MayHaveForgotten(key.group))) {
-        continue;
-      }
+      if (!state_.history.MayHaveExpired(key)) continue;
       SendToClient(exchange_.CloseStep(key), EncodeClientMessage(OutcomeExpired{key}));
       transport_.CloseStep(key);
       store_->AbandonResults(key);
@@ -149,6 +145,9 @@ class Node::Implementation final : public TransportListener,
   }
   [[nodiscard]] std::uint64_t GetDecidedStepCount() const override {
     return state_.history.GetDecidedStepCount();
+  }
+  [[nodiscard]] bool MayHaveLeftHistory(const StepKey& key) const override {
+    return state_.history.MayHaveExpired(key);
   }
   [[nodiscard]] bool IsDecisionInDoubt() const override { return control_.IsDecisionInDoubt(); }
 
@@ -258,7 +257,11 @@ void Node::HandleClientClosed(ClientId client, Time now) {
 
 void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
   implementation_->now_ = now;
-  implementation_->control_.HandleStoreResponse(response);
+  if (response.request_id >= kFirstArchiveRequestId) {
+    implementation_->store_->HandleArchiveResponse(response);
+  } else {
+    implementation_->control_.HandleStoreResponse(response);
+  }
 }
 
 void Node::HandleSchedulingDelay(Duration delay) {

@@ -203,22 +203,6 @@ void PromiseChecker::CheckOutput(ResultId id, const ReceivedRows& output) {
   result_counts_ += check.counts;
 }
 
-// A holder that fails before it sees the outcome can identify its copy only while the outcome is
-// in the history. That loses a result only if all of its holders fail, which P4 does not cover.
-bool PromiseChecker::HaveAllHoldersFailed(const Outcome& outcome, const RankResult& result) const {
-  const StepId history_end = outcome.step + OutcomeHistory::kLength;
-  const auto has_failed = [&](MachineId holder) {
-    const std::uint64_t incarnation = epochs_[outcome.epoch - 1].machines[holder].incarnation;
-    return std::ranges::any_of(std::span(epochs_).subspan(outcome.epoch),
-                               [&](const EpochRecord& record) {
-                                 return record.machines[holder].incarnation != incarnation;
-                               });
-  };
-  const std::vector<MachineId> intact_holders = (GetHolders(result) - corrupt_disks_).ToVector();
-  return intact_holders.empty() ||
-         (history_end < outcomes_.size() && std::ranges::all_of(intact_holders, has_failed));
-}
-
 void PromiseChecker::CheckFetch(ResultId id, const FetchReply& reply, const ReceivedRows& output,
                                 std::uint64_t announced_step_count, bool allows_loss) {
   const auto require_status = [&](bool is_valid) {
@@ -232,9 +216,6 @@ void PromiseChecker::CheckFetch(ResultId id, const FetchReply& reply, const Rece
   require_status(id.step < outcomes_.size());
   const Outcome& outcome = outcomes_[id.step];
   const RankResult* result = outcome.FindResult(id.rank);
-  // Beyond the history, nothing describes a result that has no file.
-  const bool is_forgotten = id.step + OutcomeHistory::kLength < outcomes_.size() &&
-                            (result == nullptr || result->token_count == 0);
   switch (reply.status) {
     case FetchStatus::kOk:
       CheckOutput(id, output);
@@ -244,11 +225,11 @@ void PromiseChecker::CheckFetch(ResultId id, const FetchReply& reply, const Rece
     case FetchStatus::kRankMissing:
       return require_status(outcome.is_committed && result == nullptr);
     case FetchStatus::kExpired:
-      return require_status(is_forgotten || (result != nullptr && !MustBeRetained(id)));
+      return require_status(result != nullptr && !MustBeRetained(id));
     default:
-      return require_status(is_forgotten ||
-                            (result != nullptr && (allows_loss || !MustBeRetained(id) ||
-                                                   HaveAllHoldersFailed(outcome, *result))));
+      return require_status(
+          result != nullptr && result->token_count > 0 &&
+          (allows_loss || !MustBeRetained(id) || GetHolders(*result).IsSubsetOf(corrupt_disks_)));
   }
 }
 

@@ -57,7 +57,6 @@ class PromiseChecker {
 
  private:
   void CheckCommit(const Outcome& outcome) const;
-  [[nodiscard]] bool HaveAllHoldersFailed(const Outcome& outcome, const RankResult& result) const;
   // Returns `machines` and all machines that share an expert with one of them.
   [[nodiscard]] MachineSet AddReplicaHosts(const MachineSet& machines, int layer) const;
   [[nodiscard]] MemberBounds ComputeBounds(const Outcome& outcome,

@@ -123,6 +123,9 @@ void RandomTraffic::AuditResults(bool allows_loss) {
       const ResultId id{outcome.step, result.rank};
       if (checker_.MustBeRetained(id) || scheduler_.DrawBool(0.05)) ids.push_back(id);
     }
+    // Any rank, so that failed steps and lost ranks are fetched too.
+    const MachineId rank = scheduler_.DrawIndex(setup_.config.GetMachineCount());
+    if (scheduler_.DrawBool(outcome.is_committed ? 0.1 : 1)) ids.push_back({outcome.step, rank});
   }
   const double probability = kMaxAuditCount / static_cast<double>(ids.size() + 1);
   for (const ResultId id : ids) {

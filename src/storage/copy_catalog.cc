@@ -84,16 +84,30 @@ void CopyCatalog::ApplyOutcome(const Outcome& outcome) {
 
   auto pending = pending_.lower_bound({.key = outcome.key});
   while (pending != pending_.end() && pending->first.key == outcome.key) {
-    std::unique_ptr<Segment> segment = std::move(pending->second.segment);
     const RankResult* result = outcome.FindResult(pending->first.rank);
-    pending = pending_.erase(pending);
-    if (result != nullptr && segment->Matches(*result)) {
-      segment->SetCommit({outcome.step, outcome.key, *result});
-      AddCommitted(std::move(segment));
+    if (result != nullptr && pending->second.segment->Matches(*result)) {
+      pending = MoveToCommitted(pending, {outcome.step, outcome.key, *result});
     } else {
-      RecycleSegment(std::move(segment));
+      RecycleSegment(std::move(pending->second.segment));
+      pending = pending_.erase(pending);
     }
   }
+}
+
+bool CopyCatalog::CommitPending(const CommitRecord& commit) {
+  const auto pending = std::ranges::find_if(pending_, [&](const auto& entry) {
+    return entry.first.key == commit.key && entry.second.segment->Matches(commit.result);
+  });
+  if (pending == pending_.end()) return false;
+  MoveToCommitted(pending, commit);
+  return true;
+}
+
+CopyCatalog::PendingCopies::iterator CopyCatalog::MoveToCommitted(PendingCopies::iterator entry,
+                                                                  const CommitRecord& commit) {
+  entry->second.segment->SetCommit(commit);
+  AddCommitted(std::move(entry->second.segment));
+  return pending_.erase(entry);
 }
 
 void CopyCatalog::AddCommitted(std::unique_ptr<Segment> segment) {
@@ -122,12 +136,8 @@ void CopyCatalog::DropExpired(const RetentionLedger& ledger) {
   }
 }
 
-void CopyCatalog::WriteCommits() {
-  for (const auto& [id, segment] : committed_) segment->WriteCommit();
-}
-
-void CopyCatalog::SyncCommits() {
-  for (const auto& [id, segment] : committed_) segment->SyncCommit();
+void CopyCatalog::StoreCommits() {
+  for (const auto& [id, segment] : committed_) segment->StoreCommit();
 }
 
 void CopyCatalog::RecycleFile(const std::string& file_name) {

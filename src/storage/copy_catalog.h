@@ -21,6 +21,7 @@ struct PendingCopy {
 // Owns the segment files of one machine: pending copies, committed copies, and free files.
 class CopyCatalog {
  public:
+  using PendingCopies = std::map<AttemptId, PendingCopy>;
   using CommittedCopies = std::map<ResultId, std::unique_ptr<Segment>>;
 
   // Verifies all segment files on `disk`. Incomplete and corrupt ones become free files.
@@ -33,10 +34,13 @@ class CopyCatalog {
 
   [[nodiscard]] PendingCopy* FindPending(const AttemptId& id);
   PendingCopy& CreatePending(const AttemptId& id, std::uint32_t token_count);
+  [[nodiscard]] const PendingCopies& GetPendingCopies() const { return pending_; }
   void DropPendingIf(const std::function<bool(const PendingCopy&)>& predicate);
 
   // Commits the pending copies that match `outcome` and drops all other copies of its step.
   void ApplyOutcome(const Outcome& outcome);
+  // Commits a pending copy that matches `commit`, and returns true if there is one.
+  bool CommitPending(const CommitRecord& commit);
   // Requires a segment with a commit record. A duplicate is recycled.
   void AddCommitted(std::unique_ptr<Segment> segment);
   [[nodiscard]] Segment* FindCommitted(ResultId id);
@@ -44,18 +48,19 @@ class CopyCatalog {
   void DropCommitted(ResultId id);
   void DropExpired(const RetentionLedger& ledger);
   // Writes the commit records that are only in memory.
-  void WriteCommits();
-  void SyncCommits();
+  void StoreCommits();
 
  private:
   void RecycleFile(const std::string& file_name);
+  PendingCopies::iterator MoveToCommitted(PendingCopies::iterator entry,
+                                          const CommitRecord& commit);
   CommittedCopies::iterator EraseCommitted(CommittedCopies::iterator entry);
 
   const ClusterConfig& config_;
   Disk& disk_;
   std::uint64_t nonce_counter_;
   std::uint64_t next_file_index_ = 0;
-  std::map<AttemptId, PendingCopy> pending_;
+  PendingCopies pending_;
   CommittedCopies committed_;
   std::vector<std::string> free_files_;
 };

@@ -131,8 +131,7 @@ void Repairer::FinishDownload(ResultId id, bool succeeded) {
   const bool is_stored = succeeded && !is_expired && job.segment->Matches(job.commit.result);
   if (is_stored) {
     job.segment->SetCommit(job.commit);
-    job.segment->WriteCommit();
-    job.segment->SyncCommit();  // The step may be older than the outcome history.
+    job.segment->StoreCommit();  // The step may be older than the outcome history.
     context_.catalog.AddCommitted(std::move(job.segment));
   } else {
     context_.catalog.RecycleSegment(std::move(job.segment));

@@ -19,7 +19,7 @@ class Repairer {
 
   // Abandons the work of the previous epoch.
   void Reset();
-  // Called once per epoch, after this machine has caught up.
+  // Called in each epoch after this machine has caught up, and again if it finds further copies.
   void OfferCopies();
 
   // Both require a machine that has caught up.

@@ -76,28 +76,54 @@ void RequestCoordinator::StartRequest(std::uint64_t round_id) {
     StartRound(round_id, Phase::kAskIfDecided, QueryKind::kIsDecided, context_.members.ToVector());
   } else if (request.is_release) {
     StartRound(round_id, Phase::kRelease, QueryKind::kRelease, context_.members.ToVector());
-  } else if (const std::optional<FetchStatus> status = FindStatusWithoutCopy(request.id)) {
-    FinishRequest(round_id, *status);
   } else {
-    StartRound(round_id, Phase::kAskHolders, QueryKind::kHasCopy,
-               context_.GetHolders(request.id.rank));
+    StartFetch(round_id);
   }
 }
 
-std::optional<FetchStatus> RequestCoordinator::FindStatusWithoutCopy(ResultId id) const {
-  if (id.rank >= context_.config.GetMachineCount()) return FetchStatus::kRankMissing;
-  const RetentionLedger& ledger = context_.ledger;
-  if (const Outcome* outcome = context_.host.FindOutcome(id.step)) {
-    if (!outcome->is_committed) return FetchStatus::kStepFailed;
-    const RankResult* result = outcome->FindResult(id.rank);
-    if (result == nullptr) return FetchStatus::kRankMissing;
-    if (result->token_count == 0) {
-      const bool is_expired = ledger.IsReleased(id.step) || ledger.IsPastRetentionPeriod(id.step);
-      return is_expired ? FetchStatus::kExpired : FetchStatus::kOk;
-    }
+void RequestCoordinator::StartFetch(std::uint64_t round_id) {
+  const ResultId id = requests_.at(round_id).id;
+  std::optional<FetchStatus> status;
+  if (id.rank >= context_.config.GetMachineCount()) {
+    status = FetchStatus::kRankMissing;
+  } else if (const Outcome* outcome = context_.host.FindOutcome(id.step)) {
+    status = FindStatusWithoutCopy(id, SummarizeOutcome(*outcome));
   }
-  if (ledger.IsExpired(id)) return FetchStatus::kExpired;
-  return std::nullopt;
+  if (status) {
+    FinishRequest(round_id, *status);
+  } else if (context_.ledger.IsExpired(id)) {
+    FinishWithoutCopy(round_id, FetchStatus::kExpired);
+  } else {
+    StartRound(round_id, Phase::kAskHolders, QueryKind::kHasCopy, context_.GetHolders(id.rank));
+  }
+}
+
+std::optional<FetchStatus> RequestCoordinator::FindStatusWithoutCopy(
+    ResultId id, const StepSummary& summary) const {
+  if (!summary.is_committed) return FetchStatus::kStepFailed;
+  if (!summary.ranks.Contains(id.rank)) return FetchStatus::kRankMissing;
+  if (!summary.empty_ranks.Contains(id.rank)) return std::nullopt;
+  const RetentionLedger& ledger = context_.ledger;
+  const bool is_expired = ledger.IsReleased(id.step) || ledger.IsPastRetentionPeriod(id.step);
+  return is_expired ? FetchStatus::kExpired : FetchStatus::kOk;
+}
+
+void RequestCoordinator::FinishWithoutCopy(std::uint64_t round_id, FetchStatus status) {
+  Request& request = requests_.at(round_id);
+  const ResultId id = request.id;
+  if (context_.host.FindOutcome(id.step) != nullptr) {
+    FinishRequest(round_id, status);
+    return;
+  }
+  request.phase = Phase::kReadSummary;
+  request.awaited_reply_count = 0;
+  archive_.ReadRange({MakeSummaryKey(id.step)}, [=, this](const std::vector<KeyValue>& entries) {
+    std::optional<FetchStatus> reason;
+    if (!entries.empty()) {
+      reason = FindStatusWithoutCopy(id, DecodeSummary(entries.front().value, id.step));
+    }
+    FinishRequest(round_id, reason.value_or(status));
+  });
 }
 
 void RequestCoordinator::StartRound(std::uint64_t round_id, Phase phase, QueryKind kind,
@@ -115,7 +141,7 @@ void RequestCoordinator::AdvanceFetch(std::uint64_t round_id) {
   const Request& request = requests_.at(round_id);
   if (request.is_downloading) return;
   if (request.is_expired) {
-    FinishRequest(round_id, FetchStatus::kExpired);
+    FinishWithoutCopy(round_id, FetchStatus::kExpired);
   } else if (!request.servers.empty()) {
     StartDownload(round_id);
   } else if (request.awaited_reply_count > 0) {
@@ -126,7 +152,7 @@ void RequestCoordinator::AdvanceFetch(std::uint64_t round_id) {
     StartRound(round_id, Phase::kAskHoldersAgain, QueryKind::kHasCopy,
                context_.GetHolders(request.id.rank));
   } else {
-    FinishRequest(round_id, FetchStatus::kLost);
+    FinishWithoutCopy(round_id, FetchStatus::kLost);
   }
 }
 

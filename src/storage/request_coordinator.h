@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "storage/archive_client.h"
 #include "storage/copy_transfer.h"
 #include "storage/store_context.h"
 
@@ -13,8 +14,8 @@ namespace hulmesh {
 // epoch change restarts each request from its first round.
 class RequestCoordinator {
  public:
-  RequestCoordinator(StoreContext& context, CopyTransfer& transfer)
-      : context_(context), transfer_(transfer) {}
+  RequestCoordinator(StoreContext& context, CopyTransfer& transfer, ArchiveClient& archive)
+      : context_(context), transfer_(transfer), archive_(archive) {}
 
   void HandleFetch(ClientId client, const FetchRequest& request);
   void HandleRelease(ClientId client, const ReleaseRequest& request);
@@ -36,6 +37,8 @@ class RequestCoordinator {
     // A machine drops a surplus copy once the holders have theirs, so that the two rounds before
     // can both miss a copy that is being moved.
     kAskHoldersAgain,
+    // No copy is retained and the step has left the history, so the archive must name the reason.
+    kReadSummary,
   };
 
   struct Request {
@@ -54,7 +57,12 @@ class RequestCoordinator {
 
   void AddRequest(const Request& request);
   void StartRequest(std::uint64_t round_id);
-  [[nodiscard]] std::optional<FetchStatus> FindStatusWithoutCopy(ResultId id) const;
+  // Returns std::nullopt if the rank has tokens in the step.
+  [[nodiscard]] std::optional<FetchStatus> FindStatusWithoutCopy(ResultId id,
+                                                                 const StepSummary& summary) const;
+  void StartFetch(std::uint64_t round_id);
+  // `status` applies if the rank has tokens in the step.
+  void FinishWithoutCopy(std::uint64_t round_id, FetchStatus status);
   void StartRound(std::uint64_t round_id, Phase phase, QueryKind kind,
                   const std::vector<MachineId>& machines);
   void AdvanceFetch(std::uint64_t round_id);
@@ -63,6 +71,7 @@ class RequestCoordinator {
 
   StoreContext& context_;
   CopyTransfer& transfer_;
+  ArchiveClient& archive_;
   std::uint64_t next_round_id_ = 0;
   Requests requests_;
 };

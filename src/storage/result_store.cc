@@ -5,18 +5,16 @@
 
 #include "storage/backup_holder.h"
 #include "storage/backup_source.h"
+#include "storage/copy_identifier.h"
 #include "storage/repairer.h"
 #include "storage/request_coordinator.h"
 
 namespace hulmesh {
 namespace {
 
-// Commit records are synced and the ledger is written lazily: after a crash, the outcome history
-// restores the former and the other holders restore the latter.
+// Commit records and the ledger are written lazily: after a crash, the outcome history or its
+// archive restores the former, and the other holders restore the latter.
 constexpr Duration kFlushInterval = std::chrono::milliseconds(100);
-constexpr int kMaxUnflushedOutcomeCount = 64;
-// The time that a source has in a new epoch to claim the pending copies of its earlier epochs.
-constexpr Duration kPendingCopyTimeout = std::chrono::seconds(5);
 
 // Returns the number of outcomes that a machine needs before it can handle `message`.
 std::uint64_t GetRequiredStepCount(const Offer& offer) {
@@ -39,7 +37,9 @@ class FileResultStore final : public ResultStore {
   }
 
   void BeginEpoch(Epoch epoch, const MachineSet& members, std::uint64_t base_step_count) override {
+    const bool was_member = context_.epoch != 0 && context_.epoch + 1 == epoch;
     LeaveEpoch();
+    identifier_.BeginEpoch(!was_member && LoadCheckpoint().decided_step_count < base_step_count);
     context_.epoch = epoch;
     context_.members = members;
     context_.base_step_count = base_step_count;
@@ -51,7 +51,7 @@ class FileResultStore final : public ResultStore {
   void LeaveEpoch() override {
     context_.epoch = 0;
     needs_offers_ = false;
-    pending_sweep_time_ = kNever;
+    archive_.CancelRequests();
     deferred_messages_.clear();
     transfer_.CancelDownloads();
     repairer_.Reset();
@@ -68,8 +68,7 @@ class FileResultStore final : public ResultStore {
       context_.ledger.AddReceivedStep({outcome.step, context_.machine});
     }
     context_.catalog.DropExpired(context_.ledger);
-    ++unflushed_outcome_count_;
-    has_unwritten_commits_ = true;
+    if ((outcome.step + 1) % kArchiveChunkLength == 0) context_.catalog.StoreCommits();
     needs_flush_ = true;
   }
 
@@ -80,24 +79,21 @@ class FileResultStore final : public ResultStore {
     }
   }
 
+  void HandleArchiveResponse(const StoreResponse& response) override {
+    archive_.HandleResponse(response);
+  }
+
   void Poll(Time now) override {
-    if (needs_offers_ && context_.IsCaughtUp()) {
-      needs_offers_ = false;
-      repairer_.OfferCopies();
-      pending_sweep_time_ = now + kPendingCopyTimeout;
-    }
-    if (now >= pending_sweep_time_) {
-      // A copy is committed only in an epoch in which its source has asked for a confirmation.
-      pending_sweep_time_ = kNever;
-      context_.catalog.DropPendingIf(
-          [&](const PendingCopy& copy) { return copy.last_used_epoch != context_.epoch; });
+    if (context_.IsCaughtUp()) {
+      if (std::exchange(needs_offers_, false)) repairer_.OfferCopies();
+      identifier_.Poll(now);
     }
     if (!deferred_messages_.empty()) HandleDeferredMessages();
     coordinator_.ResumeRequests();
+    archive_.Poll(now);
     if (!needs_flush_) return;
-    if (std::exchange(has_unwritten_commits_, false)) context_.catalog.WriteCommits();
     if (flush_time_ == kNever) flush_time_ = now + kFlushInterval;
-    if (now >= flush_time_ || unflushed_outcome_count_ >= kMaxUnflushedOutcomeCount) Flush();
+    if (now >= flush_time_) Flush();
   }
 
   void BeginResults(const StepKey& key, std::uint32_t token_count) override {
@@ -124,7 +120,7 @@ class FileResultStore final : public ResultStore {
   }
 
   [[nodiscard]] std::uint32_t GetUnderReplicatedCount() const override {
-    return repairer_.GetUnconfirmedCount();
+    return repairer_.GetUnconfirmedCount() + identifier_.CountUnidentifiedCopies(std::nullopt);
   }
   [[nodiscard]] Checkpoint LoadCheckpoint() override {
     const Bytes& value = checkpoint_file_.GetValue();
@@ -186,11 +182,15 @@ class FileResultStore final : public ResultStore {
     }
   }
 
-  // A machine outside the membership can read an outcome from etcd before the root has its answer.
   template <typename Message>
   [[nodiscard]] bool IsAnswerInDoubt(const Message& message) const {
     if constexpr (std::is_same_v<Message, Query>) {
-      return !context_.IsDecided(message.id.step) && context_.host.IsDecisionInDoubt();
+      // A machine outside the membership can read an outcome from etcd before the root has it.
+      if (!context_.IsDecided(message.id.step)) return context_.host.IsDecisionInDoubt();
+      return message.kind == QueryKind::kHasCopy &&
+             !context_.catalog.GetCommittedCopies().contains(message.id) &&
+             context_.host.FindOutcome(message.id.step) == nullptr &&
+             identifier_.CountUnidentifiedCopies(message.id.rank) > 0;
     }
     return false;
   }
@@ -220,9 +220,8 @@ class FileResultStore final : public ResultStore {
   void Flush() {
     needs_flush_ = false;
     flush_time_ = kNever;
-    unflushed_outcome_count_ = 0;
     source_.SendReceipts();
-    context_.catalog.SyncCommits();
+    context_.catalog.StoreCommits();
     context_.ledger.Save(context_.config.fsync);
     if (context_.config.fsync) checkpoint_file_.Sync();
   }
@@ -232,14 +231,13 @@ class FileResultStore final : public ResultStore {
   BackupSource source_;
   CopyTransfer transfer_{context_};
   Repairer repairer_{context_, transfer_};
-  RequestCoordinator coordinator_{context_, transfer_};
+  ArchiveClient archive_{context_.host};
+  CopyIdentifier identifier_{context_, source_, archive_, [this] { repairer_.OfferCopies(); }};
+  RequestCoordinator coordinator_{context_, transfer_, archive_};
   std::vector<DeferredMessage> deferred_messages_;
   bool needs_offers_ = false;
-  Time pending_sweep_time_ = kNever;
-  bool has_unwritten_commits_ = false;
   bool needs_flush_ = false;
   Time flush_time_ = kNever;
-  int unflushed_outcome_count_ = 0;
 };
 
 }  // namespace

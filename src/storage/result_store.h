@@ -9,6 +9,7 @@
 #include "protocol/checkpoint.h"
 #include "protocol/client_messages.h"
 #include "protocol/outcome.h"
+#include "protocol/store_messages.h"
 #include "storage/disk.h"
 #include "topology/cluster_config.h"
 
@@ -19,6 +20,9 @@ enum class StoragePriority : std::uint8_t {
   kBackup,   // Ahead of dispatch and combine.
   kBulk,     // Repair and fetch; gets idle capacity, and a small share of a saturated link.
 };
+
+// The etcd requests of a ResultStore have ids from this one on.
+inline constexpr std::uint64_t kFirstArchiveRequestId = std::uint64_t{1} << 63U;
 
 // What a ResultStore needs from its node. No method calls back into the store.
 class StorageHost {
@@ -32,10 +36,14 @@ class StorageHost {
                                   std::span<const Port> path, ByteView message) = 0;
   // Sends encoded client messages. Ignored if the connection is closed.
   virtual void SendToClient(ClientId client, ByteView messages) = 0;
+  // Leads to one call of ResultStore::HandleArchiveResponse.
+  virtual void SendStoreRequest(const StoreRequest& request) = 0;
   // Returns nullptr if `step` is undecided or older than the outcome history.
   [[nodiscard]] virtual const Outcome* FindOutcome(StepId step) const = 0;
   [[nodiscard]] virtual const Outcome* FindOutcome(const StepKey& key) const = 0;
   [[nodiscard]] virtual std::uint64_t GetDecidedStepCount() const = 0;
+  // False if the call is certain to have no outcome before the history.
+  [[nodiscard]] virtual bool MayHaveLeftHistory(const StepKey& key) const = 0;
   // True on the root while etcd may hold an outcome that no member has.
   [[nodiscard]] virtual bool IsDecisionInDoubt() const = 0;
 };
@@ -55,9 +63,11 @@ class ResultStore {
   // This machine is no longer a member; nothing is sent until the next BeginEpoch.
   virtual void LeaveEpoch() = 0;
   // Called once per outcome, ascending, after the host has recorded it. Steps older than the
-  // outcome history may be skipped; after a restart, known outcomes are passed again.
+  // outcome history may be skipped; after a restart, known outcomes are passed again. With the
+  // last step of an archive chunk, the commit records of all steps so far are stored.
   virtual void HandleOutcome(const Outcome& outcome) = 0;
   virtual void HandleMessage(MachineId sender, ByteView message) = 0;
+  virtual void HandleArchiveResponse(const StoreResponse& response) = 0;
   // Performs deferred work. Called after each batch of inputs, and at least 4 times a second.
   virtual void Poll(Time now) = 0;
 

@@ -93,6 +93,48 @@ TEST(ResultStoreTest, CommitsRecoveredCopyWhenOutcomeIsPassedAgain) {
   EXPECT_EQ(cluster.Fetch(3, outcome.step, 0), FetchStatus::kOk);
 }
 
+// Commits a step of rank 0 whose outcome neither holder sees, and 200 further steps.
+StepId CommitStepWithoutHolders(TestStoreCluster& cluster) {
+  const Outcome outcome = cluster.PrepareStep(0, 5);
+  cluster.Kill(0);
+  cluster.Kill(1);
+  cluster.RecordOutcome(outcome);
+  cluster.BeginEpoch();
+  for (int count = 0; count < 200; ++count) cluster.CommitStep(2, 1);
+  return outcome.step;
+}
+
+TEST(ResultStoreTest, IdentifiesAndRepairsCopyWhoseOutcomeHasLeftHistory) {
+  TestStoreCluster cluster;
+  const StepId step = CommitStepWithoutHolders(cluster);
+  EXPECT_EQ(cluster.Fetch(3, step, 0), FetchStatus::kLost);
+  cluster.Start(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.Fetch(3, step, 0), FetchStatus::kOk);
+  EXPECT_FALSE(cluster.archive.contains("missed/1/00000000000000000000"));
+  EXPECT_TRUE(cluster.archive.contains("missed/0/00000000000000000000"));
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.Fetch(3, step, 0), FetchStatus::kOk);
+}
+
+TEST(ResultStoreTest, KeepsUnidentifiedCopyAndDelaysFetchWhileArchiveIsUnreachable) {
+  TestStoreCluster cluster;
+  const StepId step = CommitStepWithoutHolders(cluster);
+  cluster.is_archive_reachable = false;
+  cluster.Start(1);
+  cluster.BeginEpoch();
+  cluster.GetStore(3).HandleFetch(1, {.step = step, .rank = 0});
+  for (int minute = 0; minute < 3; ++minute) {
+    cluster.PollStores(std::chrono::minutes(1));
+    cluster.DeliverMessages();
+  }
+  EXPECT_FALSE(cluster.HasReply());
+  EXPECT_EQ(cluster.GetStore(1).GetUnderReplicatedCount(), 1);
+  cluster.is_archive_reachable = true;
+  EXPECT_EQ(cluster.AwaitFetch(step), FetchStatus::kOk);
+}
+
 TEST(ResultStoreTest, NeverServesCopyWhoseDigestDiffersFromOutcome) {
   TestStoreCluster cluster;
   Outcome outcome = cluster.PrepareStep(0, 5);
@@ -177,6 +219,20 @@ TEST(ResultStoreTest, DescribesStepsWithoutResults) {
   EXPECT_EQ(cluster.Fetch(1, step + 1, 0), FetchStatus::kStepFailed);
   EXPECT_EQ(cluster.Fetch(1, step + 2, 0), FetchStatus::kUndecided);
   EXPECT_THAT(cluster.Release(1, step + 2), HasSubstr("no outcome yet"));
+}
+
+TEST(ResultStoreTest, DescribesStepsWithoutResultsBeyondHistory) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(0, 0);
+  cluster.RecordOutcome({.step = step + 1, .key = {2, 0}, .failure_reason = "timeout"});
+  cluster.Kill(0);
+  cluster.BeginEpoch();
+  for (int count = 0; count < 200; ++count) cluster.CommitStep(2, 1);
+  EXPECT_EQ(cluster.Fetch(1, step, 0), FetchStatus::kExpired);
+  EXPECT_EQ(cluster.Fetch(1, step, 2), FetchStatus::kRankMissing);
+  EXPECT_EQ(cluster.Fetch(1, step + 1, 0), FetchStatus::kStepFailed);
+  EXPECT_EQ(cluster.Fetch(1, step + 1, 2), FetchStatus::kStepFailed);
+  EXPECT_EQ(cluster.Fetch(1, step + 2, 0), FetchStatus::kRankMissing);
 }
 
 TEST(ResultStoreTest, FullDiskThrowsInsteadOfConfirming) {

@@ -112,15 +112,11 @@ void Segment::SetCommit(const CommitRecord& commit) {
   is_commit_written_ = false;
 }
 
-void Segment::WriteCommit() {
+void Segment::StoreCommit() {
   if (!commit_ || is_commit_written_) return;
   disk_.WriteFile(file_name_, kCommitOffset, EncodeBlock(Encode(header_.nonce, *commit_)));
   is_commit_written_ = true;
-  needs_commit_sync_ = fsync_;
-}
-
-void Segment::SyncCommit() {
-  if (std::exchange(needs_commit_sync_, false)) disk_.SyncFile(file_name_);
+  if (fsync_) disk_.SyncFile(file_name_);
 }
 
 // Visits the records that start within `budget_bytes` of `offset`.

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/outcome.h"
+#include "protocol/outcome_archive.h"
 #include "storage/disk.h"
 
 namespace hulmesh {
@@ -20,25 +20,6 @@ struct AttemptId {
   std::uint32_t attempt = 0;  // Chosen by the source; differs for each of its attempts.
   HULMESH_FIELDS(key, rank, attempt)
   auto operator<=>(const AttemptId&) const = default;
-};
-
-// Identifies the committed results of one rank.
-struct ResultId {
-  StepId step = 0;
-  MachineId rank = 0;
-  HULMESH_FIELDS(step, rank)
-  auto operator<=>(const ResultId&) const = default;
-};
-
-// The part of a committed outcome that concerns one rank.
-struct CommitRecord {
-  StepId step = 0;
-  StepKey key;
-  RankResult result;
-  HULMESH_FIELDS(step, key, result)
-  bool operator==(const CommitRecord&) const = default;
-
-  [[nodiscard]] ResultId GetResultId() const { return {step, result.rank}; }
 };
 
 struct SegmentHeader {
@@ -74,12 +55,10 @@ class Segment {
 
   // True if the segment is complete and has the content that `result` describes.
   [[nodiscard]] bool Matches(const RankResult& result) const;
-  // Requires Matches(commit.result). The record stays in memory until WriteCommit.
+  // Requires Matches(commit.result). The record stays in memory until StoreCommit.
   void SetCommit(const CommitRecord& commit);
-  // Writes the commit record if it is not yet in the file.
-  void WriteCommit();
-  // With `fsync`, makes a written commit record survive a power loss.
-  void SyncCommit();
+  // Writes the commit record if it is not yet in the file and, with `fsync`, syncs it.
+  void StoreCommit();
 
   [[nodiscard]] const std::string& GetFileName() const { return file_name_; }
   [[nodiscard]] const SegmentHeader& GetHeader() const { return header_; }
@@ -107,7 +86,6 @@ class Segment {
   bool fsync_;
   std::optional<CommitRecord> commit_;
   bool is_commit_written_ = false;
-  bool needs_commit_sync_ = false;
   Bytes token_bitmap_;
   std::uint32_t record_count_ = 0;
   std::uint32_t refused_count_ = 0;

@@ -39,7 +39,7 @@ TEST(SegmentTest, NoCorruptByteChangesRecoveredContent) {
   Segment segment = WriteSegment(disk, 1, 2, 2);
   const CommitRecord commit{.step = 7, .result = {.token_count = 2, .digest = segment.GetDigest()}};
   segment.SetCommit(commit);
-  segment.WriteCommit();
+  segment.StoreCommit();
   int intact_count = 0;
   for (std::uint64_t offset = 0; offset < segment.GetEndOffset(); ++offset) {
     MemoryDisk corrupt_disk = disk;

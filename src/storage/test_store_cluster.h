@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "protocol/outcome_archive.h"
 #include "storage/memory_disk.h"
 #include "storage/result_store.h"
 
@@ -36,7 +37,10 @@ class TestStoreCluster {
   }
 
   ResultStore& GetStore(MachineId machine) { return *stores_.at(machine); }
-  void Kill(MachineId machine) { stores_.erase(machine); }
+  void Kill(MachineId machine) {
+    stores_.erase(machine);
+    std::erase_if(archive_requests_, [&](const auto& entry) { return entry.first == machine; });
+  }
   void Start(MachineId machine) {
     stores_[machine] =
         OpenResultStore(config_, machine, ++incarnation_, disks[machine], hosts_[machine]);
@@ -48,18 +52,21 @@ class TestStoreCluster {
   }
   void BeginEpoch() {
     messages.clear();
-    MachineSet members;
-    for (const auto& [machine, store] : stores_) members.Insert(machine);
+    const MachineSet members = GetMembers();
     ++epoch_;
     for (const auto& [machine, store] : stores_)
       store->BeginEpoch(epoch_, members, outcomes_.size());
   }
-  void PollStores() {
-    now_ += std::chrono::milliseconds(1);
+  void PollStores(Duration elapsed_time = std::chrono::milliseconds(1)) {
+    now_ += elapsed_time;
     for (const auto& [machine, store] : stores_) store->Poll(now_);
   }
   void DeliverMessages() {
-    for (PollStores(); !messages.empty(); PollStores()) {
+    for (PollStores(); !messages.empty() || HasArchiveRequests(); PollStores()) {
+      if (messages.empty()) {
+        AnswerArchiveRequest();
+        continue;
+      }
       const Message message = std::move(messages.front());
       messages.pop_front();
       GetStore(message.destination).HandleMessage(message.sender, message.bytes);
@@ -85,6 +92,13 @@ class TestStoreCluster {
             .results = {result.value_or(RankResult())}};
   }
   void RecordOutcome(const Outcome& outcome) {
+    if (outcome.step >= kHistoryLength && outcome.step % kArchiveChunkLength == 0) {
+      StoreRequest request;
+      AppendArchiveWrites(
+          outcome.step - kHistoryLength,
+          [&](StepId step) -> const Outcome& { return outcomes_[step]; }, GetMembers(), request);
+      for (const KeyValue& put : request.puts) archive[put.key] = put.value;
+    }
     outcomes_.push_back(outcome);
     for (const auto& [machine, store] : stores_) store->HandleOutcome(outcome);
     DeliverMessages();
@@ -97,6 +111,10 @@ class TestStoreCluster {
   // Also expects that a successful fetch has the rows that the outcome describes.
   FetchStatus Fetch(MachineId machine, StepId step, MachineId rank) {
     GetStore(machine).HandleFetch(1, {.step = step, .rank = rank});
+    return AwaitFetch(step);
+  }
+  [[nodiscard]] bool HasReply() const { return !client_bytes_.empty(); }
+  FetchStatus AwaitFetch(StepId step) {
     std::map<std::uint32_t, std::uint64_t> hashes;
     const auto reply = Decode<FetchReply>(AwaitReply(hashes));
     if (reply.status != FetchStatus::kOk) return reply.status;
@@ -116,6 +134,8 @@ class TestStoreCluster {
   std::array<MemoryDisk, kMachineCount> disks;
   std::deque<Message> messages;
   int sent_message_count = 0;
+  std::map<std::string, Bytes> archive;
+  bool is_archive_reachable = true;
 
  private:
   class Host final : public StorageHost {
@@ -129,6 +149,12 @@ class TestStoreCluster {
     }
     void SendToClient(ClientId, ByteView bytes) override {
       cluster_.client_bytes_.insert(cluster_.client_bytes_.end(), bytes.begin(), bytes.end());
+    }
+    void SendStoreRequest(const StoreRequest& request) override {
+      cluster_.archive_requests_.emplace_back(machine_, request);
+    }
+    [[nodiscard]] bool MayHaveLeftHistory(const StepKey& key) const override {
+      return key.sequence + kHistoryLength < GetDecidedStepCount();
     }
     [[nodiscard]] const Outcome* FindOutcome(StepId step) const override {
       const std::uint64_t count = GetDecidedStepCount();
@@ -147,6 +173,29 @@ class TestStoreCluster {
     MachineId machine_;
   };
 
+  [[nodiscard]] MachineSet GetMembers() const {
+    MachineSet members;
+    for (const auto& [machine, store] : stores_) members.Insert(machine);
+    return members;
+  }
+  [[nodiscard]] bool HasArchiveRequests() const {
+    return is_archive_reachable && !archive_requests_.empty();
+  }
+  void AnswerArchiveRequest() {
+    const auto [machine, request] = std::move(archive_requests_.front());
+    archive_requests_.pop_front();
+    StoreResponse response{request.request_id, StoreStatus::kApplied};
+    for (const KeyRange& range : request.deletions) archive.erase(range.begin);
+    for (const KeyRange& range : request.reads) {
+      for (const auto& [key, value] : archive) {
+        if (key == range.begin || (key > range.begin && key < range.end)) {
+          response.values.push_back({key, value});
+        }
+      }
+    }
+    GetStore(machine).HandleArchiveResponse(response);
+  }
+
   // Returns the body of the client's last message, and collects the hashes of the rows before it.
   Bytes AwaitReply(std::map<std::uint32_t, std::uint64_t>& row_hashes) {
     DeliverMessages();
@@ -164,6 +213,7 @@ class TestStoreCluster {
   std::deque<Host> hosts_;
   std::map<MachineId, std::unique_ptr<ResultStore>> stores_;
   std::vector<Outcome> outcomes_;
+  std::deque<std::pair<MachineId, StoreRequest>> archive_requests_;
   Bytes client_bytes_;
   std::uint64_t incarnation_ = 0;
   Epoch epoch_ = 0;

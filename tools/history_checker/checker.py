@@ -28,7 +28,6 @@ from .timeline import Timeline
 from .workload import StepInputs, compute_expected_rows_of_ranks, generate_inputs, list_expert_hosts
 
 DEADLINE_SLACK_SECONDS = 5.0
-OUTCOME_HISTORY_LENGTH = 128
 # A link at 10% that carries this part of the busiest link's bytes takes 2.5 times as long.
 MAX_DRAINED_BYTE_FRACTION = 0.25
 
@@ -184,6 +183,10 @@ class HistoryChecker:
             for fetch in fetches:
                 if fetch.status == FETCHED:
                     yield Violation("P1", fetch.end, f"{describe_fetch(fetch)}: the step failed")
+                elif fetch.status in ("ResultLost", "ResultExpired", "RankLost"):
+                    yield Violation(
+                        "P4", fetch.end, f"{describe_fetch(fetch)}: {fetch.status}, not StepFailed"
+                    )
             return
         inputs = generate_inputs(self._header, *key)
         calls = [call for call in outcomes if isinstance(call, Call) and call.status != FAILED]
@@ -202,7 +205,7 @@ class HistoryChecker:
         for fetch in fetches:
             self.counts[f"fetches {fetch.status}"] += 1
             if fetch.status != FETCHED:
-                if not self._is_fetch_error_permitted(fetch, outcomes, inputs):
+                if not self._is_fetch_error_permitted(fetch, outcomes):
                     yield Violation(
                         "P4", fetch.end, f"{describe_fetch(fetch)}: {fetch.status}: {fetch.message}"
                     )
@@ -287,9 +290,7 @@ class HistoryChecker:
         self.counts["rows refused"] += int(refused.sum())
         return ""
 
-    def _is_fetch_error_permitted(
-        self, fetch: Fetch, outcomes: list[Call | Resolution], inputs: StepInputs
-    ) -> bool:
+    def _is_fetch_error_permitted(self, fetch: Fetch, outcomes: list[Call | Resolution]) -> bool:
         is_served = any(
             fetch.rank in outcome.ranks
             and (isinstance(outcome, Resolution) or fetch.rank not in outcome.lost_ranks)
@@ -297,10 +298,9 @@ class HistoryChecker:
         )
         if fetch.status == "RankLost":
             return not is_served
-        has_rows = is_served and inputs.offsets[fetch.rank] < inputs.offsets[fetch.rank + 1]
-        # A rank without rows is known only from the step's outcome.
-        if fetch.status == "ResultLost" and not has_rows:
-            return self._count_newer_steps(fetch) >= OUTCOME_HISTORY_LENGTH
+        is_lost = any(isinstance(item, Call) and fetch.rank in item.lost_ranks for item in outcomes)
+        if is_lost and fetch.status in ("ResultLost", "ResultExpired"):
+            return False
         if fetch.status == "ResultExpired":
             if any(isinstance(item, Resolution) and item.is_abandoned for item in outcomes):
                 return False
