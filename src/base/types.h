@@ -73,4 +73,16 @@ void StoreUnaligned(std::uint8_t* address, const Value& value) {
   std::memcpy(address, &value, sizeof(value));
 }
 
+// Returns the object representation of `value`.
+template <typename Value>
+ByteView ViewAsBytes(const Value& value) {
+  return {reinterpret_cast<const std::uint8_t*>(&value), sizeof(value)};
+}
+
+inline Bytes ConcatenateBytes(std::span<const ByteView> parts) {
+  Bytes bytes;
+  for (const ByteView part : parts) bytes.insert(bytes.end(), part.begin(), part.end());
+  return bytes;
+}
+
 }  // namespace hulmesh

@@ -97,8 +97,7 @@ void ControlPlane::HandleReport(const Report& report) {
   const std::optional<Report> merged = aggregator_.AddReport(report, now_);
   if (!merged) return;
   if (state_.parent_port) {
-    transport_.SendToNeighbor(*state_.parent_port, SharedBuffer(EncodeControlMessage(*merged)),
-                              false);
+    transport_.SendToNeighbor(*state_.parent_port, EncodeControlMessage(*merged), false);
   } else if (RootService* service = leadership_.GetService()) {
     service->HandleReport(*merged, now_);
   }
@@ -118,9 +117,7 @@ void ControlPlane::SendControl(MachineId destination, ByteView message) {
 }
 
 void ControlPlane::SendToChildren(ByteView message) {
-  if (state_.child_ports.empty()) return;
-  const SharedBuffer buffer(message);
-  for (const Port port : state_.child_ports) transport_.SendToNeighbor(port, buffer, false);
+  for (const Port port : state_.child_ports) transport_.SendToNeighbor(port, message, false);
 }
 
 void ControlPlane::ForwardToRoot(ClientId client, Bytes client_message) {
@@ -160,7 +157,7 @@ void ControlPlane::FloodLinkStates() {
         port, state_.link_states.GetState(neighbor.machine).capacities[neighbor.port]);
     const LinkStates updates = state_.link_states.TakeUpdates(port);
     if (updates.states.empty()) continue;
-    transport_.SendToNeighbor(port, SharedBuffer(EncodeControlMessage(updates)), true);
+    transport_.SendToNeighbor(port, EncodeControlMessage(updates), true);
   }
 }
 

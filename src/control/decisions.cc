@@ -46,8 +46,7 @@ void ControlPlane::AdoptEpoch(const EpochAnnouncement& announcement) {
   }
   if (state_.parent_port) {
     const OutcomeSubscription subscription{state_.history.GetDecidedStepCount()};
-    transport_.SendToNeighbor(*state_.parent_port, SharedBuffer(EncodeControlMessage(subscription)),
-                              false);
+    transport_.SendToNeighbor(*state_.parent_port, EncodeControlMessage(subscription), false);
   }
   for (const auto& [request_id, request] : forwarded_requests_)
     SendForwardedRequest(request_id, request);
@@ -99,7 +98,7 @@ void ControlPlane::AnnounceEpoch(Port port) {
   if (state_.is_member && record.IsLive(MakeLinkId(state_.machine, port))) {
     neighbor.placement_version = record.placement_version;
   }
-  transport_.SendToNeighbor(port, SharedBuffer(EncodeControlMessage(announcement)), true);
+  transport_.SendToNeighbor(port, EncodeControlMessage(announcement), true);
 }
 
 void ControlPlane::AdoptOutcome(const OutcomeAnnouncement& announcement) {
@@ -118,7 +117,7 @@ void ControlPlane::AdoptOutcome(const OutcomeAnnouncement& announcement) {
   const Outcome& outcome = history.Append(std::move(decoded), announcement.expired_calls);
   if (follows_gap) host_.HandleHistoryGap();
 
-  std::optional<SharedBuffer> message;
+  std::optional<Bytes> message;
   for (const Port port : state_.child_ports) {
     std::optional<StepId>& next_step = neighbors_[port].next_step;
     if (!next_step || *next_step > outcome.step) continue;
@@ -152,7 +151,7 @@ void ControlPlane::SendOutcomes(Port port) {
     const Bytes outcome = Encode(*history.Find(step));
     OutcomeAnnouncement announcement{outcome};
     if (step == history.GetFirstStep()) announcement.expired_calls = history.GetExpiredCalls();
-    transport_.SendToNeighbor(port, SharedBuffer(EncodeControlMessage(announcement)), false);
+    transport_.SendToNeighbor(port, EncodeControlMessage(announcement), false);
   }
   next_step = step;
 }

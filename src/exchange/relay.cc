@@ -6,11 +6,15 @@ namespace hulmesh {
 namespace {
 
 constexpr std::uint16_t kDispatchLead = 32;
+// Few distinct priorities keep the records of a frame contiguous in memory.
+constexpr std::uint16_t kProgressPerPriority = 16;
 
 // Links send the tokens that are early in their sources' order first, so that the children of a
 // relay finish at about the same time. Dispatch runs ahead, which keeps the hot experts supplied.
-std::uint16_t GetDispatchPriority(std::uint8_t progress) { return progress; }
-std::uint16_t GetCombinePriority(std::uint8_t progress) { return progress + kDispatchLead; }
+std::uint16_t GetDispatchPriority(std::uint8_t progress) { return progress / kProgressPerPriority; }
+std::uint16_t GetCombinePriority(std::uint8_t progress) {
+  return (progress + kDispatchLead) / kProgressPerPriority;
+}
 
 }  // namespace
 
@@ -60,22 +64,16 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   header.handle = handle;
 
   local_slots_.clear();
-  SharedBuffer buffer;
   RouteReader reader(route);
   int child_count = 0;
   while (!reader.IsAtEnd()) {
     for (unsigned ports = reader.ReadNode(local_slots_); ports != 0; ports &= ports - 1) {
-      if (child_count++ == 0) buffer = SharedBuffer(route, row);
+      ++child_count;
       const ByteView subtree = reader.ReadSubtree();
-      QueuedRecord record{
-          .category = ByteCategory::kDispatch,
-          .priority = GetDispatchPriority(header.progress),
-          .buffer = buffer,
-          .parts = {buffer.GetView().subspan(subtree.data() - route.data(), subtree.size()),
-                    buffer.GetView().last(row.size())}};
       header.header = {RecordType::kDispatch, sizeof(header) + subtree.size() + row.size()};
-      record.SetHeader(header);
-      transport_.SendStepRecord(stream_, std::countr_zero(ports), std::move(record));
+      transport_.SendStepRecord(stream_, std::countr_zero(ports), ByteCategory::kDispatch,
+                                GetDispatchPriority(header.progress),
+                                {ViewAsBytes(header), subtree, row});
     }
   }
   Require<CorruptData>(reader.GetSlots() != 0, "route has no slot");
@@ -171,12 +169,11 @@ void Relay::SendSum(const Entry& entry, std::span<const PartialSumView> sums) {
 }
 
 void Relay::SendToParent(const Entry& entry, RecordType type, ByteView payload) {
-  QueuedRecord record{.category = ByteCategory::kCombine};
-  record.priority = type == RecordType::kDelivered ? 0 : GetCombinePriority(entry.progress);
-  record.SetHeader(CombineHeader{
-      {type, sizeof(CombineHeader) + payload.size()}, entry.parent_handle, entry.slots});
-  record.SetBody(SharedBuffer(payload));
-  transport_.SendStepRecord(stream_, entry.parent_port, std::move(record));
+  const CombineHeader header{
+      {type, sizeof(CombineHeader) + payload.size()}, entry.parent_handle, entry.slots};
+  transport_.SendStepRecord(stream_, entry.parent_port, ByteCategory::kCombine,
+                            type == RecordType::kDelivered ? 0 : GetCombinePriority(entry.progress),
+                            {ViewAsBytes(header), payload});
 }
 
 }  // namespace hulmesh

@@ -5,6 +5,7 @@
 #include "base/slab.h"
 #include "numeric/partial_sum.h"
 #include "protocol/client_messages.h"
+#include "transport/shared_buffer.h"
 #include "transport/transport.h"
 
 namespace hulmesh {

@@ -54,18 +54,32 @@ void BufferedSocket::ReplayTail(const Consumer& consumer) {
   if (!input_tail_.empty()) ErasePrefix(input_tail_, consumer(input_tail_));
 }
 
-void BufferedSocket::Send(ByteView bytes) {
-  Queue(HasOutput() ? bytes : bytes.subspan(Write(bytes)));
+void BufferedSocket::SendParts(std::span<const ByteView> parts) {
+  std::size_t skipped_bytes = HasOutput() ? 0 : Write(parts);
+  for (const ByteView part : parts) {
+    const std::size_t offset = std::min(skipped_bytes, part.size());
+    skipped_bytes -= offset;
+    if (offset < part.size()) Queue(part.subspan(offset));
+  }
 }
 
 void BufferedSocket::Flush() {
   if (!HasOutput()) return;
-  output_offset_ += Write(ByteView(output_).subspan(output_offset_));
+  output_offset_ += Write({{ByteView(output_).subspan(output_offset_)}});
   if (2 * output_offset_ >= output_.size()) ErasePrefix(output_, std::exchange(output_offset_, 0));
 }
 
-std::size_t BufferedSocket::Write(ByteView bytes) {
-  const ssize_t result = send(descriptor_.Get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+std::size_t BufferedSocket::Write(std::span<const ByteView> parts) {
+  thread_local std::vector<iovec> vectors;
+  vectors.clear();
+  std::size_t size = 0;
+  for (const ByteView part : parts) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): sendmsg only reads the bytes.
+    vectors.push_back({const_cast<std::uint8_t*>(part.data()), part.size()});
+    size += part.size();
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t result = sendmsg(descriptor_.Get(), &message, MSG_NOSIGNAL);
   if (result >= 0) {
     written_bytes_ += result;
     return result;
@@ -73,7 +87,7 @@ std::size_t BufferedSocket::Write(ByteView bytes) {
   if (errno == EAGAIN) return 0;
   // Some errors, such as ENOMEM, leave the connection open, and it must not continue after a gap.
   shutdown(descriptor_.Get(), SHUT_RDWR);
-  return bytes.size();
+  return size;
 }
 
 }  // namespace hulmesh

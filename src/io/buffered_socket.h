@@ -34,13 +34,15 @@ class BufferedSocket {
   // Passes the tail to `consumer` again, after a change of the protocol on the stream.
   void ReplayTail(const Consumer& consumer);
   // Writes at once, and copies only what the kernel does not accept.
-  void Send(ByteView bytes);
+  void Send(ByteView bytes) { SendParts({&bytes, 1}); }
+  // Like Send, for the concatenation of at most IOV_MAX `parts`.
+  void SendParts(std::span<const ByteView> parts);
   // Appends to the output for the next Flush.
   void Queue(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
   void Flush();
 
  private:
-  std::size_t Write(ByteView bytes);
+  std::size_t Write(std::span<const ByteView> parts);
 
   FileDescriptor descriptor_;
   Bytes input_tail_;

@@ -232,9 +232,9 @@ std::size_t Node::GetQueuedBytes(Port port) const {
   return implementation_->transport_.GetQueuedBytes(port);
 }
 
-ByteView Node::FillFrame(Port port, std::size_t budget_bytes, Time now) {
-  const ByteView frame = implementation_->transport_.FillFrame(port, budget_bytes, now);
-  if (!frame.empty()) implementation_->monitor_.RecordSend(port, now);
+Frame Node::FillFrame(Port port, std::size_t budget_bytes, Time now) {
+  const Frame frame = implementation_->transport_.FillFrame(port, budget_bytes, now);
+  if (frame.size > 0) implementation_->monitor_.RecordSend(port, now);
   return frame;
 }
 

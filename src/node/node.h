@@ -9,6 +9,7 @@
 #include "protocol/store_messages.h"
 #include "storage/disk.h"
 #include "topology/cluster_config.h"
+#include "transport/frame.h"
 #include "transport/link_counters.h"
 
 namespace hulmesh {
@@ -70,9 +71,9 @@ class Node {
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now);
   // Returns the bytes that wait for the link; 0 means that FillFrame would produce nothing.
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
-  // Returns one frame, valid until the next call on this thread, or nothing if the queue is empty.
+  // Returns one frame, valid until any node is called on this thread, or none for an empty queue.
   // The frame holds at least one record and exceeds `budget_bytes` by at most one record.
-  [[nodiscard]] ByteView FillFrame(Port port, std::size_t budget_bytes, Time now);
+  [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now);
   // Reports the interface's counters after a transmission. Not called for unlimited links.
   void HandleInterfaceCounters(Port port, const InterfaceCounters& counters);
 

@@ -10,6 +10,7 @@ inline constexpr std::uint32_t kProtocolVersion = 1;
 
 inline constexpr std::size_t kFrameHeaderBytes = 16;
 inline constexpr std::size_t kMaxFrameBytes = 4 << 20;
+inline constexpr std::size_t kMaxRecordBytes = 3 * kMaxFrameBytes / 4 - (16 << 10);
 // Precedes the records of one step within a frame.
 inline constexpr std::size_t kStepTagRecordBytes = 19;
 

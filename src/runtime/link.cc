@@ -64,14 +64,14 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
   while (true) {
     const std::size_t budget = limiter_.GetBudget(IsUp() ? node.GetQueuedBytes(port_) : 0, now);
     if (budget == 0 || socket_.HasOutput() || sent_bytes >= kMaxTransmitBytes) break;
-    const ByteView frame = node.FillFrame(port_, budget, now);
-    if (frame.empty()) break;
-    limiter_.RecordTransmission(frame.size());
-    sent_bytes += frame.size();
+    const Frame frame = node.FillFrame(port_, budget, now);
+    if (frame.size == 0) break;
+    limiter_.RecordTransmission(frame.size);
+    sent_bytes += frame.size;
     if (is_cut_) {
       has_lost_bytes_ = true;
     } else {
-      socket_.Send(frame);
+      socket_.SendParts(frame.parts);
     }
   }
   if (sent_bytes > 0 && !limiter_.IsUnlimited()) {

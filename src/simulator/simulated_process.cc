@@ -196,10 +196,11 @@ Time SimulatedProcess::TransmitFrames(Port port) {
   Link& link = links_[port];
   bool has_sent = false;
   while (const std::size_t budget = link.limiter.GetBudget(node_.GetQueuedBytes(port), now)) {
-    const ByteView frame = node_.FillFrame(port, budget, now);
-    if (frame.empty()) break;
-    link.limiter.RecordTransmission(frame.size());
-    cluster_.GetNetwork().SendFrame(MakeLinkId(machine_, port), link.session, frame);
+    const Frame frame = node_.FillFrame(port, budget, now);
+    if (frame.size == 0) break;
+    link.limiter.RecordTransmission(frame.size);
+    cluster_.GetNetwork().SendFrame(MakeLinkId(machine_, port), link.session,
+                                    ConcatenateBytes(frame.parts));
     has_sent = true;
   }
   if (has_sent && !link.limiter.IsUnlimited()) {

@@ -14,36 +14,58 @@ constexpr double kRetainedBacklogSeconds = 0.005;
 // live.
 constexpr std::uint64_t kSizeCheckMask = 0xFFFF;
 
-std::uint64_t HashFrame(ByteView frame) {
-  return (HashBytes(frame.subspan(sizeof(std::uint64_t))) & ~kSizeCheckMask) |
-         (MixBits(frame.size()) & kSizeCheckMask);
+constexpr std::size_t kChecksumBytes = sizeof(FrameHeader::checksum);
+
+// `hash` is that of the frame without its checksum field.
+std::uint64_t MakeChecksum(std::uint64_t hash, std::size_t frame_size) {
+  return (hash & ~kSizeCheckMask) | (MixBits(frame_size) & kSizeCheckMask);
 }
 
-// Writes the header of `frame`.
-ByteView SealFrame(std::span<std::uint8_t> frame, Epoch epoch) {
-  StoreUnaligned(frame.data(),
-                 FrameHeader{.size = static_cast<std::uint32_t>(frame.size()), .epoch = epoch});
-  StoreUnaligned(frame.data(), HashFrame(frame));
-  return frame;
-}
+// Collects the views of one frame.
+class FrameBuilder {
+ public:
+  void Reset() {
+    parts_.assign(1, ViewAsBytes(header_).subspan(kChecksumBytes));
+    prefixes_.clear();
+    size_ = sizeof(header_);
+  }
+  [[nodiscard]] std::size_t GetSize() const { return size_; }
+  // A record has up to two prefixes and a part in each chunk that it touches.
+  [[nodiscard]] bool HasSpaceForRecord() const {
+    return parts_.size() + kMaxRecordBytes / ByteQueue::kChunkDataBytes + 4 <= Frame::kMaxPartCount;
+  }
+  void AddStepTag(const StepTag& tag) {
+    const StepTagRecord record{{RecordType::kStepTag, sizeof(StepTagRecord)}, tag};
+    AddPrefix(ConcatenateBytes({{ViewAsBytes(record)}}));
+  }
+  void AddPrefix(Bytes prefix) {
+    size_ += prefix.size();
+    parts_.emplace_back(prefixes_.emplace_back(std::move(prefix)));
+  }
+  void AddFrontRecord(LinkQueue& queue) {
+    size_ += queue.GetFrontSize();
+    queue.Pop(parts_);
+  }
+  [[nodiscard]] Frame Seal(Epoch epoch) {
+    header_ = {.size = static_cast<std::uint32_t>(size_), .epoch = epoch};
+    header_.checksum = MakeChecksum(HashByteParts(parts_), size_);
+    parts_.front() = ViewAsBytes(header_);
+    return {parts_, size_};
+  }
 
-std::uint8_t* GetFrameBuffer() {
-  thread_local const auto kBuffer = std::make_unique_for_overwrite<std::uint8_t[]>(kMaxFrameBytes);
-  return kBuffer.get();
-}
-
-template <typename Header>
-std::uint8_t* WriteHeader(const Header& header, std::uint8_t* output) {
-  StoreUnaligned(output, header);
-  return output + sizeof(header);
-}
+ private:
+  FrameHeader header_;
+  std::vector<Bytes> prefixes_;
+  std::vector<ByteView> parts_;
+  std::size_t size_ = 0;
+};
 
 }  // namespace
 
 Bytes MakeEmptyFrame() {
-  Bytes frame(sizeof(FrameHeader));
-  SealFrame(frame, 0);
-  return frame;
+  FrameBuilder builder;
+  builder.Reset();
+  return ConcatenateBytes(builder.Seal(0).parts);
 }
 
 std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes, Time now) {
@@ -58,8 +80,9 @@ std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes, Time now) {
     if (bytes.size() - offset < size) break;
     const ByteView frame = bytes.subspan(offset, size);
     offset += size;
-    Require<CorruptData>(HashFrame(frame) == header.checksum, "frame of size={} fails its checksum",
-                         size);
+    Require<CorruptData>(
+        MakeChecksum(HashBytes(frame.subspan(kChecksumBytes)), size) == header.checksum,
+        "frame of size={} fails its checksum", size);
 
     StepStream* stream = nullptr;
     std::uint64_t generation = closed_stream_generation_;
@@ -102,7 +125,7 @@ const Detour* Transport::SelectDetour(Port port) const {
     const double retained_bytes =
         kRetainedBacklogSeconds * config_.link_bytes_per_second * detour.degraded_capacity;
     if (static_cast<double>(queue.GetByteCount()) > retained_bytes &&
-        queue.GetFront().allows_detour &&
+        queue.GetFrontAttributes().allows_detour &&
         (link.queue.IsEmpty() || queue.GetFrontRank() < link.queue.GetFrontRank())) {
       return &detour;
     }
@@ -116,52 +139,46 @@ std::size_t Transport::GetQueuedBytes(Port port) const {
          (detour == nullptr ? 0 : links_[detour->degraded_port].queue.GetByteCount());
 }
 
-std::uint8_t* Transport::WriteDetourPrefix(const Detour& detour, const QueuedRecord& record,
-                                           std::uint8_t* output) const {
+Bytes Transport::MakeDetourPrefix(const Detour& detour) const {
+  const LinkQueue& queue = links_[detour.degraded_port].queue;
   const std::size_t size =
-      sizeof(RoutedHeader) + detour.path.size() + sizeof(DetourHeader) + record.GetSize();
-  output = WriteHeader(RoutedHeader{.header = {RecordType::kRouted, size},
-                                    .sender = machine_,
-                                    .channel = Channel::kDetour,
-                                    .hop_count = static_cast<std::uint16_t>(detour.path.size()),
-                                    .next_hop = 1},
-                       output);
-  output = std::copy(detour.path.begin(), detour.path.end(), output);
+      sizeof(RoutedHeader) + detour.path.size() + sizeof(DetourHeader) + queue.GetFrontSize();
+  const RoutedHeader routed_header{.header = {RecordType::kRouted, size},
+                                   .sender = machine_,
+                                   .channel = Channel::kDetour,
+                                   .hop_count = static_cast<std::uint16_t>(detour.path.size()),
+                                   .next_hop = 1};
   const Endpoint neighbor =
       config_.topology.GetEndpoint(MakeLinkId(machine_, detour.degraded_port));
-  return WriteHeader(DetourHeader{neighbor.port, record.priority}, output);
+  const DetourHeader detour_header{neighbor.port, queue.GetFrontAttributes().priority};
+  return ConcatenateBytes({{ViewAsBytes(routed_header), detour.path, ViewAsBytes(detour_header)}});
 }
 
-ByteView Transport::FillFrame(Port port, std::size_t budget_bytes, Time now) {
-  std::uint8_t* const frame = GetFrameBuffer();
-  std::uint8_t* const budget_end = frame + std::min(budget_bytes, kMaxBudgetBytes);
-  std::uint8_t* end = frame + sizeof(FrameHeader);
-  std::uint8_t* counted_end = frame;
+Frame Transport::FillFrame(Port port, std::size_t budget_bytes, Time now) {
+  thread_local FrameBuilder builder;
+  builder.Reset();
+  const std::size_t size_limit = std::min(budget_bytes, kMaxBudgetBytes);
+  std::size_t counted_bytes = 0;
   const StepStream* tagged_stream = nullptr;
   do {
     const Detour* detour = SelectDetour(port);
     LinkQueue& queue = links_[detour == nullptr ? port : detour->degraded_port].queue;
     if (queue.IsEmpty()) break;
-    const QueuedRecord& record = queue.GetFront();
+    const RecordAttributes record = queue.GetFrontAttributes();
     if (record.stream != nullptr && record.stream != tagged_stream) {
       tagged_stream = record.stream;
-      end = WriteHeader(
-          StepTagRecord{{RecordType::kStepTag, sizeof(StepTagRecord)}, tagged_stream->tag}, end);
+      builder.AddStepTag(tagged_stream->tag);
     }
-    if (detour != nullptr) end = WriteDetourPrefix(*detour, record, end);
-    HULMESH_CHECK(end + record.GetSize() <= frame + kMaxFrameBytes, "record size={}",
-                  record.GetSize());
-    end = record.CopyTo(end);
-    CountSentBytes(port, record, end - counted_end, now);
-    counted_end = end;
-    queue.Pop();
-  } while (end < budget_end);
-  if (counted_end == frame) return {};
-
-  return SealFrame({frame, end}, epoch_);
+    if (detour != nullptr) builder.AddPrefix(MakeDetourPrefix(*detour));
+    builder.AddFrontRecord(queue);
+    CountSentBytes(port, record, builder.GetSize() - counted_bytes, now);
+    counted_bytes = builder.GetSize();
+  } while (counted_bytes < size_limit && builder.HasSpaceForRecord());
+  return counted_bytes == 0 ? Frame{} : builder.Seal(epoch_);
 }
 
-void Transport::CountSentBytes(Port port, const QueuedRecord& record, std::size_t size, Time now) {
+void Transport::CountSentBytes(Port port, const RecordAttributes& record, std::size_t size,
+                               Time now) {
   LinkByteCounts& counts = links_[port].counts;
   switch (record.category) {
     case ByteCategory::kControl:

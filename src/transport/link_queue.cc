@@ -1,46 +1,126 @@
 #include "transport/link_queue.h"
 
+#include <algorithm>
+
 namespace hulmesh {
 namespace {
 
 constexpr std::size_t kOtherBytesPerBulkByte = 15;
+// A bucket that never drains drops its sent entries when it has this many.
+constexpr std::uint32_t kMinErasedEntryCount = 256;
+
+// A rank is the traffic class, the order of the step and the priority, from the highest bits down.
+constexpr unsigned kClassShift = 30;
+constexpr unsigned kOrderShift = 10;
+constexpr unsigned kOrderMask = 0xFFFFF;
+constexpr unsigned kPriorityMask = 0x3FF;
+
+TrafficClass GetTrafficClass(std::uint32_t rank) {
+  return static_cast<TrafficClass>(rank >> kClassShift);
+}
 
 }  // namespace
 
-void LinkQueue::Push(QueuedRecord&& record) {
-  if (heap_.empty()) arrival_count_ = 0;
-  std::uint64_t rank = std::uint64_t{static_cast<std::uint8_t>(record.traffic_class)} << 30U;
-  if (record.stream != nullptr) {
-    rank |= ((record.stream->order & 0xFFFFFU) << 10U) | (record.priority & 0x3FFU);
-    ++record.stream->queued_record_count;
+void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts) {
+  std::uint32_t rank = static_cast<std::uint32_t>(attributes.traffic_class) << kClassShift;
+  if (attributes.stream != nullptr) {
+    rank |= ((attributes.stream->order & kOrderMask) << kOrderShift) |
+            (attributes.priority & kPriorityMask);
   }
-  byte_count_ += record.GetSize();
-  const bool is_bulk = record.traffic_class == TrafficClass::kBulk;
-  const Entry entry{(rank << 32U) | arrival_count_++, records_.Insert(std::move(record))};
-  if (is_bulk) {
-    bulk_entries_.push_back(entry);
-    return;
+  Bucket& bucket = OpenBucket(rank, attributes.stream);
+  std::uint32_t size = 0;
+  for (const ByteView part : parts) {
+    bucket.bytes.Append(part);
+    size += part.size();
   }
-  heap_.push_back(entry);
-  std::push_heap(heap_.begin(), heap_.end());
+  HULMESH_CHECK(size <= kMaxRecordBytes, "record size={}", size);
+  bucket.entries.push_back({size, static_cast<std::uint32_t>(attributes.category),
+                            attributes.outlives_epoch, attributes.allows_detour});
+  byte_count_ += size;
 }
 
-void LinkQueue::Pop() {
-  if (IsBulkNext()) {
-    bulk_debt_bytes_ = kOtherBytesPerBulkByte * ReleaseRecord(bulk_entries_.front().index);
-    bulk_entries_.pop_front();
-    return;
-  }
-  bulk_debt_bytes_ -= std::min(bulk_debt_bytes_, ReleaseRecord(heap_.front().index));
-  std::pop_heap(heap_.begin(), heap_.end());
-  heap_.pop_back();
+RecordAttributes LinkQueue::GetFrontAttributes() const {
+  const Bucket& bucket = buckets_[GetFrontIndex()];
+  const Entry entry = bucket.GetFront();
+  return {.traffic_class = GetTrafficClass(bucket.rank),
+          .category = static_cast<ByteCategory>(entry.category),
+          .outlives_epoch = entry.outlives_epoch != 0,
+          .allows_detour = entry.allows_detour != 0,
+          .priority = static_cast<std::uint16_t>(bucket.rank & kPriorityMask),
+          .stream = bucket.stream};
 }
 
-std::size_t LinkQueue::ReleaseRecord(std::uint32_t index) {
-  const QueuedRecord record = records_.Remove(index);
-  byte_count_ -= record.GetSize();
-  if (record.stream != nullptr) --record.stream->queued_record_count;
-  return record.GetSize();
+void LinkQueue::Pop(std::vector<ByteView>& parts) {
+  const std::size_t index = GetFrontIndex();
+  Bucket& bucket = buckets_[index];
+  const std::size_t size = bucket.GetFront().size;
+  bucket.bytes.Take(size, parts);
+  byte_count_ -= size;
+  if (GetTrafficClass(bucket.rank) == TrafficClass::kBulk) {
+    bulk_debt_bytes_ = kOtherBytesPerBulkByte * size;
+  } else {
+    bulk_debt_bytes_ -= std::min(bulk_debt_bytes_, size);
+  }
+  std::vector<Entry>& entries = bucket.entries;
+  if (++bucket.front_index == entries.size()) {
+    RemoveBucket(index);
+  } else if (bucket.front_index >=
+             std::max<std::size_t>(kMinErasedEntryCount, entries.size() / 2)) {
+    entries.erase(entries.begin(), entries.begin() + std::exchange(bucket.front_index, 0));
+  }
+}
+
+void LinkQueue::Clear() {
+  while (!IsEmpty()) RemoveBucket(bucket_count_ - 1);
+}
+
+void LinkQueue::RemoveStream(const StepStream& stream) {
+  for (std::size_t index = bucket_count_; index-- > 0;) {
+    if (buckets_[index].stream == &stream) RemoveBucket(index);
+  }
+}
+
+void LinkQueue::EndEpoch() {
+  std::vector<std::pair<RecordAttributes, Bytes>> kept_records;
+  for (std::vector<ByteView> parts; !IsEmpty(); parts.clear()) {
+    const RecordAttributes attributes = GetFrontAttributes();
+    Pop(parts);
+    if (attributes.outlives_epoch) kept_records.emplace_back(attributes, ConcatenateBytes(parts));
+  }
+  for (const auto& [attributes, record] : kept_records) Push(attributes, {record});
+}
+
+std::size_t LinkQueue::GetFrontIndex() const {
+  const std::size_t last_index = bucket_count_ - 1;
+  const bool is_bulk_next =
+      bulk_debt_bytes_ == 0 && GetTrafficClass(buckets_[last_index].rank) == TrafficClass::kBulk;
+  return is_bulk_next ? last_index : 0;
+}
+
+LinkQueue::Bucket& LinkQueue::OpenBucket(std::uint32_t rank, StepStream* stream) {
+  std::size_t index = 0;
+  while (index < bucket_count_ && buckets_[index].rank < rank) ++index;
+  if (index < bucket_count_ && buckets_[index].rank == rank) return buckets_[index];
+  if (bucket_count_ == buckets_.size()) buckets_.emplace_back();
+  for (std::size_t moved = bucket_count_++; moved > index; --moved) {
+    std::swap(buckets_[moved], buckets_[moved - 1]);
+  }
+  buckets_[index].rank = rank;
+  buckets_[index].stream = stream;
+  return buckets_[index];
+}
+
+void LinkQueue::RemoveBucket(std::size_t index) {
+  Bucket& bucket = buckets_[index];
+  for (const Entry entry : std::span(bucket.entries).subspan(bucket.front_index)) {
+    byte_count_ -= entry.size;
+  }
+  bucket.bytes.Clear();
+  bucket.entries.clear();
+  bucket.front_index = 0;
+  for (--bucket_count_; index < bucket_count_; ++index) {
+    std::swap(buckets_[index], buckets_[index + 1]);
+  }
 }
 
 }  // namespace hulmesh

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <deque>
 #include <vector>
 
-#include "base/slab.h"
 #include "protocol/link_records.h"
-#include "transport/shared_buffer.h"
+#include "transport/byte_queue.h"
 
 namespace hulmesh {
 
@@ -24,7 +21,6 @@ struct StepStream {
   StepTag tag;
   std::uint32_t order = 0;  // Streams that opened earlier are sent first.
   Time open_time{};
-  std::size_t queued_record_count = 0;
   std::array<StepLinkLoad, kPortCount> loads;
 };
 
@@ -34,88 +30,70 @@ enum class TrafficClass : std::uint8_t { kControl, kBackup, kStep, kBulk };
 // The field of LinkByteCounts to which a record is added.
 enum class ByteCategory : std::uint8_t { kControl, kDispatch, kCombine, kStorage };
 
-// A record that waits for a link: a short header and up to two parts of a shared buffer.
-struct QueuedRecord {
-  static constexpr std::size_t kMaxHeaderBytes = 15;
-
-  template <typename Header>
-  void SetHeader(const Header& value) {
-    static_assert(sizeof(Header) <= kMaxHeaderBytes);
-    StoreUnaligned(header.data(), value);
-    header_size = sizeof(Header);
-  }
-  void SetBody(SharedBuffer body) {
-    buffer = std::move(body);
-    parts = {buffer.GetView(), ByteView{}};
-  }
-  [[nodiscard]] std::size_t GetSize() const {
-    return header_size + parts[0].size() + parts[1].size();
-  }
-  // Returns the end of the written bytes.
-  std::uint8_t* CopyTo(std::uint8_t* output) const {
-    output = std::copy_n(header.data(), header_size, output);
-    for (const ByteView part : parts) output = std::copy(part.begin(), part.end(), output);
-    return output;
-  }
-
-  std::array<std::uint8_t, kMaxHeaderBytes> header{};
-  std::uint8_t header_size = 0;
+// Says how a record is queued and counted.
+struct RecordAttributes {
   TrafficClass traffic_class = TrafficClass::kControl;
   ByteCategory category = ByteCategory::kControl;
   bool outlives_epoch = false;
   bool allows_detour = false;
-  std::uint16_t priority = 0;    // Within a step; lower is earlier. Below 1024.
+  // Within a step; lower is earlier. Below 1024. Each value in use costs a partly filled chunk.
+  std::uint16_t priority = 0;
   StepStream* stream = nullptr;  // Set for TrafficClass::kStep.
-  SharedBuffer buffer;
-  std::array<ByteView, 2> parts;
 };
+
+// The encoded record is the concatenation of the parts.
+using RecordParts = std::initializer_list<ByteView>;
 
 // The records that wait for one link, ordered by class, step, priority and arrival. While bulk
 // records wait, they get a fixed small share of the link, so that repair and fetch cannot starve.
+// Records of one rank are stored back to back in their wire form, so a hop costs one copy.
 class LinkQueue {
  public:
-  void Push(QueuedRecord&& record);
-  // The next three require a queue that is not empty.
-  [[nodiscard]] const QueuedRecord& GetFront() const { return records_[GetFrontEntry().index]; }
-  // Lower is earlier. Comparable between the queues of one machine.
-  [[nodiscard]] std::uint32_t GetFrontRank() const { return GetFrontEntry().key >> 32U; }
-  void Pop();
+  void Push(const RecordAttributes& attributes, RecordParts parts);
 
-  [[nodiscard]] bool IsEmpty() const { return heap_.empty() && bulk_entries_.empty(); }
+  // The next four require a queue that is not empty.
+  [[nodiscard]] RecordAttributes GetFrontAttributes() const;
+  [[nodiscard]] std::size_t GetFrontSize() const {
+    return buckets_[GetFrontIndex()].GetFront().size;
+  }
+  // Lower is earlier. Comparable between the queues of one machine.
+  [[nodiscard]] std::uint32_t GetFrontRank() const { return buckets_[GetFrontIndex()].rank; }
+  // Appends views of the front record to `parts`, valid as long as those of ByteQueue::Take.
+  void Pop(std::vector<ByteView>& parts);
+
+  [[nodiscard]] bool IsEmpty() const { return bucket_count_ == 0; }
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
 
-  template <typename Predicate>
-  void RemoveIf(Predicate predicate) {
-    const auto release_if_selected = [&](const Entry& entry) {
-      if (!predicate(records_[entry.index])) return false;
-      ReleaseRecord(entry.index);
-      return true;
-    };
-    std::erase_if(bulk_entries_, release_if_selected);
-    std::erase_if(heap_, release_if_selected);
-    std::make_heap(heap_.begin(), heap_.end());
-  }
+  void Clear();
+  void RemoveStream(const StepStream& stream);
+  // Removes all records without `outlives_epoch`.
+  void EndEpoch();
 
  private:
   struct Entry {
-    std::uint64_t key = 0;
-    std::uint32_t index = 0;
-    bool operator<(const Entry& other) const { return key > other.key; }
+    std::uint32_t size : 24;
+    std::uint32_t category : 2;
+    std::uint32_t outlives_epoch : 1;
+    std::uint32_t allows_detour : 1;
+  };
+  // The records of one rank, oldest first.
+  struct Bucket {
+    [[nodiscard]] Entry GetFront() const { return entries[front_index]; }
+
+    std::uint32_t rank = 0;
+    std::uint32_t front_index = 0;
+    StepStream* stream = nullptr;
+    ByteQueue bytes;
+    std::vector<Entry> entries;
   };
 
-  [[nodiscard]] bool IsBulkNext() const {
-    return !bulk_entries_.empty() && (heap_.empty() || bulk_debt_bytes_ == 0);
-  }
-  [[nodiscard]] const Entry& GetFrontEntry() const {
-    return IsBulkNext() ? bulk_entries_.front() : heap_.front();
-  }
-  // Returns the size of the record.
-  std::size_t ReleaseRecord(std::uint32_t index);
+  [[nodiscard]] std::size_t GetFrontIndex() const;
+  [[nodiscard]] Bucket& OpenBucket(std::uint32_t rank, StepStream* stream);
+  void RemoveBucket(std::size_t index);
 
-  std::vector<Entry> heap_;
-  std::deque<Entry> bulk_entries_;
-  Slab<QueuedRecord> records_;
-  std::uint32_t arrival_count_ = 0;  // Since the heap was last empty.
+  // The first `bucket_count_` have records and ascend by rank. The others are kept for reuse.
+  std::vector<Bucket> buckets_;
+  std::size_t bucket_count_ = 0;
   std::size_t byte_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
 };

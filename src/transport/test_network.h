@@ -51,10 +51,9 @@ class TestNetwork {
     for (bool has_moved = true; std::exchange(has_moved, false);) {
       for (int link = 0; link < config.topology.GetLinkIdCount(); ++link) {
         if (stalled_link == link) continue;
-        const ByteView view =
-            machines[link / kPortCount].transport->FillFrame(link % kPortCount, 1024, {});
-        if (view.empty()) continue;
-        const Bytes frame(view.begin(), view.end());
+        const Bytes frame = ConcatenateBytes(
+            machines[link / kPortCount].transport->FillFrame(link % kPortCount, 1024, {}).parts);
+        if (frame.empty()) continue;
         const Endpoint receiver = config.topology.GetEndpoint(link);
         has_moved |=
             machines[receiver.machine].transport->HandleLinkBytes(receiver.port, frame, {}) > 0;

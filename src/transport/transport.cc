@@ -9,7 +9,7 @@ ByteCategory GetCategory(Channel channel) {
 }
 
 // Classifies a routed record that is not a detour.
-void ClassifyRouted(Channel channel, QueuedRecord& record) {
+void ClassifyRouted(Channel channel, RecordAttributes& record) {
   record.category = GetCategory(channel);
   record.allows_detour = channel == Channel::kBackup;
   if (channel == Channel::kBackup || channel == Channel::kOrderedBackup) {
@@ -28,7 +28,7 @@ void Transport::HandleLinkDown(Port port) {
   Link& link = links_[port];
   link.is_connected = false;
   link.is_in_epoch = false;
-  link.queue.RemoveIf([](const QueuedRecord&) { return true; });
+  link.queue.Clear();
 }
 
 void Transport::BeginEpoch(const EpochRecord& record, bool is_member) {
@@ -40,7 +40,7 @@ void Transport::BeginEpoch(const EpochRecord& record, bool is_member) {
     Link& link = links_[port];
     link.is_in_epoch =
         is_member && link.is_connected && link_costs_[MakeLinkId(machine_, port)] != 0;
-    link.queue.RemoveIf([](const QueuedRecord& queued) { return !queued.outlives_epoch; });
+    link.queue.EndEpoch();
   }
   detours_.clear();
   streams_.clear();
@@ -53,19 +53,14 @@ void Transport::SetView(const NetworkView& view) {
 }
 
 void Transport::SendPadding(Port port, std::size_t size) {
-  QueuedRecord record{.outlives_epoch = true};
-  record.SetHeader(RecordHeader(RecordType::kPadding, sizeof(RecordHeader) + size));
-  if (size > 0) record.SetBody(SharedBuffer(Bytes(size)));
-  Enqueue(port, std::move(record));
+  const RecordHeader header(RecordType::kPadding, sizeof(RecordHeader) + size);
+  Enqueue(port, {.outlives_epoch = true}, {ViewAsBytes(header), Bytes(size)});
 }
 
-void Transport::SendToNeighbor(Port port, const SharedBuffer& message, bool outlives_epoch) {
-  QueuedRecord record{.outlives_epoch = outlives_epoch};
-  record.SetHeader(
-      RecordHeader(outlives_epoch ? RecordType::kLinkMessage : RecordType::kEpochMessage,
-                   sizeof(RecordHeader) + message.GetView().size()));
-  record.SetBody(message);
-  Enqueue(port, std::move(record));
+void Transport::SendToNeighbor(Port port, ByteView message, bool outlives_epoch) {
+  const RecordHeader header(outlives_epoch ? RecordType::kLinkMessage : RecordType::kEpochMessage,
+                            sizeof(RecordHeader) + message.size());
+  Enqueue(port, {.outlives_epoch = outlives_epoch}, {ViewAsBytes(header), message});
 }
 
 void Transport::SendUnicast(Channel channel, MachineId destination, ByteView message,
@@ -87,22 +82,26 @@ void Transport::SendUnicast(Channel channel, MachineId destination, ByteView mes
        .sender = machine_,
        .channel = channel,
        .hop_count = static_cast<std::uint16_t>(path.size())},
-      SharedBuffer(path, message), nullptr);
+      path, message, nullptr);
 }
 
-void Transport::SendStepRecord(StepStream& stream, Port port, QueuedRecord&& record) {
-  record.traffic_class = TrafficClass::kStep;
-  record.stream = &stream;
-  record.allows_detour = true;
-  Enqueue(port, std::move(record));
+void Transport::SendStepRecord(StepStream& stream, Port port, ByteCategory category,
+                               std::uint16_t priority, RecordParts parts) {
+  Enqueue(port,
+          {.traffic_class = TrafficClass::kStep,
+           .category = category,
+           .allows_detour = true,
+           .priority = priority,
+           .stream = &stream},
+          parts);
   std::size_t& peak = stream.loads[port].peak_queue_bytes;
   peak = std::max(peak, links_[port].queue.GetByteCount());
 }
 
-void Transport::Enqueue(Port port, QueuedRecord&& record) {
+void Transport::Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts) {
   Link& link = links_[port];
-  if (record.outlives_epoch ? link.is_connected : link.is_in_epoch)
-    link.queue.Push(std::move(record));
+  if (attributes.outlives_epoch ? link.is_connected : link.is_in_epoch)
+    link.queue.Push(attributes, parts);
 }
 
 StepStream* Transport::FindStream(const StepTag& tag) {
@@ -122,10 +121,7 @@ std::list<StepStream> Transport::CloseStep(const StepKey& key) {
   for (auto next = streams_.begin(); next != streams_.end();) {
     const auto stream = next++;
     if (stream->tag.GetKey() != key) continue;
-    for (Link& link : links_) {
-      if (stream->queued_record_count == 0) break;
-      link.queue.RemoveIf([&](const QueuedRecord& record) { return record.stream == &*stream; });
-    }
+    for (Link& link : links_) link.queue.RemoveStream(*stream);
     closed.splice(closed.end(), streams_, stream);
     ++closed_stream_generation_;
   }
@@ -156,13 +152,13 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
   const ByteView body = record.subspan(sizeof(header));
   Require<CorruptData>(header.next_hop <= header.hop_count && header.hop_count <= body.size() &&
                            header.sender < config_.GetMachineCount() &&
-                           header.channel <= Channel::kDetour,
+                           header.channel <= Channel::kDetour && record.size() <= kMaxRecordBytes,
                        "routed record is malformed");
+  ByteView content = body.subspan(header.hop_count);
   if (header.next_hop < header.hop_count) {
-    ForwardRouted(header, SharedBuffer(body), stream);
+    ForwardRouted(header, body.first(header.hop_count), content, stream);
     return;
   }
-  ByteView content = body.subspan(header.hop_count);
   if (header.channel != Channel::kDetour) {
     listener_.HandleUnicast(header.channel, header.sender, content);
     return;
@@ -176,12 +172,12 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
   HandleRecord(arrival_port, inner, stream);
 }
 
-void Transport::ForwardRouted(RoutedHeader header, SharedBuffer body, StepStream* stream) {
-  const Port port = body.GetView()[header.next_hop++];
+void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView content,
+                              StepStream* stream) {
+  const Port port = path[header.next_hop++];
   Require<CorruptData>(port < kPortCount, "routed record has port={}", port);
-  QueuedRecord record;
+  RecordAttributes record;
   if (header.channel == Channel::kDetour) {
-    const ByteView content = body.GetView().subspan(header.hop_count);
     record.priority = ReadHeader<DetourHeader>(content).priority;
     const RecordType type =
         ReadHeader<RecordHeader>(content.subspan(sizeof(DetourHeader))).GetType();
@@ -198,9 +194,7 @@ void Transport::ForwardRouted(RoutedHeader header, SharedBuffer body, StepStream
   } else {
     ClassifyRouted(header.channel, record);
   }
-  record.SetHeader(header);
-  record.SetBody(std::move(body));
-  Enqueue(port, std::move(record));
+  Enqueue(port, record, {ViewAsBytes(header), path, content});
 }
 
 }  // namespace hulmesh

@@ -8,6 +8,7 @@
 #include "protocol/control_messages.h"
 #include "topology/cluster_config.h"
 #include "transport/detours.h"
+#include "transport/frame.h"
 #include "transport/link_counters.h"
 #include "transport/link_queue.h"
 #include "transport/path_tree.h"
@@ -45,11 +46,12 @@ class Transport {
   void SetView(const NetworkView& view);
 
   void SendPadding(Port port, std::size_t size);
-  void SendToNeighbor(Port port, const SharedBuffer& message, bool outlives_epoch);
+  void SendToNeighbor(Port port, ByteView message, bool outlives_epoch);
   // An empty `path` selects the shortest. A message to this machine waits for DeliverLocalMessages.
   void SendUnicast(Channel channel, MachineId destination, ByteView message,
                    std::span<const Port> path = {});
-  void SendStepRecord(StepStream& stream, Port port, QueuedRecord&& record);
+  void SendStepRecord(StepStream& stream, Port port, ByteCategory category, std::uint16_t priority,
+                      RecordParts parts);
 
   [[nodiscard]] StepStream& OpenStream(const StepTag& tag, Time now);
   // Drops the step's streams and queued records, and returns the streams for their link loads.
@@ -58,7 +60,7 @@ class Transport {
   // These three have the contracts of the Node methods with the same names.
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now);
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
-  [[nodiscard]] ByteView FillFrame(Port port, std::size_t budget_bytes, Time now);
+  [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now);
 
   [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
   void DeliverLocalMessages();
@@ -76,17 +78,17 @@ class Transport {
     Bytes message;
   };
 
-  void Enqueue(Port port, QueuedRecord&& record);
+  void Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts);
   // `stream` is the step of the frame, or nullptr.
   void HandleRecord(Port port, ByteView record, StepStream* stream);
   void HandleRouted(ByteView record, StepStream* stream);
-  void ForwardRouted(RoutedHeader header, SharedBuffer body, StepStream* stream);
+  void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream);
   [[nodiscard]] StepStream* FindStream(const StepTag& tag);
   // Returns the detour through `port` whose record should be sent before the port's own.
   [[nodiscard]] const Detour* SelectDetour(Port port) const;
-  std::uint8_t* WriteDetourPrefix(const Detour& detour, const QueuedRecord& record,
-                                  std::uint8_t* output) const;
-  void CountSentBytes(Port port, const QueuedRecord& record, std::size_t size, Time now);
+  // Returns the bytes that turn the front record of the degraded link into a routed record.
+  [[nodiscard]] Bytes MakeDetourPrefix(const Detour& detour) const;
+  void CountSentBytes(Port port, const RecordAttributes& record, std::size_t size, Time now);
 
   const ClusterConfig& config_;
   const MachineId machine_;
