@@ -1,14 +1,19 @@
 #include "cluster/cluster.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
+#include <numeric>
 #include <thread>
 
 #include "cluster/etcd_member.h"
 #include "io/clock.h"
-#include "io/poll_set.h"
+#include "io/temporary_directory.h"
+#include "runtime/credentials.h"
 #include "runtime/etcd_client.h"
+#include "runtime/etcd_connection.h"
 
 // These tests run real nodes and etcd members.
 namespace hulmesh {
@@ -22,6 +27,14 @@ ClusterConfig MakeConfig() {
   ClusterConfig config{.topology = MakeTorus({3, 3, 1}), .expert_count = 8, .allow_faults = true};
   config.placement = MakeDefaultPlacement(config.topology, config.expert_count, 1);
   return config;
+}
+
+StoreResponse WaitForResponse(EtcdClient& etcd) {
+  while (true) {
+    pollfd entry{.fd = etcd.GetEventDescriptor().Get(), .events = POLLIN};
+    poll(&entry, 1, -1);
+    if (const auto responses = etcd.TakeResponses(); !responses.empty()) return responses.front();
+  }
 }
 
 template <typename Predicate>
@@ -55,10 +68,7 @@ class ClusterTest : public testing::Test {
     StoreResponse response;
     EXPECT_TRUE(WaitUntil([&] {
       etcd_.SendRequest(request);
-      PollSet poll_set;
-      poll_set.Add(etcd_.GetEventDescriptor());
-      poll_set.WaitUntil(kNever);
-      response = etcd_.TakeResponses().at(0);
+      response = WaitForResponse(etcd_);
       return response.status != StoreStatus::kUnknown;
     }));
     return response;
@@ -134,6 +144,59 @@ TEST_F(ClusterTest, TransactionsFollowTheirConditions) {
                       .reads = {{"test/a"}, {"test/", "test0"}}});
   EXPECT_EQ(response.status, StoreStatus::kApplied);
   EXPECT_EQ(response.values.size(), 3U);
+}
+
+TEST_F(ClusterTest, EtcdTransactionWritesOnlyIfItsConditionHolds) {
+  Bytes large_value(3 << 20);  // Exceeds the flow control windows and the socket buffers.
+  std::iota(large_value.begin(), large_value.end(), 0);
+  const StoreRequest create{.request_id = 5,
+                            .condition = KeyValue{"test/a"},
+                            .puts = {{"test/a", {1}}, {"test/b", large_value}, {"test/c"}},
+                            .reads = {{"test/", "test0"}}};
+  const StoreResponse created = RunTransaction(create);
+  EXPECT_EQ(created.request_id, 5);
+  ASSERT_EQ(created.values.size(), 3);
+  EXPECT_EQ(created.values[1].key, "test/b");
+  EXPECT_TRUE(created.values[1].value == large_value);
+  EXPECT_EQ(RunTransaction(create).status, StoreStatus::kConditionFailed);
+
+  StoreRequest remove{.condition = KeyValue{"test/a", {2}},
+                      .deletions = {{"test/b", "test0"}},
+                      .reads = {{"test/", "test0"}}};
+  EXPECT_EQ(RunTransaction(remove).values.size(), 3);
+  remove.condition->value = {1};
+  const StoreResponse removed = RunTransaction(remove);
+  EXPECT_EQ(removed.status, StoreStatus::kApplied);
+  EXPECT_EQ(removed.values.size(), 1);
+}
+
+TEST_F(ClusterTest, EtcdClientFindsTheLeaderAgainAfterItIsKilled) {
+  const auto prefers_leader = [&] {
+    RunTransaction({.reads = {{"test"}}});
+    const nlohmann::json status =
+        EtcdConnection(LoadDeployment(directory_).GetEtcdClientAddress(etcd_.GetPreferredMember()),
+                       directory_.GetCredentialsDirectory())
+            .Post("/v3/maintenance/status", "{}");
+    return status.value("leader", "") == status.at("header").at("member_id");
+  };
+  ASSERT_TRUE(WaitUntil(prefers_leader));
+  Inject(fmt::format("kind=kill,etcd_member={}", etcd_.GetPreferredMember()));
+  EXPECT_TRUE(WaitUntil(prefers_leader));
+}
+
+TEST_F(ClusterTest, EtcdClientRefusesMembersWithCertificateOfAnotherAuthority) {
+  const TemporaryDirectory other;
+  const Deployment deployment = LoadDeployment(directory_);
+  CreateCredentials(other.GetPath(), deployment.host_ips);
+  // The members would accept this client.
+  for (const char* name : {kCertificateFileName, kKeyFileName}) {
+    std::filesystem::copy_file(directory_.GetCredentialsDirectory() / name, other.GetPath() / name,
+                               std::filesystem::copy_options::overwrite_existing);
+  }
+  EtcdClient etcd(deployment, other.GetPath());
+  etcd.SendRequest({.puts = {{"test", {7}}}});
+  EXPECT_EQ(WaitForResponse(etcd).status, StoreStatus::kUnknown);
+  EXPECT_TRUE(RunTransaction({.reads = {{"test"}}}).values.empty());
 }
 
 TEST_F(ClusterTest, EtcdKeepsDataThroughPausedAndWipedMembers) {

@@ -6,21 +6,19 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <memory>
 
 #include "base/check.h"
 #include "io/files.h"
+#include "runtime/library_pointer.h"
 
 namespace hulmesh {
 namespace {
 
 constexpr int kValidityDays = 20 * 365;
 
-template <typename Object, auto kFree>
-using OpenSslPointer = std::unique_ptr<Object, decltype([](Object* object) { kFree(object); })>;
-using Key = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
-using Certificate = OpenSslPointer<X509, X509_free>;
-using MemoryFile = OpenSslPointer<BIO, BIO_free>;
+using Key = LibraryPointer<EVP_PKEY, EVP_PKEY_free>;
+using Certificate = LibraryPointer<X509, X509_free>;
+using MemoryFile = LibraryPointer<BIO, BIO_free>;
 
 void CheckOpenSsl(bool has_succeeded) {
   Require<Error>(has_succeeded, "cannot create a certificate: OpenSSL error {:#x}",
@@ -49,7 +47,7 @@ Certificate StartCertificate(const std::string& name, const Key& key) {
 }
 
 void AddExtension(const Certificate& certificate, int identifier, const std::string& value) {
-  const OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
+  const LibraryPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
       X509V3_EXT_conf_nid(nullptr, nullptr, identifier, value.c_str()));
   CheckOpenSsl(extension != nullptr && X509_add_ext(certificate.get(), extension.get(), -1) == 1);
 }

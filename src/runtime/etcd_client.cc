@@ -1,132 +1,213 @@
 #include "runtime/etcd_client.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
+#include <sys/epoll.h>
+#include <sys/timerfd.h>
 
-#include <nlohmann/json.hpp>
-
+#include "base/check.h"
 #include "io/clock.h"
-#include "runtime/etcd_json.h"
+#include "runtime/etcd_protobuf.h"
+#include "runtime/grpc_connection.h"
 
 namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMaxOutstandingCount = 32;
+constexpr std::size_t kMaxOutstandingCount = 32;  // On one member.
 // A request that finds an older one outstanding for this long goes to the next member.
 constexpr Duration kSlowRequestTime = 100ms;
+constexpr Duration kConnectionTimeout = 1s;
+constexpr Duration kSilenceTimeout = 3s;
+constexpr Duration kLeaderSearchInterval = 1s;
 constexpr Duration kWarningInterval = 60s;
+constexpr std::uint64_t kStatusCallId = 0;
+constexpr int kTimerIndex = kEtcdMemberCount;
+
+// Edge-triggered: a connection reads and writes until it would block, and the timer is never read.
+void WatchDescriptor(const FileDescriptor& epoll, const FileDescriptor& descriptor, int index) {
+  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET, .data = {.fd = index}};
+  CheckSystemCall(epoll_ctl(epoll.Get(), EPOLL_CTL_ADD, descriptor.Get(), &event),
+                  "watch a descriptor of the etcd client");
+}
 
 }  // namespace
 
 EtcdClient::EtcdClient(Deployment deployment, std::filesystem::path credentials_directory)
     : deployment_(std::move(deployment)),
       credentials_directory_(std::move(credentials_directory)),
-      event_(CheckSystemCall(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an eventfd")) {
+      epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "create an epoll")),
+      timer_(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "create a timerfd")) {
+  WatchDescriptor(epoll_, timer_, kTimerIndex);
   for (int member = kEtcdMemberCount - 1; member >= 0; --member) {
     if (deployment_.IsLocalEtcdMember(member)) preferred_member_ = member;
   }
 }
 
-void EtcdClient::SendRequest(StoreRequest request) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (outstanding_count_ == kMaxOutstandingCount) {
-      PublishResponse({.request_id = request.request_id});
-      return;
-    }
-    requests_.push_back(std::move(request));
-    if (++outstanding_count_ > workers_.size()) {
-      workers_.emplace_back([this](const std::stop_token& stop_token) { RunWorker(stop_token); });
-    }
-  }
-  has_request_.notify_one();
+EtcdClient::~EtcdClient() = default;
+
+Time EtcdClient::Member::GetDeadline() const {
+  if (!IsBusy()) return kNever;
+  return progress_time + (connection->IsEstablished() ? kSilenceTimeout : kConnectionTimeout);
+}
+
+void EtcdClient::SendRequest(const StoreRequest& request) {
+  StartTransaction({request.request_id, EncodeEtcdTransaction(request)});
+  UpdateTimer();
 }
 
 std::vector<StoreResponse> EtcdClient::TakeResponses() {
-  const std::lock_guard lock(mutex_);
-  eventfd_t ignored = 0;
-  eventfd_read(event_.Get(), &ignored);
-  return std::exchange(responses_, {});
-}
-
-void EtcdClient::RunWorker(const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
-  while (has_request_.wait(lock, stop_token, [this] { return !requests_.empty(); })) {
-    const StoreRequest request = std::move(requests_.front());
-    requests_.pop_front();
-    lock.unlock();
-    StoreResponse response = Execute(request);
-    response.request_id = request.request_id;
-    lock.lock();
-    --outstanding_count_;
-    PublishResponse(std::move(response));
-  }
-}
-
-StoreResponse EtcdClient::Execute(const StoreRequest& request) {
-  const std::string body = EncodeEtcdTransaction(request).dump();
-  std::string failure;
-  for (int attempt = 0; attempt < kEtcdMemberCount; ++attempt) {
-    try {
-      return DecodeEtcdResponse(PostTransaction(body));
-    } catch (const EtcdUnreachable& error) {
-      failure = error.what();
-    } catch (const std::exception& error) {
-      failure = error.what();
-      break;
+  std::array<epoll_event, kEtcdMemberCount + 1> events{};
+  const int event_count = epoll_wait(epoll_.Get(), events.data(), events.size(), 0);
+  for (int event = 0; event < event_count; ++event) {
+    if (const int index = events[event].data.fd; index == kTimerIndex) {
+      timer_time_ = kNever;
+    } else if (members_[index].connection) {
+      Receive(index);
     }
   }
-  const std::lock_guard lock(mutex_);
-  if (ReadClock() >= next_warning_time_) {
-    next_warning_time_ = ReadClock() + kWarningInterval;
-    spdlog::warn("{}", failure);
+  for (int index = 0; index < kEtcdMemberCount; ++index) {
+    if (ReadClock() >= members_[index].GetDeadline()) CloseConnection(index, "timeout");
   }
-  return {};
+  for (Transaction& transaction : std::exchange(unsent_transactions_, {})) {
+    StartTransaction(std::move(transaction));
+  }
+  if (leader_term_ < raft_term_ && !responses_.empty()) SearchForLeader();
+  std::vector<StoreResponse> responses = std::exchange(responses_, {});
+  UpdateTimer();
+  return responses;
 }
 
-nlohmann::json EtcdClient::PostTransaction(const std::string& body) {
-  std::unique_lock lock(mutex_);
-  const Time now = ReadClock();
-  const auto& start_times = members_[preferred_member_].request_start_times;
-  if (!start_times.empty() && now - *start_times.begin() > kSlowRequestTime) {
+void EtcdClient::StartTransaction(Transaction transaction) {
+  transaction.start_time = ReadClock();
+  const auto& outstanding = members_[preferred_member_].transactions;
+  if (!outstanding.empty() &&
+      transaction.start_time - outstanding.begin()->second.start_time > kSlowRequestTime) {
     RotatePreferredMember();
   }
-  const int index = preferred_member_;
+  if (members_[preferred_member_].transactions.size() == kMaxOutstandingCount) {
+    responses_.push_back({.request_id = transaction.request_id});
+  } else {
+    StartCall(preferred_member_, std::move(transaction));
+  }
+}
+
+void EtcdClient::StartCall(int index, std::optional<Transaction> transaction) {
   Member& member = members_[index];
-  const auto start_time = member.request_start_times.insert(now);
-  std::unique_ptr<EtcdConnection> connection;
-  if (!member.idle_connections.empty()) {
-    connection = std::move(member.idle_connections.back());
-    member.idle_connections.pop_back();
+  if (!member.IsBusy()) member.progress_time = ReadClock();
+  const std::uint64_t call_id = transaction ? next_call_id_++ : kStatusCallId;
+  std::string_view message;
+  if (transaction) {
+    message = (member.transactions[call_id] = std::move(*transaction)).message;
+  } else {
+    member.has_status_call = true;
   }
-  lock.unlock();
   try {
-    if (!connection) {
-      connection = std::make_unique<EtcdConnection>(deployment_.GetEtcdClientAddress(index),
-                                                    credentials_directory_);
+    if (!member.connection) {
+      member.connection = std::make_unique<GrpcConnection>(deployment_.GetEtcdClientAddress(index),
+                                                           credentials_directory_);
+      WatchDescriptor(epoll_, member.connection->GetDescriptor(), index);
     }
-    nlohmann::json response = connection->Post("/v3/kv/txn", body);
-    lock.lock();
-    member.request_start_times.erase(start_time);
-    member.idle_connections.push_back(std::move(connection));
-    return response;
-  } catch (const std::exception&) {
-    if (!lock.owns_lock()) lock.lock();
-    member.request_start_times.erase(start_time);
-    if (preferred_member_ == index) RotatePreferredMember();
-    throw;
+    member.connection->QueueCall(
+        call_id, call_id == kStatusCallId ? kEtcdStatusMethod : kEtcdTransactionMethod, message);
+    member.connection->Flush();
+  } catch (const IoError& error) {
+    CloseConnection(index, error.what());
   }
+}
+
+void EtcdClient::Receive(int index) {
+  Member& member = members_[index];
+  try {
+    if (member.connection->Receive()) member.progress_time = ReadClock();
+  } catch (const IoError& error) {
+    HandleResponses(index);
+    CloseConnection(index, error.what());
+    return;
+  }
+  HandleResponses(index);
+}
+
+void EtcdClient::HandleResponses(int index) {
+  Member& member = members_[index];
+  for (const GrpcConnection::Response& response : member.connection->TakeResponses()) {
+    const auto transaction = member.transactions.extract(response.call_id);
+    if (transaction.empty()) member.has_status_call = false;
+    try {
+      Require<IoError>(response.error.empty(), "{}", response.error);
+      if (transaction.empty()) {
+        HandleMemberStatus(index, response.message);
+      } else {
+        HandleTransactionResult(transaction.mapped().request_id, response.message);
+      }
+    } catch (const Error& error) {
+      if (transaction.empty()) continue;
+      responses_.push_back({.request_id = transaction.mapped().request_id});
+      ReportFailure(index, error.what());
+      if (index == preferred_member_) RotatePreferredMember();
+    }
+  }
+}
+
+void EtcdClient::HandleTransactionResult(std::uint64_t request_id, std::string_view message) {
+  EtcdTransactionResult result = DecodeEtcdTransactionResult(message);
+  raft_term_ = std::max(raft_term_, result.raft_term);
+  result.response.request_id = request_id;
+  responses_.push_back(std::move(result.response));
+}
+
+void EtcdClient::HandleMemberStatus(int index, std::string_view message) {
+  const EtcdMemberStatus status = DecodeEtcdMemberStatus(message);
+  // A leader that is cut off from the others claims an older term.
+  if (!status.is_leader || status.raft_term < raft_term_) return;
+  preferred_member_ = index;
+  leader_term_ = status.raft_term;
+}
+
+void EtcdClient::CloseConnection(int index, std::string_view reason) {
+  Member member = std::exchange(members_[index], {});
+  const bool may_have_sent = member.connection && member.connection->IsEstablished();
+  if (index == preferred_member_) RotatePreferredMember();
+  for (auto& [call_id, transaction] : member.transactions) {
+    if (!may_have_sent && ++transaction.unreachable_member_count < kEtcdMemberCount) {
+      unsent_transactions_.push_back(std::move(transaction));
+    } else {
+      responses_.push_back({.request_id = transaction.request_id});
+      ReportFailure(index, reason);
+    }
+  }
+}
+
+void EtcdClient::ReportFailure(int index, std::string_view reason) {
+  if (ReadClock() < next_warning_time_) return;
+  next_warning_time_ = ReadClock() + kWarningInterval;
+  spdlog::warn("etcd at {}: {}", deployment_.GetEtcdClientAddress(index).ToString(), reason);
 }
 
 void EtcdClient::RotatePreferredMember() {
   preferred_member_ = (preferred_member_ + 1) % kEtcdMemberCount;
+  leader_term_ = 0;
 }
 
-void EtcdClient::PublishResponse(StoreResponse response) {
-  responses_.push_back(std::move(response));
-  eventfd_write(event_.Get(), 1);
+void EtcdClient::SearchForLeader() {
+  if (ReadClock() < next_search_time_) return;
+  next_search_time_ = ReadClock() + kLeaderSearchInterval;
+  for (int index = 0; index < kEtcdMemberCount; ++index) {
+    if (!members_[index].has_status_call) StartCall(index, std::nullopt);
+  }
+}
+
+// The timer is only ever moved to an earlier time, so most transactions need no system call here.
+void EtcdClient::UpdateTimer() {
+  const Time now = ReadClock();
+  Time time = responses_.empty() && unsent_transactions_.empty() ? kNever : now;
+  for (const Member& member : members_) time = std::min(time, member.GetDeadline());
+  if (time >= timer_time_) return;
+  timer_time_ = time;
+  const std::int64_t nanoseconds = std::max<std::int64_t>((time - now).count(), 1);
+  const itimerspec setting{
+      .it_value = {nanoseconds / std::nano::den, nanoseconds % std::nano::den}};
+  CheckSystemCall(timerfd_settime(timer_.Get(), 0, &setting, nullptr), "set a timerfd");
 }
 
 }  // namespace hulmesh

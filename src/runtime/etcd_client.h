@@ -1,60 +1,82 @@
 #pragma once
 
 #include <array>
-#include <condition_variable>
-#include <deque>
-#include <mutex>
-#include <set>
-#include <thread>
+#include <map>
+#include <memory>
 #include <vector>
 
 #include "io/file_descriptor.h"
 #include "protocol/store_messages.h"
 #include "runtime/deployment.h"
-#include "runtime/etcd_connection.h"
 
 namespace hulmesh {
 
-// Runs transactions in the background. Each outstanding request has its own thread and connection,
-// so none waits behind one that is stuck on a paused member. Both are created on demand, so a node
-// that never calls etcd has neither.
+class GrpcConnection;
+
+// Runs transactions through etcd's gRPC interface, on the caller's thread and without blocking. It
+// prefers the leader, and turns to the next member when one is slow or fails, so no request waits
+// behind one that is stuck on a paused member. Connections are created on demand. The process must
+// ignore SIGPIPE. Measurements: journal/small-step-latency.md.
 class EtcdClient {
  public:
   EtcdClient(Deployment deployment, std::filesystem::path credentials_directory);
+  ~EtcdClient();
 
   // Makes one attempt, which ends in exactly one response.
-  void SendRequest(StoreRequest request);
-  // Readable while TakeResponses has something to return.
-  [[nodiscard]] const FileDescriptor& GetEventDescriptor() const { return event_; }
+  void SendRequest(const StoreRequest& request);
+  // Readable while TakeResponses has work to do.
+  [[nodiscard]] const FileDescriptor& GetEventDescriptor() const { return epoll_; }
+  // Handles the sockets and the timeouts, and returns the new responses, if any.
   [[nodiscard]] std::vector<StoreResponse> TakeResponses();
 
+  // Returns the index of the member that gets the next request.
+  [[nodiscard]] int GetPreferredMember() const { return preferred_member_; }
+
  private:
+  struct Transaction {
+    std::uint64_t request_id = 0;
+    std::string message;
+    Time start_time{};
+    int unreachable_member_count = 0;
+  };
   struct Member {
-    std::vector<std::unique_ptr<EtcdConnection>> idle_connections;
-    std::multiset<Time> request_start_times;
+    std::unique_ptr<GrpcConnection> connection;
+    std::map<std::uint64_t, Transaction> transactions;  // By call id, so the oldest is first.
+    bool has_status_call = false;
+    Time progress_time{};  // Of the latest input, or of the call that ended an idle period.
+
+    [[nodiscard]] bool IsBusy() const { return has_status_call || !transactions.empty(); }
+    [[nodiscard]] Time GetDeadline() const;
   };
 
-  void RunWorker(const std::stop_token& stop_token);
-  StoreResponse Execute(const StoreRequest& request);
-  // Uses the preferred member. Throws like EtcdConnection::Post.
-  nlohmann::json PostTransaction(const std::string& body);
-  // These require `mutex_`.
+  void StartTransaction(Transaction transaction);
+  // `transaction` is empty for a status call.
+  void StartCall(int index, std::optional<Transaction> transaction);
+  void Receive(int index);
+  void HandleResponses(int index);
+  void HandleTransactionResult(std::uint64_t request_id, std::string_view message);
+  void HandleMemberStatus(int index, std::string_view message);
+  void CloseConnection(int index, std::string_view reason);
+  void ReportFailure(int index, std::string_view reason);
   void RotatePreferredMember();
-  void PublishResponse(StoreResponse response);
+  void SearchForLeader();
+  void UpdateTimer();
 
   Deployment deployment_;
   std::filesystem::path credentials_directory_;
-  FileDescriptor event_;
+  FileDescriptor epoll_;
+  FileDescriptor timer_;
+  Time timer_time_ = kNever;
 
-  std::mutex mutex_;
-  std::condition_variable_any has_request_;
-  std::deque<StoreRequest> requests_;
-  std::vector<StoreResponse> responses_;
-  std::size_t outstanding_count_ = 0;
   std::array<Member, kEtcdMemberCount> members_;
+  std::vector<StoreResponse> responses_;
+  std::vector<Transaction> unsent_transactions_;
+  std::uint64_t next_call_id_ = 1;
   int preferred_member_ = 0;
+  std::uint64_t raft_term_ = 0;    // The latest of a transaction.
+  std::uint64_t leader_term_ = 0;  // In which the preferred member is known to lead, or 0.
+  Time next_search_time_{};
   Time next_warning_time_{};
-  std::vector<std::jthread> workers_;  // Last, so that they end before the other members do.
 };
 
 }  // namespace hulmesh
