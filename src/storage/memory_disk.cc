@@ -1,6 +1,7 @@
 #include "storage/memory_disk.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -8,6 +9,11 @@ namespace hulmesh {
 namespace {
 
 constexpr std::size_t kSectorBytes = 512;
+
+void CopySector(const Bytes& source, std::size_t offset, Bytes& destination) {
+  std::copy_n(&source[offset], std::min(kSectorBytes, source.size() - offset),
+              &destination[offset]);
+}
 
 }  // namespace
 
@@ -19,7 +25,8 @@ std::vector<std::string> MemoryDisk::ListFiles() {
 }
 
 void MemoryDisk::WriteFile(const std::string& name, std::uint64_t offset, ByteView data) {
-  Bytes& content = files_[name].content;
+  File& file = files_[name];
+  Bytes& content = file.content;
   if (offset + data.size() > content.size()) {
     const std::size_t added_bytes = offset + data.size() - content.size();
     Require<IoError>(used_bytes_ + added_bytes <= capacity_bytes_,
@@ -28,6 +35,10 @@ void MemoryDisk::WriteFile(const std::string& name, std::uint64_t offset, ByteVi
     content.resize(offset + data.size());
   }
   std::ranges::copy(data, content.data() + offset);
+  for (std::size_t sector = offset / kSectorBytes; sector * kSectorBytes < offset + data.size();
+       ++sector) {
+    file.dirty_sectors.insert(sector);
+  }
   ++write_count_;
 }
 
@@ -44,7 +55,15 @@ std::size_t MemoryDisk::ReadFile(const std::string& name, std::uint64_t offset,
 void MemoryDisk::SyncFile(const std::string& name) {
   const auto found = files_.find(name);
   Require<IoError>(found != files_.end(), "cannot sync {}: no such file", name);
-  found->second.synced_content = std::make_shared<const Bytes>(found->second.content);
+  File& file = found->second;
+  const std::set<std::size_t> dirty_sectors = std::exchange(file.dirty_sectors, {});
+  Require<IoError>(!fails_syncs_, "cannot sync {}: input/output error", name);
+  Bytes synced_content = file.synced_content ? *file.synced_content : Bytes();
+  synced_content.resize(file.content.size());
+  for (const std::size_t sector : dirty_sectors) {
+    CopySector(file.content, sector * kSectorBytes, synced_content);
+  }
+  file.synced_content = std::make_shared<const Bytes>(std::move(synced_content));
 }
 
 void MemoryDisk::RemoveFile(const std::string& name) {
@@ -62,11 +81,10 @@ void MemoryDisk::LoseUnsyncedData(std::mt19937_64& random) {
     Bytes synced_content = file.synced_content ? *file.synced_content : Bytes();
     synced_content.resize(file.content.size());
     for (std::size_t offset = 0; offset < file.content.size(); offset += kSectorBytes) {
-      if (random() % 2 == 0) continue;
-      const std::size_t size = std::min(kSectorBytes, file.content.size() - offset);
-      std::copy_n(&synced_content[offset], size, &file.content[offset]);
+      if (random() % 2 != 0) CopySector(synced_content, offset, file.content);
     }
-    SyncFile(name);
+    file.synced_content = std::make_shared<const Bytes>(file.content);
+    file.dirty_sectors.clear();
   }
 }
 
@@ -75,6 +93,7 @@ void MemoryDisk::CorruptFiles(double probability, std::mt19937_64& random) {
     if (file.content.empty() || !std::bernoulli_distribution(probability)(random)) continue;
     const std::size_t bit_index = random() % (8 * file.content.size());
     file.content[bit_index / 8] ^= 1U << (bit_index % 8);
+    file.dirty_sectors.insert(bit_index / 8 / kSectorBytes);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 #include <string>
 
 #include "storage/disk.h"
@@ -27,6 +28,9 @@ class MemoryDisk final : public Disk {
   void CorruptFiles(double probability, std::mt19937_64& random);
   // Writes that would raise the total size above `capacity_bytes` fail.
   void SetCapacity(std::size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  // As on Linux, a failed sync leaves its data readable, but no later sync stores that data unless
+  // it is written again.
+  void SetSyncFailure(bool fails) { fails_syncs_ = fails; }
 
   [[nodiscard]] std::size_t GetUsedBytes() const { return used_bytes_; }
   [[nodiscard]] std::uint64_t GetWriteCount() const { return write_count_; }
@@ -35,10 +39,12 @@ class MemoryDisk final : public Disk {
   struct File {
     Bytes content;
     std::shared_ptr<const Bytes> synced_content;  // nullptr if the file was never synced.
+    std::set<std::size_t> dirty_sectors;
   };
 
   std::map<std::string, File> files_;
   std::size_t capacity_bytes_ = std::numeric_limits<std::size_t>::max();
+  bool fails_syncs_ = false;
   std::size_t used_bytes_ = 0;
   std::uint64_t write_count_ = 0;
 };

@@ -8,6 +8,7 @@ namespace hulmesh {
 RetentionLedger::RetentionLedger(Disk& disk, int retained_step_count)
     : file_(disk, "retention"), retained_step_count_(retained_step_count) {
   if (file_.GetValue().empty()) return;
+  is_dirty_ = true;  // After a failed sync, the value may be in the page cache only.
   Reader reader(file_.GetValue());
   reader.Read(horizon_);
   reader.Read(released_steps_);

@@ -58,9 +58,22 @@ std::unique_ptr<Segment> Segment::Recover(Disk& disk, const std::string& file_na
       segment->is_commit_written_ = true;
     }
   }
-  // The previous process may have ended between its write and its sync.
-  if (fsync) disk.SyncFile(file_name);
+  if (fsync) segment->SyncRecoveredContent();
   return segment;
+}
+
+// The previous process may have ended before its sync, or because the sync failed. Linux then marks
+// the pages clean but keeps them cached, so only a new write makes the next sync store them.
+void Segment::SyncRecoveredContent() {
+  // A commit record is written only after the records are synced.
+  const std::uint64_t end_offset = commit_ ? kFirstRecordOffset : written_bytes_;
+  Bytes batch;
+  for (std::uint64_t offset = 0; offset < end_offset; offset += kRecoveryBatchBytes) {
+    batch.resize(std::min<std::uint64_t>(kRecoveryBatchBytes, end_offset - offset));
+    batch.resize(disk_.ReadFile(file_name_, offset, batch));
+    disk_.WriteFile(file_name_, offset, batch);
+  }
+  disk_.SyncFile(file_name_);
 }
 
 bool Segment::AppendRecord(const TokenResult& result) {

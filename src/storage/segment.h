@@ -77,6 +77,7 @@ class Segment {
                                                          std::size_t budget_bytes,
                                                          std::uint32_t max_record_count,
                                                          const RecordVisitor& visit) const;
+  void SyncRecoveredContent();
   void CountRecord(const TokenResult& result, std::uint64_t hash);
   void WriteBuffer();
 

@@ -10,8 +10,8 @@ namespace {
 constexpr std::uint32_t kRowBytes = 2048;
 
 Segment WriteSegment(Disk& disk, std::uint64_t nonce, std::uint32_t token_count,
-                     std::uint32_t written_count) {
-  Segment segment(disk, "segment-0", {nonce, {}, token_count, kRowBytes}, false);
+                     std::uint32_t written_count, bool fsync = false) {
+  Segment segment(disk, "segment-0", {nonce, {}, token_count, kRowBytes}, fsync);
   for (std::uint32_t token = 0; token < written_count; ++token) {
     segment.AppendRecord({token, 0, Bytes(kRowBytes, token)});
   }
@@ -55,6 +55,37 @@ TEST(SegmentTest, NoCorruptByteChangesRecoveredContent) {
     if (recovered->GetCommit()) ++intact_count;
   }
   EXPECT_EQ(intact_count, 34);  // The padding after the two blocks.
+}
+
+// Restarts the process after a failed sync, and then expects the same segment after a power loss.
+void ExpectRecoveredContentIsDurable(MemoryDisk& disk) {
+  disk.SetSyncFailure(false);
+  const auto segment = Segment::Recover(disk, "segment-0", kRowBytes, true);
+  ASSERT_NE(segment, nullptr);
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 20; ++trial) {
+    MemoryDisk snapshot = disk;
+    snapshot.LoseUnsyncedData(random);
+    const auto survivor = Segment::Recover(snapshot, "segment-0", kRowBytes, true);
+    ASSERT_NE(survivor, nullptr);
+    EXPECT_EQ(survivor->GetCommit(), segment->GetCommit());
+  }
+}
+
+TEST(SegmentTest, RecoveryStoresRecordsWhoseSyncFailed) {
+  MemoryDisk disk;
+  disk.SetSyncFailure(true);
+  EXPECT_THROW(WriteSegment(disk, 1, 200, 200, /*fsync=*/true), IoError);
+  ExpectRecoveredContentIsDurable(disk);
+}
+
+TEST(SegmentTest, RecoveryStoresCommitRecordWhoseSyncFailed) {
+  MemoryDisk disk;
+  Segment segment = WriteSegment(disk, 1, 2, 2, /*fsync=*/true);
+  segment.SetCommit({.result = {.token_count = 2, .digest = segment.GetDigest()}});
+  disk.SetSyncFailure(true);
+  EXPECT_THROW(segment.StoreCommit(), IoError);
+  ExpectRecoveredContentIsDurable(disk);
 }
 
 TEST(SegmentTest, RejectsTokenOutsideCountAndIgnoresDuplicate) {
