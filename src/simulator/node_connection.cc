@@ -44,6 +44,7 @@ void NodeConnection::Connect() {
     Reconnect();
     return;
   }
+  socket_->group = hello_.group;
   socket_->to_node = closed_channel_;
   socket_->on_bytes = [this](ByteView bytes) { HandleBytes(bytes); };
   socket_->on_close = [this] { Reconnect(); };

@@ -1,5 +1,7 @@
 #include "simulator/promise_checker.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "control/outcome_history.h"
@@ -21,6 +23,9 @@ MachineSet GetHolders(const RankResult& result) {
 PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
     : cluster_(cluster), config_(cluster.GetConfig()) {
   placements_.emplace(0, config_.MakePlacement());
+  cluster_.on_barrier = [this](const StepKey& key, Epoch epoch) {
+    steps_.at(key).barrier_epochs.insert(epoch);
+  };
 }
 
 const Outcome* PromiseChecker::FindOutcome(const StepKey& key) const {
@@ -57,8 +62,7 @@ void PromiseChecker::RecordOutcome(const Outcome& outcome, const MachineSet& unr
     last_committed_sequences_[outcome.key.group] = outcome.key.sequence;
   }
   outcomes_.push_back(outcome);
-  member_bounds_.push_back(outcome.is_committed ? ComputeBounds(outcome, unreliable_hosts)
-                                                : MemberBounds());
+  unreliable_hosts_.push_back(unreliable_hosts);
 }
 
 void PromiseChecker::CheckCommit(const Outcome& outcome) const {
@@ -85,14 +89,12 @@ void PromiseChecker::CheckCommit(const Outcome& outcome) const {
                    result.rank, holders.ToString());
   }
   MachineSet required_ranks = step.world & members;
-  if (step.inputs.begin()->second.submit.is_two_call) {
-    // A process that was not a member when the barrier passed withdraws from the step.
+  // A process that was not a member when the barrier passed withdraws from the step.
+  for (const Epoch epoch : step.barrier_epochs) {
     for (const MachineId rank : required_ranks.ToVector()) {
-      for (Epoch epoch = step.first_epoch; epoch < outcome.epoch; ++epoch) {
-        if (epochs_[epoch - 1].machines[rank].incarnation !=
-            epochs_.back().machines[rank].incarnation) {
-          required_ranks.Erase(rank);
-        }
+      if (epochs_[epoch - 1].machines[rank].incarnation !=
+          epochs_.back().machines[rank].incarnation) {
+        required_ranks.Erase(rank);
       }
     }
   }
@@ -101,37 +103,66 @@ void PromiseChecker::CheckCommit(const Outcome& outcome) const {
                  ranks.ToString(), required_ranks.ToString());
 }
 
-MachineSet PromiseChecker::AddReplicaHosts(const MachineSet& machines, int layer) const {
-  MachineSet result = machines;
-  for (int expert = 0; expert < config_.expert_count; ++expert) {
-    const MachineSet hosts(GetPlacement().GetHosts(layer, expert));
-    if (!(hosts & machines).IsEmpty()) result = result | hosts;
+MachineSet PromiseChecker::FindPossibleHosts(const Outcome& outcome) const {
+  MachineSet hosts;
+  for (Epoch epoch = steps_.at(outcome.key).first_epoch; epoch <= outcome.epoch; ++epoch) {
+    if (&GetPlacement(epoch) != &GetPlacement(outcome.epoch)) {
+      return MachineSet::MakeFull(config_.GetMachineCount());
+    }
+    hosts = hosts | epochs_[epoch - 1].GetMembers();
   }
-  return result;
+  return hosts;
 }
 
-MemberBounds PromiseChecker::ComputeBounds(const Outcome& outcome,
-                                           const MachineSet& unreliable_hosts) const {
+SlotMask PromiseChecker::FindRefusableSlots(const Outcome& outcome, Epoch epoch,
+                                            std::span<const ExpertId> token) const {
   const StepInputs& step = steps_.at(outcome.key);
-  const MachineSet machines = MachineSet::MakeFull(config_.GetMachineCount());
-  MemberBounds bounds{.certain = machines};
-  for (Epoch epoch = step.first_epoch; epoch <= outcome.epoch; ++epoch) {
-    bounds.certain = bounds.certain & epochs_[epoch - 1].GetMembers();
-    bounds.possible = bounds.possible | epochs_[epoch - 1].GetMembers();
+  const auto get_hosts = [&](ExpertId expert) {
+    return expert == kNoExpert ? MachineSet()
+                               : MachineSet(GetPlacement(epoch).GetHosts(outcome.layer, expert));
+  };
+  // A machine without its experts' client refuses a token although another replica might serve it.
+  MachineSet refusing_hosts = unreliable_hosts_[outcome.step];
+  if (!step.barrier_epochs.empty() && *step.barrier_epochs.begin() < epoch) {
+    // A slot that moves to a replica after the barrier is refused with the token's other slots
+    // there.
+    const Epoch barrier_epoch = *step.barrier_epochs.begin();
+    MachineSet departed_hosts;
+    for (Epoch later = barrier_epoch + 1; later <= epoch; ++later) {
+      departed_hosts = departed_hosts |
+                       (epochs_[barrier_epoch - 1].GetMembers() - epochs_[later - 1].GetMembers());
+    }
+    for (const ExpertId expert : token) {
+      const MachineSet hosts = get_hosts(expert);
+      if (!(hosts & departed_hosts).IsEmpty()) refusing_hosts = refusing_hosts | hosts;
+    }
   }
-  // A machine that refuses a token does so although another replica might serve it.
-  MachineSet refusing_hosts = unreliable_hosts;
-  if (step.inputs.begin()->second.submit.is_two_call) {
-    // A slot that moves to a replica after the barrier is refused with that replica's own slots.
-    refusing_hosts =
-        refusing_hosts | AddReplicaHosts(bounds.possible - bounds.certain, outcome.layer);
+  SlotMask slots = 0;
+  for (std::size_t slot = 0; slot < token.size(); ++slot) {
+    const MachineSet live_hosts = get_hosts(token[slot]) & epochs_[epoch - 1].GetMembers();
+    if (token[slot] != kNoExpert &&
+        (live_hosts.IsEmpty() || !(live_hosts & refusing_hosts).IsEmpty())) {
+      slots |= SlotMask{1} << slot;
+    }
   }
-  bounds.certain = bounds.certain - AddReplicaHosts(refusing_hosts, outcome.layer);
-  // A token that was finished under the previous placement stands.
-  if (epochs_.at(step.first_epoch - 1).placement_version != epochs_.back().placement_version) {
-    bounds = {bounds.certain == machines ? machines : MachineSet(), machines};
+  return slots;
+}
+
+// A token is finished in one epoch, which must explain all of its refused slots.
+void PromiseChecker::CheckRefusals(const Outcome& outcome, const RankExchange& exchange) const {
+  for (std::size_t token = 0; token < exchange.refused_slots.size(); ++token) {
+    const SlotMask refused_slots = exchange.refused_slots[token];
+    const auto experts = exchange.expert_ids.subspan(token * config_.top_k, config_.top_k);
+    bool is_explained = refused_slots == 0;
+    for (Epoch epoch = steps_.at(outcome.key).first_epoch; !is_explained && epoch <= outcome.epoch;
+         ++epoch) {
+      is_explained = (refused_slots & ~FindRefusableSlots(outcome, epoch, experts)) == 0;
+    }
+    Require<Error>(
+        is_explained,
+        "P3: needless refusal: step={} rank={} token={} experts=[{}] refused_slots={:#b}",
+        outcome.step, exchange.rank, token, fmt::join(experts, ", "), refused_slots);
   }
-  return bounds;
 }
 
 void PromiseChecker::CheckStoredCopies(const Outcome& outcome) const {
@@ -188,15 +219,14 @@ void PromiseChecker::CheckOutput(ResultId id, const ReceivedRows& output) {
   Require<Error>(result != nullptr && output.Matches(*result),
                  "P1: rows do not match their outcome: step={} rank={}", id.step, id.rank);
   if (!verified_results_.insert(id).second) return;
-  const CheckResult check =
-      CheckRankResults(config_, placements_.at(epochs_[outcome.epoch - 1].placement_version),
-                       member_bounds_[id.step],
-                       output.MakeExchange(id.rank, steps_.at(outcome.key).inputs.at(id.rank)),
-                       MakeBuiltinOracle(config_));
+  const RankExchange exchange =
+      output.MakeExchange(id.rank, steps_.at(outcome.key).inputs.at(id.rank));
+  const CheckResult check = CheckRankResults(config_, GetPlacement(outcome.epoch),
+                                             {.possible = FindPossibleHosts(outcome)}, exchange,
+                                             MakeBuiltinOracle(config_));
   Require<Error>(check.counts.mismatch_count == 0, "P1: wrong result: step={}, {}", id.step,
                  check.first_error);
-  Require<Error>(check.unexplained_refusal_count == 0, "P3: needless refusal: step={}, {}", id.step,
-                 check.first_error);
+  CheckRefusals(outcome, exchange);
   Require<Error>(check.counts.refused_count == result->refused_count,
                  "P3: step={} rank={} has {} refusals, but its outcome has {}", id.step, id.rank,
                  check.counts.refused_count, result->refused_count);

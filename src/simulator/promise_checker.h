@@ -20,6 +20,8 @@ class PromiseChecker {
     std::map<MachineId, RankInput> inputs;
     Time start_time = kNever;  // Of the first submission.
     Epoch first_epoch = 0;     // The oldest epoch of a node at the time of its submission.
+    // Two-call steps: the epochs in which some rank has passed the dispatch barrier.
+    std::set<Epoch> barrier_epochs;
   };
 
   explicit PromiseChecker(SimulatedCluster& cluster);
@@ -57,10 +59,16 @@ class PromiseChecker {
 
  private:
   void CheckCommit(const Outcome& outcome) const;
-  // Returns `machines` and all machines that share an expert with one of them.
-  [[nodiscard]] MachineSet AddReplicaHosts(const MachineSet& machines, int layer) const;
-  [[nodiscard]] MemberBounds ComputeBounds(const Outcome& outcome,
-                                           const MachineSet& unreliable_hosts) const;
+  [[nodiscard]] const Placement& GetPlacement(Epoch epoch) const {
+    return placements_.at(epochs_[epoch - 1].placement_version);
+  }
+  // Returns the machines that were members at any moment of the step, or all machines if the
+  // placement changed: a token that was finished under the previous placement stands.
+  [[nodiscard]] MachineSet FindPossibleHosts(const Outcome& outcome) const;
+  // Returns the slots of `token` that may be refused in `epoch`.
+  [[nodiscard]] SlotMask FindRefusableSlots(const Outcome& outcome, Epoch epoch,
+                                            std::span<const ExpertId> token) const;
+  void CheckRefusals(const Outcome& outcome, const RankExchange& exchange) const;
 
   SimulatedCluster& cluster_;
   const ClusterConfig& config_;
@@ -68,7 +76,7 @@ class PromiseChecker {
   std::map<Epoch, Placement> placements_;  // By placement version.
   std::map<StepKey, StepInputs> steps_;
   std::vector<Outcome> outcomes_;
-  std::vector<MemberBounds> member_bounds_;  // Per outcome.
+  std::vector<MachineSet> unreliable_hosts_;  // Per outcome.
   std::map<StepKey, StepId> step_ids_;
   std::map<std::uint64_t, std::uint32_t> last_committed_sequences_;  // By group.
   std::uint64_t announced_step_count_ = 0;

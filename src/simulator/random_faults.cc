@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "control/outcome_history.h"
 #include "topology/copy_holders.h"
 
 namespace hulmesh {
@@ -11,8 +12,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kUnlimitedBytes = std::numeric_limits<std::size_t>::max();
 constexpr Duration kUntilEnd = 1000h;
+
+void RepairDisk(MemoryDisk& disk) {
+  disk.SetCapacity(std::numeric_limits<std::size_t>::max());
+  disk.SetSyncFailure(false);
+}
 
 }  // namespace
 
@@ -25,7 +30,7 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup,
       machine_count_(setup.config.GetMachineCount()) {
   cluster_.on_protocol_point = std::bind_front(&RandomFaults::HandlePoint, this);
   cluster_.on_process_error = [this](MachineId machine, const Error& error) {
-    const bool has_disk_fault = (full_disks_ | checker_.GetCorruptDisks()).Contains(machine);
+    const bool has_disk_fault = (failing_disks_ | checker_.GetCorruptDisks()).Contains(machine);
     Require<Error>(has_disk_fault && dynamic_cast<const IoError*>(&error) != nullptr,
                    "a node stopped without a cause: {} (machine {})", error.what(), machine);
     ScheduleFault(scheduler_.DrawLogUniform(1ms, 3s),
@@ -53,6 +58,10 @@ void RandomFaults::Start() {
       triggers_.push_back({point, scheduler_.DrawIndex(setup_.call_count * machine_count)});
     }
   }
+  if (!setup_.has_single_fault && setup_.call_count > OutcomeHistory::kLength &&
+      scheduler_.DrawBool(0.5)) {
+    holder_kill_countdown_ = scheduler_.DrawIndex(kArchiveChunkLength);
+  }
   scheduler_.ScheduleAfter(scheduler_.DrawDuration(traffic_time / 2), [this] {
     for (int machine = 0; machine < machine_count_; ++machine) {
       old_disks_[machine] = cluster_.GetDisk(machine);
@@ -72,13 +81,18 @@ void RandomFaults::EndFaults() {
     if (topology.HasLink(link)) cluster_.GetNetwork().SetFraction(link, 1);
   }
   for (int machine = 0; machine < machine_count_; ++machine) {
-    cluster_.GetDisk(machine).SetCapacity(kUnlimitedBytes);
+    RepairDisk(cluster_.GetDisk(machine));
     cluster_.StartMachine(machine);
     cluster_.SetPaused(machine, false);
   }
 }
 
 void RandomFaults::HandlePoint(ProtocolPoint point, MachineId machine) {
+  if (point == ProtocolPoint::kOutcomeProposed && holder_kill_countdown_ &&
+      (*holder_kill_countdown_)-- == 0) {
+    holder_kill_countdown_.reset();
+    ScheduleFault(0ms, [this] { KillAllHolders(); });
+  }
   std::erase_if(triggers_, [&](Trigger& trigger) {
     if (trigger.point != point || trigger.remaining_count-- > 0) return false;
     const Duration delay = scheduler_.DrawBool(0.5) ? 0ms : scheduler_.DrawLogUniform(10us, 10ms);
@@ -103,7 +117,7 @@ void RandomFaults::InjectFault(MachineId nearby_machine) {
   static constexpr std::array kNames{"kill",
                                      "pause",
                                      "isolate",
-                                     "full disk",
+                                     "failing disk",
                                      "cut link",
                                      "reset link",
                                      "slow link",
@@ -152,10 +166,14 @@ void RandomFaults::InjectMachineFault(Kind kind, MachineId machine, Duration dur
   } else if (kind == Kind::kPause) {
     cluster_.SetPaused(machine, true);
     ScheduleFault(duration, [this, machine] { cluster_.SetPaused(machine, false); });
-  } else if (kind == Kind::kFullDisk) {
-    full_disks_.Insert(machine);
-    disk.SetCapacity(disk.GetUsedBytes() + scheduler_.DrawIndex(1000));
-    ScheduleFault(duration, [&disk] { disk.SetCapacity(kUnlimitedBytes); });
+  } else if (kind == Kind::kFailingDisk) {
+    failing_disks_.Insert(machine);
+    if (setup_.config.fsync && scheduler_.DrawBool(0.5)) {
+      disk.SetSyncFailure(true);
+    } else {
+      disk.SetCapacity(disk.GetUsedBytes() + scheduler_.DrawIndex(1000));
+    }
+    ScheduleFault(duration, [&disk] { RepairDisk(disk); });
   } else if (kind == Kind::kRestartCluster) {
     RestartCluster();
   } else if (kind == Kind::kCorruptLiveDisk) {
@@ -231,10 +249,21 @@ void RandomFaults::KillMachine(MachineId machine, Duration duration) {
       disk.CorruptFiles(0.5, scheduler_.GetRandom());
     } else {
       disk = choice == 0 ? MemoryDisk() : old_disks_[machine];
-      disk.SetCapacity(kUnlimitedBytes);
+      RepairDisk(disk);
     }
   }
   ScheduleFault(duration, [this, machine] { cluster_.StartMachine(machine); });
+}
+
+// The holders of one rank miss an outcome, keep their disks, and stay away until the faults end.
+void RandomFaults::KillAllHolders() {
+  ++fault_count_;
+  const MachineSet members = checker_.GetEpochs().back().GetMembers();
+  const MachineId rank = scheduler_.DrawChoice(members.ToVector());
+  scheduler_.Trace("FAULT kill all holders of rank {}", rank);
+  for (const MachineId holder : SelectCopyHolders(setup_.config, members, rank)) {
+    cluster_.KillMachine(holder);
+  }
 }
 
 void RandomFaults::RestartCluster() {

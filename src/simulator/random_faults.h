@@ -33,7 +33,7 @@ class RandomFaults {
     kKill,
     kPause,
     kIsolate,
-    kFullDisk,
+    kFailingDisk,
     kCutLink,
     kResetLink,
     kSlowLink,
@@ -60,6 +60,7 @@ class RandomFaults {
   void InjectLinkFault(Kind kind, MachineId machine, Duration duration);
   void InjectEtcdFault(Kind kind, MachineId machine, Duration duration);
   void KillMachine(MachineId machine, Duration duration);
+  void KillAllHolders();
   void RestartCluster();
   void CutOff(const MachineSet& machines, Duration duration);
   void DegradeLink(LinkId link, double fraction, Duration duration);
@@ -73,12 +74,14 @@ class RandomFaults {
   PromiseChecker& checker_;
   const int machine_count_;
   std::vector<Trigger> triggers_;
+  // The number of outcomes to be proposed before KillAllHolders.
+  std::optional<std::size_t> holder_kill_countdown_;
   bool is_starting_ = false;
   bool has_ended_ = false;
   std::size_t fault_count_ = 0;
   std::optional<MachineId> victim_;
   std::map<MachineId, MemoryDisk> old_disks_;
-  MachineSet full_disks_;
+  MachineSet failing_disks_;
 
   // Since all results were last known to have all their copies.
   int lost_disk_count_ = 0;

@@ -44,7 +44,12 @@ bool SimulatedCluster::IsHealthy() const {
 
 void SimulatedCluster::StartMachine(MachineId machine) {
   if (processes_[machine]) return;
-  processes_[machine] = std::make_shared<SimulatedProcess>(*this, machine, disks_[machine]);
+  try {
+    processes_[machine] = std::make_shared<SimulatedProcess>(*this, machine, disks_[machine]);
+  } catch (const IoError& error) {
+    HandleProcessError(machine, error);
+    return;
+  }
   processes_[machine]->WakeAt(scheduler_.GetTime());
   network_.HandleProcessReady(machine);
 }

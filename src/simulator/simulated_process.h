@@ -18,6 +18,7 @@ class SimulatedCluster;
 struct ClientSocket {
   ClientId id = 0;
   MachineId machine = 0;
+  std::uint64_t group = 0;
   // The client's handlers. The bytes are whole messages. Neither is called after a local close.
   std::function<void(ByteView)> on_bytes;
   std::function<void()> on_close;

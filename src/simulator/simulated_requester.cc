@@ -61,10 +61,13 @@ void SimulatedRequester::AddRequest(Bytes message, AnswerHandler handle_answer) 
 void SimulatedRequester::StartAttempt(Request& request) {
   if (!request.handle_answer) return;
   Scheduler& scheduler = cluster_.GetScheduler();
-  const auto machine =
-      static_cast<MachineId>(scheduler.DrawIndex(cluster_.GetConfig().GetMachineCount()));
   // A healthy cluster must answer through the node that has the request.
   if (request.connection == nullptr || !cluster_.IsHealthy()) {
+    const int machine_count = cluster_.GetConfig().GetMachineCount();
+    // Like the client library, a retry goes through the machines in turn.
+    const auto machine = static_cast<MachineId>(
+        request.connection == nullptr ? scheduler.DrawIndex(machine_count)
+                                      : (request.connection->GetMachine() + 1) % machine_count);
     if (request.connection != nullptr) request.connection->Close();
     scheduler.Trace("request type={} goes to machine {}", request.message[4], machine);
     request.connection = &connections_.emplace_back(
