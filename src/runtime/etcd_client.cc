@@ -179,6 +179,7 @@ void EtcdClient::CloseConnection(int index, std::string_view reason) {
 }
 
 void EtcdClient::ReportFailure(int index, std::string_view reason) {
+  space_reclaimer_.HandleEtcdError(reason);
   if (ReadClock() < next_warning_time_) return;
   next_warning_time_ = ReadClock() + kWarningInterval;
   spdlog::warn("etcd at {}: {}", deployment_.GetEtcdClientAddress(index).ToString(), reason);

@@ -8,6 +8,7 @@
 #include "io/file_descriptor.h"
 #include "protocol/store_messages.h"
 #include "runtime/deployment.h"
+#include "runtime/etcd_space_reclaimer.h"
 
 namespace hulmesh {
 
@@ -64,6 +65,7 @@ class EtcdClient {
 
   Deployment deployment_;
   std::filesystem::path credentials_directory_;
+  EtcdSpaceReclaimer space_reclaimer_{deployment_, credentials_directory_};
   FileDescriptor epoll_;
   FileDescriptor timer_;
   Time timer_time_ = kNever;

@@ -11,12 +11,12 @@ namespace hulmesh {
 namespace {
 
 constexpr std::chrono::seconds kConnectionTimeout(1);
-constexpr std::chrono::seconds kTransferTimeout(3);
 
 }  // namespace
 
 EtcdConnection::EtcdConnection(TcpAddress address,
-                               const std::filesystem::path& credentials_directory)
+                               const std::filesystem::path& credentials_directory,
+                               std::chrono::seconds response_timeout)
     : address_(std::move(address)),
       client_(std::make_unique<httplib::SSLClient>(address_.ip, address_.port,
                                                    credentials_directory / kCertificateFileName,
@@ -28,7 +28,7 @@ EtcdConnection::EtcdConnection(TcpAddress address,
   client_->set_keep_alive(true);
   client_->set_tcp_nodelay(true);
   client_->set_connection_timeout(kConnectionTimeout);
-  client_->set_read_timeout(kTransferTimeout);
+  client_->set_read_timeout(response_timeout);
   client_->set_write_timeout(kTransferTimeout);
 }
 

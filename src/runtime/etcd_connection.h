@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
@@ -24,7 +25,10 @@ class EtcdUnreachable : public IoError {
 // connects on demand. The process must ignore SIGPIPE. Not thread-safe.
 class EtcdConnection {
  public:
-  EtcdConnection(TcpAddress address, const std::filesystem::path& credentials_directory);
+  static constexpr std::chrono::seconds kTransferTimeout{3};
+
+  EtcdConnection(TcpAddress address, const std::filesystem::path& credentials_directory,
+                 std::chrono::seconds response_timeout = kTransferTimeout);
   ~EtcdConnection();
 
   // Throws EtcdUnreachable, or another exception if the effect of the request is unknown.
