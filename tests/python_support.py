@@ -1,6 +1,9 @@
 """Inputs, experts and expected results for the tests of the Python package."""
 
+import time
+
 import numpy as np
+import pytest
 
 import hulmesh
 from hulmesh import reference
@@ -10,6 +13,17 @@ from hulmesh.reference import convert_bf16_to_float, round_to_bf16
 def start_small_cluster(torus="2x2x2", **flags):
     defaults = {"experts": 16, "top_k": 4, "hidden": 64, "layers": 2, "link_rate": "unlimited"}
     return hulmesh.LocalCluster(torus, **(defaults | flags))
+
+
+def define_cluster_fixture(scope, **flags):
+    """Returns a fixture named `cluster`: a small cluster with `flags`, one for each `scope`."""
+
+    @pytest.fixture(scope=scope, name="cluster")
+    def run_cluster():
+        with start_small_cluster(**flags) as cluster:
+            yield cluster
+
+    return run_cluster
 
 
 def make_batch(settings, token_count, seed=0):
@@ -31,6 +45,24 @@ def make_batches(client, token_count, seed=0):
 
 def run_scaling_expert(layer, expert, rows):
     return round_to_bf16(convert_bf16_to_float(rows) * np.float32(1 + expert + 0.25 * layer))
+
+
+def compute_slot_terms(received, layer=0):
+    rows, slots = np.nonzero(received.topk_idx >= 0)
+    outputs = run_scaling_expert(layer, received.topk_idx[rows, slots, None], received.x[rows])
+    return round_to_bf16(received.topk_weights[rows, slots, None] * convert_bf16_to_float(outputs))
+
+
+def combine_slot_terms(client, handle, layer=0):
+    terms = {rank: compute_slot_terms(received, layer) for rank, received in handle.items()}
+    return client.combine(terms, handle)
+
+
+def exchange_until_no_rank_is_lost(client, batches):
+    deadline = time.monotonic() + 60
+    while (result := client.exchange(batches, allow_refused=True)).lost_ranks:
+        assert time.monotonic() < deadline
+    return result
 
 
 def compute_expected(batch, layer=0, expert_fn=reference.run_builtin_expert):

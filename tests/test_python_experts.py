@@ -13,6 +13,9 @@ from hulmesh.reference import convert_bf16_to_float, round_to_bf16
 from python_support import (
     assert_refuses_only,
     assert_results_equal,
+    combine_slot_terms,
+    compute_slot_terms,
+    define_cluster_fixture,
     list_hosted_experts,
     make_batch,
     make_batches,
@@ -21,21 +24,7 @@ from python_support import (
 )
 
 
-@pytest.fixture(scope="module")
-def cluster():
-    with start_small_cluster(expert_mode="client") as cluster:
-        yield cluster
-
-
-def compute_slot_terms(received, layer=0):
-    rows, slots = np.nonzero(received.topk_idx >= 0)
-    outputs = run_scaling_expert(layer, received.topk_idx[rows, slots, None], received.x[rows])
-    return round_to_bf16(received.topk_weights[rows, slots, None] * convert_bf16_to_float(outputs))
-
-
-def combine_slot_terms(client, handle, layer=0):
-    terms = {rank: compute_slot_terms(received, layer) for rank, received in handle.items()}
-    return client.combine(terms, handle)
+cluster = define_cluster_fixture("module", expert_mode="client")
 
 
 def test_expert_function_gives_the_reference_result(cluster):

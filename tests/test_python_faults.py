@@ -1,7 +1,5 @@
 """What a client sees when the nodes of its own ranks die, stall or restart."""
 
-import time
-
 import numpy as np
 import pytest
 
@@ -9,26 +7,18 @@ import hulmesh
 from python_support import (
     assert_refuses_only,
     assert_results_equal,
+    combine_slot_terms,
+    define_cluster_fixture,
+    exchange_until_no_rank_is_lost,
     list_hosted_experts,
     make_batch,
     make_batches,
     run_scaling_expert,
     start_small_cluster,
 )
-from test_python_experts import combine_slot_terms
 
 
-@pytest.fixture
-def cluster():
-    with start_small_cluster(allow_faults=True) as cluster:
-        yield cluster
-
-
-def exchange_until_no_rank_is_lost(client, batches):
-    deadline = time.monotonic() + 60
-    while (result := client.exchange(batches, allow_refused=True)).lost_ranks:
-        assert time.monotonic() < deadline
-    return result
+cluster = define_cluster_fixture("function", allow_faults=True)
 
 
 @pytest.mark.parametrize(("fault", "repair"), [("kill", "restart"), ("pause", "resume")])

@@ -15,16 +15,14 @@ from hulmesh.reference import convert_bf16_to_float, round_to_bf16
 from python_support import (
     assert_results_equal,
     compute_expected,
+    define_cluster_fixture,
     make_batch,
     make_batches,
     start_small_cluster,
 )
 
 
-@pytest.fixture(scope="module")
-def cluster():
-    with start_small_cluster(window=2) as cluster:
-        yield cluster
+cluster = define_cluster_fixture("module", window=2)
 
 
 @pytest.fixture

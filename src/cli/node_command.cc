@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "base/check.h"
 #include "cli/command_registry.h"
 #include "cluster/process.h"
@@ -21,6 +23,8 @@ int RunNode(const NodeArguments& arguments) {
           state_directory.GetRoot().native(), arguments.machine);
   ClaimPidFile(state_directory.GetNodePidPath(arguments.machine));
   StartLogging(fmt::format("machine {}", arguments.machine));
+  // A write past the file size limit must end in an error message, and not in a signal.
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   try {
     RunDaemon(state_directory, arguments.machine);
   } catch (const std::exception& error) {

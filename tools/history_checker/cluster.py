@@ -1,14 +1,11 @@
 """Controls a cluster through the `hulmesh` command line."""
 
-import contextlib
 import json
 import math
-import ssl
+import resource
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from http import HTTPStatus
-from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +20,12 @@ Link = tuple[int, str]  # Machine and direction.
 
 class RunAborted(Exception):
     """The run cannot continue. The record holds the reason."""
+
+
+def limit_file_size(state_directory: Path, machine: int, byte_count: int) -> None:
+    """Makes each write of the machine's current process fail past `byte_count`, as a full disk."""
+    process_status = (state_directory / "machines" / str(machine) / "pid").read_text().split()
+    resource.prlimit(int(process_status[1]), resource.RLIMIT_FSIZE, (byte_count, byte_count))
 
 
 class Torus:
@@ -88,19 +91,6 @@ class Cluster:
         document: dict[str, Any] = json.loads(self._run_program("status", "--json").stdout)
         document.pop("recent_steps", None)
         return document
-
-    def is_etcd_healthy(self, member: int) -> bool:
-        """Asks a member of this single-host cluster whether it is part of a quorum."""
-        deployment = json.loads((self.state_directory / "deployment.json").read_text())
-        credentials = self.state_directory / "credentials"
-        context = ssl.create_default_context(cafile=credentials / "authority.crt")
-        context.load_cert_chain(credentials / "cluster.crt", credentials / "cluster.key")
-        address = deployment["host_ips"][0], deployment["base_port"] + 2 * member
-        connection = HTTPSConnection(*address, timeout=2, context=context)
-        with contextlib.closing(connection), contextlib.suppress(OSError, HTTPException):
-            connection.request("GET", "/health")
-            return connection.getresponse().status == HTTPStatus.OK
-        return False
 
     def get_data_directory(self, machine: int) -> Path:
         return self.state_directory / "machines" / str(machine) / "data"

@@ -11,13 +11,15 @@ from pathlib import Path
 import hulmesh
 
 from .client_process import complete_call, resolve_call
-from .cluster import Link
+from .cluster import Link, limit_file_size
+from .etcd_gateway import is_etcd_healthy
 from .history import Call, DrainSample, Episode
 from .recorder import Recorder, wait_until
 from .workload import generate_inputs, list_expert_hosts, select_hot_experts
 
 ETCD_MEMBER_COUNT = 3
 FLIPPED_BYTE_COUNT = 16
+FULL_DISK_FILE_BYTES = 170
 STORM_MACHINE_COUNT = 3
 UPLOAD_SECONDS = 0.3
 ABANDONED_STEP_AGE = 12  # More than the default of --retain-steps.
@@ -86,6 +88,20 @@ def run_crash(recorder: Recorder, episode: Episode, disk: str) -> None:
     elif disk == "corrupt":
         corrupt_files(recorder, data_directory)
     cluster.inject_machine_fault("restart", victim, *(["--wipe"] if disk == "wiped" else []))
+    fetch_recent_results(recorder, step, victim, victim)
+
+
+def run_full_disk(recorder: Recorder, episode: Episode) -> None:
+    """Fails a machine's writes beyond the segment headers, so that it stops in a torn write."""
+    cluster, victim = recorder.cluster, select_victim(recorder, episode)
+    recorder.wait_for_random_phase()
+    step = recorder.get_latest_step()
+    limit_file_size(cluster.state_directory, victim, FULL_DISK_FILE_BYTES)
+    recorder.wait_for_status("the eviction", lambda status: victim in status["dead_machines"])
+    with recorder.record_outage([victim]):
+        recorder.wait_for_steps(2)
+        fetch_recent_results(recorder, step, victim, recorder.select_machine([victim]))
+    cluster.inject_machine_fault("restart", victim)
     fetch_recent_results(recorder, step, victim, victim)
 
 
@@ -258,7 +274,7 @@ def run_etcd_loss(recorder: Recorder, episode: Episode, member_count: int) -> No
     for member in members:
         recorder.cluster.inject_etcd_fault(removal, member, *(["--wipe"] if wipes_disk else []))
     for member in members:  # Until it has rejoined, the next loss would be that of a majority.
-        recorder.wait_for_condition("etcd", partial(recorder.cluster.is_etcd_healthy, member))
+        recorder.wait_for_condition("etcd", partial(is_etcd_healthy, recorder.cluster.state_directory, member))
 
 
 def permit_group_failure(recorder: Recorder, episode: Episode) -> None:
@@ -361,6 +377,7 @@ EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     "crash_wiped": partial(run_crash, disk="wiped"),
     "crash_old": partial(run_crash, disk="old"),
     "crash_corrupt": partial(run_crash, disk="corrupt"),
+    "full_disk": run_full_disk,
     "second_crash": run_second_crash,
     "blocked_backup": run_blocked_backup,
     "pause": run_pause,

@@ -1,0 +1,55 @@
+"""Writes this fixture with the program at argv[1]. The committed files come from commit 51d1da9.
+
+Usage: PYTHONPATH=build/python:tools:tests python3 tests/data/format_1/generate.py PROGRAM
+"""
+
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+import hulmesh
+from history_checker.etcd_gateway import post_to_etcd
+from python_support import make_batch
+from test_stored_format import ALL_KEYS, CLUSTER_FLAGS, FIXTURE_DIRECTORY, TOKEN_COUNT
+
+
+def write_fixture(program: str, state_directory: Path) -> None:
+    def run_program(*arguments: object) -> None:
+        subprocess.run([program, *map(str, arguments), "--state-dir", state_directory], check=True)
+
+    def make_batches(client: hulmesh.Client, step: int) -> dict[int, object]:
+        return {rank: make_batch(client.settings, TOKEN_COUNT, [step, rank]) for rank in client.ranks}
+
+    run_program("up", *CLUSTER_FLAGS)
+    try:
+        with hulmesh.connect(state_directory, ranks=range(4)) as client:
+            for step in range(134):
+                client.exchange(make_batches(client, step))
+            client.release(133)
+            run_program("fault", "kill", "--machine", 3)
+            client.exchange(make_batches(client, 134), allow_refused=True)
+            arrays = {
+                f"{step}-{rank}-{field}": getattr(client.fetch(step, rank), field)
+                for step, ranks in ((132, range(4)), (134, range(3)))
+                for rank in ranks
+                for field in ("output", "refused_experts")
+            }
+            np.savez(FIXTURE_DIRECTORY / "results.npz", **arrays)
+        entries = post_to_etcd(state_directory, 0, "/v3/kv/range", ALL_KEYS)["kvs"]
+    finally:
+        run_program("down")
+    lines = [json.dumps({"key": entry["key"], "value": entry["value"]}) for entry in entries]
+    (FIXTURE_DIRECTORY / "etcd.jsonl").write_text("\n".join(lines) + "\n")
+    shutil.copy(state_directory / "cluster.json", FIXTURE_DIRECTORY)
+    for path in (state_directory / "machines").glob("*/data"):
+        shutil.copytree(path, FIXTURE_DIRECTORY / "machines" / path.parent.name)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory:
+        write_fixture(sys.argv[1], Path(directory) / "state")

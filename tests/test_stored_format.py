@@ -1,0 +1,68 @@
+"""Data of storage format 1 opens whole. data/format_1/generate.py describes its steps."""
+
+import base64
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import hulmesh
+from history_checker.etcd_gateway import post_to_etcd
+from python_support import assert_results_equal, make_batches
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "data" / "format_1"
+CLUSTER_FLAGS = (
+    *("--torus", "2x2x1", "--experts", 8, "--top-k", 2, "--hidden", 16),
+    *("--link-rate", "unlimited", "--retain-steps", 3, "--allow-faults"),
+)
+TOKEN_COUNT = 6
+ALL_KEYS = {
+    "key": base64.b64encode(b"hulmesh/").decode(),
+    "range_end": base64.b64encode(b"hulmesh0").decode(),
+}
+
+
+@pytest.fixture
+def state_directory(start_cluster, run_hulmesh):
+    """A running cluster that was started on the fixture's data."""
+    directory = start_cluster(*CLUSTER_FLAGS)
+    for machine in range(4):
+        run_hulmesh("fault", "kill", "--state-dir", directory, "--machine", machine)
+        data_directory = directory / "machines" / str(machine) / "data"
+        shutil.rmtree(data_directory)
+        shutil.copytree(FIXTURE_DIRECTORY / "machines" / str(machine), data_directory)
+        data_directory.chmod(0o700)
+    post_to_etcd(directory, 0, "/v3/kv/deleterange", ALL_KEYS)
+    lines = (FIXTURE_DIRECTORY / "etcd.jsonl").read_text().splitlines()
+    puts = [{"request_put": json.loads(line)} for line in lines]
+    post_to_etcd(directory, 0, "/v3/kv/txn", {"success": puts})
+    run_hulmesh("down", "--state-dir", directory)
+    shutil.copyfile(FIXTURE_DIRECTORY / "cluster.json", directory / "cluster.json")
+    run_hulmesh("up", "--state-dir", directory)
+    return directory
+
+
+def test_results_outcomes_and_step_numbers_of_format_1_are_kept(state_directory):
+    expected = np.load(FIXTURE_DIRECTORY / "results.npz")
+    assert len(expected) == 2 * 7
+    with hulmesh.connect(state_directory, ranks=range(4)) as client:
+        for name, expected_array in expected.items():
+            step, rank, field = name.split("-")
+            actual_array = getattr(client.fetch(int(step), int(rank)), field)
+            np.testing.assert_array_equal(actual_array, expected_array, err_msg=name)
+        assert client.fetch(134, 0).refused.any()
+        with pytest.raises(hulmesh.RankLost):
+            client.fetch(134, 3)
+        for step in (1, 130, 133):  # Before the history, past the retention period, released.
+            with pytest.raises(hulmesh.ResultExpired):
+                client.fetch(step, 0)
+
+        batches = make_batches(client, TOKEN_COUNT)
+        for step in range(135, 270):  # Until all stored outcomes have left the history.
+            result = client.exchange(batches)
+            assert result.step == step
+        assert_results_equal(result, batches)
+        with pytest.raises(hulmesh.RankLost):
+            client.fetch(134, 3)
