@@ -60,6 +60,7 @@ void CheckPorts(const ClusterConfig& config, const Deployment& deployment) {
   }
   for (const MachineId machine : deployment.GetLocalMachines(config)) {
     std::ignore = ListenOnTcpSocket(deployment.GetNodeAddress(config, machine));
+    std::ignore = BindUdpSocket(deployment.GetNodeAddress(config, machine));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <linux/tcp.h>
 #include <netdb.h>
+#include <netinet/ip.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -70,6 +71,23 @@ FileDescriptor ConnectToTcpSocket(const TcpAddress& address) {
   std::ignore =
       connect(connection.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native));
   return connection;
+}
+
+FileDescriptor BindUdpSocket(const TcpAddress& address) {
+  FileDescriptor result(CheckSystemCall(
+      socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a UDP socket"));
+  // Linux's default queue sends this class ahead of the links' data.
+  SetOption(result, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);
+  const sockaddr_in native = MakeSocketAddress(address);
+  CheckSystemCall(bind(result.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+                  "bind the UDP port {}:{}", address.ip, address.port);
+  return result;
+}
+
+void SendDatagram(const FileDescriptor& socket, const TcpAddress& address, ByteView bytes) {
+  const sockaddr_in native = MakeSocketAddress(address);
+  std::ignore = sendto(socket.Get(), bytes.data(), bytes.size(), 0,
+                       reinterpret_cast<const sockaddr*>(&native), sizeof(native));
 }
 
 TcpCounters ReadTcpCounters(const FileDescriptor& socket) {

@@ -6,7 +6,7 @@
 #include "base/types.h"
 #include "io/file_descriptor.h"
 
-// IPv4 stream sockets, tuned for links. All descriptors are non-blocking and closed on exec.
+// IPv4 sockets, tuned for links. All descriptors are non-blocking and closed on exec.
 namespace hulmesh {
 
 struct TcpAddress {
@@ -24,6 +24,12 @@ struct TcpAddress {
 
 // Starts to connect. A failure shows in the first read or write.
 [[nodiscard]] FileDescriptor ConnectToTcpSocket(const TcpAddress& address);
+
+// Throws IoError, for example if the port is in use.
+[[nodiscard]] FileDescriptor BindUdpSocket(const TcpAddress& address);
+
+// A datagram that cannot be sent is dropped.
+void SendDatagram(const FileDescriptor& socket, const TcpAddress& address, ByteView bytes);
 
 // The kernel's cumulative counters of one connection.
 struct TcpCounters {

@@ -162,9 +162,8 @@ class Node::Implementation final : public TransportListener,
   }
 
   void Poll() {
-    monitor_.RecordSchedulingDelay(now_ - poll_time_, now_);
     for (Port port = 0; port < kPortCount; ++port) {
-      if (monitor_.IsSilent(port, now_))
+      if (monitor_.DetectSilence(port, now_))
         ResetLink(port, LogLevel::kDebug, "the neighbor is silent");
       if (monitor_.TakeHeartbeat(port, now_) && transport_.GetQueuedBytes(port) == 0) {
         transport_.SendPadding(port,
@@ -264,6 +263,10 @@ void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
   }
 }
 
+void Node::HandleHeartbeat(std::uint32_t session, Time now) {
+  implementation_->monitor_.RecordHeartbeat(session, now);
+}
+
 void Node::HandleSchedulingDelay(Duration delay) {
   implementation_->monitor_.RecordSchedulingDelay(delay, implementation_->now_);
 }
@@ -291,6 +294,8 @@ NodeStatus Node::GetStatus() const {
           .open_token_count = implementation_->exchange_.GetOpenTokenCount(),
           .under_replicated_count = implementation_->store_->GetUnderReplicatedCount()};
 }
+
+const LinkMonitor& Node::GetLinkMonitor() const { return implementation_->monitor_; }
 
 LinkByteCounts Node::GetLinkByteCounts(Port port) const {
   return implementation_->transport_.GetByteCounts(port);

@@ -10,7 +10,7 @@
 #include "storage/disk.h"
 #include "topology/cluster_config.h"
 #include "transport/frame.h"
-#include "transport/link_counters.h"
+#include "transport/link_monitor.h"
 
 namespace hulmesh {
 
@@ -83,8 +83,10 @@ class Node {
 
   void HandleStoreResponse(const StoreResponse& response, Time now);
 
-  // Reports how long a round of the driver took beyond its planned start. Neighbors on an
-  // overloaded host are as late, so the node waits longer before it suspects them.
+  // A heartbeat for the link with this session has arrived outside its connection.
+  void HandleHeartbeat(std::uint32_t session, Time now);
+  // Reports how late the driver sends such heartbeats. Neighbors on an overloaded host are as late,
+  // so the node waits longer before it suspects them.
   void HandleSchedulingDelay(Duration delay);
   // Runs timers and deferred work. The driver must first deliver the input that is ready.
   void Poll(Time now);
@@ -93,6 +95,7 @@ class Node {
 
   [[nodiscard]] NodeStatus GetStatus() const;
   [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const;
+  [[nodiscard]] const LinkMonitor& GetLinkMonitor() const;
 
  private:
   class Implementation;

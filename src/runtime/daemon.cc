@@ -16,9 +16,9 @@
 #include "runtime/client_server.h"
 #include "runtime/etcd_client.h"
 #include "runtime/file_disk.h"
+#include "runtime/heartbeat_channel.h"
 #include "runtime/link.h"
 #include "runtime/link_fault.h"
-#include "runtime/watched_disk.h"
 
 namespace hulmesh {
 namespace {
@@ -67,8 +67,8 @@ class Daemon final : public NodeEnvironment {
         admin_(state_directory.GetAdminSocketPath(machine),
                [this](AdminCommand command) { return HandleAdminCommand(command); }),
         etcd_(deployment_, state_directory.GetCredentialsDirectory()),
-        file_disk_(state_directory.GetDataDirectory(machine)),
-        disk_(file_disk_, [this] { std::ranges::for_each(links_, &Link::SendHeartbeat); }),
+        disk_(state_directory.GetDataDirectory(machine)),
+        heartbeats_(deployment_.GetNodeAddress(config_, machine), ListNeighbors()),
         batching_(config_.link_bytes_per_second),
         node_(config_, options_, *this, disk_, ReadClock()) {
     LoadLinkFaults();
@@ -76,13 +76,14 @@ class Daemon final : public NodeEnvironment {
 
   // Waits for input or a deadline, reads all sockets, polls the node, and writes to all sockets.
   void RunRound() {
-    const Duration wake_delay = WaitForEvents();
+    WaitForEvents();
     const Time start = ReadClock();
     std::size_t link_bytes = DeliverInput();
     poll_time_ = ReadClock();
-    node_.HandleSchedulingDelay(wake_delay + (poll_time_ - start));
+    node_.HandleSchedulingDelay(heartbeats_.GetSchedulingDelay(poll_time_));
     node_.Poll(poll_time_);
     link_bytes += TransmitFrames();
+    PublishLinkStates();
     clients_.Flush(poll_set_);
     next_round_time_ = batching_.FinishRound(link_bytes, start);
     if (has_client_backlog_) next_round_time_ = start;
@@ -106,14 +107,23 @@ class Daemon final : public NodeEnvironment {
   }
 
  private:
-  [[nodiscard]] std::vector<Link> CreateLinks() const {
-    std::vector<Link> links;
+  [[nodiscard]] HeartbeatChannel::Neighbors ListNeighbors() const {
+    HeartbeatChannel::Neighbors neighbors;
     for (Port port = 0; port < kPortCount; ++port) {
       const MachineId peer =
           config_.topology.GetEndpoint(MakeLinkId(options_.machine, port)).machine;
-      const bool crosses_hosts =
-          peer != kNoMachine && GetHostIndex(config_, peer) != deployment_.local_host_index;
-      links.emplace_back(port, config_.link_bytes_per_second, crosses_hosts, ReadClock());
+      if (peer == kNoMachine) continue;
+      neighbors[port] = {deployment_.GetNodeAddress(config_, peer),
+                         GetHostIndex(config_, peer) != deployment_.local_host_index};
+    }
+    return neighbors;
+  }
+
+  [[nodiscard]] std::vector<Link> CreateLinks() const {
+    std::vector<Link> links;
+    for (const auto& neighbor : ListNeighbors()) {
+      links.emplace_back(static_cast<Port>(links.size()), config_.link_bytes_per_second,
+                         neighbor && neighbor->is_remote, ReadClock());
     }
     return links;
   }
@@ -124,8 +134,16 @@ class Daemon final : public NodeEnvironment {
     return demands;
   }
 
-  // Returns how much later than planned the wait ended.
-  Duration WaitForEvents() {
+  void PublishLinkStates() {
+    for (Port port = 0; port < kPortCount; ++port) {
+      const LinkMonitor& monitor = node_.GetLinkMonitor();
+      const bool is_connected = links_[port].GetDemand() == LinkDemand::kNone;
+      heartbeats_.SetLinkState(port, is_connected ? monitor.GetSession(port) : 0,
+                               monitor.GetLastSendTime(port));
+    }
+  }
+
+  void WaitForEvents() {
     const Time node_deadline = node_.GetNextDeadline();
     Time deadline =
         std::min({node_deadline, connector_.GetNextDeadline(GetLinkDemands()), trim_time_});
@@ -137,13 +155,12 @@ class Daemon final : public NodeEnvironment {
     connector_.AddTo(poll_set_);
     clients_.AddTo(poll_set_);
     admin_.AddTo(poll_set_);
+    heartbeats_.AddTo(poll_set_);
     poll_set_.Add(etcd_.GetEventDescriptor());
     const Time now = ReadClock();
     const Time sleep_end = node_deadline <= poll_time_ ? now : std::max(now, next_round_time_);
     std::this_thread::sleep_for(sleep_end - now);
-    const Duration oversleep = ReadClock() - sleep_end;
     poll_set_.WaitUntil(deadline);
-    return std::max(oversleep, ReadClock() - std::max(deadline, sleep_end));
   }
 
   // Returns the bytes sent.
@@ -165,6 +182,8 @@ class Daemon final : public NodeEnvironment {
       Link& link = links_[connection.port];
       link.Attach(std::move(connection), node_, ReadClock());
     }
+    heartbeats_.Receive(
+        poll_set_, [this](std::uint32_t session) { node_.HandleHeartbeat(session, ReadClock()); });
     has_client_backlog_ = clients_.Receive(poll_set_, node_);
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) {
       for (const StoreResponse& response : etcd_.TakeResponses()) {
@@ -181,6 +200,7 @@ class Daemon final : public NodeEnvironment {
       links_[port].SetFraction(LoadLinkFraction(state_directory_, options_.machine, port), node_,
                                ReadClock());
     }
+    PublishLinkStates();
   }
 
   NodeReport HandleAdminCommand(AdminCommand command) {
@@ -201,8 +221,8 @@ class Daemon final : public NodeEnvironment {
   ClientServer clients_;
   AdminServer admin_;
   EtcdClient etcd_;
-  FileDisk file_disk_;
-  WatchedDisk disk_;
+  FileDisk disk_;
+  HeartbeatChannel heartbeats_;
   PollSet poll_set_;
   BatchingPolicy batching_;
   bool has_client_backlog_ = false;

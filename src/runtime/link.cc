@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "io/clock.h"
-#include "transport/transport.h"
 
 namespace hulmesh {
 namespace {
@@ -83,12 +82,6 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
     }
   }
   return sent_bytes;
-}
-
-void Link::SendHeartbeat() {
-  if (!IsUp() || is_cut_) return;
-  socket_.Send(MakeEmptyFrame());
-  socket_.Flush();
 }
 
 PortReport Link::MakeReport(const Node& node) const {

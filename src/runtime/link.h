@@ -32,9 +32,6 @@ class Link {
   std::size_t Receive(const PollSet& poll_set, Node& node);
   std::size_t Transmit(const PollSet& poll_set, Node& node);
 
-  // Shows the neighbor that this machine is alive, without a call to the node.
-  void SendHeartbeat();
-
   [[nodiscard]] PortReport MakeReport(const Node& node) const;
 
  private:

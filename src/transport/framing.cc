@@ -62,12 +62,6 @@ class FrameBuilder {
 
 }  // namespace
 
-Bytes MakeEmptyFrame() {
-  FrameBuilder builder;
-  builder.Reset();
-  return ConcatenateBytes(builder.Seal(0).parts);
-}
-
 std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes, Time now) {
   std::size_t offset = 0;
   while (bytes.size() - offset >= sizeof(FrameHeader)) {

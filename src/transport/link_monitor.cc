@@ -8,14 +8,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kHeartbeatInterval = 200ms;
 // A heartbeat that is due this soon is sent with the others, which saves wake-ups.
 constexpr Duration kHeartbeatSlack = 50ms;
-constexpr Duration kBaseSilenceTimeout = 700ms;
+constexpr Duration kBaseSilenceTimeout = 600ms;
+constexpr Duration kConfirmationTime = 100ms;
+// Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
+// hung, or the network passes only small packets.
+constexpr Duration kMaxStallTime = 30s;
 // Delays up to this are normal at full load, and do not lengthen the detection of a failure.
-constexpr Duration kNormalSchedulingDelay = 30ms;
-constexpr int kSchedulingDelayFactor = 20;
-constexpr Duration kMaxSchedulingDelay = 1s;
+constexpr Duration kNormalSchedulingDelay = 100ms;
+constexpr int kSchedulingDelayFactor = 4;
+constexpr Duration kMaxSchedulingDelay = 2s;
 constexpr Duration kDelayHalfLife = 3s;
 // A link is silent while it pays for its largest record.
 constexpr double kLargeRecordBytes = 128 << 10;
@@ -30,6 +33,13 @@ void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
   link.session = session;
   link.last_receive_time = now;
   link.last_send_time = now;
+  link.confirmation_time = kNever;
+}
+
+void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now) {
+  for (Link& link : links_) {
+    if (link.session == session) link.last_heartbeat_time = now;
+  }
 }
 
 void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
@@ -61,6 +71,14 @@ void LinkMonitor::RecordSchedulingDelay(Duration delay, Time now) {
       std::max(scheduling_delay_, std::min(delay - kNormalSchedulingDelay, kMaxSchedulingDelay));
 }
 
+bool LinkMonitor::DetectSilence(Port port, Time now) {
+  Link& link = links_[port];
+  link.confirmation_time = now < GetSilenceDeadline(port)
+                               ? kNever
+                               : std::min(link.confirmation_time, now + kConfirmationTime);
+  return now >= link.confirmation_time;
+}
+
 bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
   Link& link = links_[port];
   if (link.session == 0 || now < link.last_send_time + kHeartbeatInterval - kHeartbeatSlack) {
@@ -78,15 +96,18 @@ Time LinkMonitor::GetSilenceDeadline(Port port) const {
     const double seconds = kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity);
     timeout += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
   }
-  return link.last_receive_time + timeout;
+  return timeout + std::clamp(link.last_heartbeat_time, link.last_receive_time,
+                              link.last_receive_time + kMaxStallTime);
 }
 
 Time LinkMonitor::GetNextDeadline() const {
   Time deadline = kNever;
   for (Port port = 0; port < kPortCount; ++port) {
-    if (links_[port].session == 0) continue;
+    const Link& link = links_[port];
+    if (link.session == 0) continue;
     deadline = std::min(
-        {deadline, links_[port].last_send_time + kHeartbeatInterval, GetSilenceDeadline(port)});
+        {deadline, link.last_send_time + kHeartbeatInterval,
+         link.confirmation_time == kNever ? GetSilenceDeadline(port) : link.confirmation_time});
   }
   return deadline;
 }

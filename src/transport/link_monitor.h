@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <optional>
+#include <chrono>
 
 #include "transport/link_counters.h"
 
@@ -13,6 +13,8 @@ class LinkMonitor {
  public:
   // The smallest transmission from which a rate is computed, and so the size of a probe.
   static constexpr std::size_t kSampleBytes = 512;
+  // The longest time between two frames on a link.
+  static constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(200);
 
   // `nominal_rate` is in bytes per second, and 0 for unlimited links.
   explicit LinkMonitor(double nominal_rate) : nominal_rate_(nominal_rate) {}
@@ -20,9 +22,11 @@ class LinkMonitor {
   void HandleLinkUp(Port port, std::uint32_t session, Time now);
   void HandleLinkDown(Port port) { links_[port].session = 0; }
   void RecordReceive(Port port, Time now) { links_[port].last_receive_time = now; }
+  // Records a heartbeat that has bypassed the connection. Ignores an unknown session.
+  void RecordHeartbeat(std::uint32_t session, Time now);
   void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }
   void RecordCounters(Port port, const InterfaceCounters& counters);
-  // Records how late this process was scheduled. Its neighbors are assumed to be as late.
+  // Records how late this process sends heartbeats. Its neighbors are assumed to be as late.
   void RecordSchedulingDelay(Duration delay, Time now);
   // Takes the neighbor's measurement; a slow link needs longer for one record.
   void SetInboundCapacity(Port port, float capacity) { links_[port].inbound_capacity = capacity; }
@@ -31,7 +35,10 @@ class LinkMonitor {
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
   // Returns the measured fraction of the nominal rate: exactly 1 unless the link is degraded.
   [[nodiscard]] float GetCapacity(Port port) const { return links_[port].capacity; }
-  [[nodiscard]] bool IsSilent(Port port, Time now) const { return now >= GetSilenceDeadline(port); }
+  [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
+  // Returns true if the link has failed. The first call after the timeout only starts a suspicion,
+  // because the caller may have been descheduled since it read its input.
+  [[nodiscard]] bool DetectSilence(Port port, Time now);
   // Returns true, once, when a heartbeat or a probe is due.
   [[nodiscard]] bool TakeHeartbeat(Port port, Time now);
   [[nodiscard]] Time GetNextDeadline() const;
@@ -40,7 +47,9 @@ class LinkMonitor {
   struct Link {
     std::uint32_t session = 0;
     Time last_receive_time{};
+    Time last_heartbeat_time{};
     Time last_send_time{};
+    Time confirmation_time = kNever;  // Of a suspicion.
     InterfaceCounters sample_start;
     float capacity = 1;
     float inbound_capacity = 1;

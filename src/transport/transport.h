@@ -15,9 +15,6 @@
 
 namespace hulmesh {
 
-// Returns a frame without records, which is a heartbeat in any epoch.
-[[nodiscard]] Bytes MakeEmptyFrame();
-
 // Consumes what arrives. A method may send, change the epoch and throw CorruptData.
 class TransportListener {
  public:

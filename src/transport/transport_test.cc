@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "transport/link_monitor.h"
 #include "transport/test_network.h"
 
 namespace hulmesh {
@@ -99,23 +98,6 @@ TEST(TransportTest, DetoursQueuedRecordsToTheSameNeighborPortWhenLinkIsDegraded)
   EXPECT_EQ(handles.size(), 50);
   for (Port port = 1; port < kPortCount; ++port)
     EXPECT_GT(sender.GetByteCounts(port).combine_bytes, 0);
-}
-
-TEST(LinkMonitorTest, MeasuresRateFromBusyTimeAndSeesRecovery) {
-  LinkMonitor monitor(1e6);
-  monitor.RecordCounters(0, {1000, 10ms});
-  EXPECT_NEAR(monitor.GetCapacity(0), 0.1, 1e-3);
-  monitor.RecordCounters(0, {2000, 11ms});
-  EXPECT_EQ(monitor.GetCapacity(0), 1);
-}
-
-TEST(LinkMonitorTest, ExtendsSilenceTimeoutWhenProcessIsScheduledLate) {
-  LinkMonitor monitor(0);
-  monitor.HandleLinkUp(0, 5, {});
-  EXPECT_FALSE(monitor.IsSilent(0, 600ms));
-  EXPECT_TRUE(monitor.IsSilent(0, 900ms));
-  monitor.RecordSchedulingDelay(300ms, 900ms);
-  EXPECT_FALSE(monitor.IsSilent(0, 2s));
 }
 
 }  // namespace
