@@ -1,6 +1,7 @@
 #include "bench/fault_injector.h"
 
 #include <functional>
+#include <thread>
 
 #include "runtime/deployment.h"
 
@@ -49,12 +50,16 @@ FaultInjector::FaultInjector(const StateDirectory& state_directory, const Cluste
   }
   injected_faults_ = std::async(std::launch::async, [this, prepared_faults] {
     std::vector<InjectedFault> injected_faults;
+    std::array<std::optional<std::chrono::steady_clock::time_point>, kMomentCount> moment_times;
     for (const PreparedFault& fault : prepared_faults) {
       for (int count = reached_moment_count_; count <= static_cast<int>(fault.scheduled.moment);
            count = reached_moment_count_) {
         if (count == kCancelled) return injected_faults;
         reached_moment_count_.wait(count);
       }
+      auto& moment_time = moment_times[static_cast<int>(fault.scheduled.moment)];
+      if (!moment_time) moment_time = std::chrono::steady_clock::now();
+      std::this_thread::sleep_until(*moment_time + fault.scheduled.delay);
       const auto start_time = std::chrono::steady_clock::now();
       fault.inject();
       injected_faults.push_back({fault.scheduled, start_time, std::chrono::steady_clock::now()});

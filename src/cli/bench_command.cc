@@ -25,6 +25,7 @@ class BenchCommand {
   explicit BenchCommand(CLI::App& command) : flags_(command) {
     command.add_option("--state-dir", state_directory_,
                        "Uses this running cluster and its settings instead of starting one");
+    command.add_option("--log", log_path_, "Copies the cluster's log to this file after the run");
     command.add_flag("--back-to-back", options_.is_back_to_back,
                      "Reads the link counters once for a batch of steps, not after each step");
     command
@@ -95,6 +96,10 @@ class BenchCommand {
     BenchResult result = RunBench(state_directory, scenario, experts, options_);
     result.report.SetSummaryFields({{"cluster_start_seconds", start_seconds}});
     flags_.PublishReport(result.report);
+    if (!log_path_.empty()) {
+      std::filesystem::copy_file(state_directory.GetLogPath(), log_path_,
+                                 std::filesystem::copy_options::overwrite_existing);
+    }
     std::fflush(stdout);
 
     for (std::size_t index = 0; index < std::min(result.errors.size(), kMaxPrintedErrorCount);
@@ -106,6 +111,7 @@ class BenchCommand {
 
   WorkloadFlags flags_;
   std::string state_directory_;
+  std::string log_path_;
   PythonExpertOptions python_;
   BenchOptions options_;
   std::size_t buffer_mib_ = options_.buffer_bytes >> 20U;

@@ -41,9 +41,10 @@ WorkloadFlags::WorkloadFlags(CLI::App& command) : cluster_flags_(command, Dispat
                   "10); step s is layer s % layers")
       ->group(kGroup);
   command
-      .add_option("--fault", fault_texts_,
-                  "Repeatable: step=N,kind=KIND,machine=N[,direction=+x][,fraction=0.1][,one_way]"
-                  "[,wipe][,at=dispatch|combine|commit], with the kinds of `hulmesh fault`")
+      .add_option(
+          "--fault", fault_texts_,
+          "Repeatable: step=N,kind=KIND,machine=N[,direction=+x][,fraction=0.1][,one_way]"
+          "[,wipe][,at=dispatch|combine|commit][,delay=SECONDS], with the kinds of `hulmesh fault`")
       ->default_str("")
       ->group(kGroup);
   command.add_option("--json", json_path_, "Writes the full report to this file")->group(kGroup);
@@ -104,8 +105,9 @@ Scenario WorkloadFlags::CompleteScenario(ClusterConfig config) const {
     Require(fault.step < scenario.step_count, "--fault {} is after the last step, which is {}",
             text, scenario.step_count - 1);
   }
-  std::ranges::stable_sort(scenario.faults, {},
-                           [](const auto& fault) { return std::pair(fault.step, fault.moment); });
+  std::ranges::stable_sort(scenario.faults, {}, [](const auto& fault) {
+    return std::tuple(fault.step, fault.moment, fault.delay);
+  });
   if (!json_path_.empty()) RequireWritableFile(json_path_);
   return scenario;
 }

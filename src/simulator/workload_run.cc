@@ -217,7 +217,8 @@ class WorkloadRun final : public ClientDelegate {
   // Injects the step's faults up to `moment`.
   void ScheduleFaults(Step& step, FaultMoment moment) {
     for (; !step.faults.empty() && step.faults.front().moment <= moment; step.faults.pop_front()) {
-      scheduler_.ScheduleAfter(0ms, [this, fault = step.faults.front().fault] {
+      const ScheduledFault& scheduled = step.faults.front();
+      scheduler_.ScheduleAfter(scheduled.delay, [this, fault = scheduled.fault] {
         InjectSimulatedFault(cluster_, fault);
         fault_state_.ApplyFault(fault);
         victims_ = victims_ | (machines_ - fault_state_.ComputeView().members);

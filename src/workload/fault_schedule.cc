@@ -5,11 +5,15 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "topology/text_parsing.h"
 
 namespace hulmesh {
 namespace {
 
 constexpr std::array<std::string_view, 3> kMomentNames{"dispatch", "combine", "commit"};
+constexpr double kMaxDelaySeconds = 3600;
+
+using Seconds = std::chrono::duration<double>;
 
 }  // namespace
 
@@ -28,13 +32,22 @@ ScheduledFault ParseScheduledFault(std::string_view text) {
             moment.mapped());
     scheduled.moment = static_cast<FaultMoment>(found - kMomentNames.begin());
   }
+  if (const auto delay = fields.extract("delay")) {
+    const double seconds = ParseNumber<double>(delay.mapped()).value_or(-1);
+    Require(seconds >= 0 && seconds <= kMaxDelaySeconds,
+            "--fault has delay={}; expected seconds in [0, {}]", delay.mapped(), kMaxDelaySeconds);
+    scheduled.delay = std::chrono::round<Duration>(Seconds(seconds));
+  }
   scheduled.fault = ParseFault(fields);
   return scheduled;
 }
 
 std::string FormatScheduledFault(const ScheduledFault& fault) {
-  return fmt::format("step={},{},at={}", fault.step, FormatFault(fault.fault),
-                     FormatFaultMoment(fault.moment));
+  std::string text = fmt::format("step={},{},at={}", fault.step, FormatFault(fault.fault),
+                                 FormatFaultMoment(fault.moment));
+  if (fault.delay > Duration::zero())
+    text += fmt::format(",delay={}", Seconds(fault.delay).count());
+  return text;
 }
 
 std::string_view FormatFaultMoment(FaultMoment moment) {

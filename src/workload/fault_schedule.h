@@ -20,9 +20,10 @@ struct ScheduledFault {
   std::uint64_t step = 0;  // Counts the steps of the run, from 0.
   FaultMoment moment = FaultMoment::kCombine;
   Fault fault;
+  Duration delay{};  // After the moment.
 };
 
-// Parses "step=8,kind=kill,machine=40,at=commit". Throws InvalidArgument.
+// Parses "step=8,kind=kill,machine=40,at=commit,delay=0.5". Throws InvalidArgument.
 [[nodiscard]] ScheduledFault ParseScheduledFault(std::string_view text);
 [[nodiscard]] std::string FormatScheduledFault(const ScheduledFault& fault);
 [[nodiscard]] std::string_view FormatFaultMoment(FaultMoment moment);

@@ -19,9 +19,17 @@ TEST(FaultScheduleTest, ParsesFaultWithCombineAsDefaultMoment) {
             "step=0,kind=kill,machine=4,at=commit");
 }
 
-TEST(FaultScheduleTest, RejectsInvalidStepAndMoment) {
-  for (const char* text : {"kind=kill,machine=4", "step=-1,kind=kill,machine=4",
-                           "step=1x,kind=kill,machine=4", "step=1,kind=kill,machine=4,at=end"}) {
+TEST(FaultScheduleTest, ParsesDelayInSeconds) {
+  const char* const text = "step=0,kind=kill,machine=4,at=commit,delay=0.25";
+  EXPECT_EQ(ParseScheduledFault(text).delay, std::chrono::milliseconds(250));
+  EXPECT_EQ(FormatScheduledFault(ParseScheduledFault(text)), text);
+}
+
+TEST(FaultScheduleTest, RejectsInvalidStepMomentAndDelay) {
+  for (const char* text :
+       {"kind=kill,machine=4", "step=-1,kind=kill,machine=4", "step=1x,kind=kill,machine=4",
+        "step=1,kind=kill,machine=4,at=end", "step=1,kind=kill,machine=4,delay=-1",
+        "step=1,kind=kill,machine=4,delay=1s"}) {
     EXPECT_THROW(std::ignore = ParseScheduledFault(text), InvalidArgument) << text;
   }
 }
