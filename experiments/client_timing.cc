@@ -1,5 +1,6 @@
 // Times the C++ client on a running cluster; client_timing.py compares it with Python.
-// Usage: client_timing STATE_DIR builtin|expert_fn|two_call TOKENS_PER_RANK STEP_COUNT
+// Usage: client_timing STATE_DIR MODE TOKENS_PER_RANK STEP_COUNT
+// MODE is exchange, submit, fetch, expert_fn or two_call.
 // Prints the median milliseconds of a whole call, of its CPU time and of its phases as JSON.
 
 #include <fmt/core.h>
@@ -13,6 +14,7 @@
 #include <random>
 
 #include "hulmesh/client.h"
+#include "numeric/float_formats.h"
 
 namespace hulmesh {
 namespace {
@@ -27,8 +29,18 @@ struct RankInput {
 
 RankInput GenerateInput(const ClusterSettings& settings, std::size_t token_count,
                         std::mt19937& random) {
-  RankInput input{.rows = std::vector(token_count * settings.row_bytes, std::byte{0x3C}),
-                  .weights = std::vector(token_count * settings.top_k, 0.125F)};
+  RankInput input{.rows = std::vector<std::byte>(token_count * settings.row_bytes),
+                  .weights = std::vector<float>(token_count * settings.top_k)};
+  std::normal_distribution<float> normal;
+  std::vector<float> values(settings.hidden_size);
+  for (std::size_t token = 0; token < token_count; ++token) {
+    if (token == 0) std::ranges::generate(values, [&] { return normal(random); });
+    std::ranges::rotate(values, values.begin() + 1);
+    EncodeDispatchRow(settings.is_fp8 ? DispatchDtype::kFp8 : DispatchDtype::kBf16, values,
+                      reinterpret_cast<std::uint8_t*>(&input.rows[token * settings.row_bytes]));
+  }
+  std::ranges::generate(input.weights,
+                        [&] { return std::uniform_real_distribution<float>()(random); });
   std::vector<std::int64_t> experts(settings.expert_count);
   std::iota(experts.begin(), experts.end(), 0);
   for (std::size_t token = 0; token < token_count; ++token) {
@@ -67,18 +79,25 @@ void TimeSteps(const char* state_directory, const std::string& mode, std::size_t
     const RankInput& input = inputs.emplace_back(GenerateInput(settings, token_count, random));
     batches.push_back({rank, token_count, input.rows, {}, input.expert_ids, input.weights, {}});
   }
+  const std::uint64_t stored_step = mode == "fetch" ? client.Exchange(batches).step : 0;
   std::map<std::string, std::vector<double>> samples;
   for (int step = 0; step < step_count; ++step) {
     const std::clock_t cpu_start = std::clock();
     const auto start = Clock::now();
-    const StepTimes times =
-        (mode == "two_call" ? RunTwoCallStep(client, batches) : client.Exchange(batches)).times;
+    StepTimes times;
+    if (mode == "fetch") {
+      std::ignore = client.Fetch(stored_step, 0);
+    } else {  // Exchange is Submit followed by Wait.
+      times =
+          (mode == "two_call" ? RunTwoCallStep(client, batches) : client.Exchange(batches)).times;
+    }
     const auto end = Clock::now();
     const auto add_sample = [&](const char* name, Clock::duration duration) {
       samples[name].push_back(std::chrono::duration<double, std::milli>(duration).count());
     };
     samples["cpu"].push_back(1e3 * static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC);
     add_sample("call", end - start);
+    if (mode == "fetch") continue;
     add_sample("upload", times.upload_end - start);
     add_sample("until_first_row", times.first_result_row - start);
     add_sample("last_row_to_first_notice", times.first_notice - times.last_result_row);
