@@ -137,13 +137,19 @@ template <typename... Values>
   return output;
 }
 
-// Decodes all of `input` as one value. Throws CorruptData.
+// Decodes all of `input` as one value, and reuses the memory that `value` owns. Throws CorruptData.
 template <typename Value>
-[[nodiscard]] Value Decode(ByteView input) {
+void DecodeInto(ByteView input, Value& value) {
   Reader reader(input);
-  auto value = reader.Take<Value>();
+  reader.Read(value);
   Require<CorruptData>(reader.GetRemainingBytes().empty(), "message has {} trailing bytes",
                        reader.GetRemainingBytes().size());
+}
+
+template <typename Value>
+[[nodiscard]] Value Decode(ByteView input) {
+  Value value{};
+  DecodeInto(input, value);
   return value;
 }
 

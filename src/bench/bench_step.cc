@@ -1,6 +1,6 @@
 #include "bench/bench_step.h"
 
-#include "workload/parallel.h"
+#include "base/parallel.h"
 
 namespace hulmesh {
 namespace {

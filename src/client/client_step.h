@@ -19,11 +19,6 @@ namespace hulmesh::internal {
 // ExpertRequest messages of one rank. A reply is valid only on the connection that carried them.
 struct RequestBuffer {
   std::uint64_t connection_generation = 0;
-  Bytes messages;
-};
-
-struct DispatchRequests {
-  std::uint64_t connection_generation = 0;
   MessageLog messages;
 };
 
@@ -42,7 +37,7 @@ struct RankStep {
   bool is_submit_sent = false;  // On the current connection, like the next field.
   std::size_t sent_token_count = 0;
 
-  DispatchRequests dispatch_requests;
+  RequestBuffer dispatch_requests;
   bool is_dispatch_complete = false;
   bool is_dispatch_collected = false;
 

@@ -1,12 +1,13 @@
 #include "client/connection_pool.h"
 
-#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
 #include <array>
+
+#include "base/parallel.h"
 
 namespace hulmesh::internal {
 namespace {
@@ -36,8 +37,8 @@ void WatchDescriptor(const FileDescriptor& epoll, int operation, const FileDescr
 
 std::size_t SelectThreadCount(std::size_t rank_count, int requested_count) {
   if (requested_count > 0) return std::min<std::size_t>(requested_count, rank_count);
-  return std::min({(rank_count + kRanksPerThread - 1) / kRanksPerThread,
-                   (CountAvailableCores() + 1) / 2, kMaxThreadCount});
+  return std::min<std::size_t>({(rank_count + kRanksPerThread - 1) / kRanksPerThread,
+                                (GetAvailableCpuCount() + 1U) / 2, kMaxThreadCount});
 }
 
 // Returns whether all of `connections` are connected.
@@ -54,12 +55,6 @@ bool Reconnect(const std::vector<RankConnection*>& connections) {
 }
 
 }  // namespace
-
-std::size_t CountAvailableCores() {
-  cpu_set_t cores;
-  CheckSystemCall(sched_getaffinity(0, sizeof(cores), &cores), "read the CPU affinity");
-  return CPU_COUNT(&cores);
-}
 
 ConnectionPool::ConnectionPool(const GroupDescription& group, const StateDirectory& state_directory,
                                int thread_count, ConnectionListener& listener)

@@ -69,7 +69,4 @@ class ConnectionPool {
   std::vector<std::unique_ptr<RankConnection>> connections_;
 };
 
-// Returns the number of cores on which this process may run.
-[[nodiscard]] std::size_t CountAvailableCores();
-
 }  // namespace hulmesh::internal

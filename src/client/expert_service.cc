@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/parallel.h"
 #include "numeric/partial_sum.h"
 
 namespace hulmesh::internal {
@@ -32,10 +33,16 @@ std::string DescribeCurrentException() {
 }  // namespace
 
 struct ExpertService::Workspace {
-  std::vector<ExpertRequest> requests;
+  [[nodiscard]] std::span<const ExpertRequest> GetRequests() const {
+    return {requests.data(), request_count};
+  }
+
+  std::vector<ExpertRequest> requests;  // Never shrinks, so that their slots are not reallocated.
+  std::size_t request_count = 0;
   std::vector<SlotTask> tasks;
   std::vector<std::uint16_t> outputs;
   std::vector<const std::uint8_t*> slot_outputs;  // By slot_index; null if the expert failed.
+  Bytes replies;
 };
 
 ExpertService::ExpertService(const GroupDescription& group, const ClientOptions& options,
@@ -48,7 +55,7 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
   requests_.resize(group.ranks.size());
   free_call_count_ = options.expert_concurrency > 0
                          ? options.expert_concurrency
-                         : std::min(group.ranks.size(), CountAvailableCores());
+                         : std::min<std::size_t>(group.ranks.size(), GetAvailableCpuCount());
   connections.SetTask(std::bind_front(&ExpertService::ServeRequests, this), free_call_count_);
 }
 
@@ -73,7 +80,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop) {
     for (std::size_t byte_count = 0; !queue.empty() && byte_count < kMaxBatchBytes &&
                                      queue.front().connection_generation == generation;
          queue.pop_front()) {
-      byte_count += queue.front().messages.size();
+      byte_count += queue.front().messages.GetByteCount();
       buffers.push_back(std::move(queue.front()));
     }
     if (!queue.empty()) waiting_ranks_.push_back(rank_index);
@@ -90,17 +97,17 @@ void ExpertService::ProcessRequests(std::size_t rank_index,
   const int rank = group_.ranks[rank_index];
   RankConnection& connection = connections_[rank_index];
   const std::uint64_t generation = buffers.front().connection_generation;
-  workspace.requests.clear();
+  workspace.request_count = 0;
   for (const RequestBuffer& buffer : buffers) {
-    ByteView input = buffer.messages;
-    while (const auto message = TakeClientMessage(input)) {
-      if (message->type == ClientMessageType::kExpertRequest) {
-        workspace.requests.push_back(Decode<ExpertRequest>(message->body));
+    buffer.messages.ForEach([&](const ClientMessageView& message) {
+      if (message.type == ClientMessageType::kExpertRequest) {
+        if (workspace.request_count == workspace.requests.size()) workspace.requests.emplace_back();
+        DecodeInto(message.body, workspace.requests[workspace.request_count++]);
       } else {
-        const auto request = Decode<PreparePlacement>(message->body);
+        const auto request = Decode<PreparePlacement>(message.body);
         connection.SendReplies(generation, EncodeClientMessage(PrepareExperts(rank, request)));
       }
-    }
+    });
   }
   RunExperts(rank, workspace);
   std::unique_lock lock(mutex_);
@@ -116,7 +123,7 @@ void ExpertService::RunExperts(int rank, Workspace& workspace) {
   const std::size_t hidden_size = settings.hidden_size;
   std::vector<SlotTask>& tasks = workspace.tasks;
   tasks.clear();
-  for (const ExpertRequest& request : workspace.requests) {
+  for (const ExpertRequest& request : workspace.GetRequests()) {
     for (const SlotAssignment& slot : request.slots) {
       tasks.push_back({request.layer, slot.expert, request.row.data(), tasks.size()});
     }
@@ -149,17 +156,21 @@ void ExpertService::RunExperts(int rank, Workspace& workspace) {
 }
 
 void ExpertService::SendTerms(RankConnection& connection, std::uint64_t generation,
-                              const Workspace& workspace) const {
+                              Workspace& workspace) const {
   const int hidden_size = group_.settings.hidden_size;
   const std::size_t term_bytes = std::size_t{2} * hidden_size;
   std::span<const std::uint8_t* const> outputs = workspace.slot_outputs;
-  Bytes replies;
-  for (const ExpertRequest& request : workspace.requests) {
+  Bytes& replies = workspace.replies;
+  const auto send_replies = [&] {
+    connection.SendReplies(generation, replies);
+    replies.clear();
+  };
+  for (const ExpertRequest& request : workspace.GetRequests()) {
+    if (replies.size() >= kReplyBatchBytes) send_replies();
     const auto slot_outputs = outputs.first(request.slots.size());
     outputs = outputs.subspan(slot_outputs.size());
     const bool is_refused = std::count(slot_outputs.begin(), slot_outputs.end(), nullptr) > 0;
     const std::size_t term_count = is_refused ? 0 : slot_outputs.size();
-    if (replies.empty()) replies.reserve(2 * kReplyBatchBytes);
     AppendMessageHeader(ExpertReply{.request_id = request.request_id}, term_count * term_bytes,
                         replies);
     for (std::size_t slot = 0; slot < term_count; ++slot) {
@@ -167,10 +178,8 @@ void ExpertService::SendTerms(RankConnection& connection, std::uint64_t generati
       ComputeTerm(request.slots[slot].weight, slot_outputs[slot], hidden_size,
                   &replies[replies.size() - term_bytes]);
     }
-    if (replies.size() >= kReplyBatchBytes || &request == &workspace.requests.back()) {
-      connection.SendReplies(generation, std::exchange(replies, {}));
-    }
   }
+  send_replies();
 }
 
 bool ExpertService::RunExpert(const ExpertBatch& batch) {

@@ -35,7 +35,7 @@ class ExpertService {
                        Workspace& workspace);
   void RunExperts(int rank, Workspace& workspace);
   void SendTerms(RankConnection& connection, std::uint64_t generation,
-                 const Workspace& workspace) const;
+                 Workspace& workspace) const;
   [[nodiscard]] bool RunExpert(const ExpertBatch& batch);
   [[nodiscard]] PlacementPrepared PrepareExperts(int rank, const PreparePlacement& request) const;
 

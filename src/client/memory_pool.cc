@@ -71,6 +71,7 @@ void MessageLog::Append(ByteView message, MemoryPool& pool) {
   std::span<std::uint8_t>& segment = segments_.back();
   std::memcpy(segment.data() + segment.size(), message.data(), message.size());
   segment = {segment.data(), segment.size() + message.size()};
+  byte_count_ += message.size();
 }
 
 }  // namespace hulmesh::internal

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/types.h"
+#include "protocol/client_messages.h"
 
 namespace hulmesh::internal {
 
@@ -39,15 +39,20 @@ class MemoryPool : public std::enable_shared_from_this<MemoryPool> {
 class MessageLog {
  public:
   void Append(ByteView message, MemoryPool& pool);
-  // Each segment holds whole messages.
-  [[nodiscard]] const std::vector<std::span<std::uint8_t>>& GetSegments() const {
-    return segments_;
+  [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
+  // Calls `visit` with the ClientMessageView of each message, in order.
+  template <typename Visit>
+  void ForEach(Visit visit) const {
+    for (ByteView segment : segments_) {
+      while (const auto message = TakeClientMessage(segment)) visit(*message);
+    }
   }
 
  private:
   std::vector<std::shared_ptr<void>> storage_;
   std::vector<std::span<std::uint8_t>> segments_;
   std::size_t last_capacity_ = 0;
+  std::size_t byte_count_ = 0;
 };
 
 }  // namespace hulmesh::internal

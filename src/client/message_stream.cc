@@ -25,11 +25,20 @@ void MessageStream::Enqueue(Bytes bytes, ByteView borrowed) {
 }
 
 void MessageStream::CopyBorrowedBytes() {
-  for (Segment& segment : output_) {
-    if (!segment.owned.empty()) continue;
-    segment.owned.assign(segment.unwritten.begin(), segment.unwritten.end());
-    segment.unwritten = segment.owned;
-  }
+  for (Segment& segment : output_) segment.CopyIfBorrowed();
+}
+
+void MessageStream::Send(ByteView bytes) {
+  if (bytes.empty()) return;
+  Enqueue({}, bytes);
+  Flush();
+  if (HasOutput()) output_.back().CopyIfBorrowed();
+}
+
+void MessageStream::Segment::CopyIfBorrowed() {
+  if (!owned.empty()) return;
+  owned.assign(unwritten.begin(), unwritten.end());
+  unwritten = owned;
 }
 
 void MessageStream::Flush() {

@@ -32,6 +32,8 @@ class MessageStream {
   void CopyBorrowedBytes();
   // Writes what the socket accepts. A failure shuts the socket down, which Receive then reports.
   void Flush();
+  // Like Enqueue and Flush, but copies only what the socket does not accept.
+  void Send(ByteView bytes);
   // Discards the output. Receive throws after it has returned the input that had arrived.
   void ShutDown();
   // Reads once and returns whole messages, stored in `buffer`. Throws IoError at the end of the
@@ -40,6 +42,8 @@ class MessageStream {
 
  private:
   struct Segment {
+    void CopyIfBorrowed();
+
     Bytes owned;
     ByteView unwritten;  // Points into `owned`, unless that is empty.
   };

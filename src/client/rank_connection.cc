@@ -18,8 +18,10 @@ constexpr int kRowsMessagesPerEvent = 2;
 // Holds the replies that fill all links of a node between two of its rounds.
 constexpr int kExpertSendBufferBytes = 1 << 20;
 
-ExpertRequest DecodeExpertRequest(ByteView body, const ClusterSettings& settings) {
-  auto request = Decode<ExpertRequest>(body);
+// The result is valid until the thread's next call.
+const ExpertRequest& DecodeExpertRequest(ByteView body, const ClusterSettings& settings) {
+  thread_local ExpertRequest request;
+  DecodeInto(body, request);
   const bool are_slots_valid =
       std::all_of(request.slots.begin(), request.slots.end(),
                   [&](const SlotAssignment& slot) { return slot.slot < settings.top_k; });
@@ -105,7 +107,7 @@ bool RankConnection::HandleEvents(std::uint32_t events, Bytes& buffer) {
   for (const auto& [step, count] : received.new_row_counts) {
     step->progress.AddRows(count, received.time);
   }
-  if (!received.expert_requests.messages.empty()) {
+  if (received.expert_requests.messages.GetByteCount() > 0) {
     listener_.HandleExpertRequests(rank_index_, std::move(received.expert_requests));
   }
   for (const ByteView notice : received.notices) listener_.HandleOutcomeNotice(rank_index_, notice);
@@ -129,7 +131,7 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
       events.notices.push_back(message.body);
       break;
     case ClientMessageType::kExpertRequest:
-      if (const auto request = DecodeExpertRequest(message.body, group_.settings);
+      if (const auto& request = DecodeExpertRequest(message.body, group_.settings);
           request.is_two_call) {
         HandleTwoCallRequest(request, encoded);
         break;
@@ -137,8 +139,7 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
       [[fallthrough]];
     case ClientMessageType::kPreparePlacement:
       Require<CorruptData>(group_.hello.serves_experts, "unexpected request for experts");
-      events.expert_requests.messages.insert(events.expert_requests.messages.end(), encoded.begin(),
-                                             encoded.end());
+      events.expert_requests.messages.Append(encoded, *group_.memory_pool);
       break;
     case ClientMessageType::kDispatchComplete:
       if (const auto* step = FindStep(Decode<DispatchComplete>(message.body).sequence)) {
@@ -266,10 +267,10 @@ void RankConnection::QueueReceipt(StepId step) {
   if (IsReady()) stream_->Enqueue(EncodeClientMessage(ResultsReceived{.step = step}));
 }
 
-void RankConnection::SendReplies(std::uint64_t connection_generation, Bytes messages) {
+void RankConnection::SendReplies(std::uint64_t connection_generation, ByteView messages) {
   const std::lock_guard lock(mutex_);
   if (!stream_ || connection_generation != generation_) return;
-  stream_->Enqueue(std::move(messages));
+  stream_->Send(messages);
   Write(0, 0);
 }
 
@@ -310,7 +311,7 @@ bool RankConnection::IsDispatchComplete(const ClientStep& step) {
   return step.ranks[rank_index_].is_dispatch_complete;
 }
 
-DispatchRequests RankConnection::CollectDispatch(ClientStep& step) {
+RequestBuffer RankConnection::CollectDispatch(ClientStep& step) {
   const std::lock_guard lock(mutex_);
   RankStep& rank = step.ranks[rank_index_];
   rank.is_dispatch_collected = true;

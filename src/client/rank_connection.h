@@ -67,7 +67,7 @@ class RankConnection {
   void Detach(const ClientStep& step);
   void QueueReceipt(StepId step);
   // Writes `messages`, unless the connection has been replaced since `connection_generation`.
-  void SendReplies(std::uint64_t connection_generation, Bytes messages);
+  void SendReplies(std::uint64_t connection_generation, ByteView messages);
   // The same without a copy: the terms must stay valid until CopyBorrowedBytes.
   void SendBorrowedReplies(std::uint64_t connection_generation,
                            std::span<const ExpertReply> replies);
@@ -79,7 +79,7 @@ class RankConnection {
   [[nodiscard]] bool HasResults(const ClientStep& step, const RankResult& expected);
   [[nodiscard]] bool IsDispatchComplete(const ClientStep& step);
   // Returns the two-call requests that have arrived. Later ones are refused.
-  [[nodiscard]] DispatchRequests CollectDispatch(ClientStep& step);
+  [[nodiscard]] RequestBuffer CollectDispatch(ClientStep& step);
 
  private:
   struct ReceivedEvents;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/parallel.h"
 #include "client/batch_validation.h"
 
 namespace hulmesh::internal {
@@ -10,6 +11,8 @@ namespace {
 
 constexpr Timeout kMembershipCheckInterval{0.2};
 constexpr Timeout kMembershipCheckTimeout{1.5};
+// Starting a thread takes about as long as copying this much.
+constexpr std::size_t kMinParallelBytesPerRank = 256 << 10;
 
 void WaitForBarrier(ClientCore& core, const ClientStep& step) {
   ConnectionPool& connections = core.GetConnections();
@@ -47,11 +50,9 @@ ReceivedTokens DecodeRequests(const GroupDescription& group, const MessageLog& m
                               std::vector<std::uint64_t>& request_ids) {
   const ClusterSettings& settings = group.settings;
   std::vector<ExpertRequest> requests;
-  for (ByteView segment : messages.GetSegments()) {
-    while (const auto message = TakeClientMessage(segment)) {
-      requests.push_back(Decode<ExpertRequest>(message->body));
-    }
-  }
+  messages.ForEach([&](const ClientMessageView& message) {
+    requests.push_back(Decode<ExpertRequest>(message.body));
+  });
   std::sort(requests.begin(), requests.end(), [](const auto& left, const auto& right) {
     return std::tie(left.source, left.token_index, left.request_id) <
            std::tie(right.source, right.token_index, right.request_id);
@@ -97,14 +98,26 @@ void SendReplies(RankConnection& connection, OpenRequests requests, GetTerms get
 std::vector<ReceivedTokens> ReceiveDispatch(ClientCore& core, ClientStep& step) {
   WaitForBarrier(core, step);
   const GroupDescription& group = core.GetGroup();
-  std::vector<ReceivedTokens> received;
-  step.open_requests.resize(group.ranks.size());
-  for (std::size_t index = 0; index < group.ranks.size(); ++index) {
-    const DispatchRequests buffer = core.GetConnections()[index].CollectDispatch(step);
+  const std::size_t rank_count = group.ranks.size();
+  std::vector<RequestBuffer> buffers;
+  std::size_t byte_count = 0;
+  for (std::size_t index = 0; index < rank_count; ++index) {
+    buffers.push_back(core.GetConnections()[index].CollectDispatch(step));
+    byte_count += buffers.back().messages.GetByteCount();
+  }
+  std::vector<ReceivedTokens> received(rank_count);
+  step.open_requests.resize(rank_count);
+  const auto decode_rank = [&](std::size_t index) {
+    const RequestBuffer buffer = std::move(buffers[index]);
     OpenRequests& requests = step.open_requests[index];
     requests.connection_generation = buffer.connection_generation;
-    received.push_back(DecodeRequests(group, buffer.messages, requests.request_ids));
-    received.back().rank = group.ranks[index];
+    received[index] = DecodeRequests(group, buffer.messages, requests.request_ids);
+    received[index].rank = group.ranks[index];
+  };
+  if (byte_count >= kMinParallelBytesPerRank * std::min<std::size_t>(rank_count, GetAvailableCpuCount())) {
+    RunInParallel(rank_count, decode_rank);
+  } else {
+    for (std::size_t index = 0; index < rank_count; ++index) decode_rank(index);
   }
   return received;
 }

@@ -15,10 +15,10 @@ void WorkerBridge::SetWorker(ClientId client) {
   worker_ = client;
   is_worker_overdue_ = false;
   worker_deadline_ = kNever;
-  for (auto& [request_id, request] : requests_) {
-    if (request.client != 0) continue;
-    request.client = client;
-    host_.SendToClient(client, std::exchange(request.message, {}));
+  for (std::optional<Request>& request : requests_) {
+    if (!request || request->client != 0) continue;
+    request->client = client;
+    host_.SendToClient(client, std::exchange(request->message, {}));
   }
 }
 
@@ -37,9 +37,10 @@ void WorkerBridge::RequestFromWorker(const ExpertWork& work, Time now) {
 }
 
 void WorkerBridge::RequestFromRank(const ExpertWork& work, ClientId client) {
-  const TokenId token{work.tag.GetKey(), work.source, work.token_index, work.GetSlotMask()};
-  if (const auto found = retained_request_ids_.find(token); found != retained_request_ids_.end()) {
-    Request& request = requests_.at(found->second);
+  const auto found = earlier_epoch_request_ids_.find(
+      {work.tag.GetKey(), work.source, work.token_index, work.GetSlotMask()});
+  if (found != earlier_epoch_request_ids_.end()) {
+    Request& request = requests_.at(found->second - first_request_id_).value();
     if (request.terms) {
       handle_terms_(work.tag, work.handle, request.slots, *request.terms);
     } else {
@@ -49,68 +50,83 @@ void WorkerBridge::RequestFromRank(const ExpertWork& work, ClientId client) {
   } else if (client == 0) {
     handle_terms_(work.tag, work.handle, work.GetSlotMask(), {});
   } else {
-    retained_request_ids_.emplace(token, AddRequest(work, client, true));
+    AddRequest(work, client, true);
   }
 }
 
-std::uint64_t WorkerBridge::AddRequest(const ExpertWork& work, ClientId client, bool is_retained) {
-  const std::uint64_t request_id = next_request_id_++;
-  thread_local Bytes message;
-  message.clear();
-  AppendClientMessage(ExpertRequest{request_id,
-                                    work.tag.GetKey(),
-                                    work.tag.layer,
-                                    is_retained,
-                                    work.source,
-                                    work.token_index,
-                                    {work.slots.begin(), work.slots.end()},
-                                    work.row},
-                      message);
-  if (client != 0) host_.SendToClient(client, message);
-  requests_.emplace_hint(requests_.end(), request_id,
-                         Request{work.tag, work.GetSlotMask(), work.handle, client,
-                                 client == 0 ? message : Bytes{}, is_retained});
-  return request_id;
+void WorkerBridge::AddRequest(const ExpertWork& work, ClientId client, bool is_retained) {
+  next_message_.slots.assign(work.slots.begin(), work.slots.end());
+  next_message_ = {.request_id = first_request_id_ + requests_.size(),
+                   .key = work.tag.GetKey(),
+                   .layer = work.tag.layer,
+                   .is_two_call = is_retained,
+                   .source = work.source,
+                   .token_index = work.token_index,
+                   .slots = std::move(next_message_.slots),
+                   .row = work.row};
+  encoded_message_.clear();
+  AppendClientMessage(next_message_, encoded_message_);
+  if (client != 0) host_.SendToClient(client, encoded_message_);
+  requests_.emplace_back(Request{work.tag, work.source, work.token_index, work.GetSlotMask(),
+                                 work.handle, client, client == 0 ? encoded_message_ : Bytes{},
+                                 is_retained});
 }
 
 void WorkerBridge::HandleReply(ClientId client, const ExpertReply& reply) {
-  const auto found = requests_.find(reply.request_id);
-  if (found == requests_.end() || found->second.client != client || found->second.terms) return;
+  const std::uint64_t index = reply.request_id - first_request_id_;  // Wraps for an earlier id.
+  if (index >= requests_.size()) return;
+  std::optional<Request>& request = requests_[index];
+  if (!request || request->client != client || request->terms) return;
   const std::size_t row_bytes = config_.GetResultRowBytes();
   const std::size_t size = reply.terms.size();
-  const int slot_count = std::popcount(found->second.slots);
+  const int slot_count = std::popcount(request->slots);
   Require<CorruptData>(size == 0 || size == row_bytes || size == slot_count * row_bytes,
                        "expert reply has {} bytes; expected 0, 1 or {} rows of {} bytes", size,
                        slot_count, row_bytes);
-  CompleteRequest(reply.request_id, reply.terms);
+  CompleteRequest(request, reply.terms);
+  DiscardFinishedPrefix();
 }
 
-void WorkerBridge::CompleteRequest(std::uint64_t request_id, ByteView terms) {
-  const auto found = requests_.find(request_id);
-  Request& request = found->second;
-  if (request.handle) handle_terms_(request.tag, *request.handle, request.slots, terms);
-  if (request.is_retained) {
-    request.terms.emplace(terms.begin(), terms.end());
+void WorkerBridge::CompleteRequest(std::optional<Request>& request, ByteView terms) {
+  if (!request) return;
+  if (request->handle) handle_terms_(request->tag, *request->handle, request->slots, terms);
+  if (request->is_retained) {
+    request->terms.emplace(terms.begin(), terms.end());
   } else {
-    requests_.erase(found);
+    request.reset();
   }
 }
 
 void WorkerBridge::RefuseRequests(ClientId client) {
-  for (auto next = requests_.begin(); next != requests_.end();) {
-    const auto& [request_id, request] = *next++;
-    if (request.client == client && !request.terms) CompleteRequest(request_id, {});
+  for (std::optional<Request>& request : requests_) {
+    if (request && request->client == client && !request->terms) CompleteRequest(request, {});
   }
+  DiscardFinishedPrefix();
+}
+
+void WorkerBridge::DiscardFinishedPrefix() {
+  for (; !requests_.empty() && !requests_.front(); ++first_request_id_) requests_.pop_front();
 }
 
 void WorkerBridge::EndEpoch() {
-  std::erase_if(requests_, [](const auto& entry) { return !entry.second.is_retained; });
-  for (auto& [request_id, request] : requests_) request.handle.reset();
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    std::optional<Request>& request = requests_[index];
+    if (request && request->is_retained) {
+      request->handle.reset();
+      earlier_epoch_request_ids_.emplace(request->GetTokenId(), first_request_id_ + index);
+    } else {
+      request.reset();
+    }
+  }
+  DiscardFinishedPrefix();
 }
 
 void WorkerBridge::CloseStep(const StepKey& key) {
-  std::erase_if(requests_, [&](const auto& entry) { return entry.second.tag.GetKey() == key; });
-  std::erase_if(retained_request_ids_,
+  for (std::optional<Request>& request : requests_) {
+    if (request && request->tag.GetKey() == key) request.reset();
+  }
+  DiscardFinishedPrefix();
+  std::erase_if(earlier_epoch_request_ids_,
                 [&](const auto& entry) { return std::get<0>(entry.first) == key; });
 }
 

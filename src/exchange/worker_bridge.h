@@ -1,10 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
 #include <tuple>
-#include <unordered_map>
 
 #include "exchange/exchange_host.h"
 #include "exchange/relay.h"
@@ -44,7 +44,11 @@ class WorkerBridge {
   using TokenId = std::tuple<StepKey, MachineId, std::uint32_t, SlotMask>;
 
   struct Request {
+    [[nodiscard]] TokenId GetTokenId() const { return {tag.GetKey(), source, token_index, slots}; }
+
     StepTag tag;
+    MachineId source = 0;
+    std::uint32_t token_index = 0;
     SlotMask slots = 0;
     std::optional<std::uint32_t> handle;  // The relay entry that waits for the terms.
     ClientId client = 0;                  // 0 while `message` waits for a worker.
@@ -54,9 +58,10 @@ class WorkerBridge {
   };
 
   // Creates a request, and sends it unless `client` is 0.
-  std::uint64_t AddRequest(const ExpertWork& work, ClientId client, bool is_retained);
-  void CompleteRequest(std::uint64_t request_id, ByteView terms);
+  void AddRequest(const ExpertWork& work, ClientId client, bool is_retained);
+  void CompleteRequest(std::optional<Request>& request, ByteView terms);
   void RefuseRequests(ClientId client);
+  void DiscardFinishedPrefix();
 
   const ClusterConfig& config_;
   ExchangeHost& host_;
@@ -64,9 +69,12 @@ class WorkerBridge {
   ClientId worker_ = 0;
   bool is_worker_overdue_ = false;
   Time worker_deadline_ = kNever;
-  std::uint64_t next_request_id_ = 1;
-  std::map<std::uint64_t, Request> requests_;
-  std::map<TokenId, std::uint64_t> retained_request_ids_;
+  // Request ids are consecutive. A finished request is empty until all earlier ones have finished.
+  std::deque<std::optional<Request>> requests_;
+  std::uint64_t first_request_id_ = 1;
+  std::map<TokenId, std::uint64_t> earlier_epoch_request_ids_;  // Only retained requests.
+  ExpertRequest next_message_;  // Reused, like its encoding.
+  Bytes encoded_message_;
 };
 
 }  // namespace hulmesh

@@ -1,4 +1,4 @@
-#include "workload/parallel.h"
+#include "base/parallel.h"
 
 #include <sched.h>
 
