@@ -28,6 +28,11 @@ class Slab {
     free_indexes_.push_back(index);
     return std::move(values_[index]);
   }
+  // Starts to load the memory that Insert will use after `insertion_count` other insertions.
+  void PrefetchInsertion(std::size_t insertion_count) const {
+    if (insertion_count >= free_indexes_.size()) return;
+    __builtin_prefetch(&values_[free_indexes_[free_indexes_.size() - 1 - insertion_count]]);
+  }
 
   // Any index below the capacity is valid; a free one holds a moved-from value.
   Value& operator[](std::uint32_t index) { return values_[index]; }

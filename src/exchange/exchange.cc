@@ -66,8 +66,8 @@ void Exchange::HandleClientClosed(ClientId client) {
   worker_bridge_.HandleClientClosed(client);
 }
 
-void Exchange::HandleStepRecord(StepStream& stream, Port port, ByteView record) {
-  OpenRelay(stream).HandleRecord(port, record);
+void Exchange::HandleStepRecords(StepStream& stream, Port port, ByteView records) {
+  OpenRelay(stream).HandleRecords(port, records);
 }
 
 void Exchange::HandleGuidance(const GuidanceMessage& guidance) {
@@ -109,6 +109,15 @@ void Exchange::Poll(bool is_serving) {
 
 Time Exchange::GetNextDeadline() const {
   return std::min(source_deadline_, worker_bridge_.GetNextDeadline());
+}
+
+StepProgress Exchange::GetProgress() const {
+  std::optional<StepProgress> first;
+  for (const auto& [key, source] : sources_) {
+    const StepProgress progress = source.GetProgress(now_);
+    if (!first || progress.remaining_time < first->remaining_time) first = progress;
+  }
+  return first.value_or(StepProgress{});
 }
 
 std::size_t Exchange::GetOpenTokenCount() const {

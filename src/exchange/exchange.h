@@ -28,7 +28,7 @@ class Exchange : private RelayListener {
   void HandleClientClosed(ClientId client);
   [[nodiscard]] WorkerBridge& GetWorkerBridge() { return worker_bridge_; }
 
-  void HandleStepRecord(StepStream& stream, Port port, ByteView record);
+  void HandleStepRecords(StepStream& stream, Port port, ByteView records);
   void HandleGuidance(const GuidanceMessage& guidance);
   void HandleBarrier(const StepKey& key);
   // Forgets a step and returns the connection that submitted it, or 0. Must precede
@@ -40,6 +40,8 @@ class Exchange : private RelayListener {
   // Sources send only while `is_serving`.
   void Poll(bool is_serving);
   [[nodiscard]] Time GetNextDeadline() const;
+  // Returns the progress of this rank's step that is closest to its end.
+  [[nodiscard]] StepProgress GetProgress() const;
   [[nodiscard]] std::size_t GetOpenTokenCount() const;
 
  private:

@@ -8,6 +8,7 @@ namespace {
 constexpr std::uint16_t kDispatchLead = 32;
 // Few distinct priorities keep the records of a frame contiguous in memory.
 constexpr std::uint16_t kProgressPerPriority = 16;
+constexpr int kPrefetchDistance = 2;  // In records.
 
 // Links send the tokens that are early in their sources' order first, so that the children of a
 // relay finish at about the same time. Dispatch runs ahead, which keeps the hot experts supplied.
@@ -28,6 +29,35 @@ void Relay::StartToken(MachineId source, std::uint32_t token_index, std::uint8_t
       kLocalPort,
       {.progress = progress, .handle = token_index, .source = source, .token_index = token_index},
       route, row);
+}
+
+// The entries and the held sums are cold, so their loads start before they are needed.
+void Relay::HandleRecords(Port port, ByteView records) {
+  std::size_t dispatch_count = 0;
+  for (ByteView remaining = records; !remaining.empty();) {
+    if (const Entry* entry = FindEntry(TakeRecord(remaining))) {
+      __builtin_prefetch(entry);
+    } else {
+      entries_.PrefetchInsertion(dispatch_count++);
+    }
+  }
+  ByteView ahead = records;
+  const auto prefetch_sums = [&] {
+    if (ahead.empty()) return;
+    const ByteView record = TakeRecord(ahead);
+    if (const Entry* entry = FindEntry(record)) entry->held_sums.Prefetch(record.size());
+  };
+  for (int count = 0; count < kPrefetchDistance; ++count) prefetch_sums();
+  while (!records.empty()) {
+    prefetch_sums();
+    HandleRecord(port, TakeRecord(records));
+  }
+}
+
+const Relay::Entry* Relay::FindEntry(ByteView record) const {
+  if (ReadHeader<RecordHeader>(record).GetType() == RecordType::kDispatch) return nullptr;
+  const std::uint32_t handle = ReadHeader<CombineHeader>(record).handle;
+  return handle < entries_.GetCapacity() ? &entries_[handle] : nullptr;
 }
 
 void Relay::HandleRecord(Port port, ByteView record) {
@@ -127,28 +157,20 @@ void Relay::AddContribution(std::uint32_t handle, SlotMask slots, SlotMask refus
   entry.missing_slots &= ~slots;
   entry.refused_slots |= refused_slots;
   if (entry.missing_slots != 0) {
-    for (const PartialSumView& sum : sums) {
-      entry.first_sum_index =
-          held_sums_.Insert({SharedBuffer(sum.bytes), sum.is_single_term, entry.first_sum_index});
-    }
+    for (const PartialSumView& sum : sums) entry.held_sums.Add(sum);
     return;
   }
 
   thread_local std::vector<PartialSumView> inputs;
   inputs.assign(sums.begin(), sums.end());
-  for (std::uint32_t index = entry.first_sum_index; index != kNoIndex;
-       index = held_sums_[index].next_index) {
-    inputs.push_back({held_sums_[index].buffer.GetView(), held_sums_[index].is_single_term});
-  }
+  entry.held_sums.AppendTo(inputs);
   if (entry.parent_port == kLocalPort) {
     listener_.HandleTokenComplete(stream_.tag.GetKey(), entry.parent_handle, entry.refused_slots,
                                   inputs);
   } else {
     SendSum(entry, inputs);
   }
-  while (entry.first_sum_index != kNoIndex) {
-    entry.first_sum_index = held_sums_.Remove(entry.first_sum_index).next_index;
-  }
+  entry.held_sums.Clear();
   --open_token_count_;
   // In two-call mode a kDelivered record can still arrive for the handle.
   if (stream_.tag.is_two_call == 0) entries_.Remove(handle);

@@ -3,9 +3,8 @@
 #include <vector>
 
 #include "base/slab.h"
-#include "numeric/partial_sum.h"
+#include "exchange/sum_list.h"
 #include "protocol/client_messages.h"
-#include "transport/shared_buffer.h"
 #include "transport/transport.h"
 
 namespace hulmesh {
@@ -55,23 +54,16 @@ class Relay {
   // Sends one of this machine's tokens down `route`, which must have at least one slot.
   void StartToken(MachineId source, std::uint32_t token_index, std::uint8_t progress,
                   ByteView route, ByteView row);
-  void HandleRecord(Port port, ByteView record);
+  // Takes consecutive dispatch and combine records.
+  void HandleRecords(Port port, ByteView records);
   // Adds BF16 rows whose sum stands for `slots`. No rows refuse the slots.
   void AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms);
 
  private:
   static constexpr Port kLocalPort = kPortCount;
 
-  static constexpr std::uint32_t kNoIndex = UINT32_MAX;
-
-  // A contribution that waits for the others of its token.
-  struct HeldSum {
-    SharedBuffer buffer;
-    bool is_single_term = false;
-    std::uint32_t next_index = kNoIndex;
-  };
   // One token that passes through this machine.
-  struct Entry {
+  struct alignas(32) Entry {
     std::uint32_t parent_handle = 0;  // The token index at the source.
     Port parent_port = 0;
     std::uint8_t progress = 0;
@@ -79,9 +71,12 @@ class Relay {
     SlotMask slots = 0;
     SlotMask missing_slots = 0;  // 0 for a free entry.
     SlotMask refused_slots = 0;
-    std::uint32_t first_sum_index = kNoIndex;
+    SumList held_sums;
   };
 
+  // Returns the entry that a combine record names, or nullptr.
+  [[nodiscard]] const Entry* FindEntry(ByteView record) const;
+  void HandleRecord(Port port, ByteView record);
   void DistributeToken(Port parent_port, DispatchHeader header, ByteView route, ByteView row);
   [[nodiscard]] Entry& GetEntry(std::uint32_t handle);
   void HandleDelivered(Entry& entry);
@@ -96,7 +91,6 @@ class Relay {
   StepStream& stream_;
   RelayListener& listener_;
   Slab<Entry> entries_;  // Indexed by handle.
-  Slab<HeldSum> held_sums_;
   std::size_t open_token_count_ = 0;
   std::vector<SlotAssignment> local_slots_;
 };

@@ -26,7 +26,7 @@ class RelayTest : public testing::Test, public RelayListener {
       Relay& relay = relays.emplace_back(network.config, *machine.transport,
                                          machine.transport->OpenStream({}, {}), *this);
       machine.handle_step_record = [&relay](StepStream&, Port port, ByteView record) {
-        relay.HandleRecord(port, record);
+        relay.HandleRecords(port, record);
       };
     }
     const std::vector<ExpertId> experts{7, 8, 9};

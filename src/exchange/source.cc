@@ -69,6 +69,18 @@ Source::Source(const ClusterConfig& config, MachineId machine, ExchangeHost& hos
   host_.BeginResults(tag_.GetKey(), submit_.token_count);
 }
 
+StepProgress Source::GetProgress(Time now) const {
+  // The duration of a two-call step depends on its client.
+  if (!attempt_ || attempt_->planner->NeedsGuidance() || submit_.is_two_call) return {};
+  const Duration elapsed_time = now - attempt_->start_time;
+  const std::int64_t unfinished_count = submit_.token_count - finished_count_;
+  const std::int64_t finished_count = std::ssize(attempt_->token_indexes) - unfinished_count;
+  return {.elapsed_time = elapsed_time,
+          .remaining_time = std::max(attempt_->minimum_duration - elapsed_time,
+                                     elapsed_time / (finished_count + 1) * unfinished_count),
+          .minimum_duration = attempt_->minimum_duration};
+}
+
 void Source::ReplaceClient(ClientId client) {
   client_ = client;
   ignores_rows_ = true;

@@ -7,6 +7,7 @@
 
 #include "exchange/exchange_host.h"
 #include "exchange/relay.h"
+#include "exchange/step_progress.h"
 
 namespace hulmesh {
 
@@ -24,6 +25,7 @@ class Source {
   [[nodiscard]] ClientId GetClient() const { return client_; }
   [[nodiscard]] bool HasPassedBarrier() const { return has_passed_barrier_; }
   [[nodiscard]] bool HasAttempt() const { return attempt_.has_value(); }
+  [[nodiscard]] StepProgress GetProgress(Time now) const;
 
   // A duplicate submission moves the step to `client`. The first input stands.
   void ReplaceClient(ClientId client);

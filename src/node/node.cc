@@ -57,8 +57,8 @@ class Node::Implementation final : public TransportListener,
       store_->HandleMessage(sender, message);
     }
   }
-  void HandleStepRecord(StepStream& stream, Port port, ByteView record) override {
-    exchange_.HandleStepRecord(stream, port, record);
+  void HandleStepRecords(StepStream& stream, Port port, ByteView records) override {
+    exchange_.HandleStepRecords(stream, port, records);
   }
   [[nodiscard]] bool IsStepDecided(const StepKey& key) const override {
     return FindOutcome(key) != nullptr;
@@ -277,6 +277,8 @@ void Node::Poll(Time now) {
 }
 
 Time Node::GetNextDeadline() const { return implementation_->poll_time_; }
+
+StepProgress Node::GetStepProgress() const { return implementation_->exchange_.GetProgress(); }
 
 NodeStatus Node::GetStatus() const {
   const ClusterState& state = implementation_->state_;

@@ -6,6 +6,7 @@
 
 #include "base/log_level.h"
 #include "base/types.h"
+#include "exchange/step_progress.h"
 #include "protocol/store_messages.h"
 #include "storage/disk.h"
 #include "topology/cluster_config.h"
@@ -92,6 +93,8 @@ class Node {
   void Poll(Time now);
   // Returns the latest time for the next Poll; it is at most `now` if work is pending.
   [[nodiscard]] Time GetNextDeadline() const;
+  // Tells the driver how much delay the steps in flight can absorb.
+  [[nodiscard]] StepProgress GetStepProgress() const;
 
   [[nodiscard]] NodeStatus GetStatus() const;
   [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const;

@@ -21,6 +21,10 @@ enum class RecordType : std::uint8_t {
   kDelivered,   // Two-call mode: the token has reached all experts of the subtree.
 };
 
+[[nodiscard]] constexpr bool IsStepRecord(RecordType type) {
+  return type >= RecordType::kDispatch && type <= RecordType::kDelivered;
+}
+
 // The consumer of a routed record, which also sets its priority.
 enum class Channel : std::uint8_t {
   kControl,

@@ -4,23 +4,31 @@
 #include <chrono>
 #include <utility>
 
-#include "base/types.h"
+#include "exchange/step_progress.h"
 
 namespace hulmesh {
 
-// Decides how long the event loop ignores its sockets after a round. A write with its read costs
-// about 12 us whatever its size, so under load a short delay saves most system calls and wake-ups.
-// In light traffic it would only add latency to each hop, so it shrinks to zero.
-// Measurements: journal/event-loop.md.
+// Decides how long the event loop ignores its sockets after a round. A round starts with cold
+// caches and costs about 100 us whatever it moves, so under load a delay saves most of the CPU
+// time. It also adds to the latency of each hop, so it is zero unless the links are busy or the
+// step is far from both its start and its end. Measurements: journal/event-loop.md.
 class BatchingPolicy {
  public:
-  static constexpr Duration kMaxDelay = std::chrono::milliseconds(10);
-  // A delay that collects more than this per link saves no further CPU time.
-  static constexpr double kSufficientBatchBytes = 128 << 10;
+  // The delay for busy links.
+  static constexpr Duration kMaxBusyDelay = std::chrono::milliseconds(10);
   // Utilizations of all links, in both directions, with no delay and with the full delay.
   static constexpr double kLightUtilization = 0.03;
   static constexpr double kHeavyUtilization = 0.6;
   static constexpr Duration kAveragingTime = std::chrono::milliseconds(4);
+
+  // The delay in the middle of a long step is at most these shares of the fields of StepProgress.
+  static constexpr double kElapsedShare = 1.0 / 6;
+  static constexpr double kRemainingShare = 1.0 / 20;
+  static constexpr double kDurationShare = 0.01;
+
+  // A delay that collects more than this per link saves no further CPU time.
+  static constexpr double kSufficientBatchBytes = 128 << 10;
+  static constexpr Duration kMaxDelay = std::chrono::milliseconds(20);
 
   // Unlimited links (a rate of 0) get no delay: a saturated CPU batches their input by itself.
   explicit BatchingPolicy(double link_bytes_per_second)
@@ -28,7 +36,8 @@ class BatchingPolicy {
 
   // Records the bytes that a round received and sent on links. Returns the earliest start of the
   // next round.
-  [[nodiscard]] Time FinishRound(std::size_t link_bytes, Time round_start) {
+  [[nodiscard]] Time FinishRound(std::size_t link_bytes, Time round_start,
+                                 const StepProgress& progress) {
     if (link_bytes_per_second_ == 0) return round_start;
     const Seconds elapsed = round_start - std::exchange(previous_round_start_, round_start);
     const double averaging_seconds = Seconds(kAveragingTime).count();
@@ -37,9 +46,13 @@ class BatchingPolicy {
     const double utilization = bytes_per_second_ / (2 * kPortCount * link_bytes_per_second_);
     const double fraction = std::clamp(
         (utilization - kLightUtilization) / (kHeavyUtilization - kLightUtilization), 0.0, 1.0);
-    const Seconds max_delay =
+    const Seconds limit =
         std::min<Seconds>(kMaxDelay, Seconds(kSufficientBatchBytes / link_bytes_per_second_));
-    return round_start + std::chrono::duration_cast<Duration>(fraction * max_delay);
+    const Seconds busy_delay = fraction * std::min<Seconds>(kMaxBusyDelay, limit);
+    const Seconds step_delay = std::min<Seconds>(
+        {progress.elapsed_time * kElapsedShare, progress.remaining_time * kRemainingShare,
+         progress.minimum_duration * kDurationShare, limit});
+    return round_start + std::chrono::duration_cast<Duration>(std::max(busy_delay, step_delay));
   }
 
  private:

@@ -15,7 +15,7 @@ Duration RunRounds(BatchingPolicy& policy, double utilization, Time& now) {
   for (int round = 0; round < 30; ++round) {
     now += 1ms;
     const auto bytes = static_cast<std::size_t>(utilization * 2 * kPortCount * kRate / 1000);
-    delay = policy.FinishRound(bytes, now) - now;
+    delay = policy.FinishRound(bytes, now, {}) - now;
   }
   return delay;
 }
@@ -26,8 +26,23 @@ TEST(BatchingPolicyTest, DelaysOnlyWhileTrafficIsHeavy) {
   EXPECT_EQ(RunRounds(policy, 0.001, now), 0ms);
   const Duration delay = RunRounds(policy, 0.9, now);
   EXPECT_GT(delay, 0ms);
-  EXPECT_LE(delay, BatchingPolicy::kMaxDelay);
+  EXPECT_LE(delay, BatchingPolicy::kMaxBusyDelay);
   EXPECT_EQ(RunRounds(policy, 0.001, now), 0ms);
+}
+
+TEST(BatchingPolicyTest, DelaysLightTrafficOnlyInTheMiddleOfALongStep) {
+  BatchingPolicy policy(kRate);
+  const Time now = 1s;
+  const auto get_delay = [&](Duration elapsed_time, Duration minimum_duration) {
+    return policy.FinishRound(0, now,
+                              {elapsed_time, minimum_duration - elapsed_time, minimum_duration}) -
+           now;
+  };
+  EXPECT_EQ(get_delay(0s, 1s), 0ms);
+  EXPECT_GT(get_delay(500ms, 1s), 5ms);
+  EXPECT_EQ(get_delay(1s, 1s), 0ms);
+  EXPECT_LT(get_delay(5ms, 10ms), 1ms);
+  EXPECT_LE(get_delay(500s, 1000s), BatchingPolicy::kMaxDelay);
 }
 
 TEST(BatchingPolicyTest, NeverDelaysUnlimitedLinks) {

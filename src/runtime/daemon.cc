@@ -85,7 +85,7 @@ class Daemon final : public NodeEnvironment {
     link_bytes += TransmitFrames();
     PublishLinkStates();
     clients_.Flush(poll_set_);
-    next_round_time_ = batching_.FinishRound(link_bytes, start);
+    next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
     if (has_client_backlog_) next_round_time_ = start;
     if (link_bytes >= kBusyRoundBytes) trim_time_ = start + kIdleTrimDelay;
     if (start >= trim_time_) {
@@ -114,7 +114,7 @@ class Daemon final : public NodeEnvironment {
           config_.topology.GetEndpoint(MakeLinkId(options_.machine, port)).machine;
       if (peer == kNoMachine) continue;
       neighbors[port] = {deployment_.GetNodeAddress(config_, peer),
-                         GetHostIndex(config_, peer) != deployment_.local_host_index};
+                         !IsLocalMachine(config_, deployment_, peer)};
     }
     return neighbors;
   }

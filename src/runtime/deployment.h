@@ -46,6 +46,12 @@ struct Deployment {
   return config.host_indexes.empty() ? 0 : config.host_indexes.at(machine);
 }
 
+// Links to local machines are Unix sockets, which cost less per message; the others are TCP.
+[[nodiscard]] inline bool IsLocalMachine(const ClusterConfig& config, const Deployment& deployment,
+                                         MachineId machine) {
+  return GetHostIndex(config, machine) == deployment.local_host_index;
+}
+
 [[nodiscard]] Deployment LoadDeployment(const StateDirectory& state_directory);
 void SaveDeployment(const StateDirectory& state_directory, const Deployment& deployment);
 

@@ -104,7 +104,11 @@ std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes, Time now) {
         resolve_stream();
       } else {
         if (generation != closed_stream_generation_) resolve_stream();
-        HandleRecord(port, record, stream);
+        while (IsStepRecord(type) && !records.empty() &&
+               IsStepRecord(ReadHeader<RecordHeader>(records).GetType())) {
+          std::ignore = TakeRecord(records);
+        }
+        HandleRecords(port, {record.data(), records.data()}, stream);
       }
     }
   }

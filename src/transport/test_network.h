@@ -19,8 +19,8 @@ class TestNetwork {
     void HandleUnicast(Channel /*channel*/, MachineId /*sender*/, ByteView message) override {
       messages.emplace_back(message.begin(), message.end());
     }
-    void HandleStepRecord(StepStream& stream, Port port, ByteView record) override {
-      handle_step_record(stream, port, record);
+    void HandleStepRecords(StepStream& stream, Port port, ByteView records) override {
+      while (!records.empty()) handle_step_record(stream, port, TakeRecord(records));
     }
     [[nodiscard]] bool IsStepDecided(const StepKey& key) const override {
       return decided_steps.contains(key);

@@ -136,15 +136,15 @@ void Transport::DeliverLocalMessages() {
   }
 }
 
-void Transport::HandleRecord(Port port, ByteView record, StepStream* stream) {
-  const RecordType type = ReadHeader<RecordHeader>(record).GetType();
+void Transport::HandleRecords(Port port, ByteView records, StepStream* stream) {
+  const RecordType type = ReadHeader<RecordHeader>(records).GetType();
   if (type == RecordType::kRouted) {
-    HandleRouted(record, stream);
+    HandleRouted(records, stream);
     return;
   }
-  Require<CorruptData>(type >= RecordType::kDispatch && type <= RecordType::kDelivered,
-                       "record type={} is invalid here", static_cast<int>(type));
-  if (stream != nullptr) listener_.HandleStepRecord(*stream, port, record);
+  Require<CorruptData>(IsStepRecord(type), "record type={} is invalid here",
+                       static_cast<int>(type));
+  if (stream != nullptr) listener_.HandleStepRecords(*stream, port, records);
 }
 
 void Transport::HandleRouted(ByteView record, StepStream* stream) {
@@ -169,7 +169,7 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
   const bool is_nested = ReadHeader<RecordHeader>(inner).GetType() == RecordType::kRouted &&
                          ReadHeader<RoutedHeader>(inner).channel == Channel::kDetour;
   Require<CorruptData>(arrival_port < kPortCount && !is_nested, "detour is malformed");
-  HandleRecord(arrival_port, inner, stream);
+  HandleRecords(arrival_port, inner, stream);
 }
 
 void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView content,

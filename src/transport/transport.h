@@ -22,8 +22,8 @@ class TransportListener {
 
   virtual void HandleNeighborMessage(Port port, ByteView message) = 0;
   virtual void HandleUnicast(Channel channel, MachineId sender, ByteView message) = 0;
-  // Takes a dispatch or combine record. Must not close a step or change the epoch.
-  virtual void HandleStepRecord(StepStream& stream, Port port, ByteView record) = 0;
+  // Takes consecutive dispatch and combine records. Must not close a step or change the epoch.
+  virtual void HandleStepRecords(StepStream& stream, Port port, ByteView records) = 0;
   [[nodiscard]] virtual bool IsStepDecided(const StepKey& key) const = 0;
 };
 
@@ -76,8 +76,8 @@ class Transport {
   };
 
   void Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts);
-  // `stream` is the step of the frame, or nullptr.
-  void HandleRecord(Port port, ByteView record, StepStream* stream);
+  // Takes one routed record or consecutive step records. `stream` is their step, or nullptr.
+  void HandleRecords(Port port, ByteView records, StepStream* stream);
   void HandleRouted(ByteView record, StepStream* stream);
   void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream);
   [[nodiscard]] StepStream* FindStream(const StepTag& tag);

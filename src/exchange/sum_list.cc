@@ -1,10 +1,12 @@
-#include "transport/shared_buffer.h"
+#include "exchange/sum_list.h"
 
 #include <sanitizer/asan_interface.h>
 
 #include <algorithm>
 #include <array>
 #include <memory>
+
+#include "base/prefetch.h"
 
 namespace hulmesh {
 namespace {
@@ -24,7 +26,8 @@ class BlockPool {
     } else {
       block = free_blocks.back();
       free_blocks.pop_back();
-      if (!free_blocks.empty()) PrefetchBlock(free_blocks.back(), size);
+      // A copy into a cold block fills the store buffer and stalls the instructions after it.
+      if (!free_blocks.empty()) PrefetchRange(free_blocks.back(), size);
     }
     ASAN_UNPOISON_MEMORY_REGION(block, size);
     return block;
@@ -45,12 +48,11 @@ class BlockPool {
   }
 
  private:
-  static constexpr std::size_t kLineBytes = 64;
   static constexpr std::size_t kMaxPooledBytes = 32 << 10;
   static constexpr std::size_t kChunkBytes = 256 << 10;
   static constexpr std::size_t kSizeClassCount = 56;
 
-  struct alignas(kLineBytes) Chunk {
+  struct alignas(kCacheLineBytes) Chunk {
     std::array<std::uint8_t, kChunkBytes> bytes;
   };
   struct SizeClass {
@@ -59,17 +61,10 @@ class BlockPool {
   };
 
   static SizeClass GetSizeClass(std::size_t size) {
-    const std::size_t last_line = (size - 1) / kLineBytes;
+    const std::size_t last_line = (size - 1) / kCacheLineBytes;
     const std::size_t shift = std::max<std::size_t>(std::bit_width(last_line), 4) - 4;
-    return {8 * shift + (last_line >> shift), (((last_line >> shift) + 1) << shift) * kLineBytes};
-  }
-
-  // A copy into a cold block fills the store buffer and stalls the instructions after it.
-  static void PrefetchBlock(const std::uint8_t* block, std::size_t size) {
-    constexpr std::size_t kMaxPrefetchBytes = 4 << 10;
-    for (std::size_t offset = 0; offset < std::min(size, kMaxPrefetchBytes); offset += kLineBytes) {
-      __builtin_prefetch(block + offset, /*rw=*/1);
-    }
+    return {8 * shift + (last_line >> shift),
+            (((last_line >> shift) + 1) << shift) * kCacheLineBytes};
   }
 
   std::uint8_t* CarveBlock(std::size_t size) {
@@ -93,15 +88,36 @@ BlockPool& GetPool() {
 
 }  // namespace
 
-SharedBuffer::SharedBuffer(ByteView first, ByteView second) : size_(first.size() + second.size()) {
-  if (size_ == 0) return;
-  data_ = GetPool().AllocateBlock(sizeof(ReferenceCount) + size_) + sizeof(ReferenceCount);
-  GetReferenceCount() = 1;
-  std::copy(second.begin(), second.end(), std::copy(first.begin(), first.end(), data_));
+// The sum follows the header.
+struct SumList::BlockHeader {
+  BlockHeader* next;
+  std::uint32_t size;
+  bool is_single_term;
+};
+
+void SumList::Add(const PartialSumView& sum) {
+  std::uint8_t* const block = GetPool().AllocateBlock(sizeof(BlockHeader) + sum.bytes.size());
+  first_ = new (block)
+      BlockHeader{first_, static_cast<std::uint32_t>(sum.bytes.size()), sum.is_single_term};
+  std::ranges::copy(sum.bytes, block + sizeof(BlockHeader));
 }
 
-void SharedBuffer::Release() {
-  GetPool().FreeBlock(data_ - sizeof(ReferenceCount), sizeof(ReferenceCount) + size_);
+void SumList::AppendTo(std::vector<PartialSumView>& sums) const {
+  for (const BlockHeader* block = first_; block != nullptr; block = block->next) {
+    sums.push_back(
+        {{reinterpret_cast<const std::uint8_t*>(block + 1), block->size}, block->is_single_term});
+  }
+}
+
+void SumList::Clear() {
+  while (first_ != nullptr) {
+    BlockHeader* const block = std::exchange(first_, first_->next);
+    GetPool().FreeBlock(reinterpret_cast<std::uint8_t*>(block), sizeof(BlockHeader) + block->size);
+  }
+}
+
+void SumList::Prefetch(std::size_t expected_size) const {
+  if (first_ != nullptr) PrefetchRange(first_, sizeof(BlockHeader) + expected_size);
 }
 
 }  // namespace hulmesh
