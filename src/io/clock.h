@@ -1,13 +1,16 @@
 #pragma once
 
 #include <chrono>
+#include <ctime>
 
 #include "base/types.h"
 
 namespace hulmesh {
 
 [[nodiscard]] inline Time ReadClock() {
-  return std::chrono::steady_clock::now().time_since_epoch();
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return std::chrono::seconds(time.tv_sec) + Time(time.tv_nsec);
 }
 
 }  // namespace hulmesh

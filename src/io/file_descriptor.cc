@@ -3,11 +3,17 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <system_error>
 
 #include "base/check.h"
 
 namespace hulmesh {
+
+FileDescriptor::FileDescriptor(int descriptor) : descriptor_(descriptor) {
+  static std::atomic<std::uint64_t> descriptor_count = 0;
+  serial_number_ = ++descriptor_count;
+}
 
 void FileDescriptor::Close() {
   if (IsOpen()) close(std::exchange(descriptor_, -1));

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <string_view>
 #include <utility>
 
@@ -12,11 +13,12 @@ namespace hulmesh {
 class FileDescriptor {
  public:
   FileDescriptor() = default;
-  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  explicit FileDescriptor(int descriptor);
   FileDescriptor(FileDescriptor&& other) noexcept
-      : descriptor_(std::exchange(other.descriptor_, -1)) {}
+      : descriptor_(std::exchange(other.descriptor_, -1)), serial_number_(other.serial_number_) {}
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
+    std::swap(serial_number_, other.serial_number_);
     other.Close();
     return *this;
   }
@@ -24,10 +26,13 @@ class FileDescriptor {
 
   [[nodiscard]] int Get() const { return descriptor_; }
   [[nodiscard]] bool IsOpen() const { return descriptor_ >= 0; }
+  // Tells this descriptor from earlier ones with the same number. Nonzero if it is open.
+  [[nodiscard]] std::uint64_t GetSerialNumber() const { return serial_number_; }
   void Close();
 
  private:
   int descriptor_ = -1;
+  std::uint64_t serial_number_ = 0;
 };
 
 // Throws IoError with the message "cannot <action>: <text of error_number>".

@@ -6,27 +6,55 @@
 
 namespace hulmesh {
 
+PollSet::PollSet()
+    : epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")) {}
+
 void PollSet::Clear() {
-  for (const pollfd& entry : entries_) events_[entry.fd] = 0;
-  entries_.clear();
+  for (const int descriptor : registered_descriptors_) {
+    entries_[descriptor].is_added = false;
+    entries_[descriptor].events = 0;
+  }
 }
 
 void PollSet::Add(const FileDescriptor& descriptor, bool has_output) {
   if (!descriptor.IsOpen()) return;
-  pollfd entry{.fd = descriptor.Get(), .events = POLLIN};
-  if (has_output) entry.events |= POLLOUT;
-  entries_.push_back(entry);
-  events_.resize(std::max(events_.size(), static_cast<std::size_t>(entry.fd) + 1));
+  const int number = descriptor.Get();
+  entries_.resize(std::max(entries_.size(), static_cast<std::size_t>(number) + 1));
+  Entry& entry = entries_[number];
+  entry.is_added = true;
+  const std::uint16_t events = has_output ? EPOLLIN | EPOLLOUT : EPOLLIN;
+  // The kernel forgets a descriptor when it is closed.
+  const bool is_registered = entry.serial_number == descriptor.GetSerialNumber();
+  if (is_registered && entry.requested_events == events) return;
+  epoll_event request{.events = events, .data = {.fd = number}};
+  CheckSystemCall(
+      epoll_ctl(epoll_.Get(), is_registered ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, number, &request),
+      "watch descriptor {}", number);
+  if (entry.serial_number == 0) registered_descriptors_.push_back(number);
+  entry.serial_number = descriptor.GetSerialNumber();
+  entry.requested_events = events;
 }
 
 void PollSet::WaitUntil(Time deadline) {
+  std::erase_if(registered_descriptors_, [this](int descriptor) {
+    if (entries_[descriptor].is_added) return false;
+    epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr);  // Fails if it is closed.
+    entries_[descriptor] = {};
+    return true;
+  });
+  constexpr Duration kMaxTimeout = std::chrono::hours(24);
   const Time now = ReadClock();
-  const std::int64_t nanoseconds = (std::max(deadline, now) - now).count();
-  const timespec timeout{nanoseconds / std::nano::den, nanoseconds % std::nano::den};
-  if (ppoll(entries_.data(), entries_.size(), &timeout, nullptr) < 0 && errno != EINTR) {
-    ThrowSystemError(errno, "wait for sockets");
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+      std::min(std::max(deadline, now) - now, kMaxTimeout));
+  ready_events_.resize(registered_descriptors_.size() + 1);
+  const int count =
+      epoll_wait(epoll_.Get(), ready_events_.data(), static_cast<int>(ready_events_.size()),
+                 static_cast<int>(timeout.count()));
+  if (count < 0 && errno != EINTR) ThrowSystemError(errno, "wait for sockets");
+  for (const int descriptor : registered_descriptors_) entries_[descriptor].events = 0;
+  for (const epoll_event& event : std::span(ready_events_).first(std::max(count, 0))) {
+    entries_[event.data.fd].events = event.events;
   }
-  for (const pollfd& entry : entries_) events_[entry.fd] = entry.revents;
 }
 
 }  // namespace hulmesh

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <poll.h>
+#include <sys/epoll.h>
 
 #include <vector>
 
@@ -9,32 +9,44 @@
 
 namespace hulmesh {
 
-// The descriptors that one round of an event loop waits for.
+// The descriptors that one round of an event loop waits for. Each round names them anew; the kernel
+// is told only the differences, so that a wait costs nothing for a descriptor without events.
 class PollSet {
  public:
+  PollSet();
+
   void Clear();
   // Watches for input, and for buffer space if `has_output`. Ignores a closed descriptor.
   void Add(const FileDescriptor& descriptor, bool has_output = false);
-  // Returns at the first event, or at `deadline` on the clock of ReadClock.
+  // Returns at the first event, or at `deadline` on the clock of ReadClock, rounded up to 1 ms.
   void WaitUntil(Time deadline);
 
   // Errors and hang-ups count as both. A descriptor that was opened after the wait may report the
   // events of a closed one with the same number.
   [[nodiscard]] bool IsReadable(const FileDescriptor& descriptor) const {
-    return (GetEvents(descriptor) & ~POLLOUT) != 0;
+    return (GetEvents(descriptor) & ~EPOLLOUT) != 0;
   }
   [[nodiscard]] bool IsWritable(const FileDescriptor& descriptor) const {
-    return (GetEvents(descriptor) & ~POLLIN) != 0;
+    return (GetEvents(descriptor) & ~EPOLLIN) != 0;
   }
 
  private:
-  [[nodiscard]] int GetEvents(const FileDescriptor& descriptor) const {
+  struct Entry {
+    std::uint64_t serial_number = 0;  // Of the registered descriptor, or 0.
+    std::uint16_t requested_events = 0;
+    std::uint16_t events = 0;
+    bool is_added = false;  // Since the latest Clear.
+  };
+
+  [[nodiscard]] unsigned GetEvents(const FileDescriptor& descriptor) const {
     const auto index = static_cast<std::size_t>(descriptor.Get());
-    return index < events_.size() ? events_[index] : 0;
+    return index < entries_.size() ? entries_[index].events : 0;
   }
 
-  std::vector<pollfd> entries_;
-  std::vector<int> events_;  // Indexed by descriptor.
+  FileDescriptor epoll_;
+  std::vector<Entry> entries_;  // Indexed by descriptor.
+  std::vector<int> registered_descriptors_;
+  std::vector<epoll_event> ready_events_;
 };
 
 }  // namespace hulmesh

@@ -95,7 +95,6 @@ TcpCounters ReadTcpCounters(const FileDescriptor& socket) {
   socklen_t size = sizeof(info);
   CheckSystemCall(getsockopt(socket.Get(), IPPROTO_TCP, TCP_INFO, &info, &size), "read TCP_INFO");
   return {.sent_bytes = info.tcpi_bytes_sent - info.tcpi_bytes_retrans,
-          .received_bytes = info.tcpi_bytes_received,
           .network_time = std::chrono::microseconds(info.tcpi_busy_time - info.tcpi_rwnd_limited)};
 }
 

@@ -34,7 +34,6 @@ void SendDatagram(const FileDescriptor& socket, const TcpAddress& address, ByteV
 // The kernel's cumulative counters of one connection.
 struct TcpCounters {
   std::uint64_t sent_bytes = 0;  // Without retransmissions.
-  std::uint64_t received_bytes = 0;
   // Time with unacknowledged data, except while the receiver's window was the limit.
   Duration network_time{};
 };

@@ -15,20 +15,40 @@ FileDescriptor CreateSocket() {
       socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a Unix socket"));
 }
 
-// Calls bind or connect. The address names the parent directory by descriptor, so its length does
-// not depend on `path`. Returns 0 or the error number.
-int CallWithAddress(int (*function)(int, const sockaddr*, socklen_t), const FileDescriptor& socket,
-                    const std::filesystem::path& path) {
-  const FileDescriptor directory(
-      open((path.parent_path() / ".").c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.IsOpen()) return errno;
-  const std::string name =
-      fmt::format("/proc/self/fd/{}/{}", directory.Get(), path.filename().string());
+using AddressFunction = int (*)(int, const sockaddr*, socklen_t);
+
+// Calls bind or connect. Returns 0 or the error number.
+int CallWithName(AddressFunction function, const FileDescriptor& socket, const std::string& name) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (name.size() >= sizeof(address.sun_path)) return ENAMETOOLONG;
   name.copy(address.sun_path, name.size());
-  const int result = function(socket.Get(), reinterpret_cast<sockaddr*>(&address), sizeof(address));
+  const int result = function(socket.Get(), reinterpret_cast<sockaddr*>(&address),
+                              offsetof(sockaddr_un, sun_path) + name.size());
   return result == 0 ? 0 : errno;
+}
+
+// The name refers to the parent directory by descriptor, so its length does not depend on `path`.
+int CallWithPath(AddressFunction function, const FileDescriptor& socket,
+                 const std::filesystem::path& path) {
+  const FileDescriptor directory(
+      open((path.parent_path() / ".").c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.IsOpen()) return errno;
+  return CallWithName(
+      function, socket,
+      fmt::format("/proc/self/fd/{}/{}", directory.Get(), path.filename().string()));
+}
+
+void StartListening(const FileDescriptor& socket, int bind_error, const std::string& name) {
+  if (bind_error != 0) ThrowSystemError(bind_error, "bind to " + name);
+  CheckSystemCall(listen(socket.Get(), SOMAXCONN), "listen on {}", name);
+}
+
+// Returns false if the listener is absent or busy.
+bool CheckConnection(int connect_error, const std::string& name) {
+  if (connect_error == ENOENT || connect_error == ECONNREFUSED || connect_error == EAGAIN)
+    return false;
+  if (connect_error != 0) ThrowSystemError(connect_error, "connect to " + name);
+  return true;
 }
 
 }  // namespace
@@ -36,18 +56,31 @@ int CallWithAddress(int (*function)(int, const sockaddr*, socklen_t), const File
 FileDescriptor ListenOnUnixSocket(const std::filesystem::path& path) {
   FileDescriptor listener = CreateSocket();
   unlink(path.c_str());
-  const int error_number = CallWithAddress(bind, listener, path);
-  if (error_number != 0) ThrowSystemError(error_number, "bind to " + path.string());
-  CheckSystemCall(listen(listener.Get(), SOMAXCONN), "listen on {}", path.native());
+  StartListening(listener, CallWithPath(bind, listener, path), path);
   return listener;
 }
 
 FileDescriptor ConnectToUnixSocket(const std::filesystem::path& path) {
   FileDescriptor connection = CreateSocket();
-  const int error_number = CallWithAddress(connect, connection, path);
-  if (error_number == ENOENT || error_number == ECONNREFUSED || error_number == EAGAIN) return {};
-  if (error_number != 0) ThrowSystemError(error_number, "connect to " + path.string());
+  if (!CheckConnection(CallWithPath(connect, connection, path), path)) return {};
   return connection;
+}
+
+FileDescriptor ListenOnAbstractSocket(const std::string& name) {
+  FileDescriptor listener = CreateSocket();
+  StartListening(listener, CallWithName(bind, listener, '\0' + name), '@' + name);
+  return listener;
+}
+
+FileDescriptor ConnectToAbstractSocket(const std::string& name) {
+  FileDescriptor connection = CreateSocket();
+  if (!CheckConnection(CallWithName(connect, connection, '\0' + name), '@' + name)) return {};
+  return connection;
+}
+
+void SetSendBufferSize(const FileDescriptor& socket, int size) {
+  CheckSystemCall(setsockopt(socket.Get(), SOL_SOCKET, SO_SNDBUF, &size, sizeof(size)),
+                  "set a send buffer of {} bytes", size);
 }
 
 FileDescriptor AcceptConnection(const FileDescriptor& listener) {

@@ -15,6 +15,14 @@ namespace hulmesh {
 // for other failures, such as a missing permission. Never blocks.
 [[nodiscard]] FileDescriptor ConnectToUnixSocket(const std::filesystem::path& path);
 
+// Like the two above, for a name in the abstract namespace, which any process of the network
+// namespace can reach. Listening throws IoError if the name is in use.
+[[nodiscard]] FileDescriptor ListenOnAbstractSocket(const std::string& name);
+[[nodiscard]] FileDescriptor ConnectToAbstractSocket(const std::string& name);
+
+// Lets about `size` bytes wait in the kernel, or as many as the system's limit allows.
+void SetSendBufferSize(const FileDescriptor& socket, int size);
+
 // Returns a closed descriptor if no connection is pending. Works for TCP listeners too.
 [[nodiscard]] FileDescriptor AcceptConnection(const FileDescriptor& listener);
 

@@ -20,11 +20,11 @@ struct AdminRequest {
 // Counters of one port since the start of the process, over all of its connections. The socket
 // and kernel counters include 80 bytes per handshake.
 struct PortReport {
-  LinkByteCounts counts;                    // What the node has put into frames.
-  std::uint64_t socket_bytes = 0;           // What the socket has accepted.
-  std::uint64_t kernel_sent_bytes = 0;      // TCP_INFO: sent, without retransmissions.
-  std::uint64_t kernel_received_bytes = 0;  // TCP_INFO.
-  std::uint64_t queued_bytes = 0;           // Not cumulative: what waits for the link.
+  LinkByteCounts counts;           // What the node has put into frames.
+  std::uint64_t socket_bytes = 0;  // What the socket has accepted.
+  // TCP_INFO: sent, without retransmissions. A Unix socket delivers what it accepts at once.
+  std::uint64_t kernel_sent_bytes = 0;
+  std::uint64_t queued_bytes = 0;  // Not cumulative: what waits for the link.
   bool is_connected = false;
 };
 

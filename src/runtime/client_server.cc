@@ -1,7 +1,5 @@
 #include "runtime/client_server.h"
 
-#include <sys/socket.h>
-
 #include "io/clock.h"
 #include "io/unix_socket.h"
 #include "protocol/client_messages.h"
@@ -66,7 +64,7 @@ void ClientServer::CloseClient(ClientId client) {
 
 void ClientServer::AcceptClients() {
   for (FileDescriptor descriptor; (descriptor = AcceptConnection(listener_)).IsOpen();) {
-    setsockopt(descriptor.Get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof(int));
+    SetSendBufferSize(descriptor, kSendBufferBytes);
     BufferedSocket socket(std::move(descriptor));
     if (clients_.size() < kMaxClientCount) {
       clients_.emplace(++last_client_id_, Client{std::move(socket)});

@@ -95,10 +95,9 @@ PortReport Link::MakeReport(const Node& node) const {
 PortReport Link::ReadSocketCounters() const {
   PortReport report = closed_totals_;
   if (!socket_.IsOpen()) return report;
-  const TcpCounters counters = ReadTcpCounters(socket_.GetDescriptor());
   report.socket_bytes += socket_.GetWrittenBytes();
-  report.kernel_sent_bytes += counters.sent_bytes;
-  report.kernel_received_bytes += counters.received_bytes;
+  report.kernel_sent_bytes += crosses_hosts_ ? ReadTcpCounters(socket_.GetDescriptor()).sent_bytes
+                                             : socket_.GetWrittenBytes();
   return report;
 }
 

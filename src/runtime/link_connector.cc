@@ -19,6 +19,13 @@ constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 200ms;
 constexpr Duration kWarningInterval = 60s;
 constexpr std::size_t kMaxAttemptCount = 32;
+// Holds what a link sends in the longest batching delay.
+constexpr int kLocalSendBufferBytes = 256 << 10;
+
+// The name is as unique, and as widely reachable, as a loopback address.
+std::string MakeLocalSocketName(const TcpAddress& address) {
+  return "hulmesh/" + address.ToString();
+}
 
 }  // namespace
 
@@ -33,10 +40,14 @@ LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& depl
       deployment_(deployment),
       identity_(identity),
       machine_(machine),
-      listener_(ListenOnTcpSocket(deployment.GetNodeAddress(config, machine))) {}
+      tcp_listener_(ListenOnTcpSocket(deployment.GetNodeAddress(config, machine))),
+      local_listener_(
+          ListenOnAbstractSocket(MakeLocalSocketName(deployment.GetNodeAddress(config, machine)))) {
+}
 
 void LinkConnector::AddTo(PollSet& poll_set) const {
-  poll_set.Add(listener_);
+  poll_set.Add(tcp_listener_);
+  poll_set.Add(local_listener_);
   for (const Attempt& attempt : attempts_) attempt.socket.AddTo(poll_set);
 }
 
@@ -52,10 +63,7 @@ Time LinkConnector::GetNextDeadline(const Demands& demands) const {
 std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& poll_set,
                                                                  const Demands& demands, Time now) {
   for (Port port = 0; port < kPortCount; ++port) {
-    if (!NeedsDial(port, demands) || now < dialers_[port].retry_time) continue;
-    const MachineId peer = config_.topology.GetEndpoint(MakeLinkId(machine_, port)).machine;
-    dialers_[port].is_active = true;
-    StartAttempt(ConnectToTcpSocket(deployment_.GetNodeAddress(config_, peer)), port, now);
+    if (NeedsDial(port, demands) && now >= dialers_[port].retry_time) Dial(port, now);
   }
   std::vector<AuthenticatedConnection> connections;
   for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
@@ -71,7 +79,9 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
     }
     attempt = attempts_.erase(attempt);
   }
-  if (poll_set.IsReadable(listener_)) AcceptConnections(now);
+  for (const FileDescriptor* listener : {&tcp_listener_, &local_listener_}) {
+    if (poll_set.IsReadable(*listener)) AcceptConnections(*listener, now);
+  }
   return connections;
 }
 
@@ -88,10 +98,28 @@ void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> 
   attempts_.back().socket.Queue(attempts_.back().handshake.TakeOutput());
 }
 
-void LinkConnector::AcceptConnections(Time now) {
+void LinkConnector::Dial(Port port, Time now) {
+  const MachineId peer = config_.topology.GetEndpoint(MakeLinkId(machine_, port)).machine;
+  const TcpAddress address = deployment_.GetNodeAddress(config_, peer);
+  dialers_[port].is_active = true;
+  if (!IsLocalMachine(config_, deployment_, peer)) {
+    StartAttempt(ConnectToTcpSocket(address), port, now);
+    return;
+  }
+  FileDescriptor descriptor = ConnectToAbstractSocket(MakeLocalSocketName(address));
+  if (!descriptor.IsOpen()) {
+    ScheduleRedial(port, /*has_succeeded=*/false, now);
+    return;
+  }
+  SetSendBufferSize(descriptor, kLocalSendBufferBytes);
+  StartAttempt(std::move(descriptor), port, now);
+}
+
+void LinkConnector::AcceptConnections(const FileDescriptor& listener, Time now) {
   for (int count = 0; count < kPortCount; ++count) {
-    FileDescriptor descriptor = AcceptConnection(listener_);
+    FileDescriptor descriptor = AcceptConnection(listener);
     if (!descriptor.IsOpen()) return;
+    if (&listener == &local_listener_) SetSendBufferSize(descriptor, kLocalSendBufferBytes);
     // Dropping the oldest keeps idle connections of strangers from excluding the neighbors.
     if (attempts_.size() >= kMaxAttemptCount) {
       attempts_.erase(std::ranges::find(attempts_, std::optional<Port>(), &Attempt::dialed_port));

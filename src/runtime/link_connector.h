@@ -54,7 +54,8 @@ class LinkConnector {
 
   [[nodiscard]] bool NeedsDial(Port port, const Demands& demands) const;
   void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, Time now);
-  void AcceptConnections(Time now);
+  void Dial(Port port, Time now);
+  void AcceptConnections(const FileDescriptor& listener, Time now);
   // Returns false if the attempt has failed.
   bool AdvanceAttempt(Attempt& attempt, const PollSet& poll_set, const Demands& demands, Time now);
   void ScheduleRedial(Port port, bool has_succeeded, Time attempt_time);
@@ -63,7 +64,8 @@ class LinkConnector {
   const Deployment& deployment_;
   ClusterIdentity identity_;
   MachineId machine_;
-  FileDescriptor listener_;
+  FileDescriptor tcp_listener_;
+  FileDescriptor local_listener_;
   std::list<Attempt> attempts_;  // Oldest first.
   std::array<Dialer, kPortCount> dialers_;
   Time next_warning_time_{};

@@ -1,0 +1,45 @@
+#include "io/poll_set.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+namespace hulmesh {
+namespace {
+
+FileDescriptor CreateEvent(unsigned count) { return FileDescriptor(eventfd(count, EFD_CLOEXEC)); }
+
+void PollOnce(PollSet& poll_set, const FileDescriptor& descriptor, bool has_output = false) {
+  poll_set.Clear();
+  poll_set.Add(descriptor, has_output);
+  poll_set.WaitUntil({});
+}
+
+TEST(PollSetTest, WatchesNewDescriptorWithTheNumberOfAClosedOne) {
+  PollSet poll_set;
+  FileDescriptor event = CreateEvent(0);
+  const int number = event.Get();
+  PollOnce(poll_set, event);
+  EXPECT_FALSE(poll_set.IsReadable(event));
+  event.Close();
+  event = CreateEvent(1);
+  ASSERT_EQ(event.Get(), number);
+  PollOnce(poll_set, event);
+  EXPECT_TRUE(poll_set.IsReadable(event));
+}
+
+TEST(PollSetTest, ReportsOnlyWhatTheLatestRoundRequested) {
+  PollSet poll_set;
+  const FileDescriptor ready = CreateEvent(1);
+  const FileDescriptor idle = CreateEvent(0);
+  PollOnce(poll_set, ready, /*has_output=*/true);
+  EXPECT_TRUE(poll_set.IsWritable(ready));
+  PollOnce(poll_set, ready);
+  EXPECT_FALSE(poll_set.IsWritable(ready));
+  PollOnce(poll_set, idle);
+  EXPECT_FALSE(poll_set.IsReadable(ready));
+  PollOnce(poll_set, ready);
+  EXPECT_TRUE(poll_set.IsReadable(ready));
+}
+
+}  // namespace
+}  // namespace hulmesh
