@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -85,8 +86,22 @@ def check_deep_ep_rank(rank, store_path, state_dir):
     combined, combined_weights, _ = buffer.combine(recv_x, handle, recv_weights, bias=(x, x))
     assert torch.equal(combined, expected + 2 * x)
     assert torch.equal(combined_weights, weights * (ids >= 0))
-    with pytest.raises(hulmesh.InvalidArgument, match="has been combined"):
-        buffer.combine(recv_x, handle)
+    assert torch.equal(buffer.combine(2 * recv_x, handle)[0], 2 * expected)
+
+    # More dispatches than the window holds, combined in another order, and one never combined.
+    handles = [buffer.dispatch(x, *layout, ids.roll(shift, 0))[4] for shift in range(3)]
+    row_counts = [len(buffer.dispatch(x, each)[0]) for each in handles]
+    for shift in (2, 0):
+        ones = torch.ones(row_counts[shift], HIDDEN_SIZE, dtype=torch.bfloat16)
+        rank_counts = buffer.combine(ones, handles[shift])[0][:, 0]
+        assert rank_counts.tolist() == in_rank.sum(dim=1).roll(shift).tolist()
+
+    layout_x, no_ids, no_weights, layout_counts, layout_handle, _ = buffer.dispatch(
+        x, *layout, expert_alignment=8
+    )
+    assert torch.equal(layout_x, recv_x) and (no_ids, no_weights) == (None, None)
+    assert layout_counts == counts
+    assert torch.equal(buffer.combine(layout_x, layout_handle)[0], expected)
 
     # The backward pass repeats the routing.
     assert torch.equal(buffer.dispatch(-x, handle)[0], -recv_x)
@@ -124,6 +139,26 @@ def test_deep_ep_buffer_uses_a_running_cluster(tmp_path):
     with start_small_cluster("2x2x1", placement=placement, **flags) as cluster:
         arguments = (tmp_path / "store", cluster.state_dir)
         torch.multiprocessing.spawn(check_deep_ep_rank, arguments, RANK_COUNT)
+
+
+def test_deep_ep_buffer_accepts_an_mpi_communicator_and_runs_event_hooks():
+    from hulmesh import deep_ep
+
+    comm = SimpleNamespace(Get_rank=lambda: 0, Get_size=lambda: 1, allgather=lambda value: [value])
+    buffer = deep_ep.Buffer(None, comm=comm)
+    x, ids, _ = make_rank_input(0)
+    previous_event = deep_ep.EventOverlap(deep_ep.EventHandle())
+    per_rank, _, per_expert, in_rank, event = buffer.get_dispatch_layout(
+        ids.to(deep_ep.topk_idx_t), EXPERT_COUNT, previous_event, async_finish=True
+    )
+    calls = []
+    event.register_hook_after_wait(lambda: calls.append("hook"))
+    with event(release_handle=True):
+        calls.append("body")
+    assert calls == ["body", "hook"]
+    rows, *_, handle, _ = buffer.dispatch(x, None, per_rank, None, in_rank, per_expert, ids)
+    assert torch.equal(buffer.combine(rows, handle)[0], x * in_rank)
+    buffer.destroy()
 
 
 @pytest.mark.parametrize("name", ["deepseek_v3_moe.py", "deep_ep_layer.py"])
