@@ -35,7 +35,7 @@ RankInput GenerateInput(const ClusterSettings& settings, std::size_t token_count
   std::vector<float> values(settings.hidden_size);
   for (std::size_t token = 0; token < token_count; ++token) {
     if (token == 0) std::ranges::generate(values, [&] { return normal(random); });
-    std::ranges::rotate(values, values.begin() + 1);
+    std::rotate(values.begin(), values.begin() + 1, values.end());
     EncodeDispatchRow(settings.is_fp8 ? DispatchDtype::kFp8 : DispatchDtype::kBf16, values,
                       reinterpret_cast<std::uint8_t*>(&input.rows[token * settings.row_bytes]));
   }

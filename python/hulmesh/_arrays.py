@@ -13,6 +13,7 @@ Array: TypeAlias = Any  # A NumPy array or a PyTorch CPU tensor.
 Rows: TypeAlias = Any  # A BF16 Array, or a pair of FP8 values and float32 scales.
 
 _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.int32), np.dtype(np.int16))
+_MIN_POOLED_BYTES = 128 << 10
 
 
 def is_tensor(value: object) -> bool:
@@ -59,6 +60,15 @@ def convert_from_numpy(array: NDArray[Any], as_tensor: bool) -> Array:
     return tensor.view(torch.float8_e4m3fn) if array.dtype == np.uint8 else tensor
 
 
+def _copy_array(array: NDArray[Any]) -> NDArray[Any]:
+    """Returns a contiguous copy. A large one reuses memory, which avoids page faults."""
+    if array.nbytes < _MIN_POOLED_BYTES:
+        return array.copy()
+    copy = np.frombuffer(_native.allocate_bytes(array.nbytes), array.dtype).reshape(array.shape)
+    np.copyto(copy, array)
+    return copy
+
+
 def _check_matrix(
     array: NDArray[Any], name: str, row_count: int | None, column_count: int, copy: bool
 ) -> NDArray[Any]:
@@ -70,7 +80,7 @@ def _check_matrix(
             f"{name} has shape {list(shape)}; expected [{expected_rows}, {column_count}]"
         )
     flags = array.flags
-    return array if flags.c_contiguous and flags.aligned and not copy else array.copy()
+    return array if flags.c_contiguous and flags.aligned and not copy else _copy_array(array)
 
 
 def convert_bf16_rows(
@@ -147,6 +157,6 @@ def unpack_rows(packed: Any, settings: _native.ClusterSettings, as_tensor: bool)
         rows = np.frombuffer(packed, np.uint16).reshape(-1, hidden_size)
         return convert_from_numpy(rows, as_tensor)
     row_bytes = np.frombuffer(packed, np.uint8).reshape(-1, settings.row_bytes)
-    values = row_bytes[:, :hidden_size].copy()
+    values = _copy_array(row_bytes[:, :hidden_size])
     scales = row_bytes[:, hidden_size:].copy().view(np.float32)
     return convert_from_numpy(values, as_tensor), convert_from_numpy(scales, as_tensor)

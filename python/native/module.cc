@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "buffers.h"
+#include "client/memory_pool.h"
 #include "hulmesh/client.h"
 
 namespace hulmesh::python {
@@ -102,6 +103,19 @@ void CallExpert(const ExpertCallback& callback, const ExpertBatch& batch) {
   CallWithoutGil([&] { std::copy(output.begin(), output.end(), batch.output.begin()); });
 }
 
+// Returns the pool for copies of arrays, which lasts as long as any client. Needs the GIL.
+std::shared_ptr<internal::MemoryPool> GetArrayPool() {
+  static std::weak_ptr<internal::MemoryPool> weak_pool;
+  auto pool = weak_pool.lock();
+  if (!pool) weak_pool = pool = std::make_shared<internal::MemoryPool>();
+  return pool;
+}
+
+SharedBytes AllocateBytes(std::size_t byte_count) {
+  const std::shared_ptr<void> storage = GetArrayPool()->Allocate(byte_count);
+  return {storage, {static_cast<const std::byte*>(storage.get()), byte_count}};
+}
+
 std::shared_ptr<Client> Connect(const std::string& state_directory, std::vector<int> ranks,
                                 std::vector<int> world, std::string group_name,
                                 const ExpertCallback& expert_callback,
@@ -122,7 +136,9 @@ std::shared_ptr<Client> Connect(const std::string& state_directory, std::vector<
     const py::gil_scoped_acquire acquire;
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
   };
-  return {CallWithoutGil([&] { return new Client(state_directory, options); }), DeleteWithoutGil()};
+  return {
+      CallWithoutGil([&] { return new Client(state_directory, options); }),
+      [deleter = DeleteWithoutGil(), pool = GetArrayPool()](Client* client) { deleter(client); }};
 }
 
 template <typename... Arguments>
@@ -291,6 +307,7 @@ void BindClient(py::module_& module) {
           },
           ReleaseGil());
   module.def("connect", Connect);
+  module.def("allocate_bytes", AllocateBytes);
 }
 
 }  // namespace

@@ -34,8 +34,7 @@ class ExpertService {
   void ProcessRequests(std::size_t rank_index, const std::vector<RequestBuffer>& buffers,
                        Workspace& workspace);
   void RunExperts(int rank, Workspace& workspace);
-  void SendTerms(RankConnection& connection, std::uint64_t generation,
-                 Workspace& workspace) const;
+  void SendTerms(RankConnection& connection, std::uint64_t generation, Workspace& workspace) const;
   [[nodiscard]] bool RunExpert(const ExpertBatch& batch);
   [[nodiscard]] PlacementPrepared PrepareExperts(int rank, const PreparePlacement& request) const;
 

@@ -114,7 +114,8 @@ std::vector<ReceivedTokens> ReceiveDispatch(ClientCore& core, ClientStep& step) 
     received[index] = DecodeRequests(group, buffer.messages, requests.request_ids);
     received[index].rank = group.ranks[index];
   };
-  if (byte_count >= kMinParallelBytesPerRank * std::min<std::size_t>(rank_count, GetAvailableCpuCount())) {
+  if (byte_count >=
+      kMinParallelBytesPerRank * std::min<std::size_t>(rank_count, GetAvailableCpuCount())) {
     RunInParallel(rank_count, decode_rank);
   } else {
     for (std::size_t index = 0; index < rank_count; ++index) decode_rank(index);

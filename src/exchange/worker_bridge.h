@@ -73,7 +73,7 @@ class WorkerBridge {
   std::deque<std::optional<Request>> requests_;
   std::uint64_t first_request_id_ = 1;
   std::map<TokenId, std::uint64_t> earlier_epoch_request_ids_;  // Only retained requests.
-  ExpertRequest next_message_;  // Reused, like its encoding.
+  ExpertRequest next_message_;                                  // Reused, like its encoding.
   Bytes encoded_message_;
 };
 
