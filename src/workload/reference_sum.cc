@@ -8,7 +8,7 @@
 #include "base/types.h"
 
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
-#define HULMESH_VECTOR_CLONES [[gnu::target_clones("avx512f", "avx2", "default")]]
+#define HULMESH_VECTOR_CLONES [[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]]
 #else
 #define HULMESH_VECTOR_CLONES
 #endif
