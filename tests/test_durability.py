@@ -7,11 +7,11 @@ from http.client import HTTPException
 
 import numpy as np
 import pytest
-
-import hulmesh
 from history_checker.cluster import limit_file_size
 from history_checker.etcd_gateway import post_to_etcd
 from history_checker.recorder import wait_until
+
+import hulmesh
 from python_support import (
     assert_results_equal,
     compute_expected,
@@ -33,16 +33,15 @@ def test_holder_with_a_full_disk_stops_and_another_stores_the_copy(fsync):
     # Only machine 0 hosts experts, so that the loss of its backup holder refuses no token.
     placement = [list(range(16)) + [-1] * 32]
     with (
-        start_small_cluster("3x1x1", placement=placement, allow_faults=True, fsync=fsync) as cluster,
+        start_small_cluster(
+            "3x1x1", placement=placement, allow_faults=True, fsync=fsync
+        ) as cluster,
         cluster.connect([0]) as client,
     ):
         batch = make_batch(client.settings, 2000)  # 288 kB a copy.
         client.exchange({0: batch})
-        [holder] = [
-            machine
-            for machine in (1, 2)
-            if any((cluster.state_dir / "machines" / str(machine) / "data").glob("segment-*"))
-        ]
+        paths = cluster.state_dir.glob("machines/[12]/data/segment-*")
+        [holder] = {int(path.parts[-3]) for path in paths if path.stat().st_size > 0}
         limit_file_size(cluster.state_dir, holder, 100_000)
         result = client.exchange({0: batch})
         assert_results_equal(result, {0: batch})
@@ -114,7 +113,9 @@ def test_result_survives_when_its_only_holder_misses_the_outcome_and_the_history
 
 def test_steps_continue_after_etcd_exceeds_its_space_quota(tmp_path, monkeypatch):
     wrapper = tmp_path / "etcd"
-    wrapper.write_text(f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --quota-backend-bytes=4000000\n')
+    wrapper.write_text(
+        f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --quota-backend-bytes=4000000\n'
+    )
     wrapper.chmod(0o700)
     monkeypatch.setenv("PATH", f"{tmp_path}{os.pathsep}{os.environ['PATH']}")
     with start_small_cluster("2x1x1") as cluster, cluster.connect(timeout=120) as client:
@@ -122,7 +123,9 @@ def test_steps_continue_after_etcd_exceeds_its_space_quota(tmp_path, monkeypatch
         before = client.exchange(batches)
         with pytest.raises(HTTPException, match="database space exceeded"):
             for _ in range(1000):  # Each revision of the key stays until it is compacted.
-                post_to_etcd(cluster.state_dir, 0, "/v3/kv/put", {"key": "AAAA", "value": "A" * 200_000})
+                post_to_etcd(
+                    cluster.state_dir, 0, "/v3/kv/put", {"key": "AAAA", "value": "A" * 200_000}
+                )
         result = client.exchange(batches)
         assert result.step == before.step + 1
         assert_results_equal(result, batches)

@@ -14,7 +14,6 @@ from python_support import (
     assert_refuses_only,
     assert_results_equal,
     combine_slot_terms,
-    compute_slot_terms,
     define_cluster_fixture,
     list_hosted_experts,
     make_batch,
@@ -22,7 +21,6 @@ from python_support import (
     run_scaling_expert,
     start_small_cluster,
 )
-
 
 cluster = define_cluster_fixture("module", expert_mode="client")
 

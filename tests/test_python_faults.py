@@ -17,7 +17,6 @@ from python_support import (
     start_small_cluster,
 )
 
-
 cluster = define_cluster_fixture("function", allow_faults=True)
 
 

@@ -21,7 +21,6 @@ from python_support import (
     start_small_cluster,
 )
 
-
 cluster = define_cluster_fixture("module", window=2)
 
 

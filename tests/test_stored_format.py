@@ -7,9 +7,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from history_checker.etcd_gateway import post_to_etcd
 
 import hulmesh
-from history_checker.etcd_gateway import post_to_etcd
 from python_support import assert_results_equal, make_batches
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "data" / "format_1"

@@ -7,8 +7,9 @@
 namespace hulmesh {
 namespace {
 
-// Overwriting a file whose pages are cached needs no allocation in the kernel.
-constexpr std::size_t kMaxFreeFileCount = 8;
+// Creating a file costs far more than a step's writes, and overwriting one whose pages are cached
+// needs no allocation in the kernel. Measurements: journal/result-storage.md.
+constexpr std::size_t kMaxFreeFileCount = 32;
 
 }  // namespace
 
@@ -33,14 +34,20 @@ CopyCatalog::CopyCatalog(const ClusterConfig& config, std::uint64_t incarnation,
       unused_files.push_back(name);
     }
   }
+  // The first steps find their files ready, as all later ones do.
+  const std::size_t expected_file_count = std::min<std::size_t>(
+      kMaxFreeFileCount, config.copy_count * (config.retained_step_count + config.window + 1UL));
+  while (unused_files.size() + free_files_.size() + pending_.size() + committed_.size() <
+         expected_file_count) {
+    disk.WriteFile(unused_files.emplace_back(MakeFileName()), 0, {});
+  }
+  std::ranges::reverse(unused_files);  // The last free file is used first.
   for (const std::string& name : unused_files) RecycleFile(name);
 }
 
 std::unique_ptr<Segment> CopyCatalog::CreateSegment(const AttemptId& id,
                                                     std::uint32_t token_count) {
-  if (free_files_.empty()) {
-    free_files_.push_back(fmt::format("{}{}", Segment::kFilePrefix, next_file_index_++));
-  }
+  if (free_files_.empty()) free_files_.push_back(MakeFileName());
   const SegmentHeader header{.nonce = MixBits(++nonce_counter_),
                              .id = id,
                              .token_count = token_count,
@@ -138,6 +145,10 @@ void CopyCatalog::DropExpired(const RetentionLedger& ledger) {
 
 void CopyCatalog::StoreCommits() {
   for (const auto& [id, segment] : committed_) segment->StoreCommit();
+}
+
+std::string CopyCatalog::MakeFileName() {
+  return fmt::format("{}{}", Segment::kFilePrefix, next_file_index_++);
 }
 
 void CopyCatalog::RecycleFile(const std::string& file_name) {

@@ -24,7 +24,8 @@ class CopyCatalog {
   using PendingCopies = std::map<AttemptId, PendingCopy>;
   using CommittedCopies = std::map<ResultId, std::unique_ptr<Segment>>;
 
-  // Verifies all segment files on `disk`. Incomplete and corrupt ones become free files.
+  // Verifies all segment files on `disk`. Incomplete and corrupt ones become free files, and
+  // empty ones are added up to the number that a healthy cluster needs.
   CopyCatalog(const ClusterConfig& config, std::uint64_t incarnation, Disk& disk);
 
   // Returns an empty segment that the catalog does not list until it is added.
@@ -51,6 +52,7 @@ class CopyCatalog {
   void StoreCommits();
 
  private:
+  [[nodiscard]] std::string MakeFileName();
   void RecycleFile(const std::string& file_name);
   PendingCopies::iterator MoveToCommitted(PendingCopies::iterator entry,
                                           const CommitRecord& commit);

@@ -27,12 +27,12 @@ TEST(ResultStoreTest, ConfirmsOnlyAfterHolderHasAllTokensInAnyOrder) {
   EXPECT_EQ(cluster.sent_message_count, 4);  // Three records and one confirmation.
 }
 
-TEST(ResultStoreTest, RankWithoutTokensNeedsNoFileOrMessage) {
+TEST(ResultStoreTest, RankWithoutTokensNeedsNoWriteOrMessage) {
   TestStoreCluster cluster;
   cluster.GetStore(0).BeginResults({1, 0}, 0);
   EXPECT_EQ(cluster.GetStore(0).GetConfirmedResult({1, 0}), RankResult{.rank = 0});
   EXPECT_EQ(cluster.sent_message_count, 0);
-  EXPECT_EQ(cluster.disks[0].GetWriteCount(), 0);
+  EXPECT_EQ(cluster.disks[0].GetUsedBytes(), 0);
 }
 
 TEST(ResultStoreTest, NewEpochVoidsConfirmationAndResendsOnlyMissingTokens) {
@@ -158,6 +158,7 @@ TEST(ResultStoreTest, SyncedResultsSurvivePowerLossOnAllHolders) {
 
 TEST(ResultStoreTest, ExpiresReceivedResultsAndReusesTheirFiles) {
   TestStoreCluster cluster;
+  const std::size_t initial_file_count = cluster.disks[0].ListFiles().size();
   StepId step = 0;
   for (int count = 0; count < 50; ++count) {
     step = cluster.CommitStep(0, 3);
@@ -165,8 +166,14 @@ TEST(ResultStoreTest, ExpiresReceivedResultsAndReusesTheirFiles) {
   }
   EXPECT_EQ(cluster.Fetch(2, step - 2, 0), FetchStatus::kExpired);
   EXPECT_EQ(cluster.Fetch(2, step - 1, 0), FetchStatus::kOk);
-  // 3 segments and 2 ledger files.
-  for (const MachineId machine : {0, 1}) EXPECT_LE(cluster.disks[machine].ListFiles().size(), 5);
+  for (const MachineId machine : {0, 1}) {
+    MemoryDisk& disk = cluster.disks[machine];
+    const std::vector<std::string> names = disk.ListFiles();
+    EXPECT_LE(names.size(), initial_file_count + 2);  // Only the ledger's files are new.
+    std::array<std::uint8_t, 1> byte{};
+    const auto is_used = [&](const std::string& name) { return disk.ReadFile(name, 0, byte) > 0; };
+    EXPECT_LE(std::ranges::count_if(names, is_used), 5);  // 3 segments and 2 ledger files.
+  }
 }
 
 TEST(ResultStoreTest, RetainsUnreceivedResultsBeyondHistoryUntilReleased) {

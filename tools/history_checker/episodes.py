@@ -274,7 +274,9 @@ def run_etcd_loss(recorder: Recorder, episode: Episode, member_count: int) -> No
     for member in members:
         recorder.cluster.inject_etcd_fault(removal, member, *(["--wipe"] if wipes_disk else []))
     for member in members:  # Until it has rejoined, the next loss would be that of a majority.
-        recorder.wait_for_condition("etcd", partial(is_etcd_healthy, recorder.cluster.state_directory, member))
+        recorder.wait_for_condition(
+            "etcd", partial(is_etcd_healthy, recorder.cluster.state_directory, member)
+        )
 
 
 def permit_group_failure(recorder: Recorder, episode: Episode) -> None:

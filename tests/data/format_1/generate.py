@@ -11,9 +11,9 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+from history_checker.etcd_gateway import post_to_etcd
 
 import hulmesh
-from history_checker.etcd_gateway import post_to_etcd
 from python_support import make_batch
 from test_stored_format import ALL_KEYS, CLUSTER_FLAGS, FIXTURE_DIRECTORY, TOKEN_COUNT
 
@@ -23,7 +23,9 @@ def write_fixture(program: str, state_directory: Path) -> None:
         subprocess.run([program, *map(str, arguments), "--state-dir", state_directory], check=True)
 
     def make_batches(client: hulmesh.Client, step: int) -> dict[int, object]:
-        return {rank: make_batch(client.settings, TOKEN_COUNT, [step, rank]) for rank in client.ranks}
+        return {
+            rank: make_batch(client.settings, TOKEN_COUNT, [step, rank]) for rank in client.ranks
+        }
 
     run_program("up", *CLUSTER_FLAGS)
     try:
