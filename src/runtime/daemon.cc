@@ -1,6 +1,5 @@
 #include "runtime/daemon.h"
 
-#include <malloc.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
@@ -19,26 +18,15 @@
 #include "runtime/heartbeat_channel.h"
 #include "runtime/link.h"
 #include "runtime/link_fault.h"
+#include "runtime/memory_trimmer.h"
 
 namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Free memory goes back to the kernel this long after the latest round that moved step data.
-constexpr Duration kIdleTrimDelay = 5s;
 // This much input from one link is forwarded at once, while it is still in the cache.
 constexpr std::size_t kEarlyTransmitBytes = 128 << 10;
-constexpr std::size_t kBusyRoundBytes = 16 << 10;
-
-// By default malloc would unmap a step's buffers and fault them in again in the next step.
-void ConfigureAllocator() {
-  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 1 << 30);
-  mallopt(M_TOP_PAD, 1 << 20);
-  // NOLINTEND(concurrency-mt-unsafe)
-}
 
 // A process that wakes up then does not preempt another in the middle of its round, which would
 // evict that round's data from the cache. It affects only speed, so a refusal is ignored.
@@ -87,11 +75,7 @@ class Daemon final : public NodeEnvironment {
     clients_.Flush(poll_set_);
     next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
     if (has_client_backlog_) next_round_time_ = start;
-    if (link_bytes >= kBusyRoundBytes) trim_time_ = start + kIdleTrimDelay;
-    if (start >= trim_time_) {
-      malloc_trim(0);
-      trim_time_ = kNever;
-    }
+    trimmer_.FinishRound(link_bytes, start);
   }
 
   void SendToClient(ClientId client, ByteView bytes) override {
@@ -145,8 +129,8 @@ class Daemon final : public NodeEnvironment {
 
   void WaitForEvents() {
     const Time node_deadline = node_.GetNextDeadline();
-    Time deadline =
-        std::min({node_deadline, connector_.GetNextDeadline(GetLinkDemands()), trim_time_});
+    Time deadline = std::min(
+        {node_deadline, connector_.GetNextDeadline(GetLinkDemands()), trimmer_.GetNextDeadline()});
     poll_set_.Clear();
     for (const Link& link : links_) {
       link.AddTo(poll_set_);
@@ -212,6 +196,7 @@ class Daemon final : public NodeEnvironment {
     return report;
   }
 
+  MemoryTrimmer trimmer_;  // First, because other members start threads.
   const StateDirectory state_directory_;
   const ClusterConfig config_;
   const Deployment deployment_;
@@ -228,14 +213,12 @@ class Daemon final : public NodeEnvironment {
   bool has_client_backlog_ = false;
   Time poll_time_{};
   Time next_round_time_{};
-  Time trim_time_{};
   Node node_;  // Last, because its constructor may use the environment.
 };
 
 }  // namespace
 
 void RunDaemon(const StateDirectory& state_directory, MachineId machine) {
-  ConfigureAllocator();
   SelectBatchScheduling();
   RaiseDescriptorLimit(kDaemonDescriptorCount);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
