@@ -160,6 +160,16 @@ TEST_F(ClientTest, UsesMatchingRowsWhenNodeStallsAfterCommit) {
   EXPECT_THAT(step.Wait()[1].output, Each(0x1111));
 }
 
+TEST_F(ClientTest, WaitsForRowsThatArriveAfterNoticeOfAnotherNode) {
+  PendingStep step = SubmitStep();
+  const std::uint32_t sequence = ReceiveUpload();
+  SendNotice(0);
+  EXPECT_FALSE(step.WaitFor(Timeout(0.02)));
+  nodes_[1]->Send(ResultRow{sequence, correct_result_});
+  SendNotice(1);
+  EXPECT_THAT(step.Wait()[1].output, Each(0x1111));
+}
+
 TEST_F(ClientTest, FetchesThroughAnotherNodeWhenRowsOfDeadNodeMissTheDigest) {
   PendingStep step = SubmitStep();
   nodes_[1]->Send(ResultRow{ReceiveUpload(), stale_result_});

@@ -11,9 +11,9 @@ using std::chrono::milliseconds;
 
 // How long to wait for more Welcomes after the latest one.
 constexpr milliseconds kWelcomeGracePeriod{1000};
-// How long, after the latest notice or row, to wait for the notice of a node whose rows are correct
-// or that is disconnected, and for the missing rows of a connected node.
-constexpr milliseconds kNoticeGracePeriod{100};
+// How long, after the latest notice or row, to wait for the missing rows of a node that is
+// disconnected, and of one that is connected.
+constexpr milliseconds kReconnectGracePeriod{100};
 constexpr milliseconds kRowGracePeriod{1000};
 // After this long without a result row, the client checks that one of its nodes is serving.
 constexpr milliseconds kStallPeriod{1000};
@@ -300,25 +300,26 @@ void StepCoordinator::DetachStep(ClientStep& step) {
   }
 }
 
+// One notice proves the commit, so a rank whose rows match it does not wait for its own node's.
 bool StepCoordinator::AreDeliveriesFinished(ClientStep& step) {
-  if (step.awaited_notice_count == 0) return true;
-  const TimePoint now = Clock::now();
-  const TimePoint last_activity =
-      std::max(step.result.times.last_notice, step.progress.GetLastRowTime());
-  if (now < last_activity + kNoticeGracePeriod) {
-    ScheduleWakeup(last_activity + kNoticeGracePeriod);
-    return false;
-  }
-  if (now >= last_activity + kRowGracePeriod) return true;
+  std::optional<milliseconds> grace_period;
   for (std::size_t index = 0; index < connections_.GetSize(); ++index) {
-    if (!step.awaits_notice[index] || !connections_[index].IsReady()) continue;
+    if (!step.awaits_notice[index]) continue;
     const auto rank = static_cast<MachineId>(group_.ranks[index]);
-    if (!connections_[index].HasResults(step, *step.outcome.value().FindResult(rank))) {
-      ScheduleWakeup(now + kNoticeGracePeriod);
-      return false;
+    if (connections_[index].HasResults(step, *step.outcome.value().FindResult(rank))) {
+      step.awaits_notice[index] = false;
+      --step.awaited_notice_count;
+    } else if (grace_period != kRowGracePeriod) {
+      grace_period = connections_[index].IsReady() ? kRowGracePeriod : kReconnectGracePeriod;
     }
   }
-  return true;
+  if (!grace_period) return true;
+  const TimePoint now = Clock::now();
+  const TimePoint grace_end =
+      std::max(step.result.times.last_notice, step.progress.GetLastRowTime()) + *grace_period;
+  if (now >= grace_end) return true;
+  ScheduleWakeup(std::min(grace_end, now + kReconnectGracePeriod));
+  return false;
 }
 
 void StepCoordinator::VerifyResults(const std::shared_ptr<ClientStep>& step) {

@@ -86,7 +86,7 @@ void ClientGateway::HandleMessage(ClientId client, std::uint64_t group,
     case ExpertReply::kType:
       return exchange_.GetWorkerBridge().HandleReply(client, Decode<ExpertReply>(body));
     case ResultsReceived::kType:
-      return store_.MarkReceived(Decode<ResultsReceived>(body).step);
+      return HandleReceipt(Decode<ResultsReceived>(body).step);
     case FetchRequest::kType:
       return store_.HandleFetch(client, Decode<FetchRequest>(body));
     case ReleaseRequest::kType:
@@ -135,6 +135,15 @@ void ClientGateway::HandleSubmit(ClientId client, std::uint64_t group, Submit su
   }
 }
 
+// A client of several ranks may get the outcome from another node before this one has it.
+void ClientGateway::HandleReceipt(StepId step) {
+  if (step < state_.history.GetDecidedStepCount()) {
+    store_.MarkReceived(step);
+  } else if (early_receipts_.size() < OutcomeHistory::kLength) {
+    early_receipts_.insert(step);
+  }
+}
+
 void ClientGateway::HandleClosed(ClientId client) {
   connections_.erase(client);
   exchange_.HandleClientClosed(client);
@@ -146,6 +155,10 @@ void ClientGateway::HandleClosed(ClientId client) {
 }
 
 void ClientGateway::Poll() {
+  while (!early_receipts_.empty() &&
+         *early_receipts_.begin() < state_.history.GetDecidedStepCount()) {
+    store_.MarkReceived(early_receipts_.extract(early_receipts_.begin()).value());
+  }
   if (!state_.IsServing()) return;
   for (auto& [client, connection] : connections_) {
     if (!connection.is_welcomed) SendWelcome(client, connection);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "control/control_plane.h"
 #include "exchange/exchange.h"
@@ -40,6 +41,7 @@ class ClientGateway {
   void HandleHello(ClientId client, const ClientMessageView& message);
   void HandleMessage(ClientId client, std::uint64_t group, const ClientMessageView& message);
   void HandleSubmit(ClientId client, std::uint64_t group, Submit submit);
+  void HandleReceipt(StepId step);
   void SendWelcome(ClientId client, Connection& connection);
   void ReportPreparation(std::uint32_t proposal, std::string error);
   template <typename Message>
@@ -51,6 +53,7 @@ class ClientGateway {
   Exchange& exchange_;
   ResultStore& store_;
   std::map<ClientId, Connection> connections_;
+  std::set<StepId> early_receipts_;
   std::optional<Preparation> preparation_;
   std::uint64_t preparation_count_ = 0;
 };
