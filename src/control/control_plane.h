@@ -22,7 +22,8 @@ class ControlHost {
   virtual void HandleViewChanged() = 0;
   // The history has skipped outcomes that are too old to obtain. HandleOutcome follows.
   virtual void HandleHistoryGap() = 0;
-  virtual void HandleOutcome(const Outcome& outcome, bool needs_telemetry) = 0;
+  virtual void HandleOutcome(const Outcome& outcome, ByteView encoded_outcome,
+                             bool needs_telemetry) = 0;
   virtual void HandleGuidance(const GuidanceMessage& guidance) = 0;
   virtual void HandleBarrier(const StepKey& key) = 0;
   // Must lead to a report of ReportKind::kPlacement.

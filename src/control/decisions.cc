@@ -132,7 +132,7 @@ void ControlPlane::AdoptOutcome(const OutcomeAnnouncement& announcement) {
   aggregator_.CloseStep(outcome.key);
   if (RootService* service = leadership_.GetService()) service->HandleOutcome(outcome, now_);
   const bool needs_telemetry = steps_with_telemetry_.erase(outcome.key) > 0 && outcome.is_committed;
-  host_.HandleOutcome(outcome, needs_telemetry);
+  host_.HandleOutcome(outcome, encoded_outcome, needs_telemetry);
   SendHistoryReports();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -32,6 +33,7 @@ class OutcomeHistory {
       outcomes_.pop_front();
       ++first_step_;
     }
+    if (outcome.key == absent_key_) absent_key_.reset();
     return outcomes_.emplace_back(std::move(outcome));
   }
 
@@ -76,7 +78,10 @@ class OutcomeHistory {
                                                                : nullptr;
   }
   [[nodiscard]] const Outcome* Find(const StepKey& key) const {
-    return FindLatest([&](const Outcome& outcome) { return outcome.key == key; });
+    if (key == absent_key_) return nullptr;
+    const Outcome* found = FindLatest([&](const Outcome& outcome) { return outcome.key == key; });
+    if (found == nullptr) absent_key_ = key;
+    return found;
   }
   template <typename Predicate>
   [[nodiscard]] const Outcome* FindLatest(Predicate predicate) const {
@@ -111,6 +116,8 @@ class OutcomeHistory {
   std::vector<StepKey> expired_calls_;  // The most recent group is last.
   StepId first_step_ = 0;
   std::deque<Outcome> outcomes_;
+  // The latest miss of Find. Each message of a step in flight would otherwise scan all outcomes.
+  mutable std::optional<StepKey> absent_key_;
 };
 
 }  // namespace hulmesh

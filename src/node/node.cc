@@ -87,10 +87,11 @@ class Node::Implementation final : public TransportListener,
       store_->AbandonResults(key);
     }
   }
-  void HandleOutcome(const Outcome& outcome, bool needs_telemetry) override {
+  void HandleOutcome(const Outcome& outcome, ByteView encoded_outcome,
+                     bool needs_telemetry) override {
     store_->HandleOutcome(outcome);
     if (const ClientId client = exchange_.CloseStep(outcome.key); client != 0) {
-      SendToClient(client, EncodeClientMessage(OutcomeNotice{outcome}));
+      SendToClient(client, EncodeOutcomeNotice(encoded_outcome));
     }
     const std::list<StepStream> streams = transport_.CloseStep(outcome.key);
     if (!needs_telemetry) return;

@@ -292,6 +292,14 @@ template <typename Message>
   return output;
 }
 
+// Equals EncodeClientMessage of an OutcomeNotice, without encoding each rank's result again.
+[[nodiscard]] inline Bytes EncodeOutcomeNotice(ByteView encoded_outcome) {
+  Bytes output =
+      Encode(static_cast<std::uint32_t>(1 + encoded_outcome.size()), OutcomeNotice::kType);
+  output.insert(output.end(), encoded_outcome.begin(), encoded_outcome.end());
+  return output;
+}
+
 struct ClientMessageView {
   ClientMessageType type{};
   ByteView body;  // For Decode<Message>.
