@@ -28,6 +28,7 @@ void MergeReportHeader(const Report& report, Report& merged) {
     merged.error = fmt::format("{}, but {}", DescribeCall(merged), DescribeCall(report));
   }
   merged.is_after_barrier |= report.is_after_barrier;
+  merged.awaits_guidance |= report.awaits_guidance;
   merged.ranks = merged.ranks | report.ranks;
 }
 

@@ -105,6 +105,7 @@ void StepCoordinator::HandleProgress(const Report& report, Time now) {
 void StepCoordinator::HandleReport(const Report& report, Time now) {
   if (report.id.kind == ReportKind::kTelemetry) {
     HandleTelemetry(report);
+    ReleaseHeldSteps(now);
     return;
   }
   if (report.id.kind == ReportKind::kHistory) {
@@ -117,8 +118,7 @@ void StepCoordinator::HandleReport(const Report& report, Time now) {
   step->is_submitted = true;
   if (!step->summary.error.empty()) return;
   if (report.id.kind == ReportKind::kPlanning) {
-    // A two-call step is never held: its client may have to start it before it finishes another.
-    if (holds_new_steps_ && !step->controller && !report.is_two_call) {
+    if (IsHeld(*step)) {
       step->held_demand = report.counts;
     } else {
       SendGuidance(report.id.key, *step, report.counts, now);
@@ -131,6 +131,25 @@ void StepCoordinator::HandleReport(const Report& report, Time now) {
     std::sort(
         step->results->begin(), step->results->end(),
         [](const RankResult& left, const RankResult& right) { return left.rank < right.rank; });
+  }
+}
+
+bool StepCoordinator::IsHeld(const PendingStep& step) const {
+  if (step.controller) return false;
+  // A two-call step never waits for an epoch: its client may have to start it to finish another.
+  if (holds_new_steps_ && !step.summary.is_two_call) return true;
+  // A submission can overtake the previous outcome, and so the telemetry that its prices need.
+  return std::ranges::any_of(steps_awaiting_telemetry_, [&](const auto& entry) {
+    return entry.second.summary.layer == step.summary.layer &&
+           entry.second.controller->NeedsTelemetry();
+  });
+}
+
+void StepCoordinator::ReleaseHeldSteps(Time now) {
+  for (auto& [key, step] : steps_) {
+    if (!step.held_demand || IsHeld(step)) continue;
+    SendGuidance(key, step, *step.held_demand, now);
+    step.held_demand.reset();
   }
 }
 
@@ -149,31 +168,29 @@ void StepCoordinator::SendGuidance(const StepKey& key, PendingStep& step,
     step.needs_telemetry = step.controller->NeedsTelemetry() || now >= next_status_telemetry_time_;
     if (step.needs_telemetry) next_status_telemetry_time_ = now + kStatusTelemetryInterval;
   }
+  // The members learn from the guidance that the step needs telemetry.
+  if (!step.summary.awaits_guidance && !step.needs_telemetry) return;
   host_.SendControl(state_.machine, EncodeControlMessage(GuidanceMessage{
                                         key, step.needs_telemetry, step.summary.is_after_barrier,
                                         step.minimum_microseconds, content}));
 }
 
 void StepCoordinator::HandleTelemetry(const Report& report) {
-  const auto controller = controllers_awaiting_telemetry_.extract(report.id.key);
-  if (controller.empty()) return;
+  const auto entry = steps_awaiting_telemetry_.extract(report.id.key);
+  if (entry.empty()) return;
   std::vector<LinkTelemetry> links(state_.config.topology.GetLinkIdCount());
   for (const MachineTelemetry& item : DecodeItems<MachineTelemetry>(report.items)) {
     Require<CorruptData>(item.machine < state_.config.GetMachineCount(), "telemetry has machine={}",
                          item.machine);
     std::copy(item.links.begin(), item.links.end(), &links[MakeLinkId(item.machine, 0)]);
   }
-  if (controller.mapped()->NeedsTelemetry()) controller.mapped()->ApplyTelemetry(links);
+  StepController& controller = *entry.mapped().controller;
+  if (controller.NeedsTelemetry()) controller.ApplyTelemetry(links);
   status_.RecordTelemetry(std::move(links));
 }
 
 void StepCoordinator::SetHoldsNewSteps(bool holds_new_steps, Time now) {
-  if (std::exchange(holds_new_steps_, holds_new_steps) == holds_new_steps || holds_new_steps)
-    return;
-  for (auto& [key, step] : steps_) {
-    if (const auto demand = std::exchange(step.held_demand, std::nullopt))
-      SendGuidance(key, step, *demand, now);
-  }
+  if (std::exchange(holds_new_steps_, holds_new_steps)) ReleaseHeldSteps(now);
 }
 
 bool StepCoordinator::HasStartedSteps() const {
@@ -237,7 +254,7 @@ void StepCoordinator::HandleOutcome(const Outcome& outcome, Time now) {
     host_.Log(LogLevel::kWarning,
               fmt::format("step {} failed: {}", outcome.step, outcome.failure_reason));
   } else if (step.needs_telemetry) {
-    controllers_awaiting_telemetry_[outcome.key] = std::move(step.controller);
+    steps_awaiting_telemetry_[outcome.key] = std::move(step);
   }
 }
 

@@ -53,6 +53,9 @@ class StepCoordinator {
   // Returns nullptr if the step is decided.
   PendingStep* OpenStep(const StepKey& key, Time now);
   PendingStep* RecordReport(const Report& report, Time now);
+  // True if the first guidance of `step` must wait.
+  [[nodiscard]] bool IsHeld(const PendingStep& step) const;
+  void ReleaseHeldSteps(Time now);
   void SendGuidance(const StepKey& key, PendingStep& step, const PackedCounts& counts, Time now);
   void HandleTelemetry(const Report& report);
   [[nodiscard]] std::string DescribeTimeout(const PendingStep& step) const;
@@ -66,7 +69,7 @@ class StepCoordinator {
   StatusRecorder& status_;
   std::uint64_t step_count_limit_;
   std::map<StepKey, PendingStep> steps_;
-  std::map<StepKey, std::unique_ptr<StepController>> controllers_awaiting_telemetry_;
+  std::map<StepKey, PendingStep> steps_awaiting_telemetry_;
   bool holds_new_steps_ = false;
   Time next_status_telemetry_time_{};
 };

@@ -81,6 +81,7 @@ void Exchange::HandleBarrier(const StepKey& key) {
 ClientId Exchange::CloseStep(const StepKey& key) {
   const Source* source = FindSource(key);
   const ClientId client = source == nullptr ? 0 : source->GetClient();
+  if (source != nullptr) was_last_step_guided_ = source->HasGuidance();
   sources_.erase(key);
   worker_bridge_.CloseStep(key);
   relays_.remove_if([&](const Relay& relay) { return relay.GetStream().tag.GetKey() == key; });
@@ -100,8 +101,10 @@ void Exchange::Poll(bool is_serving) {
   if (!is_serving) return;
   for (auto& [key, source] : sources_) {
     if (!source.HasAttempt()) {
+      // The root decides a group's steps in order only if it learns of them in order.
+      for (auto& entry : sources_) entry.second.SendDelayedReport(now_);
       source.BeginAttempt(*planner_, OpenRelay(transport_.OpenStream(source.GetTag(), now_)),
-                          members_, backup_holders_, now_);
+                          members_, backup_holders_, was_last_step_guided_, now_);
     }
     source_deadline_ = std::min(source_deadline_, source.Poll(now_));
   }

@@ -65,6 +65,7 @@ class Exchange : private RelayListener {
   WorkerBridge worker_bridge_;
   std::list<Relay> relays_;
   std::map<StepKey, Source> sources_;
+  bool was_last_step_guided_ = true;
   Time source_deadline_ = kNever;
 };
 

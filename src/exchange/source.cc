@@ -1,6 +1,7 @@
 #include "exchange/source.h"
 
 #include "exchange/route_codec.h"
+#include "routing/guidance.h"
 
 namespace hulmesh {
 namespace {
@@ -15,6 +16,9 @@ constexpr double kPacedShare = 0.85;
 // The distance table has left the cache by the next poll, so many tokens are planned at once.
 constexpr int kPlannedTokensPerPoll = 96;
 constexpr int kSentTokensPerPoll = 32;
+// If no rank is expected to need guidance, a planning report waits this long for the result, so
+// that both share one pass up the spanning tree. Measurements: journal/small-step-latency.md.
+constexpr Duration kMaxPlanningReportDelay = std::chrono::milliseconds(50);
 constexpr std::size_t kClientBatchBytes = 32 << 10;
 constexpr std::size_t kMaxRejectionLength = 1024;
 
@@ -93,6 +97,7 @@ void Source::HandleClientClosed(Time now) {
   if (row_count == submit_.token_count || !submit_.rejection.empty()) return;
   submit_.rejection = fmt::format("the client of rank={} disconnected after {} of {} tokens",
                                   machine_, row_count, submit_.token_count);
+  SendDelayedReport(now);
   if (attempt_) host_.SendFailure(MakeReport(ReportKind::kPlanning, now));
 }
 
@@ -107,7 +112,8 @@ void Source::AppendRows(ByteView rows) {
 }
 
 void Source::BeginAttempt(Planner& planner, Relay& relay, const MachineSet& members,
-                          std::span<const MachineId> backup_holders, Time now) {
+                          std::span<const MachineId> backup_holders, bool expects_guidance,
+                          Time now) {
   Attempt& attempt = attempt_.emplace(Attempt{.relay = &relay, .start_time = now});
   attempt.backup_holders.assign(backup_holders.begin(), backup_holders.end());
   for (std::uint32_t token = 0; token < submit_.token_count; ++token) {
@@ -123,11 +129,19 @@ void Source::BeginAttempt(Planner& planner, Relay& relay, const MachineSet& memb
   }
   attempt.planner = planner.BeginBatch(
       {submit_.layer, attempt.expert_ids, attempt.pinned_hosts, attempt.backup_holders});
+  if (attempt.token_indexes.size() <= kSmallBatchTokenCount &&
+      config_.expert_mode != ExpertMode::kClient) {
+    while (attempt.planner->CanPlanToken()) PlanToken(attempt);
+    attempt.awaits_guidance = attempt.planned_tokens.size() < attempt.token_indexes.size();
+  }
+  if (!attempt.awaits_guidance && !expects_guidance && submit_.rejection.empty()) {
+    attempt.planning_report_time = now + std::min(kMaxPlanningReportDelay, (deadline_ - now) / 4);
+  }
   SendReports(attempt, now);
 }
 
 void Source::HandleGuidance(const GuidanceMessage& guidance) {
-  if (!attempt_) return;
+  if (!attempt_ || attempt_->report_count == 0) return;
   Attempt& attempt = *attempt_;
   Require<CorruptData>(attempt.guidance_count < attempt.report_count,
                        "guidance precedes its report");
@@ -172,7 +186,9 @@ Time Source::Poll(Time now) {
     SendToken(attempt);
   }
   SendReports(attempt, now);
-  return needs_planning() ? now : GetSendTime(attempt);
+  if (needs_planning()) return now;
+  return std::min(GetSendTime(attempt),
+                  attempt.report_count == 0 ? attempt.planning_report_time : kNever);
 }
 
 void Source::PlanToken(Attempt& attempt) {
@@ -255,20 +271,27 @@ Report Source::MakeReport(ReportKind kind, Time now) const {
           .error = submit_.rejection};
 }
 
+void Source::SendPlanningReport(Attempt& attempt, Time now) {
+  if (attempt.report_count > attempt.guidance_count) return;
+  if (attempt.report_count > 0 && attempt.planner->CanPlanToken()) return;
+  Report report = MakeReport(ReportKind::kPlanning, now);
+  report.id.round = attempt.report_count++;
+  attempt.planning_report_time = now;
+  report.awaits_guidance = attempt.awaits_guidance;
+  report.counts = PackedCounts::Pack(attempt.planner->TakeReport());
+  host_.SendReport(report);
+}
+
+void Source::SendDelayedReport(Time now) {
+  if (attempt_ && attempt_->report_count == 0) SendPlanningReport(*attempt_, now);
+}
+
 void Source::SendReports(Attempt& attempt, Time now) {
   const bool needs_guidance = attempt.guidance_count == 0 || attempt.planner->NeedsGuidance();
-  if (needs_guidance) {
-    if (attempt.report_count > attempt.guidance_count) return;
-    if (attempt.report_count > 0 && attempt.planner->CanPlanToken()) return;
-    Report report = MakeReport(ReportKind::kPlanning, now);
-    report.id.round = attempt.report_count++;
-    report.counts = PackedCounts::Pack(attempt.planner->TakeReport());
-    host_.SendReport(report);
-    return;
-  }
-  if (attempt.sent_count < attempt.token_indexes.size()) return;
+  if (needs_guidance && now >= attempt.planning_report_time) SendPlanningReport(attempt, now);
+  if (attempt.sent_count < attempt.token_indexes.size() || !submit_.rejection.empty()) return;
   if (submit_.is_two_call) {
-    if (attempt.undelivered_count > 0) return;
+    if (needs_guidance || attempt.undelivered_count > 0) return;
     has_delivered_tokens_ = true;
     if (!std::exchange(attempt.has_reported_delivery, true)) {
       host_.SendReport(MakeReport(ReportKind::kDelivered, now));
@@ -284,6 +307,7 @@ void Source::SendReports(Attempt& attempt, Time now) {
     items = Encode(*result);
   }
   attempt.has_reported_result = true;
+  SendDelayedReport(now);
   Report report = MakeReport(ReportKind::kFinished, now);
   report.items = std::move(items);
   host_.SendReport(report);

@@ -24,6 +24,7 @@ class Source {
   // Returns 0 if the connection has closed.
   [[nodiscard]] ClientId GetClient() const { return client_; }
   [[nodiscard]] bool HasPassedBarrier() const { return has_passed_barrier_; }
+  [[nodiscard]] bool HasGuidance() const { return attempt_ && attempt_->guidance_count > 0; }
   [[nodiscard]] bool HasAttempt() const { return attempt_.has_value(); }
   [[nodiscard]] StepProgress GetProgress(Time now) const;
 
@@ -33,10 +34,13 @@ class Source {
   // Throws CorruptData if `rows` are not whole rows within the token count.
   void AppendRows(ByteView rows);
 
-  // `planner` and `relay` must outlive the attempt.
+  // `planner` and `relay` must outlive the attempt. `expects_guidance` predicts whether some rank
+  // will wait for guidance; it affects only speed.
   void BeginAttempt(Planner& planner, Relay& relay, const MachineSet& members,
-                    std::span<const MachineId> backup_holders, Time now);
+                    std::span<const MachineId> backup_holders, bool expects_guidance, Time now);
   void EndAttempt() { attempt_.reset(); }
+  // Sends the first planning report, if it still waits for the result.
+  void SendDelayedReport(Time now);
   void HandleGuidance(const GuidanceMessage& guidance);
   void HandleBarrier();
   void HandleTokenDelivered();
@@ -56,6 +60,7 @@ class Source {
     Relay* relay = nullptr;
     Time start_time{};
     Duration minimum_duration{};
+    Time planning_report_time{};
     std::vector<std::uint32_t> token_indexes;  // Maps the planner's indexes to the client's.
     std::vector<ExpertId> expert_ids;
     std::vector<MachineId> pinned_hosts;
@@ -67,6 +72,7 @@ class Source {
     std::size_t undelivered_count = 0;
     std::uint32_t guidance_count = 0;
     std::uint32_t report_count = 0;
+    bool awaits_guidance = true;
     bool has_reported_delivery = false;
     bool has_reported_result = false;
   };
@@ -76,6 +82,7 @@ class Source {
   // Returns when the next planned token is due, or kNever if it waits for something else.
   [[nodiscard]] Time GetSendTime(const Attempt& attempt) const;
   void SendToken(Attempt& attempt);
+  void SendPlanningReport(Attempt& attempt, Time now);
   void SendReports(Attempt& attempt, Time now);
   void FinishToken(std::uint32_t token_index, SlotMask refused_slots,
                    std::span<const PartialSumView> sums, const BackupPaths& backup_paths);

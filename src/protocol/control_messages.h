@@ -141,12 +141,13 @@ struct Report {
   std::uint16_t layer = 0;
   bool is_two_call = false;
   bool is_after_barrier = false;          // One of `ranks` has passed the dispatch barrier.
+  bool awaits_guidance = false;           // One of `ranks` cannot finish without guidance.
   Duration::rep timeout_nanoseconds = 0;  // Until the earliest deadline of `ranks`.
   std::string error;                      // The first reason to fail the step.
   PackedCounts counts;                    // Added element by element.
   Bytes items;                            // Concatenated.
-  HULMESH_FIELDS(id, world, ranks, layer, is_two_call, is_after_barrier, timeout_nanoseconds, error,
-                 counts, items)
+  HULMESH_FIELDS(id, world, ranks, layer, is_two_call, is_after_barrier, awaits_guidance,
+                 timeout_nanoseconds, error, counts, items)
 };
 
 // A report without counts and items, sent straight to the root for an overdue subtree or an error.
