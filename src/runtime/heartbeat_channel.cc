@@ -1,6 +1,7 @@
 #include "runtime/heartbeat_channel.h"
 
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -13,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Within a host no frame is lost, so a datagram is needed only if the event loop is overdue.
+// Within a host no frame is lost, so a datagram is needed only if the next frame is overdue.
 constexpr Duration kOverdueTime = LinkMonitor::kHeartbeatInterval + 20ms;
 // Per round, so that a flood of datagrams cannot hold up the event loop.
 constexpr int kMaxReceiveCount = 512;
@@ -69,6 +70,9 @@ void HeartbeatChannel::SendHeartbeats(const std::stop_token& stop_token) {
       }
     }
     latest_delay_ = ReadClock() - wake_time_.load();
+    if (latest_delay_.load() > kInterval) {
+      spdlog::debug("heartbeats were sent {} ms late", latest_delay_.load() / 1ms);
+    }
     wake_time_ = ReadClock() + kInterval;
     std::this_thread::sleep_for(kInterval);
   }

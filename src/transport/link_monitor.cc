@@ -81,10 +81,10 @@ bool LinkMonitor::DetectSilence(Port port, Time now) {
 
 bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
   Link& link = links_[port];
-  if (link.session == 0 || now < link.last_send_time + kHeartbeatInterval - kHeartbeatSlack) {
+  if (link.session == 0 || now < link.GetHeartbeatDeadline() - kHeartbeatSlack) {
     return false;
   }
-  link.last_send_time = now;
+  link.last_padding_time = now;
   return true;
 }
 
@@ -106,7 +106,7 @@ Time LinkMonitor::GetNextDeadline() const {
     const Link& link = links_[port];
     if (link.session == 0) continue;
     deadline = std::min(
-        {deadline, link.last_send_time + kHeartbeatInterval,
+        {deadline, link.GetHeartbeatDeadline(),
          link.confirmation_time == kNever ? GetSilenceDeadline(port) : link.confirmation_time});
   }
   return deadline;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 
@@ -45,10 +46,15 @@ class LinkMonitor {
 
  private:
   struct Link {
+    [[nodiscard]] Time GetHeartbeatDeadline() const {
+      return std::max(last_send_time, last_padding_time) + kHeartbeatInterval;
+    }
+
     std::uint32_t session = 0;
     Time last_receive_time{};
     Time last_heartbeat_time{};
     Time last_send_time{};
+    Time last_padding_time{};         // When TakeHeartbeat last returned true.
     Time confirmation_time = kNever;  // Of a suspicion.
     InterfaceCounters sample_start;
     float capacity = 1;
