@@ -90,25 +90,25 @@ def kill_holder_during_commit(cluster, batch):
 
 
 def test_result_survives_when_its_only_holder_misses_the_outcome_and_the_history():
-    with start_small_cluster("3x1x1", copies=1, allow_faults=True) as cluster:
-        with cluster.connect([0]) as client:
-            batch = make_batch(client.settings, 5)
-            outcome = kill_holder_during_commit(cluster, batch)
-            for _ in range(5):  # On a busy host, the kill can precede the root's write.
-                if not outcome.is_committed:
-                    restart_and_await_membership(cluster, 2)
-                    outcome = kill_holder_during_commit(cluster, batch)
-            assert outcome.is_committed
-            for _ in range(HISTORY_LENGTH + 40):
-                client.exchange({})
-            with pytest.raises(hulmesh.ResultLost):
-                client.fetch(outcome.step, 2)
-            with pytest.raises(hulmesh.RankLost):
-                client.fetch(outcome.step + 1, 2)
-            restart_and_await_membership(cluster, 2)
-            np.testing.assert_array_equal(
-                client.fetch(outcome.step, 2).output, compute_expected(batch)
-            )
+    with (
+        start_small_cluster("3x1x1", copies=1, allow_faults=True) as cluster,
+        cluster.connect([0]) as client,
+    ):
+        batch = make_batch(client.settings, 5)
+        outcome = kill_holder_during_commit(cluster, batch)
+        for _ in range(5):  # On a busy host, the kill can precede the root's write.
+            if not outcome.is_committed:
+                restart_and_await_membership(cluster, 2)
+                outcome = kill_holder_during_commit(cluster, batch)
+        assert outcome.is_committed
+        for _ in range(HISTORY_LENGTH + 40):
+            client.exchange({})
+        with pytest.raises(hulmesh.ResultLost):
+            client.fetch(outcome.step, 2)
+        with pytest.raises(hulmesh.RankLost):
+            client.fetch(outcome.step + 1, 2)
+        restart_and_await_membership(cluster, 2)
+        np.testing.assert_array_equal(client.fetch(outcome.step, 2).output, compute_expected(batch))
 
 
 def test_steps_continue_after_etcd_exceeds_its_space_quota(tmp_path, monkeypatch):

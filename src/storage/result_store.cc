@@ -12,8 +12,7 @@
 namespace hulmesh {
 namespace {
 
-// Commit records and the ledger are written lazily: after a crash, the outcome history or its
-// archive restores the former, and the other holders restore the latter.
+// The ledger is written lazily: after a crash, the other holders restore it.
 constexpr Duration kFlushInterval = std::chrono::milliseconds(100);
 
 // Returns the number of outcomes that a machine needs before it can handle `message`.
@@ -68,6 +67,7 @@ class FileResultStore final : public ResultStore {
       context_.ledger.AddReceivedStep({outcome.step, context_.machine});
     }
     context_.catalog.DropExpired(context_.ledger);
+    // Most copies expire before this. After a crash, the history or its archive identifies them.
     if ((outcome.step + 1) % kArchiveChunkLength == 0) context_.catalog.StoreCommits();
     needs_flush_ = true;
   }
@@ -221,7 +221,6 @@ class FileResultStore final : public ResultStore {
     needs_flush_ = false;
     flush_time_ = kNever;
     source_.SendReceipts();
-    context_.catalog.StoreCommits();
     context_.ledger.Save(context_.config.fsync);
     if (context_.config.fsync) checkpoint_file_.Sync();
   }
