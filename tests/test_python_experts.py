@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -32,6 +33,27 @@ def test_expert_function_gives_the_reference_result(cluster):
             assert_results_equal(
                 client.exchange(batches, layer), batches, layer, run_scaling_expert
             )
+
+
+@pytest.mark.parametrize("concurrency", [1, 4, 8])
+def test_blocked_expert_calls_reach_the_concurrency_and_never_exceed_it(cluster, concurrency):
+    barrier = threading.Barrier(concurrency, timeout=30)
+    free_calls = threading.Semaphore(concurrency)
+
+    def run_expert(layer, expert, rows):
+        assert free_calls.acquire(blocking=False)
+        barrier.wait()
+        free_calls.release()
+        return run_scaling_expert(layer, expert, rows)
+
+    with cluster.connect(expert_fn=run_expert, expert_concurrency=concurrency) as client:
+        # One token for one expert of each rank makes exactly 8 calls.
+        x, topk_idx, topk_weights = make_batch(client.settings, 8)
+        topk_idx[:] = -1
+        topk_idx[:, 0] = [list_hosted_experts(client, rank)[0] for rank in client.ranks]
+        batches = {0: (x, topk_idx, topk_weights)}
+        for _ in range(20):
+            assert_results_equal(client.exchange(batches), batches, 0, run_scaling_expert)
 
 
 def test_expert_function_gets_fp8_rows_as_dispatched():

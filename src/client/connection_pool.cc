@@ -15,7 +15,7 @@ namespace {
 constexpr std::chrono::nanoseconds kReconnectInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kRanksPerThread = 4;
 constexpr std::size_t kMaxThreadCount = 16;
-constexpr int kOtherDescriptorCount = 128;
+constexpr int kOtherDescriptorCount = 192;
 // The counter of an edge-triggered eventfd or timerfd never has to be read.
 constexpr std::uint32_t kEdgeEvents = EPOLLIN | EPOLLET;
 constexpr std::uint32_t kOneShotEvents = EPOLLIN | EPOLLONESHOT;
@@ -81,34 +81,46 @@ ConnectionPool::ConnectionPool(const GroupDescription& group, const StateDirecto
 void ConnectionPool::SetTask(Task task, std::size_t concurrency) {
   task_ = std::move(task);
   task_concurrency_ = concurrency;
-  shared_epoll_ = CreateEpoll();
-  task_event_ = CreateEvent();
   stop_event_ = CreateEvent();
-  WatchDescriptor(shared_epoll_, EPOLL_CTL_ADD, task_event_, kEdgeEvents, nullptr);
-  WatchDescriptor(shared_epoll_, EPOLL_CTL_ADD, stop_event_, EPOLLIN, nullptr);
   for (EventLoop& loop : loops_) {
-    WatchDescriptor(shared_epoll_, EPOLL_CTL_ADD, loop.epoll, kOneShotEvents, &loop);
+    loop.turn_epoll = CreateEpoll();
+    WatchDescriptor(loop.turn_epoll, EPOLL_CTL_ADD, stop_event_, EPOLLIN, nullptr);
+    WatchDescriptor(loop.turn_epoll, EPOLL_CTL_ADD, loop.epoll, kOneShotEvents, &loop);
   }
 }
 
-void ConnectionPool::RequestTaskCall() { eventfd_write(task_event_.Get(), 1); }
+void ConnectionPool::RequestTaskCall() {
+  ++task_request_count_;
+  task_request_count_.notify_one();
+}
 
 void ConnectionPool::Start() {
   for (const auto& connection : connections_) connection->Connect();
-  for (EventLoop& loop : loops_) ScheduleReconnect(loop);
-  if (!task_) {
-    for (EventLoop& loop : loops_) threads_.emplace_back(RunDedicatedThread, std::ref(loop));
-    return;
+  for (EventLoop& loop : loops_) {
+    ScheduleReconnect(loop);
+    if (!task_) {
+      threads_.emplace_back(RunDedicatedThread, std::ref(loop));
+      continue;
+    }
+    const auto run_thread = [this, &loop](const std::stop_token& stop) {
+      RunAlternatingThread(stop, loop);
+    };
+    threads_.emplace_back(run_thread);
+    threads_.emplace_back(run_thread);
   }
-  while (threads_.size() < loops_.size() + task_concurrency_) {
-    threads_.emplace_back([this](const std::stop_token& stop) { RunSharedThread(stop); });
+  for (std::size_t index = 0; index < task_concurrency_; ++index) {
+    threads_.emplace_back([this](const std::stop_token& stop) { RunTaskThread(stop); });
   }
 }
 
 void ConnectionPool::Stop() {
   for (std::jthread& thread : threads_) thread.request_stop();
   StartWriting();
-  if (task_) eventfd_write(stop_event_.Get(), 1);
+  if (task_) {
+    eventfd_write(stop_event_.Get(), 1);
+    ++task_request_count_;
+    task_request_count_.notify_all();
+  }
   threads_.clear();
 }
 
@@ -153,19 +165,31 @@ void ConnectionPool::RunDedicatedThread(const std::stop_token& stop, EventLoop& 
   while (!stop.stop_requested()) HandleEvents(loop, -1, buffer);
 }
 
-void ConnectionPool::RunSharedThread(const std::stop_token& stop) {
+void ConnectionPool::RunAlternatingThread(const std::stop_token& stop, EventLoop& loop) {
   Bytes buffer;
   while (!stop.stop_requested()) {
     epoll_event event{};
-    if (epoll_wait(shared_epoll_.Get(), &event, 1, -1) != 1) continue;
-    if (auto* const loop = static_cast<EventLoop*>(event.data.ptr)) {
-      {
-        const std::lock_guard lock(loop->mutex);
-        HandleEvents(*loop, 0, buffer);
-      }
-      WatchDescriptor(shared_epoll_, EPOLL_CTL_MOD, loop->epoll, kOneShotEvents, loop);
+    if (epoll_wait(loop.turn_epoll.Get(), &event, 1, -1) != 1 || event.data.ptr != &loop) continue;
+    {
+      const std::lock_guard lock(loop.mutex);
+      HandleEvents(loop, 0, buffer);
     }
+    WatchDescriptor(loop.turn_epoll, EPOLL_CTL_MOD, loop.epoll, kOneShotEvents, &loop);
+    if (loop.is_calling_task.exchange(true)) {
+      RequestTaskCall();
+    } else {
+      task_(stop);
+      loop.is_calling_task = false;
+    }
+  }
+}
+
+void ConnectionPool::RunTaskThread(const std::stop_token& stop) {
+  // The count is read first, so that neither a request nor the stop can be missed.
+  for (std::uint32_t count = task_request_count_; !stop.stop_requested();
+       count = task_request_count_) {
     task_(stop);
+    task_request_count_.wait(count);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -22,9 +23,10 @@ class ConnectionPool {
                  int thread_count, ConnectionListener& listener);
   ~ConnectionPool() { Stop(); }
 
-  // Makes every thread call `task` after it has handled events, so that their work is done without
-  // waking another thread. Up to `concurrency` calls may block without delaying any connection.
-  // Must precede Start. Measurements: journal/client-experts.md.
+  // Makes the threads call `task` after they have handled events, so that their work is usually
+  // done without waking another thread. Calls may block without delaying any connection, and at
+  // least `concurrency` can run at once. Must precede Start. Measurements:
+  // journal/client-experts.md.
   void SetTask(Task task, std::size_t concurrency);
   // Makes one more thread call the task.
   void RequestTaskCall();
@@ -50,20 +52,24 @@ class ConnectionPool {
     FileDescriptor reconnect_timer;
     bool is_reconnect_scheduled = false;
     std::vector<RankConnection*> connections;
-    std::mutex mutex;  // Never contended; it orders the memory accesses of successive threads.
+
+    // With a task, two threads take turns: `turn_epoll` reports `epoll` to one of them, and at most
+    // one calls the task.
+    FileDescriptor turn_epoll;
+    std::mutex mutex;  // Never contended; it orders the memory accesses of the two threads.
+    std::atomic<bool> is_calling_task = false;
   };
 
   static void HandleEvents(EventLoop& loop, int timeout_milliseconds, Bytes& buffer);
   static void ScheduleReconnect(EventLoop& loop);
   static void RunDedicatedThread(const std::stop_token& stop, EventLoop& loop);
-  void RunSharedThread(const std::stop_token& stop);
+  void RunAlternatingThread(const std::stop_token& stop, EventLoop& loop);
+  void RunTaskThread(const std::stop_token& stop);
 
   std::vector<EventLoop> loops_;
-  // With a task, the threads take turns at the loops, which `shared_epoll_` reports to one of them.
   Task task_;
   std::size_t task_concurrency_ = 0;
-  FileDescriptor shared_epoll_;
-  FileDescriptor task_event_;
+  std::atomic<std::uint32_t> task_request_count_ = 0;
   FileDescriptor stop_event_;
   std::vector<std::jthread> threads_;
   std::vector<std::unique_ptr<RankConnection>> connections_;
