@@ -14,13 +14,21 @@ struct TreeEdge {
   std::uint8_t length = 0;
 };
 
-// Writes, per machine, the least increase of an edge's length if it passes through that machine.
-// On a grid, this is twice the number of links that connecting the machine adds to the tree.
-void ComputeDetours(std::span<const TreeEdge> edges, std::span<std::uint8_t> detours);
+// A tree's detours, and the least two of them among the hosts of one expert.
+struct DetourSample {
+  const std::uint8_t* detours = nullptr;
+  std::uint8_t nearest = 0;
+  std::uint8_t second = 0;
+};
 
-// `nearest` and `second` are the detours to the two best hosts of an expert. Adds to `gains` what a
-// new host would save, and to `losses` what removing the best host would then cost.
-void AccumulateDetours(std::span<const std::uint8_t> detours, std::uint8_t nearest,
-                       std::uint8_t second, std::int32_t* gains, std::int32_t* losses);
+// Writes, per machine, half the least increase of an edge's length if it passes through that
+// machine, rounded up. On a grid, this is the number of links that connect the machine to the tree.
+// Returns the largest detour.
+std::uint8_t ComputeDetours(std::span<const TreeEdge> edges, std::span<std::uint8_t> detours);
+
+// Adds, per machine and over all samples, the expert's detour if that machine became a host:
+// to `addition_sums` if it keeps its nearest host, and to `move_sums` if it loses that one.
+void AccumulateDetours(std::span<const DetourSample> samples, std::span<std::int32_t> addition_sums,
+                       std::span<std::int32_t> move_sums);
 
 }  // namespace hulmesh

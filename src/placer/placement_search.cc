@@ -16,22 +16,26 @@
 namespace hulmesh {
 namespace {
 
-// The cost tables of a layer have one float per slot and machine.
-constexpr std::int64_t kMaxTableEntryCount = std::int64_t{1} << 26;
-// From the first sweep to the last, the samples per replica grow, and so does the margin by which a
-// move must beat the sampling noise. The noise thus acts as the temperature of simulated annealing.
-constexpr double kFirstSampleCount = 128;
-constexpr double kLastSampleCount = 512;
-constexpr double kFirstMarginFactor = 1.5;
-constexpr double kLastMarginFactor = 3;
-// The costs of an expert that stays where it is are averaged over about this many sweeps.
-constexpr int kMaxEstimateCount = 16;
-// The port load, relative to the mean link load, at which ports and tree size weigh equally.
-constexpr double kPortLoadFactor = 1.2;
-// The links that one expert adds to a tree.
-constexpr int kTypicalBranchLength = 2;
+// The cost tables of a layer have one float per slot and machine, and one per slot and expert.
+constexpr std::int64_t kMaxMachineTableEntryCount = std::int64_t{1} << 26;
+constexpr std::int64_t kMaxExpertTableEntryCount = std::int64_t{1} << 27;
+// The number of sampled trees grows from the first sweep to the last. The sampling noise thus acts
+// as the temperature of simulated annealing. Both numbers are per slot, for a clamped slot count.
+constexpr double kFirstTreesPerSlot = 2;
+constexpr double kLastTreesPerSlot = 16;
+constexpr int kMinSampledSlotCount = 256;
+constexpr int kMaxSampledSlotCount = 2048;
 // The moves of one slot for which the port penalty is computed exactly.
 constexpr std::size_t kExactMoveCount = 8;
+
+// Returns the port load, relative to the mean link load, at which ports and tree size weigh
+// equally. It grows with the replica count, since routes then avoid a busy host by using another.
+double ComputePortLoadFactor(double replicas_per_expert) {
+  constexpr double kSingleReplicaFactor = 1.2;
+  constexpr double kExponent = 0.6;
+  constexpr double kMaxFactor = 3;
+  return std::min(kMaxFactor, kSingleReplicaFactor * std::pow(replicas_per_expert, kExponent));
+}
 
 // A local search on one layer. It minimizes a smooth maximum of the mean link load and all port
 // loads; the differences of that objective are expressed in links per token.
@@ -40,11 +44,11 @@ class LayerSearch {
   LayerSearch(const MachineGraph& graph, const LayerDemand& demand, int slot_count, Random& random)
       : graph_(graph),
         pick_rates_(demand.pick_rates),
+        slot_count_(slot_count),
         random_(random),
         sampler_(graph, demand, random),
         hosts_(pick_rates_.size()),
-        costs_(pick_rates_.size()),
-        is_stale_(pick_rates_.size(), 1) {
+        is_stale_(pick_rates_.size()) {
     const int member_count = static_cast<int>(graph.GetMembers().size());
     const std::vector<ExpertId> row = DrawRandomRow(
         AllocateReplicas(pick_rates_, slot_count, member_count), member_count, random);
@@ -63,12 +67,13 @@ class LayerSearch {
   // Samples the costs of all moves, then applies improving ones, at most one per expert.
   // `progress` is in (0, 1].
   void RunSweep(double progress) {
-    const double sample_count =
-        kFirstSampleCount * std::pow(kLastSampleCount / kFirstSampleCount, progress);
-    RefreshTreeCosts(sample_count);
+    const double tree_count = std::clamp(slot_count_, kMinSampledSlotCount, kMaxSampledSlotCount) *
+                              kFirstTreesPerSlot *
+                              std::pow(kLastTreesPerSlot / kFirstTreesPerSlot, progress);
+    sampler_.EstimateMoveCosts(hosts_, static_cast<std::size_t>(tree_count), costs_);
+    std::ranges::fill(is_stale_, 0);
     RefreshPortCosts();
-    RefreshSlots(std::lerp(kFirstMarginFactor, kLastMarginFactor, progress) /
-                 std::sqrt(sample_count));
+    RefreshSlots();
     for (const int index : DrawPermutation(static_cast<int>(slots_.size()), random_)) {
       Slot& slot = slots_[index];
       if (slot.expert == kNoExpert || is_stale_[slot.expert] != 0) continue;
@@ -85,9 +90,8 @@ class LayerSearch {
     ExpertId expert = kNoExpert;
     // Valid while the expert is not stale; 0 for an empty slot.
     double load = 0;
-    double margin = 0;
-    double removal_cost = 0;
-    const float* move_costs = nullptr;
+    std::size_t replica = 0;
+    double leaving_cost = 0;  // What the sweep's earlier moves add to the cost of leaving.
   };
 
   // Puts `expert` into a slot, and the slot's expert into `partner` if that is set.
@@ -98,24 +102,10 @@ class LayerSearch {
     double estimated_cost = 0;  // With the port penalty linearized.
   };
 
-  void RefreshTreeCosts(double samples_per_replica) {
-    for (ExpertId expert = 0; expert < std::ssize(hosts_); ++expert) {
-      int& estimate_count = costs_[expert].estimate_count;
-      estimate_count = std::min(estimate_count, kMaxEstimateCount - 1);
-      if (std::exchange(is_stale_[expert], 0) == 0) continue;
-      estimate_count = 0;
-      sampler_.SetHosts(expert, hosts_[expert]);
-    }
-    for (ExpertId expert = 0; expert < std::ssize(hosts_); ++expert) {
-      const double sample_count = samples_per_replica * static_cast<double>(hosts_[expert].size());
-      sampler_.EstimateMoveCosts(expert, hosts_[expert], static_cast<int>(sample_count),
-                                 costs_[expert]);
-    }
-  }
-
   void RefreshPortCosts() {
-    const double tree_length = std::max(1.0, sampler_.EstimateTreeLength());
-    ports_.emplace(graph_, kPortLoadFactor * tree_length / std::max(1, graph_.GetLinkCount()));
+    const double tree_length = std::max(1.0, costs_.tree_length);
+    const double factor = ComputePortLoadFactor(slot_count_ / static_cast<double>(hosts_.size()));
+    ports_.emplace(graph_, factor * tree_length / std::max(1, graph_.GetLinkCount()));
     port_weight_ =
         tree_length / static_cast<double>(PortLoadModel::kExponent * graph_.GetMembers().size());
     for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
@@ -131,17 +121,14 @@ class LayerSearch {
     }
   }
 
-  void RefreshSlots(double margin_per_load) {
+  void RefreshSlots() {
     for (Slot& slot : slots_) {
       slot = {.machine = slot.machine, .expert = slot.expert};
       if (slot.expert == kNoExpert) continue;
       const std::vector<MachineId>& hosts = hosts_[slot.expert];
-      const ExpertMoveCosts& costs = costs_[slot.expert];
-      const std::size_t replica = std::ranges::find(hosts, slot.machine) - hosts.begin();
       slot.load = pick_rates_[slot.expert] / static_cast<double>(hosts.size());
-      slot.margin = margin_per_load * slot.load / std::sqrt(costs.estimate_count);
-      slot.removal_cost = costs.removals[replica];
-      slot.move_costs = costs.moves[replica].data();
+      slot.replica = costs_.first_replicas[slot.expert] +
+                     (std::ranges::lower_bound(hosts, slot.machine) - hosts.begin());
     }
   }
 
@@ -149,22 +136,24 @@ class LayerSearch {
     return expert != kNoExpert && std::ranges::binary_search(hosts_[expert], machine);
   }
 
+  // Returns the tree cost of moving the replica of `slot` into `destination`, whose replica leaves.
+  [[nodiscard]] double GetMoveCost(const Slot& slot, const Slot& destination) const {
+    const double cost = slot.leaving_cost + costs_.moves[slot.replica][destination.machine];
+    if (destination.expert == kNoExpert) return cost;
+    return cost + costs_.proximity_gains[slot.expert][destination.replica];
+  }
+
+  // Lists the swaps that benefit the slot's own replica; the partner's slot lists the others.
   void ListSwaps(const Slot& slot) {
-    const std::vector<double> joint_rates = sampler_.EstimateJointPickRates(slot.expert);
-    const std::uint8_t* distances = graph_.GetDistances(slot.machine);
     for (Slot& partner : slots_) {
-      double tree_cost = slot.margin + slot.move_costs[partner.machine];
+      double tree_cost = GetMoveCost(slot, partner);
+      const double price_change = prices_[partner.machine] - prices_[slot.machine];
+      if (tree_cost + slot.load * price_change >= 0) continue;
       if (partner.expert != kNoExpert) {
         if (is_stale_[partner.expert] != 0) continue;
-        tree_cost += partner.margin + partner.move_costs[slot.machine];
-        // Both move costs count on joining the other expert, which a swap does not achieve.
-        const std::size_t host_count =
-            std::max(hosts_[slot.expert].size(), hosts_[partner.expert].size());
-        tree_cost += 2 * joint_rates[partner.expert] / static_cast<double>(host_count) *
-                     std::min<int>(distances[partner.machine], kTypicalBranchLength);
+        tree_cost += GetMoveCost(partner, slot);
       }
-      const double cost = tree_cost + (slot.load - partner.load) *
-                                          (prices_[partner.machine] - prices_[slot.machine]);
+      const double cost = tree_cost + (slot.load - partner.load) * price_change;
       if (cost < 0 && !IsHost(slot.expert, partner.machine) &&
           !IsHost(partner.expert, slot.machine)) {
         moves_.push_back({partner.expert, &partner, tree_cost, cost});
@@ -183,8 +172,9 @@ class LayerSearch {
     const double removal_port_cost = -compute_port_cost(slot.expert, host_count - 1);
     for (ExpertId expert = 0; expert < std::ssize(hosts_); ++expert) {
       if (is_stale_[expert] != 0) continue;
-      const double tree_cost =
-          2 * slot.margin + slot.removal_cost + costs_[expert].additions[slot.machine];
+      const double tree_cost = slot.leaving_cost + costs_.removals[slot.replica] +
+                               costs_.additions[expert][slot.machine] +
+                               costs_.proximity_gains[expert][slot.replica];
       const double cost = tree_cost + removal_port_cost +
                           compute_port_cost(expert, static_cast<double>(hosts_[expert].size() + 1));
       if (cost < 0 && !IsHost(expert, slot.machine)) {
@@ -219,8 +209,20 @@ class LayerSearch {
     if (best_move == nullptr) return;
     ReassignSlot(slot, best_move->expert, best_move->partner);
     is_stale_[previous_expert] = 1;
-    if (slot.expert != kNoExpert) is_stale_[slot.expert] = 1;
-    slot = {.machine = slot.machine, .expert = slot.expert};
+    RecordArrival(slot);
+    if (best_move->partner != nullptr) RecordArrival(*best_move->partner);
+  }
+
+  // The other replicas of the slot's machine have costs from before the arrival. If they left for
+  // the machine that the new expert came from, they would lose one gain and not get the other.
+  void RecordArrival(const Slot& slot) {
+    if (slot.expert == kNoExpert) return;
+    is_stale_[slot.expert] = 1;
+    const std::size_t slots_per_machine = slots_.size() / graph_.GetMembers().size();
+    const std::size_t first = (&slot - slots_.data()) / slots_per_machine * slots_per_machine;
+    for (Slot& other : std::span(slots_).subspan(first, slots_per_machine)) {
+      other.leaving_cost += 2 * costs_.proximity_gains[slot.expert][other.replica];
+    }
   }
 
   void ReassignSlot(Slot& slot, ExpertId expert, Slot* partner) {
@@ -245,12 +247,13 @@ class LayerSearch {
 
   const MachineGraph& graph_;
   const std::vector<double>& pick_rates_;
+  int slot_count_;
   Random& random_;
   TreeCostSampler sampler_;
   std::vector<Slot> slots_;
   HostLists hosts_;  // Each list is ascending.
-  std::vector<ExpertMoveCosts> costs_;
-  std::vector<std::uint8_t> is_stale_;  // Per expert: its hosts changed after RefreshTreeCosts.
+  MoveCosts costs_;
+  std::vector<std::uint8_t> is_stale_;  // Per expert: its hosts changed in this sweep.
   std::optional<PortLoadModel> ports_;
   double port_weight_ = 0;                // Converts the port penalty to links per token.
   std::vector<double> prices_;            // Per machine: the cost of one more unit of load.
@@ -263,12 +266,14 @@ class LayerSearch {
 PlacementRows SearchPlacement(const Topology& topology, const MachineSet& members,
                               std::span<const LayerDemand> demands, const SearchOptions& options) {
   const auto expert_count = std::ssize(demands.front().pick_rates);
-  const std::int64_t max_slot_count = kMaxTableEntryCount / topology.GetMachineCount();
-  Require(
-      options.slot_count >= expert_count && options.slot_count <= max_slot_count,
-      "--slots {} is outside [{}, {}]: each expert needs a slot, and slots times machines is at "
-      "most {}",
-      options.slot_count, expert_count, max_slot_count, kMaxTableEntryCount);
+  const std::int64_t max_slot_count =
+      std::min(kMaxMachineTableEntryCount / topology.GetMachineCount(),
+               kMaxExpertTableEntryCount / expert_count);
+  Require(options.slot_count >= expert_count && options.slot_count <= max_slot_count,
+          "--slots {} is outside [{}, {}]: each expert needs a slot, slots times machines is at "
+          "most {}, and slots times experts at most {}",
+          options.slot_count, expert_count, max_slot_count, kMaxMachineTableEntryCount,
+          kMaxExpertTableEntryCount);
   const MachineGraph graph(topology, members);
   PlacementRows rows(demands.size());
   RunInParallel(demands.size(), [&](std::size_t layer) {

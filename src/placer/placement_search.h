@@ -10,7 +10,7 @@ namespace hulmesh {
 
 struct SearchOptions {
   int slot_count = 0;     // Replicas of all experts together, in each layer.
-  int sweep_count = 100;  // The search takes time in proportion to it.
+  int sweep_count = 300;  // The search takes time in proportion to it.
   std::uint64_t seed = 1;
   // Optional. Called on several threads at once.
   std::function<void(std::size_t layer)> on_layer_placed;
