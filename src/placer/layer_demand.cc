@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/check.h"
-#include "workload/parallel.h"
+#include "base/parallel.h"
 #include "workload/random.h"
 #include "workload/token_sampler.h"
 

@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/parallel.h"
 #include "placer/port_load_model.h"
 #include "placer/tree_cost_sampler.h"
-#include "workload/parallel.h"
 #include "workload/popularity.h"
 #include "workload/workload_placement.h"
 

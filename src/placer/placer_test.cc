@@ -70,7 +70,7 @@ TEST(PlacementSearchTest, PutsExpertsThatArePickedTogetherOnOneMachine) {
   }
   const auto search = [&] {
     return SearchPlacement(MakeTorus({3, 3, 3}), MachineSet::MakeFull(27), {&demand, 1},
-                           {.slot_count = kExpertCount});
+                           {.slot_count = kExpertCount, .sweep_count = 100});
   };
   const PlacementRows rows = search();
   int pair_count = 0;
@@ -79,6 +79,28 @@ TEST(PlacementSearchTest, PutsExpertsThatArePickedTogetherOnOneMachine) {
   }
   EXPECT_GE(pair_count, 24);  // Of 27; a random placement has 0.5.
   EXPECT_EQ(search(), rows);
+}
+
+TEST(PlacementSearchTest, PutsExpertsNearTheSourcesThatPickThem) {
+  constexpr int kMachineCount = 16;
+  LayerDemand demand{.pick_rates = std::vector<double>(kMachineCount, 1.0 / kMachineCount),
+                     .top_k = 1};
+  std::vector<ExpertId> expected_row;
+  for (MachineId source = 0; source < kMachineCount; ++source) {
+    expected_row.push_back(static_cast<ExpertId>(source * 5 % kMachineCount));
+    demand.sources.insert(demand.sources.end(), 50, source);
+    demand.expert_ids.insert(demand.expert_ids.end(), 50, expected_row.back());
+  }
+  EXPECT_THAT(SearchPlacement(MakeTorus({4, 4, 1}), MachineSet::MakeFull(kMachineCount),
+                              {&demand, 1}, {.slot_count = kMachineCount, .sweep_count = 20}),
+              ElementsAre(expected_row));
+}
+
+TEST(PlacementSearchTest, PlacesAllExpertsOfLayerWithoutTokens) {
+  const LayerDemand demand{.pick_rates = {0, 0, 0}, .top_k = 2};
+  EXPECT_THAT(SearchPlacement(MakeTorus({3, 1, 1}), MachineSet::MakeFull(3), {&demand, 1},
+                              {.slot_count = 3}),
+              ElementsAre(testing::UnorderedElementsAre(0, 1, 2)));
 }
 
 TEST(PlacementSearchTest, RejectsFewerSlotsThanExperts) {
