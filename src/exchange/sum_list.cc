@@ -1,89 +1,56 @@
 #include "exchange/sum_list.h"
 
-#include <sanitizer/asan_interface.h>
-
 #include <algorithm>
-#include <array>
-#include <memory>
 
+#include "base/chunk_pool.h"
 #include "base/prefetch.h"
 
 namespace hulmesh {
 namespace {
 
-// Hands out blocks in 8 sizes per power of two. The free lists are arrays outside the blocks, so
-// that an allocation does not wait for a cold block. The latest freed block is reused first.
-class BlockPool {
+// Allocates blocks back to back in chunks, so that writes are sequential, and recycles a chunk when
+// all its blocks are free. A block for each sum would cost a page walk for each.
+class BlockArena {
  public:
-  std::uint8_t* AllocateBlock(std::size_t size) {
-    if (size > kMaxPooledBytes) return new std::uint8_t[size];
-    ++used_block_count_;
-    const SizeClass size_class = GetSizeClass(size);
-    std::vector<std::uint8_t*>& free_blocks = free_blocks_[size_class.index];
-    std::uint8_t* block = nullptr;
-    if (free_blocks.empty()) {
-      block = CarveBlock(size_class.bytes);
-    } else {
-      block = free_blocks.back();
-      free_blocks.pop_back();
-      // A copy into a cold block fills the store buffer and stalls the instructions after it.
-      if (!free_blocks.empty()) PrefetchRange(free_blocks.back(), size);
+  struct ChunkHeader {
+    std::size_t reference_count;  // Its blocks, and the arena while it fills the chunk.
+  };
+
+  static constexpr std::size_t kChunkBytes = 64 << 10;
+  static constexpr std::size_t kMaxBlockBytes = kChunkBytes / 2;
+
+  BlockArena() = default;
+  BlockArena(const BlockArena&) = delete;
+  BlockArena& operator=(const BlockArena&) = delete;
+  ~BlockArena() { ReleaseChunk(chunk_); }
+
+  // Returns the block, and the chunk to release when it is free. Requires `size <= kMaxBlockBytes`.
+  std::pair<void*, ChunkHeader*> AllocateBlock(std::size_t size) {
+    if (used_bytes_ + size > kChunkBytes) {
+      ReleaseChunk(std::exchange(chunk_, CreateChunk()));
+      used_bytes_ = sizeof(ChunkHeader);
     }
-    ASAN_UNPOISON_MEMORY_REGION(block, size);
-    return block;
+    ++chunk_->reference_count;
+    void* const block = reinterpret_cast<std::uint8_t*>(chunk_) + used_bytes_;
+    used_bytes_ += (size + alignof(ChunkHeader) - 1) & ~(alignof(ChunkHeader) - 1);
+    return {block, chunk_};
   }
 
-  void FreeBlock(std::uint8_t* block, std::size_t size) {
-    if (size > kMaxPooledBytes) {
-      delete[] block;
-      return;
-    }
-    ASAN_POISON_MEMORY_REGION(block, size);
-    free_blocks_[GetSizeClass(size).index].push_back(block);
-    if (--used_block_count_ > 0 || chunks_.size() == 1) return;
-    // Memory that one size no longer needs becomes available to the others, and to the system.
-    for (std::vector<std::uint8_t*>& free_blocks : free_blocks_) free_blocks.clear();
-    chunks_.resize(1);
-    carved_bytes_ = 0;
+  void ReleaseChunk(ChunkHeader* chunk) {
+    if (--chunk->reference_count == 0) pool_.FreeChunk(chunk);
   }
 
  private:
-  static constexpr std::size_t kMaxPooledBytes = 32 << 10;
-  static constexpr std::size_t kChunkBytes = 256 << 10;
-  static constexpr std::size_t kSizeClassCount = 56;
+  ChunkHeader* CreateChunk() { return new (pool_.AllocateChunk()) ChunkHeader{1}; }
 
-  struct alignas(kCacheLineBytes) Chunk {
-    std::array<std::uint8_t, kChunkBytes> bytes;
-  };
-  struct SizeClass {
-    std::size_t index;
-    std::size_t bytes;
-  };
-
-  static SizeClass GetSizeClass(std::size_t size) {
-    const std::size_t last_line = (size - 1) / kCacheLineBytes;
-    const std::size_t shift = std::max<std::size_t>(std::bit_width(last_line), 4) - 4;
-    return {8 * shift + (last_line >> shift),
-            (((last_line >> shift) + 1) << shift) * kCacheLineBytes};
-  }
-
-  std::uint8_t* CarveBlock(std::size_t size) {
-    if (chunks_.empty() || carved_bytes_ + size > kChunkBytes) {
-      chunks_.push_back(std::make_unique_for_overwrite<Chunk>());
-      carved_bytes_ = 0;
-    }
-    return &chunks_.back()->bytes[std::exchange(carved_bytes_, carved_bytes_ + size)];
-  }
-
-  std::array<std::vector<std::uint8_t*>, kSizeClassCount> free_blocks_;
-  std::vector<std::unique_ptr<Chunk>> chunks_;
-  std::size_t carved_bytes_ = 0;  // Of the last chunk.
-  std::size_t used_block_count_ = 0;
+  ChunkPool pool_{kChunkBytes};
+  ChunkHeader* chunk_ = CreateChunk();
+  std::size_t used_bytes_ = sizeof(ChunkHeader);
 };
 
-BlockPool& GetPool() {
-  thread_local BlockPool pool;
-  return pool;
+BlockArena& GetArena() {
+  thread_local BlockArena arena;
+  return arena;
 }
 
 }  // namespace
@@ -91,15 +58,20 @@ BlockPool& GetPool() {
 // The sum follows the header.
 struct SumList::BlockHeader {
   BlockHeader* next;
+  BlockArena::ChunkHeader* chunk;  // nullptr for a block from operator new.
   std::uint32_t size;
   bool is_single_term;
 };
 
 void SumList::Add(const PartialSumView& sum) {
-  std::uint8_t* const block = GetPool().AllocateBlock(sizeof(BlockHeader) + sum.bytes.size());
+  const std::size_t size = sizeof(BlockHeader) + sum.bytes.size();
+  const auto [block, chunk] =
+      size <= BlockArena::kMaxBlockBytes
+          ? GetArena().AllocateBlock(size)
+          : std::pair<void*, BlockArena::ChunkHeader*>(operator new(size), nullptr);
   first_ = new (block)
-      BlockHeader{first_, static_cast<std::uint32_t>(sum.bytes.size()), sum.is_single_term};
-  std::ranges::copy(sum.bytes, block + sizeof(BlockHeader));
+      BlockHeader{first_, chunk, static_cast<std::uint32_t>(sum.bytes.size()), sum.is_single_term};
+  std::ranges::copy(sum.bytes, reinterpret_cast<std::uint8_t*>(first_ + 1));
 }
 
 void SumList::AppendTo(std::vector<PartialSumView>& sums) const {
@@ -112,7 +84,11 @@ void SumList::AppendTo(std::vector<PartialSumView>& sums) const {
 void SumList::Clear() {
   while (first_ != nullptr) {
     BlockHeader* const block = std::exchange(first_, first_->next);
-    GetPool().FreeBlock(reinterpret_cast<std::uint8_t*>(block), sizeof(BlockHeader) + block->size);
+    if (block->chunk == nullptr) {
+      operator delete(block);
+    } else {
+      GetArena().ReleaseChunk(block->chunk);
+    }
   }
 }
 

@@ -8,7 +8,7 @@
 namespace hulmesh {
 
 // Copies of the contributions that wait for the others of their token. The memory comes from a
-// per-thread pool, because malloc's bookkeeping misses the cache several times for each block
+// per-thread arena, because malloc's bookkeeping misses the cache several times for each block
 // (journal/node-cpu-cost.md). A list must stay on one thread.
 class SumList {
  public:

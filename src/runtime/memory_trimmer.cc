@@ -2,12 +2,13 @@
 
 #include <malloc.h>
 
-#include "transport/byte_queue.h"
+#include "base/chunk_pool.h"
 
 namespace hulmesh {
 namespace {
 
-constexpr Duration kTrimInterval = std::chrono::seconds(5);
+constexpr Duration kBusyTrimInterval = std::chrono::seconds(30);
+constexpr Duration kIdleTrimDelay = std::chrono::seconds(5);
 constexpr std::size_t kBusyRoundBytes = 16 << 10;
 
 }  // namespace
@@ -23,14 +24,17 @@ MemoryTrimmer::MemoryTrimmer() {
 
 void MemoryTrimmer::FinishRound(std::size_t link_bytes, Time now) {
   if (link_bytes >= kBusyRoundBytes) {
-    // A chunk is released only after a whole interval without use.
-    pending_trim_count_ = 2;
-    trim_time_ = std::min(trim_time_, now + kTrimInterval);
+    idle_trim_time_ = now + kIdleTrimDelay;
+    busy_trim_time_ = std::min(busy_trim_time_, now + kBusyTrimInterval);
   }
-  if (now < trim_time_) return;
-  ByteQueue::ReleaseUnusedChunks();
+  if (now < std::min(idle_trim_time_, busy_trim_time_)) return;
+  ChunkPool::ReleaseUnusedChunks();
+  if (now >= idle_trim_time_) {
+    ChunkPool::ReleaseUnusedChunks();  // All free chunks are now unused since the previous call.
+    idle_trim_time_ = kNever;
+  }
   malloc_trim(0);
-  trim_time_ = --pending_trim_count_ > 0 ? now + kTrimInterval : kNever;
+  busy_trim_time_ = kNever;
 }
 
 }  // namespace hulmesh

@@ -14,11 +14,11 @@ class MemoryTrimmer {
 
   // Records the bytes that a round of the event loop moved on links, and trims if that is due.
   void FinishRound(std::size_t link_bytes, Time now);
-  [[nodiscard]] Time GetNextDeadline() const { return trim_time_; }
+  [[nodiscard]] Time GetNextDeadline() const { return idle_trim_time_; }
 
  private:
-  Time trim_time_{};
-  int pending_trim_count_ = 1;
+  Time idle_trim_time_{};
+  Time busy_trim_time_ = kNever;
 };
 
 }  // namespace hulmesh

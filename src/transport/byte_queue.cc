@@ -10,37 +10,15 @@ struct ByteQueue::Chunk {
   std::array<std::uint8_t, kChunkDataBytes> bytes;
 };
 
-// The latest freed chunk is reused first, because it is the most likely to be in the cache.
-class ByteQueue::ChunkPool {
- public:
-  static ChunkPool& GetInstance() {
-    thread_local ChunkPool pool;
-    return pool;
-  }
-
-  Chunk* AllocateChunk() {
-    if (free_chunks_.empty()) return std::make_unique_for_overwrite<Chunk>().release();
-    Chunk* const chunk = free_chunks_.back().release();
-    free_chunks_.pop_back();
-    unused_count_ = std::min(unused_count_, free_chunks_.size());
-    return chunk;
-  }
-  void FreeChunk(Chunk* chunk) { free_chunks_.emplace_back(chunk); }
-  void ReleaseUnusedChunks() {
-    free_chunks_.erase(free_chunks_.begin(),
-                       free_chunks_.begin() + static_cast<std::ptrdiff_t>(unused_count_));
-    unused_count_ = free_chunks_.size();
-  }
-
- private:
-  std::vector<std::unique_ptr<Chunk>> free_chunks_;
-  std::size_t unused_count_ = 0;  // The minimum size of `free_chunks_` since the last release.
-};
+ChunkPool& ByteQueue::GetPool() {
+  thread_local ChunkPool pool(sizeof(Chunk));
+  return pool;
+}
 
 void ByteQueue::Append(ByteView bytes) {
   while (!bytes.empty()) {
     if (tail_size_ == kChunkDataBytes) {
-      Chunk* const chunk = ChunkPool::GetInstance().AllocateChunk();
+      auto* const chunk = new (GetPool().AllocateChunk()) Chunk;
       (head_ == nullptr ? head_ : tail_->next) = chunk;
       tail_ = chunk;
       tail_size_ = 0;
@@ -71,8 +49,6 @@ void ByteQueue::Clear() {
   while (head_ != nullptr) RemoveHeadChunk();
 }
 
-void ByteQueue::ReleaseUnusedChunks() { ChunkPool::GetInstance().ReleaseUnusedChunks(); }
-
 void ByteQueue::RemoveHeadChunk() {
   Chunk* const chunk = head_;
   head_offset_ = 0;
@@ -82,7 +58,7 @@ void ByteQueue::RemoveHeadChunk() {
   } else {
     head_ = chunk->next;
   }
-  ChunkPool::GetInstance().FreeChunk(chunk);
+  GetPool().FreeChunk(chunk);
 }
 
 }  // namespace hulmesh

@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/chunk_pool.h"
 #include "base/types.h"
 
 namespace hulmesh {
@@ -26,18 +27,14 @@ class ByteQueue {
 
   void Append(ByteView bytes);
   // Removes the first `size` bytes, which must exist, and appends their views to `parts`. The views
-  // are valid until the next Append to any queue of this thread, or ReleaseUnusedChunks.
+  // are valid until the next Append to any queue of this thread, or until the pool is trimmed.
   void Take(std::size_t size, std::vector<ByteView>& parts);
   void Clear();
 
-  // Returns to the allocator the pooled chunks that no queue of this thread has needed since the
-  // previous call.
-  static void ReleaseUnusedChunks();
-
  private:
   struct Chunk;
-  class ChunkPool;
 
+  static ChunkPool& GetPool();
   void RemoveHeadChunk();
 
   Chunk* head_ = nullptr;

@@ -72,6 +72,21 @@ TEST(TransportTest, DropsRecordsOfStaleEpochAndOfDecidedStep) {
   EXPECT_THAT(handles, IsEmpty());
 }
 
+TEST(TransportTest, KeepsOnlyLinkMessagesInOrderAcrossAnEpoch) {
+  TestNetwork network({3, 1, 1});
+  Transport& sender = *network.machines[0].transport;
+  const Bytes large_message(40000, 1);
+  sender.SendToNeighbor(0, large_message, /*outlives_epoch=*/true);
+  sender.SendToNeighbor(0, Bytes{2}, /*outlives_epoch=*/false);
+  SendTerm(sender, 0, 0, 0);
+  sender.SendToNeighbor(0, Bytes{3}, /*outlives_epoch=*/true);
+  ++network.epoch.epoch;
+  for (auto& machine : network.machines) machine.transport->BeginEpoch(network.epoch, true);
+  network.DeliverFrames();
+  EXPECT_THAT(network.machines[1].messages, ElementsAre(large_message, Bytes{3}));
+  EXPECT_EQ(sender.GetQueuedBytes(0), 0);
+}
+
 TEST(TransportTest, RejectsFrameWithAnyFlippedPayloadBit) {
   TestNetwork network({3, 1, 1});
   network.machines[0].transport->SendUnicast(Channel::kControl, 1, Bytes{1, 2, 3});
