@@ -14,23 +14,50 @@ host, one run of 0.7 s per size, not otherwise idle) shows that the cost is per 
 A loop that forwards whatever has arrived, as soon as it arrives, writes about one record of 1-2 KiB
 at a time. So the loop must collect input for a while, and must not when a step is small.
 
-## `ppoll`, not Asio or epoll
+## A fixed sequence on epoll, not Asio
 
 The loop is a fixed sequence: wait, read every ready socket, poll the node once, write once per link
 and client. Asio runs one handler per completion and has no "end of the ready events" hook, which is
 the one point that this design needs.
 
-A node has about a dozen descriptors, so building the `ppoll` array in each round is cheap, and there
-is no registration state to keep in step with connections that come and go. `ppoll` takes a
-nanosecond timeout on every kernel; `epoll_pwait2` needs Linux 5.11. While the process sleeps outside
-`ppoll`, a sender's write finds no waiter to wake. epoll was not built, so there is no measured
-comparison.
+The first version used `ppoll`, on the guess that a dozen descriptors are too few to matter. They do
+matter when each is cold: polling them was 11% of a step of one token a machine. `PollSet` kept its
+interface, in which each round names its descriptors anew, and now tells epoll only the differences. A
+closed descriptor's number can return in the same round, so `FileDescriptor` carries a serial number.
+`epoll_wait` rounds timeouts up to 1 ms, which the token bucket absorbs; `epoll_pwait2` would need
+Linux 5.11.
+
+512 processes, unlimited links, one token a machine, 60 steps, run back to back:
+
+| | Step p50, ms | CPU s a step |
+|---|---|---|
+| `ppoll`, TCP | 50.8, 49.9 | 1.31, 1.33 |
+| epoll, TCP | 47.3, 42.7 | 1.20, 1.14 |
+| epoll, Unix sockets | 36.8 | 1.01 |
+| `ppoll`, Unix sockets (another pair: 53.3 and 1.25 with TCP) | 47.6 | 1.06 |
+
+On `reference` at 50 Mbit/s epoll changed nothing (32.2 to 31.9 CPU s), and Unix sockets saved 3%.
 
 ## Batching
 
 After a round, `BatchingPolicy` makes the loop sleep without watching its sockets. The sleep grows
 with the recent utilization of the node's links and is zero in light traffic. Only work that the node
 already has ready cancels it. [node-cpu-cost.md](node-cpu-cost.md) has its tuning. Unlimited links get no sleep, because a saturated CPU batches by itself.
+
+Utilization alone is the wrong signal for a long step on half-empty links. At 10x10x10 and 50 Mbit/s a
+node ran 490 rounds a step, most of them for under 100 KiB, and the CPUs saturated. What a delay costs
+is latency, and a step can absorb latency except at its two ends. So the delay may also be 1% of the
+step's minimum duration, 1/6 of the elapsed time or 1/20 of the remaining time, whichever is least.
+
+| 10x10x10, steps after the second | Time ratio |
+|---|---|
+| Utilization only | 1.53, 1.69 |
+| Remaining time taken from the minimum duration | 1.53, 1.76; 1.71, 1.19; 1.46, 1.14 |
+| Remaining time also extrapolated from the source's finished tokens (kept) | 1.30, 1.31, 1.29, 1.28 |
+| 1/10 of the remaining time; 30 ms instead of 20 (medians of 4, against 1.18 in the same run) | 1.23; 1.31 |
+
+The second row was bistable. Once a step was late, its remaining time was negative, the delay fell to
+zero, small rounds saturated the CPUs, and the hot hosts fell further behind.
 
 ## The token bucket
 
@@ -39,6 +66,11 @@ CPU, which a real NIC with a full queue would not. A larger burst would let an i
 wire. The bucket therefore keeps credit beyond the burst only up to the backlog that the link had
 when the process was last running. `NeverLeadsAnIdealWireByMoreThanTheBurst` checks it against an
 ideal wire on random schedules.
+
+With a 4 ms burst and a 10 ms delay, half of the bytes wait a further round. Letting the delay itself
+earn credit sends them at once, while they are still in the cache. It gained 3% on `reference` at
+80 Mbit/s (1.52 to 1.48, within the noise) and lost 16% at 10x10x10 (1.25 to 1.45), probably because it
+front-loads the CPUs. It was dropped.
 
 A link sends once it has half a batch of credit but wakes the loop only for a whole batch. So six
 backlogged links fall into one wake-up instead of six.

@@ -6,7 +6,9 @@
 // Sizes of the headers on a link, shared by the encoders and by byte counting without sockets.
 namespace hulmesh {
 
+// Between a client and its node, and between two nodes. Both ends must have the same.
 inline constexpr std::uint32_t kProtocolVersion = 1;
+inline constexpr std::uint32_t kLinkProtocolVersion = 2;
 
 inline constexpr std::size_t kFrameHeaderBytes = 16;
 inline constexpr std::size_t kMaxFrameBytes = 4 << 20;

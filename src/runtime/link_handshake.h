@@ -14,7 +14,7 @@ namespace hulmesh {
 struct ClusterIdentity {
   ClusterSecret secret{};
   std::uint64_t config_digest = 0;
-  std::uint32_t protocol_version = kProtocolVersion;
+  std::uint32_t protocol_version = kLinkProtocolVersion;
 };
 
 // Mutual challenge-response authentication of a new connection, without I/O:
