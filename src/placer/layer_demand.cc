@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/parallel.h"
-#include "workload/random.h"
 #include "workload/token_sampler.h"
 
 namespace hulmesh {
@@ -53,6 +52,18 @@ class DemandBuilder {
 };
 
 }  // namespace
+
+void DrawSplitToken(const LayerDemand& demand, Random& random, SplitToken& token) {
+  std::size_t pick = random.DrawIndex(demand.expert_ids.size());
+  while (demand.expert_ids[pick] == kNoExpert) pick = random.DrawIndex(demand.expert_ids.size());
+  token.source = demand.sources[pick / demand.top_k];
+  token.omitted_expert = demand.expert_ids[pick];
+  token.other_experts.clear();
+  for (const ExpertId expert : demand.GetToken(pick / demand.top_k)) {
+    if (expert != kNoExpert && expert != token.omitted_expert)
+      token.other_experts.push_back(expert);
+  }
+}
 
 std::vector<LayerDemand> CollectDemands(const Workload& workload, StepRange steps,
                                         const ClusterConfig& config, const MachineSet& members) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/machine_set.h"
+#include "workload/random.h"
 #include "workload/workload.h"
 
 namespace hulmesh {
@@ -23,6 +24,16 @@ struct LayerDemand {
     return std::span(expert_ids).subspan(index * top_k, top_k);
   }
 };
+
+// A token, divided into one of its experts and the others.
+struct SplitToken {
+  MachineId source = 0;
+  ExpertId omitted_expert = kNoExpert;
+  std::vector<ExpertId> other_experts;
+};
+
+// Overwrites `token` with a uniformly drawn pick of `demand`, which must contain a token.
+void DrawSplitToken(const LayerDemand& demand, Random& random, SplitToken& token);
 
 struct StepRange {
   std::uint64_t first = 0;

@@ -1,12 +1,16 @@
 #include "placer/pick_model.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 #include <numeric>
 
 namespace hulmesh {
 namespace {
 
 constexpr double kMinLiftVariance = 1e-4;
+constexpr auto kExponents = std::to_array({1.0, 0.7, 0.5, 0.35, 0.25, 0.15});
+constexpr int kFittedTokenCount = 1024;
 
 // Replaces each count of a matrix by its lift. The lifts are shrunk towards 1 with a gamma prior
 // whose variance is that of the counts beyond Poisson noise, so that noise alone gives lifts of 1.
@@ -58,6 +62,30 @@ PickModel::PickModel(const LayerDemand& demand, int machine_count)
   }
   ConvertCountsToLifts(source_lifts_, expert_count, /*excludes_diagonal=*/false);
   ConvertCountsToLifts(expert_lifts_, expert_count, /*excludes_diagonal=*/true);
+  if (demand.sources.empty()) return;
+  const auto exponent = static_cast<float>(FitExponent(demand));
+  for (float& lift : source_lifts_) lift = std::pow(lift, exponent);
+  for (float& lift : expert_lifts_) lift = std::pow(lift, exponent);
+}
+
+double PickModel::FitExponent(const LayerDemand& demand) const {
+  std::array<double, kExponents.size()> log_likelihoods{};
+  Random random(0, RandomStream::kPlacement);
+  SplitToken token;
+  std::vector<double> ratios(pick_rates_.size());
+  for (int sample = 0; sample < kFittedTokenCount; ++sample) {
+    DrawSplitToken(demand, random, token);
+    ComputeLikelihoodRatios(token.source, token.other_experts, ratios);
+    for (std::size_t index = 0; index < kExponents.size(); ++index) {
+      double sum = 0;
+      for (std::size_t expert = 0; expert < ratios.size(); ++expert) {
+        sum += pick_rates_[expert] * std::pow(ratios[expert], kExponents[index]);
+      }
+      log_likelihoods[index] +=
+          kExponents[index] * std::log(ratios[token.omitted_expert]) - std::log(sum);
+    }
+  }
+  return kExponents[std::ranges::max_element(log_likelihoods) - log_likelihoods.begin()];
 }
 
 void PickModel::ComputeLikelihoodRatios(MachineId source, std::span<const ExpertId> other_experts,

@@ -20,6 +20,10 @@ class PickModel {
                                std::span<double> ratios) const;
 
  private:
+  // Returns the power of the lifts under which the demand's tokens are most likely. It is below 1
+  // if a token's experts repeat the same evidence, as when they follow from one topic.
+  [[nodiscard]] double FitExponent(const LayerDemand& demand) const;
+
   const std::vector<double>& pick_rates_;
   // A lift is the frequency of a pair, relative to that under independence.
   std::vector<float> source_lifts_;  // [machine, expert]

@@ -81,28 +81,19 @@ double TreeCostSampler::SampleTrees(std::span<const std::uint32_t> first_replica
     credits[expert] = random_.DrawUniform();
   }
   std::vector<double> ratios(experts_.size());
-  std::vector<ExpertId> other_experts;
+  SplitToken token;
   double total_length = 0;
   for (std::uint32_t index = 0; index < trees_.size(); ++index) {
-    std::size_t pick = random_.DrawIndex(demand_.expert_ids.size());
-    while (demand_.expert_ids[pick] == kNoExpert) {
-      pick = random_.DrawIndex(demand_.expert_ids.size());
-    }
-    const ExpertId omitted_expert = demand_.expert_ids[pick];
-    const MachineId source = demand_.sources[pick / demand_.top_k];
-    other_experts.clear();
-    for (const ExpertId expert : demand_.GetToken(pick / demand_.top_k)) {
-      if (expert != kNoExpert && expert != omitted_expert) other_experts.push_back(expert);
-    }
+    DrawSplitToken(demand_, random_, token);
     Tree& tree = trees_[index];
-    total_length += BuildSpanningTree(source, other_experts, first_replicas, tree);
+    total_length += BuildSpanningTree(token.source, token.other_experts, first_replicas, tree);
     std::uint8_t detour = UINT8_MAX;
-    for (const MachineId host : experts_[omitted_expert].hosts) {
+    for (const MachineId host : experts_[token.omitted_expert].hosts) {
       detour = std::min(detour, tree.detours[host]);
     }
     total_length += detour;
 
-    pick_model_.ComputeLikelihoodRatios(source, other_experts, ratios);
+    pick_model_.ComputeLikelihoodRatios(token.source, token.other_experts, ratios);
     for (std::size_t expert = 0; expert < experts_.size(); ++expert) {
       double& credit = credits[expert];
       for (credit += sampling_rates[expert] * ratios[expert]; credit >= 1; --credit) {

@@ -60,6 +60,24 @@ TEST(PickModelTest, LearnsPairsAndSourcesButNotSamplingNoise) {
   EXPECT_THAT(compute_ratios([](int, int, int noise) { return noise; }), is_near({0, 0, 2, 2}));
 }
 
+TEST(PickModelTest, CountsEvidenceOnceWhenAllExpertsOfTokenFollowFromOneTopic) {
+  // A token picks one expert of each of 8 pairs, and with probability 0.9 the one of its topic.
+  Random random(1, RandomStream::kPlacement);
+  LayerDemand demand{.pick_rates = std::vector<double>(16, 0.5), .top_k = 8};
+  for (int token = 0; token < 20000; ++token) {
+    demand.sources.push_back(0);
+    for (int pair = 0; pair < 8; ++pair) {
+      const int member = (token + (random.DrawIndex(10) == 0 ? 1 : 0)) % 2;
+      demand.expert_ids.push_back(static_cast<ExpertId>(2 * pair + member));
+    }
+  }
+  std::vector<double> ratios(16);
+  PickModel(demand, 1).ComputeLikelihoodRatios(0, std::vector<ExpertId>{0, 2, 4, 6, 8, 10, 12},
+                                               ratios);
+  // The true odds are 9. The plain product of the lifts gives 40,000.
+  EXPECT_THAT(ratios[14] / ratios[15], testing::AllOf(testing::Gt(3), testing::Lt(50)));
+}
+
 TEST(TreeCostSamplerTest, ComputesExactCostsForOneTokenOnLine) {
   // The source is machine 0. Expert 0 is on machine 2, and expert 1 on machines 4 and 5.
   const MachineGraph graph(MakeTopology("mesh:6x1x1"), MachineSet::MakeFull(6));
