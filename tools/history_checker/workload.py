@@ -15,6 +15,7 @@ EXPERTS_PER_HOT_EXPERT = 32
 UNUSED_SLOT_PROBABILITY = 0.02
 WIDE_WEIGHT_PROBABILITY = 0.002  # Of a weight scaled by up to 2^60 either way.
 FP8_SCALE_BLOCK = 128
+SUM_BLOCK_TOKEN_COUNT = 16  # Keeps the temporary arrays in the cache.
 
 
 @dataclass
@@ -98,7 +99,11 @@ def compute_expected_rows(header: Header, inputs: StepInputs) -> np.ndarray:
         tokens, slots = np.nonzero(inputs.expert_ids == expert)
         if len(tokens) > 0:
             outputs[tokens, slots] = run_expert(inputs.layer, expert, inputs.get_rows(tokens))
-    return sum_terms(compute_terms(inputs.weights, outputs))
+    rows = np.empty(inputs.values.shape, np.uint16)
+    for start in range(0, len(rows), SUM_BLOCK_TOKEN_COUNT):
+        block = slice(start, start + SUM_BLOCK_TOKEN_COUNT)
+        rows[block] = sum_terms(compute_terms(inputs.weights[block], outputs[block]))
+    return rows
 
 
 def compute_expected_rows_of_ranks(
