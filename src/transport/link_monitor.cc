@@ -29,16 +29,21 @@ constexpr float kMinCapacity = 1e-3F;
 }  // namespace
 
 void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
-  Link& link = links_[port];
-  link.session = session;
-  link.last_receive_time = now;
-  link.last_send_time = now;
-  link.confirmation_time = kNever;
+  links_[port].session = session;
+  RecordSend(port, now);
+  RecordReceive(port, now);
+}
+
+void LinkMonitor::RecordReceive(Port port, Time now) {
+  links_[port].last_receive_time = now;
+  links_[port].confirmation_time = kNever;
 }
 
 void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now) {
   for (Link& link : links_) {
-    if (link.session == session) link.last_heartbeat_time = now;
+    if (link.session != session || now > link.last_receive_time + kMaxStallTime) continue;
+    link.last_heartbeat_time = now;
+    link.confirmation_time = kNever;
   }
 }
 
@@ -96,8 +101,7 @@ Time LinkMonitor::GetSilenceDeadline(Port port) const {
     const double seconds = kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity);
     timeout += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
   }
-  return timeout + std::clamp(link.last_heartbeat_time, link.last_receive_time,
-                              link.last_receive_time + kMaxStallTime);
+  return timeout + std::max(link.last_receive_time, link.last_heartbeat_time);
 }
 
 Time LinkMonitor::GetNextDeadline() const {

@@ -22,7 +22,7 @@ class LinkMonitor {
 
   void HandleLinkUp(Port port, std::uint32_t session, Time now);
   void HandleLinkDown(Port port) { links_[port].session = 0; }
-  void RecordReceive(Port port, Time now) { links_[port].last_receive_time = now; }
+  void RecordReceive(Port port, Time now);
   // Records a heartbeat that has bypassed the connection. Ignores an unknown session.
   void RecordHeartbeat(std::uint32_t session, Time now);
   void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }

@@ -45,7 +45,9 @@ TEST(LinkMonitorTest, DropsSuspicionWhenLateProcessReadsItsInput) {
   LinkMonitor monitor = MakeConnectedMonitor();
   EXPECT_FALSE(monitor.DetectSilence(0, 5s));
   monitor.RecordReceive(0, 6s);
-  EXPECT_EQ(FindDetectionTime(monitor, 6s, kSession + 2), 6s + 700ms);
+  EXPECT_FALSE(monitor.DetectSilence(0, 7s));
+  monitor.RecordHeartbeat(kSession, 8s);
+  EXPECT_EQ(FindDetectionTime(monitor, 9s, kSession + 2), 9s + 100ms);
 }
 
 TEST(LinkMonitorTest, ExtendsSilenceTimeoutWhenHeartbeatsAreSentLate) {
