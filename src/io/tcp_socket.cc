@@ -95,7 +95,9 @@ TcpCounters ReadTcpCounters(const FileDescriptor& socket) {
   socklen_t size = sizeof(info);
   CheckSystemCall(getsockopt(socket.Get(), IPPROTO_TCP, TCP_INFO, &info, &size), "read TCP_INFO");
   return {.sent_bytes = info.tcpi_bytes_sent - info.tcpi_bytes_retrans,
-          .network_time = std::chrono::microseconds(info.tcpi_busy_time - info.tcpi_rwnd_limited)};
+          .network_time = std::chrono::microseconds(info.tcpi_busy_time - info.tcpi_rwnd_limited),
+          .acknowledged_bytes = info.tcpi_bytes_acked,
+          .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt)};
 }
 
 }  // namespace hulmesh

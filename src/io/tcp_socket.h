@@ -36,6 +36,8 @@ struct TcpCounters {
   std::uint64_t sent_bytes = 0;  // Without retransmissions.
   // Time with unacknowledged data, except while the receiver's window was the limit.
   Duration network_time{};
+  std::uint64_t acknowledged_bytes = 0;
+  Duration min_round_trip_time{};
 };
 
 [[nodiscard]] TcpCounters ReadTcpCounters(const FileDescriptor& socket);

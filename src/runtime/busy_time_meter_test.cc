@@ -30,14 +30,42 @@ TEST_F(BusyTimeMeterTest, IgnoresIsolatedStalls) {
   }
 }
 
-TEST_F(BusyTimeMeterTest, SpreadsPersistentStallsEvenlyAndRecoversOnProbes) {
-  for (int round = 0; round < 100; ++round) {
+TEST_F(BusyTimeMeterTest, SpreadsPersistentStallsEvenly) {
+  for (int round = 0; round < 300; ++round) {
     const Duration busy_time = Transmit(round % 5 == 0 ? 450ms : 0ms);
-    if (round > 10) {
-      EXPECT_EQ(busy_time, 100ms) << "round=" << round;
+    EXPECT_LE(busy_time, 100ms) << "round=" << round;
+    if (round >= 15) {
+      EXPECT_GE(busy_time, round < 200 ? 25ms : 99ms) << "round=" << round;
     }
   }
-  EXPECT_EQ(Transmit(0ms, BusyTimeMeter::kMaxWindowAge), 10ms);
+}
+
+TEST_F(BusyTimeMeterTest, MeasuresRateFromBacklogWithoutStalls) {
+  Duration busy_time{};
+  for (int round = 0; round < 200; ++round) {
+    meter_.RecordBacklog(100ms);
+    busy_time = Transmit(0ms, 90ms);
+  }
+  EXPECT_GE(busy_time, 99ms);
+  EXPECT_LE(busy_time, 100ms);
+}
+
+TEST_F(BusyTimeMeterTest, RecoversSlowlyOnProbesAndQuicklyUnderLoad) {
+  for (int round = 0; round < 100; ++round) Transmit(90ms);
+  EXPECT_GE(Transmit(0ms, BusyTimeMeter::kMaxWindowAge), 50ms);
+  for (int probe = 0; probe < 15; ++probe) Transmit(0ms, BusyTimeMeter::kMaxWindowAge);
+  EXPECT_LE(Transmit(0ms), 20ms);
+  for (int round = 0; round < 300; ++round) Transmit(0ms);
+  EXPECT_LE(Transmit(0ms), 11ms);
+}
+
+TEST_F(BusyTimeMeterTest, StaysSlowWhileStallsComeAndGo) {
+  for (int round = 0; round < 2000; ++round) {
+    const Duration busy_time = Transmit(round % 60 < 30 ? 30ms : 0ms);
+    if (round >= 200) {
+      EXPECT_GE(busy_time, 12ms) << "round=" << round;
+    }
+  }
 }
 
 }  // namespace

@@ -9,6 +9,10 @@ namespace {
 
 // Per round, so that a fast receiver cannot keep the loop from reading.
 constexpr std::size_t kMaxTransmitBytes = 4 * RateLimiter::kMaxBudgetBytes;
+// Far above the delay of an acknowledgement, which is 40 ms.
+constexpr Duration kMaxQueueingDelay = std::chrono::milliseconds(150);
+// Fewer late bytes, such as a lost heartbeat, say nothing about the rate.
+constexpr std::uint64_t kMinBacklogBytes = 8 << 10;
 
 }  // namespace
 
@@ -74,6 +78,7 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
     }
   }
   if (sent_bytes > 0 && !limiter_.IsUnlimited()) {
+    if (crosses_hosts_) MeasureBacklog(now);
     InterfaceCounters counters = limiter_.GetCounters();
     counters.busy_time = busy_time_meter_.Update(counters.busy_time, now);
     node.HandleInterfaceCounters(port_, counters);
@@ -114,6 +119,7 @@ void Link::Disconnect(Node& node, Time now) {
   is_reset_requested_ = false;
   has_lost_bytes_ = false;
   stall_start_.reset();
+  backlog_sample_ = {};
   if (!was_up) return;
   spdlog::debug("link {} lost its connection", FormatDirection(port_));
   node.HandleLinkDown(port_, now);
@@ -127,6 +133,18 @@ void Link::MeasureStall(Time now) {
   limiter_.RecordStall(duration, now);
   busy_time_meter_.RecordStall(duration);
   stall_start_.reset();
+}
+
+// The buffers of the kernel and the network can hold seconds of a slow link's traffic, so that the
+// socket is seldom full. The link is also busy while bytes wait there.
+void Link::MeasureBacklog(Time now) {
+  if (now < backlog_sample_.deadline) return;
+  const TcpCounters counters = ReadTcpCounters(socket_.GetDescriptor());
+  if (counters.acknowledged_bytes + kMinBacklogBytes <= backlog_sample_.written_bytes) {
+    busy_time_meter_.RecordBacklog(counters.network_time - backlog_sample_.network_time);
+  }
+  backlog_sample_ = {now + counters.min_round_trip_time + kMaxQueueingDelay,
+                     socket_.GetWrittenBytes(), counters.network_time};
 }
 
 }  // namespace hulmesh

@@ -40,6 +40,7 @@ class Link {
   std::size_t DeliverBytes(ByteView bytes, Node& node) const;
   void Disconnect(Node& node, Time now);
   void MeasureStall(Time now);
+  void MeasureBacklog(Time now);
 
   Port port_;
   double nominal_bytes_per_second_;
@@ -54,6 +55,12 @@ class Link {
   BufferedSocket abandoned_socket_;
   // TcpCounters::network_time when the socket was last found full.
   std::optional<Duration> stall_start_;
+  struct BacklogSample {
+    Time deadline{};  // For the acknowledgement of `written_bytes`.
+    std::uint64_t written_bytes = 0;
+    Duration network_time{};
+  };
+  BacklogSample backlog_sample_;
   PortReport closed_totals_;  // Of earlier connections.
 };
 
