@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "cli/command_registry.h"
+#include "cluster/cluster_processes.h"
 #include "cluster/process.h"
 #include "runtime/cluster_log.h"
 #include "runtime/daemon.h"
@@ -13,20 +14,25 @@ namespace {
 
 struct NodeArguments {
   std::string state_directory;
-  MachineId machine = 0;
+  std::optional<MachineId> machine;
+  bool forks_local_machines = false;
 };
 
 int RunNode(const NodeArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
-  Require(std::filesystem::exists(state_directory.GetMachineDirectory(arguments.machine)),
+  Require(arguments.machine || arguments.forks_local_machines, "--machine is required");
+  const std::optional<MachineId> machine =
+      arguments.forks_local_machines ? ForkLocalNodes(state_directory) : arguments.machine;
+  if (!machine) return 0;
+  Require(std::filesystem::exists(state_directory.GetMachineDirectory(*machine)),
           "state directory {} has no machine {}; create it with `hulmesh up --prepare-only`",
-          state_directory.GetRoot().native(), arguments.machine);
-  ClaimPidFile(state_directory.GetNodePidPath(arguments.machine));
-  StartLogging(fmt::format("machine {}", arguments.machine));
+          state_directory.GetRoot().native(), *machine);
+  ClaimPidFile(state_directory.GetNodePidPath(*machine));
+  StartLogging(fmt::format("machine {}", *machine));
   // A write past the file size limit must end in an error message, and not in a signal.
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   try {
-    RunDaemon(state_directory, arguments.machine);
+    RunDaemon(state_directory, *machine);
   } catch (const std::exception& error) {
     spdlog::critical("{}", error.what());
     return 1;
@@ -42,7 +48,8 @@ CommandRunner DefineNode(CLI::App& command) {
   const auto arguments = std::make_shared<NodeArguments>();
   command.add_option("--state-dir", arguments->state_directory, "Directory of the cluster's files")
       ->required();
-  command.add_option("--machine", arguments->machine, "Index of the machine")->required();
+  command.add_option("--machine", arguments->machine, "Index of the machine (required)");
+  command.add_flag(std::string(kForkNodesFlag), arguments->forks_local_machines)->group("");
   return [arguments] { return RunNode(*arguments); };
 }
 

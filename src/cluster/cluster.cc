@@ -151,10 +151,7 @@ void StartCluster(const StateDirectory& state_directory, const ClusterConfig& co
         fmt::format("starting {} machines of {} on {}", machines.size(), config.topology.GetName(),
                     deployment.host_ips[deployment.local_host_index]));
     StartEtcdMembers(state_directory, deployment, options.executable);
-    // The lower machine of a link dials, so in this order it mostly finds its peer listening.
-    for (auto machine = machines.rbegin(); machine != machines.rend(); ++machine) {
-      SpawnNode(state_directory, *machine, options.executable);
-    }
+    SpawnLocalNodes(state_directory, options.executable);
   }
   if (options.last_stage == LaunchStage::kServing)
     WaitUntilServing(state_directory, options.timeout);

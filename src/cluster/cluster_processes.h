@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "io/state_directory.h"
@@ -10,6 +12,15 @@ namespace hulmesh {
 
 void SpawnNode(const StateDirectory& state_directory, MachineId machine,
                const std::filesystem::path& executable);
+// Starts all nodes of this host as forks of one process, `hulmesh node` with kForkNodesFlag. They
+// thus have the same random address layout, and so share the entries of a core's branch predictors.
+// Measurements: journal/small-step-latency.md.
+void SpawnLocalNodes(const StateDirectory& state_directory,
+                     const std::filesystem::path& executable);
+inline constexpr std::string_view kForkNodesFlag = "--fork-local-machines";
+// Runs in that process. Returns the machine in each fork, and std::nullopt in the process itself.
+[[nodiscard]] std::optional<MachineId> ForkLocalNodes(const StateDirectory& state_directory);
+
 void SpawnEtcdMember(const StateDirectory& state_directory, int member,
                      const std::filesystem::path& executable);
 

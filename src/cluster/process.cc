@@ -104,6 +104,22 @@ struct ChildContext {
   return 1;
 }
 
+// Blocks all signals of the calling thread while it exists.
+class SignalBlocker {
+ public:
+  SignalBlocker() {
+    sigset_t all_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
+  }
+  SignalBlocker(const SignalBlocker&) = delete;
+  SignalBlocker& operator=(const SignalBlocker&) = delete;
+  ~SignalBlocker() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_{};
+};
+
 FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
   return FileDescriptor(
       CheckSystemCall(open(path.c_str(), flags | O_CLOEXEC, 0600), "open {}", path.native()));
@@ -162,18 +178,42 @@ pid_t SpawnProcess(const SpawnRequest& request) {
   // Unlike posix_spawn, this lets the child record itself, so no moment exists at which the
   // caller's death would leave an unknown process. The caller's handlers must not run in the child.
   std::vector<std::max_align_t> stack(4096);
-  sigset_t all_signals;
-  sigset_t previous_mask;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  const SignalBlocker blocker;
   const pid_t pid = clone(RunChild, &stack.back(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context);
   const int error_number = pid < 0 ? errno : context.error_number;
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   if (error_number != 0) {
     if (pid > 0) waitpid(pid, nullptr, 0);
     ThrowSystemError(error_number, "start a process of " + request.arguments.front());
   }
   return pid;
+}
+
+bool RunProcess(const SpawnRequest& request) {
+  const SignalBlocker blocker;
+  int status = 0;  // Stays 0 if the caller ignores SIGCHLD.
+  waitpid(SpawnProcess(request), &status, 0);
+  return status == 0;
+}
+
+std::optional<std::size_t> ForkProcesses(std::span<const std::filesystem::path> pid_paths) {
+  std::array<int, 2> pipe_ends{};
+  CheckSystemCall(pipe2(pipe_ends.data(), O_CLOEXEC), "create a pipe");
+  const FileDescriptor read_end(pipe_ends[0]);
+  FileDescriptor write_end(pipe_ends[1]);
+  const pid_t parent = getpid();
+  for (std::size_t index = 0; index < pid_paths.size(); ++index) {
+    if (CheckSystemCall(fork(), "start a process") != 0) continue;
+    setpgid(0, 0);
+    std::filesystem::remove(pid_paths[index]);  // ext4 flushes a file that replaces another.
+    ClaimPidFile(pid_paths[index]);
+    // Whoever killed the parent may have read the pid files before this one existed.
+    if (getppid() != parent) _exit(1);
+    return index;
+  }
+  write_end.Close();
+  char ignored = 0;
+  CheckSystemCall(read(read_end.Get(), &ignored, 1), "wait for the started processes");
+  return std::nullopt;
 }
 
 std::vector<char*> MakeArgumentArray(const std::vector<std::string>& arguments) {
@@ -185,18 +225,19 @@ std::vector<char*> MakeArgumentArray(const std::vector<std::string>& arguments) 
 }
 
 int KillProcesses(std::span<const std::filesystem::path> pid_paths) {
-  std::vector<pid_t> pids;
+  std::vector<std::pair<std::filesystem::path, pid_t>> targets;
   for (const std::filesystem::path& path : pid_paths) {
-    if (const auto process = FindProcess(path)) pids.push_back(process->pid);
+    if (const auto process = FindProcess(path)) targets.emplace_back(path, process->pid);
   }
   // All stop before any dies, so that none reacts to the death of another.
   for (const int signal : {SIGSTOP, SIGKILL}) {
-    for (const pid_t pid : pids) kill(pid, signal);
+    for (const auto& [path, pid] : targets) kill(pid, signal);
   }
-  for (const std::filesystem::path& path : pid_paths) {
+  // A process that has started since then was not signalled, and is left to the next call.
+  for (const auto& [path, pid] : targets) {
     WaitForProcess(path, [](const auto& process) { return !process; });
   }
-  return static_cast<int>(pids.size());
+  return static_cast<int>(targets.size());
 }
 
 bool SetProcessPaused(const std::filesystem::path& pid_path, bool is_paused) {

@@ -41,6 +41,16 @@ struct SpawnRequest {
 // and its terminal. Takes constant time in the caller's memory size. Throws IoError.
 pid_t SpawnProcess(const SpawnRequest& request);
 
+// Runs a process to its end, and returns whether it exited with 0. The calling thread handles no
+// signal meanwhile, so its handlers find all processes that this one forks. Throws IoError.
+[[nodiscard]] bool RunProcess(const SpawnRequest& request);
+
+// Forks one process for each of `pid_paths`, in its own process group and recorded in that file.
+// Returns the file's index in each child, and std::nullopt in the caller once all are recorded. A
+// child whose parent dies before that ends. The caller must have only one thread. Throws IoError.
+[[nodiscard]] std::optional<std::size_t> ForkProcesses(
+    std::span<const std::filesystem::path> pid_paths);
+
 // Returns a null-terminated array for exec that points into `arguments`.
 [[nodiscard]] std::vector<char*> MakeArgumentArray(const std::vector<std::string>& arguments);
 
