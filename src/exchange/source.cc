@@ -148,6 +148,10 @@ void Source::HandleGuidance(const GuidanceMessage& guidance) {
   while (attempt.planner->CanPlanToken()) PlanToken(attempt);
   attempt.planner->ApplyGuidance(guidance.content);
   attempt.minimum_duration = std::chrono::microseconds(guidance.minimum_microseconds);
+  if (submit_.is_two_call) {  // Its dispatch does not overlap with the larger results.
+    attempt.minimum_duration *= static_cast<std::int64_t>(config_.GetDispatchRowBytes());
+    attempt.minimum_duration /= static_cast<std::int64_t>(config_.GetResultRowBytes());
+  }
   ++attempt.guidance_count;
   if (guidance.is_after_barrier && !has_delivered_tokens_) has_withdrawn_ = true;
 }
