@@ -12,7 +12,15 @@ namespace {
 constexpr Timeout kMembershipCheckInterval{0.2};
 constexpr Timeout kMembershipCheckTimeout{1.5};
 // Starting a thread takes about as long as copying this much.
-constexpr std::size_t kMinParallelBytesPerRank = 256 << 10;
+constexpr std::size_t kMinBytesPerThread = 256 << 10;
+
+// Calls `function` for each rank index, in parallel if the calls copy enough `byte_count` in all.
+void ForEachRank(std::size_t rank_count, std::size_t byte_count,
+                 const std::function<void(std::size_t)>& function) {
+  const auto thread_count = std::min<std::size_t>(rank_count, GetAvailableCpuCount());
+  if (byte_count >= kMinBytesPerThread * thread_count) return RunInParallel(rank_count, function);
+  for (std::size_t index = 0; index < rank_count; ++index) function(index);
+}
 
 void WaitForBarrier(ClientCore& core, const ClientStep& step) {
   ConnectionPool& connections = core.GetConnections();
@@ -107,19 +115,13 @@ std::vector<ReceivedTokens> ReceiveDispatch(ClientCore& core, ClientStep& step) 
   }
   std::vector<ReceivedTokens> received(rank_count);
   step.open_requests.resize(rank_count);
-  const auto decode_rank = [&](std::size_t index) {
+  ForEachRank(rank_count, byte_count, [&](std::size_t index) {
     const RequestBuffer buffer = std::move(buffers[index]);
     OpenRequests& requests = step.open_requests[index];
     requests.connection_generation = buffer.connection_generation;
     received[index] = DecodeRequests(group, buffer.messages, requests.request_ids);
     received[index].rank = group.ranks[index];
-  };
-  if (byte_count >=
-      kMinParallelBytesPerRank * std::min<std::size_t>(rank_count, GetAvailableCpuCount())) {
-    RunInParallel(rank_count, decode_rank);
-  } else {
-    for (std::size_t index = 0; index < rank_count; ++index) decode_rank(index);
-  }
+  });
   return received;
 }
 
@@ -129,10 +131,12 @@ void SendTerms(ClientCore& core, ClientStep& step, const std::vector<ReceivedTok
   const std::size_t term_bytes = std::size_t{2} * group.settings.hidden_size;
   const std::size_t top_k = group.settings.top_k;
   std::vector<ByteView> rank_terms(received.size());
+  std::size_t total_byte_count = 0;
   for (const ExpertTerms& entry : terms) {
     ByteView& bytes = rank_terms[FindRankIndex(group.ranks, entry.rank)];
     Require(bytes.empty(), "rank {} has more than one entry in terms", entry.rank);
     bytes = {reinterpret_cast<const std::uint8_t*>(entry.terms.data()), entry.terms.size_bytes()};
+    total_byte_count += bytes.size();
   }
   for (std::size_t index = 0; index < received.size(); ++index) {
     const ReceivedTokens& tokens = received[index];
@@ -146,7 +150,7 @@ void SendTerms(ClientCore& core, ClientStep& step, const std::vector<ReceivedTok
         group.settings.hidden_size, tokens.row_count, slot_count);
   }
   step.is_combined = true;
-  for (std::size_t index = 0; index < received.size(); ++index) {
+  ForEachRank(received.size(), total_byte_count, [&](std::size_t index) {
     const std::span expert_ids = received[index].expert_ids;
     const bool has_term_per_row =
         rank_terms[index].size() == received[index].row_count * term_bytes;
@@ -157,7 +161,7 @@ void SendTerms(ClientCore& core, ClientStep& step, const std::vector<ReceivedTok
                       has_term_per_row ? 1 : CountSlots(expert_ids.subspan(row * top_k, top_k));
                   return reader.TakeBytes(term_count * term_bytes);
                 });
-  }
+  });
 }
 
 void RefuseRequests(ClientCore& core, ClientStep& step) {
