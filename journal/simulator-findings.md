@@ -31,8 +31,13 @@ The first 10,000 seeds had 95 violations. None was a wrong sum. The first two ca
 | 33575 | A fetch calls a decided step undecided | Three of eight machines still believed in their epoch after the other five had replaced it | A minority waits |
 | 5668 | A release calls a decided step undecided | An evicted machine read the outcome from etcd and told its client while the root was still repeating the write | The root answers once its write is resolved |
 | 63521, 68271 | **One cut link or isolated machine loses acknowledged results** | For the 0.7 s of detection, a subtree got no outcomes, while another group committed more than 128 steps. The subtree stayed a member, skipped the outcome of its own step and discarded its copies. Both seeds have one copy, but with two the holders are neighbors and mostly in the same subtree. | Members confirm every 32nd outcome, and the root stays at most 72 ahead |
+| 3909, 578, 2986, 3063, 3896, 3629, 4121, 4303, 4779 | **A two-call client gets rows for an expert that it no longer hosts** | Each slot is pinned to its host when it is planned, and the pin outlived a placement change. The change could also fall inside a two-call step: the root started such steps while it recorded the placement, and the root of a new epoch did not yet know the steps in flight. | Pins are dropped with the placement. No step starts during that write, and a node prepares no placement while it has a two-call step from an earlier epoch. |
 
-The last one appeared twice in 60,000 seeds, and only because 8% of the runs on small tori are longer than the history.
+The placement bug showed as one needless refusal in 27,000 seeds, once the refusal rule was narrowed (see below). The simulated
+clients can run any expert, so the sums were right. A direct check, that a machine is asked only for experts that it hosts, then
+failed 55 of 4,000 seeds. Dropping the pins alone left 4 of 4,000, and deferring the preparation too left 4 of 6,000.
+
+The loss of acknowledged results appeared twice in 60,000 seeds, and only because 8% of the runs on small tori are longer than the history.
 
 One campaign also died of a bus error, which was not reproduced. Two structs with the same name in different modules (a
 violation of the one-definition rule) were renamed at the same time and are the likely cause. UndefinedBehaviorSanitizer stopped
@@ -48,7 +53,13 @@ A later run of seeds 0-1999 with both sanitizers (7,039 faults) was clean.
 | 4857 | A result survives while any disk has it | Excused if all of its holders failed and the step has left the history |
 | 86, 145, 167 | Every member of the world is in a commit | A rank that joins a two-call step after its barrier now withdraws. Its absence is accepted only if its process was outside an earlier epoch of that step. The campaign had missed the refusals that led to this change, because it excused every refusal in a two-call step with a membership change; now only replicas of the affected experts are excused. |
 | 92783 | A node accepts a client that reconnects | The model let a new connection overtake the close of the old one, which local sockets do not. They are now ordered. The daemon can still read the new hello before the old connection's end; the real client then connects again, which the simulator does not exercise. |
+| 2724 | A fetch is answered during a single fault | The simulated client drew the paused machine in all its attempts. It now tries the machines in turn, as the library does. |
 | 65820 | At some moment no request is open | A lagging client kept making new ones. All requests that exist at the start of the wait must be answered. |
+
+Three excuses were later removed or narrowed. Fetches of old steps have none since the outcome archive. A refusal was excused for
+every expert on a machine that shared any expert with an affected one, and for all experts around a placement change; now one
+epoch must explain each slot of the token. A rank could be missing from any two-call step that it had joined; now the barrier must
+have passed in an epoch without it.
 
 ## Planted bugs
 
@@ -60,6 +71,9 @@ Each was put into the product by itself and run on seeds 0-1999.
 | Accepting frames of another epoch | 14 |
 | Adding a contribution twice | 469 |
 | No sync with `--fsync` | 14 |
+| Ignoring the archived commit records | 4 |
+| Ignoring the archived summary | 60 |
+| No rewrite after a failed sync | 0: it needs a power loss after the failure. `SegmentTest` covers it. |
 | Expiring results without the client's receipt | 814 |
 | Dropping a surplus copy before the holders have theirs | 1 |
 

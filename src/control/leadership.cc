@@ -193,7 +193,9 @@ void Leadership::ProposeNextDecision(Time now) {
   if (epoch_need_ == EpochNeed::kImmediate || (needs_epoch && !steps.HasStartedSteps())) {
     const MachineSet component = state_.link_states.FindComponent();
     if (HasQuorum(component)) {
-      ProposeEpoch(component, steps.HasStartedSteps() ? nullptr : placement, now);
+      if (steps.HasStartedSteps()) placement = nullptr;
+      if (placement != nullptr) steps.HoldAllNewSteps();
+      ProposeEpoch(component, placement, now);
     } else {
       host_.Log(LogLevel::kWarning,
                 fmt::format("the root reaches only {} of {} members and stops",

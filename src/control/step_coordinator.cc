@@ -136,6 +136,7 @@ void StepCoordinator::HandleReport(const Report& report, Time now) {
 
 bool StepCoordinator::IsHeld(const PendingStep& step) const {
   if (step.controller) return false;
+  if (holds_all_new_steps_) return true;
   // A two-call step never waits for an epoch: its client may have to start it to finish another.
   if (holds_new_steps_ && !step.summary.is_two_call) return true;
   // A submission can overtake the previous outcome, and so the telemetry that its prices need.

@@ -26,6 +26,8 @@ class StepCoordinator {
 
   // While set, new steps get no guidance, so that an epoch can begin between two steps.
   void SetHoldsNewSteps(bool holds_new_steps, Time now);
+  // No step starts any more, two-call steps included: the next placement is being recorded.
+  void HoldAllNewSteps() { holds_all_new_steps_ = true; }
   [[nodiscard]] bool HasStartedSteps() const;
   [[nodiscard]] std::size_t GetPendingStepCount() const { return steps_.size(); }
 
@@ -71,6 +73,7 @@ class StepCoordinator {
   std::map<StepKey, PendingStep> steps_;
   std::map<StepKey, PendingStep> steps_awaiting_telemetry_;
   bool holds_new_steps_ = false;
+  bool holds_all_new_steps_ = false;
   Time next_status_telemetry_time_{};
 };
 

@@ -34,6 +34,10 @@ void Exchange::SetView(const NetworkView& view) {
 }
 
 void Exchange::SetPlacement(std::shared_ptr<const Placement> placement) {
+  if (placement != placement_) {
+    for (auto& [key, source] : sources_) source.HandlePlacementChange();
+  }
+  placement_ = placement;
   planner_->SetPlacement(std::move(placement));
 }
 
@@ -93,6 +97,11 @@ std::vector<StepKey> Exchange::GetSubmittedSteps() const {
   keys.reserve(sources_.size());
   for (const auto& [key, source] : sources_) keys.push_back(key);
   return keys;
+}
+
+bool Exchange::HasStepBoundToPlacement() const {
+  return std::ranges::any_of(sources_,
+                             [](const auto& entry) { return entry.second.IsBoundToPlacement(); });
 }
 
 void Exchange::Poll(bool is_serving) {

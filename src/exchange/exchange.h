@@ -36,6 +36,7 @@ class Exchange : private RelayListener {
   ClientId CloseStep(const StepKey& key);
   // Returns the steps that were submitted here and are undecided, ascending.
   [[nodiscard]] std::vector<StepKey> GetSubmittedSteps() const;
+  [[nodiscard]] bool HasStepBoundToPlacement() const;
 
   // Sources send only while `is_serving`.
   void Poll(bool is_serving);
@@ -60,6 +61,7 @@ class Exchange : private RelayListener {
   ExchangeHost& host_;
   const Time& now_;
   std::unique_ptr<Planner> planner_;
+  std::shared_ptr<const Placement> placement_;
   MachineSet members_;
   std::vector<MachineId> backup_holders_;
   WorkerBridge worker_bridge_;

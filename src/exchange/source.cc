@@ -156,6 +156,14 @@ void Source::HandleGuidance(const GuidanceMessage& guidance) {
   if (guidance.is_after_barrier && !has_delivered_tokens_) has_withdrawn_ = true;
 }
 
+void Source::EndAttempt() {
+  if (attempt_ && attempt_->guidance_count > 0) has_started_in_earlier_epoch_ = true;
+  attempt_.reset();
+}
+
+// The slots were assigned when they were planned, and their hosts may no longer have the experts.
+void Source::HandlePlacementChange() { std::ranges::fill(slot_hosts_, kNoMachine); }
+
 void Source::HandleBarrier() {
   if (std::exchange(has_passed_barrier_, true)) return;
   host_.SendToClient(client_, EncodeClientMessage(DispatchComplete{submit_.sequence}));

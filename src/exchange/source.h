@@ -38,10 +38,15 @@ class Source {
   // will wait for guidance; it affects only speed.
   void BeginAttempt(Planner& planner, Relay& relay, const MachineSet& members,
                     std::span<const MachineId> backup_holders, bool expects_guidance, Time now);
-  void EndAttempt() { attempt_.reset(); }
+  void EndAttempt();
+  // True for a two-call step whose rows may be at the hosts of an earlier epoch.
+  [[nodiscard]] bool IsBoundToPlacement() const {
+    return submit_.is_two_call && has_started_in_earlier_epoch_;
+  }
   // Sends the first planning report, if it still waits for the result.
   void SendDelayedReport(Time now);
   void HandleGuidance(const GuidanceMessage& guidance);
+  void HandlePlacementChange();
   void HandleBarrier();
   void HandleTokenDelivered();
   void HandleTokenComplete(std::uint32_t token_index, SlotMask refused_slots,
@@ -97,6 +102,7 @@ class Source {
   Bytes rows_;
   bool ignores_rows_ = false;
   bool has_passed_barrier_ = false;
+  bool has_started_in_earlier_epoch_ = false;
   bool has_delivered_tokens_ = false;  // In any attempt.
   // The rank joined a two-call step after its barrier. It sends nothing and is reported as lost.
   bool has_withdrawn_ = false;

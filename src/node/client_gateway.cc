@@ -159,6 +159,9 @@ void ClientGateway::Poll() {
          *early_receipts_.begin() < state_.history.GetDecidedStepCount()) {
     store_.MarkReceived(early_receipts_.extract(early_receipts_.begin()).value());
   }
+  if (deferred_preparation_ && !exchange_.HasStepBoundToPlacement()) {
+    HandlePlacementPreparation(PlacementPreparation(std::move(*deferred_preparation_)));
+  }
   if (!state_.IsServing()) return;
   for (auto& [client, connection] : connections_) {
     if (!connection.is_welcomed) SendWelcome(client, connection);
@@ -178,6 +181,12 @@ void ClientGateway::SendWelcome(ClientId client, Connection& connection) {
 }
 
 void ClientGateway::HandlePlacementPreparation(const PlacementPreparation& preparation) {
+  // The root of a new epoch does not know such a step until all of its ranks have reported again.
+  if (exchange_.HasStepBoundToPlacement()) {
+    deferred_preparation_ = preparation;
+    return;
+  }
+  deferred_preparation_.reset();
   const ClientId worker = exchange_.GetWorkerBridge().GetWorker();
   if (worker == 0) {
     ReportPreparation(preparation.proposal, {});

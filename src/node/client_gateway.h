@@ -25,7 +25,10 @@ class ClientGateway {
   void Poll();
 
   void HandlePlacementPreparation(const PlacementPreparation& preparation);
-  void HandleEpochEnd() { preparation_.reset(); }
+  void HandleEpochEnd() {
+    preparation_.reset();
+    deferred_preparation_.reset();
+  }
 
  private:
   struct Connection {
@@ -55,6 +58,7 @@ class ClientGateway {
   std::map<ClientId, Connection> connections_;
   std::set<StepId> early_receipts_;
   std::optional<Preparation> preparation_;
+  std::optional<PlacementPreparation> deferred_preparation_;
   std::uint64_t preparation_count_ = 0;
 };
 

@@ -23,9 +23,27 @@ MachineSet GetHolders(const RankResult& result) {
 PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
     : cluster_(cluster), config_(cluster.GetConfig()) {
   placements_.emplace(0, config_.MakePlacement());
-  cluster_.on_barrier = [this](const StepKey& key, Epoch epoch) {
+  cluster_.on_client_message = std::bind_front(&PromiseChecker::HandleClientMessage, this);
+}
+
+void PromiseChecker::HandleClientMessage(const ClientSocket& socket,
+                                         const ClientMessageView& message, Epoch epoch) {
+  if (message.type == DispatchComplete::kType) {
+    const StepKey key{socket.group, Decode<DispatchComplete>(message.body).sequence};
     steps_.at(key).barrier_epochs.insert(epoch);
-  };
+  } else if (message.type == ExpertRequest::kType) {
+    const auto request = Decode<ExpertRequest>(message.body);
+    for (const SlotAssignment& slot : request.slots) {
+      const MachineSet hosts(GetPlacement(epoch).GetHosts(request.layer, slot.expert));
+      if (hosts.Contains(socket.machine)) continue;
+      // A client may have freed the weights. An Error would count as a failure of the node.
+      cluster_.GetScheduler().ScheduleAfter({}, [=, machine = socket.machine] {
+        throw Error(
+            fmt::format("P1: machine={} must run expert={} that it does not host in epoch={}",
+                        machine, slot.expert, epoch));
+      });
+    }
+  }
 }
 
 const Outcome* PromiseChecker::FindOutcome(const StepKey& key) const {

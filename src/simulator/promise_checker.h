@@ -58,6 +58,8 @@ class PromiseChecker {
   [[nodiscard]] const ResultCounts& GetResultCounts() const { return result_counts_; }
 
  private:
+  void HandleClientMessage(const ClientSocket& socket, const ClientMessageView& message,
+                           Epoch epoch);
   void CheckCommit(const Outcome& outcome) const;
   [[nodiscard]] const Placement& GetPlacement(Epoch epoch) const {
     return placements_.at(epochs_[epoch - 1].placement_version);

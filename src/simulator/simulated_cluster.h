@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/client_messages.h"
 #include "simulator/simulated_etcd.h"
 #include "simulator/simulated_network.h"
 #include "simulator/simulated_process.h"
@@ -77,8 +78,8 @@ class SimulatedCluster {
   std::function<void(ProtocolPoint, MachineId)> on_protocol_point;
   // Called after a process has stopped because its node threw. By default the error is rethrown.
   std::function<void(MachineId, const Error&)> on_process_error;
-  // Called when a node tells its client that a two-call step has passed the dispatch barrier.
-  std::function<void(const StepKey&, Epoch)> on_barrier;
+  // Called for each message that a node sends to a client, with the node's epoch.
+  std::function<void(const ClientSocket&, const ClientMessageView&, Epoch)> on_client_message;
   // For fuzzing: may change each frame, and each write of a client, but not to 0 bytes.
   std::function<void(Bytes&)> edit_frame;
   std::function<void(Bytes&)> edit_client_bytes;

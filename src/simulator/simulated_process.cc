@@ -108,11 +108,10 @@ void SimulatedProcess::SendToClient(ClientId client, ByteView bytes) {
   const auto found = clients_.find(client);
   if (found == clients_.end()) return;
   const std::shared_ptr<ClientSocket>& socket = found->second.socket;
-  ByteView remaining_bytes = bytes;
-  const std::optional<ClientMessageView> message = TakeClientMessage(remaining_bytes);
-  if (message && message->type == DispatchComplete::kType && cluster_.on_barrier) {
-    cluster_.on_barrier({socket->group, Decode<DispatchComplete>(message->body).sequence},
-                        node_.GetStatus().epoch);
+  for (ByteView remaining_bytes = bytes; cluster_.on_client_message;) {
+    const std::optional<ClientMessageView> message = TakeClientMessage(remaining_bytes);
+    if (!message) break;
+    cluster_.on_client_message(*socket, *message, node_.GetStatus().epoch);
   }
   scheduler_.ScheduleAt(cluster_.DrawClientArrivalTime(socket->to_client),
                         [socket, messages = Bytes(bytes.begin(), bytes.end())] {
