@@ -43,11 +43,81 @@ The first version wrote commit records lazily, every 100 ms or 64 steps, reasoni
 them after a crash. At 200 steps a second most files are reused before that, so a small step cost 1 write per copy and not 2.
 
 The simulator lost results this way (seeds 543 and 4857): a machine crashed, the others ran more than 128 steps, and the copy on
-its intact disk could not be identified. The write is now made in the same round as the outcome. Only its `fsync` and the
-retention ledger are still deferred. A small step therefore costs 2 writes per copy and 1 for the checkpoint.
+its intact disk could not be identified. The write was then made in the same round as the outcome. That only narrowed the window:
+a holder can always die between the commit and the arrival of the outcome. With the archive below, the record is lazy again.
 
-One case remains: all holders fail before the outcome reaches them and stay away for 128 steps. Closing it needs etcd to keep
-outcomes for as long as any holder is away, without a bound. That is outside the promise of one crash, and the manual states it.
+## Outcomes that leave the history
+
+Two bugs had one cause, the end of all knowledge about a step after 128 more. A result was lost if all its holders missed the
+outcome and stayed away that long (reproduced on real processes with one copy). And a fetch for a failed step, a lost rank or a
+rank without tokens said *lost* or *expired*. An earlier note here claimed that the first needs unbounded space in etcd. That was
+a wrong guess: an absent machine gets no new copies, so what it can have missed is bounded. The sizes below are computed.
+
+| Option | Verdict |
+|---|---|
+| A longer history | Only moves the limit, at 16 KB a step on each of 512 nodes |
+| Members keep outcomes for absent holders | Lost when those members are wiped in turn; needs its own repair protocol |
+| Keep whole outcomes in etcd around each epoch change | 1.5 MB a change at 512 ranks, and no point at which a dead machine's share can be deleted |
+| Write the departed machines' records with the epoch | Up to 22 MB in one transaction after a restart of 1,000 machines, on the critical path of a failover |
+| Archive an outcome only if *all* holders are absent | The remaining holder can lose its disk later, while the absent one still has a copy |
+| Per 32 steps: one summary, and the records of each absent holder | Chosen: two more operations in every 32nd transaction, and about 11 KB per long absence |
+
+"Absent" must mean "has not stored the record". The root knows that from the history reports, but a new epoch used to run 40
+steps without one, so a chain of short epochs could outrun a member that was never evicted. Members now report as soon as they
+have caught up, and only the transaction that archives a chunk waits for the report.
+
+Exact statuses for all time need unbounded space, because groups with different ranks can interleave in any order. Summaries are
+kept for 2^20 steps: about 5 MB, and 270 MB if the ranks of 1,000 machines differ in every step.
+
+## A failed sync
+
+After a failed `fdatasync`, Linux marks the pages clean and keeps them cached. A restarted node verified the file from the cache,
+synced nothing, and confirmed the copy. Deleting the file on the error fails if the process is killed first, and
+`POSIX_FADV_DONTNEED` is only advice. Recovery therefore writes the bytes again before it syncs: the whole file for an undecided
+copy, and only the two blocks for a committed one, whose records were synced before its commit record was written. This is tested
+on the memory disk's model of that behavior, not on a failing device.
+
+## etcd's space quota
+
+The maintenance guide of etcd 3.4 gives three steps after the alarm `NOSPACE`: compact, defragment each member (this is not
+replicated), and clear the alarm. The node that gets the error runs them on a thread. A partial attempt is harmless, since a member
+that is still too large raises the alarm again. The test reaches a real quota of 4 MB; one of 2 GiB was not tried.
+
+## CPU cost
+
+`perf record -g` of `hulmesh bench --link-rate unlimited` on real processes and ext4, as shares of all samples, with commit records
+written every 100 ms and before the changes below:
+
+| Workload | `pwrite` | Creating files | One-shot XXH3 (rows and blocks) |
+|---|---|---|---|
+| `small_decode`, 4x4x4, 300 steps | 1.6% | 1.6% | 0.2% |
+| `--tokens 1`, 512 machines, 150 steps | 1.6% | 1.4% | 0.4% |
+| `reference`, 14 steps | 2.5%, of which 1.8% allocates the pages of new files | 0.2% | 0.2% |
+
+Storage is thus about 4% of the CPU time. Two changes were made:
+
+- Commit records only at every 32nd step. Writing them at each 100 ms flush instead gained nothing measurable, because 8 retained
+  steps last about that long. Counted with `perf stat` as the difference between 200 and 40 steps of `--torus 2x2x2 --experts 16
+  --hidden 64 --tokens 32`: `pwrite` fell from 5.4 to 3.9 a node and step, and with `--fsync`, `fdatasync` from 4.4 to 2.9. The
+  floor is 3 writes (two copies and the checkpoint) and 2 syncs.
+- Files are created at the start, and 32 freed ones are kept in place of 8. Creations fell into the first ten steps, or continued
+  at 1.2 a step on 64 machines; now a run of 350 steps creates as many as one of 50. Three alternating runs on a busy host, where
+  step times varied fourfold and show nothing:
+
+| Run | CPU seconds before | After |
+|---|---|---|
+| `small_decode`, 4x4x4, 58 steps | 7.11, 7.15, 6.52 | 6.66, 6.27, 6.00 |
+| `--tokens 1`, 512 machines, 30 steps | 44.7, 47.6, 37.1 | 41.0, 36.0, 38.7 |
+
+Not built: sending the holder's confirmation up the tree would save one hop a step, but the root would have to match digests.
+Mapping the files would save the system calls, but turns a full disk into `SIGBUS` and counts the page cache as the
+node's memory. A lazy checkpoint would save about 0.5%, but a restarted cluster could then miss that etcd has lost its last outcomes.
+
+## A replica for an absent worker
+
+A token that reaches a live machine without a worker is refused, although another replica might serve it. Fixing that needs worker
+presence in the link states, a planner view that separates hosts from members, and a second attempt for a token within one epoch.
+It was left as a documented limit.
 
 ## Retention
 
