@@ -77,7 +77,7 @@ class ClusterTest : public testing::Test {
   TemporaryCluster cluster_{MakeConfig(), {.executable = kProgram}};
   const StateDirectory& directory_ = cluster_.GetStateDirectory();
   NodeProbe probe_{directory_};
-  EtcdClient etcd_{LoadDeployment(directory_), directory_.GetCredentialsDirectory()};
+  EtcdClient etcd_{LoadDeployment(directory_), directory_};
 };
 
 TEST_F(ClusterTest, CountersAgreeWithTheKernel) {
@@ -146,7 +146,19 @@ TEST_F(ClusterTest, TransactionsFollowTheirConditions) {
   EXPECT_EQ(response.values.size(), 3U);
 }
 
-TEST_F(ClusterTest, EtcdTransactionWritesOnlyIfItsConditionHolds) {
+// The parameter says whether the client can use the members' Unix sockets.
+class EtcdTransportTest : public ClusterTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(TlsAndUnixSocket, EtcdTransportTest, testing::Bool());
+
+TEST_P(EtcdTransportTest, TransactionWritesOnlyIfItsConditionHolds) {
+  // Leaves the client only one way to connect.
+  if (GetParam()) {
+    std::filesystem::remove(directory_.GetCredentialsDirectory() / kAuthorityFileName);
+  } else {
+    for (int member = 0; member < kEtcdMemberCount; ++member) {
+      std::filesystem::remove(directory_.GetEtcdSocketPath(member));
+    }
+  }
   Bytes large_value(3 << 20);  // Exceeds the flow control windows and the socket buffers.
   std::iota(large_value.begin(), large_value.end(), 0);
   const StoreRequest create{.request_id = 5,
@@ -185,15 +197,17 @@ TEST_F(ClusterTest, EtcdClientFindsTheLeaderAgainAfterItIsKilled) {
 }
 
 TEST_F(ClusterTest, EtcdClientRefusesMembersWithCertificateOfAnotherAuthority) {
-  const TemporaryDirectory other;
+  const TemporaryDirectory temporary;
+  const StateDirectory other(temporary.GetPath());
   const Deployment deployment = LoadDeployment(directory_);
-  CreateCredentials(other.GetPath(), deployment.host_ips);
+  CreateCredentials(other.GetCredentialsDirectory(), deployment.host_ips);
   // The members would accept this client.
   for (const char* name : {kCertificateFileName, kKeyFileName}) {
-    std::filesystem::copy_file(directory_.GetCredentialsDirectory() / name, other.GetPath() / name,
+    std::filesystem::copy_file(directory_.GetCredentialsDirectory() / name,
+                               other.GetCredentialsDirectory() / name,
                                std::filesystem::copy_options::overwrite_existing);
   }
-  EtcdClient etcd(deployment, other.GetPath());
+  EtcdClient etcd(deployment, other);
   etcd.SendRequest({.puts = {{"test", {7}}}});
   EXPECT_EQ(WaitForResponse(etcd).status, StoreStatus::kUnknown);
   EXPECT_TRUE(RunTransaction({.reads = {{"test"}}}).values.empty());

@@ -95,10 +95,12 @@ std::vector<std::string> MakeArguments(const StateDirectory& state_directory,
   const std::string client_url = MakeUrl(deployment.GetEtcdClientAddress(member));
   const std::string peer_url = MakeUrl(deployment.GetEtcdPeerAddress(member));
   std::vector<std::string> arguments = {
-      FindEtcdProgram(), fmt::format("--name=member{}", member),
+      std::filesystem::absolute(FindEtcdProgram()), fmt::format("--name=member{}", member),
       "--data-dir=" + GetDataPath(state_directory, member).string(),
-      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+      fmt::format("--listen-client-urls={},unix://{}", client_url,
+                  state_directory.GetEtcdSocketPath(member).filename().native()),
+      "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
+      "--initial-advertise-peer-urls=" + peer_url,
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
       fmt::format("--initial-cluster-state={}", is_new ? "new" : "existing"), "--pre-vote=true",
       // Without compaction the database reaches its quota, and then all writes fail.
@@ -164,6 +166,9 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   const std::vector<std::string> environment = {"GOMAXPROCS=2"};
   const std::vector<std::string> arguments =
       MakeArguments(state_directory, deployment, member, is_new);
+  // etcd creates its socket in the working directory, which only the cluster's owner can enter.
+  std::filesystem::remove(state_directory.GetEtcdSocketPath(member));
+  std::filesystem::current_path(directory);
   execve(arguments.front().c_str(), MakeArgumentArray(arguments).data(),
          MakeArgumentArray(environment).data());
   ThrowSystemError(errno, "run " + arguments.front());

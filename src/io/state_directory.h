@@ -28,6 +28,10 @@ class StateDirectory {
     return GetEtcdRoot() / std::to_string(member);
   }
   [[nodiscard]] Path GetEtcdPidPath(int member) const { return GetEtcdDirectory(member) / "pid"; }
+  // etcd accepts only a socket name of the form "host:port".
+  [[nodiscard]] Path GetEtcdSocketPath(int member) const {
+    return GetEtcdDirectory(member) / "client:0";
+  }
   [[nodiscard]] Path GetMachinesRoot() const { return root_ / "machines"; }
   // Exists only for the machines that run on this host.
   [[nodiscard]] Path GetMachineDirectory(MachineId machine) const {

@@ -54,7 +54,7 @@ class Daemon final : public NodeEnvironment {
         clients_(state_directory.GetClientSocketPath(machine)),
         admin_(state_directory.GetAdminSocketPath(machine),
                [this](AdminCommand command) { return HandleAdminCommand(command); }),
-        etcd_(deployment_, state_directory.GetCredentialsDirectory()),
+        etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine)),
         heartbeats_(deployment_.GetNodeAddress(config_, machine), ListNeighbors()),
         batching_(config_.link_bytes_per_second),

@@ -6,8 +6,10 @@
 
 #include "base/check.h"
 #include "io/clock.h"
+#include "io/unix_socket.h"
 #include "runtime/etcd_protobuf.h"
 #include "runtime/grpc_connection.h"
+#include "runtime/tls_stream.h"
 
 namespace hulmesh {
 namespace {
@@ -33,9 +35,9 @@ void WatchDescriptor(const FileDescriptor& epoll, const FileDescriptor& descript
 
 }  // namespace
 
-EtcdClient::EtcdClient(Deployment deployment, std::filesystem::path credentials_directory)
+EtcdClient::EtcdClient(Deployment deployment, StateDirectory state_directory)
     : deployment_(std::move(deployment)),
-      credentials_directory_(std::move(credentials_directory)),
+      state_directory_(std::move(state_directory)),
       epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "create an epoll")),
       timer_(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "create a timerfd")) {
   WatchDescriptor(epoll_, timer_, kTimerIndex);
@@ -104,8 +106,8 @@ void EtcdClient::StartCall(int index, std::optional<Transaction> transaction) {
   }
   try {
     if (!member.connection) {
-      member.connection = std::make_unique<GrpcConnection>(deployment_.GetEtcdClientAddress(index),
-                                                           credentials_directory_);
+      member.connection = std::make_unique<GrpcConnection>(
+          Connect(index), deployment_.GetEtcdClientAddress(index).ToString());
       WatchDescriptor(epoll_, member.connection->GetDescriptor(), index);
     }
     member.connection->QueueCall(
@@ -114,6 +116,16 @@ void EtcdClient::StartCall(int index, std::optional<Transaction> transaction) {
   } catch (const IoError& error) {
     CloseConnection(index, error.what());
   }
+}
+
+// Behind TLS, etcd 3.4 serves gRPC through its general HTTP server, which adds thread hand-offs.
+std::unique_ptr<ByteStream> EtcdClient::Connect(int index) const {
+  if (deployment_.IsLocalEtcdMember(index)) {
+    FileDescriptor socket = ConnectToUnixSocket(state_directory_.GetEtcdSocketPath(index));
+    if (socket.IsOpen()) return std::make_unique<PlainStream>(std::move(socket));
+  }
+  return std::make_unique<TlsStream>(deployment_.GetEtcdClientAddress(index),
+                                     state_directory_.GetCredentialsDirectory());
 }
 
 void EtcdClient::Receive(int index) {

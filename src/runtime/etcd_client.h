@@ -12,6 +12,7 @@
 
 namespace hulmesh {
 
+class ByteStream;
 class GrpcConnection;
 
 // Runs transactions through etcd's gRPC interface, on the caller's thread and without blocking. It
@@ -20,7 +21,7 @@ class GrpcConnection;
 // ignore SIGPIPE. Measurements: journal/small-step-latency.md.
 class EtcdClient {
  public:
-  EtcdClient(Deployment deployment, std::filesystem::path credentials_directory);
+  EtcdClient(Deployment deployment, StateDirectory state_directory);
   ~EtcdClient();
 
   // Makes one attempt, which ends in exactly one response.
@@ -53,6 +54,7 @@ class EtcdClient {
   void StartTransaction(Transaction transaction);
   // `transaction` is empty for a status call.
   void StartCall(int index, std::optional<Transaction> transaction);
+  [[nodiscard]] std::unique_ptr<ByteStream> Connect(int index) const;
   void Receive(int index);
   void HandleResponses(int index);
   void HandleTransactionResult(std::uint64_t request_id, std::string_view message);
@@ -64,8 +66,8 @@ class EtcdClient {
   void UpdateTimer();
 
   Deployment deployment_;
-  std::filesystem::path credentials_directory_;
-  EtcdSpaceReclaimer space_reclaimer_{deployment_, credentials_directory_};
+  StateDirectory state_directory_;
+  EtcdSpaceReclaimer space_reclaimer_{deployment_, state_directory_.GetCredentialsDirectory()};
   FileDescriptor epoll_;
   FileDescriptor timer_;
   Time timer_time_ = kNever;

@@ -44,9 +44,8 @@ std::string MakePrefix(std::size_t message_bytes) {
 
 }  // namespace
 
-GrpcConnection::GrpcConnection(const TcpAddress& address,
-                               const std::filesystem::path& credentials_directory)
-    : authority_(address.ToString()), stream_(address, credentials_directory) {
+GrpcConnection::GrpcConnection(std::unique_ptr<ByteStream> stream, std::string authority)
+    : authority_(std::move(authority)), stream_(std::move(stream)) {
   CreateSession();
   const std::array<nghttp2_settings_entry, 2> settings = {
       {{NGHTTP2_SETTINGS_ENABLE_PUSH, 0}, {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kWindowBytes}}};
@@ -139,7 +138,7 @@ void GrpcConnection::Flush() {
       if (size == 0) break;
       output_.insert(output_.end(), frame, frame + size);
     }
-    const std::size_t written_bytes = output_.empty() ? 0 : stream_.Write(output_);
+    const std::size_t written_bytes = output_.empty() ? 0 : stream_->Write(output_);
     if (written_bytes == 0) return;
     output_.erase(output_.begin(), output_.begin() + static_cast<std::ptrdiff_t>(written_bytes));
   }
@@ -148,7 +147,7 @@ void GrpcConnection::Flush() {
 bool GrpcConnection::Receive() {
   bool has_received = false;
   std::array<std::uint8_t, kTransferBytes> input;
-  while (const std::size_t size = stream_.Read(input)) {
+  while (const std::size_t size = stream_->Read(input)) {
     has_received = true;
     CheckHttp2(nghttp2_session_mem_recv(session_.get(), input.data(), size));
   }

@@ -7,7 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "runtime/tls_stream.h"
+#include "runtime/byte_stream.h"
+#include "runtime/library_pointer.h"
 
 namespace hulmesh {
 
@@ -21,8 +22,8 @@ class GrpcConnection {
     std::string error;
   };
 
-  // Starts to connect. Throws IoError.
-  GrpcConnection(const TcpAddress& address, const std::filesystem::path& credentials_directory);
+  // `authority` is the server's "host:port". Throws IoError.
+  GrpcConnection(std::unique_ptr<ByteStream> stream, std::string authority);
   GrpcConnection(const GrpcConnection&) = delete;
   GrpcConnection& operator=(const GrpcConnection&) = delete;
 
@@ -36,8 +37,8 @@ class GrpcConnection {
   [[nodiscard]] std::vector<Response> TakeResponses() { return std::exchange(responses_, {}); }
 
   // Until this is true, no call has been sent.
-  [[nodiscard]] bool IsEstablished() const { return stream_.IsEstablished(); }
-  [[nodiscard]] const FileDescriptor& GetDescriptor() const { return stream_.GetDescriptor(); }
+  [[nodiscard]] bool IsEstablished() const { return stream_->IsEstablished(); }
+  [[nodiscard]] const FileDescriptor& GetDescriptor() const { return stream_->GetDescriptor(); }
 
  private:
   struct Call {
@@ -53,7 +54,7 @@ class GrpcConnection {
   void FinishCall(std::int32_t stream_id, std::uint32_t error_code);
 
   const std::string authority_;
-  TlsStream stream_;
+  const std::unique_ptr<ByteStream> stream_;
   std::map<std::int32_t, Call> calls_;  // By stream id.
   std::vector<Response> responses_;
   Bytes output_;

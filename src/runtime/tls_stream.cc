@@ -34,11 +34,11 @@ LibraryPointer<SSL_CTX, SSL_CTX_free> CreateContext(const std::filesystem::path&
 }  // namespace
 
 TlsStream::TlsStream(const TcpAddress& address, const std::filesystem::path& credentials_directory)
-    : socket_(ConnectToTcpSocket(address)),
+    : ByteStream(ConnectToTcpSocket(address)),
       session_(SSL_new(CreateContext(credentials_directory).get())) {
   // Unlike the others, SSL_set_alpn_protos returns 0 on success.
   Require<IoError>(
-      session_ && SSL_set_fd(session_.get(), socket_.Get()) == 1 &&
+      session_ && SSL_set_fd(session_.get(), GetDescriptor().Get()) == 1 &&
           X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session_.get()), address.ip.c_str()) == 1 &&
           SSL_set_alpn_protos(session_.get(), kApplicationProtocols.data(),
                               kApplicationProtocols.size()) == 0,
