@@ -46,7 +46,6 @@ MemoryPool::Mapping MemoryPool::TakeMapping(std::size_t byte_count) {
   void* address =
       mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();
-  madvise(address, byte_count, MADV_HUGEPAGE);
   return {address, Unmapper{byte_count}};
 }
 
