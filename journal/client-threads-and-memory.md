@@ -43,6 +43,8 @@ The two-call path was first written as if it were not critical, and took five ti
 `Exchange`. Its profile was page faults and unmapping, not copying. The pool first kept three mappings;
 per-rank buffers need hundreds, so it now keeps up to twice the peak in use.
 
+The expert threads and the huge pages were later replaced: [client-experts.md](client-experts.md).
+
 ## Faults
 
 - **A query is not passive.** Asking for the outcome of a step that nobody has in flight records it as
