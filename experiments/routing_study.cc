@@ -11,11 +11,11 @@
 #include <map>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "numeric/partial_sum.h"
 #include "routing/link_graph.h"
 #include "routing/step_accounting.h"
 #include "topology/topology_builders.h"
-#include "workload/parallel.h"
 #include "workload/step_metrics.h"
 #include "workload/workload.h"
 

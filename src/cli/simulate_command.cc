@@ -4,11 +4,11 @@
 #include <iostream>
 #include <memory>
 
+#include "base/parallel.h"
 #include "cli/command_registry.h"
 #include "cli/workload_flags.h"
 #include "simulator/campaign.h"
 #include "simulator/workload_run.h"
-#include "workload/parallel.h"
 
 namespace hulmesh {
 namespace {

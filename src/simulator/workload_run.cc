@@ -3,9 +3,9 @@
 #include <deque>
 #include <utility>
 
+#include "base/parallel.h"
 #include "simulator/simulated_client.h"
 #include "simulator/simulated_worker.h"
-#include "workload/parallel.h"
 #include "workload/token_values.h"
 
 namespace hulmesh {

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <limits>
 
-#include "workload/parallel.h"
+#include "base/parallel.h"
 #include "workload/switch_demand.h"
 
 namespace hulmesh {

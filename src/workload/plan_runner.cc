@@ -1,9 +1,9 @@
 #include "workload/plan_runner.h"
 
 #include "base/check.h"
+#include "base/parallel.h"
 #include "numeric/partial_sum.h"
 #include "routing/step_accounting.h"
-#include "workload/parallel.h"
 
 namespace hulmesh {
 namespace {

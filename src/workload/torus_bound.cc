@@ -5,8 +5,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "workload/cut_bound.h"
-#include "workload/parallel.h"
 #include "workload/random.h"
 #include "workload/tree_size_bound.h"
 

@@ -6,8 +6,8 @@
 #include <fstream>
 
 #include "base/check.h"
+#include "base/parallel.h"
 #include "io/file_descriptor.h"
-#include "workload/parallel.h"
 
 namespace hulmesh {
 

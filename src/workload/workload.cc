@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "base/check.h"
-#include "workload/parallel.h"
+#include "base/parallel.h"
 #include "workload/popularity.h"
 #include "workload/token_sampler.h"
 #include "workload/workload_placement.h"
