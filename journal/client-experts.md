@@ -25,7 +25,7 @@ was held. Probably the woken thread preempted the holder, and all ranks then wai
 
 | Change, each on top of the row above | Time ratios | Open requests, max | Client CPU, s a step |
 |---|---|---|---|
-| None (first step only) | 2.14 | | 5.5 |
+| None | 2.14, 2.42 | | 5.5 |
 | Send buffer of 2 MB, and the node reads until it is empty | 1.90, 1.76 | 51,000 | 4.9 |
 | The client reads up to 4 MB at a time (not kept) | 1.30, 1.70 | 19,000 | 5.2 |
 | Experts run on 32 I/O threads (not kept: a slow expert blocks its thread's sockets) | 1.04, 1.23 | 2,900 | 5.4 |
