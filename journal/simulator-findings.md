@@ -32,6 +32,7 @@ The first 10,000 seeds had 95 violations. None was a wrong sum. The first two ca
 | 5668 | A release calls a decided step undecided | An evicted machine read the outcome from etcd and told its client while the root was still repeating the write | The root answers once its write is resolved |
 | 63521, 68271 | **One cut link or isolated machine loses acknowledged results** | For the 0.7 s of detection, a subtree got no outcomes, while another group committed more than 128 steps. The subtree stayed a member, skipped the outcome of its own step and discarded its copies. Both seeds have one copy, but with two the holders are neighbors and mostly in the same subtree. | Members confirm every 32nd outcome, and the root stays at most 72 ahead |
 | 3909, 578, 2986, 3063, 3896, 3629, 4121, 4303, 4779 | **A two-call client gets rows for an expert that it no longer hosts** | Each slot is pinned to its host when it is planned, and the pin outlived a placement change. The change could also fall inside a two-call step: the root started such steps while it recorded the placement, and the root of a new epoch did not yet know the steps in flight. | Pins are dropped with the placement. No step starts during that write, and a node prepares no placement while it has a two-call step from an earlier epoch. |
+| 48765 | The repair never ends in a healthy cluster | A machine offered a corrupt copy, dropped it when it was read, and got a new one. It still awaited the answer to its first offer, which the holder had forgotten. | It offers the new copy again |
 
 The placement bug showed as one needless refusal in 27,000 seeds, once the refusal rule was narrowed (see below). The simulated
 clients can run any expert, so the sums were right. A direct check, that a machine is asked only for experts that it hosts, then

@@ -133,6 +133,13 @@ void Repairer::FinishDownload(ResultId id, bool succeeded) {
     job.segment->SetCommit(job.commit);
     job.segment->StoreCommit();  // The step may be older than the outcome history.
     context_.catalog.AddCommitted(std::move(job.segment));
+    // This copy replaces a corrupt one. A holder whose download of that failed has forgotten the
+    // offer.
+    if (const auto found = unconfirmed_holders_.find(id); found != unconfirmed_holders_.end()) {
+      for (const MachineId holder : found->second.ToVector()) {
+        SendOffer(holder, std::span(&job.commit, 1));
+      }
+    }
   } else {
     context_.catalog.RecycleSegment(std::move(job.segment));
   }
