@@ -1,6 +1,7 @@
 #include "bench/fault_injector.h"
 
 #include <functional>
+#include <map>
 #include <thread>
 
 #include "runtime/deployment.h"
@@ -11,8 +12,10 @@ namespace {
 constexpr int kMomentCount = 3;
 constexpr int kCancelled = -1;
 
-struct PreparedFault {
-  ScheduledFault scheduled;
+// Faults with the same moment and delay.
+struct FaultGroup {
+  std::vector<ScheduledFault> scheduled_faults;
+  std::vector<Fault> local_faults;
   std::function<void()> inject;
 };
 
@@ -37,32 +40,49 @@ std::optional<Fault> SelectLocalPart(const ClusterConfig& config, const Deployme
   return is_local(fault.machine) ? std::optional(fault) : std::nullopt;
 }
 
+std::vector<FaultGroup> PrepareFaultGroups(const StateDirectory& state_directory,
+                                           const ClusterConfig& config,
+                                           const std::vector<ScheduledFault>& faults) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  std::map<std::pair<FaultMoment, Duration>, FaultGroup> groups_by_time;
+  for (const ScheduledFault& scheduled : faults) {
+    if (const auto fault = SelectLocalPart(config, deployment, scheduled.fault)) {
+      FaultGroup& group = groups_by_time[{scheduled.moment, scheduled.delay}];
+      group.scheduled_faults.push_back(scheduled);
+      group.local_faults.push_back(*fault);
+    }
+  }
+  std::vector<FaultGroup> groups;
+  for (auto& [time, group] : groups_by_time) {
+    group.inject = PrepareFaults(state_directory, group.local_faults);
+    groups.push_back(std::move(group));
+  }
+  return groups;
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(const StateDirectory& state_directory, const ClusterConfig& config,
                              const std::vector<ScheduledFault>& faults) {
-  const Deployment deployment = LoadDeployment(state_directory);
-  std::vector<PreparedFault> prepared_faults;
-  for (const ScheduledFault& scheduled : faults) {
-    if (const auto fault = SelectLocalPart(config, deployment, scheduled.fault)) {
-      prepared_faults.push_back({scheduled, PrepareFault(state_directory, *fault)});
-    }
-  }
-  injected_faults_ = std::async(std::launch::async, [this, prepared_faults] {
+  const std::vector<FaultGroup> groups = PrepareFaultGroups(state_directory, config, faults);
+  injected_faults_ = std::async(std::launch::async, [this, groups] {
     std::vector<InjectedFault> injected_faults;
     std::array<std::optional<std::chrono::steady_clock::time_point>, kMomentCount> moment_times;
-    for (const PreparedFault& fault : prepared_faults) {
-      for (int count = reached_moment_count_; count <= static_cast<int>(fault.scheduled.moment);
+    for (const FaultGroup& group : groups) {
+      const ScheduledFault& first = group.scheduled_faults.front();
+      for (int count = reached_moment_count_; count <= static_cast<int>(first.moment);
            count = reached_moment_count_) {
         if (count == kCancelled) return injected_faults;
         reached_moment_count_.wait(count);
       }
-      auto& moment_time = moment_times[static_cast<int>(fault.scheduled.moment)];
+      auto& moment_time = moment_times[static_cast<int>(first.moment)];
       if (!moment_time) moment_time = std::chrono::steady_clock::now();
-      std::this_thread::sleep_until(*moment_time + fault.scheduled.delay);
+      std::this_thread::sleep_until(*moment_time + first.delay);
       const auto start_time = std::chrono::steady_clock::now();
-      fault.inject();
-      injected_faults.push_back({fault.scheduled, start_time, std::chrono::steady_clock::now()});
+      group.inject();
+      for (const ScheduledFault& fault : group.scheduled_faults) {
+        injected_faults.push_back({fault, start_time, std::chrono::steady_clock::now()});
+      }
     }
     return injected_faults;
   });

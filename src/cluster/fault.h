@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "io/state_directory.h"
 #include "topology/cluster_config.h"
@@ -58,9 +59,10 @@ void ValidateFault(const Fault& fault, const ClusterConfig& config);
 // of the cluster. Thread-safe. Throws Error.
 void InjectFault(const StateDirectory& state_directory, const Fault& fault,
                  const std::filesystem::path& executable = "/proc/self/exe");
-// Reads the cluster's settings and validates `fault` now, and returns the rest of InjectFault.
-[[nodiscard]] std::function<void()> PrepareFault(
-    const StateDirectory& state_directory, const Fault& fault,
+// Reads the cluster's settings and validates `faults` now, and returns a function that injects
+// them in order. Their link faults take effect together, at the end.
+[[nodiscard]] std::function<void()> PrepareFaults(
+    const StateDirectory& state_directory, const std::vector<Fault>& faults,
     const std::filesystem::path& executable = "/proc/self/exe");
 
 }  // namespace hulmesh

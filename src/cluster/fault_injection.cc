@@ -2,6 +2,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "base/machine_set.h"
 #include "cluster/cluster_processes.h"
 #include "cluster/etcd_member.h"
 #include "cluster/fault.h"
@@ -14,8 +15,9 @@
 namespace hulmesh {
 namespace {
 
-void InjectLinkFault(const StateDirectory& state_directory, const ClusterConfig& config,
-                     const Fault& fault) {
+// Returns the machines that must reload their link faults.
+std::vector<MachineId> SaveLinkFault(const StateDirectory& state_directory,
+                                     const ClusterConfig& config, const Fault& fault) {
   std::vector<Endpoint> senders = {{fault.machine, fault.port}};
   if (!fault.is_one_way) {
     senders.push_back(config.topology.GetEndpoint(MakeLinkId(fault.machine, fault.port)));
@@ -30,8 +32,7 @@ void InjectLinkFault(const StateDirectory& state_directory, const ClusterConfig&
     SaveLinkFraction(state_directory, sender.machine, sender.port, fraction);
     machines.push_back(sender.machine);
   }
-  // A paused node reads the command when it resumes, and a dead one reads the file when it starts.
-  NodeProbe(state_directory).SendCommand(AdminCommand::kReloadLinkFaults, machines);
+  return machines;
 }
 
 void RestartProcess(const StateDirectory& state_directory, const Fault& fault,
@@ -60,34 +61,48 @@ void InjectProcessFault(const StateDirectory& state_directory, const Fault& faul
   if (fault.kind == FaultKind::kRestart) RestartProcess(state_directory, fault, executable);
 }
 
-}  // namespace
-
-std::function<void()> PrepareFault(const StateDirectory& state_directory, const Fault& fault,
-                                   const std::filesystem::path& executable) {
-  const ClusterConfig config = LoadClusterConfig(state_directory);
+void CheckFaultIsPermitted(const StateDirectory& state_directory, const ClusterConfig& config,
+                           const Deployment& deployment, const Fault& fault) {
   Require(config.allow_faults, "the cluster in {} was started without --allow-faults",
           state_directory.GetRoot().native());
   ValidateFault(fault, config);
-  const Deployment deployment = LoadDeployment(state_directory);
   const int host_index = fault.etcd_member ? deployment.etcd_host_indexes.at(*fault.etcd_member)
                                            : GetHostIndex(config, fault.machine);
   Require(host_index == deployment.local_host_index, "{} must be injected on host {}",
           FormatFault(fault), deployment.host_ips.at(host_index));
+}
+
+}  // namespace
+
+std::function<void()> PrepareFaults(const StateDirectory& state_directory,
+                                    const std::vector<Fault>& faults,
+                                    const std::filesystem::path& executable) {
+  const ClusterConfig config = LoadClusterConfig(state_directory);
+  const Deployment deployment = LoadDeployment(state_directory);
+  for (const Fault& fault : faults)
+    CheckFaultIsPermitted(state_directory, config, deployment, fault);
   return [=] {
     static std::mutex mutex;
     const std::lock_guard lock(mutex);
-    AppendToClusterLog(state_directory, "fault " + FormatFault(fault));
-    if (fault.IsLinkFault()) {
-      InjectLinkFault(state_directory, config, fault);
-    } else {
-      InjectProcessFault(state_directory, fault, executable);
+    MachineSet senders;
+    for (const Fault& fault : faults) {
+      AppendToClusterLog(state_directory, "fault " + FormatFault(fault));
+      if (fault.IsLinkFault()) {
+        senders = senders | MachineSet(SaveLinkFault(state_directory, config, fault));
+      } else {
+        InjectProcessFault(state_directory, fault, executable);
+      }
     }
+    if (senders.IsEmpty()) return;
+    // A paused node reads the command when it resumes, and a dead one reads the file when it
+    // starts.
+    NodeProbe(state_directory).SendCommand(AdminCommand::kReloadLinkFaults, senders.ToVector());
   };
 }
 
 void InjectFault(const StateDirectory& state_directory, const Fault& fault,
                  const std::filesystem::path& executable) {
-  PrepareFault(state_directory, fault, executable)();
+  PrepareFaults(state_directory, {fault}, executable)();
 }
 
 }  // namespace hulmesh
