@@ -40,3 +40,49 @@ quarter of the processes.
 
 A paused process stops both threads and is detected as before. A disk that blocks for more than 30 s
 counts as failed.
+
+## Heartbeats outside the connection
+
+Both mechanisms above were replaced. Three problems remained with them, on real processes:
+
+- On 8 virtual hosts with unlimited links, 6 links were reset as silent in 6 steps, and the load ratio
+  reached 1.64. The network dropped 0.2% of the packets at a round trip of 44 ms, so two retransmission
+  timeouts in a row (0.24 s and 0.48 s) exceeded the 0.7 s. No process was late.
+- On an overloaded host, detection took 5-11 s, because every timeout grew by 20 times the loop's delay.
+- One run at hidden size 7168 and 100 Mbit/s had evicted a live machine. Its log was not kept. The rule
+  assumed that a late machine has late neighbors, and the disk watcher covered only disk calls, so any
+  other stall of one process for 0.7 s was enough. That fits, but it is not confirmed.
+
+| Option | Verdict |
+|---|---|
+| Read the peer's acknowledgements from `TCP_INFO` | The kernel of a paused process still sends them |
+| Cap the retransmission timeout | Needs Linux 6.15, and does nothing for a late process |
+| A second TCP connection for heartbeats | Has the same backoff |
+| UDP heartbeats from a thread that does nothing else (chosen) | One mechanism for the network, the CPU and the disk |
+
+The thread needs microseconds of CPU, so the scheduler runs it promptly where a loaded event loop waits
+for hundreds of milliseconds. With 512 nodes and 32 busy loops on 8 cores, it was more than 100 ms late
+twice in two runs, by 117 ms at most. The receiver limits how long heartbeats excuse a silent connection
+(30 s), so a hung loop or disk still leads to an eviction.
+
+Sending to all six neighbors would wake an idle cluster of 512 about 30,000 more times a second, so a
+local neighbor gets a datagram only while the link's frame is overdue.
+
+| Case | Before | After |
+|---|---|---|
+| 8 hosts, unlimited links: silent links, epochs, largest load ratio | 6, 7, 1.64 | 0, 1, 1.05 |
+| One of 8 hosts capped at 500 Mbit/s: the same | 38, 39, 2.16 | 0, 7, 1.51 |
+| The same: slowest step (the cap alone needs about 7.2 s) | 11.4 s | 7.6 s |
+| Detection of a pause, 512 nodes and 32 busy loops on 8 cores | Not measured here | 0.8-1.1 s |
+| The blocked `pwrite` above: refused and lost tokens | 0 | 0 |
+
+### A suspicion needs a second look
+
+A loop that is descheduled between reading its sockets and checking its timers sees old timestamps.
+So the first check after 0.6 s only starts a suspicion, and a check 0.1 s later confirms it.
+
+The first version still reset 4-15 live links in two of four overloaded runs. The guess was that
+virtual CPUs had stalled the heartbeat threads, but their logged delays refuted it. The victims were
+mostly ports 0 to 2 of one machine, the first that a round reads: a loop that was descheduled in the
+middle of two consecutive rounds confirmed a suspicion although it had received data in between.
+Input now ends the suspicion.
