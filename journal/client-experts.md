@@ -52,6 +52,17 @@ nodes' event loop:
 | Released | 1.75, 2.05; 1.84, 1.69; 1.77, 1.72 | 6.2, 5.9, 5.5 |
 | Now | 1.10, 1.02; 1.05, 1.01; 1.02, 1.01 | 6.4, 4.7, 4.7 |
 
+**Still sensitive to saturation.** Twelve steps of seed 91 gave a median of 1.035 and a maximum of 1.19.
+Later, on a slower host with other small clusters running, they gave 1.10 and 1.46, while built-in experts
+stayed at 1.03 in the first step. An earlier binary slowed down as much (1.17 to 1.63 in that step). Its
+first step lasts 1.7 s and needs about 50 CPU seconds, which saturates the host. Other read sizes were worse,
+in three alternating runs of that step:
+
+| Read size | Time ratio | With 256 KB |
+|---|---|---|
+| 2 MB after a full read | 1.36, 1.27, 1.33 | 1.17, 1.08, 1.21 |
+| 96 KB | 1.39, 1.33, 1.45 | 1.33, 1.23, 1.26 |
+
 **Wrong guess.** The socket buffer alone explained the ratio on paper: 208 KB in 10 ms is 1.8 times too
 slow. It was a real limit, but the second one.
 
