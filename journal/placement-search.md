@@ -7,20 +7,40 @@ tree size. The goal was 20% fewer bytes on the busiest link than with replicas i
 (`balanced`), and at most half of the best unicast baseline. With few slots, hot ports and cuts limit a step instead,
 and one search should serve both cases.
 
-**Result: 8.4% fewer bytes, which misses the first goal, and 41% of `ecmp`, which meets the second.** `docs/placement.md` has
-that run. All figures below are from `plan`, on seed 1, one or two layers, and steps that the search did not see. They
-are single runs, and the busiest link varies by about 1% between similar settings. The planner changed during the work, so
-compare only within a table.
+**The search misses the first goal by about half and meets the second.** `docs/placement.md` has the run on 10 other seeds.
+All figures below are from `plan`, on seed 1, one layer unless stated, and steps that the search did not see. They are single runs: links a
+token vary by about 0.03 between similar settings, and the busiest link by about 1%. The planner changed during the work, so
+compare only within a table. CPU times are from a host that was heavily loaded.
+
+## What bounds the gain
+
+The mean link carries 0.155 MB per link of a token's tree, plus about 0.2 MB that hardly depends on the placement (a straight line
+through the rows below; backups are part of it). The busiest link is 1.09 to 1.10 times the mean on both placements. So 20% needs trees of
+11.1 links instead of 14.2.
+
+| Placement | Exact Steiner trees | Planner's trees | Mean link, kB |
+|---|---|---|---|
+| `balanced` | 12.97 | 14.17 | 2,403 |
+| First search | 11.98 | 12.96 | 2,211 |
+| Present search | 11.68 | 12.47 | 2,140 |
+| Best of about 45 prototype runs, which ignore link balance | 11.65 | 12.45 | 2,136 |
+
+The exact trees are from the Dreyfus-Wagner algorithm, for 3,000 tokens from each of the 512 sources. **Even exact trees on the best
+placement are longer than 11.1 links**, and they would also shorten the trees of `balanced`: with an ideal router on both sides the trees differ by 10%.
+This is evidence and not a proof, since a better placement may exist; but searches from 15 different tilings all ended within 1.2% of that one.
+
+The workload has little structure to use. Two experts of one group are picked together only 1.65 times as often as two others,
+and within a group picks are independent. Of the 12% by which trees shrink, 8.5 points come from replica counts and even spreading, and 3.2 from the groups.
 
 ## Method
 
-To price the hosts of one expert, sample its tokens, span each token's other experts with a nearest-first tree, and
+To price the hosts of one expert, span a token's other experts with a nearest-first tree, and
 compute for all machines at once how far each is from that tree. An edge may follow any shortest path, so that distance
 is `(d(a, m) + d(m, b) - d(a, b)) / 2`, a few SIMD operations on rows of bytes. The sums give the cost of moving, adding and
-removing each replica. A sweep applies the improving swaps and replacements. The objective is an 8-norm of the mean link
+removing each replica. A sweep applies the improving swaps and replacements, one per expert. The objective is an 8-norm of the mean link
 load and all port loads.
 
-## Tree size, with 1,024 slots
+## First search: trees sampled for each expert
 
 Two layers, first version (8 to 256 samples a replica, 200 sweeps):
 
@@ -52,8 +72,61 @@ One layer:
   still moved in the last sweep. The margin and the averaging fixed that.
 - The best setting shortens trees by 12% and saves 9.5% of the busiest link's bytes. The search's own spanning trees shrink by 16%,
   but the planner's lookahead and restarts already recover part of what random positions lose. Backups and headers do not shrink.
-- Nothing here proves that 20% is impossible. It would need about 11 links a token, and the volume bound of the placement that was
-  found is 10.9, so this placement could reach it only if the bound were tight and the trees optimal.
+
+## Second search: shared trees and unbiased swaps
+
+These runs used a prototype for 8x8x8 only, without the port term, which was not kept. It also had an explicit temperature.
+
+| Change, each added to the row above | Exact trees | Planner's trees | CPU, s |
+|---|---|---|---|
+| First search, with its port term | 11.98 | 12.96 | 30 |
+| **Shared trees**, 2,048 samples a replica | 11.82 | 12.68 | 20 |
+| The same for 3 times as long, with annealing | 11.74 | 12.60 | 65 |
+| Then 8,192 samples a replica | 11.72 | 12.58 | 135 |
+| Instead of those two: **swap correction** | 11.72 | 12.51 | 17 |
+| 512 samples, 600 sweeps, annealed | 11.65 | 12.45 | 36 |
+
+- **Shared trees.** Building a tree costs about 1 us and adding it to an expert's sums about 35 ns, and the distances from a tree are the same for
+  every expert. So each tree serves about 64 experts, drawn by the likelihood that each is the token's omitted one.
+- **Swap correction.** Wrong guess: that noise was still the obstacle. With 16 times the samples and almost no temperature, 77% of the slots still found an
+  "improving" move. The estimate was biased: an expert gains on a machine because trees visit its occupants, but a swap removes one of them. The search now
+  measures that gain for each expert and replica and takes it back. The share of slots that move fell to 3%. Half the correction gives 12.55 links and 1.5 times gives 12.57.
+  The first search had a constant charge for the same purpose, which lengthened trees.
+- Without the pick model (independent experts) trees have 12.96 links instead of 12.51.
+
+Options that gained little or nothing:
+
+| Option | Planner's trees | Comparable run |
+|---|---|---|
+| Exact Steiner trees as the search's cost (it gets a quarter of the samples, and favors trees that the planner does not find) | 12.72 | 12.60 |
+| Best of 5 or of 3 greedy trees as the cost | 12.66; 12.55 | 12.60; 12.51 |
+| Greedy trees with Steiner points instead of spanning trees, which are simpler and were kept | 12.51 | 12.56 |
+| New costs after each move, instead of one move per expert and sweep | 12.45 | 12.49 |
+| Annealing from 3 times the temperature | 12.47 | 12.45 |
+| Start: cold experts in one ball, or in a slab (before the swap correction) | 12.68; 12.68 | 12.68 |
+| Start: groups in periodic blocks of 4x2x2 (four arrangements), fixed for the first sweeps | 12.46-12.59 | 12.51 |
+| The same with blocks of 4x4x4, 4x4x2, 2x2x2, 8x2x2 | 12.53, 12.48, 12.53, 12.55 | 12.51 |
+| The same with sheets of 4x4x1 or 8x2x1, lines of 8, or single machines | 12.59, 12.57, 12.61, 12.57 | 12.51 |
+| The best tiling, then annealed for 600 sweeps | 12.48 | 12.45 |
+| 4 slots on each machine of a checkerboard, none on the others (exact trees: 11.68) | 13.79 | 12.51 |
+
+Tilings need no special code. From a random start the search forms compact regions of one group by itself, and 60% of the machines get two experts of one
+group (12.5% by chance). It also gives cold experts more replicas than their load would: 18 experts have one replica instead of 46, and the busiest has 19 instead of 28.
+
+## Traces with topics
+
+Naive Bayes multiplies the evidence of 7 experts, which is too confident if they all follow from one topic. Two synthetic traces have 16 topics with log-normal
+preferences; in `local`, 70% of a source's tokens have its own topic. Links a token and busiest link in kB:
+
+| Power of the lifts | `topic` | `local` | `layer_cycle` |
+|---|---|---|---|
+| First search | 13.11, 2,443 | 12.81, 2,411 | 12.96, 2,416 |
+| 1.3 | | | 12.47, 2,385 |
+| 1 | 12.76, 2,443 | 12.64, 2,432 | 12.47, 2,361 |
+| 0.7 | 12.64, 2,408 | 12.39, 2,357 | |
+| 0.5 | 12.63, 2,417 | 12.31, 2,359 | |
+| 0.3 | 12.68, 2,406 | 12.35, 2,355 | |
+| **Fitted by maximum likelihood** | 12.61, 2,387 | 12.31, 2,347 | 12.47, 2,361 |
 
 ## Ports and cuts, with few slots
 
@@ -73,12 +146,43 @@ every machine's load, less that of an even distribution. Busiest link in kB, one
 
 The chosen row costs 1% with 1,024 slots and is near the best everywhere else.
 
+The second search is strong enough to need the port term at every slot count. Without it, traffic per machine has a standard deviation of 29% on unpriced
+trees (`balanced`: 11%), and the planner pays for that with detours. But the factor that suits one replica is too cautious for four. Busiest link in kB:
+
+| Port factor | `many_hot`, 256 slots | `uniform`, 256 | `layer_cycle`, 320 | 512 | 1,024 (links a token) |
+|---|---|---|---|---|---|
+| 1.2 | 6,750 | 4,451 | 3,804 | 3,043 | 2,363 (12.72) |
+| 1.8 (last column: 1.6) | 6,740 | 4,931 | 4,094 | 3,037 | 2,363 (12.59) |
+| 2.4 (last column: 2.5) | 6,980 | 5,183 | 4,493 | 3,062 | 2,338 (12.46) |
+| No port term | | | | | 2,392 (12.53) |
+
+The factor is now `1.2 * (replicas per expert)^0.6`, at most 3. Link prices inside the search's trees would be the principled model. They were not built:
+with 1,024 slots the trees are already as short as the prototype's, and the busiest link is as close to the mean as on `balanced`.
+
+## Both searches on other inputs
+
+Links a token and busiest link in kB, with each search's default effort. The second search takes 58% to 98% of the first one's CPU time.
+
+| Input, slots | First search | Second search |
+|---|---|---|
+| `layer_cycle`, 2,048 | 9.89, 1,917 | 9.38, 1,856 |
+| `layer_cycle`, 320 | 20.55, 3,819 | 20.45, 3,828 |
+| `layer_cycle` on `mesh:8x8x8`, 1,024 | 18.43, 4,938 | 14.51, 3,792 |
+| `layer_cycle` on `random:512`, 1,024 | 13.54, 3,969 | 11.70, 2,191 |
+| `prefill`, 256 | 11.48, 32,749 | 11.25, 31,627 |
+| `prefill`, 512 | 7.51, 22,680 | 7.15, 22,280 |
+| `topic`, 512 | 16.92, 3,106 | 16.37, 3,027 |
+| `regional`, 512 | 18.47, 3,286 | 18.38, **3,356** |
+| `uniform`, 256 | 24.75, 4,453 | 24.74, 4,463 |
+| `many_hot`, 256 | 28.49, 6,748 | 28.50, 6,730 |
+
+`regional` is 2% worse, and the cause was not found.
+
 ## Experts that are always picked together
 
-A test with 27 such pairs and two slots a machine found only 3 pairs on one machine. Each expert's best move was to its partner's
-machine, so the best swap exchanged the two, forever. Charging a swap for the joint picks that it does not join gives 21 pairs
-(17 at half the charge), and the test requires 18. On `layer_cycle` the charge lengthens trees from 12.98 to 13.09 links and leaves the busiest
-link unchanged (2,405 and 2,408 kB). It stays because real traces may be more correlated than that workload.
+A test with 27 such pairs and two slots a machine first found only 3 pairs on one machine. Each expert's best move was to its partner's
+machine, so the best swap exchanged the two, forever. A constant charge on such swaps gave 21 pairs. The swap correction removes the cause, and a
+replica that has just been joined by another is charged for leaving in the same sweep. The test requires 24 pairs.
 
 ## Recovery
 

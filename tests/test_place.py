@@ -29,7 +29,7 @@ def test_placement_from_trace_beats_balanced_on_unseen_steps(run_hulmesh, tmp_pa
     assert load_rows(tmp_path / "placement.json").shape == (2, 128)
     balanced, placed = measure_last_step(), measure_last_step("--placement", "placement.json")
     assert placed["links_per_token"] < 0.92 * balanced["links_per_token"]
-    assert placed["busiest_link_bytes"] < balanced["busiest_link_bytes"]
+    assert placed["busiest_link_bytes"] < 0.97 * balanced["busiest_link_bytes"]
 
 
 def test_counts_file_sets_experts_and_layers(run_hulmesh, tmp_path):

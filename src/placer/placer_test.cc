@@ -77,7 +77,7 @@ TEST(PlacementSearchTest, PutsExpertsThatArePickedTogetherOnOneMachine) {
   for (int slot = 0; slot < kExpertCount; slot += 2) {
     pair_count += rows[0][slot] / 2 == rows[0][slot + 1] / 2 ? 1 : 0;
   }
-  EXPECT_GE(pair_count, 24);  // Of 27; a random placement has 0.5.
+  EXPECT_GE(pair_count, 27);  // Of 27; a random placement has 0.5.
   EXPECT_EQ(search(), rows);
 }
 
