@@ -81,7 +81,7 @@ local neighbor gets a datagram only while the link's frame is overdue.
 A loop that is descheduled between reading its sockets and checking its timers sees old timestamps.
 So the first check after 0.6 s only starts a suspicion, and a check 0.1 s later confirms it.
 
-The first version still reset 4-15 live links in two of four overloaded runs. The guess was that
+The first version still reset several live links in at least two of four overloaded runs. The guess was that
 virtual CPUs had stalled the heartbeat threads, but their logged delays refuted it. The victims were
 mostly ports 0 to 2 of one machine, the first that a round reads: a loop that was descheduled in the
 middle of two consecutive rounds confirmed a suspicion although it had received data in between.

@@ -49,10 +49,10 @@ again at the next step. That was the smaller part. Mostly the sockets were not f
 only 4 MB a step, and the send buffer and the network's queue held seconds of it. The delay then slowed
 the sources' windows without a stall.
 
-Idle time counts at 5%, so a link that traffic avoids is still tried again, within about 20 s. A
+Idle time counts at 5%, so a link that traffic avoids is still tried again: 10% becomes 32% in 20 s. A
 network that recovers is therefore used later than an emulated link, which is measured exactly.
 
 When the limit is a host's whole network, no route avoids it. With one host capped at 800 Mbit/s,
-all variants of the first four rows that were tried took 4.6-5.0 s, where the cap allows about 4.5 s. There the
+the first two variants and two kinds of averaging took 4.6-5.0 s, where the cap allows about 4.5 s. There the
 router still moves traffic off the links that measure slow, and `load_ratio`, which assumes the nominal
 rates, rises from 1.05 to 1.2-1.7. Ignoring stalls would hold it at 1.05, at the price of the first row.

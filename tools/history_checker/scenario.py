@@ -1,10 +1,12 @@
 """The settings of one run, and the two ways to record it."""
 
 import contextlib
+import copy
 import shutil
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -134,14 +136,24 @@ def record_attached(
         recorder.record_status()
         recorder.pool.start_clients()
         deadline = time.monotonic() + options.seconds
-        while time.monotonic() < deadline:
-            step = recorder.get_latest_step()
-            time.sleep(ATTACHED_SAMPLE_SECONDS)
-            status = recorder.record_status()
-            dead_ranks = set(status.get("dead_machines", recorder.pool.ranks))
-            if step >= 0 and (nodes := sorted(set(recorder.pool.ranks) - dead_ranks)):
-                ranks = sorted(dead_ranks.intersection(recorder.pool.ranks))[:1]
-                recorder.fetch_results([step], ranks, recorder.random.choice(nodes))
+        # Fetches take many seconds on saturated links. The status is sampled meanwhile, or an
+        # outage could pass unseen and leave its refusals unexplained.
+        fetcher = copy.copy(recorder)
+        fetcher.writer = HistoryWriter(record_directory, "fetcher")
+        with ThreadPoolExecutor(1) as executor:
+            fetches = executor.submit(lambda: None)
+            while time.monotonic() < deadline:
+                step = recorder.get_latest_step()
+                time.sleep(ATTACHED_SAMPLE_SECONDS)
+                status = recorder.record_status()
+                dead_ranks = set(status.get("dead_machines", recorder.pool.ranks))
+                nodes = sorted(set(recorder.pool.ranks) - dead_ranks)
+                if step >= 0 and nodes and fetches.done():
+                    fetches.result()
+                    ranks = sorted(dead_ranks.intersection(recorder.pool.ranks))[:1]
+                    node = recorder.random.choice(nodes)
+                    fetches = executor.submit(fetcher.fetch_results, [step], ranks, node)
+            fetches.result()
         recorder.wait_for_steps()
         recorder.pool.stop_clients()
         recorder.record_status()
