@@ -8,14 +8,16 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <map>
 #include <numeric>
 
 #include "base/parallel.h"
-#include "numeric/partial_sum.h"
 #include "routing/link_graph.h"
 #include "routing/step_accounting.h"
+#include "routing_option_names.h"
 #include "topology/topology_builders.h"
+#include "workload/detour_model.h"
+#include "workload/plan_runner.h"
+#include "workload/static_weights.h"
 #include "workload/step_metrics.h"
 #include "workload/workload.h"
 
@@ -33,6 +35,9 @@ struct StudySettings {
   int thread_count = 1;
   int steiner_sample_count = 0;
   float slow_link_fraction = 0;
+  bool is_undetected = false;
+  bool is_one_way = false;
+  bool has_equal_weights = false;
   bool print_steps = false;
   RoutingOptions options;
 };
@@ -43,37 +48,6 @@ struct StepResult {
   double other_link_ratio = 0;  // The busiest link that leaves no busy host, over the switch.
   double exact_tree_size = 0;
 };
-
-void SetOption(const std::string& name, float value, RoutingOptions& options) {
-  static const std::map<std::string, float RoutingOptions::*> kFields = {
-      {"temperature", &RoutingOptions::temperature},
-      {"lookahead_weight", &RoutingOptions::lookahead_weight},
-      {"volume_depth_weight", &RoutingOptions::volume_depth_weight},
-      {"port_depth_weight", &RoutingOptions::port_depth_weight},
-      {"tail_depth_weight", &RoutingOptions::tail_depth_weight},
-      {"tail_fraction", &RoutingOptions::tail_fraction},
-      {"restart_count", &RoutingOptions::restart_count},
-      {"port_balance_weight", &RoutingOptions::port_balance_weight},
-      {"backup_spread_weight", &RoutingOptions::backup_spread_weight},
-      {"early_fraction", &RoutingOptions::early_fraction},
-      {"dispatch_weight", &RoutingOptions::dispatch_weight},
-      {"reference_fraction", &RoutingOptions::reference_fraction},
-      {"hot_fraction", &RoutingOptions::hot_fraction},
-      {"feed_forward_gain", &RoutingOptions::feed_forward_gain},
-      {"transit_fraction", &RoutingOptions::transit_fraction},
-      {"cold_round_gain", &RoutingOptions::cold_round_gain},
-      {"warm_round_gain", &RoutingOptions::warm_round_gain},
-      {"step_gain", &RoutingOptions::step_gain},
-      {"level_damping", &RoutingOptions::level_damping},
-      {"backlog_gain", &RoutingOptions::backlog_gain},
-      {"peak_level", &RoutingOptions::peak_level},
-      {"max_level_slope", &RoutingOptions::max_level_slope},
-      {"queue_weight", &RoutingOptions::queue_weight},
-      {"round_count", &RoutingOptions::round_count},
-  };
-  Require(kFields.contains(name), "unknown routing option {}", name);
-  options.*kFields.at(name) = value;
-}
 
 // Returns the link count of the smallest tree from `source` to any host of each of `experts`
 // (Dreyfus-Wagner).
@@ -117,10 +91,8 @@ double SampleExactTreeSize(const LinkGraph& graph, const Placement& placement,
   return sum / std::max(sample_count, 1);
 }
 
-// Returns the bytes of the busiest link whose sender's own results fill less than half of the
-// busiest such port.
-double FindOtherLinkBytes(const Placement& placement, const StepTokens& tokens,
-                          const StepTraffic& traffic) {
+// Returns the copies that each machine receives if replicas share them equally.
+std::vector<double> CountCopies(const Placement& placement, const StepTokens& tokens) {
   std::vector<double> copy_counts(tokens.GetMachineCount());
   for (const std::vector<ExpertId>& batch : tokens.expert_ids) {
     for (const ExpertId expert : batch) {
@@ -129,6 +101,19 @@ double FindOtherLinkBytes(const Placement& placement, const StepTokens& tokens,
         copy_counts[host] += 1.0 / static_cast<double>(hosts.size());
     }
   }
+  return copy_counts;
+}
+
+LinkId FindBusiestPort(const Placement& placement, const StepTokens& tokens) {
+  const std::vector<double> copy_counts = CountCopies(placement, tokens);
+  return MakeLinkId(std::ranges::max_element(copy_counts) - copy_counts.begin(), 2);
+}
+
+// Returns the bytes of the busiest link whose sender's own results fill less than half of the
+// busiest such port.
+double FindOtherLinkBytes(const Placement& placement, const StepTokens& tokens,
+                          const StepTraffic& traffic) {
+  const std::vector<double> copy_counts = CountCopies(placement, tokens);
   const double threshold = std::ranges::max(copy_counts) / 2;
   std::uint64_t bytes = 0;
   for (LinkId link = 0; link < traffic.dispatch_bytes.size(); ++link) {
@@ -144,26 +129,30 @@ std::vector<StepResult> RunWorkload(const StudySettings& settings, const Workloa
   if (!settings.topology.empty()) config.topology = MakeTopology(settings.topology);
   config.layer_count = settings.layer_count.value_or(config.layer_count);
   config.placement = MakeWorkloadPlacement(spec, config);
-  std::vector<double> sum_bytes{0};
-  for (int count = 1; count <= config.top_k; ++count) {
-    sum_bytes.push_back(EstimatePartialSumBytes(count, config.hidden_size));
-  }
+  if (!settings.has_equal_weights) TuneStaticWeights(config);
   const Placement placement = config.MakePlacement();
   const std::unique_ptr<Workload> workload = MakeWorkload(spec, config);
-  StepAccounting accounting(config, sum_bytes, settings.thread_count, settings.options);
+  StepAccounting accounting(config, EstimateSumSizes(config), settings.thread_count,
+                            settings.options);
   NetworkView view = MakeHealthyView(config.topology);
   std::vector<StepResult> results;
   for (int step = 0; step < settings.step_count; ++step) {
-    if (settings.slow_link_fraction > 0 && step == settings.step_count / 2) {
-      const LinkId link = results.back().metrics.busiest_link;
+    if (settings.slow_link_fraction > 0 && step == settings.step_count / 3) {
+      const LinkId link = FindBusiestPort(placement, workload->GenerateStep(step));
       view.link_capacities[link] = settings.slow_link_fraction;
-      view.link_capacities[config.topology.GetReverseLink(link)] = settings.slow_link_fraction;
+      if (!settings.is_one_way) {
+        view.link_capacities[config.topology.GetReverseLink(link)] = settings.slow_link_fraction;
+      }
+      accounting.SetView(view, settings.is_undetected);
+    } else if (settings.slow_link_fraction > 0 && step == 2 * settings.step_count / 3 &&
+               !settings.is_undetected) {
+      view = MakeHealthyView(config.topology);
       accounting.SetView(view);
     }
     const StepTokens tokens = workload->GenerateStep(step);
     StepResult& result = results.emplace_back();
-    const StepTraffic& traffic = result.traffic =
-        accounting.RunStep(tokens.layer, tokens.GetSpans());
+    StepTraffic& traffic = result.traffic = accounting.RunStep(tokens.layer, tokens.GetSpans());
+    ModelDetours(config, view, traffic);
     result.metrics = ComputeStepMetrics(
         config, placement, view, tokens,
         {traffic.dispatch_bytes, traffic.combine_bytes, traffic.tree_link_count});
@@ -257,11 +246,15 @@ int main(int argc, char** argv) try {
   app.add_option("--threads", settings.thread_count, "Threads for each workload and seed");
   app.add_option("--steiner-samples", settings.steiner_sample_count, "Exact trees per step");
   app.add_option("--slow-link", settings.slow_link_fraction,
-                 "Capacity of the busiest link in the second half of the steps");
+                 "Capacity of a link of the busiest host in the second third of the steps");
+  app.add_flag("--one-way", settings.is_one_way, "Slows only the link that leaves the host");
+  app.add_flag("--undetected", settings.is_undetected,
+               "The slow link stays slow, and only its queue shows it");
+  app.add_flag("--equal-weights", settings.has_equal_weights, "Does not tune static_tree");
   app.add_flag("--print-steps", settings.print_steps);
   app.add_option("--set", overrides, "A field of RoutingOptions and its value");
   CLI11_PARSE(app, argc, argv);
-  for (const auto& [name, value] : overrides) hulmesh::SetOption(name, value, settings.options);
+  for (const auto& [name, value] : overrides) hulmesh::FindOption(settings.options, name) = value;
   hulmesh::RunStudy(settings, workloads);
   return 0;
 } catch (const std::exception& error) {

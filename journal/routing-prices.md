@@ -4,6 +4,8 @@ Figures are from the planner (`experiments/routing_study.cc`), on one to four tu
 table compares variants of one version of the code. `docs/routing.md` has the current figures and
 the ablation of each part.
 
+`routing-rounds.md` describes the later changes to this rule.
+
 ## The problem
 
 512 sources choose routes at once from the same prices, so they act as one large flow that

@@ -11,7 +11,7 @@ A source needs about 300 trees a step, on prices that change up to twelve times 
 about a millisecond, with no memory per layer. Tree size sets the step time wherever no port is hot,
 and tree depth sets the tail.
 
-## Distance tables: none is kept
+## Distance tables: none is kept for priced links
 
 The first plan was an all-pairs table per node, cached between steps, plus a hop-count table for
 small batches. It was dropped before it was written: 512 KB a node (32 MB at 4,096 machines), stale
@@ -89,14 +89,27 @@ has already sent through that port, and then routes to the neighbor behind it.
 
 ## Early start
 
-The first 3% of a batch is planned before the root answers, on feed-forward prices from the
+The first 3% of a batch (now 6%) is planned before the root answers, on feed-forward prices from the
 source's *own* expert counts. Prices remembered per layer were the alternative. Own counts need no
 state, work on a layer's first step, and cannot be stale when the hot experts shift. Their cost is
 within noise (load ratio 1.042 against 1.038 with no early tokens).
 
 ## `static_tree`
 
-It uses the same tree builder with equal link weights. On a torus with the default placement those
-are, by symmetry, what offline tuning for uniform load gives, apart from the backups. On other
-graphs and placements they are not tuned, so the baseline is weaker there than its name suggests.
-Tuning at start-up would block the root for about a second and was left out.
+It first used equal link weights, which by symmetry are tuned for uniform load on a torus with the
+default placement, apart from the backups. Tuning on the root would block it for a second, so the
+weights are now tuned before any node starts, with the adaptive policy's update rule on 20 samples of
+32,768 uniform tokens, and stored in the configuration. On `random:64`, plain multiplicative weights on
+24 samples of 4,096 tokens left the busiest link at 1.20 times the mean, and the adaptive rule on 20
+such samples at 1.15. `docs/routing.md` compares tuned and equal weights.
+
+## CPU time
+
+Profiles showed two halves of about equal size: growing trees, and relaxing distance tables.
+
+| Change | Result |
+|---|---|
+| A token's distances transposed into one SIMD lane per terminal, and smooth weighted round robin without branches | No gain. The hop was one chain of about 65 dependent vector operations, each with a latency of two or three cycles. |
+| Round robin by stride scheduling in logarithms: one addition and one minimum | Kept. At the old temperature of 0.18 it balanced `uniform` worse (overlapped ratio 2.36 against 2.24), and at 0.35 about as well. The guess that ties favored low ports was right, but fixing it changed nothing. |
+| Stop relaxing when no distance falls by more than half a hop | 5.3 sweeps instead of 9.4 on priced links, with the same trees' size and load |
+| Keep the unpriced distances to all hosts between steps, up to 1 MiB | Small batches and the three baselines compute no table |

@@ -17,7 +17,6 @@ from scipy.sparse import csgraph
 HIDDEN_SIZE = 7168
 SHAPE = (4, 3, 3)
 MACHINE_COUNT = 36
-TOKEN_COUNT = 294
 
 
 def list_links():
@@ -102,11 +101,11 @@ def solve_minimum_load(trace, hosts, capacities):
         demand_prices = solution.eqlin.marginals
 
 
-def draw_trace(popularity, top_k, pattern_count):
+def draw_trace(popularity, top_k, pattern_count, token_count):
     """Returns [machines, tokens, top_k]. Few patterns per machine keep the LP small."""
     random = np.random.default_rng(0)
     keys = np.log(popularity) + random.gumbel(size=(MACHINE_COUNT, pattern_count, len(popularity)))
-    return np.tile(np.argsort(-keys)[..., :top_k], (1, TOKEN_COUNT // pattern_count, 1))
+    return np.tile(np.argsort(-keys)[..., :top_k], (1, token_count // pattern_count, 1))
 
 
 SPREAD_HOSTS = [[0], [18], [5], [27], [10], [32], [13], [35]]
@@ -120,10 +119,15 @@ CASES = {
 }
 
 
+# By tokens a machine: the limit of the planner's dispatch ratio, as a multiple of the optimum.
+PLANNER_LIMITS = {56: 1.5, 294: 1.4}
+
+
+@pytest.mark.parametrize("token_count", PLANNER_LIMITS)
 @pytest.mark.parametrize("case", CASES)
-def test_bound_is_below_optimum_and_planner_is_above(run_hulmesh, tmp_path, case):
+def test_bound_is_below_optimum_and_planner_is_above(run_hulmesh, tmp_path, case, token_count):
     hosts, popularity, has_slow_link = CASES[case]
-    trace = draw_trace(popularity, top_k=3, pattern_count=7)
+    trace = draw_trace(popularity, top_k=3, pattern_count=7, token_count=token_count)
     np.save(tmp_path / "trace.npy", trace[None])
     row = [-1] * MACHINE_COUNT
     for expert, machines in enumerate(hosts):
@@ -143,8 +147,8 @@ def test_bound_is_below_optimum_and_planner_is_above(run_hulmesh, tmp_path, case
     optimum = solve_minimum_load(trace.tolist(), hosts, capacities)
     optimum *= 2 * HIDDEN_SIZE / step["switch_dispatch_link_bytes"]
     print(
-        f"\n{case}: bound {step['bound_ratio']:.3f} ({step['bound_limit']}), "
-        f"optimum {optimum:.3f}, planner {step['dispatch_ratio']:.3f}"
+        f"\n{case}, {token_count} tokens: bound {step['bound_ratio']:.3f} "
+        f"({step['bound_limit']}), optimum {optimum:.3f}, planner {step['dispatch_ratio']:.3f}"
     )
     assert 0.8 * optimum <= step["bound_ratio"] <= optimum * (1 + 1e-4)
-    assert optimum * (1 - 1e-4) <= step["dispatch_ratio"] <= 1.5 * optimum
+    assert optimum * (1 - 1e-4) <= step["dispatch_ratio"] <= PLANNER_LIMITS[token_count] * optimum

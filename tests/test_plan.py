@@ -59,6 +59,28 @@ def test_dead_machine_has_no_tokens_or_traffic(run_plan):
     assert details["dispatch_bytes"][24:30] == [0] * 6
 
 
+@pytest.mark.parametrize("fraction", [0.01, 0.1, 0.5])
+@pytest.mark.parametrize("link", ["machine=0,direction=+x", "machine=1,direction=-x"])
+def test_keeps_load_promise_with_one_slow_direction_at_hot_host(run_plan, tmp_path, link, fraction):
+    trace = np.random.default_rng(1).integers(1, 32, (3, 64, 300, 4))
+    trace[..., 0] = 0
+    np.save(tmp_path / "trace.npy", trace)
+    flags = ("--torus", "4x4x4", "--experts", 32, "--trace", "trace.npy", "--layers", 1)
+    fault = f"step=1,kind=slow_link,{link},fraction={fraction},one_way"
+    steps = run_plan(*flags, "--fault", fault)["steps"]
+    # The switch's ports are not coupled. A tree edge uses both directions of one link.
+    limit = 1.2 if link.startswith("machine=0") else 1.25
+    assert max(step["load_ratio"] for step in steps) <= limit
+
+
+def test_static_tree_has_weights_that_balance_uniform_load(run_plan):
+    flags = ("--workload", "uniform", "--topology", "random:64", "--experts", 64, "--steps", 1)
+    report = run_plan(*flags, "--tokens", 2000, "--policy", "static_tree")
+    assert len(report["config"]["static_link_prices"]) == 6 * 64
+    # Equal weights give 1.56.
+    assert report["steps"][0]["busiest_link_bytes"] < 1.15 * report["steps"][0]["mean_link_bytes"]
+
+
 def test_saved_trace_repeats_workload(run_plan, tmp_path):
     flags = ("--workload", "layer_cycle", "--layers", 2, "--steps", 4, "--tokens", 9)
     named = run_plan(*flags, "--torus", "2x2x2", "--save-trace", "trace.npy")

@@ -6,6 +6,7 @@
 #include "cluster/cluster.h"
 #include "cluster/host_file.h"
 #include "io/clock.h"
+#include "workload/static_weights.h"
 
 namespace hulmesh {
 namespace {
@@ -25,7 +26,11 @@ struct UpArguments {
 };
 
 ClusterConfig ResolveConfig(const StateDirectory& state_directory, const ClusterFlags& flags) {
-  if (!std::filesystem::exists(state_directory.GetConfigPath())) return flags.MakeConfig();
+  if (!std::filesystem::exists(state_directory.GetConfigPath())) {
+    ClusterConfig config = flags.MakeConfig();
+    TuneStaticWeights(config);
+    return config;
+  }
   ClusterConfig config = LoadClusterConfig(state_directory);
   flags.RequireAgreement(config);
   return config;

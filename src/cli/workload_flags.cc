@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "workload/static_weights.h"
 #include "workload/trace.h"
 
 namespace hulmesh {
@@ -53,7 +54,9 @@ WorkloadFlags::WorkloadFlags(CLI::App& command) : cluster_flags_(command, Dispat
 Scenario WorkloadFlags::MakeScenario() const {
   ClusterConfig config = trace_path_.empty() ? MakeNamedConfig() : MakeTraceConfig();
   config.allow_faults = config.allow_faults || !fault_texts_.empty();
-  return CompleteScenario(std::move(config));
+  Scenario scenario = CompleteScenario(std::move(config));
+  TuneStaticWeights(scenario.config);
+  return scenario;
 }
 
 Scenario WorkloadFlags::MakeScenario(const ClusterConfig& existing) const {

@@ -11,10 +11,8 @@ MachineTelemetry MakeTelemetry(MachineId machine, const StepStream& stream) {
   MachineTelemetry telemetry{machine};
   for (int port = 0; port < kPortCount; ++port) {
     const StepLinkLoad& load = stream.loads[port];
-    const Duration drain_time = std::max(load.last_send_time - stream.open_time, Duration{});
     telemetry.links[port] = {
         load.dispatch_bytes, load.combine_bytes,
-        static_cast<std::uint32_t>(drain_time / std::chrono::microseconds(1)),
         static_cast<std::uint32_t>(std::min<std::size_t>(load.peak_queue_bytes, UINT32_MAX))};
   }
   return telemetry;

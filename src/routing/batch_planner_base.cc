@@ -17,13 +17,13 @@ bool HasLostCapacity(const LinkGraph& before, const LinkGraph& after) {
 
 }  // namespace
 
-BatchPlannerBase::BatchPlannerBase(const SourceState& state, const BatchRequest& request)
+BatchPlannerBase::BatchPlannerBase(SourceState& state, const BatchRequest& request)
     : state_(state),
       batch_{request, state.placement.get(), state.source, state.config.top_k},
-      graph_(state.graph),
       latest_graph_(state.graph),
       end_token_(batch_.GetTokenCount()) {
-  HULMESH_CHECK(graph_ && state.placement, "source={} has no view or no placement", state.source);
+  HULMESH_CHECK(state.graph && state.placement, "source={} has no view or no placement",
+                state.source);
   HULMESH_CHECK(request.expert_ids.size() % batch_.top_k == 0 &&
                     (request.pinned_hosts.empty() ||
                      request.pinned_hosts.size() == request.expert_ids.size()),
@@ -32,8 +32,9 @@ BatchPlannerBase::BatchPlannerBase(const SourceState& state, const BatchRequest&
   HULMESH_CHECK(request.backup_holders.size() < kMaxCopyCount, "batch has {} backup holders",
                 request.backup_holders.size());
   for (const MachineId holder : request.backup_holders) {
-    HULMESH_CHECK(graph_->IsMember(holder), "backup holder {} is not a member", holder);
+    HULMESH_CHECK(state.graph->IsMember(holder), "backup holder {} is not a member", holder);
   }
+  unpriced_costs_ = state.GetUnpricedCosts(request.backup_holders);
 }
 
 void BatchPlannerBase::ApplyGuidance(ByteView guidance) { AcceptGuidance(guidance); }
@@ -44,16 +45,12 @@ void BatchPlannerBase::PlanNextToken(TokenRoute& route) {
     latest_graph_ = state_.graph;
     // A recovered link waits for the next batch. Within this one, the port balance would send it
     // a whole step's share in the time that remains.
-    if (HasLostCapacity(*graph_, *latest_graph_)) {
+    if (HasLostCapacity(GetGraph(), *latest_graph_)) {
       table_.reset();
-      graph_ = latest_graph_;
+      unpriced_costs_ = state_.GetUnpricedCosts(batch_.request.backup_holders);
     }
   }
-  if (!table_) {
-    link_costs_ = ComputeLinkCosts();
-    table_ = std::make_unique<RouteTable>(batch_, *graph_, link_costs_, guidance_.hot_machines,
-                                          next_token_, end_token_);
-  }
+  if (!table_) BuildTable();
   route.token_index = next_token_;
   route.nodes.clear();
   route.refused_slots = table_->GetTerminals(next_token_, terminals_);
@@ -63,13 +60,27 @@ void BatchPlannerBase::PlanNextToken(TokenRoute& route) {
   for (std::size_t index = 0; index < route.backup_paths.size(); ++index) {
     route.backup_paths[index].clear();
     if (index < holders.size()) {
-      PlanBackupPath(table_->GetDistancesTo(holders[index]), route.backup_paths[index]);
+      PlanBackupPath(table_->GetBackupDistances(static_cast<int>(index)),
+                     route.backup_paths[index]);
     }
   }
   if (++next_token_ == end_token_) table_.reset();
 }
 
-std::vector<Cost> BatchPlannerBase::ComputeLinkCosts() const { return MakeHopCosts(*graph_); }
+void BatchPlannerBase::BuildTable() {
+  const HostDistances* known = nullptr;
+  if (!guidance_.link_prices.empty()) {
+    priced_costs_ =
+        AddPrices(GetGraph(), unpriced_costs_->GetCosts().edge_costs, guidance_.link_prices,
+                  std::uint64_t{next_token_} * kMaxMachineCount + batch_.source);
+  } else if (guidance_.hot_machines.IsEmpty() &&
+             std::ranges::all_of(batch_.request.pinned_hosts,
+                                 [](MachineId host) { return host == kNoMachine; })) {
+    known = unpriced_costs_->GetHostDistances();
+  }
+  table_ = std::make_unique<RouteTable>(batch_, GetGraph(), GetLinkCosts(), known,
+                                        guidance_.hot_machines, next_token_, end_token_);
+}
 
 std::vector<std::uint32_t> BatchPlannerBase::CountExperts() const {
   if (batch_.GetTokenCount() == 0) return {};
@@ -83,10 +94,10 @@ std::vector<std::uint32_t> BatchPlannerBase::CountExperts() const {
 
 Guidance BatchPlannerBase::AcceptGuidance(ByteView bytes) {
   auto guidance = Decode<Guidance>(bytes);
-  Require<CorruptData>(
-      guidance.link_prices.empty() || std::ssize(guidance.link_prices) == graph_->GetLinkIdCount(),
-      "guidance has {} link prices for {} links", guidance.link_prices.size(),
-      graph_->GetLinkIdCount());
+  Require<CorruptData>(guidance.link_prices.empty() ||
+                           std::ssize(guidance.link_prices) == GetGraph().GetLinkIdCount(),
+                       "guidance has {} link prices for {} links", guidance.link_prices.size(),
+                       GetGraph().GetLinkIdCount());
   Require<CorruptData>(guidance.reference_load == 0 || guidance.reference_load >= 1,
                        "guidance has reference_load={}", guidance.reference_load);
   needs_guidance_ = guidance.progress != Guidance::kFullProgress;

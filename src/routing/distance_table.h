@@ -17,39 +17,27 @@ struct ColumnDestination {
 };
 
 // The cost of the cheapest path from each machine to the nearest destination of each column.
-// Columns are stored in blocks with one cache line per machine, so that a block is relaxed with
-// SIMD instructions inside the L1 cache.
+// On unequal costs, a distance may exceed it by a fraction of a hop. Each machine still has a link
+// whose cost plus its receiver's distance is at most the machine's own distance.
 class DistanceTable {
  public:
-  static constexpr std::size_t kBlockWidth = 32;
-
-  // A view of one column; valid while the table exists.
-  class Column {
-   public:
-    Column() = default;
-    explicit Column(const Cost* first) : first_(first) {}
-    [[nodiscard]] int operator[](MachineId machine) const { return first_[machine * kBlockWidth]; }
-
-   private:
-    const Cost* first_ = nullptr;
-  };
+  // Indexed by MachineId and padded to a multiple of kLaneCount. Valid while the table exists.
+  using Column = const Cost*;
 
   // `link_costs` has one entry per LinkId, in [1, graph.GetMaxLinkCost()].
   DistanceTable(const LinkGraph& graph, std::span<const Cost> link_costs, int column_count,
                 std::span<const ColumnDestination> destinations);
+  // Takes the distances to each destination from its column `machine_columns[machine]` of `known`.
+  DistanceTable(const DistanceTable& known, std::span<const ColumnIndex> machine_columns,
+                int column_count, std::span<const ColumnDestination> destinations);
 
   [[nodiscard]] Column GetColumn(ColumnIndex column) const {
-    return Column(distances_ + GetOffset(column));
+    return &distances_[column * column_size_];
   }
 
  private:
-  [[nodiscard]] std::size_t GetOffset(ColumnIndex column) const {
-    return column / kBlockWidth * block_size_ + column % kBlockWidth;
-  }
-
-  std::size_t block_size_;
-  std::unique_ptr<Cost[]> storage_;  // NOLINT(*-avoid-c-arrays): allocated uninitialized.
-  Cost* distances_;                  // The first cache line boundary in `storage_`.
+  std::size_t column_size_;
+  std::unique_ptr<Cost[]> distances_;  // NOLINT(*-avoid-c-arrays): allocated uninitialized.
 };
 
 }  // namespace hulmesh

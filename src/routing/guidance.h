@@ -8,10 +8,13 @@
 // The messages between the sources and the root.
 //
 // The first report of a step is the token count followed by the copy count of each expert. Each
-// later one is the number of tokens planned since the last, followed by their load on each LinkId.
+// later one has the number of tokens planned since the last, then the number of their tree edges on
+// each LinkId, then each LinkId's extra load: that of backups, and that of sums beyond a single
+// term. Most of these values fit one byte.
 namespace hulmesh {
 
 inline constexpr std::size_t kReportHeaderSize = 1;
+inline constexpr int kExtraLoadUnit = 2;
 
 // A source plans a batch of at most this many tokens without guidance, for the least depth.
 inline constexpr std::uint32_t kSmallBatchTokenCount = 8;
@@ -25,7 +28,7 @@ struct Guidance {
   bool restarts_trees = false;       // Try several trees for each token.
   float reference_load = 0;          // See GetReferenceLoad; 0 if the step is not priced.
   MachineSet hot_machines;
-  Bytes link_prices;  // Empty, or the encoded price level of each LinkId.
+  Bytes link_prices;  // Empty, or the encoded price of each LinkId as a tree edge.
   HULMESH_FIELDS(progress, prefers_small_trees, restarts_trees, reference_load, hot_machines,
                  link_prices)
 };

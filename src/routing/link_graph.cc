@@ -31,7 +31,7 @@ LinkGraph::LinkGraph(const Topology& topology, const NetworkView& view)
       std::reduce(depths.begin(), depths.end(), 0.0F) / static_cast<float>(member_count);
   // One link of headroom marks an unreached machine, and another keeps its relaxation in range.
   const int diameter_bound = 2 * std::ranges::max(depths);
-  max_link_cost_ = std::numeric_limits<Cost>::max() / (diameter_bound + 2);
+  max_link_cost_ = kMaxCost / (diameter_bound + 2);
 }
 
 float LinkGraph::GetPortCapacity(MachineId machine) const {

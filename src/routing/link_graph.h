@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -11,6 +12,7 @@ namespace hulmesh {
 // Path costs are integers; one hop on an idle, healthy link costs kHopCost.
 using Cost = std::uint16_t;
 inline constexpr int kHopCost = 32;
+inline constexpr int kMaxCost = 0x7FFF;  // Costs also fit the signed elements of Lanes.
 
 // The usable links of one view, in flat arrays. Immutable.
 class LinkGraph {
@@ -29,9 +31,15 @@ class LinkGraph {
   [[nodiscard]] float GetTotalCapacity() const { return total_capacity_; }
   // Returns the summed capacity of the links that leave `machine`.
   [[nodiscard]] float GetPortCapacity(MachineId machine) const;
+  // Returns the capacity with which to plan a link that leaves a machine whose ports limit the
+  // step. If only that direction is slow, dispatch should still enter by the port, and the
+  // transport detours the results that the link cannot carry.
+  [[nodiscard]] float GetDetouredCapacity(LinkId link) const {
+    return std::max(GetCapacity(link), GetCapacity(GetReverseLink(link)) / 2);
+  }
   // Returns the mean hop count from the lowest member to all members.
   [[nodiscard]] float GetMeanDistance() const { return mean_distance_; }
-  // Returns the largest link cost at which no shortest path overflows a Cost.
+  // Returns the largest link cost at which no shortest path exceeds kMaxCost.
   [[nodiscard]] Cost GetMaxLinkCost() const { return max_link_cost_; }
   // Returns the links of a breadth-first spanning tree from the lowest member, parents first.
   [[nodiscard]] std::vector<LinkId> BuildSpanningTree() const;

@@ -11,15 +11,13 @@ namespace {
 // Each hot machine adds up to kPortCount columns to the distance tables.
 constexpr std::size_t kMaxHotMachineCount = 64;
 constexpr int kReplicaBalancingIterationCount = 8;
-// Relative price increase of a hot machine's outer links for each hot neighbor.
-constexpr float kCutPriceGain = 0.7F;
 // A typical subtree in a dispatch record.
 constexpr std::size_t kTypicalRouteBytes = 8 * kRouteNodeBytes + 3 * kRouteSlotBytes;
 
 // Splits each expert's copies among its live hosts, repeatedly in inverse proportion to their
 // loads, which approaches the split with the least busiest port.
-std::vector<float> ComputePortLoads(const LinkGraph& graph, const Placement& placement, int layer,
-                                    std::span<const std::uint32_t> expert_counts) {
+DemandEstimate EstimatePortLoads(const LinkGraph& graph, const Placement& placement, int layer,
+                                 std::span<const std::uint32_t> expert_counts) {
   struct Replica {
     MachineId host;
     float load_per_copy;
@@ -43,7 +41,7 @@ std::vector<float> ComputePortLoads(const LinkGraph& graph, const Placement& pla
     }
     if (!replicas.empty()) replicated_experts.emplace_back(copy_count, std::move(replicas));
   }
-  if (replicated_experts.empty()) return fixed_loads;
+  if (replicated_experts.empty()) return {fixed_loads, fixed_loads};
 
   std::vector<float> loads(fixed_loads.size(), 1);
   for (int iteration = 0; iteration < kReplicaBalancingIterationCount; ++iteration) {
@@ -61,7 +59,7 @@ std::vector<float> ComputePortLoads(const LinkGraph& graph, const Placement& pla
     }
     loads = std::move(next_loads);
   }
-  return loads;
+  return {std::move(loads), std::move(fixed_loads)};
 }
 
 }  // namespace
@@ -70,18 +68,16 @@ float GetBytesPerLoadUnit(const ClusterConfig& config) {
   return static_cast<float>(kCombineHeaderBytes + config.GetResultRowBytes()) / kTermLoad;
 }
 
-int GetDispatchLoad(const ClusterConfig& config, const RoutingOptions& options) {
+float GetDispatchLoad(const ClusterConfig& config) {
   const auto bytes =
       static_cast<float>(kDispatchHeaderBytes + kTypicalRouteBytes + config.GetDispatchRowBytes());
-  return static_cast<int>(
-      std::lround(options.dispatch_weight * bytes / GetBytesPerLoadUnit(config)));
+  return bytes / GetBytesPerLoadUnit(config);
 }
 
-DemandEstimate EstimateDemand(const ClusterConfig& config, const RoutingOptions& options,
-                              const LinkGraph& graph, const Placement& placement, int layer,
-                              std::uint32_t token_count,
+DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,
+                              const Placement& placement, int layer, std::uint32_t token_count,
                               std::span<const std::uint32_t> expert_counts) {
-  DemandEstimate demand{.port_loads = ComputePortLoads(graph, placement, layer, expert_counts)};
+  DemandEstimate demand = EstimatePortLoads(graph, placement, layer, expert_counts);
   demand.max_port_load = std::ranges::max(demand.port_loads);
   float copy_count = 0;
   float replica_count_sum = 0;
@@ -99,8 +95,7 @@ DemandEstimate EstimateDemand(const ClusterConfig& config, const RoutingOptions&
   const float tree_size = graph.GetMeanDistance() *
                           std::cbrt(terminal_count * terminal_count / demand.mean_replica_count);
   demand.mean_link_load = static_cast<float>(token_count) * tree_size *
-                          static_cast<float>(GetDispatchLoad(config, options) + kSumLoad) /
-                          graph.GetTotalCapacity();
+                          (GetDispatchLoad(config) + kSumLoad) / graph.GetTotalCapacity();
   return demand;
 }
 
@@ -132,8 +127,12 @@ std::vector<float> ComputeFeedForwardPrices(const LinkGraph& graph, const Demand
         cut_links.push_back(link);
       }
     }
-    for (const LinkId link : cut_links)
-      prices[link] *= 1 + kCutPriceGain * static_cast<float>(hot_neighbor_count);
+    // Load that has a replica elsewhere would leave instead.
+    const float cut_gain =
+        options.cut_price_gain * demand.fixed_port_loads[machine] / demand.port_loads[machine];
+    for (const LinkId link : cut_links) {
+      prices[link] *= 1 + cut_gain * static_cast<float>(hot_neighbor_count);
+    }
   }
   return prices;
 }
@@ -148,32 +147,6 @@ MachineSet SelectHotMachines(const DemandEstimate& demand, const RoutingOptions&
                            [&](MachineId machine) { return demand.port_loads[machine]; });
   machines.resize(std::min(machines.size(), kMaxHotMachineCount));
   return MachineSet(machines);
-}
-
-std::vector<Cost> ComputeEdgeCosts(const ClusterConfig& config, const RoutingOptions& options,
-                                   const LinkGraph& graph, std::span<const float> prices) {
-  const auto dispatch_load = static_cast<float>(GetDispatchLoad(config, options));
-  const float dispatch_cost = kHopCost * dispatch_load / (dispatch_load + kSumLoad);
-  const float combine_cost = kHopCost - dispatch_cost;
-  std::vector<float> link_costs(graph.GetLinkIdCount());
-  for (LinkId link = 0; link < link_costs.size(); ++link) {
-    link_costs[link] = 1 / std::max(graph.GetCapacity(link), 1e-6F);
-    if (!prices.empty()) link_costs[link] += prices[link];
-  }
-  const auto max_cost = static_cast<float>(graph.GetMaxLinkCost());
-  std::vector<Cost> edge_costs(link_costs.size());
-  for (LinkId link = 0; link < link_costs.size(); ++link) {
-    const float cost =
-        dispatch_cost * link_costs[link] + combine_cost * link_costs[graph.GetReverseLink(link)];
-    edge_costs[link] = static_cast<Cost>(std::min(cost + 0.5F, max_cost));
-  }
-  return edge_costs;
-}
-
-std::vector<Cost> MakeHopCosts(const LinkGraph& graph) {
-  // NOLINTNEXTLINE(modernize-return-braced-init-list): braces would list two elements.
-  return std::vector<Cost>(graph.GetLinkIdCount(),
-                           std::min<Cost>(kHopCost, graph.GetMaxLinkCost()));
 }
 
 }  // namespace hulmesh

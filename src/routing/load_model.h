@@ -17,19 +17,18 @@ inline constexpr int kSumLoad = 18;  // A combine record with an exact sum of se
 inline constexpr int kBackupLoad = 16;
 
 [[nodiscard]] float GetBytesPerLoadUnit(const ClusterConfig& config);
-// Returns the load of a dispatch record, multiplied by options.dispatch_weight.
-[[nodiscard]] int GetDispatchLoad(const ClusterConfig& config, const RoutingOptions& options);
+[[nodiscard]] float GetDispatchLoad(const ClusterConfig& config);
 
 // Loads per link of full capacity that follow from a step's expert counts alone.
 struct DemandEstimate {
-  std::vector<float> port_loads;  // Per machine: its own results, spread over its links.
+  std::vector<float> port_loads;        // Per machine: its own results, spread over its links.
+  std::vector<float> fixed_port_loads;  // The part from experts without replicas.
   float max_port_load = 0;
   float mean_link_load = 0;
   float mean_replica_count = 1;  // Over token copies.
 };
 
-[[nodiscard]] DemandEstimate EstimateDemand(const ClusterConfig& config,
-                                            const RoutingOptions& options, const LinkGraph& graph,
+[[nodiscard]] DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,
                                             const Placement& placement, int layer,
                                             std::uint32_t token_count,
                                             std::span<const std::uint32_t> expert_counts);
@@ -46,15 +45,5 @@ struct DemandEstimate {
 // Returns the machines whose ports the sources balance explicitly.
 [[nodiscard]] MachineSet SelectHotMachines(const DemandEstimate& demand,
                                            const RoutingOptions& options);
-
-// Returns the cost of each LinkId as a tree edge: the dispatch on the link and the combine on its
-// reverse. `prices` is empty or has one entry per LinkId.
-[[nodiscard]] std::vector<Cost> ComputeEdgeCosts(const ClusterConfig& config,
-                                                 const RoutingOptions& options,
-                                                 const LinkGraph& graph,
-                                                 std::span<const float> prices);
-
-// Returns the same cost for each LinkId.
-[[nodiscard]] std::vector<Cost> MakeHopCosts(const LinkGraph& graph);
 
 }  // namespace hulmesh

@@ -13,10 +13,12 @@ class PolicyPlanner final : public Planner {
 
   void SetView(const NetworkView& view) override {
     state_.graph = std::make_shared<LinkGraph>(state_.config.topology, view);
+    state_.unpriced_costs.reset();
   }
 
   void SetPlacement(std::shared_ptr<const Placement> placement) override {
     state_.placement = std::move(placement);
+    state_.unpriced_costs.reset();
   }
 
   std::unique_ptr<BatchPlanner> BeginBatch(const BatchRequest& request) override {

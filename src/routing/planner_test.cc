@@ -8,6 +8,7 @@
 #include <set>
 
 #include "routing/link_graph.h"
+#include "routing/next_hop_selector.h"
 #include "routing/weight_controller.h"
 
 namespace hulmesh {
@@ -184,6 +185,41 @@ TEST_P(PolicyTest, AvoidsDeadMachinesAndLinksAndRefusesOnlyExpertsWithoutHost) {
   }
 }
 
+TEST_P(PolicyTest, RoutesTokensWithMoreTerminalsThanLanes) {
+  ClusterConfig config = MakeConfig({4, 4, 3}, GetParam());
+  config.top_k = kMaxTopK;
+  config.expert_count = 60;
+  config.placement = MakeDefaultPlacement(config.topology, config.expert_count, 2);
+  ExpectValidRandomRoutes(config, MakeHealthyView(config.topology));
+}
+
+TEST_P(PolicyTest, SmallBatchFollowsNewViewPlacementAndBackupHolder) {
+  const ClusterConfig config = MakeConfig({8, 1, 1}, GetParam());
+  const auto planner = MakePlanner(config, 0);
+  const auto set_host = [&](MachineId host) {
+    std::vector<ExpertId> row(8, kNoExpert);
+    row[host] = 0;
+    planner->SetPlacement(std::make_shared<Placement>(PlacementRows{row}, 8, 1, 1));
+  };
+  // Returns the hop counts of a token's route and of its backup.
+  const auto count_hops = [&](MachineId holder) {
+    const std::vector<ExpertId> token{0, kNoExpert, kNoExpert, kNoExpert};
+    TokenRoute route;
+    planner->BeginBatch({0, token, {}, {&holder, 1}})->PlanNextToken(route);
+    return std::vector{route.nodes.size() - 1, route.backup_paths[0].size()};
+  };
+  NetworkView view = MakeHealthyView(config.topology);
+  planner->SetView(view);
+  set_host(2);
+  EXPECT_THAT(count_hops(1), ElementsAre(2, 1));
+  EXPECT_THAT(count_hops(6), ElementsAre(2, 2));
+  set_host(3);
+  EXPECT_THAT(count_hops(6), ElementsAre(3, 2));
+  CutLink(config.topology, MakeLinkId(1, 0), view);
+  planner->SetView(view);
+  EXPECT_THAT(count_hops(6), ElementsAre(5, 2));
+}
+
 TEST_P(PolicyTest, RoutesOnRingThatIsCutIntoLine) {
   const ClusterConfig config = MakeConfig({20, 1, 1}, GetParam());
   NetworkView view = MakeHealthyView(config.topology);
@@ -228,6 +264,22 @@ TEST(PlannerTest, TreeRelaysThroughExpertHostsWhereUnicastRepeatsLinks) {
 TEST(PlannerTest, OnlyAdaptivePolicyDetoursAroundSlowLink) {
   EXPECT_EQ(PlanLinks(Policy::kAdaptive, {1}, 0.1F).size(), 3U);
   EXPECT_THAT(PlanLinks(Policy::kStaticTree, {1}, 0.1F), ElementsAre(0));
+}
+
+TEST(NextHopSelectorTest, SharesTurnsInProportionToWeights) {
+  const Topology torus = MakeTorus({5, 5, 5});
+  const LinkGraph graph(torus, MakeHealthyView(torus));
+  const std::vector<Cost> costs(graph.GetLinkIdCount(), kHopCost);
+  const std::vector<ColumnDestination> destinations{{0, 1 + 5 * (1 + 5 * 1)}};
+  const DistanceTable table(graph, costs, 1, destinations);
+  // At a temperature of 16 cost units, 11 units halve the weight of port 2.
+  NextHopSelector selector(graph.GetMachineCount(), 0.5F, 1);
+  std::array<double, kPortCount> counts{};
+  for (int turn = 0; turn < 50; ++turn) {
+    ++counts[selector.SelectLink(graph, costs, 0, table.GetColumn(0), Lanes{0, 0, 11})];
+  }
+  // Costs are integers, so a port can be one turn ahead.
+  EXPECT_THAT(counts, testing::Pointwise(testing::DoubleNear(1), {20, 0, 10, 0, 20, 0}));
 }
 
 }  // namespace

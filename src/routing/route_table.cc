@@ -4,11 +4,12 @@
 
 namespace hulmesh {
 
-RouteTable::RouteTable(const BatchContext& batch, const LinkGraph& graph,
-                       std::span<const Cost> link_costs, const MachineSet& hot_machines,
+RouteTable::RouteTable(const BatchContext& batch, const LinkGraph& graph, const LinkCosts& costs,
+                       const HostDistances* known, const MachineSet& hot_machines,
                        std::uint32_t first_token, std::uint32_t end_token)
     : batch_(batch),
       graph_(graph),
+      known_(known),
       machine_columns_(graph.GetMachineCount(), kUnassigned),
       expert_columns_(batch.placement->GetExpertCount(), kUnassigned) {
   const std::size_t top_k = batch.top_k;
@@ -22,8 +23,14 @@ RouteTable::RouteTable(const BatchContext& batch, const LinkGraph& graph,
           AddHostColumn(batch.placement->GetHosts(batch.request.layer, expert), hot_machines);
     }
   }
-  for (const MachineId holder : batch.request.backup_holders) AddMachineColumn(holder);
-  distances_.emplace(graph, link_costs, static_cast<int>(has_hot_host_.size()), destinations_);
+  const auto column_count = static_cast<int>(terminals_.size());
+  if (known != nullptr) {
+    distances_ = known->SelectColumns(column_count, destinations_);
+  } else {
+    distances_.emplace(graph, costs.edge_costs, column_count, destinations_);
+    backup_distances_ = ComputeBackupDistances(graph, costs, batch.request.backup_holders);
+  }
+  for (Terminal& terminal : terminals_) terminal.distances = distances_->GetColumn(terminal.column);
 }
 
 SlotMask RouteTable::GetTerminals(std::uint32_t token_index,
@@ -45,7 +52,7 @@ SlotMask RouteTable::GetTerminals(std::uint32_t token_index,
                existing != terminals.end()) {
       existing->slots |= mask;
     } else {
-      terminals.push_back({distances_->GetColumn(column), column, mask, has_hot_host_[column]});
+      terminals.emplace_back(terminals_[column]).slots = mask;
     }
   }
   return refused_slots;
@@ -55,14 +62,15 @@ MachineId RouteTable::GetPinnedHost(std::size_t slot_index) const {
   return batch_.request.pinned_hosts.empty() ? kNoMachine : batch_.request.pinned_hosts[slot_index];
 }
 
-ColumnIndex RouteTable::AddColumn() {
-  has_hot_host_.push_back(false);
-  return static_cast<ColumnIndex>(has_hot_host_.size() - 1);
+ColumnIndex RouteTable::AddColumn(MachineId only_host) {
+  const auto column = static_cast<ColumnIndex>(terminals_.size());
+  terminals_.push_back({.column = column, .only_host = only_host});
+  return column;
 }
 
 ColumnIndex RouteTable::AddMachineColumn(MachineId machine) {
   if (machine_columns_[machine] == kUnassigned) {
-    machine_columns_[machine] = AddColumn();
+    machine_columns_[machine] = AddColumn(machine);
     destinations_.push_back({machine_columns_[machine], machine});
   }
   return machine_columns_[machine];
@@ -76,11 +84,11 @@ ColumnIndex RouteTable::AddHostColumn(std::span<const MachineId> hosts,
     if (hosts.size() == 1) {
       column = AddMachineColumn(host);
     } else {
-      if (column == kNoLiveHost) column = AddColumn();
+      if (column == kNoLiveHost) column = AddColumn(kNoMachine);
       destinations_.push_back({column, host});
     }
     if (!hot_machines.Contains(host)) continue;
-    has_hot_host_[column] = true;
+    terminals_[column].has_hot_host = true;
     for (int port = 0; port < kPortCount; ++port) {
       AddMachineColumn(graph_.GetReceiver(MakeLinkId(host, port)));
     }

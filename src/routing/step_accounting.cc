@@ -207,8 +207,9 @@ StepAccounting::StepAccounting(const ClusterConfig& config, std::vector<double> 
   SetPlacement(std::make_shared<Placement>(config.MakePlacement()));
 }
 
-void StepAccounting::SetView(const NetworkView& view) {
+void StepAccounting::SetView(const NetworkView& view, bool is_undetected) {
   view_ = view;
+  if (is_undetected) return;
   const std::vector<MachineId> members = view.members.ToVector();
   Require(!members.empty(), "the view has no members");
   if (members.front() != root_) {
@@ -293,13 +294,10 @@ std::vector<LinkTelemetry> StepAccounting::ModelTelemetry(const StepTraffic& tra
                   view_.link_capacities[link];
   }
   const double offered_load = kOfferedTimeFraction * std::ranges::max(loads);
-  const double rate = config_.link_bytes_per_second;
   std::vector<LinkTelemetry> telemetry;
   for (std::size_t link = 0; link < loads.size(); ++link) {
-    const double drain_seconds = rate > 0 ? std::max(loads[link], offered_load) / rate : 0;
     telemetry.push_back({.dispatch_bytes = traffic.dispatch_bytes[link],
                          .combine_bytes = traffic.combine_bytes[link],
-                         .drain_microseconds = SaturateToUint32(1e6 * drain_seconds),
                          .peak_queue_bytes = SaturateToUint32((loads[link] - offered_load) *
                                                               view_.link_capacities[link])});
   }

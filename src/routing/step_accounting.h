@@ -39,7 +39,9 @@ class StepAccounting {
                  int thread_count, const RoutingOptions& options = {});
 
   // The root is the lowest member. If it changes, the learned weights are lost, as on a cluster.
-  void SetView(const NetworkView& view);
+  // With `is_undetected`, only the modeled queues see the capacities of `view`, which must have the
+  // same members and live links as the last.
+  void SetView(const NetworkView& view, bool is_undetected = false);
   void SetPlacement(std::shared_ptr<const Placement> placement);
 
   // `expert_ids[machine]` is [token_count, top_k], for every machine; it is ignored for a machine

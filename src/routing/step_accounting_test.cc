@@ -126,11 +126,12 @@ TEST(AdaptivePolicyTest, DrainsSlowPortOfHotHostInNextStepAndRefillsItAfterRecov
     for (int step = 0; step < 3; ++step) RunSkewedStep(accounting, config, 0, 5);
     NetworkView view = MakeHealthyView(config.topology);
     const LinkId link = MakeLinkId(config.MakePlacement().GetHosts(0, 5).front(), 2);
-    view.link_capacities[link] = fraction;
+    const LinkId reverse = config.topology.GetReverseLink(link);
+    view.link_capacities[link] = view.link_capacities[reverse] = fraction;
     accounting.SetView(view);
     EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, 0, 5), view, 5 + fraction),
               1.2);
-    view.link_capacities[link] = 1;
+    view.link_capacities[link] = view.link_capacities[reverse] = 1;
     accounting.SetView(view);
     EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, 0, 5), view), 1.1);
   }

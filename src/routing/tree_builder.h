@@ -4,20 +4,23 @@
 #include <span>
 #include <vector>
 
+#include "routing/next_hop_selector.h"
 #include "routing/route_table.h"
 #include "routing/routing_options.h"
 #include "routing/split_mix.h"
+#include "routing/terminal_set.h"
 
 namespace hulmesh {
 
 // The inputs of one tree.
 struct TreeInputs {
   const LinkGraph& graph;
-  std::span<const Cost> link_costs;
+  const LinkCosts& costs;
   const RouteTable& table;
   const MachineSet& hot_machines;
-  float depth_weight = 0;    // Cost of each hop between the source and an attachment point.
-  int restart_count = 0;     // Attempts to find a cheaper tree than the first.
+  float depth_weight = 0;  // Cost of each hop between the source and an attachment point.
+  int restart_count = 0;   // Attempts to find a cheaper tree than the first.
+  bool is_port_limited = false;
   float reference_load = 0;  // See GetReferenceLoad; 0 if unknown.
 };
 
@@ -34,11 +37,13 @@ class TreeBuilder {
   // Appends the ports from the source to the destination of `distances` to `path`.
   void BuildPath(const TreeInputs& inputs, DistanceTable::Column distances,
                  std::vector<Port>& path);
-  // Returns the load on each LinkId of all trees and paths so far.
-  [[nodiscard]] std::span<const std::uint32_t> GetLinkLoads() const { return link_loads_; }
+  // Appends the loads since the last call to `report`; see guidance.h.
+  void AppendLoads(std::vector<std::uint32_t>& report);
 
  private:
   using NodeIndex = std::uint16_t;
+  using PortLoads = std::array<std::uint32_t, kPortCount>;
+  using PortPenalties = std::array<int, kPortCount>;
   static constexpr NodeIndex kNoNode = 0xFFFF;
 
   struct Node {
@@ -53,59 +58,51 @@ class TreeBuilder {
     std::uint8_t child_ports = 0;
   };
 
-  // A terminal that the tree does not serve yet.
-  struct OpenTerminal {
-    DistanceTable::Column distances;
-    std::uint64_t attachment_key = 0;  // The least cost from the tree, then that node's index.
-    int tree_distance = 0;             // Without attachment costs.
-    SlotMask slots = 0;
-    bool has_hot_host = false;
-  };
-
+  // Builds further trees that start with the farthest terminals, and keeps the cheapest.
+  void RestartTree(const TreeInputs& inputs, int least_cost);
   void ClearTree();
-  void RestoreBestTree();
-  void BeginTree(const TreeInputs& inputs, std::span<const Terminal> terminals);
+  void BeginTree();
   // Connects the open terminals, marks the branches that serve a slot, and returns their cost.
   int CompleteTree(const TreeInputs& inputs);
-  NodeIndex AddNode(const TreeInputs& inputs, MachineId machine, NodeIndex parent, LinkId link);
+  NodeIndex AddNode(MachineId machine, NodeIndex parent, LinkId link);
   // Returns the node behind `link`, which is added if the tree does not contain it.
   NodeIndex FollowLink(const TreeInputs& inputs, NodeIndex from, LinkId link);
-  // Extends the tree from `start` until distance 0, or until `slots` are served.
+  // Extends the tree from `start` until distance 0, or until the terminal is served.
   NodeIndex ExtendTree(const TreeInputs& inputs, NodeIndex start, DistanceTable::Column distances,
-                       SlotMask slots);
-  void ConnectTerminal(const TreeInputs& inputs, OpenTerminal terminal);
-  void ConnectHotHost(const TreeInputs& inputs, MachineId host, SlotMask slots);
-  LinkId SelectNextLink(const TreeInputs& inputs, MachineId machine,
-                        DistanceTable::Column distances, SlotMask slots);
-  [[nodiscard]] LinkId SelectSourceLink(const TreeInputs& inputs, DistanceTable::Column distances,
-                                        const std::array<int, kPortCount>& penalties) const;
+                       int terminal_index);
+  void ConnectTerminal(const TreeInputs& inputs, TerminalSet::Attachment attachment);
+  void ConnectHotHost(const TreeInputs& inputs, MachineId host, int terminal_index);
+  [[nodiscard]] LinkId SelectSourceLink(const LinkGraph& graph, std::span<const Cost> link_costs,
+                                        DistanceTable::Column distances,
+                                        const PortPenalties& penalties) const;
   // Returns the factor from the loads so far to those expected of the whole batch.
   [[nodiscard]] float GetBatchScale() const;
-  [[nodiscard]] std::array<int, kPortCount> ComputePortPenalties(
-      const TreeInputs& inputs, MachineId machine, std::span<const std::uint32_t> loads) const;
-  [[nodiscard]] std::span<const std::uint32_t> GetPortLoads(MachineId machine) const {
-    return GetLinkLoads().subspan(MakeLinkId(machine, 0), kPortCount);
-  }
+  [[nodiscard]] PortPenalties ComputePortPenalties(const TreeInputs& inputs, MachineId machine,
+                                                   const PortLoads& loads) const;
+  [[nodiscard]] PortLoads GetPortLoads(const LinkGraph& graph, MachineId machine) const;
   void EmitTree(const LinkGraph& graph, std::vector<RouteNode>& nodes);
 
   const RoutingOptions& options_;
   const BatchContext& batch_;
   int dispatch_load_;
+  int lookahead_sixteenths_;
   SplitMix random_;
-  float rounding_offset_;                   // In [0, 1).
-  std::vector<float> round_robin_weights_;  // By excess cost.
-  std::vector<float> credits_;              // Per LinkId, for smooth weighted round robin.
-  std::vector<std::uint32_t> link_loads_;
+  float rounding_offset_;  // In [0, 1).
+  NextHopSelector selector_;
+  // The edge count of each LinkId, then its extra load, as in a report.
+  std::vector<std::uint32_t> counters_;
+  std::vector<std::uint32_t> reported_counters_;
   std::uint32_t tree_count_ = 0;
-  std::array<std::uint32_t, kPortCount> backup_loads_{};  // By first port.
+  PortLoads backup_loads_{};  // By first port.
 
   // The tree under construction.
+  std::span<const Terminal> terminals_;
+  TerminalSet terminal_set_;
+  float depth_cost_ = 0;
   std::vector<Node> nodes_;
   std::vector<Node> best_nodes_;
   std::vector<NodeIndex> node_indexes_;  // Per machine.
   std::vector<NodeIndex> stack_;
-  std::array<OpenTerminal, kMaxTopK> open_terminals_;
-  int open_count_ = 0;
   SlotMask served_slots_ = 0;
 };
 

@@ -1,9 +1,10 @@
 #include "routing/tree_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
-#include "routing/link_prices.h"
+#include "routing/link_costs.h"
 #include "routing/load_model.h"
 
 namespace hulmesh {
@@ -15,10 +16,12 @@ constexpr float kSmallBatchDepthWeight = 0.75F;
 
 }  // namespace
 
-TreePlanner::TreePlanner(const SourceState& state, const BatchRequest& request)
+TreePlanner::TreePlanner(SourceState& state, const BatchRequest& request)
     : BatchPlannerBase(state, request),
       builder_(state.options, GetBatch(), GetGraph().GetMachineCount(),
-               GetDispatchLoad(state.config, state.options), ComputeSeed()) {
+               static_cast<int>(
+                   std::lround(state.options.port_dispatch_weight * GetDispatchLoad(state.config))),
+               ComputeSeed()) {
   BeginRound(GetBatch().GetTokenCount(), {.prefers_small_trees = true});
 }
 
@@ -44,54 +47,50 @@ TreeInputs TreePlanner::MakeTreeInputs() const {
     depth_weight = options.tail_depth_weight;
   }
   return {.graph = GetGraph(),
-          .link_costs = GetLinkCosts(),
+          .costs = GetLinkCosts(),
           .table = GetTable(),
           .hot_machines = guidance.hot_machines,
           .depth_weight = depth_weight,
           .restart_count = guidance.restarts_trees ? static_cast<int>(options.restart_count) : 0,
+          .is_port_limited = !guidance.prefers_small_trees,
           .reference_load = guidance.reference_load};
 }
 
-AdaptivePlanner::AdaptivePlanner(const SourceState& state, const BatchRequest& request)
+AdaptivePlanner::AdaptivePlanner(SourceState& state, const BatchRequest& request)
     : TreePlanner(state, request) {
   const std::uint32_t token_count = GetBatch().GetTokenCount();
   if (token_count <= kSmallBatchTokenCount) return;
   const std::vector<std::uint32_t> report = CountExperts();
   const DemandEstimate demand =
-      EstimateDemand(state.config, state.options, GetGraph(), *state.placement, request.layer,
-                     token_count, std::span(report).subspan(kReportHeaderSize));
+      EstimateDemand(state.config, GetGraph(), *state.placement, request.layer, token_count,
+                     std::span(report).subspan(kReportHeaderSize));
   const MachineSet hot_machines = SelectHotMachines(demand, state.options);
-  prices_ = ComputeFeedForwardPrices(GetGraph(), demand, hot_machines, state.options);
+  const std::vector<float> prices =
+      ComputeFeedForwardPrices(GetGraph(), demand, hot_machines, state.options);
   const auto early_count =
       static_cast<std::uint32_t>(state.options.early_fraction * static_cast<float>(token_count));
-  BeginRound(std::max(early_count, 1U), {.hot_machines = hot_machines});
+  BeginRound(std::max(early_count, 1U),
+             {.hot_machines = hot_machines,
+              .link_prices = EncodeEdgePrices(state.config, GetGraph(), prices, prices)});
 }
 
 std::vector<std::uint32_t> AdaptivePlanner::TakeReport() {
   if (!has_guidance_) return CountExperts();
-  const std::span<const std::uint32_t> loads = GetLinkLoads();
-  reported_loads_.resize(loads.size());
-  std::vector<std::uint32_t> report(kReportHeaderSize + loads.size());
-  report[0] = GetPlannedTokenCount() - std::exchange(reported_token_count_, GetPlannedTokenCount());
-  std::ranges::transform(loads, reported_loads_, report.begin() + kReportHeaderSize, std::minus());
-  std::ranges::copy(loads, reported_loads_.begin());
+  std::vector<std::uint32_t> report{GetPlannedTokenCount() -
+                                    std::exchange(reported_token_count_, GetPlannedTokenCount())};
+  AppendLoads(report);
   return report;
 }
 
 void AdaptivePlanner::ApplyGuidance(ByteView bytes) {
   Guidance guidance = AcceptGuidance(bytes);
   has_guidance_ = true;
-  prices_ = DecodePrices(guidance.link_prices);
   // The rounding offset differs between sources, so that the rounds have their nominal sizes.
   const std::uint64_t offset = MixBits(GetBatch().source) % Guidance::kFullProgress;
   const std::uint64_t end_token =
       (std::uint64_t{GetBatch().GetTokenCount()} * guidance.progress + offset) /
       Guidance::kFullProgress;
   BeginRound(end_token, std::move(guidance));
-}
-
-std::vector<Cost> AdaptivePlanner::ComputeLinkCosts() const {
-  return ComputeEdgeCosts(GetState().config, GetState().options, GetGraph(), prices_);
 }
 
 }  // namespace hulmesh

@@ -10,12 +10,10 @@ namespace hulmesh {
 // Policy::kStaticTree: one multicast tree per token, on link weights that ignore the traffic.
 class TreePlanner : public BatchPlannerBase {
  public:
-  TreePlanner(const SourceState& state, const BatchRequest& request);
+  TreePlanner(SourceState& state, const BatchRequest& request);
 
  protected:
-  [[nodiscard]] std::span<const std::uint32_t> GetLinkLoads() const {
-    return builder_.GetLinkLoads();
-  }
+  void AppendLoads(std::vector<std::uint32_t>& report) { builder_.AppendLoads(report); }
 
  private:
   void PlanRoutes(std::vector<Terminal>& terminals, TokenRoute& route) final;
@@ -29,18 +27,14 @@ class TreePlanner : public BatchPlannerBase {
 // tokens do not wait for the root: their prices follow from the batch's own expert counts.
 class AdaptivePlanner final : public TreePlanner {
  public:
-  AdaptivePlanner(const SourceState& state, const BatchRequest& request);
+  AdaptivePlanner(SourceState& state, const BatchRequest& request);
 
   [[nodiscard]] std::vector<std::uint32_t> TakeReport() override;
   void ApplyGuidance(ByteView bytes) override;
 
  private:
-  [[nodiscard]] std::vector<Cost> ComputeLinkCosts() const override;
-
-  std::vector<float> prices_;  // Empty, or one entry per LinkId.
   bool has_guidance_ = false;
   std::uint32_t reported_token_count_ = 0;
-  std::vector<std::uint32_t> reported_loads_;
 };
 
 }  // namespace hulmesh

@@ -4,7 +4,7 @@
 
 namespace hulmesh {
 
-UnicastPlanner::UnicastPlanner(const SourceState& state, const BatchRequest& request)
+UnicastPlanner::UnicastPlanner(SourceState& state, const BatchRequest& request)
     : BatchPlannerBase(state, request),
       random_(ComputeSeed()),
       use_counts_(GetGraph().GetLinkIdCount()) {}

@@ -12,7 +12,7 @@ namespace hulmesh {
 // least; dimension order does so within the lowest dimension that has one.
 class UnicastPlanner final : public BatchPlannerBase {
  public:
-  UnicastPlanner(const SourceState& state, const BatchRequest& request);
+  UnicastPlanner(SourceState& state, const BatchRequest& request);
 
  private:
   void PlanRoutes(std::vector<Terminal>& terminals, TokenRoute& route) override;

@@ -17,11 +17,8 @@ namespace hulmesh {
 struct LinkTelemetry {
   std::uint64_t dispatch_bytes = 0;
   std::uint64_t combine_bytes = 0;  // With backups.
-  // Time from the moment at which the sender saw the step's first data until this link had sent
-  // its last, and the largest queue depth on the way.
-  std::uint32_t drain_microseconds = 0;
   std::uint32_t peak_queue_bytes = 0;
-  HULMESH_FIELDS(dispatch_bytes, combine_bytes, drain_microseconds, peak_queue_bytes)
+  HULMESH_FIELDS(dispatch_bytes, combine_bytes, peak_queue_bytes)
 };
 
 // Guides the sources through one step.

@@ -74,26 +74,32 @@ void ValidateClusterConfig(const ClusterConfig& config) {
       config.host_indexes.empty() || std::ssize(config.host_indexes) == config.GetMachineCount(),
       "host_indexes has {} entries for {} machines", config.host_indexes.size(),
       config.GetMachineCount());
+  Require(config.static_link_prices.empty() ||
+              std::ssize(config.static_link_prices) == config.topology.GetLinkIdCount(),
+          "static_link_prices has {} entries for {} links", config.static_link_prices.size(),
+          config.topology.GetLinkIdCount());
   static_cast<void>(config.MakePlacement());
 }
 
 nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
-  return {{"topology", ConvertTopologyToJson(config.topology)},
-          {"placement", config.placement},
-          {"expert_count", config.expert_count},
-          {"top_k", config.top_k},
-          {"hidden_size", config.hidden_size},
-          {"layer_count", config.layer_count},
-          {"dispatch_dtype", FormatDispatchDtype(config.dispatch_dtype)},
-          {"link_bytes_per_second", config.link_bytes_per_second},
-          {"policy", FormatPolicy(config.policy)},
-          {"expert_mode", FormatExpertMode(config.expert_mode)},
-          {"allow_faults", config.allow_faults},
-          {"window", config.window},
-          {"copy_count", config.copy_count},
-          {"retained_step_count", config.retained_step_count},
-          {"fsync", config.fsync},
-          {"host_indexes", config.host_indexes}};
+  nlohmann::json json = {{"topology", ConvertTopologyToJson(config.topology)},
+                         {"placement", config.placement},
+                         {"expert_count", config.expert_count},
+                         {"top_k", config.top_k},
+                         {"hidden_size", config.hidden_size},
+                         {"layer_count", config.layer_count},
+                         {"dispatch_dtype", FormatDispatchDtype(config.dispatch_dtype)},
+                         {"link_bytes_per_second", config.link_bytes_per_second},
+                         {"policy", FormatPolicy(config.policy)},
+                         {"expert_mode", FormatExpertMode(config.expert_mode)},
+                         {"allow_faults", config.allow_faults},
+                         {"window", config.window},
+                         {"copy_count", config.copy_count},
+                         {"retained_step_count", config.retained_step_count},
+                         {"fsync", config.fsync},
+                         {"host_indexes", config.host_indexes}};
+  if (!config.static_link_prices.empty()) json["static_link_prices"] = config.static_link_prices;
+  return json;
 }
 
 ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
@@ -115,6 +121,7 @@ ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
     json.at("retained_step_count").get_to(config.retained_step_count);
     json.at("fsync").get_to(config.fsync);
     json.at("host_indexes").get_to(config.host_indexes);
+    config.static_link_prices = json.value("static_link_prices", Bytes{});
   } catch (const nlohmann::json::exception& error) {
     throw InvalidArgument(fmt::format("invalid cluster configuration: {}", error.what()));
   }

@@ -33,6 +33,8 @@ struct ClusterConfig {
   bool fsync = false;
   // Per machine: the index of the physical host that runs it. Empty if there is only one host.
   std::vector<std::uint16_t> host_indexes;
+  // Policy::kStaticTree: the encoded price of each LinkId. Empty means equal weights.
+  Bytes static_link_prices;
 
   [[nodiscard]] int GetMachineCount() const { return topology.GetMachineCount(); }
   [[nodiscard]] std::size_t GetDispatchRowBytes() const {

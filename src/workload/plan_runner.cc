@@ -3,18 +3,10 @@
 #include "base/check.h"
 #include "base/parallel.h"
 #include "numeric/partial_sum.h"
-#include "routing/step_accounting.h"
+#include "workload/detour_model.h"
 
 namespace hulmesh {
 namespace {
-
-std::vector<double> EstimateSumSizes(const ClusterConfig& config) {
-  std::vector<double> sizes(config.top_k + 1);
-  for (int term_count = 1; term_count <= config.top_k; ++term_count) {
-    sizes[term_count] = EstimatePartialSumBytes(term_count, config.hidden_size);
-  }
-  return sizes;
-}
 
 nlohmann::ordered_json MakePlannerFields(const StepTraffic& traffic) {
   const auto routed_count = static_cast<double>(traffic.token_count - traffic.refused_token_count);
@@ -29,6 +21,14 @@ nlohmann::ordered_json MakePlannerFields(const StepTraffic& traffic) {
 }
 
 }  // namespace
+
+std::vector<double> EstimateSumSizes(const ClusterConfig& config) {
+  std::vector<double> sizes(config.top_k + 1);
+  for (int term_count = 1; term_count <= config.top_k; ++term_count) {
+    sizes[term_count] = EstimatePartialSumBytes(term_count, config.hidden_size);
+  }
+  return sizes;
+}
 
 RunReport RunPlan(const Scenario& scenario, const StepObserver& on_step) {
   const ClusterConfig& config = scenario.config;
@@ -49,7 +49,8 @@ RunReport RunPlan(const Scenario& scenario, const StepObserver& on_step) {
     }
     StepTokens tokens = scenario.workload->GenerateStep(step);
     RemoveTokensOfDeadMachines(view.members, tokens);
-    const StepTraffic planned = accounting.RunStep(tokens.layer, tokens.GetSpans());
+    StepTraffic planned = accounting.RunStep(tokens.layer, tokens.GetSpans());
+    ModelDetours(config, view, planned);
     planner_seconds += planned.planner_seconds / view.members.GetCount();
     controller_seconds += planned.controller_seconds;
 

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+// Eight 16-bit integers in one 128-bit register, which every x86-64 and AArch64 CPU has, so that
+// the tree builder's inner loop needs no run-time dispatch. A comparison gives -1 or 0 per lane.
+namespace hulmesh {
+
+inline constexpr int kLaneCount = 8;
+using Lanes = std::int16_t __attribute__((vector_size(2 * kLaneCount)));
+using LaneMatrix = std::array<Lanes, kLaneCount>;
+
+inline constexpr Lanes kLaneIndexes = {0, 1, 2, 3, 4, 5, 6, 7};
+
+inline Lanes Broadcast(int value) { return Lanes{} + static_cast<std::int16_t>(value); }
+inline Lanes Min(Lanes left, Lanes right) { return left < right ? left : right; }
+inline Lanes Max(Lanes left, Lanes right) { return left > right ? left : right; }
+
+inline Lanes LoadLanes(const void* first) {
+  Lanes lanes;
+  std::memcpy(&lanes, first, sizeof(lanes));
+  return lanes;
+}
+
+inline void StoreLanes(Lanes lanes, void* first) { std::memcpy(first, &lanes, sizeof(lanes)); }
+
+using LaneBytes = std::uint8_t __attribute__((vector_size(kLaneCount)));
+
+// Convert between the low bytes of the lanes and the bytes of an integer, lowest first.
+inline std::uint64_t PackLanes(Lanes lanes) {
+  return std::bit_cast<std::uint64_t>(__builtin_convertvector(lanes, LaneBytes));
+}
+inline Lanes UnpackLanes(std::uint64_t bytes) {
+  return __builtin_convertvector(std::bit_cast<LaneBytes>(bytes), Lanes);
+}
+
+// Returns the reduction of all lanes by `combine`, in each lane.
+template <typename Function>
+Lanes ReduceLanes(Lanes lanes, Function combine) {
+  lanes = combine(lanes, __builtin_shufflevector(lanes, lanes, 4, 5, 6, 7, 0, 1, 2, 3));
+  lanes = combine(lanes, __builtin_shufflevector(lanes, lanes, 2, 3, 0, 1, 6, 7, 4, 5));
+  return combine(lanes, __builtin_shufflevector(lanes, lanes, 1, 0, 3, 2, 5, 4, 7, 6));
+}
+
+inline Lanes ReduceMin(Lanes lanes) { return ReduceLanes(lanes, Min); }
+inline Lanes ReduceMax(Lanes lanes) { return ReduceLanes(lanes, Max); }
+inline Lanes ReduceSum(Lanes lanes) {
+  return ReduceLanes(lanes, [](Lanes left, Lanes right) { return left + right; });
+}
+
+inline Lanes InterleaveLower(Lanes left, Lanes right) {
+  return __builtin_shufflevector(left, right, 0, 8, 1, 9, 2, 10, 3, 11);
+}
+
+inline Lanes InterleaveUpper(Lanes left, Lanes right) {
+  return __builtin_shufflevector(left, right, 4, 12, 5, 13, 6, 14, 7, 15);
+}
+
+// Rotates the 6-bit index of each element by one bit; three rotations swap row and lane.
+[[gnu::always_inline]] inline LaneMatrix InterleaveRows(const LaneMatrix& rows) {
+  return {InterleaveLower(rows[0], rows[4]), InterleaveUpper(rows[0], rows[4]),
+          InterleaveLower(rows[1], rows[5]), InterleaveUpper(rows[1], rows[5]),
+          InterleaveLower(rows[2], rows[6]), InterleaveUpper(rows[2], rows[6]),
+          InterleaveLower(rows[3], rows[7]), InterleaveUpper(rows[3], rows[7])};
+}
+
+// Calls store_row(index, lanes) for each row of the transpose of the rows load_row(index).
+template <typename Load, typename Store>
+[[gnu::always_inline]] inline void TransposeLanes(Load load_row, Store store_row) {
+  const LaneMatrix rows = InterleaveRows(
+      InterleaveRows(InterleaveRows({load_row(0), load_row(1), load_row(2), load_row(3),
+                                     load_row(4), load_row(5), load_row(6), load_row(7)})));
+#pragma GCC unroll 8
+  for (int index = 0; index < kLaneCount; ++index) store_row(index, rows[index]);
+}
+
+// Returns the sum of the lanes of rows[index] in lane `index`.
+[[gnu::always_inline]] inline Lanes SumRows(const LaneMatrix& rows) {
+  const auto add_halves = [](Lanes left, Lanes right) {
+    return InterleaveLower(left, right) + InterleaveUpper(left, right);
+  };
+  return add_halves(add_halves(add_halves(rows[0], rows[4]), add_halves(rows[2], rows[6])),
+                    add_halves(add_halves(rows[1], rows[5]), add_halves(rows[3], rows[7])));
+}
+
+}  // namespace hulmesh
