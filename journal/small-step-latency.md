@@ -6,7 +6,7 @@ With unlimited links, one token on each of 512 machines took 43 ms (p99 71), and
 4x4x4 took 11.2 ms, 677 ms for 58 layers. The targets are 25 ms (p99 50) and 350 ms, which is 6 ms a step.
 
 All figures are from real processes on 32 virtual Zen 5 cores. The host's speed changed from minute to
-minute: the same binary of commit 51d1da9 took 11.2 to 15.2 ms and 47 to 63 ms. Only figures in one row
+minute: the same binary of commit 51d1da9 took 11.2 to 20 ms and 47 to 63 ms. Only figures in one row
 were run alternately and can be compared. Lists such as "9.7, 10.0" are single runs.
 
 ## Timeline
@@ -154,11 +154,15 @@ of `SCHED_BATCH` changed nothing for `small_decode`.
 |---|---|---|
 | `small_decode`, slow host, five alternating runs | 14.0 to 15.2 | 7.0 to 7.3 (pass of 406 to 435 ms) |
 | The same, back to back, three runs | 17.2 to 17.7 | 8.2 to 11.9 |
+| `small_decode`, slowest host, three alternating runs | 16.1 to 20.0 | 9.4 to 11.4 |
 | `small_decode`, quiet host, before the Unix socket | 11.2 | 5.7 to 6.4 (pass of 331 to 377 ms) |
 | One token, slow host | 54, 61, 63 | 31, 31, 37; back to back 42 |
+| One token, slowest host, 200 steps | not run | 39.4, 39.6 (p99 52, 54) |
 | One token, quiet host, 40 steps, before the Unix socket | 43 | 21.5, 24.7 |
 
-The rows for a quiet host were not alternated with the old commit. Both targets are met in the host's best
-minutes and missed by 20% or more in its slow ones. The commit is now half of a `small_decode` step.
+The rows for a quiet host were not alternated with the old commit. Steps take 50 to 60% of their former
+time. Both targets are met in the host's best minutes, and missed by 16 to 100% in its slow ones.
+
+The commit is now half of a `small_decode` step.
 Overlapping it with the transfer would need an etcd record that is written before the digests exist, and
 a recovery that decides the step from the machines' copies. That was not built.
