@@ -8,6 +8,8 @@ constexpr std::size_t kMaxPlacementBytes = 1 << 20;
 // A status reply is large and has control priority, so clients that poll would otherwise starve the
 // steps on the root's links. Replies use at most this share of one link; see journal/many-hosts.md.
 constexpr double kStatusLinkShare = 0.5;
+// Clients repeat a request that has no reply, so a long queue would hold only abandoned ones.
+constexpr std::size_t kMaxStatusQueryCount = 4;
 
 }  // namespace
 
@@ -68,6 +70,7 @@ void RootService::HandleRequest(MachineId sender, const RootRequest& request, Ti
     if (sender == state_.machine || state_.config.link_bytes_per_second == 0) {
       AnswerStatusQuery(query);
     } else {
+      if (status_queries_.size() == kMaxStatusQueryCount) status_queries_.pop_front();
       status_queries_.push_back(query);
     }
   } else if (message->type == OutcomeQuery::kType) {

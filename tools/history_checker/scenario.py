@@ -18,7 +18,9 @@ from .episodes import EPISODES, run_episode
 from .history import Header, HistoryWriter
 from .recorder import Recorder
 
-ATTACHED_SAMPLE_SECONDS = 0.25
+# The root's links carry a status reply, which grows with the cluster, to the checker of each host.
+SAMPLE_SECONDS_PER_MACHINE = 0.003
+MIN_SAMPLE_SECONDS = 0.25
 
 
 @dataclass
@@ -136,6 +138,9 @@ def record_attached(
         recorder.record_status()
         recorder.pool.start_clients()
         deadline = time.monotonic() + options.seconds
+        sample_seconds = max(
+            MIN_SAMPLE_SECONDS, SAMPLE_SECONDS_PER_MACHINE * recorder.header.machine_count
+        )
         # Fetches take many seconds on saturated links. The status is sampled meanwhile, or an
         # outage could pass unseen and leave its refusals unexplained.
         fetcher = copy.copy(recorder)
@@ -144,7 +149,7 @@ def record_attached(
             fetches = executor.submit(lambda: None)
             while time.monotonic() < deadline:
                 step = recorder.get_latest_step()
-                time.sleep(ATTACHED_SAMPLE_SECONDS)
+                time.sleep(sample_seconds)
                 status = recorder.record_status()
                 dead_ranks = set(status.get("dead_machines", recorder.pool.ranks))
                 nodes = sorted(set(recorder.pool.ranks) - dead_ranks)
