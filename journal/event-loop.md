@@ -38,6 +38,14 @@ Linux 5.11.
 
 On `reference` at 50 Mbit/s epoll changed nothing (32.2 to 31.9 CPU s), and Unix sockets saved 3%.
 
+Large writes reverse the order. The roofline benchmark moved 38, 43 and 51 GB/s over Unix sockets with
+writes of 16, 64 and 256 KiB, and 27, 51 and 62 over TCP. At hidden size 7168 and 100 Mbit/s, the time
+ratios of three steps were 1.21, 1.17, 1.35 and 1.33, 1.15, 1.40 with TCP, against 1.32, 1.50, 1.62 and 1.29,
+1.38, 1.52. So local links use TCP from hidden size 4096 on; the sizes between were not measured.
+
+Link-time optimization changed nothing for one token a machine: 0.96 and 0.94 CPU s against 0.99, 0.91
+and 1.01.
+
 ## Batching
 
 After a round, `BatchingPolicy` makes the loop sleep without watching its sockets. The sleep grows
@@ -58,6 +66,13 @@ step's minimum duration, 1/6 of the elapsed time or 1/20 of the remaining time, 
 
 The second row was bistable. Once a step was late, its remaining time was negative, the delay fell to
 zero, small rounds saturated the CPUs, and the hot hosts fell further behind.
+
+Pacing was tried with it. Anything that sends earlier is much worse at 10x10x10, because a saturated host
+starves the hot experts: 1.42 with tokens spread over 75% of the minimum duration instead of 85%, and 1.51
+with 12% instead of 5% sent at once, against 1.18. Spreading over 92%, or a window of 120 tokens, made no
+clear difference. Not making up for time that a source has lost gave 1.30, 1.42 and 1.58 against 1.33, 1.57
+and 1.70 in three noisy runs. It was left out because it could slow the first step of each layer, where
+sources wait for planning rounds, and that was not measured; it is the next thing to try.
 
 ## The token bucket
 

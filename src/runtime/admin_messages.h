@@ -22,7 +22,7 @@ struct AdminRequest {
 struct PortReport {
   LinkByteCounts counts;           // What the node has put into frames.
   std::uint64_t socket_bytes = 0;  // What the socket has accepted.
-  // TCP_INFO: sent, without retransmissions. A Unix socket delivers what it accepts at once.
+  // Between hosts, what TCP_INFO counts as sent, without retransmissions. Else `socket_bytes`.
   std::uint64_t kernel_sent_bytes = 0;
   std::uint64_t queued_bytes = 0;  // Not cumulative: what waits for the link.
   bool is_connected = false;

@@ -46,7 +46,6 @@ struct Deployment {
   return config.host_indexes.empty() ? 0 : config.host_indexes.at(machine);
 }
 
-// Links to local machines are Unix sockets, which cost less per message; the others are TCP.
 [[nodiscard]] inline bool IsLocalMachine(const ClusterConfig& config, const Deployment& deployment,
                                          MachineId machine) {
   return GetHostIndex(config, machine) == deployment.local_host_index;
