@@ -60,7 +60,8 @@ A later run of seeds 0-1999 with both sanitizers (7,039 faults) was clean.
 Three excuses were later removed or narrowed. Fetches of old steps have none since the outcome archive. A refusal was excused for
 every expert on a machine that shared any expert with an affected one, and for all experts around a placement change; now one
 epoch must explain each slot of the token. A rank could be missing from any two-call step that it had joined; now the barrier must
-have passed in an epoch without it.
+have passed in an epoch without it. Under the old rules, 500,000 seeds on small tori and 300 at 8x8x8 had passed (commit `79f83f2`),
+with the placement bug and the loss of results after 128 steps in the product.
 
 ## Planted bugs
 
