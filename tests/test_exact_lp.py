@@ -120,7 +120,7 @@ CASES = {
 
 
 # By tokens a machine: the limit of the planner's dispatch ratio, as a multiple of the optimum.
-PLANNER_LIMITS = {56: 1.5, 294: 1.4}
+PLANNER_LIMITS = {56: 1.35, 294: 1.25}
 
 
 @pytest.mark.parametrize("token_count", PLANNER_LIMITS)

@@ -112,7 +112,9 @@ std::vector<float> ComputeFeedForwardPrices(const LinkGraph& graph, const Demand
     const float load =
         demand.port_loads[machine] + options.transit_fraction * demand.mean_link_load;
     if (load <= reference) continue;
-    const float price = options.feed_forward_gain * (load / reference - 1);
+    // A host with replicas needs a higher price, since trees prefer a replica that they pass.
+    const float replicated_share = demand.GetReplicatedShare(machine);
+    const float price = options.feed_forward_gain * (1 + replicated_share) * (load / reference - 1);
     std::fill_n(&prices[MakeLinkId(machine, 0)], kPortCount, price);
     if (!hot_machines.Contains(machine)) continue;
     // Adjacent hot machines share a cut, whose links are worth more than those between them.
@@ -128,8 +130,7 @@ std::vector<float> ComputeFeedForwardPrices(const LinkGraph& graph, const Demand
       }
     }
     // Load that has a replica elsewhere would leave instead.
-    const float cut_gain =
-        options.cut_price_gain * demand.fixed_port_loads[machine] / demand.port_loads[machine];
+    const float cut_gain = options.cut_price_gain * (1 - replicated_share);
     for (const LinkId link : cut_links) {
       prices[link] *= 1 + cut_gain * static_cast<float>(hot_neighbor_count);
     }

@@ -26,6 +26,11 @@ struct DemandEstimate {
   float max_port_load = 0;
   float mean_link_load = 0;
   float mean_replica_count = 1;  // Over token copies.
+
+  // Returns the share of a machine's own results that another replica could compute.
+  [[nodiscard]] float GetReplicatedShare(MachineId machine) const {
+    return port_loads[machine] > 0 ? 1 - fixed_port_loads[machine] / port_loads[machine] : 0;
+  }
 };
 
 [[nodiscard]] DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,

@@ -11,9 +11,6 @@ namespace {
 constexpr float kMaxError = 1.5F;
 // Share of an ordinary link's load that is on its way to a hot host.
 constexpr float kApproachShare = 0.6F;
-constexpr float kTunedMeanDistance = 6;  // That of 8x8x8.
-constexpr float kMinGainScale = 0.6F;
-constexpr float kMaxGainScale = 1.2F;
 
 // Returns the mean load of the most expensive links. It exceeds the busiest port's own load where a
 // cut is the limit, as around adjacent hot hosts.
@@ -28,10 +25,6 @@ float MeasurePricedLoad(const LinkGraph& graph, std::span<const float> loads,
     weight_sum += weight;
   }
   return weighted_sum / weight_sum;
-}
-
-float GetReplicatedShare(const DemandEstimate& demand, MachineId machine) {
-  return 1 - demand.fixed_port_loads[machine] / demand.port_loads[machine];
 }
 
 // Returns the largest factor on the error of a link at `level` at which the split among replicas is
@@ -50,7 +43,7 @@ void ScaleHotErrors(const FeedbackInputs& inputs, const LimitValues& levels, flo
   for (const MachineId machine : inputs.hot_machines.ToVector()) {
     const auto limit_gain = [&](LinkId link, float link_gain) {
       return std::min(link_gain,
-                      ComputeReplicaGainLimit(inputs, GetReplicatedShare(inputs.demand, machine),
+                      ComputeReplicaGainLimit(inputs, inputs.demand.GetReplicatedShare(machine),
                                               levels.total[link] + levels.phase[link]));
     };
     std::vector<LinkId> outer_links;
@@ -82,9 +75,6 @@ void InvertLoadResponse(const LinkGraph& graph, const FeedbackOptions& feedback,
     machine_errors[GetSender(link)] += original[link] / (2 * kPortCount);
     machine_errors[graph.GetReceiver(link)] += original[link] / (2 * kPortCount);
   }
-  // Price changes add up along a path, so a graph with longer paths needs a lower gain.
-  const float distance_ratio = kTunedMeanDistance / std::max(graph.GetMeanDistance(), 1.0F);
-  const float scale = std::clamp(distance_ratio * distance_ratio, kMinGainScale, kMaxGainScale);
   const float symmetric_share = 1 - feedback.reverse_damping;
   for (LinkId link = 0; link < errors.size(); ++link) {
     const MachineId sender = GetSender(link);
@@ -97,9 +87,9 @@ void InvertLoadResponse(const LinkGraph& graph, const FeedbackOptions& feedback,
          feedback.reverse_damping / 2 * (original[graph.GetReverseLink(next)] + original[before])) /
         2;
     const float machine_error = (machine_errors[sender] + machine_errors[receiver]) / 2;
-    errors[link] = scale * (original[link] - feedback.reverse_damping * original[reverse] -
-                            feedback.line_damping * line_error -
-                            feedback.machine_damping * symmetric_share * machine_error);
+    errors[link] = original[link] - feedback.reverse_damping * original[reverse] -
+                   feedback.line_damping * line_error -
+                   feedback.machine_damping * symmetric_share * machine_error;
   }
 }
 
@@ -158,7 +148,7 @@ void UpdateLevels(const FeedbackInputs& inputs, LimitValues errors, float gain, 
   // The prices on the way to a hot replica move its load too.
   float replicated_share = 0;
   for (const MachineId machine : hot_machines) {
-    replicated_share = std::max(replicated_share, GetReplicatedShare(inputs.demand, machine));
+    replicated_share = std::max(replicated_share, inputs.demand.GetReplicatedShare(machine));
   }
   for (std::size_t link = 0; link < levels.total.size() && replicated_share > 0; ++link) {
     errors.total[link] *= std::min(

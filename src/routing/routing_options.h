@@ -91,7 +91,7 @@ struct RoutingOptions {
   // A price moves load between the replicas of a hot expert in inverse proportion to the graph's
   // mean distance. Such a host's price changes by at most this many mean distances per unit of gain
   // and overload.
-  float replica_gain = 0.05F;
+  float replica_gain = 0.07F;
   // Weight of a link's peak queue depth in its measured load.
   float queue_weight = 0.4F;
 
@@ -124,7 +124,7 @@ struct RoutingOptions {
                             .backlog_response = 0.6F,
                             .step_gain = 0.9F,
                             .level_damping = 1.5F,
-                            .hot_gain = 0.35F,
+                            .hot_gain = 0.55F,
                             .round_port_gain = 0.4F,
                             .step_port_gain = 1.4F,
                             .reverse_damping = 0.6F,
