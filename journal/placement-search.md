@@ -7,7 +7,7 @@ tree size. The goal was 20% fewer bytes on the busiest link than with replicas i
 (`balanced`), and at most half of the best unicast baseline. With few slots, hot ports and cuts limit a step instead,
 and one search should serve both cases.
 
-**The search misses the first goal by about half and meets the second.** `docs/placement.md` has the run on 10 other seeds.
+**The search misses the first goal by more than half and meets the second.** `docs/placement.md` has the run on 10 other seeds.
 All figures below are from `plan`, on seed 1, one layer unless stated, and steps that the search did not see. They are single runs: links a
 token vary by about 0.03 between similar settings, and the busiest link by about 1%. The planner changed during the work, so
 compare only within a table. CPU times are from a host that was heavily loaded.
@@ -157,7 +157,7 @@ trees (`balanced`: 11%), and the planner pays for that with detours. But the fac
 | No port term | | | | | 2,392 (12.53) |
 
 The factor is now `1.2 * (replicas per expert)^0.6`, at most 3. Link prices inside the search's trees would be the principled model. They were not built:
-with 1,024 slots the trees are already as short as the prototype's, and the busiest link is as close to the mean as on `balanced`.
+on seed 1 with 1,024 slots the trees were already as short as the prototype's, and the busiest link about as close to the mean as on `balanced`.
 
 ## Both searches on other inputs
 
@@ -178,11 +178,23 @@ Links a token and busiest link in kB, with each search's default effort. The sec
 
 `regional` is 2% worse, and the cause was not found.
 
+## Dependence on the planner
+
+The tables above use the planner of commit 51d1da9. The same 20 placements (seeds 101 to 110, two layers) were also judged by that of a0e7f8f, which has fewer rounds:
+
+| Planner | Busiest link saved: mean, worst seed | Mean link saved | Busiest over mean link: `hulmesh place`, `balanced` |
+|---|---|---|---|
+| 51d1da9 | 9.4%, 8.7% | 11.3% | 1.136, 1.113 |
+| a0e7f8f | 8.6%, 8.0% | 11.2% | 1.147, 1.115 |
+
+These include first steps. On these seeds the placements are harder to balance than `balanced`, which costs 2 to 2.6 points. The port factor was chosen with the
+earlier planner; choosing it again, or pricing links in the search, may recover some of that. Exact trees on layer 0 shrink from 12.75 to 11.40 links (10.6%).
+
 ## Experts that are always picked together
 
 A test with 27 such pairs and two slots a machine first found only 3 pairs on one machine. Each expert's best move was to its partner's
 machine, so the best swap exchanged the two, forever. A constant charge on such swaps gave 21 pairs. The swap correction removes the cause, and a
-replica that has just been joined by another is charged for leaving in the same sweep. The test requires 24 pairs.
+replica that has just been joined by another is charged for leaving in the same sweep. The search now finds all 27, which the test requires.
 
 ## Recovery
 
