@@ -20,7 +20,6 @@ class ClusterFlags {
   // `name` is an option such as "--torus".
   [[nodiscard]] bool WasGiven(std::string_view name) const;
   [[nodiscard]] std::vector<std::string> ListGivenFlags() const;
-  [[nodiscard]] int GetReplicaCount() const { return replica_count_; }
 
   // Returns the validated configuration of the flags and their defaults.
   [[nodiscard]] ClusterConfig MakeConfig() const;

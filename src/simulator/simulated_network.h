@@ -26,7 +26,6 @@ class SimulatedNetwork {
 
   // Sets the remaining part of the nominal rate; 0 drops all bytes silently.
   void SetFraction(LinkId link, double fraction);
-  [[nodiscard]] double GetFraction(LinkId link) const { return wires_[link].fraction; }
   // Closes the connection at the sending end.
   void ResetConnection(LinkId link);
   // Delays all later bytes until `duration` has passed, as retransmissions do.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
-#include <random>
 #include <utility>
 
 #include "base/check.h"
@@ -114,28 +113,6 @@ PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count, i
   HostLists hosts_by_expert(expert_count);
   for (int slot = 0; slot < slot_count; ++slot) {
     hosts_by_expert[slot / replica_count].push_back(slot_hosts[slot]);
-  }
-  return {MakePlacementRow(hosts_by_expert, machine_count)};
-}
-
-PlacementRows MakeRandomPlacement(const Topology& topology, int expert_count, int replica_count,
-                                  std::uint64_t seed) {
-  const int machine_count = topology.GetMachineCount();
-  ValidateReplicaCount(machine_count, expert_count, replica_count);
-  std::mt19937_64 random(seed);
-  std::vector<MachineId> unused_machines;
-  HostLists hosts_by_expert(expert_count);
-  for (std::vector<MachineId>& hosts : hosts_by_expert) {
-    while (std::ssize(hosts) < replica_count) {
-      if (unused_machines.empty()) {
-        unused_machines.resize(machine_count);
-        std::iota(unused_machines.begin(), unused_machines.end(), 0);
-      }
-      MachineId& candidate = unused_machines[random() % unused_machines.size()];
-      if (std::ranges::find(hosts, candidate) != hosts.end()) continue;
-      hosts.push_back(std::exchange(candidate, unused_machines.back()));
-      unused_machines.pop_back();
-    }
   }
   return {MakePlacementRow(hosts_by_expert, machine_count)};
 }

@@ -39,11 +39,6 @@ class Placement {
 [[nodiscard]] PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count,
                                                  int replica_count);
 
-// Returns one row with `replica_count` distinct random hosts per expert. The numbers of experts on
-// two machines differ by at most 1.
-[[nodiscard]] PlacementRows MakeRandomPlacement(const Topology& topology, int expert_count,
-                                                int replica_count, std::uint64_t seed);
-
 using HostLists = std::vector<std::vector<MachineId>>;  // Per expert.
 
 // Returns the row that puts each expert on its hosts. It has `slots_per_machine` slots on each

@@ -111,14 +111,11 @@ TEST(PlacementTest, GivesDistinctHostsAndFewestSlotsForAnySizes) {
     const int machine_count = topology.GetMachineCount();
     for (const int expert_count : {1, 7, 64, 257}) {
       for (const int replica_count : {1, std::min(3, machine_count), machine_count}) {
-        for (const PlacementRows& rows :
-             {MakeDefaultPlacement(topology, expert_count, replica_count),
-              MakeRandomPlacement(topology, expert_count, replica_count, 1)}) {
-          EXPECT_LT(rows[0].size(), expert_count * replica_count + machine_count);
-          const Placement placement(rows, machine_count, expert_count, 5);
-          for (int expert = 0; expert < expert_count; ++expert) {
-            ASSERT_EQ(placement.GetHosts(4, expert).size(), replica_count) << name;
-          }
+        const PlacementRows rows = MakeDefaultPlacement(topology, expert_count, replica_count);
+        EXPECT_LT(rows[0].size(), expert_count * replica_count + machine_count);
+        const Placement placement(rows, machine_count, expert_count, 5);
+        for (int expert = 0; expert < expert_count; ++expert) {
+          ASSERT_EQ(placement.GetHosts(4, expert).size(), replica_count) << name;
         }
       }
     }
