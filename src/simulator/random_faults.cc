@@ -137,7 +137,7 @@ void RandomFaults::InjectFault(MachineId nearby_machine) {
   } else if (kind >= Kind::kEtcdErrors && kind <= Kind::kEtcdUnreachable) {
     InjectEtcdFault(kind, machine, duration);
   } else {
-    victim_ = machine;
+    faulted_machine_ = machine;
     InjectMachineFault(kind, machine, duration);
   }
 }

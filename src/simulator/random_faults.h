@@ -24,7 +24,7 @@ class RandomFaults {
   void EndFaults();
 
   // The machine on which the single fault has acted, unless that was a fault of a link or etcd.
-  [[nodiscard]] std::optional<MachineId> GetVictim() const { return victim_; }
+  [[nodiscard]] std::optional<MachineId> GetFaultedMachine() const { return faulted_machine_; }
 
   [[nodiscard]] std::size_t GetFaultCount() const { return fault_count_; }
 
@@ -79,7 +79,7 @@ class RandomFaults {
   bool is_starting_ = false;
   bool has_ended_ = false;
   std::size_t fault_count_ = 0;
-  std::optional<MachineId> victim_;
+  std::optional<MachineId> faulted_machine_;
   std::map<MachineId, MemoryDisk> old_disks_;
   MachineSet failing_disks_;
 

@@ -67,7 +67,7 @@ class RandomRun {
   // The other clients finish, and all results can be fetched, while the fault may still last.
   void RunWithSingleFault() {
     const Duration traffic_time = setup_.call_count * (setup_.max_think_time + 1s);
-    Require<Error>(RunUntil([&] { return traffic_.AreCallsFinished(faults_.GetVictim()); },
+    Require<Error>(RunUntil([&] { return traffic_.AreCallsFinished(faults_.GetFaultedMachine()); },
                             traffic_time + kRecoveryTimeout),
                    "progress: the survivors of a single fault do not finish their calls");
     if (setup_.config.copy_count == 1) return;
@@ -79,7 +79,7 @@ class RandomRun {
     checker_.RecordEpoch(announcement);
     if (!setup_.has_single_fault || checker_.GetEpochs().size() == 1) return;
     MachineSet expected = checker_.GetEpochs().end()[-2].GetMembers();
-    if (const auto victim = faults_.GetVictim()) expected.Erase(*victim);
+    if (const auto machine = faults_.GetFaultedMachine()) expected.Erase(*machine);
     const MachineSet evicted = expected - announcement.record.GetMembers();
     Require<Error>(evicted.IsEmpty(), "P3: machines without a fault are evicted: {}",
                    evicted.ToString());
@@ -95,7 +95,7 @@ class RandomRun {
     Require<Error>(!setup_.has_unbounded_timeouts, "progress: a step fails before its deadline: {}",
                    outcome.failure_reason);
     MachineSet survivors = setup_.groups[outcome.key.group - 1].world;
-    if (const auto victim = faults_.GetVictim()) survivors.Erase(*victim);
+    if (const auto machine = faults_.GetFaultedMachine()) survivors.Erase(*machine);
     Require<Error>(!setup_.has_single_fault || survivors.IsEmpty(),
                    "P3: a single fault fails a step for the survivors: {}", outcome.failure_reason);
   }

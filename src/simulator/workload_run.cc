@@ -158,8 +158,9 @@ class WorkloadRun final : public ClientDelegate {
       result_.errors.push_back(fmt::format("step {}: {}", call.key.sequence, error));
     };
     if (!outcome.is_committed) add_error(outcome.failure_reason);
-    const MemberBounds bounds{step.bounds.certain - (workers_.empty() ? MachineSet() : victims_),
-                              step.bounds.possible};
+    const MemberBounds bounds{
+        step.bounds.certain - (workers_.empty() ? MachineSet() : faulted_machines_),
+        step.bounds.possible};
     std::vector<CheckResult> checks(step.inputs.size());
     RunInParallel(checks.size(), [&](std::size_t rank) {
       const auto output = call.outputs.find(rank);
@@ -177,7 +178,7 @@ class WorkloadRun final : public ClientDelegate {
     CheckResult total;
     for (const CheckResult& check : checks) total += check;
     if (!total.first_error.empty()) add_error(total.first_error);
-    const MachineSet evicted = machines_ - step.bounds.certain - victims_;
+    const MachineSet evicted = machines_ - step.bounds.certain - faulted_machines_;
     if (!evicted.IsEmpty()) add_error("no fault explains the eviction of " + evicted.ToString());
     return total.counts;
   }
@@ -221,8 +222,8 @@ class WorkloadRun final : public ClientDelegate {
       scheduler_.ScheduleAfter(scheduled.delay, [this, fault = scheduled.fault] {
         InjectSimulatedFault(cluster_, fault);
         fault_state_.ApplyFault(fault);
-        victims_ = victims_ | (machines_ - fault_state_.ComputeView().members);
-        if (!fault.IsLinkFault()) victims_.Insert(fault.machine);
+        faulted_machines_ = faulted_machines_ | (machines_ - fault_state_.ComputeView().members);
+        if (!fault.IsLinkFault()) faulted_machines_.Insert(fault.machine);
       });
     }
   }
@@ -265,7 +266,7 @@ class WorkloadRun final : public ClientDelegate {
   std::vector<LinkByteCounts> link_counts_;
   MachineSet members_;
   MachineSet previous_members_ = machines_;
-  MachineSet victims_;  // The machines that a fault has stopped or cut off at some time.
+  MachineSet faulted_machines_;  // The machines that a fault has stopped or cut off at some time.
 };
 
 }  // namespace

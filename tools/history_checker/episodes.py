@@ -25,7 +25,7 @@ UPLOAD_SECONDS = 0.3
 ABANDONED_STEP_AGE = 12  # More than the default of --retain-steps.
 
 
-def select_victim(recorder: Recorder, episode: Episode) -> int:
+def select_target(recorder: Recorder, episode: Episode) -> int:
     """Returns the root, a hot host or any machine; every machine is a relay and holds backups."""
     hosts = list_expert_hosts(recorder.header, 0)[select_hot_experts(recorder.header)[0]]
     candidates = {
@@ -40,15 +40,15 @@ def select_victim(recorder: Recorder, episode: Episode) -> int:
 
 
 def select_link(recorder: Recorder, episode: Episode) -> Link:
-    machine = select_victim(recorder, episode)
+    machine = select_target(recorder, episode)
     episode.affected_machines.clear()  # The loss of one link evicts nobody.
     return recorder.random.choice(recorder.torus.list_boundary_links([machine]))
 
 
-def fetch_recent_results(recorder: Recorder, first_step: int, victim: int, node: int) -> None:
-    """Fetches what `victim` stored, as a source or as a backup, starting at `first_step`."""
+def fetch_recent_results(recorder: Recorder, first_step: int, target: int, node: int) -> None:
+    """Fetches what `target` stored, as a source or as a backup, starting at `first_step`."""
     steps = range(first_step, min(first_step + 3, recorder.get_latest_step() + 1))
-    recorder.fetch_results(steps, [victim, *recorder.torus.list_neighbors(victim)], node)
+    recorder.fetch_results(steps, [target, *recorder.torus.list_neighbors(target)], node)
 
 
 def corrupt_files(recorder: Recorder, directory: Path) -> None:
@@ -63,51 +63,51 @@ def corrupt_files(recorder: Recorder, directory: Path) -> None:
 
 def run_crash(recorder: Recorder, episode: Episode, disk: str) -> None:
     """Kills a machine and restarts it with a `disk` that is current, wiped, old or corrupt."""
-    cluster, victim = recorder.cluster, select_victim(recorder, episode)
-    data_directory = cluster.get_data_directory(victim)
+    cluster, target = recorder.cluster, select_target(recorder, episode)
+    data_directory = cluster.get_data_directory(target)
     snapshot_directory = recorder.scratch_directory / "snapshot"
     if disk == "old":
-        cluster.inject_machine_fault("pause", victim)
+        cluster.inject_machine_fault("pause", target)
         shutil.copytree(data_directory, snapshot_directory)
-        cluster.inject_machine_fault("resume", victim)
+        cluster.inject_machine_fault("resume", target)
         recorder.wait_for_recovery()
     if recorder.random.random() < 0.4:
         recorder.wait_for_acknowledgement()
     else:
         recorder.wait_for_random_phase()
     step = recorder.get_latest_step()
-    cluster.inject_machine_fault("kill", victim)
-    with recorder.record_outage([victim]):
+    cluster.inject_machine_fault("kill", target)
+    with recorder.record_outage([target]):
         if recorder.random.random() < 0.8:  # Otherwise the restart races with the eviction.
-            fetch_recent_results(recorder, step, victim, recorder.select_machine([victim]))
+            fetch_recent_results(recorder, step, target, recorder.select_machine([target]))
             recorder.wait_for_steps(2)
-            fetch_recent_results(recorder, step, victim, recorder.select_machine([victim]))
+            fetch_recent_results(recorder, step, target, recorder.select_machine([target]))
     if disk == "old":
         shutil.rmtree(data_directory)
         snapshot_directory.rename(data_directory)
     elif disk == "corrupt":
         corrupt_files(recorder, data_directory)
-    cluster.inject_machine_fault("restart", victim, *(["--wipe"] if disk == "wiped" else []))
-    fetch_recent_results(recorder, step, victim, victim)
+    cluster.inject_machine_fault("restart", target, *(["--wipe"] if disk == "wiped" else []))
+    fetch_recent_results(recorder, step, target, target)
 
 
 def run_full_disk(recorder: Recorder, episode: Episode) -> None:
     """Fails a machine's writes beyond the segment headers, so that it stops in a torn write."""
-    cluster, victim = recorder.cluster, select_victim(recorder, episode)
+    cluster, target = recorder.cluster, select_target(recorder, episode)
     recorder.wait_for_random_phase()
     step = recorder.get_latest_step()
-    limit_file_size(cluster.state_directory, victim, FULL_DISK_FILE_BYTES)
-    recorder.wait_for_status("the eviction", lambda status: victim in status["dead_machines"])
-    with recorder.record_outage([victim]):
+    limit_file_size(cluster.state_directory, target, FULL_DISK_FILE_BYTES)
+    recorder.wait_for_status("the eviction", lambda status: target in status["dead_machines"])
+    with recorder.record_outage([target]):
         recorder.wait_for_steps(2)
-        fetch_recent_results(recorder, step, victim, recorder.select_machine([victim]))
-    cluster.inject_machine_fault("restart", victim)
-    fetch_recent_results(recorder, step, victim, victim)
+        fetch_recent_results(recorder, step, target, recorder.select_machine([target]))
+    cluster.inject_machine_fault("restart", target)
+    fetch_recent_results(recorder, step, target, target)
 
 
 def run_second_crash(recorder: Recorder, episode: Episode) -> None:
     """Kills a machine and, after the repair, a neighbor; both lose their disks."""
-    cluster, first = recorder.cluster, select_victim(recorder, episode)
+    cluster, first = recorder.cluster, select_target(recorder, episode)
     second = recorder.random.choice(recorder.torus.list_neighbors(first))
     episode.affected_machines.append(second)
     episode.fault_count = 2
@@ -118,11 +118,11 @@ def run_second_crash(recorder: Recorder, episode: Episode) -> None:
         cluster.inject_machine_fault("kill", second)
         with recorder.record_outage([second]):
             recorder.wait_for_steps()
-            for victim in (first, second):
+            for target in (first, second):
                 node = recorder.select_machine([first, second])
-                fetch_recent_results(recorder, step, victim, node)
-    for victim in (first, second):
-        cluster.inject_machine_fault("restart", victim, "--wipe")
+                fetch_recent_results(recorder, step, target, node)
+    for target in (first, second):
+        cluster.inject_machine_fault("restart", target, "--wipe")
 
 
 def run_blocked_backup(recorder: Recorder, episode: Episode) -> None:
@@ -131,52 +131,52 @@ def run_blocked_backup(recorder: Recorder, episode: Episode) -> None:
     Backups overtake tokens, so a crash alone rarely finds one missing. This step has no tokens on
     the links, so it can reach the root while its backup is being dropped.
     """
-    cluster, victim = recorder.cluster, select_victim(recorder, episode)
-    links = recorder.torus.list_boundary_links([victim])
+    cluster, target = recorder.cluster, select_target(recorder, episode)
+    links = recorder.torus.list_boundary_links([target])
     links = recorder.random.sample(links, len(links) // 2)
     group = recorder.pool.allocate_group()
     inputs = generate_inputs(recorder.header, group, 0)
     inputs.expert_ids[:] = -1
-    with hulmesh.connect(cluster.state_directory, ranks=[victim]) as client:
+    with hulmesh.connect(cluster.state_directory, ranks=[target]) as client:
         cluster.inject_link_faults("cut_link", links, "--one-way")
-        call = Call(f"client{group}", group, 0, [victim], time.monotonic(), skips_experts=True)
-        batches, timeout = {victim: inputs.get_batch(victim)}, recorder.header.call_timeout
+        call = Call(f"client{group}", group, 0, [target], time.monotonic(), skips_experts=True)
+        batches, timeout = {target: inputs.get_batch(target)}, recorder.header.call_timeout
         complete_call(call, partial(client.exchange, batches, inputs.layer, timeout=timeout))
-        cluster.inject_machine_fault("kill", victim)
+        cluster.inject_machine_fault("kill", target)
     recorder.writer.append_event(call)
     if call.step is not None:
-        recorder.fetch_results([call.step], [victim], recorder.select_machine([victim]))
-    cluster.inject_machine_fault("restart", victim, "--wipe")
+        recorder.fetch_results([call.step], [target], recorder.select_machine([target]))
+    cluster.inject_machine_fault("restart", target, "--wipe")
     cluster.inject_link_faults("restore_link", links)
 
 
-def hold_outage(recorder: Recorder, victim: int, step: int) -> None:
-    with recorder.record_outage([victim]):
+def hold_outage(recorder: Recorder, target: int, step: int) -> None:
+    with recorder.record_outage([target]):
         if recorder.random.random() < 0.5:  # Ends around the time of the detection.
             time.sleep(recorder.random.uniform(0, 1.5))
         else:
             recorder.wait_for_steps(2)
-            fetch_recent_results(recorder, step, victim, recorder.select_machine([victim]))
+            fetch_recent_results(recorder, step, target, recorder.select_machine([target]))
 
 
 def run_pause(recorder: Recorder, episode: Episode) -> None:
-    victim = select_victim(recorder, episode)
+    target = select_target(recorder, episode)
     recorder.wait_for_random_phase()
     step = recorder.get_latest_step()
-    recorder.cluster.inject_machine_fault("pause", victim)
-    hold_outage(recorder, victim, step)
-    recorder.cluster.inject_machine_fault("resume", victim)
-    fetch_recent_results(recorder, step, victim, victim)
+    recorder.cluster.inject_machine_fault("pause", target)
+    hold_outage(recorder, target, step)
+    recorder.cluster.inject_machine_fault("resume", target)
+    fetch_recent_results(recorder, step, target, target)
 
 
 def run_isolation(recorder: Recorder, episode: Episode, flags: list[str]) -> None:
     """Cuts all links of a machine; with --one-way, it still receives."""
-    victim = select_victim(recorder, episode)
-    links = recorder.torus.list_boundary_links([victim])
+    target = select_target(recorder, episode)
+    links = recorder.torus.list_boundary_links([target])
     recorder.wait_for_random_phase()
     step = recorder.get_latest_step()
     recorder.cluster.inject_link_faults("cut_link", links, *flags)
-    hold_outage(recorder, victim, step)
+    hold_outage(recorder, target, step)
     recorder.cluster.inject_link_faults("restore_link", links)
 
 
@@ -236,24 +236,24 @@ def run_split(recorder: Recorder, episode: Episode) -> None:
 def run_storm(recorder: Recorder, episode: Episode) -> None:
     """Overlaps faults, so that they hit elections, repairs and joins. At most one disk is wiped."""
     cluster, generator = recorder.cluster, recorder.random
-    victims = episode.affected_machines
-    select_victim(recorder, episode)
-    while len(victims) < STORM_MACHINE_COUNT:
-        victims.append(recorder.select_machine(victims))
+    targets = episode.affected_machines
+    select_target(recorder, episode)
+    while len(targets) < STORM_MACHINE_COUNT:
+        targets.append(recorder.select_machine(targets))
     removals = {"kill": "restart", "pause": "resume"}
     active_faults: dict[int, str] = {}
     wipe_flags = ["--wipe"]
     episode.fault_count = 0
     while episode.fault_count < 5 or active_faults:
-        victim = generator.choice(victims if episode.fault_count < 5 else sorted(active_faults))
-        if victim not in active_faults:
-            active_faults[victim] = generator.choice(sorted(removals))
-            cluster.inject_machine_fault(active_faults[victim], victim)
+        target = generator.choice(targets if episode.fault_count < 5 else sorted(active_faults))
+        if target not in active_faults:
+            active_faults[target] = generator.choice(sorted(removals))
+            cluster.inject_machine_fault(active_faults[target], target)
             episode.fault_count += 1
-        elif (removal := removals[active_faults.pop(victim)]) == "restart" and wipe_flags:
-            cluster.inject_machine_fault(removal, victim, wipe_flags.pop())
+        elif (removal := removals[active_faults.pop(target)]) == "restart" and wipe_flags:
+            cluster.inject_machine_fault(removal, target, wipe_flags.pop())
         else:
-            cluster.inject_machine_fault(removal, victim)
+            cluster.inject_machine_fault(removal, target)
         time.sleep(generator.uniform(0, generator.choice([0.02, 0.5])))
 
 
@@ -291,8 +291,8 @@ def run_client_death(recorder: Recorder, episode: Episode) -> None:
     pool = recorder.pool
     permit_group_failure(recorder, episode)
     recorder.wait_for_random_phase()
-    victim = recorder.random.choice(pool.clients)
-    pool.kill_client(victim)
+    target = recorder.random.choice(pool.clients)
+    pool.kill_client(target)
     if not pool.shares_group:
         recorder.wait_for_steps(2)
     pool.stop_clients(margin=0)
@@ -313,13 +313,13 @@ def run_client_absence(recorder: Recorder, episode: Episode) -> None:
 def run_client_stall(recorder: Recorder, episode: Episode) -> None:
     permit_group_failure(recorder, episode)
     recorder.wait_for_random_phase()
-    victim = recorder.random.choice(recorder.pool.clients)
-    episode.stalled_clients.append(victim.spec.name)
+    target = recorder.random.choice(recorder.pool.clients)
+    episode.stalled_clients.append(target.spec.name)
     episode.permits_failed_steps = episode.permits_unknown_outcomes = True
-    assert victim.process.pid is not None
-    os.kill(victim.process.pid, signal.SIGSTOP)
+    assert target.process.pid is not None
+    os.kill(target.process.pid, signal.SIGSTOP)
     time.sleep(recorder.random.choice([0.5, recorder.header.call_timeout + 1]))
-    os.kill(victim.process.pid, signal.SIGCONT)
+    os.kill(target.process.pid, signal.SIGCONT)
 
 
 def run_abandoned_step(recorder: Recorder, episode: Episode) -> None:
