@@ -3,8 +3,8 @@
 #include <chrono>
 #include <cstddef>
 
+#include "base/interface_counters.h"
 #include "base/types.h"
-#include "transport/link_counters.h"
 
 namespace hulmesh {
 

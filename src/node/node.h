@@ -11,6 +11,7 @@
 #include "storage/disk.h"
 #include "topology/cluster_config.h"
 #include "transport/frame.h"
+#include "transport/link_counters.h"
 #include "transport/link_monitor.h"
 
 namespace hulmesh {

@@ -2,8 +2,6 @@
 
 #include <cstdint>
 
-#include "base/types.h"
-
 namespace hulmesh {
 
 // Bytes that a node has given to one link since its start, headers included.
@@ -13,12 +11,6 @@ struct LinkByteCounts {
   std::uint64_t combine_bytes = 0;
   std::uint64_t storage_bytes = 0;  // Backup, repair and fetch.
   std::uint64_t dispatch_record_count = 0;
-};
-
-// Cumulative counters of the sending side of a network interface.
-struct InterfaceCounters {
-  std::uint64_t transmitted_bytes = 0;
-  Duration busy_time{};  // Time spent transmitting those bytes.
 };
 
 }  // namespace hulmesh

@@ -4,7 +4,7 @@
 #include <array>
 #include <chrono>
 
-#include "transport/link_counters.h"
+#include "base/interface_counters.h"
 
 namespace hulmesh {
 
