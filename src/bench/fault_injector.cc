@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "cluster/fault_injection.h"
 #include "runtime/deployment.h"
 
 namespace hulmesh {

@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 
-#include "cluster/fault.h"
 #include "cluster/node_probe.h"
 #include "io/state_directory.h"
 #include "runtime/deployment.h"

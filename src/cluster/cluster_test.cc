@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cluster/etcd_member.h"
+#include "cluster/fault_injection.h"
 #include "io/clock.h"
 #include "io/temporary_directory.h"
 #include "runtime/credentials.h"

@@ -1,3 +1,5 @@
+#include "cluster/fault_injection.h"
+
 #include <array>
 #include <mutex>
 
@@ -5,7 +7,6 @@
 #include "base/machine_set.h"
 #include "cluster/cluster_processes.h"
 #include "cluster/etcd_member.h"
-#include "cluster/fault.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
 #include "runtime/cluster_log.h"

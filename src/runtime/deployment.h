@@ -10,7 +10,6 @@
 
 namespace hulmesh {
 
-inline constexpr int kEtcdMemberCount = 3;
 // Below the ephemeral range, so no outgoing connection takes the port of a stopped node.
 inline constexpr int kDefaultBasePort = 12000;
 

@@ -11,6 +11,8 @@
 
 namespace hulmesh {
 
+inline constexpr int kEtcdMemberCount = 3;
+
 enum class Policy : std::uint8_t { kAdaptive, kStaticTree, kEcmp, kDimensionOrder };
 enum class ExpertMode : std::uint8_t { kBuiltin, kClient };
 

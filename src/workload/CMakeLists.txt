@@ -1,2 +1,2 @@
-hulmesh_add_module(workload DEPENDS hulmesh_cluster hulmesh_io hulmesh_numeric hulmesh_routing
-                                    hulmesh_transport Threads::Threads)
+hulmesh_add_module(workload DEPENDS hulmesh_io hulmesh_numeric hulmesh_routing hulmesh_transport
+                                    Threads::Threads)

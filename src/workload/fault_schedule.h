@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/fault.h"
+#include "topology/fault.h"
 #include "topology/network_view.h"
 
 namespace hulmesh {

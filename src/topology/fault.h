@@ -5,9 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "io/state_directory.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh {
@@ -52,17 +50,5 @@ using FaultFields = std::map<std::string, std::string, std::less<>>;
 
 // Throws InvalidArgument if the cluster has no such target, or a fraction meets unlimited links.
 void ValidateFault(const Fault& fault, const ClusterConfig& config);
-
-// Applies `fault` to a cluster that was started with `allow_faults`, and returns once it is in
-// effect; a restarted node may not have rejoined yet. Killing a dead process has no effect, and a
-// running one is killed before its restart. Link faults outlast the restart of a node, but not that
-// of the cluster. Thread-safe. Throws Error.
-void InjectFault(const StateDirectory& state_directory, const Fault& fault,
-                 const std::filesystem::path& executable = "/proc/self/exe");
-// Reads the cluster's settings and validates `faults` now, and returns a function that injects
-// them in order. Their link faults take effect together, at the end.
-[[nodiscard]] std::function<void()> PrepareFaults(
-    const StateDirectory& state_directory, const std::vector<Fault>& faults,
-    const std::filesystem::path& executable = "/proc/self/exe");
 
 }  // namespace hulmesh

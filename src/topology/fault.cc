@@ -1,7 +1,6 @@
-#include "cluster/fault.h"
+#include "topology/fault.h"
 
 #include "base/check.h"
-#include "runtime/deployment.h"
 #include "topology/text_parsing.h"
 
 namespace hulmesh {

@@ -1,4 +1,4 @@
-#include "cluster/fault.h"
+#include "topology/fault.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
