@@ -22,10 +22,10 @@ NextHopSelector::NextHopSelector(int machine_count, float temperature, std::uint
   // The first turn of each port comes at a random offset in (0, 1).
   std::array<std::int16_t, kOffsetCount + kLaneCount> offset_costs;
   for (std::int16_t& cost : offset_costs) {
-    cost = ComputeTurnCost(temperature, static_cast<float>(1 + random_.DrawBelow(63)) / 64);
+    cost = ComputeTurnCost(temperature, static_cast<float>(1 + random_.DrawIndex(63)) / 64);
   }
   for (PortStates& ports : ports_) {
-    ports.turn_costs = LoadLanes(&offset_costs[random_.DrawBelow(kOffsetCount)]);
+    ports.turn_costs = LoadLanes(&offset_costs[random_.DrawIndex(kOffsetCount)]);
   }
 }
 

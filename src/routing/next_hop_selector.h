@@ -4,9 +4,9 @@
 #include <array>
 #include <vector>
 
+#include "base/split_mix.h"
 #include "routing/distance_table.h"
 #include "routing/lanes.h"
-#include "routing/split_mix.h"
 
 namespace hulmesh {
 

@@ -69,7 +69,7 @@ TreeBuilder::TreeBuilder(const RoutingOptions& options, const BatchContext& batc
       dispatch_load_(dispatch_load),
       lookahead_sixteenths_(std::clamp(static_cast<int>(16 * options.lookahead_weight), 0, 16)),
       random_(seed),
-      rounding_offset_(static_cast<float>(random_.DrawBelow(256)) / 256),
+      rounding_offset_(static_cast<float>(random_.DrawIndex(256)) / 256),
       selector_(machine_count, options.temperature, random_.DrawBits()),
       counters_(std::size_t{2} * MakeLinkId(machine_count, 0)),
       terminal_set_(machine_count),
@@ -196,7 +196,7 @@ inline TreeBuilder::NodeIndex TreeBuilder::AddNode(MachineId machine, NodeIndex 
   const int depth = parent == kNoNode ? 0 : nodes_[parent].depth + 1;
   const int attachment_cost =
       std::min(static_cast<int>(depth_cost_ * static_cast<float>(depth)), kMaxCost / 2) +
-      static_cast<int>(random_.DrawBelow(kTieBreakingCost));
+      static_cast<int>(random_.DrawIndex(kTieBreakingCost));
   const SlotMask slots = terminal_set_.AddNode(index, machine, attachment_cost);
   served_slots_ |= slots;
   node_indexes_[machine] = index;

@@ -4,10 +4,10 @@
 #include <span>
 #include <vector>
 
+#include "base/split_mix.h"
 #include "routing/next_hop_selector.h"
 #include "routing/route_table.h"
 #include "routing/routing_options.h"
-#include "routing/split_mix.h"
 #include "routing/terminal_set.h"
 
 namespace hulmesh {

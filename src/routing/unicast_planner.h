@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "base/split_mix.h"
 #include "routing/batch_planner_base.h"
-#include "routing/split_mix.h"
 
 namespace hulmesh {
 

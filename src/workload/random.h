@@ -7,7 +7,7 @@
 #include <numbers>
 #include <utility>
 
-#include "base/hash.h"
+#include "base/split_mix.h"
 
 namespace hulmesh {
 
@@ -25,18 +25,11 @@ enum class RandomStream : std::uint8_t {
 
 // A SplitMix64 generator. Unlike the standard distributions, its results do not depend on the
 // standard library, so a seed names the same workload everywhere.
-class Random {
+class Random : public SplitMix {
  public:
   Random(std::uint64_t seed, RandomStream stream, std::initializer_list<std::uint64_t> indexes = {})
-      : state_(MixBits(MixBits(seed + kIncrement) + static_cast<std::uint64_t>(stream))) {
-    for (const std::uint64_t index : indexes) state_ = MixBits(state_ + kIncrement + index);
-  }
+      : SplitMix(DeriveSeed(seed, stream, indexes)) {}
 
-  std::uint64_t DrawBits() { return MixBits(state_ += kIncrement); }
-  // Returns a value in [0, count).
-  std::uint32_t DrawIndex(std::size_t count) {
-    return static_cast<std::uint32_t>(((DrawBits() >> 32U) * count) >> 32U);
-  }
   // Returns a value in [0, 1).
   double DrawUniform() { return static_cast<double>(DrawBits() >> 11U) * 0x1p-53; }
   double DrawNormal() {
@@ -51,9 +44,12 @@ class Random {
   }
 
  private:
-  static constexpr std::uint64_t kIncrement = 0x9E3779B97F4A7C15ULL;
-
-  std::uint64_t state_;
+  static std::uint64_t DeriveSeed(std::uint64_t seed, RandomStream stream,
+                                  std::initializer_list<std::uint64_t> indexes) {
+    seed = MixBits(seed + kIncrement) + static_cast<std::uint64_t>(stream);
+    for (const std::uint64_t index : indexes) seed = MixBits(seed) + kIncrement + index;
+    return seed;
+  }
 };
 
 }  // namespace hulmesh

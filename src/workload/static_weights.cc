@@ -5,10 +5,10 @@
 #include <numeric>
 
 #include "base/parallel.h"
+#include "base/split_mix.h"
 #include "routing/link_costs.h"
 #include "routing/link_prices.h"
 #include "routing/price_feedback.h"
-#include "routing/split_mix.h"
 #include "workload/plan_runner.h"
 #include "workload/step_tokens.h"
 
@@ -24,7 +24,7 @@ StepTokens DrawUniformTokens(const ClusterConfig& config, SplitMix& random) {
   const int batch_size = std::max(32, kSampleTokenCount / std::max(64, config.GetMachineCount()));
   for (std::vector<ExpertId>& batch : tokens.expert_ids) {
     for (int index = 0; index < batch_size * config.top_k; ++index) {
-      batch.push_back(static_cast<ExpertId>(random.DrawBelow(config.expert_count)));
+      batch.push_back(static_cast<ExpertId>(random.DrawIndex(config.expert_count)));
     }
   }
   return tokens;
