@@ -29,26 +29,16 @@ inline void StoreLanes(Lanes lanes, void* first) { std::memcpy(first, &lanes, si
 
 using LaneBytes = std::uint8_t __attribute__((vector_size(kLaneCount)));
 
-// Convert between the low bytes of the lanes and the bytes of an integer, lowest first.
+// Returns the low bytes of the lanes as the bytes of an integer, lowest first.
 inline std::uint64_t PackLanes(Lanes lanes) {
   return std::bit_cast<std::uint64_t>(__builtin_convertvector(lanes, LaneBytes));
 }
-inline Lanes UnpackLanes(std::uint64_t bytes) {
-  return __builtin_convertvector(std::bit_cast<LaneBytes>(bytes), Lanes);
-}
 
-// Returns the reduction of all lanes by `combine`, in each lane.
-template <typename Function>
-Lanes ReduceLanes(Lanes lanes, Function combine) {
-  lanes = combine(lanes, __builtin_shufflevector(lanes, lanes, 4, 5, 6, 7, 0, 1, 2, 3));
-  lanes = combine(lanes, __builtin_shufflevector(lanes, lanes, 2, 3, 0, 1, 6, 7, 4, 5));
-  return combine(lanes, __builtin_shufflevector(lanes, lanes, 1, 0, 3, 2, 5, 4, 7, 6));
-}
-
-inline Lanes ReduceMin(Lanes lanes) { return ReduceLanes(lanes, Min); }
-inline Lanes ReduceMax(Lanes lanes) { return ReduceLanes(lanes, Max); }
-inline Lanes ReduceSum(Lanes lanes) {
-  return ReduceLanes(lanes, [](Lanes left, Lanes right) { return left + right; });
+// Returns the minimum of all lanes in each lane.
+inline Lanes ReduceMin(Lanes lanes) {
+  lanes = Min(lanes, __builtin_shufflevector(lanes, lanes, 4, 5, 6, 7, 0, 1, 2, 3));
+  lanes = Min(lanes, __builtin_shufflevector(lanes, lanes, 2, 3, 0, 1, 6, 7, 4, 5));
+  return Min(lanes, __builtin_shufflevector(lanes, lanes, 1, 0, 3, 2, 5, 4, 7, 6));
 }
 
 inline Lanes InterleaveLower(Lanes left, Lanes right) {
