@@ -49,7 +49,6 @@ class StepAccounting {
   [[nodiscard]] StepTraffic RunStep(int layer,
                                     std::span<const std::span<const ExpertId>> expert_ids);
 
-
  private:
   [[nodiscard]] std::vector<LinkTelemetry> ModelTelemetry(const StepTraffic& traffic) const;
 
