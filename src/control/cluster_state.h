@@ -26,6 +26,11 @@ struct ClusterState {
     return is_member && history.GetDecidedStepCount() >= record.base_step_count;
   }
 
+  // True if the link states give other members or links than the latest epoch has.
+  [[nodiscard]] bool IsEpochOutdated() const {
+    return link_states.MakeMemberRecords(link_states.FindComponent()) != record.machines;
+  }
+
   const ClusterConfig& config;
   const MachineId machine;
   const std::uint64_t incarnation;

@@ -80,12 +80,11 @@ bool Leadership::HasLostLink() const {
 
 void Leadership::EvaluateLinkStates(Time now) {
   evaluation_time_ = kNever;
-  const MachineSet component = state_.link_states.FindComponent();
   if (!service_) {
-    EvaluateCandidacy(component, now);
+    EvaluateCandidacy(state_.link_states.FindComponent(), now);
   } else if (HasLostLink()) {
     epoch_need_ = EpochNeed::kImmediate;
-  } else if (state_.link_states.MakeMemberRecords(component) == state_.record.machines) {
+  } else if (!state_.IsEpochOutdated()) {
     epoch_need_ = EpochNeed::kNone;
     first_difference_time_ = kNever;
   } else {

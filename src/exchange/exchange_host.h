@@ -17,6 +17,8 @@ class ExchangeHost {
   virtual void SendReport(const Report& report) = 0;
   // Asks the root to fail the step for `report.error`.
   virtual void SendFailure(const Report& report) = 0;
+  // Returns true if the link states call for a new epoch. Takes time linear in the machine count.
+  [[nodiscard]] virtual bool IsEpochOutdated() const = 0;
 
   // These three have the contracts of the ResultStore methods with the same names.
   virtual void BeginResults(const StepKey& key, std::uint32_t token_count) = 0;

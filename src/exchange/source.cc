@@ -134,6 +134,10 @@ void Source::BeginAttempt(Planner& planner, Relay& relay, const MachineSet& memb
     while (attempt.planner->CanPlanToken()) PlanToken(attempt);
     attempt.awaits_guidance = attempt.planned_tokens.size() < attempt.token_indexes.size();
   }
+  // The first guidance shows that all ranks are connected, and so the workers among them. It also
+  // shows that no new epoch precedes the step, which would void the tokens in flight.
+  attempt.holds_early_tokens = config_.expert_mode == ExpertMode::kClient ||
+                               (attempt.awaits_guidance && host_.IsEpochOutdated());
   if (!attempt.awaits_guidance && !expects_guidance && submit_.rejection.empty()) {
     attempt.planning_report_time = now + std::min(kMaxPlanningReportDelay, (deadline_ - now) / 4);
   }
@@ -221,8 +225,7 @@ void Source::PlanToken(Attempt& attempt) {
 
 Time Source::GetSendTime(const Attempt& attempt) const {
   if (attempt.planned_tokens.empty()) return kNever;
-  // The first guidance shows that all ranks are connected, and so the workers among them.
-  if (config_.expert_mode == ExpertMode::kClient && attempt.guidance_count == 0) return kNever;
+  if (attempt.holds_early_tokens && attempt.guidance_count == 0) return kNever;
   // In two-call mode no result returns before all tokens are sent.
   if (!submit_.is_two_call &&
       attempt.tokens_in_flight.size() * config_.GetResultRowBytes() >= kWindowBytes) {

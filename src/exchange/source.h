@@ -78,6 +78,7 @@ class Source {
     std::uint32_t guidance_count = 0;
     std::uint32_t report_count = 0;
     bool awaits_guidance = true;
+    bool holds_early_tokens = false;  // No token is sent before the first guidance.
     bool has_reported_delivery = false;
     bool has_reported_result = false;
   };

@@ -114,6 +114,7 @@ class Node::Implementation final : public TransportListener,
   void Log(LogLevel level, std::string_view message) override { environment_.Log(level, message); }
 
   // ExchangeHost.
+  [[nodiscard]] bool IsEpochOutdated() const override { return state_.IsEpochOutdated(); }
   void SendReport(const Report& report) override { control_.SendReport(report); }
   void SendFailure(const Report& report) override { control_.SendProgress(report); }
   void BeginResults(const StepKey& key, std::uint32_t token_count) override {

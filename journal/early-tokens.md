@@ -1,0 +1,27 @@
+# Early tokens and the epoch between two steps
+
+## Problem
+
+After the planner began to send 6% of a batch before the first guidance, in place of 3%, the simulator
+test of a slow link failed: the step after the fault had a load ratio of 1.205, above the promised 1.2.
+
+The first guess was the new price update. But `hulmesh plan`, which has prices and no epochs, gave that
+step the same dispatch ratio as its neighbors (1.098), while the simulator counted 14.79 links a token
+against 14.41. The event log showed the cause. A link below 25% of its rate needs a new epoch, which the
+root writes between two steps. The next step was submitted 2.4 ms before that epoch, so its early tokens
+were sent, voided and sent again.
+
+## Options
+
+Simulator, `--torus 4x4x4 --experts 32 --hidden 256 --tokens 128 --link-rate 5Mbit`, with one link slowed to
+10% in step 1. Without a fault, step 2 has 1.154.
+
+| Option | Load ratio of step 2 |
+|---|---|
+| 6% early tokens | 1.198-1.207 (seeds 1-5) |
+| The previous planner, with 3% | 1.192 (seed 1). It has the same waste, at half the size. |
+| Hold the early tokens while the link states differ from the epoch (chosen) | 1.175-1.188 (seeds 1-5) |
+
+Each machine has the flooded link states, so it needs no message to know that an epoch is due. A wrong
+guess only delays the early tokens until the first guidance. An epoch for a new placement is not
+predicted, and still voids them.
