@@ -124,7 +124,8 @@ void LinkConnector::AcceptConnections(const FileDescriptor& listener, Time now) 
     if (&listener == &local_listener_) SetSendBufferSize(descriptor, kLocalSendBufferBytes);
     // Dropping the oldest keeps idle connections of strangers from excluding the neighbors.
     if (attempts_.size() >= kMaxAttemptCount) {
-      attempts_.erase(std::ranges::find(attempts_, std::optional<Port>(), &Attempt::dialed_port));
+      attempts_.erase(std::ranges::find_if(
+          attempts_, [](const Attempt& attempt) { return !attempt.dialed_port; }));
     }
     StartAttempt(std::move(descriptor), std::nullopt, now);
   }
