@@ -40,6 +40,10 @@ phases together, so it does not aim at this number alone.
 The test first ran with 56 tokens a machine, and an earlier planner then reached 1.63 with two replicas (1.18 at 294 tokens, 1.09 at
 2,800). The test uses 294, the size of the named workloads. The gap on uniform load did not close with more tokens.
 
+A later review found that the move to 294 tokens had hidden a real oscillation (`routing-rounds.md`). Both sizes run
+now, with limits of 1.35 and 1.25 times the optimum instead of 1.5. With 56 and 294 tokens the planner reaches 1.16 and
+1.08 with two replicas, and 1.85 and 1.73 on uniform load, where the optimum is 1.43.
+
 ## Not done
 
 The bound takes the best single argument. Link prices that mix ports, cuts and volume would be tighter where two limits

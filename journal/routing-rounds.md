@@ -120,3 +120,34 @@ given priority.
 - Prices learned before a hot machine's link changed kept `two_replicas` above 1.2 for four steps after
   the recovery. Such a change now discards them, and any change of capacity makes the next step run the
   rounds of a first step.
+
+## What one tuning seed hid
+
+The gains for steps that are limited by ports were first chosen on seed 1. On seeds 201-210, `many_hot`
+then oscillated, to a load ratio of 1.56. Worst of seeds 201-205 in three steps:
+
+| Change | Load ratio | Overlapped |
+|---|---|---|
+| None | 1.50 | 1.47 |
+| All gains times 0.55 | 1.16 | 1.26 |
+| `phase_gain` 0.2, `port_dispatch_weight` 0.78 | 1.18 | 1.14 |
+| `level_damping` 2 instead of 0.9, with lower later gains (chosen) | 1.14 | 1.09 |
+
+A first run on seeds 301-310 showed two more regressions, which were then tuned on other seeds:
+
+- `two_replicas` had 1.163 (worst 1.235). Doubling the feed-forward price of replicated load took seeds
+  205-208 from 1.179 to 1.161, and higher hot gains to 1.151. Its first steps remain slightly worse than
+  with the old rule's 12 rounds.
+- 4x8x16 had an overlapped ratio of 1.09. The factor that lowered the gain on long graphs had become
+  harmful, since `line_damping` now does its job: 1.089 against 1.030 with 1.4 times the gain. It is gone.
+
+On seeds 201-210 the old rule had worst load ratios of 1.30 on `two_replicas` and 1.33 on `prefill`, against
+1.195 and 1.23 on seeds 101-110. Worst cases of different seeds therefore do not compare.
+
+## Queue depth and drain time
+
+A link's time until its last byte was reported but never used, since every link sends until the step
+ends. It is no longer reported. The peak queue's weight rose from 0.1 to 0.4. It is the only sign of a link
+between 85% and 100% of its rate, which the link monitor does not report, but it moves such a hot port
+slowly (1.152 to 1.137 in six steps), because sources balance ports by their measured capacity. Real queues
+were not used to tune it.

@@ -112,4 +112,15 @@ Profiles showed two halves of about equal size: growing trees, and relaxing dist
 | A token's distances transposed into one SIMD lane per terminal, and smooth weighted round robin without branches | No gain. The hop was one chain of about 65 dependent vector operations, each with a latency of two or three cycles. |
 | Round robin by stride scheduling in logarithms: one addition and one minimum | Kept. At the old temperature of 0.18 it balanced `uniform` worse (overlapped ratio 2.36 against 2.24), and at 0.35 about as well. The guess that ties favored low ports was right, but fixing it changed nothing. |
 | Stop relaxing when no distance falls by more than half a hop | 5.3 sweeps instead of 9.4 on priced links, with the same trees' size and load |
-| Keep the unpriced distances to all hosts between steps, up to 1 MiB | Small batches and the three baselines compute no table |
+| Keep the unpriced distances to all hosts between steps, up to 1 MiB | Small batches and the three baselines compute no table. No gain on `small_decode` (17-20 us a token against 17-18): reading the kept columns from memory costs what relaxing one block in the L1 cache did. |
+
+Old against new, alternately, three runs on a loaded host, in us a token:
+
+| Step | Old | New |
+|---|---|---|
+| `reference`, first step (8 rounds, then 4) | 8.5-10.7 | 5.5-6.2 |
+| `reference`, one round | 3.7-4.9 | 3.2-4.6 |
+| `balanced`, first step of a layer (12 rounds, then 6) | 11.9-14.9 | 7.6-9.7 |
+
+So the gain comes from fewer and cheaper tables. The expected factor of three from SIMD in the tree
+builder did not appear, and its own gain is within the noise.
