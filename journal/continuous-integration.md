@@ -25,3 +25,8 @@ package `chromium-sandbox`, which `--no-install-recommends` had left out. The pa
 The demo passes there with 18 tokens a machine at 1.56 Mbit/s, but shows the limits of scaling down: 12 CPU seconds a step on 2 cores that other programs
 also used, a time ratio of 2.7, and a load ratio of 1.20 to 1.22 in the steps before any fault. Larger batches should reduce the share of control
 bytes, but a run with 64 tokens did not end within its limit of 150 s on those cores, so the demo keeps the proportional size.
+
+The slow link also stays the busiest link at that size, relative to its capacity. On 2 cores, the load ratio was 4.8 in the step after
+the fault and 5.1 in the step after the kill; at 274 tokens and 23 Mbit/s it was 1.05 one step after the fault. The simulator shows it too
+(`--tokens 18 --link-rate 1.5625Mbit`: 3.0, 2.0, 1.9 and 2.5 in the four steps after the fault, with time ratios of 1.2 to 1.5), so CPU
+overload is not the whole cause. It was not traced further.
