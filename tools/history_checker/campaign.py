@@ -5,12 +5,17 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .episodes import EPISODES
+
 MACHINE_FAULTS = "crash crash_wiped crash_old crash_corrupt second_crash pause isolation storm"
 LARGE_FLAGS = (
-    "--experts 256 --top-k 8 --hidden 32 --tokens 8 --clients 4 --link-rate 5Mbit "
-    "--call-timeout 30 --retain-steps 64"
+    "--experts 256 --top-k 8 --hidden 32 --clients 4 --link-rate 5Mbit --call-timeout 30 "
+    f"--retain-steps 64 --kinds {MACHINE_FAULTS} receive_only slow_link cut_link etcd_member"
 )
-LARGE_KINDS = f"--kinds {MACHINE_FAULTS} receive_only slow_link cut_link etcd_member"
+# Up to 8 tokens a rank, a step of built-in experts needs no guidance. It has too little traffic for
+# the episode `drain`.
+SMALL_STEP_KINDS = " ".join(kind for kind in EPISODES if kind != "drain")
+STREAMING_FLAGS = "--expert-api streaming --replicas 2"
 
 # The runs of a stage are concurrent. Stages follow each other.
 STAGES: dict[str, dict[str, str]] = {
@@ -21,15 +26,23 @@ STAGES: dict[str, dict[str, str]] = {
         "groups": "--torus 3x3x3 --clients 2 --separate-groups --retain-steps 8",
         "streaming": "--torus 3x3x2 --expert-api streaming --clients 2 --window 2 --replicas 2",
         "two_call": "--torus 3x3x2 --expert-api two_call --clients 2",
+        "small_steps": "--torus 3x3x2 --tokens 4 --window 2 --clients 2 "
+        f"--kinds {SMALL_STEP_KINDS}",
     },
-    "512": {"512": f"--torus 8x8x8 {LARGE_FLAGS} {LARGE_KINDS}"},
-    "512_streaming": {
-        "512_streaming": f"--torus 8x8x8 --expert-api streaming --window 2 --replicas 2 "
-        f"{LARGE_FLAGS} {LARGE_KINDS}"
+    **{
+        name: {name: f"{flags} {LARGE_FLAGS}"}
+        for name, flags in {
+            "512": "--torus 8x8x8 --tokens 8",
+            "512_full_load": "--torus 8x8x8 --tokens 293 --window 2",
+            "512_streaming": f"--torus 8x8x8 --tokens 8 --window 2 {STREAMING_FLAGS}",
+            "512_two_call": "--torus 8x8x8 --tokens 32 --expert-api two_call",
+            "1000": "--torus 10x10x10 --tokens 8 --window 2",
+            "1000_full_load": "--torus 10x10x10 --tokens 150",
+            "1000_streaming": f"--torus 10x10x10 --tokens 32 {STREAMING_FLAGS}",
+        }.items()
     },
-    "1000": {"1000": f"--torus 10x10x10 --window 2 {LARGE_FLAGS} {LARGE_KINDS}"},
 }
-STAGE_SECONDS = {"small": 100, "512": 70, "512_streaming": 30, "1000": 30}
+STAGE_SECONDS = dict.fromkeys(STAGES, 30) | {"small": 100, "512": 70, "512_full_load": 60}
 
 
 def run_campaign(stages: list[str], seed: int, program: Path, record_directory: Path) -> bool:

@@ -60,10 +60,13 @@ class ClientPool:
 
     def kill_client(self, client: RunningClient) -> None:
         start = time.monotonic()
+        exit_code = client.process.exitcode
+        error = f"it had already ended with exit code {exit_code}" if exit_code else ""
         client.process.kill()
         client.process.join()
         self.clients.remove(client)
-        self.writer.append_event(Command(f"kill {client.spec.name}", start, time.monotonic()))
+        text = f"kill {client.spec.name}"
+        self.writer.append_event(Command(text, start, time.monotonic(), error))
 
     def kill_clients(self) -> None:
         for client in list(self.clients):

@@ -1,6 +1,7 @@
 """A client process that submits steps back to back and records each call."""
 
 import ctypes
+import faulthandler
 import time
 from collections import deque
 from collections.abc import Callable
@@ -154,4 +155,5 @@ def run_client(
     state_directory: Path,
     record_directory: Path,
 ) -> None:
+    faulthandler.enable()
     ClientProcess(header, spec, progress, record_directory).run_steps(state_directory)
