@@ -67,3 +67,53 @@ The detection timeouts of the overloaded host did not recur. The ninth run found
 that was stopped for 9 s could not resolve its `OutcomeUnknown`, because another group had meanwhile
 filled the history of 128 outcomes. The faster host had exposed it. The notice was in the client's
 socket all along, so the client now keeps the outcomes of its failed calls. The same seed then passed.
+
+## The campaign after the new queues, etcd client and archive
+
+Commit `112902b`, fresh seeds, real processes on 30 cores. Builds, the test suite and other clusters
+shared them, at load averages of 650 to 1,300.
+
+The campaign had two gaps. All large runs had at most 8 tokens a rank, which now skips the guidance, and
+no small run did. It gained `small_steps`, full batches at both sizes, two calls at 512 and client
+experts at 1,000.
+
+| Processes | Experts, window, most tokens a rank | Runs | Faults | Rows verified | Violations |
+|---|---|---|---|---|---|
+| 18 to 64 | All modes | 42 | 786 | 8,275,148 | 1 `progress` |
+| 24 | Built-in, 1, 32; only `client_stall` and `pause` | 4 | 128 | 1,074,637 | |
+| 512 | Built-in, 1, 8 | 3 | 34 | 687,998 | |
+| 512 | Built-in, 2, 293 | 1 | 6 | 1,962,038 | |
+| 512 | Streaming, 2, 8 | 2 | 11 | 262,832 | |
+| 512 | Two calls, 1, 32 | 2 | 5 | 535,848 | |
+| 1,000 | Built-in, 2, 8 | 1 | 2 | 145,762 | |
+| 1,000 | Built-in, 1, 150 | 1 | 1 | 766,842 | 1 step: `availability` |
+| 1,000 | Streaming, 1, 32 | 2 | 3 | 678,004 | |
+
+The 976 faults gave no wrong row, no step out of order, no lost result and no unexplained eviction.
+Six faults at 1,000 processes are thin evidence. Two runs failed:
+
+| Run | Symptom | Cause |
+|---|---|---|
+| `one_client`, seed 8200 | A client recorded nothing after a stall of 9 s. | First guess: a deadlock after its timeout, which 105 stalls of a stress script did not show. But killing it took 0.2 ms, against 18 ms or more for a live client, so it was already dead. The shell job that had started the campaign ended during the stall, and a stopped `sleep` gets SIGHUP in that situation. The client's own signal was not recorded; the recorder now reports the exit code. Under `setsid`, the same seed passed, and so did the four stall runs. |
+| `1000_full_load`, seed 8405 | A step failed at its timeout of 28 s, during the isolation of a hot host. | Overload: steps without a fault took 11 to 15 s, and this one had four epochs. On `5bdc009`, with less load beside it, steps took 1 to 5 s and the same isolation failed none. That repetition was stopped after 59 s, so it is not a complete pass. |
+
+The simulator passed seeds 700000 to 703999 on `ba67755`. With the root's event loop stopped by `ptrace`
+and its heartbeat thread running, the step ended after 30.8 s with only that rank lost, and the
+machine rejoined when it was released.
+
+### The stale-epoch bug changed its symptom
+
+The unchanged build passed, and two planted bugs gave their violations. The stale-epoch build failed as
+`availability` and `progress`, not as `P1`: stale sums hit the relays' handle check, each reset of a
+link began an epoch with more stale frames, and no step committed. The patch now also skips the records
+that fail those checks, which makes the bug quieter. It gave 2 and 18 `P1` violations on seeds 1 and 2.
+
+### Tests that changed
+
+No rule of the simulator or the history checker became weaker. Two unit tests did, by design:
+
+- `DrainsSlowPortOfHotHost...` slows both directions, where it slowed one. Its old form fails (4.3 at
+  10%), because such a port now keeps traffic that the transport detours. `tests/test_plan.py` holds that
+  case to 1.2, but through the planner's model of the detours.
+- `SpreadsPersistentStallsEvenly` expects the full slowdown after 200 rounds, where it was 11, because
+  the estimate of a real network's rate is now smoothed.
