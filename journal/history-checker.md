@@ -95,7 +95,7 @@ Six faults at 1,000 processes are thin evidence. Two runs failed:
 | Run | Symptom | Cause |
 |---|---|---|
 | `one_client`, seed 8200 | A client recorded nothing after a stall of 9 s. | First guess: a deadlock after its timeout, which 105 stalls of a stress script did not show. But killing it took 0.2 ms, against 18 ms or more for a live client, so it was already dead. The shell job that had started the campaign ended during the stall, and a stopped `sleep` gets SIGHUP in that situation. The client's own signal was not recorded; the recorder now reports the exit code. Under `setsid`, the same seed passed, and so did the four stall runs. |
-| `1000_full_load`, seed 8405 | A step failed at its timeout of 28 s, during the isolation of a hot host. | Overload: steps without a fault took 11 to 15 s, and this one had four epochs. On `5bdc009`, with less load beside it, steps took 1 to 5 s and the same isolation failed none. That repetition was stopped after 59 s, so it is not a complete pass. |
+| `1000_full_load`, seed 8405 | A step failed at its timeout of 28 s, during the isolation of a hot host. | Overload: steps without a fault took 11 to 15 s, and this one had four epochs. On `5bdc009`, with less load beside it, steps took 1 to 5 s and the same isolation failed none. That repetition was stopped after 59 s; its record, of one fault and 972,950 rows, passes. |
 
 The simulator passed seeds 700000 to 703999 on `ba67755`. With the root's event loop stopped by `ptrace`
 and its heartbeat thread running, the step ended after 30.8 s with only that rank lost, and the
