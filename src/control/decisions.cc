@@ -79,9 +79,17 @@ void ControlPlane::InstallEpoch(const EpochAnnouncement& announcement) {
   state_.parent_port.reset();
   state_.child_ports.clear();
   transport_.BeginEpoch(record, state_.is_member);
-  if (!state_.is_member) return;
+  if (!state_.is_member) {
+    state_.link_states.SetDeferringPorts({});
+    return;
+  }
   if (record.root != state_.machine) state_.parent_port = tree.GetParentPort(state_.machine);
   state_.child_ports = tree.GetChildPorts(state_.machine);
+  // The spanning tree suffices to bring the counts to the root.
+  std::bitset<kPortCount> deferring_ports = record.machines[state_.machine].slow_ports;
+  if (state_.parent_port) deferring_ports.reset(*state_.parent_port);
+  for (const Port port : state_.child_ports) deferring_ports.reset(port);
+  state_.link_states.SetDeferringPorts(deferring_ports);
   state_.subtree = tree.GetSubtree(state_.machine);
   transport_.SetView(state_.view);
 }

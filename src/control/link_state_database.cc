@@ -17,14 +17,13 @@ LinkStateDatabase::LinkStateDatabase(const Topology& topology, MachineId machine
 }
 
 bool LinkStateDatabase::SetLocalState(LinkState state) {
-  LinkState& current = states_[machine_];
+  const LinkState& current = states_[machine_];
   state.machine = current.machine;
   state.incarnation = current.incarnation;
   state.version = current.version;
   if (state == current) return false;
-  current = state;
-  ++current.version;
-  MarkUpdated(machine_, std::nullopt);
+  ++state.version;
+  ReplaceState(state, std::nullopt);
   return true;
 }
 
@@ -37,6 +36,13 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
   LinkState& current = states_[state.machine];
   if (std::tie(state.version, state.incarnation) <=
       std::tie(current.version, current.incarnation)) {
+    // A restarted machine must learn the last version of its earlier incarnation.
+    if (state.incarnation != current.incarnation &&
+        deferred_machines_[port].Contains(state.machine)) {
+      updated_machines_[port].Insert(state.machine);
+      deferred_machines_[port].Erase(state.machine);
+      return true;
+    }
     return false;
   }
   if (state.machine == machine_) {
@@ -44,17 +50,37 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
     current.version = state.version + 1;
     MarkUpdated(machine_, std::nullopt);
   } else {
-    current = state;
-    MarkUpdated(state.machine, port);
+    ReplaceState(state, port);
   }
   return true;
 }
 
-void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> source_port) {
+void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port> source_port) {
+  LinkState previous = std::exchange(states_[state.machine], state);
+  previous.version = state.version;
+  previous.under_replicated_count = state.under_replicated_count;
+  MarkUpdated(state.machine, source_port, /*is_deferrable=*/previous == state);
+}
+
+void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> source_port,
+                                    bool is_deferrable) {
   for (Port port = 0; port < kPortCount; ++port) {
     if (port == source_port) {
       updated_machines_[port].Erase(machine);
+      deferred_machines_[port].Erase(machine);
+    } else if (is_deferrable && deferring_ports_[port]) {
+      deferred_machines_[port].Insert(machine);
     } else {
+      updated_machines_[port].Insert(machine);
+    }
+  }
+}
+
+void LinkStateDatabase::SetDeferringPorts(std::bitset<kPortCount> ports) {
+  deferring_ports_ = ports;
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (ports[port]) continue;
+    for (const MachineId machine : std::exchange(deferred_machines_[port], {}).ToVector()) {
       updated_machines_[port].Insert(machine);
     }
   }
