@@ -112,8 +112,8 @@ void Exchange::Poll(bool is_serving) {
     if (!source.HasAttempt()) {
       // The root decides a group's steps in order only if it learns of them in order.
       for (auto& entry : sources_) entry.second.SendDelayedReport(now_);
-      source.BeginAttempt(*planner_, OpenRelay(transport_.OpenStream(source.GetTag(), now_)),
-                          members_, backup_holders_, was_last_step_guided_, now_);
+      source.BeginAttempt(*planner_, OpenRelay(transport_.OpenStream(source.GetTag())), members_,
+                          backup_holders_, was_last_step_guided_, now_);
     }
     source_deadline_ = std::min(source_deadline_, source.Poll(now_));
   }
@@ -181,7 +181,7 @@ Relay& Exchange::OpenRelay(StepStream& stream) {
 }
 
 void Exchange::AddTerms(const StepTag& tag, std::uint32_t handle, SlotMask slots, ByteView terms) {
-  OpenRelay(transport_.OpenStream(tag, now_)).AddTerms(handle, slots, terms);
+  OpenRelay(transport_.OpenStream(tag)).AddTerms(handle, slots, terms);
 }
 
 }  // namespace hulmesh

@@ -24,7 +24,7 @@ class RelayTest : public testing::Test, public RelayListener {
   RelayTest() {
     for (TestNetwork::Machine& machine : network.machines) {
       Relay& relay = relays.emplace_back(network.config, *machine.transport,
-                                         machine.transport->OpenStream({}, {}), *this);
+                                         machine.transport->OpenStream({}), *this);
       machine.handle_step_record = [&relay](StepStream&, Port port, ByteView record) {
         relay.HandleRecords(port, record);
       };

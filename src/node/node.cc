@@ -220,7 +220,7 @@ std::size_t Node::HandleLinkBytes(Port port, ByteView bytes, Time now) {
   if (node.monitor_.GetSession(port) == 0) return bytes.size();
   node.monitor_.RecordReceive(port, now);
   try {
-    return node.transport_.HandleLinkBytes(port, bytes, now);
+    return node.transport_.HandleLinkBytes(port, bytes);
   } catch (const CorruptData& error) {
     node.ResetLink(port, LogLevel::kWarning, error.what());
     return bytes.size();
@@ -232,7 +232,7 @@ std::size_t Node::GetQueuedBytes(Port port) const {
 }
 
 Frame Node::FillFrame(Port port, std::size_t budget_bytes, Time now) {
-  const Frame frame = implementation_->transport_.FillFrame(port, budget_bytes, now);
+  const Frame frame = implementation_->transport_.FillFrame(port, budget_bytes);
   if (frame.size > 0) implementation_->monitor_.RecordSend(port, now);
   return frame;
 }

@@ -62,7 +62,7 @@ class FrameBuilder {
 
 }  // namespace
 
-std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes, Time now) {
+std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
   std::size_t offset = 0;
   while (bytes.size() - offset >= sizeof(FrameHeader)) {
     const auto header = LoadUnaligned<FrameHeader>(&bytes[offset]);
@@ -85,7 +85,7 @@ std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes, Time now) {
       generation = closed_stream_generation_;
       stream = tag ? FindStream(*tag) : nullptr;
       if (tag && stream == nullptr && !listener_.IsStepDecided(tag->GetKey())) {
-        stream = &OpenStream(*tag, now);
+        stream = &OpenStream(*tag);
       }
     };
     for (ByteView records = frame.subspan(sizeof(header)); !records.empty();) {
@@ -152,7 +152,7 @@ Bytes Transport::MakeDetourPrefix(const Detour& detour) const {
   return ConcatenateBytes({{ViewAsBytes(routed_header), detour.path, ViewAsBytes(detour_header)}});
 }
 
-Frame Transport::FillFrame(Port port, std::size_t budget_bytes, Time now) {
+Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
   thread_local FrameBuilder builder;
   builder.Reset();
   const std::size_t size_limit = std::min(budget_bytes, kMaxBudgetBytes);
@@ -169,14 +169,13 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes, Time now) {
     }
     if (detour != nullptr) builder.AddPrefix(MakeDetourPrefix(*detour));
     builder.AddFrontRecord(queue);
-    CountSentBytes(port, record, builder.GetSize() - counted_bytes, now);
+    CountSentBytes(port, record, builder.GetSize() - counted_bytes);
     counted_bytes = builder.GetSize();
   } while (counted_bytes < size_limit && builder.HasSpaceForRecord());
   return counted_bytes == 0 ? Frame{} : builder.Seal(epoch_);
 }
 
-void Transport::CountSentBytes(Port port, const RecordAttributes& record, std::size_t size,
-                               Time now) {
+void Transport::CountSentBytes(Port port, const RecordAttributes& record, std::size_t size) {
   LinkByteCounts& counts = links_[port].counts;
   switch (record.category) {
     case ByteCategory::kControl:
@@ -199,7 +198,6 @@ void Transport::CountSentBytes(Port port, const RecordAttributes& record, std::s
       record.stream->loads[port].combine_bytes += size;
       break;
   }
-  record.stream->loads[port].last_send_time = now;
 }
 
 }  // namespace hulmesh

@@ -13,14 +13,12 @@ struct StepLinkLoad {
   std::uint64_t dispatch_bytes = 0;
   std::uint64_t combine_bytes = 0;
   std::size_t peak_queue_bytes = 0;
-  Time last_send_time{};
 };
 
 // The transport's state for one step. Valid until the step is closed or the epoch ends.
 struct StepStream {
   StepTag tag;
   std::uint32_t order = 0;  // Streams that opened earlier are sent first.
-  Time open_time{};
   std::array<StepLinkLoad, kPortCount> loads;
 };
 

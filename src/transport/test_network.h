@@ -52,11 +52,11 @@ class TestNetwork {
       for (int link = 0; link < config.topology.GetLinkIdCount(); ++link) {
         if (stalled_link == link) continue;
         const Bytes frame = ConcatenateBytes(
-            machines[link / kPortCount].transport->FillFrame(link % kPortCount, 1024, {}).parts);
+            machines[link / kPortCount].transport->FillFrame(link % kPortCount, 1024).parts);
         if (frame.empty()) continue;
         const Endpoint receiver = config.topology.GetEndpoint(link);
         has_moved |=
-            machines[receiver.machine].transport->HandleLinkBytes(receiver.port, frame, {}) > 0;
+            machines[receiver.machine].transport->HandleLinkBytes(receiver.port, frame) > 0;
       }
     }
   }

@@ -110,10 +110,10 @@ StepStream* Transport::FindStream(const StepTag& tag) {
   return found == streams_.end() ? nullptr : &*found;
 }
 
-StepStream& Transport::OpenStream(const StepTag& tag, Time now) {
+StepStream& Transport::OpenStream(const StepTag& tag) {
   if (StepStream* stream = FindStream(tag)) return *stream;
   const std::uint32_t order = streams_.empty() ? 0 : streams_.back().order + 1;
-  return streams_.emplace_back(StepStream{.tag = tag, .order = order, .open_time = now});
+  return streams_.emplace_back(StepStream{.tag = tag, .order = order});
 }
 
 std::list<StepStream> Transport::CloseStep(const StepKey& key) {

@@ -50,14 +50,14 @@ class Transport {
   void SendStepRecord(StepStream& stream, Port port, ByteCategory category, std::uint16_t priority,
                       RecordParts parts);
 
-  [[nodiscard]] StepStream& OpenStream(const StepTag& tag, Time now);
+  [[nodiscard]] StepStream& OpenStream(const StepTag& tag);
   // Drops the step's streams and queued records, and returns the streams for their link loads.
   std::list<StepStream> CloseStep(const StepKey& key);
 
   // These three have the contracts of the Node methods with the same names.
-  [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now);
+  [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes);
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
-  [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now);
+  [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes);
 
   [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
   void DeliverLocalMessages();
@@ -85,7 +85,7 @@ class Transport {
   [[nodiscard]] const Detour* SelectDetour(Port port) const;
   // Returns the bytes that turn the front record of the degraded link into a routed record.
   [[nodiscard]] Bytes MakeDetourPrefix(const Detour& detour) const;
-  void CountSentBytes(Port port, const RecordAttributes& record, std::size_t size, Time now);
+  void CountSentBytes(Port port, const RecordAttributes& record, std::size_t size);
 
   const ClusterConfig& config_;
   const MachineId machine_;

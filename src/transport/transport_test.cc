@@ -14,8 +14,8 @@ using testing::IsEmpty;
 void SendTerm(Transport& transport, std::uint32_t sequence, std::uint32_t handle,
               std::uint16_t priority) {
   const CombineHeader header{{RecordType::kTerm, sizeof(CombineHeader) + 500}, handle, 1};
-  transport.SendStepRecord(transport.OpenStream({.sequence = sequence}, {}), 0,
-                           ByteCategory::kCombine, priority, {ViewAsBytes(header), Bytes(500)});
+  transport.SendStepRecord(transport.OpenStream({.sequence = sequence}), 0, ByteCategory::kCombine,
+                           priority, {ViewAsBytes(header), Bytes(500)});
 }
 
 // Records the handles that machine 1 receives from machine 0.
@@ -53,7 +53,7 @@ TEST(TransportTest, GivesBulkRecordsOneSixteenthOfSaturatedLink) {
     SendTerm(sender, 0, handle, 0);
     sender.SendUnicast(Channel::kBulk, 1, Bytes(500));
   }
-  const auto frame_bytes = static_cast<double>(sender.FillFrame(0, 256 << 10, {}).size);
+  const auto frame_bytes = static_cast<double>(sender.FillFrame(0, 256 << 10).size);
   EXPECT_NEAR(static_cast<double>(sender.GetByteCounts(0).storage_bytes) / frame_bytes, 1.0 / 16,
               0.01);
 }
@@ -90,11 +90,11 @@ TEST(TransportTest, KeepsOnlyLinkMessagesInOrderAcrossAnEpoch) {
 TEST(TransportTest, RejectsFrameWithAnyFlippedPayloadBit) {
   TestNetwork network({3, 1, 1});
   network.machines[0].transport->SendUnicast(Channel::kControl, 1, Bytes{1, 2, 3});
-  const Bytes frame = ConcatenateBytes(network.machines[0].transport->FillFrame(0, 1024, {}).parts);
+  const Bytes frame = ConcatenateBytes(network.machines[0].transport->FillFrame(0, 1024).parts);
   for (std::size_t index = offsetof(FrameHeader, epoch); index < frame.size(); ++index) {
     Bytes corrupt = frame;
     corrupt[index] ^= 4U;
-    EXPECT_THROW((void)network.machines[1].transport->HandleLinkBytes(1, corrupt, {}), CorruptData);
+    EXPECT_THROW((void)network.machines[1].transport->HandleLinkBytes(1, corrupt), CorruptData);
   }
   EXPECT_THAT(network.machines[1].messages, IsEmpty());
 }
