@@ -53,3 +53,37 @@ and tested with an injected stall but not on these hosts.
 | BBR | 1.21, 1.11, 1.11 |
 
 The differences are within the noise of these hosts, so nothing changed.
+
+## Why the load ratio reached 1.7, and throughput grew so little
+
+The guess was that late processes were taken for degraded links. On unlimited links, where no rate is
+measured, the ratio still reached 1.64, in exactly the step with four new epochs: links were reset
+during TCP's backoff, and each reset sent the unfinished tokens again.
+[false-suspicions.md](false-suspicions.md) has the fix, and [slow-networks.md](slow-networks.md) the
+second cause, links that a saturated network really slows down.
+
+Throughput is bound by the hosts' network. At 25 Mbit/s each of 8 hosts sends 0.45 GB a step across it,
+or 0.2 GB/s, and plain TCP reached 0.20-0.22 GB/s on the slowest of them. Confining the nodes to two
+cores a host moves the limit to the CPUs, and then throughput grows linearly up to 16 hosts. Trees that
+avoid host boundaries could save at most 30% of the crossings (4.6 distinct remote hosts a token, against
+6.5 crossings), at the price of the load balance, and were not built.
+
+At that limit the old and the new code are equally fast. Alternating on the same 8 hosts at 25 Mbit/s:
+
+| Commit | `time_ratio` p50 | Epochs | Largest load ratio |
+|---|---|---|---|
+| `51d1da9` | 1.23, 1.40, 1.15 | 9, 3, 3 | 1.26, 1.15, 1.25 |
+| `7d0d406` | 1.24, 1.24, 1.39 | 1, 1, 1 | 1.33, 1.14, 1.41 |
+
+Two hours earlier, `51d1da9` had reached 1.02 on seven of the same eight hosts, so only alternating runs compare.
+
+## The checker at full load
+
+With 1,000 machines on 16 hosts, three checkers reported violations of P3 for the experts of hosts that
+the root had really evicted. They had not seen the outages: a round of fetches on saturated links took
+longer than the 10 s of a fault, and the status was sampled only between rounds.
+
+Sampling in a thread of its own exposed a fault of the product: nearly every status call timed out.
+Clients repeat a request that has no reply, so the root's rate-limited queue held only abandoned
+requests. The root now keeps the newest four, and the checker samples less often on a large cluster. The
+next run had the same faults and a split, and every collected history passed.
