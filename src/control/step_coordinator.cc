@@ -166,7 +166,11 @@ void StepCoordinator::SendGuidance(const StepKey& key, PendingStep& step,
     step.minimum_microseconds =
         ComputeMinimumMicroseconds(state_, step.summary.layer, expert_counts);
     status_.RecordDemand(step.summary.layer, std::move(expert_counts));
-    step.needs_telemetry = step.controller->NeedsTelemetry() || now >= next_status_telemetry_time_;
+    // The status must not show a degraded link with its load from before the fault.
+    const bool has_degraded_link = std::ranges::any_of(
+        state_.view.link_capacities, [](float capacity) { return capacity > 0 && capacity < 1; });
+    step.needs_telemetry = step.controller->NeedsTelemetry() || has_degraded_link ||
+                           now >= next_status_telemetry_time_;
     if (step.needs_telemetry) next_status_telemetry_time_ = now + kStatusTelemetryInterval;
   }
   // The members learn from the guidance that the step needs telemetry.
