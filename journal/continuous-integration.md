@@ -29,4 +29,4 @@ bytes, but a run with 64 tokens did not end within its limit of 150 s on those c
 The slow link also stays the busiest link at that size, relative to its capacity. On 2 cores, the load ratio was 4.8 in the step after
 the fault and 5.1 in the step after the kill; at 274 tokens and 23 Mbit/s it was 1.05 one step after the fault. The simulator shows it too
 (`--tokens 18 --link-rate 1.5625Mbit`: 3.0, 2.0, 1.9 and 2.5 in the four steps after the fault, with time ratios of 1.2 to 1.5), so CPU
-overload is not the whole cause. It was not traced further.
+overload is not the whole cause. [early-tokens.md](early-tokens.md) has the rest.

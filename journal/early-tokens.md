@@ -25,3 +25,15 @@ Simulator, `--torus 4x4x4 --experts 32 --hidden 256 --tokens 128 --link-rate 5Mb
 Each machine has the flooded link states, so it needs no message to know that an epoch is due. A wrong
 guess only delays the early tokens until the first guidance. An epoch for a new placement is not
 predicted, and still voids them.
+
+## The rest of a slow link's load was link states
+
+With 18 tokens a machine at 1.56 Mbit/s, a link at 10% still had load ratios of 3.0 and 1.9 in the two steps
+after the fault (simulator). The guess was a link reset, but the log showed none. The link carried no sums
+and 63 KB of other bytes, equal in both directions, which points to a flood. Each epoch changes
+`under_replicated_count` twice on every machine, and 512 link states are 36 KB.
+
+Delaying the count would let `status` show zero just after a crash, so it is published as before. A change
+of the count alone now waits at slow links outside the spanning tree. The two steps have 1.7 and 1.2; what
+remains is mostly the epoch's announcement and the probes. On real processes at 25 Mbit/s, the step after a
+hot link fell to 1% had 1.05 (one run), where the fault table had 1.47 to 1.64.

@@ -117,3 +117,14 @@ No rule of the simulator or the history checker became weaker. Two unit tests di
   case to 1.2, but through the planner's model of the detours.
 - `SpreadsPersistentStallsEvenly` expects the full slowdown after 200 rounds, where it was 11, because
   the estimate of a real network's rate is now smoothed.
+
+### The repeat on `6a5019c`
+
+`campaign --seed 90 --stages small 512_full_load 1000_full_load`, on another 32-core host, injected 229
+faults (10 at 512 processes, 4 at 1,000) and verified 14.5 million rows. Eight runs passed. `replicas`, seed
+9002, had one `P6` violation: 6,951 bytes on the slowed link, against 15,810 on the busiest.
+
+With `--kinds drain` alone, 59 of 88 samples failed. The traffic had drained, but the status was stale: a
+step that is too small to price sent telemetry only once a second, and these steps take 50 ms. The root
+now asks for telemetry in every step while a link is degraded. The same four seeds then passed all 54
+samples.

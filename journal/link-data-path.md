@@ -33,7 +33,7 @@ are planning, and 120 small rounds at the two ends of the step.
 
 | Option | Result | Kept |
 |---|---|---|
-| Records queued in wire form, in chunks per priority, and sent with `sendmsg` | At 100 Mbit/s 33.6 to 31.7 CPU s. Hidden size 7168 at 100 Mbit/s: time ratio 1.38 to 1.17. | Yes |
+| Records queued in wire form, in chunks per priority, and sent with `sendmsg` | At 100 Mbit/s 33.6 to 31.7 CPU s. Hidden size 7168 at 100 Mbit/s gave 1.17 in one run, against an earlier 1.38, but that was mostly a quiet host: alternating runs later showed 7% (1.98 to 1.85). | Yes |
 | 32 instead of 16 progress values per priority | 32.4 against 31.7 | No |
 | Prefetching the chunk after each append, the next chunk, and the pages of a frame before its checksum | 31.9 against 31.7; 30.4 against 31.4 | No: the stall moves to the prefetch |
 | Prefetching relay entries for a run of records, and held sums two records ahead | Those functions and their copies fell from 20% to 16% of the profile | Yes |

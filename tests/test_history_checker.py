@@ -54,6 +54,15 @@ def test_promises_hold_with_client_experts(hulmesh_path, tmp_path, expert_api):
     assert HistoryChecker(load_history(tmp_path)).find_violations() == []
 
 
+def test_status_shows_the_drain_of_a_slow_link_in_small_steps(hulmesh_path, tmp_path):
+    scenario = Scenario(torus="4x4x4", experts=32, top_k=8, hidden=32, replicas=2, window=2)
+    scenario = dataclasses.replace(scenario, call_timeout=30, episodes=4, kinds=["drain"])
+    record_scenario(scenario, hulmesh_path, tmp_path)
+    checker = HistoryChecker(load_history(tmp_path))
+    assert checker.find_violations() == []
+    assert checker.counts["drain samples"] == 4
+
+
 def test_attached_run_passes_on_healthy_cluster(hulmesh_path, start_cluster, tmp_path):
     state_directory = start_cluster("--torus", "2x2x2", "--experts", 8, "--hidden", 32)
     settings = ClientSettings(seconds=1, retain_steps=8, call_timeout=30)
