@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/file_block.h"
+#include "storage/step_set.h"
 #include "storage/test_store_cluster.h"
 
 namespace hulmesh {
@@ -194,6 +195,17 @@ TEST(ResultStoreTest, RetainsUnreceivedResultsBeyondHistoryUntilReleased) {
   for (const MachineId machine : {0, 1, 2, 3}) {
     EXPECT_EQ(cluster.Fetch(machine, step, 0), FetchStatus::kExpired);
   }
+}
+
+TEST(ResultStoreTest, ReleasesOldStepAfterMoreDisjointReleasesThanLedgerKeeps) {
+  TestStoreCluster cluster;
+  const StepId step = cluster.CommitStep(0, 3);
+  for (std::size_t count = 0; count < StepSet::kMaxRangeCount; ++count) {
+    cluster.CommitStep(2, 0);
+    ASSERT_EQ(cluster.Release(2, cluster.CommitStep(2, 0)), "");
+  }
+  EXPECT_EQ(cluster.Release(3, step), "");
+  EXPECT_EQ(cluster.Fetch(3, step, 0), FetchStatus::kExpired);
 }
 
 TEST(ResultStoreTest, DropsSurplusCopyOnlyAfterHoldersHaveTheirs) {

@@ -25,8 +25,10 @@ bool StepSet::InsertRange(Range range) {
   for (; last != ranges_.end() && last->begin <= range.end; ++last) {
     range = {std::min(range.begin, last->begin), std::max(range.end, last->end)};
   }
-  ranges_.insert(ranges_.erase(first, last), range);
-  if (ranges_.size() > kMaxRangeCount) ranges_.erase(ranges_.begin());
+  const auto position = ranges_.erase(first, last);
+  const bool is_oldest = position == ranges_.begin();
+  ranges_.insert(position, range);
+  if (ranges_.size() > kMaxRangeCount) ranges_.erase(ranges_.begin() + (is_oldest ? 1 : 0));
   return true;
 }
 

@@ -7,8 +7,8 @@
 
 namespace hulmesh {
 
-// A set of steps, stored as ranges. Beyond kMaxRangeCount ranges it discards the oldest, so an
-// absent step must be the safe case for its user.
+// A set of steps, stored as ranges. Beyond kMaxRangeCount ranges it discards the oldest one other
+// than the one being inserted, so an absent step must be the safe case for its user.
 class StepSet {
  public:
   static constexpr std::size_t kMaxRangeCount = 1024;
