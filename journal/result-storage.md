@@ -32,7 +32,7 @@ bitmap instead (37 bytes for 293 tokens) and sends what is missing, which costs 
 |---|---|
 | One shared log per machine | Results of a dead rank stay until released, so one of them would pin a whole log segment, or need compaction |
 | A slot per token index | Arrival order is random, so every row would be its own write: 293 per copy |
-| One file per copy, records in arrival order, written in 64 KiB batches | Chosen: 10 writes for 293 rows of 2 KiB, 1 for a small step |
+| One file per copy, records in arrival order, written in batches | Chosen: 5 writes for 293 rows of 2 KiB, 1 for a small step |
 
 Files are overwritten and not truncated or deleted. That leaves valid-looking records of an earlier use behind the new ones,
 which is why each checksum includes a nonce.
@@ -113,6 +113,40 @@ Not built: sending the holder's confirmation up the tree would save one hop a st
 Mapping the files would save the system calls, but turns a full disk into `SIGBUS` and counts the page cache as the
 node's memory. A lazy checkpoint would save about 0.5%, but a restarted cluster could then miss that etcd has lost its last outcomes.
 
+## Large rows
+
+At hidden size 7168 a step stores 4.3 GB, and in a cluster's first steps 9% of all CPU time went to allocating and zeroing page
+cache. Writes began at offset 160 and were 64-78 KiB long. The kernel (7.3, ext4) picks a folio size from the length *and the
+alignment* of a write, so each was probably cached as a run of small folios; the folio sizes were not traced.
+
+A stand-alone program with the same write pattern gave these CPU seconds per GB. It had 32 processes with 8 files of 293 rows of
+14 KiB each, on an idle host, in three alternating rounds:
+
+| Writes | New file | Overwritten file |
+|---|---|---|
+| Rows copied into a buffer, written at 64 KiB or more (before) | 2.03-2.39 | 0.28-0.30 |
+| Ending at multiples of 64 KiB; `pwritev` takes the last row without a copy | 0.82 | 0.24-0.28 |
+| **The same at 128 KiB** | 0.50-0.62 | 0.23-0.25 |
+| With `fallocate` first | 0.50-0.57 | 0.22-0.31 |
+| With `RWF_DONTCACHE` | 0.59-0.71 | 0.22-0.28 (too soon for the pages to have left the cache) |
+
+One process with cold caches, once, on a busy host:
+
+| Writes | 14 KiB rows: new, overwritten | 2 KiB rows: new, overwritten |
+|---|---|---|
+| Before | 0.87, 0.35 | 1.89, 0.46 |
+| One `pwritev` a row, with no buffer | 1.45, 0.57 | 4.64, 2.30 |
+| Aligned to 16 KiB | 1.00, 0.42 | 2.50, 0.53 |
+| Aligned to 128 KiB | 0.54, 0.26 | 1.69, 0.36 |
+| Aligned to 256 KiB | 0.52, 0.25 | 0.56, 0.35 |
+
+The first guess, that the copy into the buffer was the cost, was wrong: without it, the calls and the small folios cost more.
+`fallocate` gains nothing beyond the noise once writes are aligned. `RWF_DONTCACHE` would free the cache, but sends every byte to
+the device, also in small clusters whose files never leave memory. 256 KiB doubles the buffers for no clear gain on large rows.
+
+The size of the cache is set by the retention period: 18 files of 4.2 MB on each of 512 machines are 39 GB. That is above the
+kernel's threshold for background writeback on this host (12 GB of dirty pages), so such a run also writes to the device.
+
 ## A replica for an absent worker
 
 A token that reaches a live machine without a worker is refused, although another replica might serve it. Fixing that needs worker
@@ -125,6 +159,9 @@ A single watermark per rank ("received up to step s") is wrong when a client mis
 and it would vouch for steps that it never saw. Explicit per-step receipts need tombstones to tell *expired* from *lost*. The
 ledger therefore keeps ranges of steps, and a source adds the steps in which it has no results, so that a healthy rank has one
 range of 16 bytes. Facts only accumulate, so ledgers merge in any order, and losing one can only retain data for longer.
+
+A set keeps 1,024 ranges and used to discard the oldest. After that many disjoint releases, as when one of two interleaved groups
+releases its steps, releasing an old step reported success and freed nothing. The range being inserted now stays.
 
 ## Repair and fetch
 

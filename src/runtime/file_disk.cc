@@ -1,7 +1,11 @@
 #include "runtime/file_disk.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <unistd.h>
+
+#include <algorithm>
+#include <array>
 
 #include "io/files.h"
 
@@ -21,12 +25,19 @@ std::vector<std::string> FileDisk::ListFiles() {
   return names;
 }
 
-void FileDisk::WriteFile(const std::string& name, std::uint64_t offset, ByteView data) {
+void FileDisk::WriteFileParts(const std::string& name, std::uint64_t offset, ByteView head,
+                              ByteView tail) {
   const int descriptor = Open(name, /*creates=*/true)->descriptor.Get();
-  for (std::size_t size = 0; size < data.size();) {
-    size += CheckSystemCall(
-        pwrite(descriptor, &data[size], data.size() - size, static_cast<off_t>(offset + size)),
-        "write {}/{}", directory_.native(), name);
+  while (!head.empty() || !tail.empty()) {
+    const std::array<iovec, 2> parts{{{const_cast<std::uint8_t*>(head.data()), head.size()},
+                                      {const_cast<std::uint8_t*>(tail.data()), tail.size()}}};
+    const std::size_t written_bytes =
+        CheckSystemCall(pwritev(descriptor, parts.data(), parts.size(), static_cast<off_t>(offset)),
+                        "write {}/{}", directory_.native(), name);
+    const std::size_t head_bytes = std::min(written_bytes, head.size());
+    head = head.subspan(head_bytes);
+    tail = tail.subspan(written_bytes - head_bytes);
+    offset += written_bytes;
   }
 }
 
@@ -47,7 +58,7 @@ std::size_t FileDisk::ReadFile(const std::string& name, std::uint64_t offset,
 
 void FileDisk::SyncFile(const std::string& name) {
   OpenFile* file = Open(name, /*creates=*/false);
-  if (file == nullptr) return;
+  if (file == nullptr) ThrowSystemError(ENOENT, "sync " + (directory_ / name).string());
   CheckSystemCall(fdatasync(file->descriptor.Get()), "sync {}/{}", directory_.native(), name);
   if (!std::exchange(file->is_entry_synced, true)) SyncDirectory(directory_);
   if (!std::exchange(is_directory_entry_synced_, true)) SyncDirectory(directory_ / "..");

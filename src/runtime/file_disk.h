@@ -18,7 +18,8 @@ class FileDisk final : public Disk {
   explicit FileDisk(std::filesystem::path directory);
 
   std::vector<std::string> ListFiles() override;
-  void WriteFile(const std::string& name, std::uint64_t offset, ByteView data) override;
+  void WriteFileParts(const std::string& name, std::uint64_t offset, ByteView head,
+                      ByteView tail) override;
   std::size_t ReadFile(const std::string& name, std::uint64_t offset,
                        std::span<std::uint8_t> output) override;
   void SyncFile(const std::string& name) override;

@@ -33,6 +33,17 @@ TEST(FileDiskTest, RemovedFileIsAbsentDespiteCachedDescriptor) {
   Bytes content(1);
   EXPECT_EQ(disk.ReadFile("segment", 0, content), 0U);
   EXPECT_THAT(disk.ListFiles(), testing::IsEmpty());
+  EXPECT_THROW(disk.SyncFile("segment"), IoError);
+}
+
+TEST(FileDiskTest, WritesPartsBackToBack) {
+  const TemporaryDirectory directory;
+  FileDisk disk(directory.GetPath());
+  disk.WriteFileParts("segment", 1, Bytes{1, 2}, Bytes{3});
+  disk.WriteFileParts("segment", 4, {}, Bytes{4});
+  Bytes content(5);
+  EXPECT_EQ(disk.ReadFile("segment", 0, content), 5U);
+  EXPECT_THAT(content, testing::ElementsAre(0, 1, 2, 3, 4));
 }
 
 TEST(FileDiskTest, FullDiskThrows) {

@@ -24,19 +24,21 @@ std::vector<std::string> MemoryDisk::ListFiles() {
   return names;
 }
 
-void MemoryDisk::WriteFile(const std::string& name, std::uint64_t offset, ByteView data) {
+void MemoryDisk::WriteFileParts(const std::string& name, std::uint64_t offset, ByteView head,
+                                ByteView tail) {
   File& file = files_[name];
   Bytes& content = file.content;
-  if (offset + data.size() > content.size()) {
-    const std::size_t added_bytes = offset + data.size() - content.size();
+  const std::size_t end_offset = offset + head.size() + tail.size();
+  if (end_offset > content.size()) {
+    const std::size_t added_bytes = end_offset - content.size();
     Require<IoError>(used_bytes_ + added_bytes <= capacity_bytes_,
-                     "cannot write {} bytes to {}: no space left on device", data.size(), name);
+                     "cannot write {} bytes to {}: no space left on device", end_offset - offset,
+                     name);
     used_bytes_ += added_bytes;
-    content.resize(offset + data.size());
+    content.resize(end_offset);
   }
-  std::ranges::copy(data, content.data() + offset);
-  for (std::size_t sector = offset / kSectorBytes; sector * kSectorBytes < offset + data.size();
-       ++sector) {
+  std::ranges::copy(tail, std::ranges::copy(head, content.data() + offset).out);
+  for (std::size_t sector = offset / kSectorBytes; sector * kSectorBytes < end_offset; ++sector) {
     file.dirty_sectors.insert(sector);
   }
   ++write_count_;

@@ -15,7 +15,8 @@ namespace hulmesh {
 class MemoryDisk final : public Disk {
  public:
   [[nodiscard]] std::vector<std::string> ListFiles() override;
-  void WriteFile(const std::string& name, std::uint64_t offset, ByteView data) override;
+  void WriteFileParts(const std::string& name, std::uint64_t offset, ByteView head,
+                      ByteView tail) override;
   [[nodiscard]] std::size_t ReadFile(const std::string& name, std::uint64_t offset,
                                      std::span<std::uint8_t> output) override;
   void SyncFile(const std::string& name) override;

@@ -13,7 +13,9 @@ namespace {
 constexpr std::uint64_t kCommitOffset = 64;
 // A record is the token index, the refused slots, the checksum and, unless refused, the row.
 constexpr std::size_t kRecordHeaderBytes = 16;
-constexpr std::size_t kWriteBatchBytes = 64 << 10;
+// Writes end at multiples of this size, which lets the kernel cache each in one large folio.
+// Measurements: journal/result-storage.md.
+constexpr std::size_t kWriteBatchBytes = 128 << 10;
 constexpr std::size_t kRecoveryBatchBytes = 256 << 10;
 
 }  // namespace
@@ -26,8 +28,8 @@ Segment::Segment(Disk& disk, std::string file_name, const SegmentHeader& header,
   token_bitmap_.resize((header.token_count + 7) / 8);
   const std::size_t record_bytes = kRecordHeaderBytes + header.row_bytes;
   buffer_ = EncodeBlock(Encode(header));
-  buffer_.reserve(kFirstRecordOffset +
-                  std::min(header.token_count * record_bytes, kWriteBatchBytes + record_bytes));
+  buffer_.reserve(std::min(kFirstRecordOffset + header.token_count * record_bytes,
+                           kWriteBatchBytes + kRecordHeaderBytes));
   buffer_.resize(kFirstRecordOffset);  // The zeros erase the commit block of an earlier use.
 }
 
@@ -90,15 +92,22 @@ bool Segment::AppendRecord(const TokenResult& result) {
   writer.Write(result.token_index);
   writer.Write(result.refused_slots);
   writer.Write(hash ^ header_.nonce);
-  buffer_.insert(buffer_.end(), result.row.begin(), result.row.end());
 
   if (IsComplete()) {
-    WriteBuffer();
+    WriteBuffer(result.row);
     buffer_ = Bytes();
     if (fsync_) disk_.SyncFile(file_name_);
-  } else if (buffer_.size() >= kWriteBatchBytes) {
-    WriteBuffer();
+    return true;
   }
+  ByteView row = result.row;
+  const std::uint64_t row_offset = GetEndOffset();
+  const std::uint64_t batch_end_offset = (written_bytes_ / kWriteBatchBytes + 1) * kWriteBatchBytes;
+  if (row_offset + row.size() >= batch_end_offset) {
+    const std::size_t direct_bytes = batch_end_offset - std::min(row_offset, batch_end_offset);
+    WriteBuffer(row.first(direct_bytes));
+    row = row.subspan(direct_bytes);
+  }
+  buffer_.insert(buffer_.end(), row.begin(), row.end());
   return true;
 }
 
@@ -167,10 +176,10 @@ void Segment::CountRecord(const TokenResult& result, std::uint64_t hash) {
   digest_ += hash;
 }
 
-void Segment::WriteBuffer() {
-  if (buffer_.empty()) return;
-  disk_.WriteFile(file_name_, written_bytes_, buffer_);
-  written_bytes_ += buffer_.size();
+void Segment::WriteBuffer(ByteView tail) {
+  if (buffer_.empty() && tail.empty()) return;
+  disk_.WriteFileParts(file_name_, written_bytes_, buffer_, tail);
+  written_bytes_ += buffer_.size() + tail.size();
   buffer_.clear();
 }
 

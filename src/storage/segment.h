@@ -79,7 +79,8 @@ class Segment {
                                                          const RecordVisitor& visit) const;
   void SyncRecoveredContent();
   void CountRecord(const TokenResult& result, std::uint64_t hash);
-  void WriteBuffer();
+  // Writes `buffer_`, and then `tail` without copying it.
+  void WriteBuffer(ByteView tail = {});
 
   Disk& disk_;
   std::string file_name_;

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "storage/memory_disk.h"
 
 namespace hulmesh {
@@ -21,9 +24,33 @@ Segment WriteSegment(Disk& disk, std::uint64_t nonce, std::uint32_t token_count,
 TEST(SegmentTest, CoalescesWrites) {
   MemoryDisk disk;
   WriteSegment(disk, 1, 293, 293);
-  EXPECT_EQ(disk.GetWriteCount(), 10);
+  EXPECT_EQ(disk.GetWriteCount(), 5);
   WriteSegment(disk, 2, 4, 4);
-  EXPECT_EQ(disk.GetWriteCount(), 11);
+  EXPECT_EQ(disk.GetWriteCount(), 6);
+}
+
+// With these sizes, the end of a write falls into a row, into a record header and between records.
+TEST(SegmentTest, StoresRecordsThatSpanTwoWrites) {
+  for (const std::uint32_t row_bytes : {2, 6, 16, 2048, 14336, 2 * kMaxHiddenSize}) {
+    const std::uint32_t token_count = 600'000 / (row_bytes + 16);
+    MemoryDisk disk;
+    Segment segment(disk, "segment-0", {1, {}, token_count, row_bytes}, false);
+    std::mt19937 random(row_bytes);
+    for (std::uint32_t token = 0; token < token_count; ++token) {
+      const bool is_refused = token % 7 == 3;
+      Bytes row(is_refused ? 0 : row_bytes);
+      std::ranges::generate(row, std::ref(random));
+      segment.AppendRecord({token, is_refused ? 1U : 0U, row});
+      // A read writes the buffer at an unaligned offset.
+      if (token == token_count / 2) {
+        EXPECT_TRUE(segment.ReadRecords(Segment::kFirstRecordOffset, 1, [](const TokenResult&) {}));
+      }
+    }
+    const auto recovered = Segment::Recover(disk, "segment-0", row_bytes, false);
+    ASSERT_NE(recovered, nullptr) << "row_bytes=" << row_bytes;
+    EXPECT_EQ(recovered->GetDigest(), segment.GetDigest());
+    EXPECT_EQ(disk.GetUsedBytes(), segment.GetEndOffset());
+  }
 }
 
 TEST(SegmentTest, DoesNotCompleteReusedFileWithRecordsOfEarlierUse) {
