@@ -1,4 +1,4 @@
-"""`up`, `down`, `node` and `fault`: cleanup, ordinary mistakes, credentials and several hosts."""
+"""`up`, `down`, `node` and `fault`: cleanup, usage errors, credentials and several hosts."""
 
 import concurrent.futures
 import contextlib
@@ -154,7 +154,7 @@ def test_failed_etcd_is_reported_and_leaves_no_process(run_up, state_directory, 
     assert list_processes(state_directory) == []
 
 
-def test_ordinary_mistakes_get_one_line(run_up, run_hulmesh, state_directory):
+def test_usage_errors_get_one_line(run_up, run_hulmesh, state_directory):
     assert_fails_with(run_up(check=False, env={**os.environ, "PATH": "/absent"}), "etcd-server")
     process = run_up(
         check=False, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))

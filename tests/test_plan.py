@@ -152,3 +152,26 @@ def test_trace_without_layer_axis_needs_layers(get_plan_error, tmp_path):
 )
 def test_rejects_invalid_flags_before_first_step(get_plan_error, flags, expected):
     assert expected in get_plan_error(*flags)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "plan --trace input --layers 1 --json input",
+        "plan --placement input --save-trace input",
+        "simulate --placement input --json input",
+        "bench --placement input --log input",
+    ],
+)
+def test_output_never_overwrites_input(run_hulmesh, tmp_path, flags):
+    with open(tmp_path / "input", "wb") as file:
+        if "--trace" in flags:
+            np.save(file, np.zeros((1, 2, 1, 1), int))
+        else:
+            file.write(b'{"physical_to_logical_map": [[0, 1]]}')
+    content = (tmp_path / "input").read_bytes()
+    arguments = f"{flags} --torus 2x1x1 --experts 2 --top-k 1".split()
+    process = run_hulmesh(*arguments, check=False, cwd=tmp_path)
+    assert process.returncode == 1
+    assert f"{flags.split()[-2]} input is also an input" in process.stderr
+    assert (tmp_path / "input").read_bytes() == content

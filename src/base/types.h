@@ -40,6 +40,10 @@ using Time = std::chrono::nanoseconds;
 using Duration = std::chrono::nanoseconds;
 inline constexpr Time kNever = Time::max();
 
+constexpr double ConvertToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 using Bytes = std::vector<std::uint8_t>;
 using ByteView = std::span<const std::uint8_t>;
 
@@ -60,6 +64,8 @@ constexpr std::size_t GetDispatchRowBytes(DispatchDtype dtype, std::size_t hidde
 constexpr LinkId MakeLinkId(int machine, int port) {
   return static_cast<LinkId>(machine * kPortCount + port);
 }
+constexpr MachineId GetSender(LinkId link) { return link / kPortCount; }
+constexpr Port GetPort(LinkId link) { return link % kPortCount; }
 
 template <typename Value>
 Value LoadUnaligned(const std::uint8_t* address) {

@@ -18,10 +18,6 @@ namespace {
 
 constexpr std::size_t kMaxBatchStepCount = 64;
 
-double ConvertToSeconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 double MeasureOwnCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 // Returns the faults that are in effect on this host.
@@ -77,10 +73,10 @@ class BenchRun {
         membership_(scenario, FindExistingFaults(state_directory, config_, ranks_)),
         probe_(state_directory),
         link_meter_(config_.GetMachineCount(), config_.link_bytes_per_second),
-        result_{RunReport(scenario, "bench")},
+        report_(scenario, "bench"),
         client_(state_directory.GetRoot(), MakeClientOptions(config_, ranks_, experts)) {}
 
-  BenchResult Run() {
+  RunReport Run() {
     for (std::uint64_t step = 0; step < scenario_.step_count && !is_stopped_;) {
       step_count_ = PrepareBatch(step);
       try {
@@ -88,14 +84,14 @@ class BenchRun {
       } catch (const Error& error) {
         if (step == 0) throw;
         // The earlier batches are still reported.
-        result_.errors.push_back(fmt::format("the batch from step {}: {}", step, error.what()));
+        report_.AddError(fmt::format("the batch from step {}: {}", step, error.what()));
         break;
       }
       CheckBatch();
       step += step_count_;
     }
     Summarize();
-    return std::move(result_);
+    return std::move(report_);
   }
 
  private:
@@ -180,7 +176,7 @@ class BenchRun {
         step.CheckResults(placement_, bounds, std::bind_front(&ExpertHost::GetOutput, &experts_));
     record.results = check.counts;
     const auto add_error = [&](const std::string& text) {
-      result_.errors.push_back(fmt::format("step {}: {}", record.step, text));
+      report_.AddError(fmt::format("step {}: {}", record.step, text));
     };
     if (!check.first_error.empty()) {
       add_error(fmt::format("{} mismatches and {} unexplained refusals; {}",
@@ -221,8 +217,8 @@ class BenchRun {
     for (std::size_t index = 0; index < count; ++index) {
       records[index].metrics = metrics[index];
       if (count > 1) records[index].extra_fields["link_interval_step_count"] = count;
-      result_.report.AddStep(std::move(records[index]), traffic, view);
-      options_.on_step_checked(result_.report.GetSteps().back());
+      report_.AddStep(std::move(records[index]), traffic, view);
+      options_.on_step_checked(report_.GetSteps().back());
     }
   }
 
@@ -235,19 +231,15 @@ class BenchRun {
   }
 
   void Summarize() {
-    double token_count = 0;
-    for (const StepRecord& record : result_.report.GetSteps()) {
-      token_count += static_cast<double>(record.token_count);
-    }
-    result_.report.SetSummaryFields({{"tokens_per_second", token_count / timed_seconds_},
-                                     {"batch_count", memory_bytes_.size()},
-                                     {"local_rank_count", ranks_.size()},
-                                     {"peak_memory_bytes", std::ranges::max(memory_bytes_)},
-                                     {"memory_bytes_by_batch", memory_bytes_},
-                                     {"cpu_seconds", cpu_seconds_},
-                                     {"client_cpu_seconds", client_cpu_seconds_},
-                                     {"errors", result_.errors}});
-    result_.report.SetSummaryFields(link_meter_.Summarize());
+    const auto token_count = static_cast<double>(report_.CountTokens());
+    report_.SetSummaryFields({{"tokens_per_second", token_count / timed_seconds_},
+                              {"batch_count", memory_bytes_.size()},
+                              {"local_rank_count", ranks_.size()},
+                              {"peak_memory_bytes", std::ranges::max(memory_bytes_)},
+                              {"memory_bytes_by_batch", memory_bytes_},
+                              {"cpu_seconds", cpu_seconds_},
+                              {"client_cpu_seconds", client_cpu_seconds_}});
+    report_.SetSummaryFields(link_meter_.Summarize());
   }
 
   const StateDirectory& state_directory_;
@@ -261,7 +253,7 @@ class BenchRun {
   MembershipTracker membership_;
   NodeProbe probe_;
   LinkMeter link_meter_;
-  BenchResult result_;
+  RunReport report_;
   Client client_;
 
   // The current batch. Its steps wait for their pending calls, so they are destroyed first.
@@ -279,8 +271,8 @@ class BenchRun {
 
 }  // namespace
 
-BenchResult RunBench(const StateDirectory& state_directory, const Scenario& scenario,
-                     ExpertHost& experts, const BenchOptions& options) {
+RunReport RunBench(const StateDirectory& state_directory, const Scenario& scenario,
+                   ExpertHost& experts, const BenchOptions& options) {
   return BenchRun(state_directory, scenario, experts, options).Run();
 }
 

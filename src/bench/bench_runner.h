@@ -1,8 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <string>
-#include <vector>
 
 #include "bench/expert_host.h"
 #include "io/state_directory.h"
@@ -23,16 +21,10 @@ struct BenchOptions {
   StepObserver on_step_checked;
 };
 
-struct BenchResult {
-  RunReport report;
-  // Mismatches, and the failures, losses and refusals that no injected fault explains.
-  std::vector<std::string> errors;
-};
-
 // Runs `scenario` through the client library on the running cluster of `state_directory`, and
 // checks every token. On a cluster of several hosts, each host runs the same scenario for its own
 // ranks. `scenario` must outlive the result. Throws Error if the cluster cannot be used.
-[[nodiscard]] BenchResult RunBench(const StateDirectory& state_directory, const Scenario& scenario,
-                                   ExpertHost& experts, const BenchOptions& options);
+[[nodiscard]] RunReport RunBench(const StateDirectory& state_directory, const Scenario& scenario,
+                                 ExpertHost& experts, const BenchOptions& options);
 
 }  // namespace hulmesh

@@ -8,7 +8,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 double GetSeconds(StepTimes::TimePoint start, StepTimes::TimePoint end) {
-  return std::chrono::duration<double>(end - start).count();
+  return ConvertToSeconds(end - start);
 }
 
 // All parts but the upload are consecutive and add up to the step's time.

@@ -12,27 +12,21 @@ LinkMeter::LinkMeter(int machine_count, double link_bytes_per_second)
 
 LinkTraffic LinkMeter::MeasureInterval(const CounterSample& first, const CounterSample& last,
                                        std::span<const float> capacities) {
-  LinkTraffic traffic{.dispatch_bytes = std::vector<std::uint64_t>(counted_bytes_.size()),
-                      .combine_bytes = std::vector<std::uint64_t>(counted_bytes_.size())};
-  const double seconds = std::chrono::duration<double>(last.end_time - first.start_time).count();
+  LinkTraffic traffic;
+  const double seconds = ConvertToSeconds(last.end_time - first.start_time);
   for (LinkId link = 0; link < counted_bytes_.size(); ++link) {
-    const std::optional<NodeReport>& earlier = first.reports[link / kPortCount];
-    const std::optional<NodeReport>& later = last.reports[link / kPortCount];
-    if (!earlier || !later) continue;
-    const PortReport start = earlier->incarnation == later->incarnation
-                                 ? earlier->ports[link % kPortCount]
-                                 : PortReport{};
-    const PortReport& end = later->ports[link % kPortCount];
-    const auto get_increase = [&](std::uint64_t LinkByteCounts::*counter) {
-      return end.counts.*counter - start.counts.*counter;
-    };
-    traffic.dispatch_bytes[link] = get_increase(&LinkByteCounts::dispatch_bytes) +
-                                   get_increase(&LinkByteCounts::control_bytes);
-    traffic.combine_bytes[link] =
-        get_increase(&LinkByteCounts::combine_bytes) + get_increase(&LinkByteCounts::storage_bytes);
-    traffic.dispatch_record_count += get_increase(&LinkByteCounts::dispatch_record_count);
+    const std::optional<NodeReport>& earlier = first.reports[GetSender(link)];
+    const std::optional<NodeReport>& later = last.reports[GetSender(link)];
+    if (!earlier || !later) {
+      traffic.AppendLink({}, {});
+      continue;
+    }
+    const PortReport start =
+        earlier->incarnation == later->incarnation ? earlier->ports[GetPort(link)] : PortReport{};
+    const PortReport& end = later->ports[GetPort(link)];
+    traffic.AppendLink(start.counts, end.counts);
 
-    // A connection that is cut or reset drops frames, and the kernel forgets its counters.
+    // A connection that is cut or reset drops frames, and the kernel discards its counters.
     if (!start.is_connected || !end.is_connected || capacities[link] == 0 ||
         end.kernel_sent_bytes < start.kernel_sent_bytes) {
       continue;

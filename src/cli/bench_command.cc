@@ -13,8 +13,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kMaxPrintedErrorCount = 10;
-
 // Replaces the last line of a terminal. Writes nothing to a file or a pipe.
 void ShowProgress(std::string_view text) {
   if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "\r\033[K{}", text);
@@ -47,6 +45,7 @@ class BenchCommand {
   }
 
   int Run() {
+    flags_.ValidateOutput("--log");
     if (!state_directory_.empty()) {
       const StateDirectory state_directory(state_directory_);
       const Scenario scenario = flags_.MakeScenario(LoadClusterConfig(state_directory));
@@ -61,7 +60,7 @@ class BenchCommand {
     const Time start_time = ReadClock();
     const TemporaryCluster cluster(scenario.config);
     return RunOnCluster(cluster.GetStateDirectory(), scenario, *experts,
-                        std::chrono::duration<double>(ReadClock() - start_time).count());
+                        ConvertToSeconds(ReadClock() - start_time));
   }
 
  private:
@@ -90,23 +89,16 @@ class BenchCommand {
     };
     options_.on_step_checked = [&](const StepRecord& record) {
       ShowProgress("");
-      fmt::print("{}\n", FormatStep(scenario, record));
-      std::fflush(stdout);
+      PrintStep(scenario, record);
     };
-    BenchResult result = RunBench(state_directory, scenario, experts, options_);
-    result.report.SetSummaryFields({{"cluster_start_seconds", start_seconds}});
-    flags_.PublishReport(result.report);
+    RunReport report = RunBench(state_directory, scenario, experts, options_);
+    report.SetSummaryFields({{"cluster_start_seconds", start_seconds}});
+    const int exit_code = flags_.PublishReport(report);
     if (!log_path_.empty()) {
       std::filesystem::copy_file(state_directory.GetLogPath(), log_path_,
                                  std::filesystem::copy_options::overwrite_existing);
     }
-    std::fflush(stdout);
-
-    for (std::size_t index = 0; index < std::min(result.errors.size(), kMaxPrintedErrorCount);
-         ++index) {
-      fmt::print(stderr, "hulmesh: {}\n", result.errors[index]);
-    }
-    return result.errors.empty() ? 0 : 1;
+    return exit_code;
   }
 
   WorkloadFlags flags_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <string>
@@ -15,6 +16,11 @@ using CommandDefinition = CommandRunner (*)(CLI::App& command);
 inline std::map<std::string, CommandDefinition>& GetCommandRegistry() {
   static std::map<std::string, CommandDefinition> registry;
   return registry;
+}
+
+// Adds --state-dir to a command that requires it.
+inline void AddStateDirectoryOption(CLI::App& command, std::filesystem::path& path) {
+  command.add_option("--state-dir", path, "Directory of the cluster's files")->required();
 }
 
 // A namespace-scope instance adds the subcommand `name` to the program.

@@ -26,8 +26,7 @@ int RunDashboard(const DashboardOptions& options) {
 CommandRunner DefineDashboard(CLI::App& command) {
   auto options = std::make_shared<DashboardOptions>();
   command.description("Serve a live page and Prometheus metrics of a cluster on loopback");
-  command.add_option("--state-dir", options->state_directory, "State directory of the cluster")
-      ->required();
+  AddStateDirectoryOption(command, options->state_directory);
   command.add_option("--port", options->port, "TCP port on 127.0.0.1; 0 selects a free one")
       ->check(CLI::Range(0, 65535));
   command.footer(

@@ -8,7 +8,7 @@ namespace hulmesh {
 namespace {
 
 struct DownArguments {
-  std::string state_directory;
+  std::filesystem::path state_directory;
   bool removes_files = false;
   int guard_removal = -1;
 };
@@ -35,8 +35,7 @@ CommandRunner DefineDown(CLI::App& command) {
   command.description("Stop the cluster's processes on this host; `up` resumes with the same data");
   command.footer("Example:\n  hulmesh down --state-dir /tmp/mesh --remove");
   const auto arguments = std::make_shared<DownArguments>();
-  command.add_option("--state-dir", arguments->state_directory, "Directory of the cluster's files")
-      ->required();
+  AddStateDirectoryOption(command, arguments->state_directory);
   command.add_flag("--remove", arguments->removes_files, "Also delete the cluster's files");
   command.add_option("--guard", arguments->guard_removal)->group("");  // See ClusterGuard.
   return [arguments] { return RunDown(*arguments); };

@@ -5,7 +5,7 @@ namespace hulmesh {
 namespace {
 
 struct EtcdArguments {
-  std::string state_directory;
+  std::filesystem::path state_directory;
   int member = 0;
 };
 
@@ -16,8 +16,7 @@ CommandRunner DefineEtcd(CLI::App& command) {
       "  hulmesh up --state-dir /srv/mesh --torus 2x2x2 --prepare-only\n"
       "  hulmesh etcd --state-dir /srv/mesh --member 0");
   const auto arguments = std::make_shared<EtcdArguments>();
-  command.add_option("--state-dir", arguments->state_directory, "Directory of the cluster's files")
-      ->required();
+  AddStateDirectoryOption(command, arguments->state_directory);
   command.add_option("--member", arguments->member, "0, 1 or 2")->required();
   return [arguments]() -> int {
     RunEtcdMember(StateDirectory(arguments->state_directory), arguments->member);

@@ -5,7 +5,7 @@ namespace hulmesh {
 namespace {
 
 struct FaultArguments {
-  std::string state_directory;
+  std::filesystem::path state_directory;
   FaultFields fields;
 };
 
@@ -18,8 +18,7 @@ CommandRunner DefineFault(CLI::App& command) {
       "  hulmesh fault --state-dir /tmp/mesh slow_link --machine 17 --direction +x --fraction 0.1\n"
       "  hulmesh fault --state-dir /tmp/mesh pause --etcd-member 0");
   const auto arguments = std::make_shared<FaultArguments>();
-  command.add_option("--state-dir", arguments->state_directory, "Directory of the cluster's files")
-      ->required();
+  AddStateDirectoryOption(command, arguments->state_directory);
   const auto add_option = [&](const char* name, const char* key, const char* description) {
     return command.add_option_function<std::string>(
         name, [=](const std::string& value) { arguments->fields[key] = value; }, description);

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cli/command_registry.h"
-#include "cli/output_path.h"
+#include "cli/output_files.h"
 #include "importer/capture_reader.h"
 #include "importer/placement_mapper.h"
 #include "importer/placement_reader.h"
@@ -118,7 +118,7 @@ CommandRunner DefineImport(CLI::App& command) {
       "  hulmesh import trace responses.jsonl --torus 8x8x8 --output trace.npy\n"
       "  hulmesh import placement eplb.json --torus 8x8x8 --output placement.json");
   return [options, placement_command] {
-    RequireOutputDiffersFromInputs(options->output_path, options->input_paths);
+    ValidateOutputPath("--output", options->output_path, options->input_paths);
     const auto run_import = placement_command->parsed() ? ImportPlacement : ImportTrace;
     run_import(*options, MakeTopology(options->topology));
     return 0;

@@ -13,7 +13,7 @@ namespace hulmesh {
 namespace {
 
 struct NodeArguments {
-  std::string state_directory;
+  std::filesystem::path state_directory;
   std::optional<MachineId> machine;
   bool forks_local_machines = false;
 };
@@ -46,8 +46,7 @@ CommandRunner DefineNode(CLI::App& command) {
       "  hulmesh up --state-dir /srv/mesh --torus 2x2x2 --prepare-only\n"
       "  hulmesh node --state-dir /srv/mesh --machine 5");
   const auto arguments = std::make_shared<NodeArguments>();
-  command.add_option("--state-dir", arguments->state_directory, "Directory of the cluster's files")
-      ->required();
+  AddStateDirectoryOption(command, arguments->state_directory);
   command.add_option("--machine", arguments->machine, "Index of the machine (required)");
   command.add_flag(std::string(kForkNodesFlag), arguments->forks_local_machines)->group("");
   return [arguments] { return RunNode(*arguments); };

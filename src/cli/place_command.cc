@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "cli/command_registry.h"
-#include "cli/output_path.h"
+#include "cli/output_files.h"
 #include "cli/workload_flags.h"
 #include "hulmesh/client.h"
 #include "monitor/snapshot.h"
@@ -92,13 +92,7 @@ class PlaceCommand {
                             (excludes_dead_ || WasGiven("--placement") || !applies_)),
             "give --trace, --workload or --counts; or --state-dir with --placement or "
             "--exclude-dead, and without --slots and --replicas");
-    if (output_path_.empty()) return;
-    for (const char* name : {"--trace", "--counts", "--topology"}) {
-      if (!WasGiven(name)) continue;
-      const std::filesystem::path input = command_.get_option(name)->as<std::string>();
-      RequireOutputDiffersFromInputs(output_path_, {&input, 1});
-    }
-    RequireWritableFile(output_path_);
+    ValidateOutputOption(command_, "--output", {"--trace", "--counts", "--topology"});
   }
 
   [[nodiscard]] PlacementRows SearchRows() {

@@ -1,6 +1,4 @@
-#include <fmt/core.h>
-
-#include <cstdio>
+#include <functional>
 #include <memory>
 
 #include "cli/command_registry.h"
@@ -26,14 +24,11 @@ CommandRunner DefinePlanCommand(CLI::App& command) {
     if (!saved_trace_path->empty()) {
       Require(scenario.trace_path.empty(), "--save-trace needs --workload, not --trace {}",
               scenario.trace_path);
+      flags->ValidateOutput("--save-trace");
       WriteTrace(*saved_trace_path, *scenario.workload, scenario.step_count,
                  scenario.config.layer_count);
     }
-    flags->PublishReport(RunPlan(scenario, [&](const StepRecord& record) {
-      fmt::print("{}\n", FormatStep(scenario, record));
-      std::fflush(stdout);
-    }));
-    return 0;
+    return flags->PublishReport(RunPlan(scenario, std::bind_front(PrintStep, std::cref(scenario))));
   };
 }
 

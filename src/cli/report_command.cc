@@ -1,12 +1,10 @@
 #include <fmt/core.h>
 
-#include <fstream>
 #include <memory>
 #include <nlohmann/json.hpp>
 
 #include "cli/command_registry.h"
-#include "cli/output_path.h"
-#include "io/file_descriptor.h"
+#include "cli/output_files.h"
 #include "monitor/page.h"
 #include "monitor/report_file.h"
 
@@ -23,14 +21,11 @@ int RunReportCommand(ReportOptions options) {
     options.output_path = options.input_paths.front();
     options.output_path.replace_extension(".html");
   }
-  RequireOutputDiffersFromInputs(options.output_path, options.input_paths);
+  ValidateOutputPath("--output", options.output_path, options.input_paths);
   nlohmann::json runs = nlohmann::json::array();
   for (const auto& path : options.input_paths) runs.push_back(LoadRunForPage(path));
 
-  std::ofstream file(options.output_path);
-  file << RenderReportPage(runs);
-  file.close();
-  CheckSystemCall(file ? 0 : -1, "write {}", options.output_path.string());
+  WriteOutputFile(options.output_path, RenderReportPage(runs));
   fmt::print("Wrote {}\n", options.output_path.string());
   return 0;
 }

@@ -24,15 +24,9 @@ struct SimulateFlags {
 
 int RunWorkloadMode(const SimulateFlags& flags) {
   const Scenario scenario = flags.workload.MakeScenario();
-  const auto print_step = [&](const StepRecord& record) {
-    fmt::print("{}\n", FormatStep(scenario, record));
-    std::fflush(stdout);
-  };
-  const WorkloadRunResult result =
-      SimulateWorkload(scenario, print_step, flags.prints_events ? &std::cout : nullptr);
-  flags.workload.PublishReport(result.report);
-  for (const std::string& error : result.errors) fmt::print(stderr, "error: {}\n", error);
-  return result.errors.empty() ? 0 : 1;
+  return flags.workload.PublishReport(
+      SimulateWorkload(scenario, std::bind_front(PrintStep, std::cref(scenario)),
+                       flags.prints_events ? &std::cout : nullptr));
 }
 
 int RunCampaignMode(const CLI::App& command, const SimulateFlags& flags) {

@@ -48,8 +48,7 @@ int RunStatus(const StatusOptions& options) {
 CommandRunner DefineStatus(CLI::App& command) {
   auto options = std::make_shared<StatusOptions>();
   command.description("Show the members, step times, degraded links and hot experts of a cluster");
-  command.add_option("--state-dir", options->state_directory, "State directory of the cluster")
-      ->required();
+  AddStateDirectoryOption(command, options->state_directory);
   auto* json = command.add_flag("--json", options->use_json,
                                 "Print JSON; with --watch, one document per line");
   auto* watch = command.add_flag("--watch", options->watch, "Repeat until interrupted");

@@ -15,7 +15,7 @@ struct UpArguments {
   explicit UpArguments(CLI::App& command) : cluster_flags(command, DispatchDtype::kBf16) {}
 
   ClusterFlags cluster_flags;
-  std::string state_directory;
+  std::filesystem::path state_directory;
   std::string host_file;
   std::string host_name;
   std::string credentials_directory;
@@ -54,8 +54,7 @@ int RunUp(const UpArguments& arguments) {
   fmt::print("{} of {} machines ({}) {} after {:.1f} s in {}\n",
              ListLocalMachines(state_directory).size(), config.GetMachineCount(),
              config.topology.GetName(), kStageNames[static_cast<std::size_t>(options.last_stage)],
-             std::chrono::duration<double>(ReadClock() - start).count(),
-             state_directory.GetRoot().native());
+             ConvertToSeconds(ReadClock() - start), state_directory.GetRoot().native());
   return 0;
 }
 
@@ -67,8 +66,7 @@ CommandRunner DefineUp(CLI::App& command) {
       "  hulmesh up --state-dir /tmp/mesh    # after `down`: same settings, same data\n"
       "  hulmesh up --state-dir /srv/mesh --host-file hosts.txt --host a --credentials keys");
   const auto arguments = std::make_shared<UpArguments>(command);
-  command.add_option("--state-dir", arguments->state_directory, "Directory of the cluster's files")
-      ->required();
+  AddStateDirectoryOption(command, arguments->state_directory);
   CLI::Option* host_file =
       command.add_option("--host-file", arguments->host_file, "Maps machines to hosts");
   host_file->needs(

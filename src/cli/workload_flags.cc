@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "base/check.h"
+#include "cli/output_files.h"
 #include "workload/static_weights.h"
 #include "workload/trace.h"
 
@@ -12,11 +14,13 @@ namespace hulmesh {
 namespace {
 
 constexpr int kMinDefaultStepCount = 10;
+constexpr std::size_t kMaxPrintedErrorCount = 10;
 constexpr const char* kGroup = "Workload";
 
 }  // namespace
 
-WorkloadFlags::WorkloadFlags(CLI::App& command) : cluster_flags_(command, DispatchDtype::kFp8) {
+WorkloadFlags::WorkloadFlags(CLI::App& command)
+    : command_(command), cluster_flags_(command, DispatchDtype::kFp8) {
   CLI::Option* const workload =
       command
           .add_option("--workload", spec_.name,
@@ -111,13 +115,32 @@ Scenario WorkloadFlags::CompleteScenario(ClusterConfig config) const {
   std::ranges::stable_sort(scenario.faults, {}, [](const auto& fault) {
     return std::tuple(fault.step, fault.moment, fault.delay);
   });
-  if (!json_path_.empty()) RequireWritableFile(json_path_);
+  ValidateOutput("--json");
   return scenario;
 }
 
-void WorkloadFlags::PublishReport(const RunReport& report) const {
+void WorkloadFlags::ValidateOutput(const char* option) const {
+  ValidateOutputOption(command_, option, {"--trace", "--placement", "--topology"});
+}
+
+int WorkloadFlags::PublishReport(const RunReport& report) const {
   fmt::print("\n{}", report.FormatSummary());
-  if (!json_path_.empty()) report.WriteJson(json_path_);
+  std::fflush(stdout);
+  const std::span errors(report.GetErrors());
+  for (const std::string& error : errors.first(std::min(errors.size(), kMaxPrintedErrorCount))) {
+    fmt::print(stderr, "hulmesh: {}\n", error);
+  }
+  if (!json_path_.empty()) {
+    constexpr auto kReplaceInvalidUtf8 = nlohmann::ordered_json::error_handler_t::replace;
+    WriteOutputFile(json_path_,
+                    report.ConvertToJson().dump(-1, ' ', false, kReplaceInvalidUtf8) + '\n');
+  }
+  return errors.empty() ? 0 : 1;
+}
+
+void PrintStep(const Scenario& scenario, const StepRecord& record) {
+  fmt::print("{}\n", FormatStep(scenario, record));
+  std::fflush(stdout);
 }
 
 }  // namespace hulmesh

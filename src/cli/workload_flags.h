@@ -25,14 +25,19 @@ class WorkloadFlags {
   // `name` is a cluster option such as "--torus".
   [[nodiscard]] bool WasGiven(std::string_view name) const { return cluster_flags_.WasGiven(name); }
 
-  // Prints the summary, and writes the JSON report if --json was given.
-  void PublishReport(const RunReport& report) const;
+  // Validates the file of `option` against the files that the flags read; see ValidateOutputPath.
+  void ValidateOutput(const char* option) const;
+
+  // Prints the summary and the errors, and writes the JSON report if --json was given. Returns the
+  // exit code.
+  [[nodiscard]] int PublishReport(const RunReport& report) const;
 
  private:
   [[nodiscard]] ClusterConfig MakeNamedConfig() const;
   [[nodiscard]] ClusterConfig MakeTraceConfig() const;
   [[nodiscard]] Scenario CompleteScenario(ClusterConfig config) const;
 
+  const CLI::App& command_;
   ClusterFlags cluster_flags_;
   WorkloadSpec spec_;
   std::string trace_path_;
@@ -40,5 +45,8 @@ class WorkloadFlags {
   std::vector<std::string> fault_texts_;
   std::string json_path_;
 };
+
+// Prints the step's line at once, also to a pipe.
+void PrintStep(const Scenario& scenario, const StepRecord& record);
 
 }  // namespace hulmesh

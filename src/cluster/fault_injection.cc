@@ -19,19 +19,15 @@ namespace {
 // Returns the machines that must reload their link faults.
 std::vector<MachineId> SaveLinkFault(const StateDirectory& state_directory,
                                      const ClusterConfig& config, const Fault& fault) {
-  std::vector<Endpoint> senders = {{fault.machine, fault.port}};
-  if (!fault.is_one_way) {
-    senders.push_back(config.topology.GetEndpoint(MakeLinkId(fault.machine, fault.port)));
-    Require(GetHostIndex(config, senders[0].machine) == GetHostIndex(config, senders[1].machine),
-            "the link ends at machine {} on another host; inject a one-way fault on each host",
-            senders[1].machine);
-  }
-  double fraction = fault.fraction;
-  if (fault.kind != FaultKind::kSlowLink) fraction = fault.kind == FaultKind::kCutLink ? 0 : 1;
+  const std::vector<LinkId> links = fault.ListLinks(config.topology);
+  const MachineId last_sender = GetSender(links.back());
+  Require(GetHostIndex(config, fault.machine) == GetHostIndex(config, last_sender),
+          "the link ends at machine {} on another host; inject a one-way fault on each host",
+          last_sender);
   std::vector<MachineId> machines;
-  for (const Endpoint& sender : senders) {
-    SaveLinkFraction(state_directory, sender.machine, sender.port, fraction);
-    machines.push_back(sender.machine);
+  for (const LinkId link : links) {
+    SaveLinkFraction(state_directory, GetSender(link), GetPort(link), fault.GetLinkFraction());
+    machines.push_back(GetSender(link));
   }
   return machines;
 }

@@ -14,14 +14,6 @@ namespace {
 constexpr std::array<std::string_view, 4> kRangeNames = {"x", "y", "z", "machines"};
 constexpr int kMachineAxis = 3;
 
-HostEntry::Range ParseRange(std::string_view text) {
-  const std::size_t separator = text.find('-');
-  const auto first = ParseNumber<int>(text.substr(0, separator));
-  const auto last = separator == text.npos ? first : ParseNumber<int>(text.substr(separator + 1));
-  Require(first && last && *first <= *last, "'{}' is not a number or a range such as 0-3", text);
-  return {*first, *last};
-}
-
 HostEntry ParseHost(std::string name, std::istream& words) {
   HostEntry host{.name = std::move(name)};
   std::string address;
@@ -29,7 +21,10 @@ HostEntry ParseHost(std::string name, std::istream& words) {
     const std::size_t separator = word.find('=');
     if (separator != word.npos) {
       const auto axis = ParseChoice<std::size_t>("range", word.substr(0, separator), kRangeNames);
-      host.ranges[axis] = ParseRange(word.substr(separator + 1));
+      const std::string text = word.substr(separator + 1);
+      const auto range = ParseRange<int>(text);
+      Require(range.has_value(), "'{}' is not a number or a range such as 0-3", text);
+      host.ranges[axis] = {range->first, range->second};
     } else if (word == "etcd") {
       host.runs_etcd = true;
     } else {

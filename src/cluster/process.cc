@@ -206,7 +206,7 @@ std::optional<std::size_t> ForkProcesses(std::span<const std::filesystem::path> 
     setpgid(0, 0);
     std::filesystem::remove(pid_paths[index]);  // ext4 flushes a file that replaces another.
     ClaimPidFile(pid_paths[index]);
-    // Whoever killed the parent may have read the pid files before this one existed.
+    // The process that killed the parent may have read the pid files before this one existed.
     if (getppid() != parent) _exit(1);
     return index;
   }

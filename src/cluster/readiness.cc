@@ -27,8 +27,8 @@ std::string FindLastLine(const std::filesystem::path& path, const std::string& p
 }
 
 // Returns an empty string if the machine is ready.
-std::string DescribeObstacle(const ClusterConfig& config, const Deployment& deployment,
-                             MachineId machine, const std::optional<NodeReport>& report) {
+std::string DescribeUnreadiness(const ClusterConfig& config, const Deployment& deployment,
+                                MachineId machine, const std::optional<NodeReport>& report) {
   if (!report) return fmt::format("machine {} does not answer", machine);
   for (Port port = 0; port < kPortCount; ++port) {
     const MachineId peer = config.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
@@ -73,19 +73,18 @@ void WaitUntilServing(const StateDirectory& state_directory, Duration timeout) {
   while (true) {
     RequireLiveEtcdMembers(state_directory, deployment);
     const auto reports = probe.ReadReports(1s);
-    std::string obstacle;
+    std::string reason;
     for (const MachineId machine : machines) {
       if (!reports[machine]) RequireLiveNode(state_directory, machine);
-      if (!obstacle.empty()) continue;
-      obstacle = DescribeObstacle(config, deployment, machine, reports[machine]);
-      if (obstacle.empty() &&
-          reports[machine]->status.epoch != reports[machines[0]]->status.epoch) {
-        obstacle = "the epoch keeps changing";
+      if (!reason.empty()) continue;
+      reason = DescribeUnreadiness(config, deployment, machine, reports[machine]);
+      if (reason.empty() && reports[machine]->status.epoch != reports[machines[0]]->status.epoch) {
+        reason = "the epoch keeps changing";
       }
     }
-    if (obstacle.empty()) return;
+    if (reason.empty()) return;
     Require<Error>(ReadClock() < deadline, "the cluster does not serve after {} s: {}; see {}",
-                   timeout / 1s, obstacle, state_directory.GetLogPath().native());
+                   timeout / 1s, reason, state_directory.GetLogPath().native());
     std::this_thread::sleep_for(10ms + machines.size() * 100us);
   }
 }

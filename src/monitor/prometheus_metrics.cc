@@ -75,7 +75,7 @@ void AddLinkMetrics(Registry& registry, const std::vector<LinkStatus>& links) {
       AddGaugeFamily(registry, "link_peak_queue_bytes", "Peak queue depth in the latest step.");
   auto& weights = AddGaugeFamily(registry, "link_weight", "Routing cost in hops.");
   for (const LinkStatus& link : links) {
-    const prometheus::Labels labels = {{"machine", std::to_string(GetLinkMachine(link.link))},
+    const prometheus::Labels labels = {{"machine", std::to_string(GetSender(link.link))},
                                        {"direction", std::string(GetLinkDirection(link.link))}};
     capacities.Add(labels).Set(link.is_live ? link.measured_fraction : 0);
     step_bytes.Add(labels).Set(link.step_bytes);

@@ -57,14 +57,14 @@ json ConvertTree(const json& tree, const Topology& topology) {
   reached_machines.Insert(source);
   json edges = json::array();
   for (const LinkId link : tree.at("links").get<std::vector<LinkId>>()) {
-    const MachineId parent = link / kPortCount;
+    const MachineId parent = GetSender(link);
     Require(link < static_cast<LinkId>(topology.GetLinkIdCount()) && topology.HasLink(link) &&
                 reached_machines.Contains(parent),
             "sample_tree has link {}, which does not extend the tree", link);
     const MachineId child = topology.GetEndpoint(link).machine;
     reached_machines.Insert(child);
     edges.push_back(
-        {{"parent", parent}, {"child", child}, {"direction", FormatDirection(link % kPortCount)}});
+        {{"parent", parent}, {"child", child}, {"direction", FormatDirection(GetPort(link))}});
   }
   json experts = json::array();
   for (const json& expert : tree.at("experts")) experts.push_back(SelectNumbers(expert));

@@ -15,14 +15,11 @@ namespace {
 // Returns, per machine, the expected number of tokens that have at least one expert there.
 std::vector<double> EstimateReceivedTokens(const ClusterConfig& config, const ClusterStatus& status,
                                            const StepStatus& step) {
-  const Placement placement = config.MakePlacement();
-  const auto is_member = [&](MachineId host) { return status.members.Contains(host); };
+  const HostLists live_hosts = config.MakePlacement().ListLiveHosts(step.layer, status.members);
   std::vector<double> received_counts(config.GetMachineCount());
   for (int expert = 0; expert < config.expert_count; ++expert) {
-    const auto hosts = placement.GetHosts(step.layer, expert);
-    const double live_host_count = std::count_if(hosts.begin(), hosts.end(), is_member);
-    for (const MachineId host : hosts) {
-      if (!is_member(host)) continue;
+    const auto live_host_count = static_cast<double>(live_hosts[expert].size());
+    for (const MachineId host : live_hosts[expert]) {
       const double copy_count = status.expert_counts[expert] / live_host_count;
       received_counts[host] += copy_count * (1 - received_counts[host] / step.token_count);
     }
@@ -76,7 +73,7 @@ std::optional<double> EstimateIdealSeconds(const ClusterConfig& config,
   std::vector<double> port_rates(config.GetMachineCount());
   for (const LinkStatus& link : status.links) {
     if (!link.is_live) continue;
-    port_rates[GetLinkMachine(link.link)] += link.measured_fraction * config.link_bytes_per_second;
+    port_rates[GetSender(link.link)] += link.measured_fraction * config.link_bytes_per_second;
   }
 
   const double dispatch_bytes = config.GetDispatchRowBytes();

@@ -23,9 +23,8 @@ struct Snapshot {
 // snapshot without `status`.
 [[nodiscard]] Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout);
 
-[[nodiscard]] constexpr int GetLinkMachine(LinkId link) { return link / kPortCount; }
 [[nodiscard]] inline std::string_view GetLinkDirection(LinkId link) {
-  return FormatDirection(link % kPortCount);
+  return FormatDirection(GetPort(link));
 }
 [[nodiscard]] inline bool IsDegraded(const LinkStatus& link) {
   return link.is_live && link.measured_fraction < 1;

@@ -12,7 +12,7 @@ constexpr std::size_t kListedLinkCount = 5;
 constexpr std::size_t kListedExpertCount = 8;
 
 json DescribeLink(const ClusterConfig& config, const LinkStatus& link) {
-  json description = {{"machine", GetLinkMachine(link.link)},
+  json description = {{"machine", GetSender(link.link)},
                       {"direction", GetLinkDirection(link.link)},
                       {"neighbor", config.topology.GetEndpoint(link.link).machine},
                       {"measured_fraction", link.is_live ? link.measured_fraction : 0},
@@ -104,7 +104,7 @@ json DescribeStatus(const ClusterConfig& config, const ClusterStatus& status) {
   const MachineSet& members = status.members;
   // The links of a dead machine are implied by its entry in `dead_machines`.
   const auto is_down = [&](const LinkStatus& link) {
-    return !link.is_live && members.Contains(GetLinkMachine(link.link)) &&
+    return !link.is_live && members.Contains(GetSender(link.link)) &&
            members.Contains(config.topology.GetEndpoint(link.link).machine);
   };
   const std::optional<double> ideal_seconds = EstimateIdealSeconds(config, status);

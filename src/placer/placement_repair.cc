@@ -10,16 +10,13 @@ namespace {
 
 class RowRepair {
  public:
-  RowRepair(const MachineGraph& graph, const Placement& placement, int layer,
-            const std::vector<double>& counts)
+  RowRepair(const MachineGraph& graph, HostLists live_hosts, const std::vector<double>& counts)
       : graph_(graph),
         counts_(counts),
         ports_(graph, std::max(1.0, std::ranges::max(counts))),
-        hosts_(counts.size()),
+        hosts_(std::move(live_hosts)),
         used_slot_counts_(graph.GetMachineCount()) {
-    for (int expert = 0; expert < placement.GetExpertCount(); ++expert) {
-      std::ranges::set_intersection(placement.GetHosts(layer, expert), graph.GetMembers(),
-                                    std::back_inserter(hosts_[expert]));
+    for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
       for (const MachineId host : hosts_[expert]) ++used_slot_counts_[host];
       ports_.SpreadLoad(hosts_[expert], counts[expert]);
     }
@@ -94,7 +91,7 @@ PlacementRows RepairPlacement(const Topology& topology, const MachineSet& member
   }
   std::vector<HostLists> layers;
   for (int layer = 0; layer < std::ssize(placement.GetRows()); ++layer) {
-    RowRepair repair(graph, placement, layer, counts[layer % counts.size()]);
+    RowRepair repair(graph, placement.ListLiveHosts(layer, members), counts[layer % counts.size()]);
     repair.PlaceLostExperts(slots_per_machine);
     layers.push_back(repair.GetHosts());
   }

@@ -53,7 +53,4 @@ class LinkGraph {
   Cost max_link_cost_ = 0;
 };
 
-[[nodiscard]] constexpr MachineId GetSender(LinkId link) { return link / kPortCount; }
-[[nodiscard]] constexpr Port GetPort(LinkId link) { return link % kPortCount; }
-
 }  // namespace hulmesh

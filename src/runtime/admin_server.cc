@@ -31,7 +31,7 @@ std::size_t AdminServer::AnswerRequests(ByteView input, BufferedSocket& connecti
     const auto request = LoadUnaligned<AdminRequest>(&input[offset]);
     NodeReport report = handler_(request.command);
     report.request_id = request.request_id;
-    connection.Queue({reinterpret_cast<const std::uint8_t*>(&report), sizeof(report)});
+    connection.Queue(ViewAsBytes(report));
   }
   return offset;
 }

@@ -3,13 +3,13 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <charconv>
 #include <csignal>
 #include <mutex>
 #include <thread>
 #include <vector>
 
 #include "base/check.h"
+#include "topology/text_parsing.h"
 
 namespace hulmesh {
 namespace {
@@ -49,16 +49,11 @@ std::string CampaignResult::FormatSummary() const {
 }
 
 void ParseSeedRange(std::string_view text, CampaignOptions& options) {
-  const char* const end = text.data() + text.size();
-  std::from_chars_result parsed = std::from_chars(text.data(), end, options.first_seed);
-  std::uint64_t last_seed = options.first_seed;
-  if (parsed.ec == std::errc() && parsed.ptr != end && *parsed.ptr == '-') {
-    parsed = std::from_chars(parsed.ptr + 1, end, last_seed);
-  }
-  options.seed_count = last_seed - options.first_seed + 1;
-  Require(parsed.ec == std::errc() && parsed.ptr == end && last_seed >= options.first_seed &&
-              options.seed_count > 0,
+  const auto range = ParseRange<std::uint64_t>(text);
+  Require(range && range->second - range->first < UINT64_MAX,
           "--campaign={} is neither a seed such as 7 nor an ascending range such as 0-999", text);
+  options.first_seed = range->first;
+  options.seed_count = range->second - range->first + 1;
 }
 
 CampaignResult RunCampaign(

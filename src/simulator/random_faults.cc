@@ -199,7 +199,7 @@ void RandomFaults::InjectLinkFault(Kind kind, MachineId machine, Duration durati
   do {
     link = MakeLinkId(machine, static_cast<int>(scheduler_.DrawIndex(kPortCount)));
   } while (!topology.HasLink(link));
-  scheduler_.Trace("the link is {}", FormatDirection(link % kPortCount));
+  scheduler_.Trace("the link is {}", FormatDirection(GetPort(link)));
   SimulatedNetwork& network = cluster_.GetNetwork();
   if (kind == Kind::kResetLink) {
     network.ResetConnection(link);
@@ -284,7 +284,7 @@ void RandomFaults::CutOff(const MachineSet& machines, Duration duration) {
                    cuts_outbound, cuts_inbound);
   const Topology& topology = setup_.config.topology;
   for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
-    if (!topology.HasLink(link) || !machines.Contains(link / kPortCount) ||
+    if (!topology.HasLink(link) || !machines.Contains(GetSender(link)) ||
         machines.Contains(topology.GetEndpoint(link).machine)) {
       continue;
     }

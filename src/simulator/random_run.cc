@@ -168,7 +168,7 @@ RandomRunResult RunRandomSeed(std::uint64_t seed, std::optional<std::array<int, 
   }
   run.FillResult(result);
   result.event_count = scheduler.GetEventCount();
-  result.virtual_seconds = std::chrono::duration<double>(scheduler.GetTime()).count();
+  result.virtual_seconds = ConvertToSeconds(scheduler.GetTime());
   return result;
 }
 

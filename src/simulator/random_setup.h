@@ -21,7 +21,7 @@ struct RandomSetup {
   // With a single fault and correct clients, no step may fail for the survivors and no other
   // machine may be evicted. Otherwise faults overlap, and progress is required once they end.
   bool has_single_fault = false;
-  // The clients are correct and outwait all overlapping faults, so no step may fail.
+  // The clients are correct and their timeouts exceed all faults, so no step may fail.
   bool has_unbounded_timeouts = false;
   std::vector<GroupSetup> groups;
   std::uint32_t call_count = 0;  // Per group.

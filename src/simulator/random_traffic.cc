@@ -175,10 +175,10 @@ RankInput RandomTraffic::DrawInput(const StepKey& key, MachineId rank) {
   submit.layer = key.sequence % config.layer_count;
   submit.is_two_call = GetGroup(key.group).is_two_call;
   if (scheduler_.DrawBool(fault_probability_ / GetGroup(key.group).world.GetCount())) {
-    const std::size_t mistake = scheduler_.DrawIndex(3);
-    input.is_absent = mistake == 0;
-    if (mistake == 1) submit.layer = (submit.layer + 1) % config.layer_count;
-    if (mistake == 2) {
+    const std::size_t error_kind = scheduler_.DrawIndex(3);
+    input.is_absent = error_kind == 0;
+    if (error_kind == 1) submit.layer = (submit.layer + 1) % config.layer_count;
+    if (error_kind == 2) {
       submit.rejection = "the call has an invalid argument";
       return input;
     }

@@ -11,14 +11,14 @@
 
 namespace hulmesh {
 
-// The clients of one randomized run: their calls, mistakes and other requests. Everything that they
+// The clients of one randomized run: their calls, faults and other requests. Everything that they
 // send and get goes to the checker.
 class RandomTraffic {
  public:
   // The references must outlive this object.
   RandomTraffic(SimulatedCluster& cluster, const RandomSetup& setup, PromiseChecker& checker);
 
-  // Lets each client make `call_count` more calls. `is_final` turns off their mistakes and their
+  // Lets each client make `call_count` more calls. `is_final` turns off their faults and their
   // other requests.
   void AddCalls(std::uint32_t call_count, bool is_final);
   void StopClientFaults();

@@ -45,7 +45,7 @@ class Scheduler {
   template <typename... Arguments>
   void Trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (trace_ == nullptr) return;
-    *trace_ << fmt::format("{:11.6f} ", std::chrono::duration<double>(now_).count())
+    *trace_ << fmt::format("{:11.6f} ", ConvertToSeconds(now_))
             << fmt::format(format, std::forward<Arguments>(arguments)...) << '\n'
             << std::flush;
   }

@@ -78,9 +78,9 @@ void SimulatedNetwork::SetFraction(LinkId link, double fraction) {
 }
 
 void SimulatedNetwork::ResetConnection(LinkId link) {
-  if (SimulatedProcess* process = cluster_.FindProcess(link / kPortCount)) {
+  if (SimulatedProcess* process = cluster_.FindProcess(GetSender(link))) {
     if (wires_[link].session == 0) return;
-    process->DeliverLinkDown(scheduler_.GetTime(), link % kPortCount, wires_[link].session);
+    process->DeliverLinkDown(scheduler_.GetTime(), GetPort(link), wires_[link].session);
   }
 }
 
@@ -114,7 +114,7 @@ void SimulatedNetwork::AttemptHandshake(LinkId link) {
   const std::array directions{link, topology_.GetReverseLink(link)};
   if (wires_[directions[0]].is_open && wires_[directions[1]].is_open) return;
   for (const LinkId direction : directions) {
-    const SimulatedProcess* process = cluster_.FindProcess(direction / kPortCount);
+    const SimulatedProcess* process = cluster_.FindProcess(GetSender(direction));
     if (process == nullptr || process->IsPaused() || wires_[direction].fraction == 0) return;
   }
   const std::uint32_t session = ++session_count_;
@@ -130,8 +130,8 @@ void SimulatedNetwork::AttemptHandshake(LinkId link) {
 
 void SimulatedNetwork::ApplyRate(LinkId link) {
   const double rate = cluster_.GetConfig().link_bytes_per_second * wires_[link].fraction;
-  SimulatedProcess* process = cluster_.FindProcess(link / kPortCount);
-  if (process != nullptr && rate > 0) process->SetLinkRate(link % kPortCount, rate);
+  SimulatedProcess* process = cluster_.FindProcess(GetSender(link));
+  if (process != nullptr && rate > 0) process->SetLinkRate(GetPort(link), rate);
 }
 
 }  // namespace hulmesh

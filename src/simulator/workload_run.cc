@@ -21,12 +21,9 @@ constexpr Duration kDispatchFaultDelay = 1ms;  // Unless a result returns earlie
 void InjectSimulatedFault(SimulatedCluster& cluster, const Fault& fault) {
   cluster.GetScheduler().Trace("FAULT {}", FormatFault(fault));
   if (fault.IsLinkFault()) {
-    double fraction = fault.kind == FaultKind::kRestoreLink ? 1 : 0;
-    if (fault.kind == FaultKind::kSlowLink) fraction = fault.fraction;
-    const LinkId link = MakeLinkId(fault.machine, fault.port);
-    cluster.GetNetwork().SetFraction(link, fraction);
-    if (fault.is_one_way) return;
-    cluster.GetNetwork().SetFraction(cluster.GetConfig().topology.GetReverseLink(link), fraction);
+    for (const LinkId link : fault.ListLinks(cluster.GetConfig().topology)) {
+      cluster.GetNetwork().SetFraction(link, fault.GetLinkFraction());
+    }
   } else if (fault.kind == FaultKind::kPause || fault.kind == FaultKind::kResume) {
     cluster.SetPaused(fault.machine, fault.kind == FaultKind::kPause);
   } else {
@@ -46,7 +43,7 @@ class WorkloadRun final : public ClientDelegate {
         value_generator_(config_, scenario.spec.seed),
         fault_state_(config_.topology),
         machines_(MachineSet::MakeFull(config_.GetMachineCount())),
-        result_{RunReport(scenario, "simulate")},
+        report_(scenario, "simulate"),
         scheduler_(scenario.spec.seed, trace),
         cluster_(scheduler_, config_, SimulationTiming()),
         requester_(cluster_),
@@ -71,7 +68,7 @@ class WorkloadRun final : public ClientDelegate {
     };
   }
 
-  WorkloadRunResult Run() {
+  RunReport Run() {
     while (!cluster_.IsHealthy() || !AreConnectionsReady()) {
       Require<Error>(scheduler_.GetTime() < kStartTimeout, "the simulated cluster does not start");
       scheduler_.RunFor(100ms);
@@ -80,20 +77,19 @@ class WorkloadRun final : public ClientDelegate {
     const Time start_time = scheduler_.GetTime();
     StartSteps();
     for (std::uint64_t step = 0; step < scenario_.step_count; ++step) {
-      Require<Error>(scheduler_.RunUntil([&] { return result_.report.GetSteps().size() > step; },
-                                         2 * kStepTimeout),
-                     "step {} gets no outcome", step);
+      Require<Error>(
+          scheduler_.RunUntil([&] { return report_.GetSteps().size() > step; }, 2 * kStepTimeout),
+          "step {} gets no outcome", step);
     }
-    const double seconds = std::chrono::duration<double>(scheduler_.GetTime() - start_time).count();
-    double token_count = 0;
+    const double seconds = ConvertToSeconds(scheduler_.GetTime() - start_time);
+    const auto token_count = static_cast<double>(report_.CountTokens());
     double link_bytes = 0;
-    for (const StepRecord& record : result_.report.GetSteps()) {
-      token_count += static_cast<double>(record.token_count);
+    for (const StepRecord& record : report_.GetSteps()) {
       link_bytes += static_cast<double>(record.metrics.total_link_bytes);
     }
-    result_.report.SetSummaryFields({{"tokens_per_second", token_count / seconds},
-                                     {"link_bytes_per_second", link_bytes / seconds}});
-    return std::move(result_);
+    report_.SetSummaryFields({{"tokens_per_second", token_count / seconds},
+                              {"link_bytes_per_second", link_bytes / seconds}});
+    return std::move(report_);
   }
 
  private:
@@ -129,15 +125,13 @@ class WorkloadRun final : public ClientDelegate {
     Step& step = entry.mapped();
     ScheduleFaults(step, FaultMoment::kCommit);
     const Outcome outcome = call.outcome.value_or(Outcome{.failure_reason = "outcome expired"});
-    StepRecord record{
-        .step = call.key.sequence,
-        .layer = step.tokens.layer,
-        .is_acknowledged = outcome.is_committed,
-        .failure_reason = outcome.failure_reason,
-        .token_count = step.token_count,
-        .results = CheckResults(step, call, outcome),
-        .step_seconds =
-            std::chrono::duration<double>(scheduler_.GetTime() - step.start_time).count()};
+    StepRecord record{.step = call.key.sequence,
+                      .layer = step.tokens.layer,
+                      .is_acknowledged = outcome.is_committed,
+                      .failure_reason = outcome.failure_reason,
+                      .token_count = step.token_count,
+                      .results = CheckResults(step, call, outcome),
+                      .step_seconds = ConvertToSeconds(scheduler_.GetTime() - step.start_time)};
     for (const auto& [rank, output] : call.outputs) {
       client_.SendReceipt(rank, outcome.step);
       for (std::size_t token = 0; token < output.GetRefusedSlots().size(); ++token) {
@@ -148,14 +142,14 @@ class WorkloadRun final : public ClientDelegate {
     const LinkTraffic traffic = TakeTraffic();
     RemoveTokensOfDeadMachines(view.members, step.tokens);
     record.metrics = ComputeStepMetrics(config_, placement_, view, step.tokens, traffic);
-    result_.report.AddStep(std::move(record), traffic, view);
-    on_step_(result_.report.GetSteps().back());
+    report_.AddStep(std::move(record), traffic, view);
+    on_step_(report_.GetSteps().back());
     scheduler_.ScheduleAfter(0ms, [this] { StartSteps(); });
   }
 
   ResultCounts CheckResults(const Step& step, const CallResult& call, const Outcome& outcome) {
     const auto add_error = [&](const std::string& error) {
-      result_.errors.push_back(fmt::format("step {}: {}", call.key.sequence, error));
+      report_.AddError(fmt::format("step {}: {}", call.key.sequence, error));
     };
     if (!outcome.is_committed) add_error(outcome.failure_reason);
     const MemberBounds bounds{
@@ -238,13 +232,7 @@ class WorkloadRun final : public ClientDelegate {
     LinkTraffic traffic;
     for (LinkId link = 0; link < link_counts_.size(); ++link) {
       const LinkByteCounts counts = cluster_.GetLinkByteCounts(link);
-      const LinkByteCounts previous = std::exchange(link_counts_[link], counts);
-      traffic.dispatch_bytes.push_back(counts.dispatch_bytes + counts.control_bytes -
-                                       previous.dispatch_bytes - previous.control_bytes);
-      traffic.combine_bytes.push_back(counts.combine_bytes + counts.storage_bytes -
-                                      previous.combine_bytes - previous.storage_bytes);
-      traffic.dispatch_record_count +=
-          counts.dispatch_record_count - previous.dispatch_record_count;
+      traffic.AppendLink(std::exchange(link_counts_[link], counts), counts);
     }
     return traffic;
   }
@@ -256,7 +244,7 @@ class WorkloadRun final : public ClientDelegate {
   const TokenValueGenerator value_generator_;
   FaultState fault_state_;
   const MachineSet machines_;
-  WorkloadRunResult result_;
+  RunReport report_;
   Scheduler scheduler_;
   SimulatedCluster cluster_;
   SimulatedRequester requester_;
@@ -271,8 +259,8 @@ class WorkloadRun final : public ClientDelegate {
 
 }  // namespace
 
-WorkloadRunResult SimulateWorkload(const Scenario& scenario, const StepObserver& on_step,
-                                   std::ostream* trace) {
+RunReport SimulateWorkload(const Scenario& scenario, const StepObserver& on_step,
+                           std::ostream* trace) {
   for (const ScheduledFault& fault : scenario.faults) {
     Require(!fault.fault.etcd_member,
             "--fault {}: the simulated etcd has no members; --campaign includes its outages",

@@ -22,10 +22,10 @@ Scenario MakeScenario(int token_count, std::uint64_t step_count,
 }
 
 std::vector<StepRecord> Simulate(const Scenario& scenario) {
-  const WorkloadRunResult result = SimulateWorkload(
+  const RunReport report = SimulateWorkload(
       scenario, [](const StepRecord&) {}, nullptr);
-  EXPECT_THAT(result.errors, ::testing::IsEmpty());
-  return result.report.GetSteps();
+  EXPECT_THAT(report.GetErrors(), ::testing::IsEmpty());
+  return report.GetSteps();
 }
 
 TEST(WorkloadRunTest, KeepsLoadPromiseAndDrainsAroundSlowLink) {
@@ -46,10 +46,9 @@ TEST(WorkloadRunTest, StaticTreesStallOnSlowLink) {
   scenario.config.policy = Policy::kStaticTree;
   const StepRecord healthy = Simulate(scenario).front();
   const LinkId link = healthy.metrics.busiest_link;
-  scenario.faults.push_back({.moment = FaultMoment::kDispatch,
-                             .fault = {.kind = FaultKind::kSlowLink,
-                                       .machine = static_cast<MachineId>(link / kPortCount),
-                                       .port = static_cast<Port>(link % kPortCount)}});
+  scenario.faults.push_back(
+      {.moment = FaultMoment::kDispatch,
+       .fault = {.kind = FaultKind::kSlowLink, .machine = GetSender(link), .port = GetPort(link)}});
   EXPECT_GT(Simulate(scenario).front().step_seconds, 2 * healthy.step_seconds.value_or(0));
 }
 

@@ -47,9 +47,7 @@ Topology ParseTopology(const nlohmann::json& json) {
   std::vector<Endpoint> endpoints;
   for (const int link : json.at("reverse_links").get<std::vector<int>>()) {
     ValidateRange("reverse_links entry", link, -1, kMaxMachineCount * kPortCount - 1);
-    endpoints.push_back(link < 0 ? Endpoint{}
-                                 : Endpoint{static_cast<MachineId>(link / kPortCount),
-                                            static_cast<Port>(link % kPortCount)});
+    endpoints.push_back(link < 0 ? Endpoint{} : Endpoint{GetSender(link), GetPort(link)});
   }
   return {json.at("name").get<std::string>(), shape, std::move(endpoints)};
 }

@@ -38,6 +38,17 @@ void ApplyField(std::string_view key, std::string_view value, Fault& fault) {
 
 }  // namespace
 
+double Fault::GetLinkFraction() const {
+  if (kind == FaultKind::kSlowLink) return fraction;
+  return kind == FaultKind::kCutLink ? 0 : 1;
+}
+
+std::vector<LinkId> Fault::ListLinks(const Topology& topology) const {
+  const LinkId link = MakeLinkId(machine, port);
+  if (is_one_way) return {link};
+  return {link, topology.GetReverseLink(link)};
+}
+
 FaultKind ParseFaultKind(std::string_view text) {
   return ParseChoice<FaultKind>("kind", text, kKindNames);
 }

@@ -30,6 +30,10 @@ struct Fault {
   bool wipes_disk = false;         // For kRestart.
 
   [[nodiscard]] bool IsLinkFault() const { return kind >= FaultKind::kSlowLink; }
+  // Returns the part of the nominal rate that a link fault leaves.
+  [[nodiscard]] double GetLinkFraction() const;
+  // Returns the one or two directed links on which a link fault acts, that of `machine` first.
+  [[nodiscard]] std::vector<LinkId> ListLinks(const Topology& topology) const;
 };
 
 // Converts between kinds and "kill", "pause", "resume", "restart", "slow_link", "cut_link" and

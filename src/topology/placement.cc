@@ -82,6 +82,16 @@ Placement::Placement(PlacementRows rows, int machine_count, int expert_count, in
   }
 }
 
+HostLists Placement::ListLiveHosts(int layer, const MachineSet& members) const {
+  HostLists live_hosts(expert_count_);
+  for (int expert = 0; expert < expert_count_; ++expert) {
+    for (const MachineId host : GetHosts(layer, expert)) {
+      if (members.Contains(host)) live_hosts[expert].push_back(host);
+    }
+  }
+  return live_hosts;
+}
+
 std::vector<ExpertId> MakePlacementRow(const HostLists& hosts_by_expert, int machine_count,
                                        std::size_t slots_per_machine) {
   std::vector<std::vector<ExpertId>> experts_by_machine(machine_count);

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/machine_set.h"
 #include "base/types.h"
 #include "topology/topology.h"
 
@@ -11,6 +12,7 @@ namespace hulmesh {
 // `physical_to_logical_map`: one row for all layers, or one row per layer. Slot i of a row is on
 // machine i / (row length / machine_count); kNoExpert is an empty slot.
 using PlacementRows = std::vector<std::vector<ExpertId>>;
+using HostLists = std::vector<std::vector<MachineId>>;  // Per expert.
 
 // Says which machines host each expert in each layer. Immutable.
 class Placement {
@@ -26,6 +28,8 @@ class Placement {
     const std::size_t index = (rows_.size() == 1 ? 0 : layer) * expert_count_ + expert;
     return {hosts_.data() + host_offsets_[index], hosts_.data() + host_offsets_[index + 1]};
   }
+  // Returns the hosts of each expert that are among `members`, in ascending order.
+  [[nodiscard]] HostLists ListLiveHosts(int layer, const MachineSet& members) const;
 
  private:
   PlacementRows rows_;
@@ -38,8 +42,6 @@ class Placement {
 // for 256 experts on 8x8x8.
 [[nodiscard]] PlacementRows MakeDefaultPlacement(const Topology& topology, int expert_count,
                                                  int replica_count);
-
-using HostLists = std::vector<std::vector<MachineId>>;  // Per expert.
 
 // Returns the row that puts each expert on its hosts. It has `slots_per_machine` slots on each
 // machine, or more if the hosts need them.

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <optional>
 #include <string_view>
+#include <utility>
 
 #include "base/check.h"
 
@@ -21,6 +22,17 @@ template <typename Number>
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
   return value;
+}
+
+// Returns the ends of "7" or of the inclusive, ascending range "0-999", or else std::nullopt.
+template <typename Number>
+[[nodiscard]] std::optional<std::pair<Number, Number>> ParseRange(std::string_view text) {
+  const std::size_t separator = text.find('-');
+  const auto first = ParseNumber<Number>(text.substr(0, separator));
+  const auto last =
+      separator == text.npos ? first : ParseNumber<Number>(text.substr(separator + 1));
+  if (!first || !last || *first > *last) return std::nullopt;
+  return std::pair(*first, *last);
 }
 
 // Returns the index of `text` in `choices`. Throws InvalidArgument, naming `parameter`.

@@ -37,8 +37,7 @@ Topology::Topology(std::string name, std::array<int, 3> shape, std::vector<Endpo
           FormatShape(shape));
   for (int link = 0; link < GetLinkIdCount(); ++link) {
     if (!HasLink(link)) continue;
-    const Endpoint origin{static_cast<MachineId>(link / kPortCount),
-                          static_cast<Port>(link % kPortCount)};
+    const Endpoint origin{GetSender(link), GetPort(link)};
     const Endpoint target = endpoints_[link];
     Require(target.machine < machine_count && target.machine != origin.machine &&
                 target.port < kPortCount && endpoints_[GetReverseLink(link)] == origin,

@@ -27,12 +27,12 @@ Topology RewireWraparoundLinks(std::string_view kind, std::array<int, 3> shape,
   std::vector<Endpoint> endpoints(torus.GetLinkIdCount());
   for (int link = 0; link < torus.GetLinkIdCount(); link += 2) {
     if (!torus.HasLink(link)) continue;
-    const auto port = static_cast<Port>(link % kPortCount);
+    const auto port = GetPort(link);
     Endpoint target = torus.GetEndpoint(link);
     const std::array<int, 3> coordinates = GetCoordinates(shape, target.machine);
     if (coordinates[port / 2] == 0) target.machine = get_target(port / 2, coordinates);
     if (target.machine == kNoMachine) continue;
-    ConnectPorts(endpoints, {static_cast<MachineId>(link / kPortCount), port}, target);
+    ConnectPorts(endpoints, {GetSender(link), port}, target);
   }
   return {fmt::format("{}:{}", kind, torus.GetName()), shape, std::move(endpoints)};
 }

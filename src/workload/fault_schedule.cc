@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
 #include "base/check.h"
 #include "topology/text_parsing.h"
@@ -13,8 +12,6 @@ namespace {
 constexpr std::array<std::string_view, 3> kMomentNames{"dispatch", "combine", "commit"};
 constexpr double kMaxDelaySeconds = 3600;
 
-using Seconds = std::chrono::duration<double>;
-
 }  // namespace
 
 ScheduledFault ParseScheduledFault(std::string_view text) {
@@ -22,21 +19,18 @@ ScheduledFault ParseScheduledFault(std::string_view text) {
   ScheduledFault scheduled;
   const auto step = fields.extract("step");
   Require(!step.empty(), "--fault {} needs step=N", text);
-  const std::string& digits = step.mapped();
-  const auto result = std::from_chars(digits.data(), digits.data() + digits.size(), scheduled.step);
-  Require(result.ec == std::errc{} && result.ptr == digits.data() + digits.size(),
-          "--fault has step={}; expected a non-negative integer", digits);
+  const auto step_index = ParseNumber<std::uint64_t>(step.mapped());
+  Require(step_index.has_value(), "--fault has step={}; expected a non-negative integer",
+          step.mapped());
+  scheduled.step = *step_index;
   if (const auto moment = fields.extract("at")) {
-    const auto* const found = std::ranges::find(kMomentNames, moment.mapped());
-    Require(found != kMomentNames.end(), "--fault has at={}; expected dispatch, combine or commit",
-            moment.mapped());
-    scheduled.moment = static_cast<FaultMoment>(found - kMomentNames.begin());
+    scheduled.moment = ParseChoice<FaultMoment>("--fault at", moment.mapped(), kMomentNames);
   }
   if (const auto delay = fields.extract("delay")) {
     const double seconds = ParseNumber<double>(delay.mapped()).value_or(-1);
     Require(seconds >= 0 && seconds <= kMaxDelaySeconds,
             "--fault has delay={}; expected seconds in [0, {}]", delay.mapped(), kMaxDelaySeconds);
-    scheduled.delay = std::chrono::round<Duration>(Seconds(seconds));
+    scheduled.delay = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
   }
   scheduled.fault = ParseFault(fields);
   return scheduled;
@@ -46,7 +40,7 @@ std::string FormatScheduledFault(const ScheduledFault& fault) {
   std::string text = fmt::format("step={},{},at={}", fault.step, FormatFault(fault.fault),
                                  FormatFaultMoment(fault.moment));
   if (fault.delay > Duration::zero())
-    text += fmt::format(",delay={}", Seconds(fault.delay).count());
+    text += fmt::format(",delay={}", ConvertToSeconds(fault.delay));
   return text;
 }
 
@@ -57,7 +51,7 @@ std::string_view FormatFaultMoment(FaultMoment moment) {
 void RemoveMachines(const Topology& topology, const MachineSet& machines, NetworkView& view) {
   view.members = view.members - machines;
   for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
-    if (!topology.HasLink(link) || !machines.Contains(link / kPortCount)) continue;
+    if (!topology.HasLink(link) || !machines.Contains(GetSender(link))) continue;
     view.link_capacities[link] = 0;
     view.link_capacities[topology.GetReverseLink(link)] = 0;
   }
@@ -68,11 +62,6 @@ FaultState::FaultState(const Topology& topology)
 
 void FaultState::ApplyFault(const Fault& fault) {
   if (fault.etcd_member) return;
-  const auto set_fraction = [&](double fraction) {
-    const LinkId link = MakeLinkId(fault.machine, fault.port);
-    link_fractions_[link] = static_cast<float>(fraction);
-    if (!fault.is_one_way) link_fractions_[topology_->GetReverseLink(link)] = link_fractions_[link];
-  };
   switch (fault.kind) {
     case FaultKind::kKill:
       return killed_machines_.Insert(fault.machine);
@@ -83,12 +72,10 @@ void FaultState::ApplyFault(const Fault& fault) {
     case FaultKind::kRestart:
       killed_machines_.Erase(fault.machine);
       return paused_machines_.Erase(fault.machine);
-    case FaultKind::kSlowLink:
-      return set_fraction(fault.fraction);
-    case FaultKind::kCutLink:
-      return set_fraction(0);
-    case FaultKind::kRestoreLink:
-      return set_fraction(1);
+    default:
+      for (const LinkId link : fault.ListLinks(*topology_)) {
+        link_fractions_[link] = static_cast<float>(fault.GetLinkFraction());
+      }
   }
 }
 

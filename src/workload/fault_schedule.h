@@ -38,7 +38,7 @@ class FaultState {
   explicit FaultState(const Topology& topology);
 
   void ApplyFault(const Fault& fault);
-  // Returns the view on which the cluster settles: the largest set of running machines that are
+  // Returns the view to which the cluster converges: the largest set of running machines that are
   // connected by links that work in both directions.
   [[nodiscard]] NetworkView ComputeView() const;
 

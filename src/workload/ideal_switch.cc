@@ -28,9 +28,9 @@ struct PortCosts {
 using MachineCosts = std::array<PortCosts, 2>;
 
 // Splits the copies of replicated experts to minimize the largest port load, by block coordinate
-// descent on a convex function of the loads. The flexible copies of one expert level its hosts like
-// water; a coupled token takes its cheapest set of hosts at prices that are exponential in the
-// load.
+// descent on a convex function of the loads. The flexible copies of one expert are split by
+// water-filling; a coupled token takes its cheapest set of hosts at prices that are exponential in
+// the load.
 class ReplicaSplitter {
  public:
   ReplicaSplitter(const SwitchDemand& demand, std::vector<MachineCosts> costs)

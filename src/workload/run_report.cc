@@ -4,11 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 #include <map>
 #include <numeric>
-
-#include "io/file_descriptor.h"
 
 namespace hulmesh {
 namespace {
@@ -46,13 +43,11 @@ class Distribution {
   std::vector<double> values_;
 };
 
-Json SummarizeCounts(const std::vector<StepRecord>& steps) {
+Json SummarizeCounts(const std::vector<StepRecord>& steps, std::uint64_t token_count) {
   std::uint64_t failed_step_count = 0;
-  std::uint64_t token_count = 0;
   std::optional<ResultCounts> results;
   for (const StepRecord& record : steps) {
     failed_step_count += record.is_acknowledged ? 0 : 1;
-    token_count += record.token_count;
     if (record.results) results = results.value_or(ResultCounts{}) += *record.results;
   }
   Json json{{"step_count", steps.size()},
@@ -157,6 +152,12 @@ void RunReport::AddStep(StepRecord record, const LinkTraffic& traffic, const Net
   steps_.push_back(std::move(record));
 }
 
+std::uint64_t RunReport::CountTokens() const {
+  std::uint64_t token_count = 0;
+  for (const StepRecord& record : steps_) token_count += record.token_count;
+  return token_count;
+}
+
 Json RunReport::MakeConfigJson() const {
   Json faults = Json::array();
   for (const ScheduledFault& fault : scenario_.faults)
@@ -175,10 +176,11 @@ Json RunReport::MakeConfigJson() const {
 }
 
 Json RunReport::MakeSummaryJson() const {
-  Json json = SummarizeCounts(steps_);
+  Json json = SummarizeCounts(steps_, CountTokens());
   json.update(SummarizeLoads(steps_));
   json.update(SummarizeTimes(scenario_.config, steps_));
   json.update(summary_fields_);
+  json["errors"] = errors_;
   Json& fault_steps = json["fault_steps"] = Json::array();
   for (const StepRecord& record : steps_) {
     if (scenario_.GetFaultsOfStep(record.step).empty()) continue;
@@ -257,20 +259,6 @@ std::string RunReport::FormatSummary() const {
                         count, steps_.size());
   }
   return text;
-}
-
-void RunReport::WriteJson(const std::filesystem::path& path) const {
-  const std::string text = ConvertToJson().dump(-1, ' ', false, Json::error_handler_t::replace);
-  std::ofstream file(path);
-  file << text << '\n';
-  file.close();
-  CheckSystemCall(file ? 0 : -1, "write {}", path.string());
-}
-
-void RequireWritableFile(const std::filesystem::path& path) {
-  const bool exists = std::filesystem::exists(std::filesystem::symlink_status(path));
-  CheckSystemCall(std::ofstream(path, std::ios::app) ? 0 : -1, "write {}", path.string());
-  if (!exists) std::filesystem::remove(path);
 }
 
 }  // namespace hulmesh

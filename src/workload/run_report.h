@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -22,16 +21,18 @@ class RunReport {
   // `traffic` and `view` are those of `record.metrics`. They are kept for the first step, the last,
   // the one with the highest load ratio, and a limited number at and after faults.
   void AddStep(StepRecord record, const LinkTraffic& traffic, const NetworkView& view);
+  // Records a wrong result, or a failure, loss or refusal that no injected fault explains.
+  void AddError(std::string error) { errors_.push_back(std::move(error)); }
   // Adds or replaces fields of the summary.
   void SetSummaryFields(const nlohmann::ordered_json& fields) { summary_fields_.update(fields); }
 
   [[nodiscard]] const std::vector<StepRecord>& GetSteps() const { return steps_; }
+  [[nodiscard]] const std::vector<std::string>& GetErrors() const { return errors_; }
+  [[nodiscard]] std::uint64_t CountTokens() const;
   [[nodiscard]] const PlannerSample& GetPlannerSample() const { return planner_sample_; }
   [[nodiscard]] nlohmann::ordered_json ConvertToJson() const;
   // Returns a few lines for a terminal.
   [[nodiscard]] std::string FormatSummary() const;
-  // Throws IoError.
-  void WriteJson(const std::filesystem::path& path) const;
 
  private:
   struct LinkDetails {
@@ -48,15 +49,12 @@ class RunReport {
   std::string source_;
   PlannerSample planner_sample_;
   std::vector<StepRecord> steps_;
+  std::vector<std::string> errors_;
   nlohmann::ordered_json summary_fields_ = nlohmann::ordered_json::object();
   std::vector<LinkDetails> early_and_fault_details_;
   LinkDetails worst_details_;
   LinkDetails last_details_;
   double worst_load_ratio_ = 0;
 };
-
-// Throws IoError unless a report can be written to `path`, and leaves an existing file unchanged.
-// A run calls it first, so that a wrong path does not lose its results.
-void RequireWritableFile(const std::filesystem::path& path);
 
 }  // namespace hulmesh

@@ -17,6 +17,14 @@ std::size_t CountRoutedTokens(const MachineSet& members, const StepTokens& token
 
 }  // namespace
 
+void LinkTraffic::AppendLink(const LinkByteCounts& start, const LinkByteCounts& end) {
+  dispatch_bytes.push_back(end.dispatch_bytes + end.control_bytes - start.dispatch_bytes -
+                           start.control_bytes);
+  combine_bytes.push_back(end.combine_bytes + end.storage_bytes - start.combine_bytes -
+                          start.storage_bytes);
+  dispatch_record_count += end.dispatch_record_count - start.dispatch_record_count;
+}
+
 StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& placement,
                                const NetworkView& view, const StepTokens& tokens,
                                const LinkTraffic& traffic) {

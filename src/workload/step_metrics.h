@@ -5,6 +5,7 @@
 
 #include "topology/cluster_config.h"
 #include "topology/network_view.h"
+#include "transport/link_counters.h"
 #include "workload/ideal_switch.h"
 #include "workload/step_tokens.h"
 #include "workload/torus_bound.h"
@@ -25,6 +26,9 @@ struct LinkTraffic {
   std::vector<std::uint64_t> dispatch_bytes;  // With control.
   std::vector<std::uint64_t> combine_bytes;   // With backups.
   std::uint64_t dispatch_record_count = 0;    // On all links.
+
+  // Appends the next LinkId, whose counters went from `start` to `end`.
+  void AppendLink(const LinkByteCounts& start, const LinkByteCounts& end);
 };
 
 // A load is bytes over capacity, where a healthy link has capacity 1. Ratios are NaN if no token

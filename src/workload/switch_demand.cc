@@ -14,11 +14,7 @@ class DemandCollector {
     demand_.sent_counts.resize(tokens.GetMachineCount());
     demand_.received_counts.resize(tokens.GetMachineCount());
     demand_.flexible_counts.resize(placement.GetExpertCount());
-    for (int expert = 0; expert < placement.GetExpertCount(); ++expert) {
-      std::ranges::copy_if(placement.GetHosts(tokens.layer, expert),
-                           std::back_inserter(demand_.live_hosts.emplace_back()),
-                           [&](MachineId host) { return members.Contains(host); });
-    }
+    demand_.live_hosts = placement.ListLiveHosts(tokens.layer, members);
   }
 
   void AddToken(MachineId source, std::span<const ExpertId> token) {

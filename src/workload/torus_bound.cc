@@ -66,18 +66,15 @@ TorusBound ComputeVolumeBound(const BoundProblem& problem, std::size_t sample_co
 TorusBound ComputeTorusBound(const ClusterConfig& config, const Placement& placement,
                              const NetworkView& view, const StepTokens& tokens,
                              const SwitchLoads& switch_loads) {
-  BoundProblem problem{
+  const BoundProblem problem{
       .topology = config.topology,
       .view = view,
       .tokens = tokens,
+      .live_hosts = placement.ListLiveHosts(tokens.layer, view.members),
       .dispatch_ratio_per_token =
           static_cast<double>(config.GetDispatchRowBytes()) / switch_loads.dispatch,
       .combine_ratio_per_token =
           static_cast<double>(config.GetResultRowBytes()) / switch_loads.combine};
-  for (int expert = 0; expert < placement.GetExpertCount(); ++expert) {
-    problem.live_hosts.push_back(
-        (MachineSet(placement.GetHosts(tokens.layer, expert)) & view.members).ToVector());
-  }
   const TorusBound cut_bound = ComputeCutBound(problem);
   TorusBound volume_bound = ComputeVolumeBound(problem, kPilotSampleCount);
   if (volume_bound.is_sampled && kPilotMargin * volume_bound.ratio > cut_bound.ratio) {

@@ -51,11 +51,11 @@ void TreeSizeBound::ExtendComponent(Component& component, MachineId source) {
   };
   for (std::size_t index = 0; index < component.inbound_links.size(); ++index) {
     const LinkId link = component.inbound_links[index];
-    if (is_link_used_[link] == 0 || contains(link / kPortCount)) continue;
-    AddMachine(component, static_cast<MachineId>(link / kPortCount));
+    if (is_link_used_[link] == 0 || contains(GetSender(link))) continue;
+    AddMachine(component, GetSender(link));
     if (contains(source)) return;
   }
-  std::erase_if(component.inbound_links, [&](LinkId link) { return contains(link / kPortCount); });
+  std::erase_if(component.inbound_links, [&](LinkId link) { return contains(GetSender(link)); });
 }
 
 }  // namespace hulmesh

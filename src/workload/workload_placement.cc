@@ -4,6 +4,7 @@
 #include <queue>
 #include <utility>
 
+#include "topology/placement.h"
 #include "workload/popularity.h"
 
 namespace hulmesh {
@@ -11,14 +12,10 @@ namespace {
 
 constexpr int kSwapsPerSlot = 16;
 
-std::size_t DivideRoundingUp(std::size_t dividend, std::size_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
-
 // Gives `experts[i]` to `machines[i % machine count]`.
 std::vector<ExpertId> DistributeRoundRobin(std::span<const ExpertId> experts,
                                            std::span<const int> machines) {
-  const std::size_t slots_per_machine = DivideRoundingUp(experts.size(), machines.size());
+  const std::size_t slots_per_machine = (experts.size() + machines.size() - 1) / machines.size();
   std::vector<ExpertId> row(slots_per_machine * machines.size(), kNoExpert);
   for (std::size_t index = 0; index < experts.size(); ++index) {
     row[machines[index % machines.size()] * slots_per_machine + index / machines.size()] =
@@ -30,13 +27,10 @@ std::vector<ExpertId> DistributeRoundRobin(std::span<const ExpertId> experts,
 }  // namespace
 
 std::vector<ExpertId> MakeSequentialRow(int expert_count, int machine_count) {
-  const std::size_t slots_per_machine = DivideRoundingUp(expert_count, machine_count);
-  std::vector<ExpertId> row(slots_per_machine * machine_count, kNoExpert);
-  for (int expert = 0; expert < expert_count; ++expert) {
-    row[(expert % machine_count) * slots_per_machine + expert / machine_count] =
-        static_cast<ExpertId>(expert);
-  }
-  return row;
+  HostLists hosts(expert_count);
+  for (int expert = 0; expert < expert_count; ++expert)
+    hosts[expert].push_back(expert % machine_count);
+  return MakePlacementRow(hosts, machine_count);
 }
 
 std::vector<ExpertId> DrawRandomRow(std::span<const int> replica_counts, int machine_count,
