@@ -60,14 +60,14 @@ PendingStep& PendingStep::operator=(PendingStep&& other) noexcept {
 }
 
 PendingStep::~PendingStep() {
-  if (step_) core_->GetCoordinator().WaitForCompletion(*step_, TimePoint::max());
+  if (step_) core_->GetStepQueue().WaitForCompletion(*step_, TimePoint::max());
 }
 
 StepTicket PendingStep::GetTicket() const { return step_->ticket; }
 
 bool PendingStep::WaitFor(Timeout timeout) const {
   return core_->WaitInterruptibly(MakeDeadline(timeout), [&](TimePoint deadline) {
-    return core_->GetCoordinator().WaitForCompletion(*step_, deadline);
+    return core_->GetStepQueue().WaitForCompletion(*step_, deadline);
   });
 }
 
@@ -85,7 +85,7 @@ StepResult PendingStep::Wait() {
   throw TokensRefused(refusals, std::move(step_->result));
 }
 
-void PendingStep::Cancel() { core_->GetCoordinator().Cancel(*step_, "was cancelled"); }
+void PendingStep::Cancel() { core_->GetStepQueue().Cancel(*step_, "was cancelled"); }
 
 DispatchHandle::DispatchHandle(PendingStep step) : step_(std::move(step)) {}
 
@@ -167,7 +167,7 @@ StepOutcome Client::GetOutcome(const StepTicket& ticket, std::optional<Timeout> 
   } catch (const Unavailable& error) {
     throw OutcomeUnknown(error.what(), ticket);
   } catch (const ResultExpired&) {
-    std::optional<Outcome> received = core_->GetCoordinator().FindLateOutcome(ticket);
+    std::optional<Outcome> received = core_->GetStepQueue().FindLateOutcome(ticket);
     if (!received) throw;
     outcome = std::move(*received);
   }

@@ -81,11 +81,11 @@ ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOption
       requests_(state_directory),
       connections_(group_, state_directory, options.io_thread_count, *this),
       experts_(group_, options, connections_),
-      coordinator_(group_, connections_, requests_) {
+      step_queue_(group_, connections_, requests_) {
   const TimePoint deadline = MakeDeadline(default_timeout_);
   try {
     connections_.Start();
-    coordinator_.Start(deadline);
+    step_queue_.Start(deadline);
   } catch (...) {
     connections_.Stop();
     throw;
@@ -93,7 +93,7 @@ ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOption
 }
 
 ClientCore::~ClientCore() {
-  coordinator_.Drain();
+  step_queue_.Drain();
   connections_.Stop();  // The I/O threads call the members that are destroyed before them.
 }
 
@@ -109,10 +109,10 @@ bool ClientCore::WaitInterruptibly(TimePoint deadline,
 
 void ClientCore::FinishStep(ClientStep& step, TimePoint deadline) {
   try {
-    const auto wait = [&](TimePoint end) { return coordinator_.WaitForCompletion(step, end); };
-    if (!WaitInterruptibly(deadline, wait)) coordinator_.Cancel(step, "timed out");
+    const auto wait = [&](TimePoint end) { return step_queue_.WaitForCompletion(step, end); };
+    if (!WaitInterruptibly(deadline, wait)) step_queue_.Cancel(step, "timed out");
   } catch (...) {
-    coordinator_.Cancel(step, "was interrupted");
+    step_queue_.Cancel(step, "was interrupted");
     throw;
   }
 }
@@ -139,7 +139,7 @@ std::shared_ptr<ClientStep> ClientCore::SubmitStep(std::span<const TokenBatch> b
             "layer={} is outside [0, layer_count={})", options.layer, settings.layer_count);
     Require(!is_two_call || settings.has_client_experts,
             "dispatch needs a cluster with --expert-mode client; this one is builtin");
-    Require(!coordinator_.IsWindowHeldByCaller(),
+    Require(!step_queue_.IsWindowHeldByCaller(),
             "window={} is full with a dispatch that has not been combined", settings.window);
     AssignBatches(ValidateBatches(settings, group_.ranks, batches), *step);
   } catch (const std::exception& error) {
@@ -152,7 +152,7 @@ std::shared_ptr<ClientStep> ClientCore::SubmitStep(std::span<const TokenBatch> b
   std::size_t token_count = 0;
   for (const TokenBatch& batch : batches) token_count += batch.token_count;
   step->progress.Start(options.on_progress, token_count);
-  coordinator_.AddStep(step);
+  step_queue_.AddStep(step);
   return step;
 }
 
@@ -188,7 +188,7 @@ void ClientCore::RejectStep(const std::string& reason, const StepOptions& option
   }
   for (RankStep& rank : step->ranks) rank.rejection = reason.empty() ? "no reason given" : reason;
   step->is_complete = true;
-  coordinator_.AddStep(step);
+  step_queue_.AddStep(step);
 }
 
 }  // namespace hulmesh::internal

@@ -3,7 +3,7 @@
 #include "client/cluster_requests.h"
 #include "client/connection_pool.h"
 #include "client/expert_service.h"
-#include "client/step_coordinator.h"
+#include "client/step_queue.h"
 
 namespace hulmesh::internal {
 
@@ -31,14 +31,14 @@ class ClientCore final : private ConnectionListener {
   [[nodiscard]] ConnectionPool& GetConnections() { return connections_; }
   [[nodiscard]] ClusterRequests& GetRequests() { return requests_; }
   [[nodiscard]] ExpertService& GetExperts() { return experts_; }
-  [[nodiscard]] StepCoordinator& GetCoordinator() { return coordinator_; }
+  [[nodiscard]] StepQueue& GetStepQueue() { return step_queue_; }
 
  private:
-  void HandleStateChange() override { coordinator_.HandleStateChange(); }
+  void HandleStateChange() override { step_queue_.HandleStateChange(); }
   void HandleOutcomeNotice(std::size_t rank_index, ByteView body) override {
-    coordinator_.HandleOutcomeNotice(rank_index, body);
+    step_queue_.HandleOutcomeNotice(rank_index, body);
   }
-  void HandleOutcomeExpired(const StepKey& key) override { coordinator_.HandleOutcomeExpired(key); }
+  void HandleOutcomeExpired(const StepKey& key) override { step_queue_.HandleOutcomeExpired(key); }
   void HandleExpertRequests(std::size_t rank_index, RequestBuffer requests) override {
     experts_.AddRequests(rank_index, std::move(requests));
   }
@@ -52,7 +52,7 @@ class ClientCore final : private ConnectionListener {
   ClusterRequests requests_;
   ConnectionPool connections_;
   ExpertService experts_;
-  StepCoordinator coordinator_;
+  StepQueue step_queue_;
 };
 
 }  // namespace hulmesh::internal

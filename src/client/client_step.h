@@ -97,7 +97,7 @@ class ClientStep {
   std::atomic<bool> is_combined = false;
   std::atomic<bool> is_result_taken = false;
 
-  // Guarded by the StepCoordinator.
+  // Guarded by the StepQueue.
   bool is_started = false;   // It has been attached to the connections.
   bool is_detached = false;  // It has been removed from them again.
   bool is_querying_outcome = false;

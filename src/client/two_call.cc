@@ -39,8 +39,8 @@ void WaitForBarrier(ClientCore& core, const ClientStep& step) {
     }
     return has_complete_rank && !has_waiting_rank;
   };
-  while (!core.GetCoordinator().WaitForDecision(step, MakeDeadline(kMembershipCheckInterval),
-                                                is_finished) &&
+  while (!core.GetStepQueue().WaitForDecision(step, MakeDeadline(kMembershipCheckInterval),
+                                              is_finished) &&
          !is_finished()) {
     const RequestLimits limits = core.MakeLimits(kMembershipCheckTimeout);
     if (limits.check_interrupt) limits.check_interrupt();

@@ -14,12 +14,11 @@ namespace hulmesh::internal {
 // Takes the steps of a client from the queue to their completion: it enforces the window, the order
 // and the timeouts, verifies results against the outcome, and asks other nodes for what the
 // client's own did not deliver. Thread-safe; its lock is taken before that of a connection.
-class StepCoordinator {
+class StepQueue {
  public:
-  // The references must outlive the coordinator.
-  StepCoordinator(const GroupDescription& group, ConnectionPool& connections,
-                  ClusterRequests& requests);
-  ~StepCoordinator();
+  // The references must outlive the queue.
+  StepQueue(const GroupDescription& group, ConnectionPool& connections, ClusterRequests& requests);
+  ~StepQueue();
 
   // Waits for the nodes' Welcomes, but only briefly for the last ones. Throws Unavailable.
   void Start(TimePoint deadline);

@@ -1,4 +1,4 @@
-#include "client/step_coordinator.h"
+#include "client/step_queue.h"
 
 #include <algorithm>
 
@@ -39,14 +39,14 @@ void FillRowTimes(const ClientStep& step, StepTimes& times) {
 
 }  // namespace
 
-StepCoordinator::StepCoordinator(const GroupDescription& group, ConnectionPool& connections,
-                                 ClusterRequests& requests)
+StepQueue::StepQueue(const GroupDescription& group, ConnectionPool& connections,
+                     ClusterRequests& requests)
     : group_(group),
       connections_(connections),
       requests_(requests),
       timer_thread_([this](const std::stop_token& stop) { RunTimers(stop); }) {}
 
-StepCoordinator::~StepCoordinator() {
+StepQueue::~StepQueue() {
   {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
@@ -56,7 +56,7 @@ StepCoordinator::~StepCoordinator() {
   background_tasks_.clear();
 }
 
-void StepCoordinator::Start(TimePoint deadline) {
+void StepQueue::Start(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   std::size_t previous_ready_count = 0;
   TimePoint wait_end = deadline;
@@ -88,7 +88,7 @@ void StepCoordinator::Start(TimePoint deadline) {
   }
 }
 
-void StepCoordinator::Drain() {
+void StepQueue::Drain() {
   const TimePoint deadline = Clock::now() + kDrainTimeout;
   {
     std::unique_lock lock(mutex_);
@@ -102,7 +102,7 @@ void StepCoordinator::Drain() {
   }
 }
 
-void StepCoordinator::AddStep(const std::shared_ptr<ClientStep>& step) {
+void StepQueue::AddStep(const std::shared_ptr<ClientStep>& step) {
   const std::lock_guard lock(mutex_);
   step->ticket = {group_.hello.group, next_sequence_++, decided_step_count_};
   steps_.push_back(step);
@@ -110,7 +110,7 @@ void StepCoordinator::AddStep(const std::shared_ptr<ClientStep>& step) {
   AdvanceSteps();
 }
 
-bool StepCoordinator::IsWindowHeldByCaller() {
+bool StepQueue::IsWindowHeldByCaller() {
   const std::lock_guard lock(mutex_);
   const auto first = std::find_if(steps_.begin(), steps_.end(), [](const auto& step) {
     return step->is_two_call && !step->is_combined && !step->is_complete &&
@@ -119,33 +119,33 @@ bool StepCoordinator::IsWindowHeldByCaller() {
   return steps_.end() - first >= group_.settings.window;
 }
 
-bool StepCoordinator::WaitForCompletion(const ClientStep& step, TimePoint deadline) {
+bool StepQueue::WaitForCompletion(const ClientStep& step, TimePoint deadline) {
   std::unique_lock lock(mutex_);
   return has_progress_.wait_until(lock, deadline, [&] { return step.is_complete; });
 }
 
-bool StepCoordinator::WaitForDecision(const ClientStep& step, TimePoint deadline,
-                                      const std::function<bool()>& predicate) {
+bool StepQueue::WaitForDecision(const ClientStep& step, TimePoint deadline,
+                                const std::function<bool()>& predicate) {
   std::unique_lock lock(mutex_);
   const auto is_decided = [&] { return step.is_complete || step.outcome.has_value(); };
   has_progress_.wait_until(lock, deadline, [&] { return is_decided() || predicate(); });
   return is_decided();
 }
 
-void StepCoordinator::Cancel(ClientStep& step, const std::string& cause) {
+void StepQueue::Cancel(ClientStep& step, const std::string& cause) {
   const std::lock_guard lock(mutex_);
   if (step.is_complete) return;
   Abandon(step, cause);
   AdvanceSteps();
 }
 
-void StepCoordinator::HandleStateChange() {
+void StepQueue::HandleStateChange() {
   const std::lock_guard lock(mutex_);
   AdvanceSteps();
   has_progress_.notify_all();
 }
 
-void StepCoordinator::HandleOutcomeNotice(std::size_t rank_index, ByteView body) {
+void StepQueue::HandleOutcomeNotice(std::size_t rank_index, ByteView body) {
   const std::lock_guard lock(mutex_);
   try {
     // Every connection gets the same outcome, so all but the first need only its leading fields.
@@ -167,7 +167,7 @@ void StepCoordinator::HandleOutcomeNotice(std::size_t rank_index, ByteView body)
   }
 }
 
-void StepCoordinator::HandleOutcomeExpired(const StepKey& key) {
+void StepQueue::HandleOutcomeExpired(const StepKey& key) {
   const std::lock_guard lock(mutex_);
   ClientStep* step = FindAttachedStep(key);
   if (step == nullptr || step->outcome) return;
@@ -177,7 +177,7 @@ void StepCoordinator::HandleOutcomeExpired(const StepKey& key) {
   AdvanceSteps();
 }
 
-ClientStep* StepCoordinator::FindAttachedStep(const StepKey& key) const {
+ClientStep* StepQueue::FindAttachedStep(const StepKey& key) const {
   for (const auto& step : steps_) {
     const bool is_attached = step->is_started && !step->is_detached;
     if (is_attached && key == StepKey{step->ticket.group, step->ticket.sequence}) return step.get();
@@ -185,7 +185,7 @@ ClientStep* StepCoordinator::FindAttachedStep(const StepKey& key) const {
   return nullptr;
 }
 
-void StepCoordinator::SetOutcome(ClientStep& step, Outcome outcome) {
+void StepQueue::SetOutcome(ClientStep& step, Outcome outcome) {
   decided_step_count_ = std::max(decided_step_count_, outcome.step + 1);
   for (const int rank : group_.ranks) {
     const bool is_included = outcome.FindResult(static_cast<MachineId>(rank)) != nullptr;
@@ -198,21 +198,21 @@ void StepCoordinator::SetOutcome(ClientStep& step, Outcome outcome) {
   if (step.is_two_call) has_progress_.notify_all();
 }
 
-void StepCoordinator::KeepLateOutcome(const ClientStep& step) {
+void StepQueue::KeepLateOutcome(const ClientStep& step) {
   constexpr std::size_t kMaxLateOutcomeCount = 256;
   if (!step.error || !step.outcome) return;
   if (late_outcomes_.size() == kMaxLateOutcomeCount) late_outcomes_.pop_front();
   late_outcomes_.push_back(*step.outcome);
 }
 
-std::optional<Outcome> StepCoordinator::FindLateOutcome(const StepTicket& ticket) {
+std::optional<Outcome> StepQueue::FindLateOutcome(const StepTicket& ticket) {
   const std::lock_guard lock(mutex_);
   const auto found =
       std::ranges::find(late_outcomes_, StepKey{ticket.group, ticket.sequence}, &Outcome::key);
   return found == late_outcomes_.end() ? std::nullopt : std::optional(*found);
 }
 
-void StepCoordinator::RunTimers(const std::stop_token& stop) {
+void StepQueue::RunTimers(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
     const TimePoint time = wakeup_time_;
@@ -223,13 +223,13 @@ void StepCoordinator::RunTimers(const std::stop_token& stop) {
   }
 }
 
-void StepCoordinator::ScheduleWakeup(TimePoint time) {
+void StepQueue::ScheduleWakeup(TimePoint time) {
   if (time >= wakeup_time_) return;
   wakeup_time_ = time;
   has_earlier_wakeup_.notify_one();
 }
 
-void StepCoordinator::AdvanceSteps() {
+void StepQueue::AdvanceSteps() {
   if (is_stopped_) return;
   int position = 0;
   bool is_next_to_complete = true;
@@ -258,8 +258,7 @@ void StepCoordinator::AdvanceSteps() {
   if (receipt_flush_time_) ScheduleWakeup(*receipt_flush_time_);
 }
 
-void StepCoordinator::AdvanceStep(const std::shared_ptr<ClientStep>& step,
-                                  bool is_next_to_complete) {
+void StepQueue::AdvanceStep(const std::shared_ptr<ClientStep>& step, bool is_next_to_complete) {
   if (step->outcome && !step->is_complete && !step->is_fetching && is_next_to_complete) {
     if (!step->outcome->is_committed) {
       DetachStep(*step);
@@ -284,7 +283,7 @@ void StepCoordinator::AdvanceStep(const std::shared_ptr<ClientStep>& step,
   }
 }
 
-void StepCoordinator::StartStep(const std::shared_ptr<ClientStep>& step) {
+void StepQueue::StartStep(const std::shared_ptr<ClientStep>& step) {
   step->is_started = true;
   for (std::size_t index = 0; index < connections_.GetSize(); ++index) {
     connections_[index].Attach(step);
@@ -293,7 +292,7 @@ void StepCoordinator::StartStep(const std::shared_ptr<ClientStep>& step) {
   connections_.StartWriting();
 }
 
-void StepCoordinator::DetachStep(ClientStep& step) {
+void StepQueue::DetachStep(ClientStep& step) {
   if (std::exchange(step.is_detached, true)) return;
   for (std::size_t index = 0; index < connections_.GetSize(); ++index) {
     connections_[index].Detach(step);
@@ -301,7 +300,7 @@ void StepCoordinator::DetachStep(ClientStep& step) {
 }
 
 // One notice proves the commit, so a rank whose rows match it does not wait for its own node's.
-bool StepCoordinator::AreDeliveriesFinished(ClientStep& step) {
+bool StepQueue::AreDeliveriesFinished(ClientStep& step) {
   std::optional<milliseconds> grace_period;
   for (std::size_t index = 0; index < connections_.GetSize(); ++index) {
     if (!step.awaits_notice[index]) continue;
@@ -322,7 +321,7 @@ bool StepCoordinator::AreDeliveriesFinished(ClientStep& step) {
   return false;
 }
 
-void StepCoordinator::VerifyResults(const std::shared_ptr<ClientStep>& step) {
+void StepQueue::VerifyResults(const std::shared_ptr<ClientStep>& step) {
   DetachStep(*step);
   std::vector<std::size_t> mismatched_indexes;
   for (std::size_t index = 0; index < step->ranks.size(); ++index) {
@@ -349,7 +348,7 @@ void StepCoordinator::VerifyResults(const std::shared_ptr<ClientStep>& step) {
   }
 }
 
-void StepCoordinator::Acknowledge(ClientStep& step) {
+void StepQueue::Acknowledge(ClientStep& step) {
   const Outcome& outcome = step.outcome.value();
   StepResult& result = step.result;
   result.step = outcome.step;
@@ -368,7 +367,7 @@ void StepCoordinator::Acknowledge(ClientStep& step) {
   Complete(step, nullptr);
 }
 
-void StepCoordinator::Abandon(ClientStep& step, const std::string& cause) {
+void StepQueue::Abandon(ClientStep& step, const std::string& cause) {
   const std::string message = fmt::format("call {} {} while waiting for {}", step.ticket.sequence,
                                           cause, DescribeWait(step));
   for (std::size_t index = 0; index < connections_.GetSize(); ++index) {
@@ -378,7 +377,7 @@ void StepCoordinator::Abandon(ClientStep& step, const std::string& cause) {
   Complete(step, std::make_exception_ptr(OutcomeUnknown(message, step.ticket)));
 }
 
-void StepCoordinator::Complete(ClientStep& step, std::exception_ptr error) {
+void StepQueue::Complete(ClientStep& step, std::exception_ptr error) {
   step.progress.Stop();
   step.error = std::move(error);
   step.is_complete = true;
@@ -386,7 +385,7 @@ void StepCoordinator::Complete(ClientStep& step, std::exception_ptr error) {
   has_progress_.notify_all();
 }
 
-std::string StepCoordinator::DescribeWait(const ClientStep& step) {
+std::string StepQueue::DescribeWait(const ClientStep& step) {
   if (!step.is_started) return fmt::format("earlier steps (window={})", group_.settings.window);
   if (step.outcome) return fmt::format("the results of step {}", step.outcome->step);
   MachineSet disconnected_ranks;
@@ -403,14 +402,14 @@ std::string StepCoordinator::DescribeWait(const ClientStep& step) {
                      fatal_error);
 }
 
-void StepCoordinator::RunInBackground(std::function<void()> task) {
+void StepQueue::RunInBackground(std::function<void()> task) {
   background_tasks_.remove_if([](const std::future<void>& future) {
     return future.wait_for(milliseconds(0)) == std::future_status::ready;
   });
   background_tasks_.push_back(std::async(std::launch::async, std::move(task)));
 }
 
-void StepCoordinator::QueryOutcome(ClientStep& step) {
+void StepQueue::QueryOutcome(ClientStep& step) {
   try {
     std::optional<Outcome> outcome = SearchForOutcome(group_, connections_, requests_, step);
     const std::lock_guard lock(mutex_);
@@ -421,7 +420,7 @@ void StepCoordinator::QueryOutcome(ClientStep& step) {
   }
 }
 
-void StepCoordinator::FetchResults(ClientStep& step, const std::vector<std::size_t>& rank_indexes) {
+void StepQueue::FetchResults(ClientStep& step, const std::vector<std::size_t>& rank_indexes) {
   const RequestLimits limits{step.deadline, step.background_task_stop.get_token()};
   const Outcome& outcome = step.outcome.value();
   std::exception_ptr error;
