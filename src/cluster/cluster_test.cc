@@ -197,6 +197,28 @@ TEST_F(ClusterTest, EtcdClientFindsTheLeaderAgainAfterItIsKilled) {
   EXPECT_TRUE(WaitUntil(prefers_leader));
 }
 
+TEST_F(ClusterTest, EtcdReadPassesThroughTheRaftLog) {
+  const auto read_status = [&] {
+    return EtcdConnection(
+               LoadDeployment(directory_).GetEtcdClientAddress(etcd_.GetPreferredMember()),
+               directory_.GetCredentialsDirectory())
+        .Post("/v3/maintenance/status", "{}");
+  };
+  const auto get_raft_index = [](const nlohmann::json& status) {
+    return std::stoull(status.at("raftIndex").get<std::string>());
+  };
+  constexpr int kReadCount = 20;
+  RunTransaction({.puts = {{"test", {7}}}});
+  const nlohmann::json initial_status = read_status();
+  for (int count = 0; count < kReadCount; ++count) {
+    EXPECT_EQ(RunTransaction({.reads = {{"test"}}}).values.at(0).value, Bytes{7});
+  }
+  // The client may have turned to a follower, which learns of the last entry later.
+  EXPECT_TRUE(WaitUntil([&] {
+    return get_raft_index(read_status()) >= get_raft_index(initial_status) + kReadCount;
+  }));
+}
+
 TEST_F(ClusterTest, EtcdClientRefusesMembersWithCertificateOfAnotherAuthority) {
   const TemporaryDirectory temporary;
   const StateDirectory other(temporary.GetPath());

@@ -14,6 +14,7 @@ using protozero::pbf_wire_type;
 using protozero::pbf_writer;
 
 constexpr std::string_view kKeyPrefix = "hulmesh/";
+constexpr const char* kAbsentKey = "absent";  // Never written.
 
 // Field numbers and enum values from rpc.proto and kv.proto of etcd's API version 3.
 enum TxnRequestField : std::uint8_t { kTxnCompare = 1, kTxnSuccess = 2, kTxnFailure = 3 };
@@ -121,6 +122,11 @@ std::string EncodeEtcdTransaction(const StoreRequest& request) {
   }
   for (const KeyRange& range : request.deletions) {
     WriteRange(transaction, kTxnSuccess, kOperationDelete, range);
+  }
+  // Before 3.4.42, etcd can answer a read-only transaction with stale values after a pause or a
+  // change of the leader. A deletion sends it through the Raft log, and is allowed at the quota.
+  if (request.puts.empty() && request.deletions.empty()) {
+    WriteRange(transaction, kTxnSuccess, kOperationDelete, {kAbsentKey});
   }
   for (const KeyRange& range : request.reads) {
     WriteRange(transaction, kTxnSuccess, kOperationRange, range);
