@@ -17,6 +17,11 @@ The checks compile the sources four times: release, sanitizers, fuzzers and clan
 CPU seconds by stage, with about 250 source files and a partly filled compiler cache: lint 1,200, release build and unit tests 1,000, sanitizer build and tests 1,800.
 With the fuzzers and 5 minutes of pytest, that suggests 45 to 50 minutes on 2 cores. The whole sequence was not timed there.
 
+## The simulator's tests
+
+`simulator_test` was the longest test program: 29 s in a release build on 32 busy cores, 21 s of them for the regression seeds in
+sequence. Sharding by test would not divide that one test. With the seeds of both campaign tests on all cores, it takes 8 s.
+
 ## A clean Debian 12 root
 
 With a debootstrap root, a user with sudo and 2 cores, the first run failed: Chromium did not start. It needs user namespaces, which a chroot refuses, or the

@@ -63,6 +63,12 @@ epoch must explain each slot of the token. A rank could be missing from any two-
 have passed in an epoch without it. Under the old rules, 500,000 seeds on small tori and 300 at 8x8x8 had passed (commit `79f83f2`),
 with the placement bug and the loss of results after 128 steps in the product.
 
+## A client that was too slow
+
+The simulated client waited for the outcome notices of all its nodes. The library returns at the first notice if the rows match, so
+a node can get the receipt and the next submission before the outcome. The model now does the same: in seeds 0-199, 8,654 of
+22,711 receipts reach their node early. Seeds 0-14999 showed no violation with it.
+
 ## Planted bugs
 
 Each was put into the product by itself and run on seeds 0-1999.

@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "base/parallel.h"
 #include "hulmesh/error.h"
 
 namespace hulmesh {
@@ -21,10 +22,11 @@ constexpr std::array kRegressionSeeds{
     9880, 9974, 10038, 15605, 33575, 48765, 63521, 65820, 68271, 92783, 99236};
 
 TEST(CampaignTest, FixedSeedsKeepAllPromisesAndExerciseFaults) {
-  const CampaignResult result = RunCampaign(
-      {.seed_count = 200, .thread_count = 2}, [](std::uint64_t seed, const RandomRunResult& run) {
-        ADD_FAILURE() << "seed " << seed << ": " << run.violation;
-      });
+  const CampaignResult result =
+      RunCampaign({.seed_count = 200, .thread_count = GetAvailableCpuCount()},
+                  [](std::uint64_t seed, const RandomRunResult& run) {
+                    ADD_FAILURE() << "seed " << seed << ": " << run.violation;
+                  });
   EXPECT_EQ(result.seed_count, 200);
   EXPECT_GT(result.totals.fault_count, 400);
   EXPECT_GT(result.totals.epoch_count, 400);
@@ -34,9 +36,10 @@ TEST(CampaignTest, FixedSeedsKeepAllPromisesAndExerciseFaults) {
 }
 
 TEST(CampaignTest, SeedsThatOnceFailedKeepAllPromises) {
-  for (const int seed : kRegressionSeeds) {
+  RunInParallel(kRegressionSeeds.size(), [](std::size_t index) {
+    const int seed = kRegressionSeeds[index];
     EXPECT_EQ(RunRandomSeed(seed, std::nullopt, nullptr).violation, "") << "seed " << seed;
-  }
+  });
 }
 
 TEST(CampaignTest, SeedReproducesEveryEvent) {

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How long after the first notice of an outcome the client waits for those of its other nodes.
+// How long after the first notice of an outcome the client waits for its other nodes' rows.
 constexpr Duration kNoticeGracePeriod = 100ms;
 constexpr Duration kWatchInterval = 300ms;
 // The client's own deadline follows the one that it gives to the cluster.
@@ -93,6 +93,7 @@ void SimulatedClient::HandleMessage(MachineId rank, const ClientMessageView& mes
     call->result.outputs[rank].AddResult(cluster_.GetConfig(), token_count, row.result, true);
     delegate_.HandleResultRow(call->result.key);
     cluster_.ReachPoint(ProtocolPoint::kResultReturned, rank);
+    if (call->is_decided) CollectResultsIfDelivered(*call);
   } else if (message.type == OutcomeNotice::kType) {
     const Outcome outcome = Decode<OutcomeNotice>(message.body).outcome;
     Require<Error>(outcome.key.group == group_, "group={} got the outcome of group={}", group_,
@@ -149,12 +150,20 @@ void SimulatedClient::DecideCall(std::uint32_t sequence, const std::optional<Out
     }
     scheduler_.ScheduleAfter(kNoticeGracePeriod, [this, sequence] { CollectResults(sequence); });
   }
-  const bool awaits_notice = outcome && std::ranges::any_of(connections_, [&](const auto& entry) {
-                               return !call->notified_ranks.Contains(entry.first) &&
-                                      entry.second.IsReady() &&
-                                      outcome->FindResult(entry.first) != nullptr;
-                             });
-  if (!awaits_notice) CollectResults(sequence);
+  if (!call->is_collected) CollectResultsIfDelivered(*call);
+}
+
+// One notice proves the commit, so a rank whose rows match it does not wait for its own node's.
+// That node can then get the receipt and the next submission before it has the outcome.
+void SimulatedClient::CollectResultsIfDelivered(Call& call) {
+  const std::optional<Outcome>& outcome = call.result.outcome;
+  const bool awaits_rows = outcome && std::ranges::any_of(connections_, [&](const auto& entry) {
+                             const RankResult* result = outcome->FindResult(entry.first);
+                             return result != nullptr && entry.second.IsReady() &&
+                                    !call.notified_ranks.Contains(entry.first) &&
+                                    !call.result.outputs[entry.first].Matches(*result);
+                           });
+  if (!awaits_rows) CollectResults(call.result.key.sequence);
 }
 
 void SimulatedClient::CollectResults(std::uint32_t sequence) {

@@ -69,6 +69,7 @@ class SimulatedClient {
   void HandleTwoCallMessage(MachineId rank, const ClientMessageView& message);
   void WatchCall(std::uint32_t sequence);
   void DecideCall(std::uint32_t sequence, const std::optional<Outcome>& outcome);
+  void CollectResultsIfDelivered(Call& call);
   void CollectResults(std::uint32_t sequence);
   void EndCalls();
 
