@@ -23,7 +23,8 @@ set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/hulmesh)
 install(TARGETS hulmesh)
 install(TARGETS hulmesh_shared EXPORT hulmesh)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/hulmesh TYPE INCLUDE)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples
+                  ${PROJECT_SOURCE_DIR}/deploy TYPE DOC
         OPTIONAL PATTERN __pycache__ EXCLUDE)
 install(EXPORT hulmesh NAMESPACE hulmesh:: FILE hulmesh-config.cmake DESTINATION ${config_directory})
 write_basic_package_version_file(hulmesh-config-version.cmake COMPATIBILITY SameMinorVersion)

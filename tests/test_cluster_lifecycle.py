@@ -1,6 +1,7 @@
 """`up`, `down`, `node` and `fault`: cleanup, usage errors, credentials and several hosts."""
 
 import concurrent.futures
+import configparser
 import contextlib
 import json
 import os
@@ -19,6 +20,7 @@ import pytest
 
 SMALL_CLUSTER = ("--torus", "2x2x2", "--experts", "8")
 ETCD_PORT_COUNT = 6
+UNIT_DIRECTORY = Path(__file__).resolve().parent.parent / "deploy" / "systemd"
 
 
 def list_processes(directory):
@@ -179,6 +181,40 @@ def test_second_process_for_a_machine_is_refused(run_up, run_hulmesh, state_dire
     process = run_hulmesh("node", "--state-dir", state_directory, "--machine", 3, check=False)
     assert_fails_with(process, "is in use by process")
     assert len(list_processes(state_directory)) == 8 + 3
+
+
+def test_commands_of_systemd_units_serve_and_restart(
+    run_up, run_hulmesh, hulmesh_path, state_directory
+):
+    def start_service(name, instance):
+        unit = configparser.ConfigParser(interpolation=None)
+        unit.read(UNIT_DIRECTORY / f"hulmesh-{name}@.service")
+        service = unit["Service"]
+        values = {f"/var/lib/{service['StateDirectory']}": state_directory, "%i": str(instance)}
+        command = [values.get(word, word) for word in service["ExecStart"].split()]
+        # systemd searches for a bare program name, and starts it in / without HOME or a terminal.
+        environment = {"PATH": f"{hulmesh_path.parent}:{os.defpath}"}
+        process = subprocess.Popen(command, cwd="/", env=environment, stdin=subprocess.DEVNULL)
+        cleanup.enter_context(process)
+        cleanup.callback(process.kill)
+        return process
+
+    def count_members():
+        process = run_hulmesh("status", "--state-dir", state_directory, "--json", check=False)
+        return json.loads(process.stdout).get("member_count")
+
+    run_up("--torus", "3x1x1", "--experts", 8, "--prepare-only")
+    with contextlib.ExitStack() as cleanup:
+        nodes = [start_service("node", machine) for machine in range(3)]
+        for member in range(3):
+            start_service("etcd", member)
+        wait_until(lambda: count_members() == 3)
+        nodes[1].terminate()
+        wait_until(lambda: count_members() == 2)
+        start_service("node", 1)
+        wait_until(lambda: count_members() == 3)
+        output = run_hulmesh("bench", "--state-dir", state_directory, "--steps", 1).stdout
+        assert "879/879 verified" in output
 
 
 def test_only_holders_of_the_credentials_are_admitted(run_up, state_directory):

@@ -32,6 +32,7 @@ def test_installed_program_library_and_python_package_work(install, tmp_path, st
     install(tmp_path)
     prefix = tmp_path / "usr"
     examples = prefix / "share/doc/hulmesh/examples"
+    assert (prefix / "share/doc/hulmesh/deploy/systemd/hulmesh-node@.service").is_file()
     options = {
         "cwd": tmp_path,
         "env": os.environ | {"PYTHONPATH": str(prefix / "lib/python3/dist-packages")},

@@ -130,7 +130,7 @@ void StartCluster(const StateDirectory& state_directory, const ClusterConfig& co
   const bool is_new = !fs::exists(state_directory.GetConfigPath());
   const Deployment deployment = is_new ? PlanNewCluster(state_directory, config, options)
                                        : CheckExistingCluster(state_directory, config, options);
-  CheckHostResources(state_directory, config, deployment);
+  CheckHostResources(state_directory, config, deployment, MeasureFreeResources(state_directory));
   CheckPorts(config, deployment);
   const std::vector<MachineId> machines = deployment.GetLocalMachines(config);
 

@@ -25,8 +25,12 @@ std::uint64_t GetAvailableMemoryBytes() {
 
 }  // namespace
 
+FreeResources MeasureFreeResources(const StateDirectory& state_directory) {
+  return {GetAvailableMemoryBytes(), std::filesystem::space(state_directory.GetRoot()).available};
+}
+
 void CheckHostResources(const StateDirectory& state_directory, const ClusterConfig& config,
-                        const Deployment& deployment) {
+                        const Deployment& deployment, const FreeResources& resources) {
   const std::size_t node_count = deployment.GetLocalMachines(config).size();
   const std::size_t member_count = deployment.GetLocalEtcdMembers().size();
   if (member_count > 0) std::ignore = FindEtcdProgram();
@@ -34,19 +38,18 @@ void CheckHostResources(const StateDirectory& state_directory, const ClusterConf
 
   const std::uint64_t memory_bytes =
       node_count * kNodeMemoryBytes + member_count * kEtcdMemoryBytes;
-  const std::uint64_t available_memory_bytes = GetAvailableMemoryBytes();
-  Require<Error>(memory_bytes <= available_memory_bytes,
+  Require<Error>(memory_bytes <= resources.memory_bytes,
                  "too little memory: {} idle machines need {} MiB, and {} MiB are available",
-                 node_count, memory_bytes >> 20U, available_memory_bytes >> 20U);
+                 node_count, memory_bytes >> 20U, resources.memory_bytes >> 20U);
 
   if (std::filesystem::exists(state_directory.GetConfigPath())) return;  // The space is in use.
   const std::uint64_t disk_bytes = node_count * kNodeDiskBytes + member_count * kEtcdDiskBytes;
-  const std::uint64_t free_bytes = std::filesystem::space(state_directory.GetRoot()).available;
   Require<Error>(
-      disk_bytes <= free_bytes,
+      disk_bytes <= resources.disk_bytes,
       "too little disk space in {}: {} machines and etcd need {} MiB before any results, "
       "and {} MiB are free",
-      state_directory.GetRoot().native(), node_count, disk_bytes >> 20U, free_bytes >> 20U);
+      state_directory.GetRoot().native(), node_count, disk_bytes >> 20U,
+      resources.disk_bytes >> 20U);
 }
 
 void CheckPorts(const ClusterConfig& config, const Deployment& deployment) {

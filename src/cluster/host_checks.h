@@ -6,10 +6,17 @@
 // Checks that turn a start that would fail obscurely into one clear error.
 namespace hulmesh {
 
-// Throws Error if etcd is missing, or descriptors, memory or disk space do not suffice for this
-// host's idle processes.
+struct FreeResources {
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t disk_bytes = 0;  // On the file system of the state directory.
+};
+
+[[nodiscard]] FreeResources MeasureFreeResources(const StateDirectory& state_directory);
+
+// Throws Error if etcd is missing, or descriptors or `resources` do not suffice for this host's
+// idle processes.
 void CheckHostResources(const StateDirectory& state_directory, const ClusterConfig& config,
-                        const Deployment& deployment);
+                        const Deployment& deployment, const FreeResources& resources);
 
 // Throws IoError, naming the address, unless this host can listen on all of its addresses.
 void CheckPorts(const ClusterConfig& config, const Deployment& deployment);
