@@ -44,6 +44,11 @@ def make_sglang_response(routes, **fields):
     return {"text": "", "meta_info": {"routed_experts": encode_base64(content), **fields}}
 
 
+def make_sglang_chat_response(routes):
+    usage = {"prompt_tokens": 2, "completion_tokens": len(routes) - 1}
+    return {"sglext": make_sglang_response(routes)["meta_info"], "usage": usage}
+
+
 def extract_routes(trace):
     """Returns the tokens of a trace in order as [tokens, layers, top_k], without the padding."""
     routes = trace.transpose(0, 2, 3, 1, 4).reshape(-1, trace.shape[1], trace.shape[4])
@@ -81,7 +86,10 @@ CAPTURE_ENCODERS = {
         }
     ).encode(),
     "npy": lambda routes: encode_npy(np.asfortranarray(routes.astype(">u2"))),
-    "sglang": lambda routes: json.dumps([make_sglang_response(routes)]).encode(),
+    "sglang": lambda routes: json.dumps(
+        [make_sglang_response(routes, prompt_tokens=30, completion_tokens=len(routes) - 29)]
+    ).encode(),
+    "sglang_chat": lambda routes: json.dumps(make_sglang_chat_response(routes)).encode(),
     "sglang_uint8": lambda routes: json.dumps(
         make_sglang_response(routes, routed_experts_dtype="uint8")
     ).encode(),
@@ -123,7 +131,10 @@ def test_zero_is_an_expert_when_top_k_is_one(run_import):
     np.testing.assert_array_equal(extract_routes(np.load(trace_path)), routes)
 
 
-SGLANG_CAPTURE = json.dumps(make_sglang_response(make_routes(3, 61))).encode()
+SGLANG_CAPTURE = json.dumps(
+    make_sglang_response(make_routes(3, 61), prompt_tokens=2, completion_tokens=2)
+).encode()
+SGLANG_CHAT_CAPTURE = json.dumps(make_sglang_chat_response(make_routes(3, 61))).encode()
 
 
 @pytest.mark.parametrize(
@@ -131,6 +142,10 @@ SGLANG_CAPTURE = json.dumps(make_sglang_response(make_routes(3, 61))).encode()
     [
         ("trace", SGLANG_CAPTURE, [], "--model-layers"),
         ("trace", SGLANG_CAPTURE, ["--model-layers", 58, "--top-k", TOP_K], "includes dense"),
+        ("trace", SGLANG_CAPTURE, ["--model-layers", 61, "--top-k", 2], "would have 6 tokens"),
+        ("trace", SGLANG_CHAT_CAPTURE, ["--model-layers", 61, "--top-k", 2], "would have 6 tokens"),
+        ("trace", encode_npy(np.ones((4, 2, 8), np.float32)), [], "'<f4'; expected an integer"),
+        ("trace", b'{"routed_experts": [[[1, 2.5]]]}', [], "found 2.5"),
         ("trace", b'{"choices": [{"routed_experts": null}]}', [], "--enable-return-routed"),
         ("trace", b'{"routed_experts": "%%%"}', [], "not valid base64"),
         ("trace", b'{"routed_experts": [[[1, 2]], [[3]]]}', [], "top_k=1, but earlier"),
@@ -139,6 +154,7 @@ SGLANG_CAPTURE = json.dumps(make_sglang_response(make_routes(3, 61))).encode()
         ("trace", encode_npy(np.full((4, 2, 8), 65535, np.uint16)), [], "expert id 65535"),
         ("placement", b'{"logical_count": [[1, 2]]}', [], "hulmesh place"),
         ("placement", b"PK\x03\x04", [], "numpy.save"),
+        ("placement", encode_npy(np.ones((2, 4, 2), np.int64)), [], "expected [layers, slots]"),
         ("placement", b"[[0, 1, 3]]", [], "no slot for expert 2"),
         ("placement", b"[[0, 1, 2], [0, 1]]", [], "2 slots in row 1, but 3"),
         ("placement", b"[[0, 1, 2]]", ["--ranks", 2], "not a multiple of --ranks 2"),
@@ -208,7 +224,7 @@ def test_slots_for_fewer_ranks_get_one_machine_each(run_import, placement_format
 
 def test_ranks_option_keeps_the_slots_of_a_rank_on_one_machine(run_import):
     rows = make_slot_rows(layer_count=1)
-    _, path = run_import("placement", encode_npy(rows), "--ranks", 144)
+    _, path = run_import("placement", encode_npy(rows[0]), "--ranks", 144)
     machines = load_rows(path).reshape(512, 2)
     np.testing.assert_array_equal(machines[machines[:, 0] >= 0], rows.reshape(144, 2))
 

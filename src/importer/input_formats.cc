@@ -1,13 +1,30 @@
 #include "importer/input_formats.h"
 
+#include <fmt/format.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "base/check.h"
 
 namespace hulmesh {
+namespace {
+
+nlohmann::json ConvertAxis(const NpyArray& array, std::size_t axis, std::size_t offset) {
+  if (axis == array.GetShape().size()) {
+    if (array.HasFloats()) return array.GetFloat(offset);
+    return array.GetInteger(offset);
+  }
+  nlohmann::json list = nlohmann::json::array();
+  for (std::size_t index = 0; index < array.GetShape()[axis]; ++index) {
+    list.push_back(ConvertAxis(array, axis + 1, offset + index * array.GetStrides()[axis]));
+  }
+  return list;
+}
+
+}  // namespace
 
 bool IsNpyFile(std::string_view content) { return content.starts_with("\x93NUMPY"); }
 
@@ -15,10 +32,23 @@ NpyArray ParseNpyFile(std::string_view content, const std::string& name) {
   return {ByteView(reinterpret_cast<const std::uint8_t*>(content.data()), content.size()), name};
 }
 
-void VisitJsonDocuments(std::string_view content, const std::string& name,
-                        const std::function<void(const nlohmann::json&)>& visit) {
+nlohmann::json ConvertNpyToJson(std::string_view content, const std::string& name,
+                                std::size_t max_axis_count, std::string_view expected_shape) {
+  const NpyArray array = ParseNpyFile(content, name);
+  const std::vector<std::size_t>& shape = array.GetShape();
+  Require(!shape.empty() && shape.size() <= max_axis_count && std::ranges::min(shape) > 0,
+          "{} has shape [{}]; expected {}", name, fmt::join(shape, ", "), expected_shape);
+  return ConvertAxis(array, 0, 0);
+}
+
+void RejectZipArchive(std::string_view content, const std::string& name) {
   Require(!content.starts_with("PK"),
           "{} is a ZIP archive, such as a .pt or .npz file; save its array with numpy.save", name);
+}
+
+void VisitJsonDocuments(std::string_view content, const std::string& name,
+                        const std::function<void(const nlohmann::json&)>& visit) {
+  RejectZipArchive(content, name);
   std::istringstream stream{std::string(content)};
   std::size_t document_number = 1;
   do {

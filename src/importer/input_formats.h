@@ -14,6 +14,13 @@ namespace hulmesh {
 [[nodiscard]] bool IsNpyFile(std::string_view content);
 // The result refers to `content`.
 [[nodiscard]] NpyArray ParseNpyFile(std::string_view content, const std::string& name);
+// Returns a .npy file of 1 to `max_axis_count` non-empty axes as nested lists. `expected_shape`
+// ends the message for any other shape.
+[[nodiscard]] nlohmann::json ConvertNpyToJson(std::string_view content, const std::string& name,
+                                              std::size_t max_axis_count,
+                                              std::string_view expected_shape);
+// Rejects the ZIP archives of numpy.savez and torch.save, with advice on how to convert them.
+void RejectZipArchive(std::string_view content, const std::string& name);
 
 // Calls `visit` for each value of a JSON or JSON Lines file, in order.
 void VisitJsonDocuments(std::string_view content, const std::string& name,

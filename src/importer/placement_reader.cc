@@ -13,20 +13,6 @@ namespace {
 
 using nlohmann::json;
 
-PlacementRows ParseNpyRows(const NpyArray& array, const std::string& name) {
-  const std::vector<std::size_t>& shape = array.GetShape();
-  Require(shape.size() == 2 && shape[1] > 0, "{} has shape [{}]; expected [layers, slots]", name,
-          fmt::join(shape, ", "));
-  json rows = json::array();
-  for (std::size_t layer = 0; layer < shape[0]; ++layer) {
-    json& row = rows.emplace_back();
-    for (std::size_t slot = 0; slot < shape[1]; ++slot) {
-      row.push_back(array.GetElement(layer * array.GetStrides()[0] + slot * array.GetStrides()[1]));
-    }
-  }
-  return ParsePlacementRows(rows, name);
-}
-
 PlacementRows ParseAscendLayers(const json& layers, const std::string& name) {
   PlacementRows rows;
   for (const json& layer : layers) {
@@ -64,7 +50,8 @@ PlacementRows ParseJsonRows(const json& document, const std::string& name) {
 PlacementRows ParseForeignPlacement(std::string_view content, const std::string& name) {
   PlacementRows rows;
   if (IsNpyFile(content)) {
-    rows = ParseNpyRows(ParseNpyFile(content, name), name);
+    rows =
+        ParsePlacementRows(ConvertNpyToJson(content, name, 2, "[layers, slots] or [slots]"), name);
   } else {
     VisitJsonDocuments(content, name, [&](const json& document) {
       Require(rows.empty(), "{} has more than one JSON document; expected one placement", name);

@@ -19,7 +19,7 @@ using Json = nlohmann::json;
 constexpr std::size_t kMaxAxisCount = 3;
 
 Json ConvertNpyToJson(const NpyArray& array, std::size_t axis, std::size_t offset) {
-  if (axis == array.GetShape().size()) return array.GetElement(offset);
+  if (axis == array.GetShape().size()) return array.GetInteger(offset);
   Json list = Json::array();
   for (std::size_t index = 0; index < array.GetShape()[axis]; ++index) {
     list.push_back(ConvertNpyToJson(array, axis + 1, offset + index * array.GetStrides()[axis]));
@@ -55,6 +55,7 @@ Json ParseTable(std::string text, const std::string& name) {
 Json ParseDocument(std::string_view content, const std::string& name) {
   if (IsNpyFile(content)) {
     const NpyArray array = ParseNpyFile(content, name);
+    array.RequireIntegers();
     Require(
         array.GetShape().size() <= kMaxAxisCount && std::ranges::count(array.GetShape(), 0) == 0,
         "{} has shape [{}]; expected 1 to {} non-empty axes of counts (for expert ids, use "

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 #include <regex>
 
@@ -53,7 +54,7 @@ std::string FindField(const std::string& header, std::string_view key,
   const std::regex pattern(fmt::format(R"(['"]{}['"]\s*:\s*{})", key, value_pattern));
   std::smatch match;
   Require(std::regex_search(header, match, pattern),
-          "{} has no valid '{}' in its .npy header; expected a plain array of integers", name, key);
+          "{} has no valid '{}' in its .npy header; expected a plain array of numbers", name, key);
   return match[1];
 }
 
@@ -71,24 +72,24 @@ std::vector<std::size_t> ParseDimensions(const std::string& text, const std::str
 
 }  // namespace
 
-NpyArray::NpyArray(const std::filesystem::path& path) {
-  const std::string name = path.string();
+NpyArray::NpyArray(const std::filesystem::path& path) : name_(path.string()) {
   std::error_code error;
   const std::size_t file_bytes = std::filesystem::file_size(path, error);
-  Require<IoError>(!error, "cannot read {}: {}", name, error.message());
-  if (file_bytes > 0) mapping_ = MapFile(name, file_bytes);
-  Parse({mapping_.get(), file_bytes}, name);
+  Require<IoError>(!error, "cannot read {}: {}", name_, error.message());
+  if (file_bytes > 0) mapping_ = MapFile(name_, file_bytes);
+  Parse({mapping_.get(), file_bytes});
 }
 
-void NpyArray::Parse(ByteView bytes, const std::string& name) {
-  Require(bytes.size() >= kMinFileBytes, "{} is not a .npy file: it has {} bytes", name,
+void NpyArray::Parse(ByteView bytes) {
+  Require(bytes.size() >= kMinFileBytes, "{} is not a .npy file: it has {} bytes", name_,
           bytes.size());
   std::string_view content(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  const std::string header = TakeHeader(content, name);
+  const std::string header = TakeHeader(content, name_);
   elements_ = reinterpret_cast<const std::uint8_t*>(content.data());
-  ParseElementType(FindField(header, "descr", R"(['"]([ -&(-~]*?)['"])", name), name);
-  shape_ = ParseDimensions(FindField(header, "shape", R"(\(([0-9L, ]*)\))", name), name);
-  const bool is_fortran_order = FindField(header, "fortran_order", "(True|False)", name) == "True";
+  descriptor_ = FindField(header, "descr", R"(['"]([ -&(-~]*?)['"])", name_);
+  ParseElementType();
+  shape_ = ParseDimensions(FindField(header, "shape", R"(\(([0-9L, ]*)\))", name_), name_);
+  const bool is_fortran_order = FindField(header, "fortran_order", "(True|False)", name_) == "True";
 
   auto required_bytes = static_cast<double>(element_bytes_);
   std::size_t stride = 1;
@@ -100,30 +101,47 @@ void NpyArray::Parse(ByteView bytes, const std::string& name) {
     required_bytes *= static_cast<double>(shape_[axis]);
   }
   Require(required_bytes <= static_cast<double>(content.size()),
-          "{} is truncated: shape [{}] needs {:.0f} bytes of data, found {}", name,
+          "{} is truncated: shape [{}] needs {:.0f} bytes of data, found {}", name_,
           fmt::join(shape_, ", "), required_bytes, content.size());
   Require(required_bytes == static_cast<double>(content.size()),
-          "{} has {:.0f} bytes after its array; save all steps as one array", name,
+          "{} has {:.0f} bytes after its array; save all steps as one array", name_,
           static_cast<double>(content.size()) - required_bytes);
 }
 
-void NpyArray::ParseElementType(std::string_view descriptor, const std::string& name) {
-  Require(std::regex_match(descriptor.begin(), descriptor.end(), std::regex("[<>|=]?[iu][1248]")),
-          "{} has element type '{}'; expected an integer type", name, descriptor);
-  is_big_endian_ = descriptor.front() == '>';
-  is_signed_ = descriptor[descriptor.size() - 2] == 'i';
-  element_bytes_ = descriptor.back() - '0';
+void NpyArray::ParseElementType() {
+  Require(std::regex_match(descriptor_, std::regex("[<>|=]?([iu][1248]|f[48])")),
+          "{} has element type '{}'; expected an integer type or, for counts, float32 or float64",
+          name_, descriptor_);
+  is_big_endian_ = descriptor_.front() == '>';
+  element_kind_ = descriptor_[descriptor_.size() - 2];
+  element_bytes_ = descriptor_.back() - '0';
 }
 
-std::int64_t NpyArray::GetElement(std::size_t offset) const {
-  const std::uint8_t* const bytes = elements_ + offset * element_bytes_;
-  std::uint64_t value = 0;
-  for (std::size_t index = 0; index < element_bytes_; ++index) {
-    value = (value << 8U) | bytes[is_big_endian_ ? index : element_bytes_ - 1 - index];
-  }
-  if (!is_signed_) return static_cast<std::int64_t>(std::min<std::uint64_t>(value, INT64_MAX));
+void NpyArray::RequireIntegers() const {
+  Require(!HasFloats(), "{} has element type '{}'; expected an integer type", name_, descriptor_);
+}
+
+std::int64_t NpyArray::GetInteger(std::size_t offset) const {
+  const std::uint64_t bits = LoadBits(offset);
+  if (element_kind_ == 'u')
+    return static_cast<std::int64_t>(std::min<std::uint64_t>(bits, INT64_MAX));
   const std::size_t unused_bits = 64 - 8 * element_bytes_;
-  return static_cast<std::int64_t>(value << unused_bits) >> unused_bits;
+  return static_cast<std::int64_t>(bits << unused_bits) >> unused_bits;
+}
+
+double NpyArray::GetFloat(std::size_t offset) const {
+  const std::uint64_t bits = LoadBits(offset);
+  if (element_bytes_ == sizeof(double)) return std::bit_cast<double>(bits);
+  return std::bit_cast<float>(static_cast<std::uint32_t>(bits));
+}
+
+std::uint64_t NpyArray::LoadBits(std::size_t offset) const {
+  const std::uint8_t* const bytes = elements_ + offset * element_bytes_;
+  std::uint64_t bits = 0;
+  for (std::size_t index = 0; index < element_bytes_; ++index) {
+    bits = (bits << 8U) | bytes[is_big_endian_ ? index : element_bytes_ - 1 - index];
+  }
+  return bits;
 }
 
 std::string MakeNpyHeader(std::span<const std::size_t> shape) {

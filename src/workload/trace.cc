@@ -36,21 +36,22 @@ class Trace::RepeatingWorkload : public Workload {
   int layer_count_;
 };
 
-Trace::Trace(const std::filesystem::path& path) : name_(path.string()), array_(path) {
+Trace::Trace(const std::filesystem::path& path) : array_(path) {
+  array_.RequireIntegers();
   const std::vector<std::size_t>& shape = array_.GetShape();
   Require(shape.size() == 4 || shape.size() == 5,
           "trace {} has shape [{}]; expected [steps, machines, tokens, top_k] or "
           "[passes, layers, machines, tokens, top_k]",
-          name_, fmt::join(shape, ", "));
-  Require(std::ranges::min(shape) > 0, "trace {} is empty: its shape is [{}]", name_,
+          array_.GetName(), fmt::join(shape, ", "));
+  Require(std::ranges::min(shape) > 0, "trace {} is empty: its shape is [{}]", array_.GetName(),
           fmt::join(shape, ", "));
-  Require(GetSizeFromEnd(1) <= kMaxTopK, "trace {} has top_k={}; the limit is {}", name_,
+  Require(GetSizeFromEnd(1) <= kMaxTopK, "trace {} has top_k={}; the limit is {}", array_.GetName(),
           GetSizeFromEnd(1), kMaxTopK);
   Require(GetSizeFromEnd(2) <= kMaxBatchTokenCount,
-          "trace {} has {} tokens a machine; the limit is {}", name_, GetSizeFromEnd(2),
+          "trace {} has {} tokens a machine; the limit is {}", array_.GetName(), GetSizeFromEnd(2),
           kMaxBatchTokenCount);
   Require(shape.size() == 4 || shape[1] <= kMaxLayerCount,
-          "trace {} has {} layers; the limit is {}", name_, shape[1], kMaxLayerCount);
+          "trace {} has {} layers; the limit is {}", array_.GetName(), shape[1], kMaxLayerCount);
 }
 
 std::size_t Trace::GetStepCount() const {
@@ -67,12 +68,12 @@ std::unique_ptr<Workload> Trace::MakeWorkload(const ClusterConfig& config) const
   Require(machine_count == static_cast<std::size_t>(config.GetMachineCount()),
           "trace {} has {} machines, but {} has {}; give the same --torus as to "
           "`hulmesh import trace`",
-          name_, machine_count, config.topology.GetName(), config.GetMachineCount());
-  Require(GetTopK() <= config.top_k, "trace {} has top_k={}, which exceeds --top-k {}", name_,
-          GetTopK(), config.top_k);
+          array_.GetName(), machine_count, config.topology.GetName(), config.GetMachineCount());
+  Require(GetTopK() <= config.top_k, "trace {} has top_k={}, which exceeds --top-k {}",
+          array_.GetName(), GetTopK(), config.top_k);
   Require(GetLayerCount().value_or(config.layer_count) == config.layer_count,
-          "trace {} has {} layers, but --layers is {}", name_, GetLayerCount().value_or(0),
-          config.layer_count);
+          "trace {} has {} layers, but --layers is {}", array_.GetName(),
+          GetLayerCount().value_or(0), config.layer_count);
   RunInParallel(GetStepCount() * machine_count, [&](std::size_t index) {
     std::ignore =
         ReadBatch(index / machine_count, index % machine_count, config.expert_count, config.top_k);
@@ -92,11 +93,11 @@ std::vector<ExpertId> Trace::ReadBatch(std::size_t step, std::size_t machine, in
   std::vector<ExpertId> expert_ids(token_count * top_k, kNoExpert);
   for (std::size_t token = 0; token < token_count; ++token) {
     for (std::size_t slot = 0; slot < slot_count; ++slot) {
-      const std::int64_t expert = array_.GetElement(start + token * strides[1] + slot * strides[2]);
+      const std::int64_t expert = array_.GetInteger(start + token * strides[1] + slot * strides[2]);
       Require(expert >= kNoExpert && expert < expert_count,
               "trace {} has expert id {} in step {}, machine {}, token {}, slot {}; expected -1 or "
               "an id below --experts {}",
-              name_, expert, step, machine, token, slot, expert_count);
+              array_.GetName(), expert, step, machine, token, slot, expert_count);
       expert_ids[token * top_k + slot] = static_cast<ExpertId>(expert);
     }
   }

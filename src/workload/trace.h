@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
-#include <string>
+#include <vector>
 
 #include "workload/npy_array.h"
 #include "workload/workload.h"
@@ -36,7 +36,6 @@ class Trace {
   [[nodiscard]] std::vector<ExpertId> ReadBatch(std::size_t step, std::size_t machine,
                                                 int expert_count, int top_k) const;
 
-  std::string name_;
   NpyArray array_;
 };
 
