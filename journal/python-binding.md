@@ -48,3 +48,17 @@ lock and runs `hulmesh down`. `LocalCluster` uses the same mechanism.
 DeepEP's `combine` also sums float32 weights, while a step carries only BF16 rows. Sending them through
 `torch.distributed` would bypass the torus. They travel in a second step, each split into three BF16
 values, which is exact when one rank contributes to a slot. It doubles the traffic of such a call.
+
+### Calls that take several steps
+
+Ranks pair their steps by counting, so a `Buffer` call must take the same number on all of them. A read-through found two cases in
+which it did not, and in which one rank's step for the weights then met another rank's next `dispatch`, with no error:
+
+- `TokensRefused` is raised only on the ranks whose tokens needed a dead one, and those skipped the step for the weights.
+- `topk_weights` and `bias` were checked after the first step, so repeating the call, as the manual allows, took a step too many.
+
+All checks now come first, and the errors of single ranks are raised after the last step.
+
+A further `combine` matched the caller's rows to a new step by source rank only. A fault can also remove single tokens, which are
+refused at their source, or deliver one twice. Rows are now matched by source and token index, and a handle keeps the rows of its
+first dispatch, as in DeepEP. The duplicate case is tested on the matching function, not on a cluster.

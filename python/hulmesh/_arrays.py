@@ -13,6 +13,8 @@ Array: TypeAlias = Any  # A NumPy array or a PyTorch CPU tensor.
 Rows: TypeAlias = Any  # A BF16 Array, or a pair of FP8 values and float32 scales.
 
 _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.int32), np.dtype(np.int16))
+# By the names of the extension types of ml_dtypes, which JAX uses.
+_EXTENSION_BIT_DTYPES = {"bfloat16": np.uint16, "float8_e4m3fn": np.uint8}
 _MIN_POOLED_BYTES = 128 << 10
 
 
@@ -43,8 +45,7 @@ def convert_to_numpy(value: Array, name: str) -> NDArray[Any]:
         except TypeError:
             raise InvalidArgument(f"{name} has the unsupported dtype {tensor.dtype}") from None
     array = np.asarray(value)
-    # The extension types of ml_dtypes, which JAX uses.
-    bit_dtype = {"bfloat16": np.uint16, "float8_e4m3fn": np.uint8}.get(array.dtype.type.__name__)
+    bit_dtype = _EXTENSION_BIT_DTYPES.get(array.dtype.type.__name__)
     return array if bit_dtype is None else array.view(bit_dtype)
 
 
@@ -97,6 +98,8 @@ def convert_bf16_rows(
 def _convert_floats(value: Array, name: str) -> NDArray[np.float32]:
     if is_tensor(value) and value.is_floating_point():
         value = value.float()
+    elif isinstance(value, np.ndarray) and value.dtype.type.__name__ in _EXTENSION_BIT_DTYPES:
+        value = value.astype(np.float32)
     array = convert_to_numpy(value, name)
     if array.dtype.kind != "f":
         raise InvalidArgument(f"{name} has dtype {array.dtype}; expected float32")

@@ -3,20 +3,26 @@
 
 import contextlib
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
-from pathlib import Path
-from typing import IO, Any, NamedTuple, Self
+from typing import Any, Self, TypeAlias
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
-from hulmesh._arrays import Array, Rows, convert_bf16_rows
-from hulmesh.client import Client, connect
-from hulmesh.errors import InvalidArgument, TokensRefused
-from hulmesh.local_cluster import LocalCluster, hold_cluster
+from hulmesh._arrays import Array, Rows, convert_bf16_rows, convert_from_numpy, convert_to_numpy
+from hulmesh._rank_group import RankGroup
+from hulmesh.client import Client
+from hulmesh.errors import InvalidArgument, RankLost, TokensRefused
+from hulmesh.results import ReceivedTokens
 from hulmesh.steps import DispatchHandle
 
+# Per received row, ascending: its source rank in the high bits and its token index in the low bits.
+_RowKeys: TypeAlias = NDArray[np.int64]
+
+# Only some ranks of a step get these, so they must not change the number of steps of a call.
+_RANK_ERRORS = (TokensRefused, RankLost)
 # A float32 is the exact sum of this many BF16 values.
 _BF16_PARTS_PER_FLOAT = 3
 _MAX_TOP_K = 32
@@ -68,15 +74,6 @@ class EventOverlap:
         self.current_stream_wait()
 
 
-class _Shape(NamedTuple):
-    """The settings that a cluster fixes and DeepEP takes from the arguments of each call."""
-
-    expert_count: int
-    top_k: int
-    hidden_size: int
-    is_fp8: bool
-
-
 @dataclass(eq=False)
 class _Handle:
     """The routing of a dispatch, and its step if that still waits for a combine."""
@@ -87,29 +84,47 @@ class _Handle:
     client: Client
     padded_row_count: int
     step: DispatchHandle | None = None
-    source_ranks: Any = None  # Of the rows that the caller has received.
+    row_keys: Any = None  # Of the caller's rows: the distinct ones of the first dispatch.
 
 
-def _factor_torus(machine_count: int) -> tuple[int, int, int]:
-    """Returns the most nearly cubic shape with `machine_count` machines."""
-
-    def list_divisors(value: int) -> Iterator[int]:
-        return (divisor for divisor in range(1, value + 1) if value % divisor == 0)
-
-    shapes = (
-        (x, y, machine_count // (x * y))
-        for x in list_divisors(machine_count)
-        for y in list_divisors(machine_count // x)
-    )
-    return min(shapes, key=sum)
+def _make_row_keys(received: ReceivedTokens) -> _RowKeys:
+    return received.source_ranks.numpy().astype(np.int64) << 32 | received.token_indexes.numpy()
 
 
-def _pad_rows(tensor: torch.Tensor, row_count: int, value: int = 0) -> torch.Tensor:
-    if row_count <= len(tensor):
-        return tensor
-    padded = torch.full((row_count, *tensor.shape[1:]), value, dtype=tensor.dtype)
-    padded[: len(tensor)] = tensor
-    return padded
+def _arrange_rows(
+    rows: Array, keys: _RowKeys, output_keys: _RowKeys, min_row_count: int = 0, fill_value: int = 0
+) -> Array:
+    """Returns the row of each of `output_keys`, with `fill_value` for absent rows and as padding.
+
+    The keys differ only after a fault, which can remove a source's rows or deliver a row twice.
+    """
+    if min_row_count <= len(keys) and np.array_equal(keys, output_keys):
+        return rows
+    array = convert_to_numpy(rows, "rows")
+    shape = (max(min_row_count, len(output_keys)), array.shape[1])
+    output = np.full(shape, fill_value, array.dtype)
+    indexes = np.flatnonzero(np.isin(output_keys, keys))
+    output[indexes] = array[np.searchsorted(keys, output_keys[indexes])]
+    return convert_from_numpy(output, as_tensor=True)
+
+
+def _widen_scales(x: Rows, scale_count: int) -> Rows:
+    """Stores int32 scales, or fewer than `scale_count` a row, bit for bit in float32 scales."""
+    if not isinstance(x, tuple) or x[1].ndim != 2 or x[1].shape[1] > scale_count:
+        return x
+    values, scales = x
+    if scales.dtype not in (torch.float32, torch.int32):
+        return x
+    padding = (0, scale_count - scales.shape[1])
+    return values, torch.nn.functional.pad(scales, padding).view(torch.float32)
+
+
+def _restore_scales(rows: Rows, x: Rows) -> Rows:
+    """Undoes `_widen_scales(x)` on the received `rows`."""
+    if not isinstance(x, tuple):
+        return rows
+    scales = rows[1][:, : x[1].shape[1]].contiguous()
+    return rows[0], scales.view(torch.int32) if x[1].dtype == torch.int32 else scales
 
 
 def _select_experts(
@@ -123,6 +138,52 @@ def _select_experts(
     ids = torch.full((len(is_token_in_rank), column_count), -1)
     ids[tokens, slots] = ranks * local_expert_count
     return ids
+
+
+def _take_rows(handle: _Handle, received: ReceivedTokens, x: Rows) -> Rows:
+    """Returns the received rows in the handle's order, and in the form of this rank's `x`."""
+    arrangement = (_make_row_keys(received), handle.row_keys, handle.padded_row_count)
+    if isinstance(received.x, tuple):
+        return _restore_scales(tuple(_arrange_rows(part, *arrangement) for part in received.x), x)
+    return _arrange_rows(received.x, *arrangement)
+
+
+def _convert_terms(handle: _Handle, rows: torch.Tensor, name: str) -> NDArray[np.uint16]:
+    """Returns one BF16 row per key of `handle`. Raises InvalidArgument."""
+    row_count = len(handle.row_keys)
+    if len(rows) not in (row_count, max(row_count, handle.padded_row_count)):
+        raise InvalidArgument(f"{name} has {len(rows)} rows, but dispatch received {row_count}")
+    return convert_bf16_rows(rows[:row_count], name, None, handle.client.settings.hidden_size)
+
+
+def _list_biases(bias: Any, shape: tuple[int, int]) -> list[torch.Tensor]:
+    biases = [bias] if bias is None or isinstance(bias, torch.Tensor) else bias
+    try:
+        return [each.expand(shape) for each in biases if each is not None]
+    except RuntimeError as error:
+        raise InvalidArgument(f"bias does not fit the shape {list(shape)}: {error}") from None
+
+
+def _split_weights(weights: torch.Tensor, top_k: int, hidden_size: int) -> torch.Tensor:
+    """Returns BF16 rows in which the parts of each float32 weight add up to it exactly."""
+    column_count = _BF16_PARTS_PER_FLOAT * top_k
+    if weights.shape[1:] != (top_k,) or column_count > hidden_size:
+        raise InvalidArgument(
+            f"topk_weights has shape {list(weights.shape)}; expected [rows, {top_k}] and "
+            f"hidden size {hidden_size} to be at least {column_count}"
+        )
+    rows = torch.zeros(len(weights), hidden_size, dtype=torch.bfloat16)
+    remainder = weights.detach().float()
+    for part in rows[:, :column_count].split(top_k, dim=1):
+        part.copy_(remainder)
+        remainder = (remainder - part).nan_to_num(0, 0, 0)
+    return rows
+
+
+def _join_weights(rows: torch.Tensor, top_k: int) -> torch.Tensor:
+    """The inverse of `_split_weights`."""
+    parts = rows[:, : _BF16_PARTS_PER_FLOAT * top_k].double()
+    return parts.view(len(rows), _BF16_PARTS_PER_FLOAT, top_k).sum(dim=1).float()
 
 
 class Buffer:
@@ -155,30 +216,21 @@ class Buffer:
             raise InvalidArgument(
                 "low_latency_mode=True is not supported; use dispatch and combine"
             )
-        if group is None and comm is None:
-            raise InvalidArgument("group and comm are both None; one of them must give the ranks")
-        self._uses_mpi = group is None
-        self.group = comm if self._uses_mpi else group
-        self.rank: int = comm.Get_rank() if self._uses_mpi else group.rank()
-        self.group_size: int = comm.Get_size() if self._uses_mpi else group.size()
+        self._ranks = RankGroup(group, comm, state_dir, timeout)
+        self.group = self._ranks.communicator
+        self.rank = self._ranks.rank
+        self.group_size = self._ranks.size
         self.explicitly_destroy = explicitly_destroy
         self.enable_shrink = enable_shrink
         self.num_nvl_bytes = num_nvl_bytes
         self.num_rdma_bytes = num_rdma_bytes
         self.low_latency_mode = low_latency_mode
-        self._state_dir = state_dir or os.environ.get("HULMESH_STATE_DIR")
-        self._timeout = timeout
-        self._clients: dict[_Shape, Client] = {}
-        self._cluster_locks: list[IO[str]] = []
         self._open_handles: list[_Handle] = []  # Those with a step, oldest first.
 
     def destroy(self) -> None:
         """Disconnects. A local cluster stops when all ranks have called this or exited."""
         self._open_handles.clear()
-        while self._clients:
-            self._clients.popitem()[1].close()
-        while self._cluster_locks:
-            self._cluster_locks.pop().close()
+        self._ranks.close()
 
     @staticmethod
     def is_sm90_compiled() -> bool:
@@ -211,7 +263,7 @@ class Buffer:
     ) -> tuple[torch.Tensor, None, torch.Tensor, torch.Tensor, EventOverlap]:
         """Returns this rank's tokens per rank [R], None, its tokens per expert [E], whether each
         token goes to each rank [T, R], and an event. Ids outside [0, E) are not counted."""
-        local_expert_count = self._count_local_experts(num_experts)
+        local_expert_count = self._ranks.count_local_experts(num_experts)
         # An invalid id is left for dispatch to reject, which also tells the other ranks.
         ids = topk_idx.numpy()
         tokens, slots = np.nonzero((ids >= 0) & (ids < num_experts))
@@ -249,8 +301,8 @@ class Buffer:
         """
         if handle is not None:
             self._check_handle(handle)
-            step = self._start_step(handle, x, None)
-            return self._take_rows(handle, step), None, None, None, None, EventOverlap()
+            received = self._start_step(handle, x, None)
+            return _take_rows(handle, received, x), None, None, None, None, EventOverlap()
         routing = is_token_in_rank if topk_idx is None else topk_idx
         if routing is None or num_tokens_per_expert is None:
             raise InvalidArgument(
@@ -258,32 +310,38 @@ class Buffer:
             )
 
         expert_count = len(num_tokens_per_expert)
-        local_expert_count = self._count_local_experts(expert_count)
+        local_expert_count = self._ranks.count_local_experts(expert_count)
         top_k = min(self.group_size, _MAX_TOP_K) if topk_idx is None else topk_idx.shape[-1]
-        client = self._get_client(expert_count, top_k, x)
+        client = self._ranks.get_client(expert_count, top_k, x)
         if topk_idx is None:
             ids = _select_experts(routing, local_expert_count, client.settings.top_k)
         else:
             ids = topk_idx.clone()
         handle = _Handle(self, expert_count, ids, client, num_worst_tokens)
-        step = self._start_step(handle, x, topk_weights)
-        received = step[self.rank]
+        received = self._start_step(handle, x, topk_weights)
+        keys = _make_row_keys(received)
+        handle.row_keys = np.unique(keys)
+        arrangement = (keys, handle.row_keys, num_worst_tokens)
         local_ids = local_weights = None
         if topk_idx is None:
-            totals = torch.tensor(self._gather_objects(num_tokens_per_expert.tolist())).sum(dim=0)
+            totals = torch.tensor(self._ranks.gather_objects(num_tokens_per_expert.tolist())).sum(
+                dim=0
+            )
             counts = totals.view(self.group_size, -1)[self.rank].tolist()
         else:
             # NumPy's operators take a tenth of the time of PyTorch's on a few rows.
-            received_ids = received.topk_idx.numpy().astype(np.int64)
+            received_ids = (
+                _arrange_rows(received.topk_idx, *arrangement, -1).numpy().astype(np.int64)
+            )
             is_local = received_ids >= 0
             received_ids -= is_local * (self.rank * local_expert_count)
             counts = np.bincount(received_ids[is_local], minlength=local_expert_count).tolist()
-            local_ids = _pad_rows(torch.from_numpy(received_ids), num_worst_tokens, -1)
+            local_ids = torch.from_numpy(received_ids)
             if topk_weights is not None:
-                local_weights = _pad_rows(received.topk_weights, num_worst_tokens)
+                local_weights = _arrange_rows(received.topk_weights, *arrangement)
         aligned_counts = [-(-count // expert_alignment) * expert_alignment for count in counts]
         return (
-            self._take_rows(handle, step),
+            _take_rows(handle, received, x),
             local_ids,
             local_weights,
             [] if num_worst_tokens > 0 else aligned_counts,
@@ -308,31 +366,34 @@ class Buffer:
         if one of this rank's tokens needed a rank that is dead.
         """
         self._check_handle(handle)
-        combined = self._finish_step(handle, x)
-        if bias is not None:
-            addends = [bias] if isinstance(bias, torch.Tensor) else bias
-            combined = sum((each for each in addends if each is not None), combined.float())
-            combined = combined.to(torch.bfloat16)
-        weights = None if topk_weights is None else self._combine_weights(handle, topk_weights)
-        return combined, weights, EventOverlap()
+        # A step that only some ranks take would pair up different calls, so all checks come first.
+        hidden_size = handle.client.settings.hidden_size
+        rows = _convert_terms(handle, x, "x")
+        weight_rows = None
+        if topk_weights is not None:
+            parts = _split_weights(topk_weights, handle.topk_idx.shape[1], hidden_size)
+            weight_rows = _convert_terms(handle, parts, "topk_weights")
+        addends = _list_biases(bias, (len(handle.topk_idx), hidden_size))
 
-    def _count_local_experts(self, expert_count: int) -> int:
-        if expert_count <= 0 or expert_count % self.group_size != 0:
-            raise InvalidArgument(
-                f"num_experts={expert_count} is not a multiple of the group size {self.group_size}"
+        try:
+            combined = self._finish_step(handle, rows)
+        except _RANK_ERRORS:
+            if weight_rows is not None:
+                with contextlib.suppress(*_RANK_ERRORS):
+                    self._finish_step(handle, weight_rows)
+            raise
+        if addends:
+            combined = sum(addends, combined.float()).to(torch.bfloat16)
+        weights = None
+        if weight_rows is not None:
+            weights = _join_weights(
+                self._finish_step(handle, weight_rows), handle.topk_idx.shape[1]
             )
-        return expert_count // self.group_size
+        return combined, weights, EventOverlap()
 
     def _check_handle(self, handle: object) -> None:
         if not isinstance(handle, _Handle) or handle.buffer is not self:
             raise InvalidArgument("handle was not returned by this buffer's dispatch")
-
-    def _gather_objects(self, value: object) -> list[Any]:
-        if self._uses_mpi:
-            return list(self.group.allgather(value))
-        values: list[Any] = [None] * self.group_size
-        torch.distributed.all_gather_object(values, value, group=self.group)
-        return values
 
     def _list_open_handles(self, client: Client) -> list[_Handle]:
         return [handle for handle in self._open_handles if handle.client is client]
@@ -342,144 +403,58 @@ class Buffer:
         for handle in handles:
             assert handle.step is not None
             shape = (len(handle.step[self.rank].topk_idx), handle.client.settings.hidden_size)
-            with contextlib.suppress(TokensRefused):
+            with contextlib.suppress(*_RANK_ERRORS):
                 self._combine_rows(handle, np.zeros(shape, np.uint16))
 
     def _start_step(
         self, handle: _Handle, x: Rows, topk_weights: torch.Tensor | None
-    ) -> DispatchHandle:
+    ) -> ReceivedTokens:
         if topk_weights is None:
             topk_weights = torch.zeros(handle.topk_idx.shape, dtype=torch.float32)
         if handle.step is not None:
             self._discard_steps([handle])
         top_k = handle.client.settings.top_k
-        client = handle.client = self._get_client(handle.expert_count, top_k, x)
+        client = handle.client = self._ranks.get_client(handle.expert_count, top_k, x)
         open_handles = self._list_open_handles(client)
         if len(open_handles) == client.settings.window:
             self._discard_steps(open_handles[:1])
+        x = _widen_scales(x, client.settings.scale_count)
         handle.step = client.dispatch({self.rank: (x, handle.topk_idx, topk_weights)})
         self._open_handles.append(handle)
-        return handle.step
+        return handle.step[self.rank]
 
-    def _start_placeholder_step(self, handle: _Handle) -> DispatchHandle:
+    def _start_placeholder_step(self, handle: _Handle) -> None:
         """Dispatches zeros, since sums return only along the trees of a dispatch."""
         settings, token_count = handle.client.settings, len(handle.topk_idx)
         dtype = torch.uint8 if settings.is_fp8 else torch.bfloat16
         x: Rows = torch.zeros(token_count, settings.hidden_size, dtype=dtype)
         if settings.is_fp8:
             x = (x, torch.zeros(token_count, settings.scale_count))
-        return self._start_step(handle, x, None)
+        self._start_step(handle, x, None)
 
-    def _take_rows(self, handle: _Handle, step: DispatchHandle) -> Rows:
-        handle.source_ranks = step[self.rank].source_ranks
-        rows = step[self.rank].x
-        if isinstance(rows, tuple):
-            return tuple(_pad_rows(part, handle.padded_row_count) for part in rows)
-        return _pad_rows(rows, handle.padded_row_count)
-
-    def _finish_step(self, handle: _Handle, x: torch.Tensor) -> torch.Tensor:
-        row_count = len(handle.source_ranks)
-        if len(x) not in (row_count, max(row_count, handle.padded_row_count)):
-            raise InvalidArgument(f"x has {len(x)} rows, but dispatch received {row_count}")
-        rows = convert_bf16_rows(x[:row_count], "x", None, handle.client.settings.hidden_size)
+    def _finish_step(self, handle: _Handle, rows: Array) -> torch.Tensor:
         if handle.step is None:
-            # A source may have died since the caller's dispatch.
-            source_ranks = self._start_placeholder_step(handle)[self.rank].source_ranks
-            rows = rows[np.isin(handle.source_ranks, source_ranks)]
-        return self._combine_rows(handle, rows)
+            self._start_placeholder_step(handle)
+        assert handle.step is not None
+        keys = _make_row_keys(handle.step[self.rank])
+        if not np.array_equal(keys, handle.row_keys):
+            unknown_keys = np.setdiff1d(keys, handle.row_keys)
+            if len(unknown_keys) > 0:
+                self._take_step(handle).cancel()
+                raise RankLost(
+                    f"rank {self.rank} or rank {unknown_keys[0] >> 32} was lost in the handle's "
+                    f"first dispatch, so x lacks {len(unknown_keys)} rows; dispatch without it"
+                )
+        return self._combine_rows(handle, _arrange_rows(rows, handle.row_keys, keys))
 
     def _combine_rows(self, handle: _Handle, rows: Array) -> torch.Tensor:
+        return handle.client.combine({self.rank: rows}, self._take_step(handle))[self.rank].output
+
+    def _take_step(self, handle: _Handle) -> DispatchHandle:
         # A client's steps complete in order.
         open_handles = self._list_open_handles(handle.client)
         self._discard_steps(open_handles[: open_handles.index(handle)])
         step, handle.step = handle.step, None
         assert step is not None
         self._open_handles.remove(handle)
-        return handle.client.combine({self.rank: rows}, step)[self.rank].output
-
-    def _combine_weights(self, handle: _Handle, weights: torch.Tensor) -> torch.Tensor:
-        """Sums float32 `weights` in a further step, split into BF16 parts that add up exactly."""
-        settings = handle.client.settings
-        token_count, top_k = handle.topk_idx.shape
-        column_count = _BF16_PARTS_PER_FLOAT * top_k
-        if weights.shape[1:] != (top_k,) or column_count > settings.hidden_size:
-            raise InvalidArgument(
-                f"topk_weights has shape {list(weights.shape)}; expected [rows, {top_k}] and "
-                f"hidden size {settings.hidden_size} to be at least {column_count}"
-            )
-        rows = torch.zeros(len(weights), settings.hidden_size, dtype=torch.bfloat16)
-        remainder = weights.detach().float()
-        for part in rows[:, :column_count].split(top_k, dim=1):
-            part.copy_(remainder)
-            remainder = (remainder - part).nan_to_num(0, 0, 0)
-        parts = self._finish_step(handle, rows)[:, :column_count].double()
-        return parts.view(token_count, _BF16_PARTS_PER_FLOAT, top_k).sum(dim=1).float()
-
-    def _get_client(self, expert_count: int, top_k: int, x: Rows) -> Client:
-        is_fp8 = isinstance(x, tuple | list)
-        shape = _Shape(expert_count, top_k, (x[0] if is_fp8 else x).shape[-1], is_fp8)
-        if self._state_dir is not None and self._clients:
-            # The client rejects a call of another shape, which also tells the other ranks.
-            (first_shape,) = self._clients
-            shape = first_shape._replace(expert_count=expert_count)
-        if shape not in self._clients:
-            state_dir = self._state_dir or self._start_cluster(shape)
-            world = range(self.group_size)
-            client = connect(
-                state_dir, [self.rank], world=world, group_name="deep_ep", timeout=self._timeout
-            )
-            self._check_placement(client, expert_count)
-            self._clients[shape] = client
-        return self._clients[shape]
-
-    def _check_placement(self, client: Client, expert_count: int) -> None:
-        local_expert_count = self._count_local_experts(expert_count)
-        row = client.get_placement()[0]
-        slots_per_machine = len(row) // client.settings.machine_count
-        if client.settings.expert_count != expert_count:
-            raise InvalidArgument(
-                f"num_experts={expert_count}, but the cluster has {client.settings.expert_count}"
-            )
-        for slot, expert in enumerate(row):
-            if expert >= 0 and slot // slots_per_machine != expert // local_expert_count:
-                raise InvalidArgument(
-                    f"expert {expert} is on machine {slot // slots_per_machine}, but DeepEP needs "
-                    f"it on rank {expert // local_expert_count} only; use a placement that lists "
-                    f"the experts in order, {local_expert_count} per machine"
-                )
-
-    def _start_cluster(self, shape: _Shape) -> Path:
-        """Starts a cluster on rank 0 that runs until all ranks have released it. Collective."""
-        self._count_local_experts(shape.expert_count)
-        cluster = None
-        message: object = None
-        if self.rank == 0:
-            try:
-                cluster = LocalCluster(
-                    _factor_torus(self.group_size),
-                    placement=[range(shape.expert_count)],
-                    experts=shape.expert_count,
-                    top_k=shape.top_k,
-                    hidden=shape.hidden_size,
-                    dispatch_dtype="fp8" if shape.is_fp8 else "bf16",
-                    expert_mode="client",
-                    link_rate="unlimited",
-                    window=2,
-                )
-                message = (cluster.state_dir, cluster.lock_path)
-            except Exception as error:
-                message = error
-        try:
-            messages = self._gather_objects((shape, message))
-            for rank, (other_shape, _) in enumerate(messages):
-                if other_shape != messages[0][0]:
-                    raise InvalidArgument(f"rank {rank} has {other_shape}; rank 0 {messages[0][0]}")
-            if isinstance(messages[0][1], Exception):
-                raise messages[0][1]
-            state_dir, lock_path = messages[0][1]
-            self._cluster_locks.append(hold_cluster(lock_path))
-            self._gather_objects(None)  # A barrier.
-        finally:
-            if cluster is not None:
-                cluster.release()
-        return state_dir
+        return step
