@@ -32,8 +32,9 @@ def test_placement_from_trace_beats_balanced_on_unseen_steps(run_hulmesh, tmp_pa
     assert placed["busiest_link_bytes"] < 0.97 * balanced["busiest_link_bytes"]
 
 
-def test_counts_file_sets_experts_and_layers(run_hulmesh, tmp_path):
-    counts = np.ones((3, 12), np.int64)
+@pytest.mark.parametrize("dtype", ["<i8", "<f4", ">f8"])
+def test_counts_file_sets_experts_and_layers(run_hulmesh, tmp_path, dtype):
+    counts = np.ones((3, 12), dtype)
     counts[[0, 1, 2], [4, 5, 6]] = 6
     np.save(tmp_path / "counts.npy", np.asfortranarray(counts))
     flags = "--counts counts.npy --torus 3x3x2 --top-k 2 --slots 18 -o placement.json"
@@ -41,6 +42,21 @@ def test_counts_file_sets_experts_and_layers(run_hulmesh, tmp_path):
     replica_counts = [np.bincount(row) for row in load_rows(tmp_path / "placement.json")]
     assert np.argmax(replica_counts, axis=1).tolist() == [4, 5, 6]
     assert np.min(replica_counts) == 1
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (b"0,1,2,3,4,5,6,7\n9,9,9,9,9,9,9,9\n", "counts:1: the line holds the column indexes"),
+        (b"PK\x03\x04", "numpy.save"),
+        (b"", "has no counts"),
+    ],
+)
+def test_invalid_counts_file_names_the_cause(run_hulmesh, tmp_path, content, message):
+    (tmp_path / "counts").write_bytes(content)
+    process = run_hulmesh("place", "--counts", "counts", "-o", "out", cwd=tmp_path, check=False)
+    assert process.returncode != 0
+    assert message in process.stderr
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "io/files.h"
 #include "topology/text_parsing.h"
+#include "topology/text_table.h"
 
 namespace hulmesh {
 namespace {
@@ -90,15 +91,11 @@ std::uint16_t FindHost(const std::vector<HostEntry>& hosts, const Topology& topo
 }  // namespace
 
 std::vector<HostEntry> ParseHostFile(std::string_view text) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  Require(text.find('\0') == text.npos, "the host file has null bytes; save it as UTF-8");
   std::vector<HostEntry> hosts;
-  std::istringstream lines{std::string(text)};
-  int line_number = 1;
-  for (std::string line; std::getline(lines, line); ++line_number) {
-    std::istringstream words(line.substr(0, line.find('#')));
+  for (const TextLine& line : SplitLines(text, "the host file")) {
+    std::istringstream words(line.text);
     std::string name;
-    if (!(words >> name)) continue;
+    words >> name;
     try {
       HostEntry host = ParseHost(name, words);
       for (const HostEntry& other : hosts) {
@@ -109,7 +106,7 @@ std::vector<HostEntry> ParseHostFile(std::string_view text) {
       }
       hosts.push_back(std::move(host));
     } catch (const InvalidArgument& error) {
-      throw InvalidArgument(fmt::format("host file, line {}: {}", line_number, error.what()));
+      throw InvalidArgument(fmt::format("host file, line {}: {}", line.number, error.what()));
     }
   }
   Require(!hosts.empty(), "the host file lists no host");

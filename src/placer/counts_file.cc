@@ -4,12 +4,12 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "base/check.h"
 #include "importer/input_formats.h"
 #include "io/files.h"
 #include "topology/text_parsing.h"
+#include "topology/text_table.h"
 
 namespace hulmesh {
 namespace {
@@ -17,34 +17,34 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxAxisCount = 3;
+constexpr std::size_t kMinHeaderColumnCount = 8;  // A shorter row may be such counts by chance.
 
-Json ConvertNpyToJson(const NpyArray& array, std::size_t axis, std::size_t offset) {
-  if (axis == array.GetShape().size()) return array.GetInteger(offset);
-  Json list = Json::array();
-  for (std::size_t index = 0; index < array.GetShape()[axis]; ++index) {
-    list.push_back(ConvertNpyToJson(array, axis + 1, offset + index * array.GetStrides()[axis]));
+// True for the line "0,1,2,..." that pandas writes above the rows.
+bool IsIndexHeader(const Json& row) {
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    if (row[column] != column) return false;
   }
-  return list;
+  return row.size() >= kMinHeaderColumnCount;
 }
 
-Json ParseTable(std::string text, const std::string& name) {
-  std::ranges::replace(text, ',', ' ');
-  std::istringstream lines(text);
+Json ParseTable(std::string_view content, const std::string& name) {
+  const std::vector<TableRow> table = SplitTable(content, name);
   Json rows = Json::array();
-  std::string line;
-  for (int line_number = 1; std::getline(lines, line); ++line_number) {
-    std::istringstream fields(line.substr(0, line.find('#')));
-    Json row = Json::array();
-    for (std::string field; fields >> field;) {
-      const std::optional<double> count = ParseNumber<double>(field);
+  for (const auto& [location, cells] : table) {
+    Json& row = rows.emplace_back();
+    for (const std::string& cell : cells) {
+      const std::optional<double> count = ParseNumber<double>(cell);
       Require(count.has_value(),
-              "{}:{}: '{:.20}' is not a number; expected one line of counts per "
-              "layer, with no header",
-              name, line_number, field);
+              "{}: '{:.20}' is not a number; expected one line of counts per layer, with no header",
+              location, cell);
       row.push_back(count.value_or(0));
     }
-    if (!row.empty()) rows.push_back(std::move(row));
   }
+  Require(!rows.empty(), "{} has no counts", name);
+  Require(rows.size() == 1 || !IsIndexHeader(rows.front()),
+          "{}: the line holds the column indexes; expected one line of counts per layer, with no "
+          "header",
+          table.front().location);
   // One count per line is a single layer, not a model with a single expert.
   if (std::ranges::all_of(rows, [](const Json& row) { return row.size() == 1; })) {
     for (Json& row : rows) row = Json(row.front());
@@ -54,19 +54,14 @@ Json ParseTable(std::string text, const std::string& name) {
 
 Json ParseDocument(std::string_view content, const std::string& name) {
   if (IsNpyFile(content)) {
-    const NpyArray array = ParseNpyFile(content, name);
-    array.RequireIntegers();
-    Require(
-        array.GetShape().size() <= kMaxAxisCount && std::ranges::count(array.GetShape(), 0) == 0,
-        "{} has shape [{}]; expected 1 to {} non-empty axes of counts (for expert ids, use "
-        "--trace)",
-        name, fmt::join(array.GetShape(), ", "), kMaxAxisCount);
-    return ConvertNpyToJson(array, 0, 0);
+    return ConvertNpyToJson(content, name, kMaxAxisCount,
+                            "1 to 3 non-empty axes of counts (for expert ids, use --trace)");
   }
+  RejectZipArchive(content, name);
   if (content.starts_with(kByteOrderMark)) content.remove_prefix(kByteOrderMark.size());
   const std::size_t start = content.find_first_not_of(" \t\r\n");
   if (start == std::string_view::npos || (content[start] != '[' && content[start] != '{')) {
-    return ParseTable(std::string(content), name);
+    return ParseTable(content, name);
   }
   try {
     Json document = Json::parse(content);
@@ -92,8 +87,9 @@ void AddCounts(const Json& rows, const std::string& name, ExpertCounts& counts) 
             counts[layer].size());
     for (std::size_t expert = 0; expert < row.size(); ++expert) {
       const double count = row[expert].is_number() ? row[expert].get<double>() : -1;
-      Require(count >= 0 && count < 1e30, "{}: layer {} expert {}: the count is not in [0, 1e30)",
-              name, layer, expert);
+      Require(count >= 0 && count < 1e30,
+              "{}: layer {} expert {}: the count is not a number in [0, 1e30)", name, layer,
+              expert);
       counts[layer][expert] += count;
     }
   }

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <fstream>
-#include <iterator>
 #include <numeric>
 #include <random>
 #include <sstream>
 
 #include "base/check.h"
 #include "topology/text_parsing.h"
+#include "topology/text_table.h"
 
 namespace hulmesh {
 namespace {
@@ -122,15 +122,10 @@ Topology LoadEdgeListFile(const std::filesystem::path& path) {
           path.string());
   std::vector<Endpoint> endpoints(std::size_t{kMaxMachineCount} * kPortCount);
   std::vector<int> used_port_counts;
-  std::string line;
-  for (int line_number = 1; std::getline(file, line); ++line_number) {
-    if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
-    std::ranges::replace(line, ',', ' ');
-    std::istringstream stream(line.substr(0, line.find('#')));
-    std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
-    if (fields.empty()) continue;
+  std::ostringstream content;
+  content << file.rdbuf();
+  for (auto& [location, fields] : SplitTable(content.view(), path.string())) {
     if (fields.back() == "{}") fields.pop_back();  // NetworkX writes empty edge attributes.
-    const std::string location = fmt::format("{}:{}", path.string(), line_number);
     Require(fields.size() == 2, "{}: expected 2 machine indexes in UTF-8 text, found {} fields",
             location, fields.size());
     const Endpoint first = AllocatePort(used_port_counts, fields[0], location);
