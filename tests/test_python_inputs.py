@@ -305,3 +305,21 @@ os.kill(os.getpid(), signal.SIGKILL)
 def test_local_cluster_reports_an_invalid_flag():
     with pytest.raises(hulmesh.Error, match=r"top.k"):
         hulmesh.LocalCluster(top_k=0)
+
+
+def test_local_cluster_accepts_a_topology():
+    with hulmesh.LocalCluster(topology="mesh:3x1x1") as cluster, cluster.connect() as client:
+        assert client.ranks == [0, 1, 2]
+
+
+def test_step_number_is_not_a_ticket(client):
+    with pytest.raises(hulmesh.InvalidArgument, match="ticket=3"):
+        client.get_outcome(3)
+
+
+def test_bf16_weights_of_ml_dtypes_are_converted(client):
+    ml_dtypes = pytest.importorskip("ml_dtypes")
+    x, ids, weights = make_batch(client.settings, 5)
+    weights = weights.astype(ml_dtypes.bfloat16)
+    result = client.exchange({0: (x.view(ml_dtypes.bfloat16), ids, weights)})
+    assert_results_equal(result, {0: (x, ids, weights.astype(np.float32))})

@@ -194,6 +194,10 @@ class Client:
         """
         if isinstance(ticket, OutcomeUnknown | PendingStep):
             ticket = ticket.ticket
+        if not isinstance(ticket, Sequence):
+            raise InvalidArgument(
+                f"ticket={ticket!r} is not a StepTicket, an OutcomeUnknown or a PendingStep"
+            )
         return StepOutcome(*self._get_native().get_outcome(ticket, _convert_timeout(timeout)))
 
     def fetch(self, step: int, rank: int, *, timeout: float | None = None) -> RankResult:

@@ -46,13 +46,14 @@ class LocalCluster:
     """A cluster that runs until `stop`, the end of its `with` block, or the end of the process.
 
     The keyword arguments are the flags of `hulmesh up`, such as `top_k=4` or `allow_faults=True`.
-    `placement` is a file or a `physical_to_logical_map`. Without `state_dir`, the state is in a
-    temporary directory that is deleted when the cluster stops.
+    `torus` is 2x2x2 unless it or `topology` is given. `placement` is a file or a
+    `physical_to_logical_map`. Without `state_dir`, the state is in a temporary directory that is
+    deleted when the cluster stops.
     """
 
     def __init__(
         self,
-        torus: str | Sequence[int] = "2x2x2",
+        torus: str | Sequence[int] | None = None,
         *,
         state_dir: str | os.PathLike[str] | None = None,
         placement: str | os.PathLike[str] | Sequence[Sequence[int]] | None = None,
@@ -70,8 +71,11 @@ class LocalCluster:
                 rows = np.atleast_2d(np.asarray(placement)).tolist()
                 placement = directory / "placement.json"
                 placement.write_text(json.dumps({"physical_to_logical_map": rows}))
-            shape = torus if isinstance(torus, str) else "x".join(map(str, torus))
-            _run_program("up", state_dir=self.state_dir, torus=shape, placement=placement, **flags)
+            if torus is None:
+                torus = "2x2x2" if flags.get("topology") is None else None
+            elif not isinstance(torus, str):
+                torus = "x".join(map(str, torus))
+            _run_program("up", state_dir=self.state_dir, torus=torus, placement=placement, **flags)
             self._watchdog = subprocess.Popen(
                 ["sh", "-c", _WATCHDOG_SCRIPT, "sh", directory, PROGRAM_PATH, self.state_dir],
                 stdin=subprocess.DEVNULL,
