@@ -1,2 +1,3 @@
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
-hulmesh_add_module(base DEPENDS fmt::fmt PkgConfig::XXHASH Threads::Threads)
+pkg_check_modules(HIGHWAY REQUIRED IMPORTED_TARGET GLOBAL libhwy)
+hulmesh_add_module(base DEPENDS fmt::fmt PkgConfig::HIGHWAY PkgConfig::XXHASH Threads::Threads)

@@ -1,9 +1,20 @@
 #include "base/chunk_pool.h"
 
+#include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <bit>
+#include <new>
+
+#include "base/check.h"
 
 namespace hulmesh {
 namespace {
+
+constexpr std::size_t kRegionBytes = 2 << 20;  // A huge page.
+constexpr std::size_t kWordBits = 64;
 
 std::vector<ChunkPool*>& GetThreadPools() {
   thread_local std::vector<ChunkPool*> pools;
@@ -12,26 +23,109 @@ std::vector<ChunkPool*>& GetThreadPools() {
 
 }  // namespace
 
-ChunkPool::ChunkPool(std::size_t chunk_bytes) : chunk_bytes_(chunk_bytes) {
+class ChunkPool::Region {
+ public:
+  [[nodiscard]] bool IsMapped() const { return mapping_ != nullptr; }
+
+  void Map(ChunkPool& pool, std::uint32_t first_index) {
+    // Twice the size contains an aligned region. The rest is never touched.
+    void* const address =
+        mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (address == MAP_FAILED) throw std::bad_alloc();
+    mapping_.reset(static_cast<std::uint8_t*>(address));
+    std::uint8_t* const bytes =
+        mapping_.get() + (0 - reinterpret_cast<std::uintptr_t>(address)) % kRegionBytes;
+    // It affects only speed, so a refusal is ignored.
+    if (pool.page_size_ == PageSize::kHuge) madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
+    ASAN_POISON_MEMORY_REGION(bytes, kRegionBytes);
+    for (std::uint32_t index = 0; index < pool.region_chunk_count_; ++index) {
+      chunks_.push_back({.bytes = bytes + index * pool.chunk_bytes_,
+                         .pool = &pool,
+                         .index = first_index + index});
+    }
+  }
+
+  Chunk& UseChunk(std::size_t index) {
+    was_used_ = true;
+    return chunks_[index];
+  }
+
+  void UnmapIfUnused() {
+    const bool is_used =
+        std::ranges::any_of(chunks_, [](const Chunk& chunk) { return chunk.reference_count > 0; });
+    if (!std::exchange(was_used_, is_used)) *this = {};
+  }
+
+ private:
+  static constexpr std::size_t kMappingBytes = 2 * kRegionBytes;
+
+  struct Unmapper {
+    void operator()(std::uint8_t* mapping) const {
+      ASAN_UNPOISON_MEMORY_REGION(mapping, kMappingBytes);
+      munmap(mapping, kMappingBytes);
+    }
+  };
+
+  std::unique_ptr<std::uint8_t, Unmapper> mapping_;
+  std::vector<Chunk> chunks_;
+  bool was_used_ = false;  // At any time since the previous UnmapIfUnused.
+};
+
+ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size)
+    : chunk_bytes_(std::max<std::size_t>(chunk_bytes, sysconf(_SC_PAGESIZE))),
+      page_size_(page_size),
+      region_chunk_count_(kRegionBytes / chunk_bytes_) {
   GetThreadPools().push_back(this);
 }
 
 ChunkPool::~ChunkPool() { std::erase(GetThreadPools(), this); }
 
-void* ChunkPool::AllocateChunk() {
-  if (free_chunks_.empty()) return new std::uint8_t[chunk_bytes_];
-  void* const chunk = free_chunks_.back().release();
-  free_chunks_.pop_back();
-  unused_count_ = std::min(unused_count_, free_chunks_.size());
-  return chunk;
+std::size_t ChunkPool::GetMappedBytes() const {
+  return kRegionBytes * std::ranges::count_if(regions_, &Region::IsMapped);
 }
 
-void ChunkPool::ReleaseUnusedChunks() {
-  for (ChunkPool* pool : GetThreadPools()) {
-    auto& chunks = pool->free_chunks_;
-    chunks.erase(chunks.begin(), chunks.begin() + static_cast<std::ptrdiff_t>(pool->unused_count_));
-    pool->unused_count_ = chunks.size();
+ChunkReference ChunkPool::AllocateChunk() {
+  while (first_free_word_ < used_bits_.size() && ~used_bits_[first_free_word_] == 0) {
+    ++first_free_word_;
   }
+  if (first_free_word_ == used_bits_.size()) used_bits_.push_back(0);
+  const int bit = std::countr_one(used_bits_[first_free_word_]);
+  const std::uint32_t index = first_free_word_ * kWordBits + bit;
+  const std::uint32_t offset = index % region_chunk_count_;
+  if (index / region_chunk_count_ == regions_.size()) regions_.emplace_back();
+  Region& region = regions_[index / region_chunk_count_];
+  if (!region.IsMapped()) region.Map(*this, index - offset);
+  used_bits_[first_free_word_] |= std::uint64_t{1} << bit;
+  Chunk& chunk = region.UseChunk(offset);
+  ASAN_UNPOISON_MEMORY_REGION(chunk.bytes, chunk_bytes_);
+  return ChunkReference(&chunk);
+}
+
+void ChunkPool::ReleaseUnusedRegions() {
+  for (ChunkPool* pool : GetThreadPools()) {
+    for (Region& region : pool->regions_) region.UnmapIfUnused();
+  }
+}
+
+void ChunkPool::RecycleChunk(Chunk& chunk) {
+  if (chunk.has_abandoned_pages != 0) {
+    // The kernel keeps the old pages for its reader, and the next write gets new ones.
+    HULMESH_CHECK(madvise(chunk.bytes, chunk_bytes_, MADV_DONTNEED) == 0, "errno={}", errno);
+    chunk.has_abandoned_pages = 0;
+  }
+  ASAN_POISON_MEMORY_REGION(chunk.bytes, chunk_bytes_);
+  used_bits_[chunk.index / kWordBits] &= ~(std::uint64_t{1} << (chunk.index % kWordBits));
+  first_free_word_ = std::min(first_free_word_, chunk.index / kWordBits);
+}
+
+ChunkArena::Block ChunkArena::AllocateBlock(std::size_t size) {
+  if (chunk_.Get() == nullptr || used_bytes_ + size > pool_.GetChunkBytes()) {
+    HULMESH_CHECK(size <= pool_.GetChunkBytes(), "block size={}", size);
+    chunk_ = {};  // First, so that the pool can return the same chunk.
+    chunk_ = pool_.AllocateChunk();
+    used_bytes_ = 0;
+  }
+  return {chunk_->bytes + std::exchange(used_bytes_, used_bytes_ + size), chunk_};
 }
 
 }  // namespace hulmesh

@@ -2,29 +2,128 @@
 
 #include <cstdint>
 #include <memory>
+#include <utility>
 #include <vector>
 
+#include "base/types.h"
+
+// Reference-counted buffers that are recycled. None of these classes is thread-safe.
 namespace hulmesh {
 
-// Recycles uninitialized chunks of one size. The latest freed chunk is reused first, because it is
-// the most likely to be in the cache. Freeing leaves the content intact. Not thread-safe.
+class ChunkPool;
+struct Chunk;
+
+// Shares the ownership of a chunk, or is empty.
+class ChunkReference {
+ public:
+  ChunkReference() = default;
+  explicit ChunkReference(Chunk* chunk);
+  ChunkReference(const ChunkReference& other) : ChunkReference(other.chunk_) {}
+  ChunkReference(ChunkReference&& other) noexcept : chunk_(std::exchange(other.chunk_, nullptr)) {}
+  ChunkReference& operator=(ChunkReference other) noexcept {
+    std::swap(chunk_, other.chunk_);
+    return *this;
+  }
+  ~ChunkReference();
+
+  [[nodiscard]] Chunk* Get() const { return chunk_; }
+  Chunk* operator->() const { return chunk_; }
+
+ private:
+  Chunk* chunk_ = nullptr;
+};
+
+// Describes uninitialized, page-aligned memory. It is kept apart from that memory, which is mostly
+// outside the cache.
+struct Chunk {
+  std::uint8_t* bytes = nullptr;
+  ChunkPool* pool = nullptr;
+  ChunkReference next;  // For lists of chunks. Must be empty when the last reference ends.
+  std::uint32_t index = 0;
+  std::uint32_t reference_count : 31 = 0;
+  // The kernel may read the pages at any later time, so they are replaced instead of reused.
+  std::uint32_t has_abandoned_pages : 1 = 0;
+};
+
+// Maps memory in regions of 2 MiB and always returns the first free chunk, so that the memory in
+// use stays compact and the last regions become free. Must outlive its chunks.
 class ChunkPool {
  public:
-  explicit ChunkPool(std::size_t chunk_bytes);
+  enum class PageSize : std::uint8_t { kNormal, kHuge };
+
+  // `chunk_bytes` must be a power of two of at most 2 MiB. It is rounded up to a page.
+  ChunkPool(std::size_t chunk_bytes, PageSize page_size);
   ChunkPool(const ChunkPool&) = delete;
   ChunkPool& operator=(const ChunkPool&) = delete;
   ~ChunkPool();
 
-  [[nodiscard]] void* AllocateChunk();
-  void FreeChunk(void* chunk) { free_chunks_.emplace_back(static_cast<std::uint8_t*>(chunk)); }
+  [[nodiscard]] std::size_t GetChunkBytes() const { return chunk_bytes_; }
+  [[nodiscard]] std::size_t GetMappedBytes() const;
+  [[nodiscard]] ChunkReference AllocateChunk();
 
-  // Returns to malloc the chunks that this thread's pools have not needed since the previous call.
-  static void ReleaseUnusedChunks();
+  // Unmaps the regions that this thread's pools have not used since the previous call.
+  static void ReleaseUnusedRegions();
 
  private:
+  friend class ChunkReference;
+  class Region;
+
+  void RecycleChunk(Chunk& chunk);
+
   std::size_t chunk_bytes_;
-  std::vector<std::unique_ptr<std::uint8_t[]>> free_chunks_;
-  std::size_t unused_count_ = 0;  // The minimum size of `free_chunks_` since the last release.
+  PageSize page_size_;
+  std::uint32_t region_chunk_count_;
+  std::vector<Region> regions_;
+  std::vector<std::uint64_t> used_bits_;  // By chunk index.
+  std::size_t first_free_word_ = 0;       // The earlier words of `used_bits_` are full.
+};
+
+inline ChunkReference::ChunkReference(Chunk* chunk) : chunk_(chunk) {
+  if (chunk_ != nullptr) ++chunk_->reference_count;
+}
+
+inline ChunkReference::~ChunkReference() {
+  if (chunk_ != nullptr && --chunk_->reference_count == 0) chunk_->pool->RecycleChunk(*chunk_);
+}
+
+// Allocates blocks back to back in chunks, so that consecutive blocks share their pages.
+class ChunkArena {
+ public:
+  struct Block {
+    std::uint8_t* bytes = nullptr;
+    ChunkReference chunk;  // Keeps `bytes` valid.
+  };
+
+  explicit ChunkArena(ChunkPool& pool) : pool_(pool) {}
+
+  // Requires `size <= pool.GetChunkBytes()`. The block is not aligned.
+  [[nodiscard]] Block AllocateBlock(std::size_t size);
+
+ private:
+  ChunkPool& pool_;
+  ChunkReference chunk_;
+  std::size_t used_bytes_ = 0;
+};
+
+// Bytes in chunks. The views are valid and constant as long as the references exist.
+struct ChunkedBytes {
+  // `bytes` must lie in `chunk`.
+  void Append(const ChunkReference& chunk, ByteView bytes) {
+    if (chunks.empty() || chunks.back().Get() != chunk.Get()) {
+      chunks.push_back(chunk);
+    } else if (std::to_address(parts.back().end()) == bytes.data()) {
+      parts.back() = {parts.back().data(), parts.back().size() + bytes.size()};
+      return;
+    }
+    parts.push_back(bytes);
+  }
+  void Clear() {
+    parts.clear();
+    chunks.clear();
+  }
+
+  std::vector<ByteView> parts;
+  std::vector<ChunkReference> chunks;
 };
 
 }  // namespace hulmesh

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <chrono>
@@ -83,6 +84,17 @@ void StoreUnaligned(std::uint8_t* address, const Value& value) {
 template <typename Value>
 ByteView ViewAsBytes(const Value& value) {
   return {reinterpret_cast<const std::uint8_t*>(&value), sizeof(value)};
+}
+
+// Returns the end of the copy. In libstdc++ 12, std::ranges::copy moves const bytes one at a time.
+inline std::uint8_t* CopyBytes(ByteView bytes, std::uint8_t* destination) {
+  return std::copy(bytes.begin(), bytes.end(), destination);
+}
+
+inline std::size_t GetTotalSize(std::span<const ByteView> parts) {
+  std::size_t size = 0;
+  for (const ByteView part : parts) size += part.size();
+  return size;
 }
 
 inline Bytes ConcatenateBytes(std::span<const ByteView> parts) {

@@ -45,7 +45,10 @@ void Relay::HandleRecords(Port port, ByteView records) {
   const auto prefetch_sums = [&] {
     if (ahead.empty()) return;
     const ByteView record = TakeRecord(ahead);
-    if (const Entry* entry = FindEntry(record)) entry->held_sums.Prefetch(record.size());
+    const Entry* entry = FindEntry(record);
+    if (entry != nullptr && entry->missing_slots == ReadHeader<CombineHeader>(record).slots) {
+      entry->held_sums.Prefetch();
+    }
   };
   for (int count = 0; count < kPrefetchDistance; ++count) prefetch_sums();
   while (!records.empty()) {

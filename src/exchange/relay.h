@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/cache_lines.h"
 #include "base/slab.h"
 #include "exchange/sum_list.h"
 #include "protocol/client_messages.h"
@@ -63,7 +64,7 @@ class Relay {
   static constexpr Port kLocalPort = kPortCount;
 
   // One token that passes through this machine.
-  struct alignas(32) Entry {
+  struct alignas(kCacheLineBytes) Entry {
     std::uint32_t parent_handle = 0;  // The token index at the source.
     Port parent_port = 0;
     std::uint8_t progress = 0;

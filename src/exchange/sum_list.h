@@ -1,8 +1,9 @@
 #pragma once
 
-#include <utility>
+#include <memory>
 #include <vector>
 
+#include "base/chunk_pool.h"
 #include "numeric/partial_sum.h"
 
 namespace hulmesh {
@@ -12,27 +13,21 @@ namespace hulmesh {
 // (journal/node-cpu-cost.md). A list must stay on one thread.
 class SumList {
  public:
-  SumList() = default;
-  SumList(SumList&& other) noexcept : first_(std::exchange(other.first_, nullptr)) {}
-  SumList& operator=(SumList&& other) noexcept {
-    std::swap(first_, other.first_);
-    return *this;
-  }
-  ~SumList() {
-    if (first_ != nullptr) Clear();
-  }
-
   void Add(const PartialSumView& sum);
-  // Appends views that are valid until Clear.
+  // Appends views, of the latest sum first, that are valid until Clear.
   void AppendTo(std::vector<PartialSumView>& sums) const;
-  void Clear();
-  // Starts to load the latest sum into the cache. `expected_size` is an estimate of its size.
-  void Prefetch(std::size_t expected_size) const;
+  void Clear() { *this = {}; }
+  // Starts to load the sums into the cache.
+  void Prefetch() const;
 
  private:
-  struct BlockHeader;
-
-  BlockHeader* first_ = nullptr;
+  // Most lists have one sum, so the latest is described here, in the cache line of the list's
+  // owner.
+  ChunkArena::Block block_;
+  std::unique_ptr<std::uint8_t[]> large_block_;  // Owns a block that exceeds a chunk.
+  std::uint32_t size_ = 0;
+  bool is_single_term_ = false;
+  std::unique_ptr<SumList> earlier_sums_;
 };
 
 }  // namespace hulmesh

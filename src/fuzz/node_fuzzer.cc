@@ -71,7 +71,7 @@ void ForgeFrame(FuzzedDataProvider& input, EditSchedule& schedule, Bytes& frame)
   auto header = LoadUnaligned<FrameHeader>(forged.data());
   header.size = static_cast<std::uint32_t>(forged.size());
   StoreUnaligned(forged.data(), header);
-  StoreUnaligned(forged.data(), HashBytes(ByteView(forged).subspan(sizeof(header.checksum))));
+  StoreUnaligned(forged.data(), ComputeFrameChecksum(forged));
   frame = std::move(forged);
 }
 

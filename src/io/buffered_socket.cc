@@ -28,6 +28,16 @@ void ErasePrefix(Bytes& bytes, std::size_t size) {
 
 }  // namespace
 
+std::span<iovec> MakeIoVectors(std::span<const ByteView> parts) {
+  thread_local std::vector<iovec> vectors;
+  vectors.clear();
+  for (const ByteView part : parts) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the bytes are only read.
+    vectors.push_back({const_cast<std::uint8_t*>(part.data()), part.size()});
+  }
+  return vectors;
+}
+
 std::size_t BufferedSocket::Receive(const Consumer& consumer) {
   std::uint8_t* const buffer = GetReadBuffer();
   const bool copies_tail = input_tail_.size() <= kMaxCopiedTailBytes;
@@ -39,7 +49,7 @@ std::size_t BufferedSocket::Receive(const Consumer& consumer) {
   }
   const auto size = static_cast<std::size_t>(result);
   if (copies_tail) {
-    std::ranges::copy(input_tail_, buffer);
+    CopyBytes(input_tail_, buffer);
     const ByteView input(buffer, offset + size);
     const ByteView tail = input.subspan(consumer(input));
     input_tail_.assign(tail.begin(), tail.end());
@@ -54,8 +64,9 @@ void BufferedSocket::ReplayTail(const Consumer& consumer) {
   if (!input_tail_.empty()) ErasePrefix(input_tail_, consumer(input_tail_));
 }
 
-void BufferedSocket::SendParts(std::span<const ByteView> parts) {
-  std::size_t skipped_bytes = HasOutput() ? 0 : Write(parts);
+void BufferedSocket::SendParts(std::span<const ByteView> parts, std::size_t written_bytes) {
+  written_bytes_ += written_bytes;
+  std::size_t skipped_bytes = HasOutput() || written_bytes > 0 ? written_bytes : Write(parts);
   for (const ByteView part : parts) {
     const std::size_t offset = std::min(skipped_bytes, part.size());
     skipped_bytes -= offset;
@@ -70,14 +81,7 @@ void BufferedSocket::Flush() {
 }
 
 std::size_t BufferedSocket::Write(std::span<const ByteView> parts) {
-  thread_local std::vector<iovec> vectors;
-  vectors.clear();
-  std::size_t size = 0;
-  for (const ByteView part : parts) {
-    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): sendmsg only reads the bytes.
-    vectors.push_back({const_cast<std::uint8_t*>(part.data()), part.size()});
-    size += part.size();
-  }
+  const std::span<iovec> vectors = MakeIoVectors(parts);
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   const ssize_t result = sendmsg(descriptor_.Get(), &message, MSG_NOSIGNAL);
   if (result >= 0) {
@@ -87,7 +91,7 @@ std::size_t BufferedSocket::Write(std::span<const ByteView> parts) {
   if (errno == EAGAIN) return 0;
   // Some errors, such as ENOMEM, leave the connection open, and it must not continue after a gap.
   shutdown(descriptor_.Get(), SHUT_RDWR);
-  return size;
+  return GetTotalSize(parts);
 }
 
 }  // namespace hulmesh

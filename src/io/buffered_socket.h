@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include <functional>
 
 #include "base/types.h"
@@ -7,6 +9,9 @@
 #include "io/poll_set.h"
 
 namespace hulmesh {
+
+// Returns vectors for a system call that only reads them. Valid until the next call on this thread.
+[[nodiscard]] std::span<iovec> MakeIoVectors(std::span<const ByteView> parts);
 
 // A non-blocking stream socket. It stores only the incomplete tail of its input and the output
 // that the kernel has not accepted; all other input passes through one buffer per thread, which
@@ -35,8 +40,9 @@ class BufferedSocket {
   void ReplayTail(const Consumer& consumer);
   // Writes at once, and copies only what the kernel does not accept.
   void Send(ByteView bytes) { SendParts({&bytes, 1}); }
-  // Like Send, for the concatenation of at most IOV_MAX `parts`.
-  void SendParts(std::span<const ByteView> parts);
+  // Like Send, for the concatenation of at most IOV_MAX `parts`. The caller has already written
+  // the first `written_bytes` of them to the descriptor.
+  void SendParts(std::span<const ByteView> parts, std::size_t written_bytes = 0);
   // Appends to the output for the next Flush.
   void Queue(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
   void Flush();

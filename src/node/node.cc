@@ -237,6 +237,10 @@ Frame Node::FillFrame(Port port, std::size_t budget_bytes, Time now) {
   return frame;
 }
 
+void Node::SetCacheBypass(Port port, bool bypasses_cache) {
+  implementation_->transport_.SetCacheBypass(port, bypasses_cache);
+}
+
 void Node::HandleInterfaceCounters(Port port, const InterfaceCounters& counters) {
   Implementation& node = *implementation_;
   const float capacity = node.monitor_.GetCapacity(port);

@@ -76,6 +76,9 @@ class Node {
   // Returns one frame, valid until any node is called on this thread, or none for an empty queue.
   // The frame holds at least one record and exceeds `budget_bytes` by at most one record.
   [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes, Time now);
+  // Says whether the link's next frames will be sent without a copy. Their bytes are then queued
+  // outside this processor's cache. Affects only speed.
+  void SetCacheBypass(Port port, bool bypasses_cache);
   // Reports the interface's counters after a transmission. Not called for unlimited links.
   void HandleInterfaceCounters(Port port, const InterfaceCounters& counters);
 

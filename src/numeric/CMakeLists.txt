@@ -1,5 +1,4 @@
-pkg_check_modules(HIGHWAY REQUIRED IMPORTED_TARGET GLOBAL libhwy)
-hulmesh_add_module(numeric DEPENDS hulmesh_base PkgConfig::HIGHWAY)
+hulmesh_add_module(numeric DEPENDS hulmesh_base)
 
 if(HULMESH_BUILD_TESTS)
   add_executable(expert_filter testing/expert_filter.cc)

@@ -32,7 +32,7 @@ HWY_INLINE Words MakeCounters(std::uint32_t stride) {
 // Loads fewer bytes than a vector holds; the others are 0.
 HWY_INLINE Words LoadPartialWords(ByteView bytes) {
   std::array<std::uint8_t, std::size_t{4} * kMaxLaneCount> padded{};
-  std::ranges::copy(bytes, padded.begin());
+  CopyBytes(bytes, padded.data());
   return LoadWords(padded.data());
 }
 

@@ -96,7 +96,7 @@ ByteView AccumulateBlocksInMode(ByteView encoded, int hidden_size, FloatRow& row
     }
     const std::uint8_t* payload = remainder.data();
     if (remainder.size() < kPayloadAccessBytes) [[unlikely]] {
-      std::ranges::copy(remainder, padded.begin());
+      CopyBytes(remainder, padded.data());
       payload = padded.data();
     }
     for (int first = 0; first < kBlockSize; first += GetLaneCount()) {

@@ -38,7 +38,7 @@ enum class Channel : std::uint8_t {
 #pragma pack(push, 1)
 
 struct FrameHeader {
-  std::uint64_t checksum = 0;  // 48 bits of all later bytes of the frame, and 16 of `size`.
+  std::uint64_t checksum = 0;  // 48 bits of `epoch` and the records, and 16 of `size`.
   std::uint32_t size = 0;      // With this header.
   Epoch epoch = 0;
 };

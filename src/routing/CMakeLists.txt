@@ -1,2 +1,1 @@
-find_package(hwy REQUIRED)
-hulmesh_add_module(routing DEPENDS hulmesh_protocol hwy::hwy Threads::Threads)
+hulmesh_add_module(routing DEPENDS hulmesh_protocol Threads::Threads)

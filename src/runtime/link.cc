@@ -73,8 +73,10 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
     sent_bytes += frame.size;
     if (is_cut_) {
       has_lost_bytes_ = true;
-    } else {
+    } else if (crosses_hosts_) {
       socket_.SendParts(frame.parts);
+    } else {
+      node.SetCacheBypass(port_, splice_sender_.SendParts(socket_, frame.parts, frame.chunks));
     }
   }
   if (sent_bytes > 0 && !limiter_.IsUnlimited()) {
@@ -114,6 +116,7 @@ void Link::Disconnect(Node& node, Time now) {
   if (!socket_.IsOpen()) return;
   const bool was_up = IsUp();
   closed_totals_ = ReadSocketCounters();
+  splice_sender_.AbandonChunks();
   if (is_cut_) abandoned_socket_ = std::move(socket_);
   socket_ = {};
   is_reset_requested_ = false;

@@ -4,6 +4,7 @@
 
 #include "io/buffered_socket.h"
 #include "io/rate_limiter.h"
+#include "io/splice_sender.h"
 #include "io/tcp_socket.h"
 #include "node/node.h"
 #include "runtime/admin_messages.h"
@@ -48,6 +49,7 @@ class Link {
   RateLimiter limiter_;
   BusyTimeMeter busy_time_meter_;
   BufferedSocket socket_;
+  SpliceSender splice_sender_;  // For a link within the host, which is a Unix socket.
   bool is_reset_requested_ = false;
   bool is_cut_ = false;
   bool has_lost_bytes_ = false;

@@ -19,8 +19,6 @@ constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 200ms;
 constexpr Duration kWarningInterval = 60s;
 constexpr std::size_t kMaxAttemptCount = 32;
-// Unix sockets cost less per write, and loopback TCP less per byte (journal/event-loop.md).
-constexpr int kMinTcpHiddenSize = 4096;
 // Holds what a link sends in the longest batching delay.
 constexpr int kLocalSendBufferBytes = 256 << 10;
 
@@ -104,7 +102,7 @@ void LinkConnector::Dial(Port port, Time now) {
   const MachineId peer = config_.topology.GetEndpoint(MakeLinkId(machine_, port)).machine;
   const TcpAddress address = deployment_.GetNodeAddress(config_, peer);
   dialers_[port].is_active = true;
-  if (!IsLocalMachine(config_, deployment_, peer) || config_.hidden_size >= kMinTcpHiddenSize) {
+  if (!IsLocalMachine(config_, deployment_, peer)) {
     StartAttempt(ConnectToTcpSocket(address), port, now);
     return;
   }

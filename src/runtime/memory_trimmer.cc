@@ -28,9 +28,9 @@ void MemoryTrimmer::FinishRound(std::size_t link_bytes, Time now) {
     busy_trim_time_ = std::min(busy_trim_time_, now + kBusyTrimInterval);
   }
   if (now < std::min(idle_trim_time_, busy_trim_time_)) return;
-  ChunkPool::ReleaseUnusedChunks();
+  ChunkPool::ReleaseUnusedRegions();
   if (now >= idle_trim_time_) {
-    ChunkPool::ReleaseUnusedChunks();  // All free chunks are now unused since the previous call.
+    ChunkPool::ReleaseUnusedRegions();  // All free regions are now unused since the previous call.
     idle_trim_time_ = kNever;
   }
   malloc_trim(0);

@@ -38,7 +38,7 @@ class ReceivedRows {
     refused_slots_[result.token_index] = result.refused_slots;
     std::uint16_t* row = &values_[std::size_t{result.token_index} * config.hidden_size];
     std::fill_n(row, config.hidden_size, kNan);
-    std::ranges::copy(result.row, reinterpret_cast<std::uint8_t*>(row));
+    CopyBytes(result.row, reinterpret_cast<std::uint8_t*>(row));
   }
 
   [[nodiscard]] bool Matches(const RankResult& result) const {

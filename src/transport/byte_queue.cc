@@ -1,64 +1,78 @@
 #include "transport/byte_queue.h"
 
 #include <algorithm>
-#include <memory>
 
 namespace hulmesh {
 
-struct ByteQueue::Chunk {
-  Chunk* next;
-  std::array<std::uint8_t, kChunkDataBytes> bytes;
-};
-
 ChunkPool& ByteQueue::GetPool() {
-  thread_local ChunkPool pool(sizeof(Chunk));
+  // A splice takes a reference to each page, which is cheap if many pages share one counter.
+  thread_local ChunkPool pool(kChunkBytes, ChunkPool::PageSize::kHuge);
   return pool;
 }
 
-void ByteQueue::Append(ByteView bytes) {
+void ByteQueue::Append(ByteView bytes, bool bypasses_cache) {
   while (!bytes.empty()) {
-    if (tail_size_ == kChunkDataBytes) {
-      auto* const chunk = new (GetPool().AllocateChunk()) Chunk;
-      (head_ == nullptr ? head_ : tail_->next) = chunk;
-      tail_ = chunk;
+    if (tail_size_ == kChunkBytes) {
+      ChunkReference& chunk = tail_ == nullptr ? head_ : tail_->next;
+      chunk = GetPool().AllocateChunk();
+      tail_ = chunk.Get();
       tail_size_ = 0;
+      tail_bypasses_cache_ = bypasses_cache;
     }
-    const std::size_t size = std::min(bytes.size(), kChunkDataBytes - tail_size_);
-    std::memcpy(&tail_->bytes[tail_size_], bytes.data(), size);
-    tail_size_ += size;
-    bytes = bytes.subspan(size);
+    const ByteView part = bytes.first(std::min(bytes.size(), kChunkBytes - tail_size_));
+    if (tail_bypasses_cache_) {
+      AppendNonTemporal(part);
+    } else {
+      CopyBytes(part, tail_->bytes + tail_size_);
+    }
+    tail_size_ += part.size();
+    bytes = bytes.subspan(part.size());
   }
 }
 
-void ByteQueue::Take(std::size_t size, std::vector<ByteView>& parts) {
+void ByteQueue::AppendNonTemporal(ByteView bytes) {
+  const std::size_t line_offset = tail_size_ % kCacheLineBytes;
+  std::uint8_t* line = tail_->bytes + tail_size_ - line_offset;
+  if (line_offset > 0) {
+    const std::size_t size = std::min(bytes.size(), kCacheLineBytes - line_offset);
+    CopyBytes(bytes.first(size), &last_line_[line_offset]);
+    if (line_offset + size < kCacheLineBytes) return;
+    CopyNonTemporal(last_line_, line);
+    line += kCacheLineBytes;
+    bytes = bytes.subspan(size);
+  }
+  const std::size_t remainder = bytes.size() % kCacheLineBytes;
+  CopyNonTemporal(bytes.first(bytes.size() - remainder), line);
+  CopyBytes(bytes.last(remainder), last_line_.data());
+}
+
+void ByteQueue::Take(std::size_t size, ChunkedBytes& output) {
   while (size > 0) {
-    const std::size_t end = head_ == tail_ ? tail_size_ : kChunkDataBytes;
-    const ByteView part(&head_->bytes[head_offset_], std::min(size, end - head_offset_));
-    if (!parts.empty() && std::to_address(parts.back().end()) == part.data()) {
-      parts.back() = {parts.back().data(), parts.back().size() + part.size()};
-    } else {
-      parts.push_back(part);
-    }
+    const bool is_tail = head_.Get() == tail_;
+    const std::size_t end = is_tail ? tail_size_ : kChunkBytes;
+    const ByteView part(head_->bytes + head_offset_, std::min(size, end - head_offset_));
+    output.Append(head_, part);
     size -= part.size();
     head_offset_ += part.size();
+    const std::size_t last_line_offset = end - end % kCacheLineBytes;
+    if (is_tail && tail_bypasses_cache_ && head_offset_ > last_line_offset) {
+      CopyNonTemporal(last_line_, head_->bytes + last_line_offset);
+    }
     if (head_offset_ == end) RemoveHeadChunk();
   }
 }
 
 void ByteQueue::Clear() {
-  while (head_ != nullptr) RemoveHeadChunk();
+  while (tail_ != nullptr) RemoveHeadChunk();
 }
 
 void ByteQueue::RemoveHeadChunk() {
-  Chunk* const chunk = head_;
-  head_offset_ = 0;
-  if (chunk == tail_) {
-    head_ = tail_ = nullptr;
-    tail_size_ = kChunkDataBytes;
-  } else {
-    head_ = chunk->next;
+  if (head_.Get() == tail_) {
+    tail_ = nullptr;
+    tail_size_ = kChunkBytes;
   }
-  GetPool().FreeChunk(chunk);
+  head_ = std::move(head_->next);
+  head_offset_ = 0;
 }
 
 }  // namespace hulmesh

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <utility>
-#include <vector>
+#include <array>
 
+#include "base/cache_lines.h"
 #include "base/chunk_pool.h"
-#include "base/types.h"
 
 namespace hulmesh {
 
@@ -12,35 +11,35 @@ namespace hulmesh {
 // come from a per-thread pool, so a queue must stay on one thread. An empty queue holds no memory.
 class ByteQueue {
  public:
-  static constexpr std::size_t kChunkDataBytes = (16 << 10) - 64;
+  static constexpr std::size_t kChunkBytes = 16 << 10;
 
   ByteQueue() = default;
-  ByteQueue(ByteQueue&& other) noexcept { *this = std::move(other); }
-  ByteQueue& operator=(ByteQueue&& other) noexcept {
-    std::swap(head_, other.head_);
-    std::swap(tail_, other.tail_);
-    std::swap(head_offset_, other.head_offset_);
-    std::swap(tail_size_, other.tail_size_);
-    return *this;
-  }
+  ByteQueue(const ByteQueue&) = delete;
+  ByteQueue& operator=(const ByteQueue&) = delete;
   ~ByteQueue() { Clear(); }
 
-  void Append(ByteView bytes);
-  // Removes the first `size` bytes, which must exist, and appends their views to `parts`. The views
-  // are valid until the next Append to any queue of this thread, or until the pool is trimmed.
-  void Take(std::size_t size, std::vector<ByteView>& parts);
+  [[nodiscard]] static ChunkPool& GetPool();
+
+  // `bypasses_cache` says that another processor will be the next to read the bytes. It takes
+  // effect at the start of a chunk.
+  void Append(ByteView bytes, bool bypasses_cache);
+  // Moves the first `size` bytes, which must exist, to the end of `output`. Other processors may
+  // read them after FinishNonTemporalCopies.
+  void Take(std::size_t size, ChunkedBytes& output);
   void Clear();
 
  private:
-  struct Chunk;
-
-  static ChunkPool& GetPool();
+  // `bytes` must fit into the tail chunk.
+  void AppendNonTemporal(ByteView bytes);
   void RemoveHeadChunk();
 
-  Chunk* head_ = nullptr;
+  ChunkReference head_;
   Chunk* tail_ = nullptr;
   std::uint32_t head_offset_ = 0;
-  std::uint32_t tail_size_ = kChunkDataBytes;
+  std::uint32_t tail_size_ = kChunkBytes;
+  bool tail_bypasses_cache_ = false;
+  // With `tail_bypasses_cache_`, the last line of the tail until it is complete or taken.
+  std::array<std::uint8_t, kCacheLineBytes> last_line_{};
 };
 
 }  // namespace hulmesh

@@ -9,58 +9,78 @@ constexpr std::size_t kMaxBudgetBytes = kMaxFrameBytes / 4;
 // A degraded link keeps the records that it can send within this time.
 constexpr double kRetainedBacklogSeconds = 0.005;
 
-// The low bits of the checksum depend on the size alone. Otherwise a receiver would wait for the
-// end of a frame whose size is corrupt, and the heartbeats inside that frame would keep the link
-// live.
-constexpr std::uint64_t kSizeCheckMask = 0xFFFF;
-
-constexpr std::size_t kChecksumBytes = sizeof(FrameHeader::checksum);
-
-// `hash` is that of the frame without its checksum field.
-std::uint64_t MakeChecksum(std::uint64_t hash, std::size_t frame_size) {
-  return (hash & ~kSizeCheckMask) | (MixBits(frame_size) & kSizeCheckMask);
-}
-
-// Collects the views of one frame.
+// Collects the bytes of one frame.
 class FrameBuilder {
  public:
-  void Reset() {
-    parts_.assign(1, ViewAsBytes(header_).subspan(kChecksumBytes));
-    prefixes_.clear();
-    size_ = sizeof(header_);
+  void Reset(Epoch epoch) {
+    bytes_.Clear();
+    size_ = 0;
+    epoch_ = epoch;
+    checksum_ = FrameChecksum(epoch);
+    header_ = AddBytes(ViewAsBytes(FrameHeader{}));
   }
   [[nodiscard]] std::size_t GetSize() const { return size_; }
   // A record has up to two prefixes and a part in each chunk that it touches.
   [[nodiscard]] bool HasSpaceForRecord() const {
-    return parts_.size() + kMaxRecordBytes / ByteQueue::kChunkDataBytes + 4 <= Frame::kMaxPartCount;
+    return bytes_.parts.size() + kMaxRecordBytes / ByteQueue::kChunkBytes + 4 <=
+           Frame::kMaxPartCount;
   }
   void AddStepTag(const StepTag& tag) {
     const StepTagRecord record{{RecordType::kStepTag, sizeof(StepTagRecord)}, tag};
-    AddPrefix(ConcatenateBytes({{ViewAsBytes(record)}}));
-  }
-  void AddPrefix(Bytes prefix) {
-    size_ += prefix.size();
-    parts_.emplace_back(prefixes_.emplace_back(std::move(prefix)));
+    AddBytes(ViewAsBytes(record));
+    checksum_.AddRecordHash(HashBytes(ViewAsBytes(record)));
   }
   void AddFrontRecord(LinkQueue& queue) {
     size_ += queue.GetFrontSize();
-    queue.Pop(parts_);
+    checksum_.AddRecordHash(queue.Pop(bytes_));
   }
-  [[nodiscard]] Frame Seal(Epoch epoch) {
-    header_ = {.size = static_cast<std::uint32_t>(size_), .epoch = epoch};
-    header_.checksum = MakeChecksum(HashByteParts(parts_), size_);
-    parts_.front() = ViewAsBytes(header_);
-    return {parts_, size_};
+  // Adds one record that consists of `prefix` and the front record.
+  void AddWrappedRecord(Bytes prefix, LinkQueue& queue) {
+    AddBytes(prefix);
+    size_ += queue.GetFrontSize();
+    ChunkedBytes inner;
+    queue.Pop(inner);
+    for (std::size_t index = 0; index < inner.parts.size(); ++index) {
+      const ByteView part = inner.parts[index];
+      bytes_.Append(inner.chunks[index], part);  // A record has one part in each of its chunks.
+      prefix.insert(prefix.end(), part.begin(), part.end());
+    }
+    checksum_.AddRecordHash(HashBytes(prefix));
+  }
+  [[nodiscard]] Frame Seal() {
+    StoreUnaligned(
+        header_, FrameHeader{checksum_.GetValue(size_), static_cast<std::uint32_t>(size_), epoch_});
+    FinishNonTemporalCopies();
+    return {bytes_.parts, bytes_.chunks, size_};
   }
 
  private:
-  FrameHeader header_;
-  std::vector<Bytes> prefixes_;
-  std::vector<ByteView> parts_;
+  // Returns the address of the copy.
+  std::uint8_t* AddBytes(ByteView bytes) {
+    const ChunkArena::Block block = arena_.AllocateBlock(bytes.size());
+    CopyBytes(bytes, block.bytes);
+    bytes_.Append(block.chunk, {block.bytes, bytes.size()});
+    size_ += bytes.size();
+    return block.bytes;
+  }
+
+  ChunkArena arena_{ByteQueue::GetPool()};
+  ChunkedBytes bytes_;
   std::size_t size_ = 0;
+  Epoch epoch_ = 0;
+  FrameChecksum checksum_{0};
+  std::uint8_t* header_ = nullptr;
 };
 
 }  // namespace
+
+std::uint64_t ComputeFrameChecksum(ByteView frame) {
+  FrameChecksum checksum(ReadHeader<FrameHeader>(frame).epoch);
+  for (ByteView records = frame.subspan(sizeof(FrameHeader)); !records.empty();) {
+    checksum.AddRecordHash(HashBytes(TakeRecord(records)));
+  }
+  return checksum.GetValue(frame.size());
+}
 
 std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
   std::size_t offset = 0;
@@ -69,14 +89,13 @@ std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
     const std::size_t size = header.size;
     Require<CorruptData>(size >= sizeof(header) && size <= kMaxFrameBytes,
                          "frame size={} is outside [{}, {}]", size, sizeof(header), kMaxFrameBytes);
-    Require<CorruptData>(((header.checksum ^ MixBits(size)) & kSizeCheckMask) == 0,
+    Require<CorruptData>(FrameChecksum::MatchesSize(header.checksum, size),
                          "frame size={} fails its checksum", size);
     if (bytes.size() - offset < size) break;
     const ByteView frame = bytes.subspan(offset, size);
     offset += size;
-    Require<CorruptData>(
-        MakeChecksum(HashBytes(frame.subspan(kChecksumBytes)), size) == header.checksum,
-        "frame of size={} fails its checksum", size);
+    Require<CorruptData>(ComputeFrameChecksum(frame) == header.checksum,
+                         "frame of size={} fails its checksum", size);
 
     StepStream* stream = nullptr;
     std::uint64_t generation = closed_stream_generation_;
@@ -154,7 +173,7 @@ Bytes Transport::MakeDetourPrefix(const Detour& detour) const {
 
 Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
   thread_local FrameBuilder builder;
-  builder.Reset();
+  builder.Reset(epoch_);
   const std::size_t size_limit = std::min(budget_bytes, kMaxBudgetBytes);
   std::size_t counted_bytes = 0;
   const StepStream* tagged_stream = nullptr;
@@ -167,12 +186,15 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
       tagged_stream = record.stream;
       builder.AddStepTag(tagged_stream->tag);
     }
-    if (detour != nullptr) builder.AddPrefix(MakeDetourPrefix(*detour));
-    builder.AddFrontRecord(queue);
+    if (detour == nullptr) {
+      builder.AddFrontRecord(queue);
+    } else {
+      builder.AddWrappedRecord(MakeDetourPrefix(*detour), queue);
+    }
     CountSentBytes(port, record, builder.GetSize() - counted_bytes);
     counted_bytes = builder.GetSize();
   } while (counted_bytes < size_limit && builder.HasSpaceForRecord());
-  return counted_bytes == 0 ? Frame{} : builder.Seal(epoch_);
+  return counted_bytes == 0 ? Frame{} : builder.Seal();
 }
 
 void Transport::CountSentBytes(Port port, const RecordAttributes& record, std::size_t size) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace hulmesh {
 namespace {
 
@@ -19,6 +21,17 @@ TrafficClass GetTrafficClass(std::uint32_t rank) {
   return static_cast<TrafficClass>(rank >> kClassShift);
 }
 
+// Returns a view that is valid until the next call. The buffer stays in the cache.
+ByteView JoinParts(RecordParts parts) {
+  thread_local Bytes buffer;
+  const std::size_t size = GetTotalSize(parts);
+  HULMESH_CHECK(size <= kMaxRecordBytes, "record size={}", size);
+  if (buffer.size() < size) buffer.resize(size);
+  std::uint8_t* end = buffer.data();
+  for (const ByteView part : parts) end = CopyBytes(part, end);
+  return {buffer.data(), size};
+}
+
 }  // namespace
 
 void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts) {
@@ -27,47 +40,46 @@ void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts) {
     rank |= ((attributes.stream->order & kOrderMask) << kOrderShift) |
             (attributes.priority & kPriorityMask);
   }
-  Bucket& bucket = OpenBucket(rank, attributes.stream);
-  std::uint32_t size = 0;
-  for (const ByteView part : parts) {
-    bucket.bytes.Append(part);
-    size += part.size();
-  }
-  HULMESH_CHECK(size <= kMaxRecordBytes, "record size={}", size);
-  bucket.entries.push_back({size, static_cast<std::uint32_t>(attributes.category),
-                            attributes.outlives_epoch, attributes.allows_detour});
-  byte_count_ += size;
+  RankRecords& records = OpenBucket(rank, attributes.stream);
+  const ByteView record = JoinParts(parts);
+  records.entries.push_back({HashBytes(record), static_cast<std::uint32_t>(record.size()),
+                             attributes.category, attributes.outlives_epoch,
+                             attributes.allows_detour});
+  records.bytes.Append(record, bypasses_cache_);
+  byte_count_ += record.size();
 }
 
 RecordAttributes LinkQueue::GetFrontAttributes() const {
   const Bucket& bucket = buckets_[GetFrontIndex()];
-  const Entry entry = bucket.GetFront();
+  const Entry& entry = bucket.records->GetFront();
   return {.traffic_class = GetTrafficClass(bucket.rank),
-          .category = static_cast<ByteCategory>(entry.category),
-          .outlives_epoch = entry.outlives_epoch != 0,
-          .allows_detour = entry.allows_detour != 0,
+          .category = entry.category,
+          .outlives_epoch = entry.outlives_epoch,
+          .allows_detour = entry.allows_detour,
           .priority = static_cast<std::uint16_t>(bucket.rank & kPriorityMask),
-          .stream = bucket.stream};
+          .stream = bucket.records->stream};
 }
 
-void LinkQueue::Pop(std::vector<ByteView>& parts) {
+std::uint64_t LinkQueue::Pop(ChunkedBytes& output) {
   const std::size_t index = GetFrontIndex();
-  Bucket& bucket = buckets_[index];
-  const std::size_t size = bucket.GetFront().size;
-  bucket.bytes.Take(size, parts);
+  RankRecords& records = *buckets_[index].records;
+  const Entry entry = records.GetFront();
+  const std::size_t size = entry.size;
+  records.bytes.Take(size, output);
   byte_count_ -= size;
-  if (GetTrafficClass(bucket.rank) == TrafficClass::kBulk) {
+  if (GetTrafficClass(buckets_[index].rank) == TrafficClass::kBulk) {
     bulk_debt_bytes_ = kOtherBytesPerBulkByte * size;
   } else {
     bulk_debt_bytes_ -= std::min(bulk_debt_bytes_, size);
   }
-  std::vector<Entry>& entries = bucket.entries;
-  if (++bucket.front_index == entries.size()) {
+  std::vector<Entry>& entries = records.entries;
+  if (++records.front_index == entries.size()) {
     RemoveBucket(index);
-  } else if (bucket.front_index >=
+  } else if (records.front_index >=
              std::max<std::size_t>(kMinErasedEntryCount, entries.size() / 2)) {
-    entries.erase(entries.begin(), entries.begin() + std::exchange(bucket.front_index, 0));
+    entries.erase(entries.begin(), entries.begin() + std::exchange(records.front_index, 0));
   }
+  return entry.hash;
 }
 
 void LinkQueue::Clear() {
@@ -76,16 +88,17 @@ void LinkQueue::Clear() {
 
 void LinkQueue::RemoveStream(const StepStream& stream) {
   for (std::size_t index = bucket_count_; index-- > 0;) {
-    if (buckets_[index].stream == &stream) RemoveBucket(index);
+    if (buckets_[index].records->stream == &stream) RemoveBucket(index);
   }
 }
 
 void LinkQueue::EndEpoch() {
   std::vector<std::pair<RecordAttributes, Bytes>> kept_records;
-  for (std::vector<ByteView> parts; !IsEmpty(); parts.clear()) {
+  for (ChunkedBytes record; !IsEmpty(); record.Clear()) {
     const RecordAttributes attributes = GetFrontAttributes();
-    Pop(parts);
-    if (attributes.outlives_epoch) kept_records.emplace_back(attributes, ConcatenateBytes(parts));
+    Pop(record);
+    if (attributes.outlives_epoch)
+      kept_records.emplace_back(attributes, ConcatenateBytes(record.parts));
   }
   for (const auto& [attributes, record] : kept_records) Push(attributes, {record});
 }
@@ -97,27 +110,27 @@ std::size_t LinkQueue::GetFrontIndex() const {
   return is_bulk_next ? last_index : 0;
 }
 
-LinkQueue::Bucket& LinkQueue::OpenBucket(std::uint32_t rank, StepStream* stream) {
+LinkQueue::RankRecords& LinkQueue::OpenBucket(std::uint32_t rank, StepStream* stream) {
   std::size_t index = 0;
   while (index < bucket_count_ && buckets_[index].rank < rank) ++index;
-  if (index < bucket_count_ && buckets_[index].rank == rank) return buckets_[index];
+  if (index < bucket_count_ && buckets_[index].rank == rank) return *buckets_[index].records;
   if (bucket_count_ == buckets_.size()) buckets_.emplace_back();
   for (std::size_t moved = bucket_count_++; moved > index; --moved) {
     std::swap(buckets_[moved], buckets_[moved - 1]);
   }
   buckets_[index].rank = rank;
-  buckets_[index].stream = stream;
-  return buckets_[index];
+  buckets_[index].records->stream = stream;
+  return *buckets_[index].records;
 }
 
 void LinkQueue::RemoveBucket(std::size_t index) {
-  Bucket& bucket = buckets_[index];
-  for (const Entry entry : std::span(bucket.entries).subspan(bucket.front_index)) {
+  RankRecords& records = *buckets_[index].records;
+  for (const Entry& entry : std::span(records.entries).subspan(records.front_index)) {
     byte_count_ -= entry.size;
   }
-  bucket.bytes.Clear();
-  bucket.entries.clear();
-  bucket.front_index = 0;
+  records.bytes.Clear();
+  records.entries.clear();
+  records.front_index = 0;
   for (--bucket_count_; index < bucket_count_; ++index) {
     std::swap(buckets_[index], buckets_[index + 1]);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <vector>
 
 #include "protocol/link_records.h"
@@ -48,16 +49,18 @@ using RecordParts = std::initializer_list<ByteView>;
 class LinkQueue {
  public:
   void Push(const RecordAttributes& attributes, RecordParts parts);
+  // See ByteQueue::Append.
+  void SetCacheBypass(bool bypasses_cache) { bypasses_cache_ = bypasses_cache; }
 
   // The next four require a queue that is not empty.
   [[nodiscard]] RecordAttributes GetFrontAttributes() const;
   [[nodiscard]] std::size_t GetFrontSize() const {
-    return buckets_[GetFrontIndex()].GetFront().size;
+    return buckets_[GetFrontIndex()].records->GetFront().size;
   }
   // Lower is earlier. Comparable between the queues of one machine.
   [[nodiscard]] std::uint32_t GetFrontRank() const { return buckets_[GetFrontIndex()].rank; }
-  // Appends views of the front record to `parts`, valid as long as those of ByteQueue::Take.
-  void Pop(std::vector<ByteView>& parts);
+  // Moves the front record as ByteQueue::Take does, and returns its HashBytes.
+  std::uint64_t Pop(ChunkedBytes& output);
 
   [[nodiscard]] bool IsEmpty() const { return bucket_count_ == 0; }
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
@@ -69,24 +72,29 @@ class LinkQueue {
 
  private:
   struct Entry {
-    std::uint32_t size : 24;
-    std::uint32_t category : 2;
-    std::uint32_t outlives_epoch : 1;
-    std::uint32_t allows_detour : 1;
+    std::uint64_t hash;
+    std::uint32_t size;
+    ByteCategory category;
+    bool outlives_epoch;
+    bool allows_detour;
   };
   // The records of one rank, oldest first.
-  struct Bucket {
-    [[nodiscard]] Entry GetFront() const { return entries[front_index]; }
+  struct RankRecords {
+    [[nodiscard]] const Entry& GetFront() const { return entries[front_index]; }
 
-    std::uint32_t rank = 0;
-    std::uint32_t front_index = 0;
     StepStream* stream = nullptr;
-    ByteQueue bytes;
     std::vector<Entry> entries;
+    std::uint32_t front_index = 0;
+    ByteQueue bytes;
+  };
+  // Small, so that a search by rank reads few cache lines.
+  struct Bucket {
+    std::uint32_t rank = 0;
+    std::unique_ptr<RankRecords> records = std::make_unique<RankRecords>();
   };
 
   [[nodiscard]] std::size_t GetFrontIndex() const;
-  [[nodiscard]] Bucket& OpenBucket(std::uint32_t rank, StepStream* stream);
+  [[nodiscard]] RankRecords& OpenBucket(std::uint32_t rank, StepStream* stream);
   void RemoveBucket(std::size_t index);
 
   // The first `bucket_count_` have records and ascend by rank. The others are kept for reuse.
@@ -94,6 +102,7 @@ class LinkQueue {
   std::size_t bucket_count_ = 0;
   std::size_t byte_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
+  bool bypasses_cache_ = false;
 };
 
 }  // namespace hulmesh

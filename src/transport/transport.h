@@ -54,10 +54,13 @@ class Transport {
   // Drops the step's streams and queued records, and returns the streams for their link loads.
   std::list<StepStream> CloseStep(const StepKey& key);
 
-  // These three have the contracts of the Node methods with the same names.
+  // These four have the contracts of the Node methods with the same names.
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes);
   [[nodiscard]] std::size_t GetQueuedBytes(Port port) const;
   [[nodiscard]] Frame FillFrame(Port port, std::size_t budget_bytes);
+  void SetCacheBypass(Port port, bool bypasses_cache) {
+    links_[port].queue.SetCacheBypass(bypasses_cache);
+  }
 
   [[nodiscard]] bool HasLocalMessages() const { return !local_messages_.empty(); }
   void DeliverLocalMessages();

@@ -1,0 +1,40 @@
+#include "base/chunk_pool.h"
+
+#include <gtest/gtest.h>
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kChunkBytes = 64 << 10;
+constexpr std::size_t kRegionBytes = 2 << 20;
+
+TEST(ChunkPoolTest, ReusesChunkOnlyAfterItsLastReference) {
+  ChunkPool pool(kChunkBytes, ChunkPool::PageSize::kNormal);
+  ChunkReference first = pool.AllocateChunk();
+  const std::uint8_t* const bytes = first->bytes;
+  ChunkReference copy = first;
+  first = {};
+  EXPECT_NE(pool.AllocateChunk()->bytes, bytes);
+  copy = {};
+  EXPECT_EQ(pool.AllocateChunk()->bytes, bytes);
+}
+
+TEST(ChunkPoolTest, UnmapsOnlyRegionsThatWereUnusedForWholeInterval) {
+  ChunkPool pool(kChunkBytes, ChunkPool::PageSize::kNormal);
+  std::vector<ChunkReference> chunks(5 * kRegionBytes / kChunkBytes);
+  for (ChunkReference& chunk : chunks) chunk = pool.AllocateChunk();
+  const ChunkReference kept = chunks.back();
+  kept->bytes[0] = 7;
+  chunks.clear();
+  ChunkPool::ReleaseUnusedRegions();
+  EXPECT_EQ(pool.GetMappedBytes(), 5 * kRegionBytes);
+  std::ignore = pool.AllocateChunk();
+  ChunkPool::ReleaseUnusedRegions();
+  EXPECT_EQ(pool.GetMappedBytes(), 2 * kRegionBytes);
+  ChunkPool::ReleaseUnusedRegions();
+  EXPECT_EQ(pool.GetMappedBytes(), kRegionBytes);
+  EXPECT_EQ(kept->bytes[0], 7);
+}
+
+}  // namespace
+}  // namespace hulmesh

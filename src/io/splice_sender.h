@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+
+#include "base/chunk_pool.h"
+#include "io/buffered_socket.h"
+
+namespace hulmesh {
+
+// Sends chunks on one Unix socket without copying them: the socket refers to their pages until the
+// receiver has read them, and this class keeps the chunks from reuse for that long. The process
+// must ignore SIGPIPE. Measurements: journal/zero-copy-links.md.
+class SpliceSender {
+ public:
+  SpliceSender() = default;
+  SpliceSender(SpliceSender&&) = default;
+  SpliceSender& operator=(SpliceSender&&) = delete;
+  ~SpliceSender() { AbandonChunks(); }
+
+  // Like socket.SendParts(parts), for parts that lie in `chunks`. Returns false if the parts were
+  // copied, because they are small or the system does not allow splicing.
+  bool SendParts(BufferedSocket& socket, std::span<const ByteView> parts,
+                 std::span<const ChunkReference> chunks);
+  // Must be called before the sender is used with another socket. The old socket's receiver can
+  // still read all that was sent.
+  void AbandonChunks();
+
+ private:
+  struct SentChunk {
+    ChunkReference chunk;
+    std::uint64_t end_offset = 0;  // In the socket's stream.
+  };
+
+  void ReleaseReceivedChunks(const BufferedSocket& socket);
+
+  std::deque<SentChunk> sent_chunks_;
+};
+
+}  // namespace hulmesh
