@@ -37,7 +37,7 @@ void MemoryDisk::WriteFileParts(const std::string& name, std::uint64_t offset, B
     used_bytes_ += added_bytes;
     content.resize(end_offset);
   }
-  std::ranges::copy(tail, std::ranges::copy(head, content.data() + offset).out);
+  CopyBytes(tail, CopyBytes(head, content.data() + offset));
   for (std::size_t sector = offset / kSectorBytes; sector * kSectorBytes < end_offset; ++sector) {
     file.dirty_sectors.insert(sector);
   }
