@@ -144,6 +144,10 @@ The first guess, that the copy into the buffer was the cost, was wrong: without 
 `fallocate` gains nothing beyond the noise once writes are aligned. `RWF_DONTCACHE` would free the cache, but sends every byte to
 the device, also in small clusters whose files never leave memory. 256 KiB doubles the buffers for no clear gain on large rows.
 
+On real processes (`bench --torus 4x4x4 --hidden 7168 --link-rate unlimited --steps 6`, all files new, three alternating runs),
+`perf` found 2.40-2.68 CPU seconds in file writes before and 1.64-1.95 after, of about 60. That is less than the stand-alone gain.
+These runs show nothing about step time, since the second build also spent 3.7 s more in an unrelated copy loop.
+
 The size of the cache is set by the retention period: 18 files of 4.2 MB on each of 512 machines are 39 GB. That is above the
 kernel's threshold for background writeback on this host (12 GB of dirty pages), so such a run also writes to the device.
 
