@@ -3,7 +3,7 @@
 ## Problem
 
 Each reader had been tested on files that its own tests wrote. Samples of each kind were therefore written again as editors and
-spreadsheets save them, about 240 variants in all, and the formats were compared with the sources of the serving frameworks.
+spreadsheets save them, about 230 variants in all, and the formats were compared with the sources of the serving frameworks.
 
 ## Findings
 

@@ -303,7 +303,7 @@ def connect(
     expert_callback = None
     if expert_fn is not None:
         # Requests can arrive before the connection returns, so the settings are read first.
-        settings = connect(state_dir).settings
+        settings = connect(state_dir, timeout=timeout).settings
         expert_callback = _wrap_expert_function(expert_fn, settings, tensors)
     native = _native.connect(
         directory,
