@@ -1,12 +1,14 @@
-# hulmesh_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+# hulmesh_add_module(NAME [PARALLEL_TESTS] [DEPENDS target...] [TEST_DEPENDS target...])
 #
 # Builds the sources of the current directory:
 #   *_test.cc       the GoogleTest program NAME_test
 #   *_benchmark.cc  one Google Benchmark program per file
 #   *_fuzzer.cc     nothing; the fuzzing build handles them
 #   all others      the static library hulmesh_NAME
+#
+# With PARALLEL_TESTS, CTest runs each test in a process of its own.
 function(hulmesh_add_module name)
-  cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(ARG "PARALLEL_TESTS" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
   list(FILTER sources EXCLUDE REGEX "_(test|benchmark|fuzzer)\\.cc$")
   add_library(hulmesh_${name} STATIC ${sources})
@@ -23,7 +25,13 @@ function(hulmesh_add_module name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE hulmesh_${name} ${ARG_TEST_DEPENDS}
                                                GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    if(ARG_PARALLEL_TESTS)
+      include(GoogleTest)
+      gtest_discover_tests(${name}_test TEST_PREFIX ${name}_test/ NO_PRETTY_VALUES
+                           DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+    else()
+      add_test(NAME ${name}_test COMMAND ${name}_test)
+    endif()
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS *_benchmark.cc)

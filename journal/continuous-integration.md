@@ -21,6 +21,7 @@ With the fuzzers and 5 minutes of pytest, that suggests 45 to 50 minutes on 2 co
 
 `simulator_test` was the longest test program: 29 s in a release build on 32 busy cores, 21 s of them for the regression seeds in
 sequence. Sharding by test would not divide that one test. With the seeds of both campaign tests on all cores, it takes 8 s.
+Under the sanitizers its tests need 195 CPU seconds, so CTest also runs each of them as a process of its own.
 
 ## A clean Debian 12 root
 
