@@ -266,6 +266,18 @@ def test_benchmarks_of_three_hosts_share_steps_and_faults(start_host, run_hulmes
     assert len({step["cluster_step"] for step in last_steps}) == 1
 
 
+def test_hosts_with_different_static_prices_form_one_cluster(start_host, tmp_path):
+    start_host("a", "--policy", "static_tree", "--prepare-only")
+    path = tmp_path / "a" / "cluster.json"
+    config = json.loads(path.read_text())
+    config["static_link_prices"][0] ^= 1
+    path.write_text(json.dumps(config))
+    start_host("a", "--no-wait")
+    start_host("b", "--policy", "static_tree", "--no-wait")
+    assert "serving" in start_host("c", "--policy", "static_tree").stdout
+    wait_until(lambda: ": 8 members" in "".join(read_log(tmp_path / name) for name in "abc"))
+
+
 def test_host_with_other_credentials_is_rejected(start_host, tmp_path):
     start_host("a", "--no-wait")
     start_host("b", "--no-wait", keys="other_keys")

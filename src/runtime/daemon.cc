@@ -4,11 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/hash.h"
 #include "io/clock.h"
-#include "io/files.h"
 #include "node/node.h"
 #include "runtime/admin_server.h"
 #include "runtime/batching_policy.h"
@@ -35,10 +35,11 @@ void SelectBatchScheduling() {
   sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
-ClusterIdentity LoadIdentity(const StateDirectory& state_directory) {
-  const std::string config = ReadWholeFile(state_directory.GetConfigPath());
+ClusterIdentity LoadIdentity(const StateDirectory& state_directory, ClusterConfig config) {
+  // Each host tunes these with its own math library, and sources need not agree on them.
+  config.static_link_prices.clear();
   return {.secret = LoadClusterSecret(state_directory.GetCredentialsDirectory()),
-          .config_digest = HashBytes(Encode(config))};
+          .config_digest = HashBytes(Encode(ConvertConfigToJson(config).dump()))};
 }
 
 // Connects a Node to sockets, files, etcd and the clock, on one thread.
@@ -49,7 +50,7 @@ class Daemon final : public NodeEnvironment {
         config_(LoadClusterConfig(state_directory)),
         deployment_(LoadDeployment(state_directory)),
         options_{.machine = machine, .incarnation = DrawRandomBits() | 1U},
-        connector_(config_, deployment_, LoadIdentity(state_directory), machine),
+        connector_(config_, deployment_, LoadIdentity(state_directory, config_), machine),
         links_(CreateLinks()),
         clients_(state_directory.GetClientSocketPath(machine)),
         admin_(state_directory.GetAdminSocketPath(machine),
