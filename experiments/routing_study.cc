@@ -37,6 +37,7 @@ struct StudySettings {
   float slow_link_fraction = 0;
   bool is_undetected = false;
   bool is_one_way = false;
+  bool is_inbound = false;
   bool has_equal_weights = false;
   bool print_steps = false;
   RoutingOptions options;
@@ -139,7 +140,7 @@ std::vector<StepResult> RunWorkload(const StudySettings& settings, const Workloa
   for (int step = 0; step < settings.step_count; ++step) {
     if (settings.slow_link_fraction > 0 && step == settings.step_count / 3) {
       const LinkId link = FindBusiestPort(placement, workload->GenerateStep(step));
-      view.link_capacities[link] = settings.slow_link_fraction;
+      if (!settings.is_inbound) view.link_capacities[link] = settings.slow_link_fraction;
       if (!settings.is_one_way) {
         view.link_capacities[config.topology.GetReverseLink(link)] = settings.slow_link_fraction;
       }
@@ -248,6 +249,8 @@ int main(int argc, char** argv) try {
   app.add_option("--slow-link", settings.slow_link_fraction,
                  "Capacity of a link of the busiest host in the second third of the steps");
   app.add_flag("--one-way", settings.is_one_way, "Slows only the link that leaves the host");
+  app.add_flag("--inbound", settings.is_inbound, "Slows only the link that enters the host")
+      ->excludes("--one-way");
   app.add_flag("--undetected", settings.is_undetected,
                "The slow link stays slow, and only its queue shows it");
   app.add_flag("--equal-weights", settings.has_equal_weights, "Does not tune static_tree");

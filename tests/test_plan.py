@@ -68,9 +68,7 @@ def test_keeps_load_promise_with_one_slow_direction_at_hot_host(run_plan, tmp_pa
     flags = ("--torus", "4x4x4", "--experts", 32, "--trace", "trace.npy", "--layers", 1)
     fault = f"step=1,kind=slow_link,{link},fraction={fraction},one_way"
     steps = run_plan(*flags, "--fault", fault)["steps"]
-    # The switch's ports are not coupled. A tree edge uses both directions of one link.
-    limit = 1.2 if link.startswith("machine=0") else 1.25
-    assert max(step["load_ratio"] for step in steps) <= limit
+    assert max(step["load_ratio"] for step in steps) <= 1.2
 
 
 def test_static_tree_has_weights_that_balance_uniform_load(run_plan):

@@ -1,6 +1,7 @@
 #include "routing/batch_planner_base.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/hash.h"
 #include "routing/load_model.h"
@@ -89,7 +90,24 @@ std::vector<std::uint32_t> BatchPlannerBase::CountExperts() const {
   for (const ExpertId expert : batch_.request.expert_ids) {
     if (expert != kNoExpert) ++report[kReportHeaderSize + expert];
   }
+  if (batch_.GetTokenCount() > kSmallBatchTokenCount) AppendSharedCounts(report);
   return report;
+}
+
+void BatchPlannerBase::AppendSharedCounts(std::vector<std::uint32_t>& report) const {
+  const std::size_t offset = report.size();
+  const std::span<const ExpertId> expert_ids = batch_.request.expert_ids;
+  // Per machine, the end of the slots of the last token that it serves.
+  std::vector<std::size_t> slot_ends(GetGraph().GetMachineCount());
+  for (std::size_t end = batch_.top_k; end <= expert_ids.size(); end += batch_.top_k) {
+    for (const ExpertId expert : expert_ids.subspan(end - batch_.top_k, batch_.top_k)) {
+      if (expert == kNoExpert) continue;
+      const auto hosts = batch_.placement->GetHosts(batch_.request.layer, expert);
+      if (hosts.size() != 1 || std::exchange(slot_ends[hosts[0]], end) != end) continue;
+      report.resize(offset + state_.config.expert_count);
+      ++report[offset + expert];
+    }
+  }
 }
 
 Guidance BatchPlannerBase::AcceptGuidance(ByteView bytes) {

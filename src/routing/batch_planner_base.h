@@ -50,6 +50,8 @@ class BatchPlannerBase : public BatchPlanner {
 
  private:
   void BuildTable();
+  // Appends nothing if all shared counts are 0; see guidance.h.
+  void AppendSharedCounts(std::vector<std::uint32_t>& report) const;
 
   SourceState& state_;
   BatchContext batch_;

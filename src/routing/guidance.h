@@ -7,10 +7,12 @@
 
 // The messages between the sources and the root.
 //
-// The first report of a step is the token count followed by the copy count of each expert. Each
-// later one has the number of tokens planned since the last, then the number of their tree edges on
-// each LinkId, then each LinkId's extra load: that of backups, and that of sums beyond a single
-// term. Most of these values fit one byte.
+// The first report of a step is the token count followed by the copy count of each expert, and
+// then by each expert's shared count: the copies whose token has an earlier expert on the same only
+// host, and which therefore add no load to its ports. Each later one has the number of tokens
+// planned since the last, then the number of their tree edges on each LinkId, then each LinkId's
+// extra load: that of backups, and that of sums beyond a single term. Most of these values fit one
+// byte.
 namespace hulmesh {
 
 inline constexpr std::size_t kReportHeaderSize = 1;

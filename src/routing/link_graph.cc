@@ -36,7 +36,9 @@ LinkGraph::LinkGraph(const Topology& topology, const NetworkView& view)
 
 float LinkGraph::GetPortCapacity(MachineId machine) const {
   float capacity = 0;
-  for (int port = 0; port < kPortCount; ++port) capacity += GetCapacity(MakeLinkId(machine, port));
+  for (int port = 0; port < kPortCount; ++port) {
+    capacity += GetEdgeCapacity(MakeLinkId(machine, port));
+  }
   return capacity;
 }
 

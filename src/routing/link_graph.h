@@ -29,13 +29,19 @@ class LinkGraph {
   [[nodiscard]] float GetCapacity(LinkId link) const { return view_.link_capacities[link]; }
   [[nodiscard]] bool IsUsable(LinkId link) const { return GetCapacity(link) > 0; }
   [[nodiscard]] float GetTotalCapacity() const { return total_capacity_; }
-  // Returns the summed capacity of the links that leave `machine`.
+  // Returns the capacity of the slower direction of `link`, since a tree edge needs both.
+  [[nodiscard]] float GetEdgeCapacity(LinkId link) const {
+    return std::min(GetCapacity(link), GetCapacity(GetReverseLink(link)));
+  }
+  // The same with the capacities of GetDetouredCapacity.
+  [[nodiscard]] float GetDetouredEdgeCapacity(LinkId link) const {
+    return std::min(GetDetouredCapacity(link), GetDetouredCapacity(GetReverseLink(link)));
+  }
+  // Returns the summed edge capacity of the links of `machine`.
   [[nodiscard]] float GetPortCapacity(MachineId machine) const;
-  // Returns the capacity with which to plan a link that leaves a machine whose ports limit the
-  // step. If only that direction is slow, dispatch should still enter by the port, and the
-  // transport detours the results that the link cannot carry.
+  // Returns the capacity with which to plan a link of a machine whose ports limit the step.
   [[nodiscard]] float GetDetouredCapacity(LinkId link) const {
-    return std::max(GetCapacity(link), GetCapacity(GetReverseLink(link)) / 2);
+    return ComputeDetouredCapacity(GetCapacity(link), GetCapacity(GetReverseLink(link)));
   }
   // Returns the mean hop count from the lowest member to all members.
   [[nodiscard]] float GetMeanDistance() const { return mean_distance_; }

@@ -41,9 +41,10 @@ DemandEstimate EstimatePortLoads(const LinkGraph& graph, const Placement& placem
     }
     if (!replicas.empty()) replicated_experts.emplace_back(copy_count, std::move(replicas));
   }
-  if (replicated_experts.empty()) return {fixed_loads, fixed_loads};
+  if (replicated_experts.empty()) return {fixed_loads, fixed_loads, fixed_loads};
 
   std::vector<float> loads(fixed_loads.size(), 1);
+  std::vector<float> even_split_loads;
   for (int iteration = 0; iteration < kReplicaBalancingIterationCount; ++iteration) {
     std::vector<float> next_loads = fixed_loads;
     for (auto& [copy_count, replicas] : replicated_experts) {
@@ -58,8 +59,9 @@ DemandEstimate EstimatePortLoads(const LinkGraph& graph, const Placement& placem
       }
     }
     loads = std::move(next_loads);
+    if (iteration == 0) even_split_loads = loads;
   }
-  return {std::move(loads), std::move(fixed_loads)};
+  return {std::move(loads), std::move(fixed_loads), std::move(even_split_loads)};
 }
 
 }  // namespace
@@ -76,7 +78,12 @@ float GetDispatchLoad(const ClusterConfig& config) {
 
 DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,
                               const Placement& placement, int layer, std::uint32_t token_count,
-                              std::span<const std::uint32_t> expert_counts) {
+                              std::span<const std::uint32_t> counts) {
+  const auto shared_counts = counts.subspan(config.expert_count);
+  std::vector<std::uint32_t> expert_counts(counts.begin(), counts.begin() + config.expert_count);
+  for (std::size_t expert = 0; expert < shared_counts.size(); ++expert) {
+    expert_counts[expert] -= std::min(expert_counts[expert], shared_counts[expert]);
+  }
   DemandEstimate demand = EstimatePortLoads(graph, placement, layer, expert_counts);
   demand.max_port_load = std::ranges::max(demand.port_loads);
   float copy_count = 0;
@@ -114,7 +121,13 @@ std::vector<float> ComputeFeedForwardPrices(const LinkGraph& graph, const Demand
     if (load <= reference) continue;
     // A host with replicas needs a higher price, since trees prefer a replica that they pass.
     const float replicated_share = demand.GetReplicatedShare(machine);
-    const float price = options.feed_forward_gain * (1 + replicated_share) * (load / reference - 1);
+    float price = options.feed_forward_gain * (1 + replicated_share) * (load / reference - 1);
+    if (hot_machines.Contains(machine)) {
+      // Equal prices would split evenly, also where one replica has less capacity to spare.
+      const float excess = demand.even_split_port_loads[machine] / demand.port_loads[machine] - 1;
+      price +=
+          options.replica_price_gain * graph.GetMeanDistance() * std::clamp(excess, 0.0F, 1.0F);
+    }
     std::fill_n(&prices[MakeLinkId(machine, 0)], kPortCount, price);
     if (!hot_machines.Contains(machine)) continue;
     // Adjacent hot machines share a cut, whose links are worth more than those between them.
@@ -139,7 +152,8 @@ std::vector<float> ComputeFeedForwardPrices(const LinkGraph& graph, const Demand
 }
 
 MachineSet SelectHotMachines(const DemandEstimate& demand, const RoutingOptions& options) {
-  const float threshold = options.hot_fraction * GetReferenceLoad(demand, options);
+  const float threshold = std::max(options.hot_port_fraction * demand.max_port_load,
+                                   options.hot_mean_fraction * demand.mean_link_load);
   std::vector<MachineId> machines;
   for (int machine = 0; machine < std::ssize(demand.port_loads); ++machine) {
     if (demand.port_loads[machine] > threshold) machines.push_back(machine);

@@ -21,8 +21,9 @@ inline constexpr int kBackupLoad = 16;
 
 // Loads per link of full capacity that follow from a step's expert counts alone.
 struct DemandEstimate {
-  std::vector<float> port_loads;        // Per machine: its own results, spread over its links.
-  std::vector<float> fixed_port_loads;  // The part from experts without replicas.
+  std::vector<float> port_loads;             // Per machine: its own results, spread over its links.
+  std::vector<float> fixed_port_loads;       // The part from experts without replicas.
+  std::vector<float> even_split_port_loads;  // If all replicas of an expert got equal shares.
   float max_port_load = 0;
   float mean_link_load = 0;
   float mean_replica_count = 1;  // Over token copies.
@@ -33,10 +34,11 @@ struct DemandEstimate {
   }
 };
 
+// `counts` is a first report without its header; see guidance.h.
 [[nodiscard]] DemandEstimate EstimateDemand(const ClusterConfig& config, const LinkGraph& graph,
                                             const Placement& placement, int layer,
                                             std::uint32_t token_count,
-                                            std::span<const std::uint32_t> expert_counts);
+                                            std::span<const std::uint32_t> counts);
 
 // Returns the load above which a link has a price.
 [[nodiscard]] float GetReferenceLoad(const DemandEstimate& demand, const RoutingOptions& options);

@@ -56,6 +56,18 @@ std::vector<TokenRoute> PlanBatch(const ClusterConfig& config, const NetworkView
   }
 }
 
+TEST(PlannerTest, FirstReportCountsCopiesThatShareAHostWithAnEarlierOne) {
+  ClusterConfig config{.topology = MakeTorus({2, 1, 1}), .expert_count = 4, .top_k = 2};
+  config.placement = {{0, 1, 2, 3}};
+  const auto planner = MakePlanner(config, 0);
+  planner->SetView(MakeHealthyView(config.topology));
+  planner->SetPlacement(std::make_shared<Placement>(config.MakePlacement()));
+  std::vector<ExpertId> expert_ids;
+  for (int index = 0; index < 5; ++index) expert_ids.insert(expert_ids.end(), {3, 2, 0, 2});
+  EXPECT_THAT(planner->BeginBatch({.expert_ids = expert_ids})->TakeReport(),
+              ElementsAre(10, 5, 0, 10, 5, 0, 0, 5, 0));
+}
+
 struct DecodedRoute {
   std::vector<LinkId> links;
   std::array<std::vector<MachineId>, kMaxTopK> slot_hosts;

@@ -48,16 +48,20 @@ void ScaleHotErrors(const FeedbackInputs& inputs, const LimitValues& levels, flo
     };
     std::vector<LinkId> outer_links;
     float error_sum = 0;
+    // The mean is weighted, or a drained port would hide the overload of the others.
+    float capacity_sum = 0;
     for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
       if (inputs.hot_machines.Contains(inputs.graph.GetReceiver(link))) {
         errors[link] *= limit_gain(link, gain);
       } else {
         outer_links.push_back(link);
-        error_sum += errors[link];
+        const float capacity = inputs.graph.GetEdgeCapacity(link);
+        error_sum += capacity * errors[link];
+        capacity_sum += capacity;
       }
     }
     for (const LinkId link : outer_links) {
-      const float mean_error = error_sum / static_cast<float>(outer_links.size());
+      const float mean_error = error_sum / capacity_sum;
       errors[link] = limit_gain(link, gain) * mean_error +
                      limit_gain(link, gain * port_gain) * (errors[link] - mean_error);
     }
@@ -103,7 +107,7 @@ float ComputeMeanLoad(const LinkGraph& graph, std::span<const float> loads) {
 
 LimitValues ComputeLoadErrors(const FeedbackInputs& inputs, const LimitValues& loads,
                               const LimitValues& levels) {
-  const auto& [graph, options, feedback, demand, hot_machines] = inputs;
+  const auto& [graph, options, feedback, demand, hot_machines, phase_gain] = inputs;
   const float demand_reference = GetReferenceLoad(demand, options);
   const float overload_per_level =
       std::max((demand.max_port_load / demand_reference - 1) / options.peak_level,
@@ -135,7 +139,7 @@ void UpdateLevels(const FeedbackInputs& inputs, LimitValues errors, float gain, 
   for (std::size_t link = 0; link < levels.total.size(); ++link) {
     // An underloaded link whose price cannot fall must not raise the prices of its neighbors.
     errors.total[link] = std::clamp(errors.total[link], -levels.total[link], kMaxError);
-    errors.phase[link] = inputs.options.phase_gain * std::min(errors.phase[link], kMaxError);
+    errors.phase[link] = inputs.phase_gain * std::min(errors.phase[link], kMaxError);
   }
   // The links of hot machines carry mostly their own results, and respond differently.
   std::vector<float> hot_errors = errors.total;

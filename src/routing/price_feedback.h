@@ -31,6 +31,7 @@ struct FeedbackInputs {
   const FeedbackOptions& feedback;
   const DemandEstimate& demand;
   const MachineSet& hot_machines;
+  float phase_gain = options.phase_gain;
 };
 
 // Returns the mean of `loads`, weighted by capacity.

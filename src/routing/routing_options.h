@@ -69,14 +69,18 @@ struct RoutingOptions {
   // Links are priced above the reference load: the larger of the mean link load and this share of
   // the busiest port.
   float reference_fraction = 0.65F;
-  // A host whose own results exceed this share of the reference load is hot.
-  float hot_fraction = 0.9F;
+  // A host whose own results exceed these shares of the busiest port and of the mean link is hot.
+  float hot_port_fraction = 0.585F;
+  float hot_mean_fraction = 0.75F;
   // Price of a host's links per unit of expected load above the reference.
   float feed_forward_gain = 6;
   // Transit load that the feed-forward price expects on a host's links, as a share of the mean.
   float transit_fraction = 0.42F;
   // Relative price increase of a hot machine's outer links for each hot neighbor.
   float cut_price_gain = 0.7F;
+  // Price of a hot replica's links, in mean distances, per unit of the overload that an even split
+  // among the replicas would give it.
+  float replica_price_gain = 1.5F;
 
   // The equilibrium level is proportional to the overload: peak_level on the busiest port, but at
   // most max_level_slope per unit of overload.
@@ -86,7 +90,7 @@ struct RoutingOptions {
   // the phase's mean link, with this equilibrium slope and this factor on all gains.
   float phase_port_ratio = 1.05F;
   float phase_mean_ratio = 1.15F;
-  float phase_slope = 10;
+  float phase_slope = 30;
   float phase_gain = 0.8F;
   // A price moves load between the replicas of a hot expert in inverse proportion to the graph's
   // mean distance. Such a host's price changes by at most this many mean distances per unit of gain

@@ -42,7 +42,7 @@ MachineId FindNearestDestination(const TreeInputs& inputs, DistanceTable::Column
   return machine;
 }
 
-// Returns the cost of the edge into each port of the hot `host`. A port whose results are detoured
+// Returns the cost of the edge into each port of the hot `host`. A port with one detoured direction
 // costs as much as the cheapest port and that detour.
 std::array<int, kPortCount> GetEntryCosts(const TreeInputs& inputs, MachineId host) {
   constexpr int kDetourCost = 2 * kHopCost;
@@ -53,7 +53,7 @@ std::array<int, kPortCount> GetEntryCosts(const TreeInputs& inputs, MachineId ho
   }
   for (int port = 0; port < kPortCount && inputs.is_port_limited; ++port) {
     const LinkId link = MakeLinkId(host, port);
-    if (graph.GetDetouredCapacity(link) > graph.GetCapacity(link)) {
+    if (graph.GetDetouredEdgeCapacity(link) > graph.GetEdgeCapacity(link)) {
       costs[port] = std::ranges::min(costs) + kDetourCost;
     }
   }
@@ -155,6 +155,13 @@ void TreeBuilder::BuildPath(const TreeInputs& inputs, DistanceTable::Column dist
   PortPenalties penalties{};
   if (is_hot) {
     penalties = ComputePortPenalties(inputs, batch_.source, backup_loads_);
+    // A hot neighbor would forward all of its share over one link, which its own results fill.
+    for (int port = 0; port < kPortCount; ++port) {
+      const MachineId neighbor = inputs.graph.GetReceiver(MakeLinkId(batch_.source, port));
+      if (inputs.hot_machines.Contains(neighbor) && distances[neighbor] > 0) {
+        penalties[port] = ConvertHopsToCost(kMaxPenaltyHops);
+      }
+    }
   } else if (inputs.reference_load > 0) {
     const float hops_per_load =
         options_.backup_spread_weight * GetBatchScale() / inputs.reference_load;
@@ -335,9 +342,8 @@ TreeBuilder::PortLoads TreeBuilder::GetPortLoads(const LinkGraph& graph, Machine
   float capacity_sum = 0;
   for (int port = 0; port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(machine, port);
-    capacities[port] = std::min(inputs.is_port_limited ? inputs.graph.GetDetouredCapacity(link)
-                                                       : inputs.graph.GetCapacity(link),
-                                inputs.graph.GetCapacity(inputs.graph.GetReverseLink(link)));
+    capacities[port] = inputs.is_port_limited ? inputs.graph.GetDetouredEdgeCapacity(link)
+                                              : inputs.graph.GetEdgeCapacity(link);
     has_no_share[port] = capacities[port] < kMinBalancedCapacity ||
                          inputs.hot_machines.Contains(inputs.graph.GetReceiver(link));
     if (has_no_share[port]) continue;

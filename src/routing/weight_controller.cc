@@ -20,6 +20,8 @@ constexpr float kMinRoundRecordCount = 40;
 // With this many tokens per source and round, a round's distance table costs less than its trees.
 constexpr float kAmortizedRoundTokenCount = 150;
 constexpr float kMaxRoundCount = 24;
+// With more rounds, the phase gain grows in proportion, since all gains decay from round to round.
+constexpr float kPhaseGainRoundCount = 8;
 constexpr float kMinRemainingShare = 0.15F;
 // A layer's prices are reused unless a machine's demand changes by this share of the reference.
 constexpr float kMaxDemandChange = 0.3F;
@@ -84,8 +86,8 @@ class PriceStepController final : public StepController {
 
   Bytes ComputeGuidance(std::span<const std::uint32_t> summed_report) override {
     std::vector<std::uint32_t> report(summed_report.begin(), summed_report.end());
-    report.resize(kReportHeaderSize + (round_index_ == 0 ? state_.config.expert_count
-                                                         : 2 * state_.graph->GetLinkIdCount()));
+    report.resize(kReportHeaderSize + 2 * (round_index_ == 0 ? state_.config.expert_count
+                                                             : state_.graph->GetLinkIdCount()));
     const auto values = std::span(report).subspan(kReportHeaderSize);
     if (round_index_ == 0) {
       BeginPricing(report[0], values);
@@ -130,14 +132,14 @@ class PriceStepController final : public StepController {
 
  private:
   // Sets the step's first prices and its number of rounds.
-  void BeginPricing(std::uint32_t token_count, std::span<const std::uint32_t> expert_counts) {
+  void BeginPricing(std::uint32_t token_count, std::span<const std::uint32_t> counts) {
     const ClusterConfig& config = state_.config;
-    expert_counts_.assign(expert_counts.begin(), expert_counts.end());
+    expert_counts_.assign(counts.begin(), counts.begin() + config.expert_count);
     token_count_ = static_cast<float>(token_count);
     const float batch_size = token_count_ / static_cast<float>(config.GetMachineCount());
     if (config.policy != Policy::kAdaptive || batch_size <= kSmallBatchTokenCount) return;
-    demand_ = EstimateDemand(config, *state_.graph, *state_.placement, layer_index_, token_count,
-                             expert_counts);
+    demand_ =
+        EstimateDemand(config, *state_.graph, *state_.placement, layer_index_, token_count, counts);
     const float record_count =
         GetReferenceLoad(demand_, options_) / (kTermLoad + GetDispatchLoad(config));
     if (record_count < kMinRoundRecordCount) return;
@@ -218,13 +220,16 @@ class PriceStepController final : public StepController {
     for (LinkId link = 0; link < loads.total.size(); ++link) {
       if (!graph.IsUsable(link)) continue;
       const LinkId reverse = graph.GetReverseLink(link);
-      const float capacity = is_port_limited_ && hot_machines_.Contains(GetSender(link))
-                                 ? graph.GetDetouredCapacity(link)
-                                 : graph.GetCapacity(link);
+      const bool counts_detours = is_port_limited_ && (hot_machines_.Contains(GetSender(link)) ||
+                                                       hot_machines_.Contains(GetSender(reverse)));
+      const auto get_capacity = [&](LinkId direction) {
+        return counts_detours ? graph.GetDetouredCapacity(direction) : graph.GetCapacity(direction);
+      };
+      const float capacity = get_capacity(link);
       const float combine_load = get_combine_load(link) / capacity;
       loads.total[link] = combine_load + get_dispatch_load(link) / capacity;
       loads.phase[link] = std::max(
-          combine_load, dispatch_scale * get_dispatch_load(reverse) / graph.GetCapacity(reverse));
+          combine_load, dispatch_scale * get_dispatch_load(reverse) / get_capacity(reverse));
     }
     demand_.mean_link_load = ComputeMeanLoad(graph, loads.total);
     return loads;
@@ -235,7 +240,9 @@ class PriceStepController final : public StepController {
   }
 
   [[nodiscard]] FeedbackInputs GetInputs() const {
-    return {*state_.graph, options_, GetFeedback(), demand_, hot_machines_};
+    const float phase_gain = options_.phase_gain * std::max(1.0F, static_cast<float>(round_count_) /
+                                                                      kPhaseGainRoundCount);
+    return {*state_.graph, options_, GetFeedback(), demand_, hot_machines_, phase_gain};
   }
 
   [[nodiscard]] float GetRemainingShare() const {

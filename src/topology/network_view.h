@@ -1,11 +1,21 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/machine_set.h"
 #include "topology/topology.h"
 
 namespace hulmesh {
+
+// Routes that are planned for a link with at least this capacity fit it, and need no detours.
+inline constexpr float kMinUndetouredCapacity = 0.4F;
+
+// Returns the capacity of a link together with its detours. It exceeds `capacity` if only this
+// direction is very slow: a tree edge needs both, and the other one should not be idle.
+[[nodiscard]] inline float ComputeDetouredCapacity(float capacity, float reverse_capacity) {
+  return capacity >= kMinUndetouredCapacity ? capacity : std::max(capacity, reverse_capacity / 2);
+}
 
 // The usable part of a topology. The members are connected through links of nonzero capacity.
 struct NetworkView {

@@ -11,6 +11,9 @@ struct Detour {
   Port degraded_port = 0;
   float degraded_capacity = 1;
   std::vector<Port> path;
+  // True if routes load the link beyond its capacity, for the sake of its faster reverse. It would
+  // then send dispatch records for the whole step, far longer than the other links do.
+  bool takes_all_dispatch = false;
 };
 
 // Returns the detours around the degraded links of `machine`: at most one through each of its

@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMaxBudgetBytes = kMaxFrameBytes / 4;
 // A degraded link keeps the records that it can send within this time.
 constexpr double kRetainedBacklogSeconds = 0.005;
+// Detours that take all of a link's dispatch share it evenly, within this many bytes.
+constexpr std::size_t kMaxDetourLeadBytes = 16 << 10;
 
 // Collects the bytes of one frame.
 class FrameBuilder {
@@ -134,15 +136,40 @@ std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
   return offset;
 }
 
+bool Transport::IsWaitingForDetour(Port port) const {
+  const LinkQueue& queue = links_[port].queue;
+  return std::ranges::any_of(detours_, [&](const Detour& detour) {
+    return detour.degraded_port == port && detour.takes_all_dispatch && !queue.IsEmpty() &&
+           queue.GetFrontAttributes().category == ByteCategory::kDispatch &&
+           queue.GetFrontAttributes().allows_detour;
+  });
+}
+
+bool Transport::IsAheadOfOtherDetours(const Detour& detour) const {
+  return std::ranges::any_of(detours_, [&](const Detour& other) {
+    const Link& link = links_[other.path.front()];
+    return other.degraded_port == detour.degraded_port && link.is_in_epoch &&
+           link.detoured_dispatch_bytes + kMaxDetourLeadBytes <
+               links_[detour.path.front()].detoured_dispatch_bytes;
+  });
+}
+
 const Detour* Transport::SelectDetour(Port port) const {
   const Link& link = links_[port];
   for (const Detour& detour : detours_) {
     if (detour.path.front() != port || !link.is_in_epoch) continue;
+    // Detours of a planned queue would overload the neighbor's other links, which have theirs.
+    if (detour.degraded_capacity >= kMinUndetouredCapacity &&
+        (streams_.empty() || !streams_.front().predates_slowdown)) {
+      continue;
+    }
     const LinkQueue& queue = links_[detour.degraded_port].queue;
     const double retained_bytes =
         kRetainedBacklogSeconds * config_.link_bytes_per_second * detour.degraded_capacity;
-    if (static_cast<double>(queue.GetByteCount()) > retained_bytes &&
-        queue.GetFrontAttributes().allows_detour &&
+    const bool is_eligible = IsWaitingForDetour(detour.degraded_port)
+                                 ? !IsAheadOfOtherDetours(detour)
+                                 : static_cast<double>(queue.GetByteCount()) > retained_bytes;
+    if (is_eligible && queue.GetFrontAttributes().allows_detour &&
         (link.queue.IsEmpty() || queue.GetFrontRank() < link.queue.GetFrontRank())) {
       return &detour;
     }
@@ -151,6 +178,7 @@ const Detour* Transport::SelectDetour(Port port) const {
 }
 
 std::size_t Transport::GetQueuedBytes(Port port) const {
+  if (IsWaitingForDetour(port)) return 0;
   const Detour* detour = SelectDetour(port);
   return links_[port].queue.GetByteCount() +
          (detour == nullptr ? 0 : links_[detour->degraded_port].queue.GetByteCount());
@@ -180,7 +208,7 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
   do {
     const Detour* detour = SelectDetour(port);
     LinkQueue& queue = links_[detour == nullptr ? port : detour->degraded_port].queue;
-    if (queue.IsEmpty()) break;
+    if (queue.IsEmpty() || IsWaitingForDetour(port)) break;
     const RecordAttributes record = queue.GetFrontAttributes();
     if (record.stream != nullptr && record.stream != tagged_stream) {
       tagged_stream = record.stream;
@@ -190,6 +218,9 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
       builder.AddFrontRecord(queue);
     } else {
       builder.AddWrappedRecord(MakeDetourPrefix(*detour), queue);
+      if (record.category == ByteCategory::kDispatch) {
+        links_[port].detoured_dispatch_bytes += builder.GetSize() - counted_bytes;
+      }
     }
     CountSentBytes(port, record, builder.GetSize() - counted_bytes);
     counted_bytes = builder.GetSize();

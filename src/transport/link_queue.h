@@ -21,6 +21,7 @@ struct StepStream {
   StepTag tag;
   std::uint32_t order = 0;  // Streams that opened earlier are sent first.
   std::array<StepLinkLoad, kPortCount> loads;
+  bool predates_slowdown = false;  // A link of this machine lost capacity while it was open.
 };
 
 // In descending priority.

@@ -1,6 +1,8 @@
 // Queueing and routing of records. The framing methods of Transport are in framing.cc.
 #include "transport/transport.h"
 
+#include <utility>
+
 namespace hulmesh {
 namespace {
 
@@ -49,7 +51,14 @@ void Transport::BeginEpoch(const EpochRecord& record, bool is_member) {
 }
 
 void Transport::SetView(const NetworkView& view) {
-  if (config_.policy == Policy::kAdaptive) detours_ = FindDetours(config_.topology, view, machine_);
+  if (config_.policy != Policy::kAdaptive) return;
+  detours_ = FindDetours(config_.topology, view, machine_);
+  for (Port port = 0; port < kPortCount; ++port) {
+    links_[port].detoured_dispatch_bytes = 0;
+    const float capacity = view.link_capacities[MakeLinkId(machine_, port)];
+    if (capacity >= std::exchange(links_[port].capacity, capacity)) continue;
+    for (StepStream& stream : streams_) stream.predates_slowdown = true;
+  }
 }
 
 void Transport::SendPadding(Port port, std::size_t size) {

@@ -70,6 +70,8 @@ class Transport {
   struct Link {
     LinkQueue queue;
     LinkByteCounts counts;
+    float capacity = 1;                       // In the last view.
+    std::size_t detoured_dispatch_bytes = 0;  // Since the last view.
     bool is_connected = false;
     bool is_in_epoch = false;  // Live in the current epoch, and connected since it began.
   };
@@ -84,6 +86,9 @@ class Transport {
   void HandleRouted(ByteView record, StepStream* stream);
   void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream);
   [[nodiscard]] StepStream* FindStream(const StepTag& tag);
+  // Returns true if only a detour may send the front record of `port`.
+  [[nodiscard]] bool IsWaitingForDetour(Port port) const;
+  [[nodiscard]] bool IsAheadOfOtherDetours(const Detour& detour) const;
   // Returns the detour through `port` whose record should be sent before the port's own.
   [[nodiscard]] const Detour* SelectDetour(Port port) const;
   // Returns the bytes that turn the front record of the degraded link into a routed record.

@@ -115,5 +115,48 @@ TEST(TransportTest, DetoursQueuedRecordsToTheSameNeighborPortWhenLinkIsDegraded)
     EXPECT_GT(sender.GetByteCounts(port).combine_bytes, 0);
 }
 
+TEST(TransportTest, SplitsAllDispatchEvenlyAmongDetoursIfOnlyItsDirectionIsSlow) {
+  TestNetwork network({4, 4, 4});
+  int record_count = 0;
+  network.machines[1].handle_step_record = [&](StepStream&, Port, ByteView) { ++record_count; };
+  Transport& sender = *network.machines[0].transport;
+  NetworkView view = MakeHealthyView(network.config.topology);
+  view.link_capacities[0] = 0.1F;
+  sender.SetView(view);
+  const RecordHeader header(RecordType::kDispatch, 1000);
+  for (int index = 0; index < 1000; ++index) {
+    sender.SendStepRecord(sender.OpenStream({}), 0, ByteCategory::kDispatch, 0,
+                          {ViewAsBytes(header), Bytes(1000 - sizeof(header))});
+  }
+  network.DeliverFrames();
+  EXPECT_EQ(record_count, 1000);
+  EXPECT_EQ(sender.GetByteCounts(0).dispatch_record_count, 0);
+  for (Port port = 1; port < kPortCount; ++port)
+    EXPECT_NEAR(sender.GetByteCounts(port).dispatch_record_count, 200, 20);
+}
+
+TEST(TransportTest, DetoursAroundHalfRateLinkOnlyInStepsThatWereOpenWhenItSlowedDown) {
+  TestNetwork network({4, 4, 4});
+  std::vector<std::uint32_t> handles;
+  CollectHandles(network, handles);
+  Transport& sender = *network.machines[0].transport;
+  const auto send_step = [&](std::uint32_t sequence) {
+    for (std::uint32_t handle = 0; handle < 500; ++handle) SendTerm(sender, sequence, handle, 0);
+  };
+  NetworkView view = MakeHealthyView(network.config.topology);
+  view.link_capacities[0] = 0.5F;
+  send_step(0);
+  sender.SetView(view);
+  EXPECT_GT(sender.GetQueuedBytes(2), 0);
+  network.DeliverFrames();
+  sender.CloseStep(StepTag{}.GetKey());
+
+  send_step(1);
+  sender.SetView(view);
+  EXPECT_EQ(sender.GetQueuedBytes(2), 0);
+  network.DeliverFrames();
+  EXPECT_EQ(handles.size(), 1000);
+}
+
 }  // namespace
 }  // namespace hulmesh

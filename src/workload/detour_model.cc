@@ -18,16 +18,21 @@ void ModelDetours(const ClusterConfig& config, const NetworkView& view, StepTraf
   }
   for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
     const double sendable_bytes = view.link_capacities[link] * step_bytes;
-    if (view.link_capacities[link] == 1 || get_bytes(link) <= sendable_bytes) continue;
+    if (view.link_capacities[link] >= kMinUndetouredCapacity) continue;
     std::vector<Detour> detours = FindDetours(config.topology, view, GetSender(link));
     std::erase_if(detours,
                   [&](const Detour& detour) { return detour.degraded_port != GetPort(link); });
     if (detours.empty()) continue;
-    const double share =
-        (1 - sendable_bytes / get_bytes(link)) / static_cast<double>(detours.size());
-    for (std::vector<std::uint64_t>* bytes : {&traffic.dispatch_bytes, &traffic.combine_bytes}) {
-      const auto moved_bytes =
-          static_cast<std::uint64_t>(share * static_cast<double>((*bytes)[link]));
+    const bool moves_all_dispatch = detours.front().takes_all_dispatch;
+    const double offered_bytes =
+        moves_all_dispatch ? static_cast<double>(traffic.combine_bytes[link]) : get_bytes(link);
+    const double excess_share =
+        offered_bytes > sendable_bytes ? 1 - sendable_bytes / offered_bytes : 0;
+    for (const auto& [bytes, share] :
+         {std::pair(&traffic.dispatch_bytes, moves_all_dispatch ? 1 : excess_share),
+          std::pair(&traffic.combine_bytes, excess_share)}) {
+      const auto moved_bytes = static_cast<std::uint64_t>(
+          share * static_cast<double>((*bytes)[link]) / static_cast<double>(detours.size()));
       for (const Detour& detour : detours) {
         (*bytes)[link] -= moved_bytes;
         MachineId machine = GetSender(link);
