@@ -1,6 +1,7 @@
 #include "io/poll_set.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "io/clock.h"
 
@@ -35,7 +36,7 @@ void PollSet::Add(const FileDescriptor& descriptor, bool has_output) {
   entry.requested_events = events;
 }
 
-void PollSet::WaitUntil(Time deadline) {
+bool PollSet::WaitUntil(Time deadline) {
   std::erase_if(registered_descriptors_, [this](int descriptor) {
     if (entries_[descriptor].is_added) return false;
     epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr);  // Fails if it is closed.
@@ -55,6 +56,15 @@ void PollSet::WaitUntil(Time deadline) {
   for (const epoll_event& event : std::span(ready_events_).first(std::max(count, 0))) {
     entries_[event.data.fd].events = event.events;
   }
+  return count > 0;
+}
+
+bool PollSet::PollUntil(Time deadline) {
+  while (!WaitUntil(Time::zero())) {
+    if (ReadClock() >= deadline) return false;
+    std::this_thread::yield();
+  }
+  return true;
 }
 
 }  // namespace hulmesh

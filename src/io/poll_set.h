@@ -19,7 +19,10 @@ class PollSet {
   // Watches for input, and for buffer space if `has_output`. Ignores a closed descriptor.
   void Add(const FileDescriptor& descriptor, bool has_output = false);
   // Returns at the first event, or at `deadline` on the clock of ReadClock, rounded up to 1 ms.
-  void WaitUntil(Time deadline);
+  // Returns whether there are events.
+  bool WaitUntil(Time deadline);
+  // The same without sleeping: it yields the CPU between checks.
+  [[nodiscard]] bool PollUntil(Time deadline);
 
   // Errors and hang-ups count as both. A descriptor that was opened after the wait may report the
   // events of a closed one with the same number.

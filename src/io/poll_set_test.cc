@@ -3,6 +3,10 @@
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
 
+#include <thread>
+
+#include "io/clock.h"
+
 namespace hulmesh {
 namespace {
 
@@ -39,6 +43,18 @@ TEST(PollSetTest, ReportsOnlyWhatTheLatestRoundRequested) {
   EXPECT_FALSE(poll_set.IsReadable(ready));
   PollOnce(poll_set, ready);
   EXPECT_TRUE(poll_set.IsReadable(ready));
+}
+
+TEST(PollSetTest, PollsUntilAnEventOrTheDeadline) {
+  PollSet poll_set;
+  const FileDescriptor event = CreateEvent(0);
+  poll_set.Add(event);
+  const Time deadline = ReadClock() + std::chrono::milliseconds(1);
+  EXPECT_FALSE(poll_set.PollUntil(deadline));
+  EXPECT_GE(ReadClock(), deadline);
+  const std::jthread writer([&] { eventfd_write(event.Get(), 1); });
+  EXPECT_TRUE(poll_set.PollUntil(kNever));
+  EXPECT_TRUE(poll_set.IsReadable(event));
 }
 
 }  // namespace

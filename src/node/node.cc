@@ -284,6 +284,8 @@ Time Node::GetNextDeadline() const { return implementation_->poll_time_; }
 
 StepProgress Node::GetStepProgress() const { return implementation_->exchange_.GetProgress(); }
 
+std::uint64_t Node::GetDecidedStepCount() const { return implementation_->GetDecidedStepCount(); }
+
 NodeStatus Node::GetStatus() const {
   const ClusterState& state = implementation_->state_;
   bool has_all_links = state.is_member;

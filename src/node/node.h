@@ -99,6 +99,8 @@ class Node {
   [[nodiscard]] Time GetNextDeadline() const;
   // Tells the driver how much delay the steps in flight can absorb.
   [[nodiscard]] StepProgress GetStepProgress() const;
+  // Part of the status, but cheap enough to call after each Poll.
+  [[nodiscard]] std::uint64_t GetDecidedStepCount() const;
 
   [[nodiscard]] NodeStatus GetStatus() const;
   [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const;

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "io/clock.h"
 #include "node/node.h"
 #include "runtime/admin_server.h"
@@ -19,6 +20,7 @@
 #include "runtime/link.h"
 #include "runtime/link_fault.h"
 #include "runtime/memory_trimmer.h"
+#include "runtime/polling_policy.h"
 
 namespace hulmesh {
 namespace {
@@ -59,6 +61,8 @@ class Daemon final : public NodeEnvironment {
         disk_(state_directory.GetDataDirectory(machine)),
         heartbeats_(deployment_.GetNodeAddress(config_, machine), ListNeighbors()),
         batching_(config_.link_bytes_per_second),
+        polling_(static_cast<double>(deployment_.GetLocalMachines(config_).size()) /
+                 GetAvailableCpuCount()),
         node_(config_, options_, *this, disk_, ReadClock()) {
     LoadLinkFaults();
   }
@@ -71,11 +75,14 @@ class Daemon final : public NodeEnvironment {
     poll_time_ = ReadClock();
     node_.HandleSchedulingDelay(heartbeats_.GetSchedulingDelay(poll_time_));
     node_.Poll(poll_time_);
+    // The root's own client can return while the outcome goes down the spanning tree.
+    if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) clients_.Flush(poll_set_);
     link_bytes += TransmitFrames();
     PublishLinkStates();
     clients_.Flush(poll_set_);
     next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
     if (has_client_backlog_) next_round_time_ = start;
+    polling_time_ = polling_.FinishRound(link_bytes, start, node_.GetDecidedStepCount());
     trimmer_.FinishRound(link_bytes, start);
   }
 
@@ -145,6 +152,11 @@ class Daemon final : public NodeEnvironment {
     const Time now = ReadClock();
     const Time sleep_end = node_deadline <= poll_time_ ? now : std::max(now, next_round_time_);
     std::this_thread::sleep_for(sleep_end - now);
+    if (sleep_end == now && polling_time_ > Duration{}) {
+      const bool has_events = poll_set_.PollUntil(std::min(deadline, now + polling_time_));
+      polling_.RecordPolling(now, ReadClock());
+      if (has_events) return;
+    }
     poll_set_.WaitUntil(deadline);
   }
 
@@ -211,9 +223,11 @@ class Daemon final : public NodeEnvironment {
   HeartbeatChannel heartbeats_;
   PollSet poll_set_;
   BatchingPolicy batching_;
+  PollingPolicy polling_;
   bool has_client_backlog_ = false;
   Time poll_time_{};
   Time next_round_time_{};
+  Duration polling_time_{};
   Node node_;  // Last, because its constructor may use the environment.
 };
 
