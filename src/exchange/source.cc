@@ -75,14 +75,23 @@ Source::Source(const ClusterConfig& config, MachineId machine, ExchangeHost& hos
 
 StepProgress Source::GetProgress(Time now) const {
   // The duration of a two-call step depends on its client.
-  if (!attempt_ || attempt_->planner->NeedsGuidance() || submit_.is_two_call) return {};
+  if (!attempt_ || submit_.is_two_call) return {};
   const Duration elapsed_time = now - attempt_->start_time;
   const std::int64_t unfinished_count = submit_.token_count - finished_count_;
   const std::int64_t finished_count = std::ssize(attempt_->token_indexes) - unfinished_count;
   return {.elapsed_time = elapsed_time,
           .remaining_time = std::max(attempt_->minimum_duration - elapsed_time,
                                      elapsed_time / (finished_count + 1) * unfinished_count),
-          .minimum_duration = attempt_->minimum_duration};
+          .minimum_duration =
+              attempt_->guidance_count > 0 ? attempt_->minimum_duration : EstimateDuration()};
+}
+
+// The time in which one link carries an unsummed result for each of this rank's slots.
+Duration Source::EstimateDuration() const {
+  if (config_.link_bytes_per_second == 0) return {};
+  const auto bytes = static_cast<double>(attempt_->expert_ids.size() * config_.GetResultRowBytes());
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(bytes / config_.link_bytes_per_second));
 }
 
 void Source::ReplaceClient(ClientId client) {

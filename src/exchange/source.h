@@ -83,6 +83,7 @@ class Source {
     bool has_reported_result = false;
   };
 
+  [[nodiscard]] Duration EstimateDuration() const;
   [[nodiscard]] Report MakeReport(ReportKind kind, Time now) const;
   void PlanToken(Attempt& attempt);
   // Returns when the next planned token is due, or kNever if it waits for something else.

@@ -4,11 +4,12 @@
 
 namespace hulmesh {
 
-// How far a step has come. All zero if that is unknown, or if the step waits for control messages.
+// How far a step has come. All zero if that is unknown.
 struct StepProgress {
   Duration elapsed_time{};
-  Duration remaining_time{};    // An estimate.
-  Duration minimum_duration{};  // What the links of the hottest machine need for the whole step.
+  Duration remaining_time{};  // An estimate.
+  // What the links of the hottest machine need for the whole step; an estimate before the guidance.
+  Duration minimum_duration{};
 };
 
 }  // namespace hulmesh

@@ -30,7 +30,12 @@ class BatchingPolicy {
   static constexpr double kSufficientBatchBytes = 128 << 10;
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(20);
 
-  // Unlimited links (a rate of 0) get no delay: a saturated CPU batches their input by itself.
+  // The bytes of a round after which a node with unlimited links lets other processes run. A
+  // smaller round belongs to a small step, and a larger one to a hot machine.
+  static constexpr std::size_t kMinYieldBytes = 16 << 10;
+  static constexpr std::size_t kMaxYieldBytes = 600 << 10;
+
+  // A rate of 0 means unlimited.
   explicit BatchingPolicy(double link_bytes_per_second)
       : link_bytes_per_second_(link_bytes_per_second) {}
 
@@ -53,6 +58,13 @@ class BatchingPolicy {
         {progress.elapsed_time * kElapsedShare, progress.remaining_time * kRemainingShare,
          progress.minimum_duration * kDurationShare, limit});
     return round_start + std::chrono::duration_cast<Duration>(std::max(busy_delay, step_delay));
+  }
+
+  // Unlimited links get no delay, which would limit their rate on idle CPUs. Yielding collects
+  // input only while other processes need the CPU.
+  [[nodiscard]] bool ShouldYield(std::size_t link_bytes) const {
+    return link_bytes_per_second_ == 0 && link_bytes >= kMinYieldBytes &&
+           link_bytes <= kMaxYieldBytes;
   }
 
  private:

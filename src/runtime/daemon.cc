@@ -5,7 +5,6 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "base/hash.h"
 #include "base/parallel.h"
@@ -17,6 +16,7 @@
 #include "runtime/etcd_client.h"
 #include "runtime/file_disk.h"
 #include "runtime/heartbeat_channel.h"
+#include "runtime/interruptible_sleep.h"
 #include "runtime/link.h"
 #include "runtime/link_fault.h"
 #include "runtime/memory_trimmer.h"
@@ -27,8 +27,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// This much input from one link is forwarded at once, while it is still in the cache.
-constexpr std::size_t kEarlyTransmitBytes = 128 << 10;
+// A control message may wait this long at each hop.
+constexpr Duration kMinInterruptedDelay = 1ms;
 
 // A process that wakes up then does not preempt another in the middle of its round, which would
 // evict that round's data from the cache. It affects only speed, so a refusal is ignored.
@@ -60,6 +60,7 @@ class Daemon final : public NodeEnvironment {
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine)),
         heartbeats_(deployment_.GetNodeAddress(config_, machine), ListNeighbors()),
+        sleep_(deployment_.GetNodeAddress(config_, machine)),
         batching_(config_.link_bytes_per_second),
         polling_(static_cast<double>(deployment_.GetLocalMachines(config_).size()) /
                  GetAvailableCpuCount()),
@@ -81,9 +82,11 @@ class Daemon final : public NodeEnvironment {
     PublishLinkStates();
     clients_.Flush(poll_set_);
     next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
+    WakeNeighbors(next_round_time_ - start);
     if (has_client_backlog_) next_round_time_ = start;
     polling_time_ = polling_.FinishRound(link_bytes, start, node_.GetDecidedStepCount());
     trimmer_.FinishRound(link_bytes, start);
+    if (batching_.ShouldYield(link_bytes)) sched_yield();
   }
 
   void SendToClient(ClientId client, ByteView bytes) override {
@@ -126,6 +129,16 @@ class Daemon final : public NodeEnvironment {
     return demands;
   }
 
+  // The neighbors' batching delays are similar to this node's.
+  void WakeNeighbors(Duration batching_delay) {
+    for (Port port = 0; port < kPortCount; ++port) {
+      if (!links_[port].TakeLocalControlFlag() || batching_delay < kMinInterruptedDelay) continue;
+      const MachineId peer =
+          config_.topology.GetEndpoint(MakeLinkId(options_.machine, port)).machine;
+      sleep_.InterruptNode(deployment_.GetNodeAddress(config_, peer));
+    }
+  }
+
   void PublishLinkStates() {
     for (Port port = 0; port < kPortCount; ++port) {
       const LinkMonitor& monitor = node_.GetLinkMonitor();
@@ -151,7 +164,7 @@ class Daemon final : public NodeEnvironment {
     poll_set_.Add(etcd_.GetEventDescriptor());
     const Time now = ReadClock();
     const Time sleep_end = node_deadline <= poll_time_ ? now : std::max(now, next_round_time_);
-    std::this_thread::sleep_for(sleep_end - now);
+    sleep_.SleepFor(sleep_end - now);
     if (sleep_end == now && polling_time_ > Duration{}) {
       const bool has_events = poll_set_.PollUntil(std::min(deadline, now + polling_time_));
       polling_.RecordPolling(now, ReadClock());
@@ -167,14 +180,10 @@ class Daemon final : public NodeEnvironment {
     return sent_bytes;
   }
 
-  // Returns the bytes received and sent on links.
+  // Returns the bytes received on links.
   std::size_t DeliverInput() {
     std::size_t link_bytes = 0;
-    for (Link& link : links_) {
-      const std::size_t received_bytes = link.Receive(poll_set_, node_);
-      link_bytes += received_bytes;
-      if (received_bytes >= kEarlyTransmitBytes) link_bytes += TransmitFrames();
-    }
+    for (Link& link : links_) link_bytes += link.Receive(poll_set_, node_);
     for (auto& connection : connector_.HandleEvents(poll_set_, GetLinkDemands(), ReadClock())) {
       Link& link = links_[connection.port];
       link.Attach(std::move(connection), node_, ReadClock());
@@ -221,6 +230,7 @@ class Daemon final : public NodeEnvironment {
   EtcdClient etcd_;
   FileDisk disk_;
   HeartbeatChannel heartbeats_;
+  InterruptibleSleep sleep_;
   PollSet poll_set_;
   BatchingPolicy batching_;
   PollingPolicy polling_;

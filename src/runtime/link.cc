@@ -71,6 +71,7 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node) {
     if (frame.size == 0) break;
     limiter_.RecordTransmission(frame.size);
     sent_bytes += frame.size;
+    has_sent_control_message_ |= frame.has_control_message && !is_cut_ && !crosses_hosts_;
     if (is_cut_) {
       has_lost_bytes_ = true;
     } else if (crosses_hosts_) {

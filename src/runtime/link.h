@@ -32,6 +32,10 @@ class Link {
   // Both return the number of bytes moved.
   std::size_t Receive(const PollSet& poll_set, Node& node);
   std::size_t Transmit(const PollSet& poll_set, Node& node);
+  // Returns whether a control message went to a neighbor on this host since the previous call.
+  [[nodiscard]] bool TakeLocalControlFlag() {
+    return std::exchange(has_sent_control_message_, false);
+  }
 
   [[nodiscard]] PortReport MakeReport(const Node& node) const;
 
@@ -53,6 +57,7 @@ class Link {
   bool is_reset_requested_ = false;
   bool is_cut_ = false;
   bool has_lost_bytes_ = false;
+  bool has_sent_control_message_ = false;
   // A connection that was closed during a cut. It stays open, because its FIN would cross the cut.
   BufferedSocket abandoned_socket_;
   // TcpCounters::network_time when the socket was last found full.

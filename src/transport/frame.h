@@ -12,6 +12,7 @@ struct Frame {
   std::span<const ByteView> parts;
   std::span<const ChunkReference> chunks;  // Copies of these keep the parts valid.
   std::size_t size = 0;                    // Of all parts. 0 means that there is no frame.
+  bool has_control_message = false;
 };
 
 // Combines the hashes of a frame's records. Each record is hashed when it is queued, because its

@@ -49,11 +49,11 @@ class FrameBuilder {
     }
     checksum_.AddRecordHash(HashBytes(prefix));
   }
-  [[nodiscard]] Frame Seal() {
+  [[nodiscard]] Frame Seal(bool has_control_message) {
     StoreUnaligned(
         header_, FrameHeader{checksum_.GetValue(size_), static_cast<std::uint32_t>(size_), epoch_});
     FinishNonTemporalCopies();
-    return {bytes_.parts, bytes_.chunks, size_};
+    return {bytes_.parts, bytes_.chunks, size_, has_control_message};
   }
 
  private:
@@ -204,6 +204,7 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
   builder.Reset(epoch_);
   const std::size_t size_limit = std::min(budget_bytes, kMaxBudgetBytes);
   std::size_t counted_bytes = 0;
+  bool has_control_message = false;
   const StepStream* tagged_stream = nullptr;
   do {
     const Detour* detour = SelectDetour(port);
@@ -222,10 +223,11 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
         links_[port].detoured_dispatch_bytes += builder.GetSize() - counted_bytes;
       }
     }
+    has_control_message |= record.category == ByteCategory::kControl && !record.outlives_epoch;
     CountSentBytes(port, record, builder.GetSize() - counted_bytes);
     counted_bytes = builder.GetSize();
   } while (counted_bytes < size_limit && builder.HasSpaceForRecord());
-  return counted_bytes == 0 ? Frame{} : builder.Seal();
+  return counted_bytes == 0 ? Frame{} : builder.Seal(has_control_message);
 }
 
 void Transport::CountSentBytes(Port port, const RecordAttributes& record, std::size_t size) {
