@@ -84,7 +84,7 @@ class Daemon final : public NodeEnvironment {
     next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
     WakeNeighbors(next_round_time_ - start);
     if (has_client_backlog_) next_round_time_ = start;
-    polling_time_ = polling_.FinishRound(link_bytes, start, node_.GetDecidedStepCount());
+    should_poll_ = polling_.FinishRound(link_bytes, start, node_.GetDecidedStepCount());
     trimmer_.FinishRound(link_bytes, start);
     if (batching_.ShouldYield(link_bytes)) sched_yield();
   }
@@ -165,8 +165,9 @@ class Daemon final : public NodeEnvironment {
     const Time now = ReadClock();
     const Time sleep_end = node_deadline <= poll_time_ ? now : std::max(now, next_round_time_);
     sleep_.SleepFor(sleep_end - now);
-    if (sleep_end == now && polling_time_ > Duration{}) {
-      const bool has_events = poll_set_.PollUntil(std::min(deadline, now + polling_time_));
+    if (sleep_end == now && should_poll_) {
+      const bool has_events =
+          poll_set_.PollUntil(std::min(deadline, now + PollingPolicy::kPollingTime));
       polling_.RecordPolling(now, ReadClock());
       if (has_events) return;
     }
@@ -237,7 +238,7 @@ class Daemon final : public NodeEnvironment {
   bool has_client_backlog_ = false;
   Time poll_time_{};
   Time next_round_time_{};
-  Duration polling_time_{};
+  bool should_poll_ = false;
   Node node_;  // Last, because its constructor may use the environment.
 };
 

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <algorithm>
 #include <chrono>
 
 #include "base/types.h"
 
 namespace hulmesh {
 
-// Decides how long the event loop checks its sockets before it sleeps. A small step is a chain of
+// Decides whether the event loop polls its sockets before it sleeps. A small step is a chain of
 // short rounds. A node that does not sleep between them needs no wake-up, which costs its sender an
 // interrupt and often moves it to a CPU with cold caches. Measurements:
 // journal/small-step-latency.md.
@@ -18,47 +17,43 @@ class PollingPolicy {
   // The next step is expected to be small for this long after the outcome of a small one.
   static constexpr Duration kExpiryTime = std::chrono::milliseconds(500);
 
-  // Polling must outlast one round of each node that shares the CPU.
-  static constexpr Duration kTimePerNode = std::chrono::microseconds(200);
-  static constexpr Duration kMinTime = std::chrono::microseconds(500);
-  static constexpr double kMaxNodesPerCpu = 32;
+  static constexpr Duration kPollingTime = std::chrono::microseconds(500);
+  // With more, the nodes that poll take turns with those that have work, and gain nothing.
+  static constexpr double kMaxNodesPerCpu = 2;
 
-  // A node that polls gives whole time slices to a busy program on its CPU. Polling that ends this
-  // late shows one, and is suspended.
-  static constexpr Duration kMaxOverrun = std::chrono::milliseconds(2);
+  // A node that polls gives whole time slices to a busy program on its CPU. Polling that takes
+  // longer than this shows one, and is suspended.
+  static constexpr Duration kMaxElapsedTime = std::chrono::microseconds(2500);
   static constexpr Duration kSuspensionTime = std::chrono::milliseconds(200);
 
-  explicit PollingPolicy(double nodes_per_cpu) {
-    if (nodes_per_cpu > kMaxNodesPerCpu) return;
-    polling_time_ = std::max(kMinTime, std::chrono::ceil<Duration>(kTimePerNode * nodes_per_cpu));
-  }
+  explicit PollingPolicy(double nodes_per_cpu)
+      : suspension_end_(nodes_per_cpu > kMaxNodesPerCpu ? kNever : Time{}) {}
 
   // Records the bytes that a round received and sent on links, and the count of outcomes at its
-  // end. Returns the polling time of the next round.
-  [[nodiscard]] Duration FinishRound(std::size_t link_bytes, Time round_start,
-                                     std::uint64_t decided_step_count) {
+  // end. Returns whether the next round polls, for up to kPollingTime.
+  [[nodiscard]] bool FinishRound(std::size_t link_bytes, Time round_start,
+                                 std::uint64_t decided_step_count) {
     step_bytes_ += link_bytes;
     const bool is_small = step_bytes_ <= kMaxStepBytes;
     if (decided_step_count != decided_step_count_) {
       decided_step_count_ = decided_step_count;
       step_bytes_ = 0;
       expiry_time_ = is_small ? round_start + kExpiryTime : Time{};
-      return {};
+      return false;
     }
-    const bool is_enabled = round_start >= suspension_end_ && round_start < expiry_time_;
-    return is_enabled && is_small && link_bytes > 0 ? polling_time_ : Duration{};
+    return is_small && link_bytes > 0 && round_start >= suspension_end_ &&
+           round_start < expiry_time_;
   }
 
   void RecordPolling(Time start, Time end) {
-    if (end - start > polling_time_ + kMaxOverrun) suspension_end_ = end + kSuspensionTime;
+    if (end - start > kMaxElapsedTime) suspension_end_ = end + kSuspensionTime;
   }
 
  private:
-  Duration polling_time_{};
   std::uint64_t decided_step_count_ = 0;
   std::size_t step_bytes_ = 0;  // Since the latest outcome.
   Time expiry_time_{};
-  Time suspension_end_{};
+  Time suspension_end_;
 };
 
 }  // namespace hulmesh
