@@ -36,7 +36,8 @@ class ChunkPool::Region {
     std::uint8_t* const bytes =
         mapping_.get() + (0 - reinterpret_cast<std::uintptr_t>(address)) % kRegionBytes;
     // It affects only speed, so a refusal is ignored.
-    if (pool.page_size_ == PageSize::kHuge) madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
+    if (pool.first_page_size_ == PageSize::kHuge && first_index == 0)
+      madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
     ASAN_POISON_MEMORY_REGION(bytes, kRegionBytes);
     for (std::uint32_t index = 0; index < pool.region_chunk_count_; ++index) {
       chunks_.push_back({.bytes = bytes + index * pool.chunk_bytes_,
@@ -71,9 +72,9 @@ class ChunkPool::Region {
   bool was_used_ = false;  // At any time since the previous UnmapIfUnused.
 };
 
-ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size)
+ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize first_page_size)
     : chunk_bytes_(std::max<std::size_t>(chunk_bytes, sysconf(_SC_PAGESIZE))),
-      page_size_(page_size),
+      first_page_size_(first_page_size),
       region_chunk_count_(kRegionBytes / chunk_bytes_) {
   GetThreadPools().push_back(this);
 }
