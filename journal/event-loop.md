@@ -96,3 +96,36 @@ One read buffer per thread, with only each stream's incomplete tail stored, keep
 use Reno because this host's default, BBR, paces with timers, and Reno is the one algorithm that an
 unprivileged user may always select. `TCP_NOTSENT_LOWAT` of 128 KiB keeps the backlog in the node,
 where control frames can overtake it and a detour can take it.
+
+## Waking for control messages
+
+A trace of all rounds showed `balanced` on 24 of 32 cores, in waves 150 ms apart. Each wave was a planning
+round, which crosses the spanning tree twice through nodes that sleep for 10 ms. To keep those passes short, the
+delay had been off while a source waited for guidance. At 1,000 machines that was worse: the first step ran
+40 to 50 rounds of 20 KB in 200 ms, which saturated the CPUs with fixed costs.
+
+Now a node that sends a control message while it batches also sends an empty datagram, which ends its neighbor's
+sleep. Urgent data on the link itself would have been simpler, but a Unix socket wakes those who wait for it on
+every write. The settings were switched from step to step, except in the second row:
+
+| Change | Case | Time ratio |
+|---|---|---|
+| The datagram | `balanced`; 70 Mbit/s | 5.15 to 4.09; 1.11 to 1.10 |
+| The delay stays on between planning rounds | 10x10x10, first step | 1.88, 2.25 to 1.48 |
+| Before the first guidance, the step's duration is estimated from the own batch | 10x10x10; 80 Mbit/s; `balanced` | 1.10 to 1.06; 1.09 to 1.08; 3.88 to 3.94 |
+
+A faster ramp (1/3 of the elapsed time), 1/10 of the remaining time, 2% of the duration, pacing over 95% and a
+window of 256 KiB each changed less than the noise or lost up to 4%. Neighbors on other hosts are not woken.
+
+## Unlimited links
+
+"A saturated CPU batches by itself" was half true: a node with new input keeps its time slice and runs many small
+rounds. Step seconds of `reference` on unlimited links, switched from step to step:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| No longer sending after each 128 KiB of input, which only helped while the queue was to stay in the cache | 0.84 | 0.76 | Yes |
+| A delay of up to 10 ms in the middle of a step | 0.89 | 0.83 | No: it would limit the rate of a cluster with idle CPUs |
+| `sched_yield` after a round of 16 to 600 KiB | 0.84 | 0.76 | Yes |
+
+On links with a rate, yielding made no clear difference.

@@ -4,6 +4,6 @@
 
 namespace hulmesh {
 
-enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarning, kError };
+enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarning };
 
 }  // namespace hulmesh

@@ -51,5 +51,12 @@ TEST(BatchingPolicyTest, NeverDelaysUnlimitedLinks) {
   EXPECT_EQ(RunRounds(policy, 10, now), 0ms);
 }
 
+TEST(BatchingPolicyTest, YieldsOnlyAfterMediumRoundsOnUnlimitedLinks) {
+  EXPECT_TRUE(BatchingPolicy(0).ShouldYield(100 << 10));
+  EXPECT_FALSE(BatchingPolicy(0).ShouldYield(2 << 10));
+  EXPECT_FALSE(BatchingPolicy(0).ShouldYield(2 << 20));
+  EXPECT_FALSE(BatchingPolicy(kRate).ShouldYield(100 << 10));
+}
+
 }  // namespace
 }  // namespace hulmesh

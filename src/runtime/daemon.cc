@@ -96,8 +96,7 @@ class Daemon final : public NodeEnvironment {
   void ResetLink(Port port) override { links_[port].RequestReset(); }
   void SendStoreRequest(const StoreRequest& request) override { etcd_.SendRequest(request); }
   void Log(LogLevel level, std::string_view message) override {
-    constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
-                                    spdlog::level::err};
+    constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
     spdlog::log(kLevels[static_cast<std::size_t>(level)], "{}", message);
   }
 
