@@ -37,6 +37,12 @@ comes first, requests accumulate while Python is busy. That limit now lives in t
 `expert_concurrency`. A later series of the final version gave 1.07 and 1.02. An idle host may show a larger
 wall-time gap, since Python gathers and calls on one thread at a time and C++ on one per rank.
 
+It does, once the nodes are faster: 84 ms in C++, 120 with NumPy and 141 with PyTorch, at CPU ratios of 1.14 and 1.30.
+
+That series also gave slower one-token calls than the one before it (DeepEP: 17 ms, from 8). Two alternating rounds of 40 calls
+showed the host's noise and no regression: DeepEP took 7.4 and 9.4 ms with the row matching below, and 13.8 and 7.8 without; a C++
+`exchange` took 3.7 and 7.7 ms on the new nodes, and 4.0 and 18.3 on the released ones.
+
 ## DeepEP
 
 A look-alike that needs a running cluster with the right shape is not one changed import, because DeepEP
