@@ -10,6 +10,10 @@ constexpr std::size_t kMaxPlacementBytes = 1 << 20;
 constexpr double kStatusLinkShare = 0.5;
 // Clients repeat a request that has no reply, so a long queue would hold only abandoned ones.
 constexpr std::size_t kMaxStatusQueryCount = 4;
+// Telemetry follows its step's outcome, so a prompt reply would show a degraded link with its load
+// from before the fault. A new epoch discards telemetry, so the wait ends this long after the
+// outcome.
+constexpr Duration kTelemetryTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -33,6 +37,22 @@ std::size_t RootService::AnswerStatusQuery(const StatusQuery& query) {
   return SendReply(query.requester,
                    StatusReply{query.request.request_id,
                                status_.MakeStatus(state_, weights_, steps_.GetPendingStepCount())});
+}
+
+void RootService::ReleaseStatusQueries(Time now) {
+  for (; !queries_awaiting_telemetry_.empty(); queries_awaiting_telemetry_.pop_front()) {
+    const StatusQuery& query = queries_awaiting_telemetry_.front();
+    if (status_.GetRecordedTelemetryTime() < query.telemetry_time &&
+        now < query.telemetry_time + kTelemetryTimeout) {
+      return;
+    }
+    if (query.requester.machine == state_.machine || state_.config.link_bytes_per_second == 0) {
+      AnswerStatusQuery(query);
+    } else {
+      if (status_queries_.size() == kMaxStatusQueryCount) status_queries_.pop_front();
+      status_queries_.push_back(query);
+    }
+  }
 }
 
 const PlacementRows* RootService::GetPreparedPlacement() const {
@@ -66,13 +86,9 @@ void RootService::HandleRequest(MachineId sender, const RootRequest& request, Ti
   const std::optional<ClientMessageView> message = TakeClientMessage(bytes);
   Require<CorruptData>(message.has_value(), "request for the root is truncated");
   if (message->type == StatusRequest::kType) {
-    const StatusQuery query{requester, Decode<StatusRequest>(message->body)};
-    if (sender == state_.machine || state_.config.link_bytes_per_second == 0) {
-      AnswerStatusQuery(query);
-    } else {
-      if (status_queries_.size() == kMaxStatusQueryCount) status_queries_.pop_front();
-      status_queries_.push_back(query);
-    }
+    queries_awaiting_telemetry_.push_back(
+        {requester, Decode<StatusRequest>(message->body), status_.GetExpectedTelemetryTime()});
+    ReleaseStatusQueries(now);
   } else if (message->type == OutcomeQuery::kType) {
     HandleOutcomeQuery(requester, Decode<OutcomeQuery>(message->body), now);
   } else {
@@ -132,11 +148,15 @@ void RootService::RejectProposal(const std::string& error) {
 }
 
 Time RootService::GetNextDeadline() const {
-  return std::min(proposal_ ? proposal_->deadline : kNever,
-                  status_queries_.empty() ? kNever : next_status_reply_time_);
+  return std::min({proposal_ ? proposal_->deadline : kNever,
+                   status_queries_.empty() ? kNever : next_status_reply_time_,
+                   queries_awaiting_telemetry_.empty()
+                       ? kNever
+                       : queries_awaiting_telemetry_.front().telemetry_time + kTelemetryTimeout});
 }
 
 void RootService::Poll(Time now) {
+  ReleaseStatusQueries(now);
   if (!status_queries_.empty() && now >= next_status_reply_time_) {
     const std::chrono::duration<double> interval(
         static_cast<double>(AnswerStatusQuery(status_queries_.front())) /

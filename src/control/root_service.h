@@ -38,6 +38,7 @@ class RootService {
   struct StatusQuery {
     Requester requester;
     StatusRequest request;
+    Time telemetry_time{};  // StatusRecorder::GetExpectedTelemetryTime at its arrival.
   };
   struct PlacementProposal {
     Requester requester;
@@ -50,6 +51,8 @@ class RootService {
   void HandleApplyPlacement(const Requester& requester, ApplyPlacementRequest request, Time now);
   void RejectProposal(const std::string& error);
   [[nodiscard]] bool IsCurrentProposal(const Report& report) const;
+  // Answers or queues the queries whose link loads have arrived or are overdue.
+  void ReleaseStatusQueries(Time now);
   // Both return the size of the reply.
   std::size_t AnswerStatusQuery(const StatusQuery& query);
   template <typename Message>
@@ -61,6 +64,7 @@ class RootService {
   StatusRecorder& status_;
   StepCoordinator steps_;
   std::multimap<StepKey, Requester> outcome_requesters_;
+  std::deque<StatusQuery> queries_awaiting_telemetry_;
   std::deque<StatusQuery> status_queries_;  // From other machines.
   Time next_status_reply_time_{};
   std::optional<PlacementProposal> proposal_;

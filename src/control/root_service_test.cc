@@ -119,6 +119,33 @@ TEST_F(RootServiceTest, AnswersStatusRequestsAtOnceOnUnlimitedLinks) {
   EXPECT_THAT(GetDestinations(), ElementsAre(1, 2));
 }
 
+class DegradedLinkStatusTest : public RootServiceTest {
+ public:
+  DegradedLinkStatusTest() {
+    state.view.link_capacities[0] = 0.1F;
+    ReportDemand(0, kMachineCount, false);
+    CommitStep(0);
+    messages.clear();
+    RequestStatus(0);
+  }
+};
+
+TEST_F(DegradedLinkStatusTest, AnswersAfterTelemetryOfDecidedStep) {
+  service.Poll(kStartTime);
+  EXPECT_THAT(GetDestinations(), IsEmpty());
+  service.HandleReport(MakeReport(0, ReportKind::kTelemetry), kStartTime);
+  service.Poll(kStartTime);
+  EXPECT_THAT(GetDestinations(), ElementsAre(0));
+}
+
+TEST_F(DegradedLinkStatusTest, AnswersAtTimeoutWithoutTelemetry) {
+  ASSERT_EQ(service.GetNextDeadline(), kStartTime + 1s);
+  service.Poll(kStartTime + 1s - 1ns);
+  EXPECT_THAT(GetDestinations(), IsEmpty());
+  service.Poll(kStartTime + 1s);
+  EXPECT_THAT(GetDestinations(), ElementsAre(0));
+}
+
 TEST_F(RootServiceTest, SendsGuidanceOfSmallStepOnlyForTelemetryOrWaitingRank) {
   ReportDemand(0, kMachineCount, false);  // The first step refreshes the status.
   ReportDemand(1, kMachineCount, false);

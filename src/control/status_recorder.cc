@@ -31,6 +31,12 @@ void StatusRecorder::RecordDemand(int layer, std::vector<std::uint32_t> expert_c
   totals_.expert_counts = std::move(expert_counts);
 }
 
+void StatusRecorder::RecordTelemetry(std::vector<LinkTelemetry> telemetry, Time decision_time) {
+  if (decision_time < recorded_decision_time_) return;
+  recorded_decision_time_ = decision_time;
+  telemetry_ = std::move(telemetry);
+}
+
 ClusterStatus StatusRecorder::MakeStatus(const ClusterState& state, const WeightController& weights,
                                          std::size_t pending_step_count) const {
   ClusterStatus status = totals_;

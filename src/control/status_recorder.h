@@ -15,7 +15,14 @@ class StatusRecorder {
   void RecordStart(const StepKey& key, Time now);
   void RecordOutcome(const Outcome& outcome, Time now);
   void RecordDemand(int layer, std::vector<std::uint32_t> expert_counts);
-  void RecordTelemetry(std::vector<LinkTelemetry> telemetry) { telemetry_ = std::move(telemetry); }
+  // Says that the step decided at `decision_time` will send loads that a status should wait for.
+  void ExpectTelemetry(Time decision_time) { expected_decision_time_ = decision_time; }
+  void RecordTelemetry(std::vector<LinkTelemetry> telemetry, Time decision_time);
+
+  // Both are times of decisions: of the latest step expected to send telemetry, and that has sent
+  // it.
+  [[nodiscard]] Time GetExpectedTelemetryTime() const { return expected_decision_time_; }
+  [[nodiscard]] Time GetRecordedTelemetryTime() const { return recorded_decision_time_; }
 
   [[nodiscard]] ClusterStatus MakeStatus(const ClusterState& state, const WeightController& weights,
                                          std::size_t pending_step_count) const;
@@ -25,6 +32,8 @@ class StatusRecorder {
   std::map<StepKey, Time> start_times_;
   int layer_ = 0;
   std::vector<LinkTelemetry> telemetry_;
+  Time expected_decision_time_{};
+  Time recorded_decision_time_{};
 };
 
 }  // namespace hulmesh

@@ -167,9 +167,7 @@ void StepCoordinator::SendGuidance(const StepKey& key, PendingStep& step,
         ComputeMinimumMicroseconds(state_, step.summary.layer, expert_counts);
     status_.RecordDemand(step.summary.layer, std::move(expert_counts));
     // The status must not show a degraded link with its load from before the fault.
-    const bool has_degraded_link = std::ranges::any_of(
-        state_.view.link_capacities, [](float capacity) { return capacity > 0 && capacity < 1; });
-    step.needs_telemetry = step.controller->NeedsTelemetry() || has_degraded_link ||
+    step.needs_telemetry = step.controller->NeedsTelemetry() || HasDegradedLink() ||
                            now >= next_status_telemetry_time_;
     if (step.needs_telemetry) next_status_telemetry_time_ = now + kStatusTelemetryInterval;
   }
@@ -178,6 +176,11 @@ void StepCoordinator::SendGuidance(const StepKey& key, PendingStep& step,
   host_.SendControl(state_.machine, EncodeControlMessage(GuidanceMessage{
                                         key, step.needs_telemetry, step.summary.is_after_barrier,
                                         step.minimum_microseconds, content}));
+}
+
+bool StepCoordinator::HasDegradedLink() const {
+  return std::ranges::any_of(state_.view.link_capacities,
+                             [](float capacity) { return capacity > 0 && capacity < 1; });
 }
 
 void StepCoordinator::HandleTelemetry(const Report& report) {
@@ -191,7 +194,7 @@ void StepCoordinator::HandleTelemetry(const Report& report) {
   }
   StepController& controller = *entry.mapped().controller;
   if (controller.NeedsTelemetry()) controller.ApplyTelemetry(links);
-  status_.RecordTelemetry(std::move(links));
+  status_.RecordTelemetry(std::move(links), entry.mapped().decision_time);
 }
 
 void StepCoordinator::SetHoldsNewSteps(bool holds_new_steps, Time now) {
@@ -259,6 +262,8 @@ void StepCoordinator::HandleOutcome(const Outcome& outcome, Time now) {
     host_.Log(LogLevel::kWarning,
               fmt::format("step {} failed: {}", outcome.step, outcome.failure_reason));
   } else if (step.needs_telemetry) {
+    step.decision_time = now;
+    if (HasDegradedLink()) status_.ExpectTelemetry(now);
     steps_awaiting_telemetry_[outcome.key] = std::move(step);
   }
 }

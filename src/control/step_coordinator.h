@@ -40,6 +40,7 @@ class StepCoordinator {
   struct PendingStep {
     Time start_time{};
     Time deadline = kNever;
+    Time decision_time{};
     Report summary;  // The ranks known to have submitted, and their first error.
     bool is_submitted = false;
     std::optional<PackedCounts> held_demand;
@@ -59,6 +60,7 @@ class StepCoordinator {
   [[nodiscard]] bool IsHeld(const PendingStep& step) const;
   void ReleaseHeldSteps(Time now);
   void SendGuidance(const StepKey& key, PendingStep& step, const PackedCounts& counts, Time now);
+  [[nodiscard]] bool HasDegradedLink() const;
   void HandleTelemetry(const Report& report);
   [[nodiscard]] std::string DescribeTimeout(const PendingStep& step) const;
   // Visits the oldest step of each group, or none while a member lags too far behind.
