@@ -74,7 +74,7 @@ class Daemon final : public NodeEnvironment {
     const Time start = ReadClock();
     std::size_t link_bytes = DeliverInput();
     poll_time_ = ReadClock();
-    node_.HandleSchedulingDelay(heartbeats_.GetSchedulingDelay(poll_time_));
+    node_.HandleSchedulingDelay(heartbeats_.TakeSchedulingDelay(poll_time_));
     node_.Poll(poll_time_);
     // The root's own client can return while the outcome goes down the spanning tree.
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) clients_.Flush(poll_set_);

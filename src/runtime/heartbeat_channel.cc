@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include "io/clock.h"
@@ -16,6 +17,8 @@ using namespace std::chrono_literals;
 
 // Within a host no frame is lost, so a datagram is needed only if the next frame is overdue.
 constexpr Duration kOverdueTime = LinkMonitor::kHeartbeatInterval + 20ms;
+// The event loop spends a system call on the timer only to postpone it by at least this much.
+constexpr Duration kMinPostponement = 50ms;
 // Per round, so that a flood of datagrams cannot hold up the event loop.
 constexpr int kMaxReceiveCount = 512;
 
@@ -41,9 +44,23 @@ void RequestShortTimeSlice() {
 
 HeartbeatChannel::HeartbeatChannel(const TcpAddress& address, Neighbors neighbors)
     : socket_(BindUdpSocket(address)),
+      timer_(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC),
+                             "create the heartbeat timer")),
       neighbors_(std::move(neighbors)),
       wake_time_(ReadClock()),
       thread_([this](const std::stop_token& stop_token) { SendHeartbeats(stop_token); }) {}
+
+void HeartbeatChannel::SetLinkState(Port port, std::uint32_t session, Time last_send_time) {
+  links_[port].session.store(session, std::memory_order_relaxed);
+  links_[port].last_send_time.store(last_send_time, std::memory_order_relaxed);
+  const Time threshold_time = wake_time_.load() + kMinPostponement;
+  if (last_send_time + kOverdueTime < threshold_time) return;
+  Time due_time = kNever;
+  for (Port index = 0; index < kPortCount; ++index) {
+    due_time = std::min(due_time, GetDueTime(index));
+  }
+  if (due_time >= threshold_time) ArmTimer(due_time);
+}
 
 void HeartbeatChannel::Receive(const PollSet& poll_set,
                                const std::function<void(std::uint32_t)>& handle_heartbeat) const {
@@ -56,25 +73,43 @@ void HeartbeatChannel::Receive(const PollSet& poll_set,
   }
 }
 
+Time HeartbeatChannel::GetDueTime(Port port) const {
+  if (links_[port].session == 0 || !neighbors_[port]) return kNever;
+  return neighbors_[port]->is_remote ? Time{} : links_[port].last_send_time.load() + kOverdueTime;
+}
+
+void HeartbeatChannel::ArmTimer(Time due_time) {
+  const Time now = ReadClock();
+  // Bounded, so that the thread notices a new session and a stop request.
+  const Time wake_time = std::clamp(due_time, now, now + kOverdueTime);
+  wake_time_ = wake_time;
+  const itimerspec expiration{
+      .it_value = {.tv_sec = wake_time / 1s, .tv_nsec = wake_time % 1s / 1ns}};
+  CheckSystemCall(timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &expiration, nullptr),
+                  "arm the heartbeat timer");
+}
+
 void HeartbeatChannel::SendHeartbeats(const std::stop_token& stop_token) {
   RequestShortTimeSlice();
   while (!stop_token.stop_requested()) {
     const Time now = ReadClock();
+    const Time scheduled_time = wake_time_;
+    Time next_due_time = kNever;
     for (Port port = 0; port < kPortCount; ++port) {
-      const std::uint32_t session = links_[port].session;
       const std::optional<Neighbor>& neighbor = neighbors_[port];
-      if (session == 0 || !neighbor) continue;
-      if (neighbor->is_remote || now >= links_[port].last_send_time.load() + kOverdueTime) {
-        SendDatagram(socket_, neighbor->address,
-                     {reinterpret_cast<const std::uint8_t*>(&session), sizeof(session)});
+      Time due_time = GetDueTime(port);
+      if (neighbor && now >= due_time) {
+        SendDatagram(socket_, neighbor->address, ViewAsBytes(links_[port].session.load()));
+        due_time = now + kInterval;
       }
+      next_due_time = std::min(next_due_time, due_time);
     }
-    latest_delay_ = ReadClock() - wake_time_.load();
-    if (latest_delay_.load() > kInterval) {
-      spdlog::debug("heartbeats were sent {} ms late", latest_delay_.load() / 1ms);
-    }
-    wake_time_ = ReadClock() + kInterval;
-    std::this_thread::sleep_for(kInterval);
+    const Duration delay = ReadClock() - scheduled_time;
+    latest_delay_ = delay;
+    if (delay > kInterval) spdlog::debug("heartbeats were sent {} ms late", delay / 1ms);
+    ArmTimer(next_due_time);
+    std::uint64_t expiration_count = 0;
+    std::ignore = read(timer_.Get(), &expiration_count, sizeof(expiration_count));
   }
 }
 

@@ -29,19 +29,18 @@ class HeartbeatChannel {
   HeartbeatChannel(const TcpAddress& address, Neighbors neighbors);
 
   // Publishes a link's session, or 0 to stop its heartbeats, and the time of its latest frame.
-  void SetLinkState(Port port, std::uint32_t session, Time last_send_time) {
-    links_[port].session.store(session, std::memory_order_relaxed);
-    links_[port].last_send_time.store(last_send_time, std::memory_order_relaxed);
-  }
+  // Postpones the thread's wake-up, so that it sleeps while all neighbors are local and get frames.
+  void SetLinkState(Port port, std::uint32_t session, Time last_send_time);
 
   void AddTo(PollSet& poll_set) const { poll_set.Add(socket_); }
   // Passes the session of each received heartbeat to `handle_heartbeat`.
   void Receive(const PollSet& poll_set,
                const std::function<void(std::uint32_t)>& handle_heartbeat) const;
 
-  // Returns how late the thread was at its latest wake-up, or is now, whichever is larger.
-  [[nodiscard]] Duration GetSchedulingDelay(Time now) const {
-    return std::max(latest_delay_.load(), now - wake_time_.load());
+  // Returns how late the thread is now, or was at a wake-up since the previous call if that is
+  // more.
+  [[nodiscard]] Duration TakeSchedulingDelay(Time now) {
+    return std::max(latest_delay_.exchange({}), now - wake_time_.load());
   }
 
  private:
@@ -50,9 +49,14 @@ class HeartbeatChannel {
     std::atomic<Time> last_send_time;
   };
 
+  // Returns the time from which the link needs heartbeats.
+  [[nodiscard]] Time GetDueTime(Port port) const;
+  // Called by both threads. Neither passes a time after that of the next due heartbeat.
+  void ArmTimer(Time due_time);
   void SendHeartbeats(const std::stop_token& stop_token);
 
   const FileDescriptor socket_;
+  const FileDescriptor timer_;
   const Neighbors neighbors_;
   std::array<LinkState, kPortCount> links_{};
   std::atomic<Time> wake_time_;

@@ -45,6 +45,16 @@ TEST_F(HeartbeatChannelTest, SendsToLocalNeighborOnlyWhileFramesAreOverdue) {
   EXPECT_THAT(ReceiveSessions(2), testing::AllOf(testing::Contains(7), testing::Each(7)));
 }
 
+TEST_F(HeartbeatChannelTest, SendsToLocalNeighborAfterFramesHaveStopped) {
+  const HeartbeatChannel::Neighbor neighbor{address_};
+  HeartbeatChannel sender(MakeAddress(2), {neighbor});
+  for (const Time end = ReadClock() + 300ms; ReadClock() < end;) {
+    sender.SetLinkState(0, 5, ReadClock() + 100ms);
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_THAT(ReceiveSessions(2), testing::AllOf(testing::Contains(5), testing::Each(5)));
+}
+
 TEST_F(HeartbeatChannelTest, SendsToRemoteNeighborWhileLinkHasSession) {
   const HeartbeatChannel::Neighbor neighbor{address_, true};
   HeartbeatChannel sender(MakeAddress(2), {neighbor, neighbor});

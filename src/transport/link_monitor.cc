@@ -8,8 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A heartbeat that is due this soon is sent with the others, which saves wake-ups.
-constexpr Duration kHeartbeatSlack = 50ms;
+// A heartbeat that is due this soon is sent early. Half of the interval lets a neighbor's heartbeat
+// trigger these, so an idle cluster falls into one phase and wakes up less often.
+constexpr Duration kHeartbeatSlack = LinkMonitor::kHeartbeatInterval / 2;
 constexpr Duration kBaseSilenceTimeout = 600ms;
 constexpr Duration kConfirmationTime = 100ms;
 // Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
