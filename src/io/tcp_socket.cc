@@ -16,6 +16,10 @@ namespace {
 
 // Bytes in the kernel cannot be overtaken by control frames or detoured, so few may wait there.
 constexpr int kMaxUnsentBytes = 128 << 10;
+// TCP_RTO_MAX_MS of Linux 6.15, and its least value. Every step waits for a connection whose
+// retransmission timeout doubles, by default up to 120 s.
+constexpr int kTcpRtoMaxOption = 44;
+constexpr int kMaxRetransmissionMilliseconds = 1000;
 
 sockaddr_in MakeSocketAddress(const TcpAddress& address) {
   sockaddr_in result{.sin_family = AF_INET, .sin_port = htons(address.port)};
@@ -34,11 +38,12 @@ FileDescriptor CreateSocket() {
   FileDescriptor result(CheckSystemCall(
       socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a TCP socket"));
   SetOption(result, IPPROTO_TCP, TCP_NODELAY, 1);
-  // The next two options affect only speed, and sandboxes may refuse them. Reno is the one
-  // algorithm that every user may select; BBR would pace each batch with timers.
-  constexpr std::string_view kAlgorithm = "reno";
-  setsockopt(result.Get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+  // Reno is the one algorithm that every user may select, and it needs no timers for pacing.
+  RequestCongestionControl(result, "reno");
+  // These options affect only speed, and sandboxes and older kernels refuse them.
   setsockopt(result.Get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(int));
+  setsockopt(result.Get(), IPPROTO_TCP, kTcpRtoMaxOption, &kMaxRetransmissionMilliseconds,
+             sizeof(int));
   return result;
 }
 
@@ -71,6 +76,10 @@ FileDescriptor ConnectToTcpSocket(const TcpAddress& address) {
   std::ignore =
       connect(connection.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native));
   return connection;
+}
+
+void RequestCongestionControl(const FileDescriptor& socket, std::string_view algorithm) {
+  setsockopt(socket.Get(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
 }
 
 FileDescriptor BindUdpSocket(const TcpAddress& address) {

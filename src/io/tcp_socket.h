@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "base/types.h"
 #include "io/file_descriptor.h"
@@ -24,6 +25,9 @@ struct TcpAddress {
 
 // Starts to connect. A failure shows in the first read or write.
 [[nodiscard]] FileDescriptor ConnectToTcpSocket(const TcpAddress& address);
+
+// Has no effect if the kernel lacks `algorithm` or does not allow it to this user.
+void RequestCongestionControl(const FileDescriptor& socket, std::string_view algorithm);
 
 // Throws IoError, for example if the port is in use.
 [[nodiscard]] FileDescriptor BindUdpSocket(const TcpAddress& address);

@@ -27,6 +27,12 @@ std::string MakeLocalSocketName(const TcpAddress& address) {
   return "hulmesh/" + address.ToString();
 }
 
+// Reno takes each lost packet for congestion, and every step waits for the slowest link. BBR does
+// not, but is slower on a saturated network, which unlimited links cause (journal/packet-loss.md).
+void TuneRemoteLink(const FileDescriptor& socket, const ClusterConfig& config) {
+  if (config.link_bytes_per_second > 0) RequestCongestionControl(socket, "bbr");
+}
+
 }  // namespace
 
 // A socket accepts the greeting as soon as it is connected.
@@ -63,7 +69,13 @@ Time LinkConnector::GetNextDeadline(const Demands& demands) const {
 std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& poll_set,
                                                                  const Demands& demands, Time now) {
   for (Port port = 0; port < kPortCount; ++port) {
-    if (NeedsDial(port, demands) && now >= dialers_[port].retry_time) Dial(port, now);
+    if (!NeedsDial(port, demands) || now < dialers_[port].retry_time) continue;
+    try {
+      Dial(port, now);
+    } catch (const IoError& error) {
+      LogFailure(error, now);
+      ScheduleRedial(port, /*has_succeeded=*/false, now);
+    }
   }
   std::vector<AuthenticatedConnection> connections;
   for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
@@ -80,7 +92,13 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
     attempt = attempts_.erase(attempt);
   }
   for (const FileDescriptor* listener : {&tcp_listener_, &local_listener_}) {
-    if (poll_set.IsReadable(*listener)) AcceptConnections(*listener, now);
+    try {
+      if (poll_set.IsReadable(*listener)) AcceptConnections(*listener, now);
+    } catch (const IoError& error) {
+      // accept(2) also reports a lack of memory or descriptors, and a new connection's network
+      // error.
+      LogFailure(error, now);
+    }
   }
   return connections;
 }
@@ -103,7 +121,9 @@ void LinkConnector::Dial(Port port, Time now) {
   const TcpAddress address = deployment_.GetNodeAddress(config_, peer);
   dialers_[port].is_active = true;
   if (!IsLocalMachine(config_, deployment_, peer)) {
-    StartAttempt(ConnectToTcpSocket(address), port, now);
+    FileDescriptor descriptor = ConnectToTcpSocket(address);
+    TuneRemoteLink(descriptor, config_);
+    StartAttempt(std::move(descriptor), port, now);
     return;
   }
   FileDescriptor descriptor = ConnectToAbstractSocket(MakeLocalSocketName(address));
@@ -119,7 +139,11 @@ void LinkConnector::AcceptConnections(const FileDescriptor& listener, Time now) 
   for (int count = 0; count < kPortCount; ++count) {
     FileDescriptor descriptor = AcceptConnection(listener);
     if (!descriptor.IsOpen()) return;
-    if (&listener == &local_listener_) SetSendBufferSize(descriptor, kLocalSendBufferBytes);
+    if (&listener == &local_listener_) {
+      SetSendBufferSize(descriptor, kLocalSendBufferBytes);
+    } else {
+      TuneRemoteLink(descriptor, config_);
+    }
     // Dropping the oldest keeps idle connections of strangers from excluding the neighbors.
     if (attempts_.size() >= kMaxAttemptCount) {
       attempts_.erase(std::ranges::find_if(
@@ -138,10 +162,7 @@ bool LinkConnector::AdvanceAttempt(Attempt& attempt, const PollSet& poll_set,
     }
   } catch (const Error& error) {
     is_rejected = true;
-    if (now >= next_warning_time_) {
-      next_warning_time_ = now + kWarningInterval;
-      spdlog::warn("rejected a link: {}", error.what());
-    }
+    LogFailure(error, now);
   }
   const std::optional<Port> port = attempt.handshake.GetPort();
   if (port && demands[*port] == LinkDemand::kRefuse) return false;
@@ -149,6 +170,12 @@ bool LinkConnector::AdvanceAttempt(Attempt& attempt, const PollSet& poll_set,
   attempt.socket.Flush();
   return !is_rejected && !attempt.socket.HasEnded() &&
          (attempt.handshake.IsComplete() || now < attempt.GetDeadline());
+}
+
+void LinkConnector::LogFailure(const Error& error, Time now) {
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + kWarningInterval;
+  spdlog::warn("rejected a link: {}", error.what());
 }
 
 void LinkConnector::ScheduleRedial(Port port, bool has_succeeded, Time attempt_time) {

@@ -58,6 +58,7 @@ class LinkConnector {
   void AcceptConnections(const FileDescriptor& listener, Time now);
   // Returns false if the attempt has failed.
   bool AdvanceAttempt(Attempt& attempt, const PollSet& poll_set, const Demands& demands, Time now);
+  void LogFailure(const Error& error, Time now);
   void ScheduleRedial(Port port, bool has_succeeded, Time attempt_time);
 
   const ClusterConfig& config_;
