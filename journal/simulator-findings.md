@@ -63,6 +63,14 @@ epoch must explain each slot of the token. A rank could be missing from any two-
 have passed in an epoch without it. Under the old rules, 500,000 seeds on small tori and 300 at 8x8x8 had passed (commit `79f83f2`),
 with the placement bug and the loss of results after 128 steps in the product.
 
+## Earlier campaigns
+
+| `--campaign` | Commit | Faults | Committed steps | Verified tokens | Violations |
+|---|---|---|---|---|---|
+| `100000-139999` | `7d2d857` | 141,361 | 1,294,755 | 16,798,471 | 0 |
+| `6000-99999` | `9fbbad1` | 332,688 | 2,979,710 | 39,398,201 | 1, fixed in `7c36ed8`: a repair that never ended |
+| `0-29 --torus 8x8x8` | `9fbbad1` | 85 | 228 | 110,377 | 0 |
+
 ## A client that was too slow
 
 The simulated client waited for the outcome notices of all its nodes. The library returns at the first notice if the rows match, so
