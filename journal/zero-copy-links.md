@@ -68,9 +68,8 @@ With the process limited to 20 cores, 16, 8 and 4 priorities gave time ratios of
 cores, 1.02, 1.04 and 1.03.
 
 The huge page helps because `vmsplice` takes a reference to every page, and 512 small pages have 512 cold
-counters. But this host needs 8 ms for the first touch of one. With all regions on huge pages, a slow second
-built a backlog, the backlog touched new regions, and that made it slower: memory went from 3.0 to 4.8 GB in such a
-step. So only the first region is huge, and the first heartbeat touches it. An idle node has 2 MB more.
+counters. But this host needs 8 ms for the first touch of one. With all regions on huge pages, runs with a slow step
+ended at 4.8 instead of 3.0 GB: a backlog touches new regions, which can only lengthen it. So only the first region is huge, and the first heartbeat touches it. An idle node has 2 MB more.
 
 At hidden size 7168 and 100 Mbit/s, a step fell from 177 to 121 CPU seconds (5 and 12 steps, not alternated). Local
 links no longer need TCP for large rows.
