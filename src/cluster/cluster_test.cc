@@ -126,27 +126,6 @@ TEST_F(ClusterTest, CutLinkIsSilentAndOutlastsRestart) {
   EXPECT_TRUE(WaitForFullService(4));
 }
 
-TEST_F(ClusterTest, TransactionsFollowTheirConditions) {
-  const Bytes large_value(3 << 20, 0xFB);
-  const StoreRequest creation{.condition = KeyValue{"test/a"},
-                              .puts = {{"test/a", {1}}, {"test/b", large_value}, {"test/c", {}}},
-                              .reads = {{"test/", "test0"}}};
-  for (const StoreStatus expected : {StoreStatus::kApplied, StoreStatus::kConditionFailed}) {
-    const StoreResponse response = RunTransaction(creation);
-    EXPECT_EQ(response.status, expected);
-    ASSERT_EQ(response.values.size(), 3U);
-    EXPECT_EQ(response.values[1].key, "test/b");
-    EXPECT_TRUE(response.values[1].value == large_value);
-  }
-  const StoreResponse response =
-      RunTransaction({.condition = KeyValue{"test/a", {1}},
-                      .puts = {{"test/d", large_value}, {"test/e", large_value}},
-                      .deletions = {{"test/a", "test/c"}},
-                      .reads = {{"test/a"}, {"test/", "test0"}}});
-  EXPECT_EQ(response.status, StoreStatus::kApplied);
-  EXPECT_EQ(response.values.size(), 3U);
-}
-
 // The parameter says whether the client can use the members' Unix sockets.
 class EtcdTransportTest : public ClusterTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(TlsAndUnixSocket, EtcdTransportTest, testing::Bool());
@@ -166,21 +145,25 @@ TEST_P(EtcdTransportTest, TransactionWritesOnlyIfItsConditionHolds) {
                             .condition = KeyValue{"test/a"},
                             .puts = {{"test/a", {1}}, {"test/b", large_value}, {"test/c"}},
                             .reads = {{"test/", "test0"}}};
-  const StoreResponse created = RunTransaction(create);
-  EXPECT_EQ(created.request_id, 5);
-  ASSERT_EQ(created.values.size(), 3);
-  EXPECT_EQ(created.values[1].key, "test/b");
-  EXPECT_TRUE(created.values[1].value == large_value);
-  EXPECT_EQ(RunTransaction(create).status, StoreStatus::kConditionFailed);
+  for (const StoreStatus expected : {StoreStatus::kApplied, StoreStatus::kConditionFailed}) {
+    const StoreResponse response = RunTransaction(create);
+    EXPECT_EQ(response.request_id, 5);
+    EXPECT_EQ(response.status, expected);
+    ASSERT_EQ(response.values.size(), 3);
+    EXPECT_EQ(response.values[1].key, "test/b");
+    EXPECT_TRUE(response.values[1].value == large_value);
+  }
 
   StoreRequest remove{.condition = KeyValue{"test/a", {2}},
-                      .deletions = {{"test/b", "test0"}},
-                      .reads = {{"test/", "test0"}}};
-  EXPECT_EQ(RunTransaction(remove).values.size(), 3);
+                      .puts = {{"test/d", large_value}, {"test/e", large_value}},
+                      .deletions = {{"test/a", "test/c"}},
+                      .reads = {{"test/a"}, {"test/", "test0"}}};
+  EXPECT_EQ(RunTransaction(remove).values.size(), 4);
   remove.condition->value = {1};
   const StoreResponse removed = RunTransaction(remove);
   EXPECT_EQ(removed.status, StoreStatus::kApplied);
-  EXPECT_EQ(removed.values.size(), 1);
+  ASSERT_EQ(removed.values.size(), 3);
+  EXPECT_EQ(removed.values[0].key, "test/c");
 }
 
 TEST_F(ClusterTest, EtcdClientFindsTheLeaderAgainAfterItIsKilled) {

@@ -171,7 +171,7 @@ void ControlPlane::UpdateView() {
       if ((capacity == 1) == (state_.view.link_capacities[link] == 1)) continue;
       Log(capacity == 1 ? LogLevel::kInfo : LogLevel::kWarning,
           fmt::format("link {} of machine {} runs at {:.0f}% of its rate",
-                      FormatDirection(link % kPortCount), link / kPortCount, 100 * capacity));
+                      FormatDirection(GetPort(link)), GetSender(link), 100 * capacity));
     }
   }
   state_.view = std::move(view);

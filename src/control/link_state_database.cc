@@ -80,9 +80,7 @@ void LinkStateDatabase::SetDeferringPorts(std::bitset<kPortCount> ports) {
   deferring_ports_ = ports;
   for (Port port = 0; port < kPortCount; ++port) {
     if (ports[port]) continue;
-    for (const MachineId machine : std::exchange(deferred_machines_[port], {}).ToVector()) {
-      updated_machines_[port].Insert(machine);
-    }
+    updated_machines_[port] = updated_machines_[port] | std::exchange(deferred_machines_[port], {});
   }
 }
 
@@ -101,12 +99,12 @@ LinkStates LinkStateDatabase::TakeUpdates(Port port) {
 std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {
   const Endpoint neighbor = topology_.GetEndpoint(link);
   if (neighbor.machine == kNoMachine) return 0;
-  const std::uint32_t session = states_[link / kPortCount].sessions[link % kPortCount];
+  const std::uint32_t session = states_[GetSender(link)].sessions[GetPort(link)];
   return session == states_[neighbor.machine].sessions[neighbor.port] ? session : 0;
 }
 
 float LinkStateDatabase::GetCapacity(LinkId link) const {
-  return states_[link / kPortCount].capacities[link % kPortCount];
+  return states_[GetSender(link)].capacities[GetPort(link)];
 }
 
 MachineSet LinkStateDatabase::FindComponent() const {

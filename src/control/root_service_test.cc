@@ -92,7 +92,7 @@ TEST_F(RootServiceTest, PacesStatusRepliesInOrderToHalfOfOneLink) {
   ASSERT_THAT(GetDestinations(), ElementsAre(3));
   const auto reply = Decode<RootReply>(ByteView(messages[0].bytes).subspan(1));
   const Time second_time = service.GetNextDeadline();
-  EXPECT_NEAR(std::chrono::duration<double>(second_time - kStartTime).count(),
+  EXPECT_NEAR(ConvertToSeconds(second_time - kStartTime),
               static_cast<double>(reply.client_message.size()) / (kLinkBytesPerSecond / 2), 1e-8);
 
   service.Poll(second_time - 1ns);

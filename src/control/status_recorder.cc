@@ -13,7 +13,7 @@ void StatusRecorder::RecordOutcome(const Outcome& outcome, Time now) {
   const auto start = start_times_.extract(outcome.key);
   const Duration duration = start.empty() ? Duration{} : now - start.mapped();
   StepStatus step{outcome.step, outcome.epoch, outcome.layer, outcome.is_committed};
-  step.seconds = std::chrono::duration<double>(duration).count();
+  step.seconds = ConvertToSeconds(duration);
   for (const RankResult& result : outcome.results) {
     step.token_count += result.token_count;
     step.refused_count += result.refused_count;

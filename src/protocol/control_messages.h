@@ -66,10 +66,10 @@ struct EpochRecord {
   HULMESH_FIELDS(epoch, root, base_step_count, placement_version, machines)
 
   [[nodiscard]] bool IsLive(LinkId link) const {
-    return ((machines[link / kPortCount].live_ports >> (link % kPortCount)) & 1U) != 0;
+    return ((machines[GetSender(link)].live_ports >> GetPort(link)) & 1U) != 0;
   }
   [[nodiscard]] bool IsSlow(LinkId link) const {
-    return ((machines[link / kPortCount].slow_ports >> (link % kPortCount)) & 1U) != 0;
+    return ((machines[GetSender(link)].slow_ports >> GetPort(link)) & 1U) != 0;
   }
   [[nodiscard]] MachineSet GetMembers() const {
     MachineSet members;

@@ -36,12 +36,8 @@ EtcdConnection::~EtcdConnection() = default;
 
 nlohmann::json EtcdConnection::Post(const std::string& path, const std::string& body) {
   const httplib::Result result = client_->Post(path, body, "application/json");
-  if (!result) {
-    const std::string message =
-        fmt::format("etcd at {}: {}", address_.ToString(), httplib::to_string(result.error()));
-    if (result.error() == httplib::Error::Connection) throw EtcdUnreachable(message);
-    throw IoError(message);
-  }
+  Require<IoError>(static_cast<bool>(result), "etcd at {}: {}", address_.ToString(),
+                   httplib::to_string(result.error()));
   Require<IoError>(result->status == 200, "etcd at {} returned status {}: {:.200}",
                    address_.ToString(), result->status, result->body);
   return nlohmann::json::parse(result->body);

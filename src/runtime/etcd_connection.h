@@ -15,12 +15,6 @@ class SSLClient;
 
 namespace hulmesh {
 
-// No connection was established, so the request was not sent.
-class EtcdUnreachable : public IoError {
- public:
-  using IoError::IoError;
-};
-
 // A blocking keep-alive connection, with mutual TLS, to the JSON gateway of one etcd member. It
 // connects on demand. The process must ignore SIGPIPE. Not thread-safe.
 class EtcdConnection {
@@ -31,7 +25,7 @@ class EtcdConnection {
                  std::chrono::seconds response_timeout = kTransferTimeout);
   ~EtcdConnection();
 
-  // Throws EtcdUnreachable, or another exception if the effect of the request is unknown.
+  // After an exception, normally IoError, the effect of the request is unknown.
   nlohmann::json Post(const std::string& path, const std::string& body);
 
  private:

@@ -49,7 +49,6 @@ EtcdSpaceReclaimer::EtcdSpaceReclaimer(Deployment deployment,
 
 void EtcdSpaceReclaimer::HandleEtcdError(std::string_view message) {
   if (message.find(kAlarmMessage) == std::string_view::npos) return;
-  const std::lock_guard lock(mutex_);
   if (recovery_.valid() && recovery_.wait_for(0s) != std::future_status::ready) return;
   recovery_ = std::async(std::launch::async, [this] {
     ReclaimSpace();

@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <future>
-#include <mutex>
 #include <string_view>
 
 #include "runtime/deployment.h"
@@ -17,7 +16,7 @@ class EtcdSpaceReclaimer {
   EtcdSpaceReclaimer(Deployment deployment, std::filesystem::path credentials_directory);
 
   // If `message` is etcd's error for the alarm, starts a recovery on a background thread, unless
-  // one is running. A recovery that fails is logged; the next error starts another. Thread-safe.
+  // one is running. A recovery that fails is logged; the next error starts another.
   void HandleEtcdError(std::string_view message);
 
  private:
@@ -25,7 +24,6 @@ class EtcdSpaceReclaimer {
 
   const Deployment deployment_;
   const std::filesystem::path credentials_directory_;
-  std::mutex mutex_;
   std::future<void> recovery_;  // Last, because its destructor waits for the thread.
 };
 
