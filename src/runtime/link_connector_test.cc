@@ -63,8 +63,11 @@ TEST_F(LinkConnectorTest, ConnectsAfterDialAndAcceptHaveLackedDescriptors) {
   const FileDescriptor pending_connection =
       ConnectToTcpSocket(deployments_[0].GetNodeAddress(config_, 0));
   // UBSan opens a pipe when it first checks a dynamic type, so use the error and the logger now.
-  const std::unique_ptr<Error> error = std::make_unique<IoError>("descriptor limit is set to 0");
-  spdlog::warn("{}", error->what());
+  try {
+    throw IoError("the descriptor limit is set to 0");
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
   SetDescriptorLimit(0);
   for (int round = 0; round < 3; ++round) EXPECT_FALSE(RunRound());
   SetDescriptorLimit(original_limit_.rlim_cur);
