@@ -15,6 +15,7 @@ from history_checker.history import (
     Call,
     Episode,
     Fetch,
+    LinkReset,
     Outage,
     ProgressWindow,
     decode_array,
@@ -144,6 +145,10 @@ def block_progress(history, calls):
     history.events.append(dataclasses.replace(window, end=window.start))
 
 
+def reset_link(history, calls):
+    history.events.append(LinkReset("link +x is reset", calls[0].end))
+
+
 @pytest.mark.parametrize(
     ("falsify_record", "promise"),
     [
@@ -161,6 +166,7 @@ def block_progress(history, calls):
         (leave_outcome_unknown, "outcome"),
         (exceed_deadline, "deadline"),
         (block_progress, "progress"),
+        (reset_link, "link"),
     ],
 )
 def test_falsified_record_violates_promise(recorded_history, falsify_record, promise):

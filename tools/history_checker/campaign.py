@@ -26,6 +26,8 @@ STAGES: dict[str, dict[str, str]] = {
         "groups": "--torus 3x3x3 --clients 2 --separate-groups --retain-steps 8",
         "streaming": "--torus 3x3x2 --expert-api streaming --clients 2 --window 2 --replicas 2",
         "two_call": "--torus 3x3x2 --expert-api two_call --clients 2",
+        # A local link sends a frame of at least 16 KiB without a copy.
+        "large_frames": "--torus 3x3x2 --hidden 1024 --tokens 64 --link-rate 50Mbit --window 2",
         "small_steps": "--torus 3x3x2 --tokens 4 --window 2 --clients 2 "
         f"--kinds {SMALL_STEP_KINDS}",
     },
@@ -35,10 +37,13 @@ STAGES: dict[str, dict[str, str]] = {
             "512": "--torus 8x8x8 --tokens 8",
             "512_full_load": "--torus 8x8x8 --tokens 293 --window 2",
             "512_streaming": f"--torus 8x8x8 --tokens 8 --window 2 {STREAMING_FLAGS}",
+            "512_streaming_full_load": f"--torus 8x8x8 --tokens 293 {STREAMING_FLAGS}",
             "512_two_call": "--torus 8x8x8 --tokens 32 --expert-api two_call",
             "1000": "--torus 10x10x10 --tokens 8 --window 2",
             "1000_full_load": "--torus 10x10x10 --tokens 150",
             "1000_streaming": f"--torus 10x10x10 --tokens 32 {STREAMING_FLAGS}",
+            "1000_streaming_full_load": "--torus 10x10x10 --tokens 150 --window 2 "
+            + STREAMING_FLAGS,
         }.items()
     },
 }

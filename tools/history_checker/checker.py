@@ -18,6 +18,7 @@ from .history import (
     Episode,
     Fetch,
     History,
+    LinkReset,
     ProgressWindow,
     RankResult,
     Resolution,
@@ -76,6 +77,9 @@ class HistoryChecker:
                 violations.append(
                     Violation("operation", command.end, f"{command.text}: {command.error}")
                 )
+        # No episode corrupts a link, so the sender is at fault, although the retry hides it.
+        for reset in self._history.get_events(LinkReset):
+            violations.append(Violation("link", reset.time, reset.line))
         for call in self._calls:
             violations += self._check_status(call)
         for key, outcomes in self._outcomes.items():

@@ -2,18 +2,22 @@
 
 import json
 import math
+import re
 import resource
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from .history import Command, HistoryWriter
+from .history import Command, HistoryWriter, LinkReset
 
 COMMAND_TIMEOUT_SECONDS = 120
 PARALLEL_COMMAND_COUNT = 6
 DIRECTIONS = ("+x", "-x", "+y", "-y", "+z", "-z")
+# A reset for silence is logged at the level debug.
+LINK_RESET_PATTERN = re.compile(r"^.* warning machine \d+: link \S+ is reset: .*$", re.MULTILINE)
 
 Link = tuple[int, str]  # Machine and direction.
 
@@ -91,6 +95,12 @@ class Cluster:
         document: dict[str, Any] = json.loads(self._run_program("status", "--json").stdout)
         document.pop("recent_steps", None)
         return document
+
+    def save_log(self, record_directory: Path) -> None:
+        """Copies the cluster's log, and records its link resets."""
+        path = Path(shutil.copy(self.state_directory / "cluster.log", record_directory))
+        for line in LINK_RESET_PATTERN.findall(path.read_text(errors="replace")):
+            self.writer.append_event(LinkReset(line, time.monotonic()))
 
     def get_data_directory(self, machine: int) -> Path:
         return self.state_directory / "machines" / str(machine) / "data"

@@ -143,6 +143,14 @@ class DrainSample:
 
 
 @dataclass
+class LinkReset:
+    """A line of the cluster's log: a node rejected the bytes that it received on a link."""
+
+    line: str
+    time: float  # When the log was read.
+
+
+@dataclass
 class Episode:
     """Faults, their removal and the recovery, with the effects that the promises permit."""
 
@@ -158,7 +166,7 @@ class Episode:
 
 Event = (
     Header | Call | Resolution | Fetch | Command | Status | Outage | ProgressWindow | DrainSample
-) | Episode
+) | (LinkReset | Episode)
 EventType = TypeVar("EventType", bound=Event)
 EVENT_TYPES = {event_type.__name__: event_type for event_type in Event.__args__}  # type: ignore[attr-defined]
 

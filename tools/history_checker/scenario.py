@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import shutil
 import tempfile
 import time
 from collections.abc import Iterator
@@ -122,7 +121,7 @@ def record_scenario(scenario: Scenario, program: Path, record_directory: Path) -
         cluster = Cluster(program, parent / "state", HistoryWriter(record_directory, "recorder"))
         cluster.run_command("up", *scenario.list_up_flags())
         cleanup.callback(cluster.run_command, "down")
-        cleanup.callback(shutil.copy, cluster.state_directory / "cluster.log", record_directory)
+        cleanup.callback(cluster.save_log, record_directory)
         with open_recorder(
             scenario, cluster, record_directory, has_external_faults=False
         ) as recorder:
