@@ -20,6 +20,9 @@ constexpr int kMaxUnsentBytes = 128 << 10;
 // retransmission timeout doubles, by default up to 120 s.
 constexpr int kTcpRtoMaxOption = 44;
 constexpr int kMaxRetransmissionMilliseconds = 1000;
+// With that cap, the kernel's default of 15 retries would abort a stalled connection after 15 s,
+// before the link monitor's limit of 30 s.
+constexpr int kMaxUnacknowledgedMilliseconds = 60'000;
 
 sockaddr_in MakeSocketAddress(const TcpAddress& address) {
   sockaddr_in result{.sin_family = AF_INET, .sin_port = htons(address.port)};
@@ -43,6 +46,8 @@ FileDescriptor CreateSocket() {
   // These options affect only speed, and sandboxes and older kernels refuse them.
   setsockopt(result.Get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(int));
   setsockopt(result.Get(), IPPROTO_TCP, kTcpRtoMaxOption, &kMaxRetransmissionMilliseconds,
+             sizeof(int));
+  setsockopt(result.Get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kMaxUnacknowledgedMilliseconds,
              sizeof(int));
   return result;
 }
