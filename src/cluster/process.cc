@@ -201,19 +201,21 @@ std::optional<std::size_t> ForkProcesses(std::span<const std::filesystem::path> 
   const FileDescriptor read_end(pipe_ends[0]);
   FileDescriptor write_end(pipe_ends[1]);
   const pid_t parent = getpid();
-  for (std::size_t index = 0; index < pid_paths.size(); ++index) {
+  std::optional<std::size_t> child_index;
+  for (std::size_t index = 0; index < pid_paths.size() && !child_index; ++index) {
     if (CheckSystemCall(fork(), "start a process") != 0) continue;
     setpgid(0, 0);
     std::filesystem::remove(pid_paths[index]);  // ext4 flushes a file that replaces another.
     ClaimPidFile(pid_paths[index]);
     // The process that killed the parent may have read the pid files before this one existed.
     if (getppid() != parent) _exit(1);
-    return index;
+    child_index = index;
   }
+  // The children wait too, or on few CPUs their work would starve the parent of the next fork.
   write_end.Close();
   char ignored = 0;
   CheckSystemCall(read(read_end.Get(), &ignored, 1), "wait for the started processes");
-  return std::nullopt;
+  return child_index;
 }
 
 std::vector<char*> MakeArgumentArray(const std::vector<std::string>& arguments) {

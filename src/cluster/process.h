@@ -46,7 +46,7 @@ pid_t SpawnProcess(const SpawnRequest& request);
 [[nodiscard]] bool RunProcess(const SpawnRequest& request);
 
 // Forks one process for each of `pid_paths`, in its own process group and recorded in that file.
-// Returns the file's index in each child, and std::nullopt in the caller once all are recorded. A
+// Once all are recorded, returns the file's index in each child and std::nullopt in the caller. A
 // child whose parent dies before that ends. The caller must have only one thread. Throws IoError.
 [[nodiscard]] std::optional<std::size_t> ForkProcesses(
     std::span<const std::filesystem::path> pid_paths);
