@@ -109,6 +109,8 @@ given priority.
 
 ## Slow links at a hot machine
 
+`routing-slow-links.md` has the later changes.
+
 - A port below 20% was penalized only above 1.4 times the mean load of the others. The limit is now 1.
 - With only the outbound direction at 10%, draining the port leaves five links for dispatch, while the
   switch still has six: 6 / 5.1 x 1.035 = 1.22 at best, and real processes gave 1.25. Such a port now
