@@ -41,7 +41,7 @@ On `reference` at 50 Mbit/s epoll changed nothing (32.2 to 31.9 CPU s), and Unix
 Large writes reverse the order. The roofline benchmark moved 38, 43 and 51 GB/s over Unix sockets with
 writes of 16, 64 and 256 KiB, and 27, 51 and 62 over TCP. At hidden size 7168 and 100 Mbit/s, the time
 ratios of three steps were 1.21, 1.17, 1.35 and 1.33, 1.15, 1.40 with TCP, against 1.32, 1.50, 1.62 and 1.29,
-1.38, 1.52. So local links use TCP from hidden size 4096 on; the sizes between were not measured.
+1.38, 1.52. So local links used TCP from hidden size 4096 on, until Unix sockets got [splices](zero-copy-links.md).
 
 Link-time optimization changed nothing for one token a machine: 0.96 and 0.94 CPU s against 0.99, 0.91
 and 1.01.
@@ -128,4 +128,5 @@ rounds. Step seconds of `reference` on unlimited links, switched from step to st
 | A delay of up to 10 ms in the middle of a step | 0.89 | 0.83 | No: it would limit the rate of a cluster with idle CPUs |
 | `sched_yield` after a round of 16 to 600 KiB | 0.84 | 0.76 | Yes |
 
-On links with a rate, yielding made no clear difference.
+On links with a rate, yielding made no clear difference to large steps. It helps [small ones](small-step-latency.md#a-second-attempt-at-polling), so
+it now follows every round from 512 bytes on.

@@ -137,7 +137,7 @@ An idle core takes 100 us to wake, so a node could poll its sockets during a sma
 
 | `small_decode` | p50, ms | Mean, ms | CPU, ms a step |
 |---|---|---|---|
-| Sleeping (kept) | 6.4, 5.7, 5.7 | 6.5, 5.8, 5.7 | 80 |
+| Sleeping | 6.4, 5.7, 5.7 | 6.5, 5.8, 5.7 | 80 |
 | Two nodes pinned to each core | 40.0, 5.8, 5.7 | 38.8, 6.4, 6.6 | 62 |
 | Polling with `sched_yield` | 5.7, 5.3, 5.8 | 6.0, 5.7, 6.2 | 208 |
 | Both | 5.5, 4.9, 5.4 | 9.1, 5.2, 5.7 | 219 |
@@ -148,7 +148,42 @@ and 9 ms probably had a node pinned to a core that another program used. At 512 
 core saved 10 to 25% of the CPU time, but p50 went from 21.5, 24.7 to 22.2, 30.0 ms. `SCHED_OTHER` in place
 of `SCHED_BATCH` changed nothing for `small_decode`.
 
-## Result
+## A second attempt at polling
+
+Whole runs cannot resolve 5% on this host. So several clusters now ran side by side, and one client gave each in turn
+a block of 8 steps, 10 ms apart. Step p50 / p97 in ms, of two such runs with 50 to 77 steps for each cluster:
+
+| | `small_decode` | One token |
+|---|---|---|
+| Commit 74604d3 | 6.7 / 8.6; 7.9 / 12.1 | 27.5 / 35; 29.2 / 37 |
+| With [spliced links](zero-copy-links.md) (8937828) | 6.7 / 8.8; 8.4 / 11.7 | 29.3 / 35; 30.6 / 38 |
+| and 0.5 ms of polling after a round, up to two nodes a CPU (kept) | 6.1 / 9.0; 8.0 / 13.8 | 29.2 / 38; 30.9 / 40 |
+| and `sched_yield` after every round of 512 bytes or more (kept) | 6.0 / 9.4; 8.1 / 14.1 | 28.5 / 39; 30.4 / 38 |
+| 8937828 with polling and a home CPU for each block of neighbors (`experiments/home_cpu.patch`) | 5.8 / 19; 8.6 / 31 | 24.4 / 51; 25.1 / 40 |
+
+Polling saves 4 to 9% of the median of `small_decode`, and between 7% and nothing of its mean. The home CPU is the only
+option that gains much at 512 machines, 17%, because a message stays in the cache that wrote it. It was dropped for its tail,
+which is up to 2.6 times as long; the tail is what a model waits for in 58 layers.
+
+The spliced links cost one token 5%, although none of its frames is spliced. The guess was that all queues start at multiples
+of 16 KiB in a huge page and share cache sets. It was wrong: random offsets gave 23.2 against 23.1 ms. The cause is not known.
+
+A sixth of the CPU time of that step goes to waking a process and switching to it. A node that yields is still runnable when its next
+message arrives. Switched from step to step in `hulmesh bench`, with 25 to 60 steps for each setting; p50 in ms:
+
+| After a round of one token | Sleeps or yields as before | Changed |
+|---|---|---|
+| Yield once (kept) | 24.2; 26.2 | 22.3; 24.1 |
+| Yield twice; four times | 26.2 | 25.7; 27.1 |
+| Yield once, then poll and yield up to 1, 3 or 8 times | 24.2 (yields once) | 23.7, 24.1, 24.1 |
+| Sleep for 50, 200 or 600 us | 26.2 | 36.9, 33.2, 31.9 |
+| Yield once, beside 4 busy loops; beside 32 | 27.6; 79 | 27.1; 92 |
+
+So the yield gains 8% between steps that the client verifies, 2% nearly back to back, and loses 15% when other programs fill every core
+(20% for `small_decode`). On limited links it gains 6% for one token and 2 to 4% for `balanced`, and changes nothing for `reference` at
+80 Mbit/s or at 10x10x10.
+
+## Result of the first attempt
 
 | p50, ms | Commit 51d1da9 | Now |
 |---|---|---|

@@ -30,9 +30,9 @@ class BatchingPolicy {
   static constexpr double kSufficientBatchBytes = 128 << 10;
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(20);
 
-  // The bytes of a round after which a node with unlimited links lets other processes run. A
-  // smaller round belongs to a small step, and a larger one to a hot machine.
-  static constexpr std::size_t kMinYieldBytes = 16 << 10;
+  // The bytes of a round after which a node lets other processes run. A smaller round has only
+  // heartbeats or a short message, and a larger one belongs to a hot machine.
+  static constexpr std::size_t kMinYieldBytes = 512;
   static constexpr std::size_t kMaxYieldBytes = 600 << 10;
 
   // A rate of 0 means unlimited.
@@ -60,11 +60,10 @@ class BatchingPolicy {
     return round_start + std::chrono::duration_cast<Duration>(std::max(busy_delay, step_delay));
   }
 
-  // Unlimited links get no delay, which would limit their rate on idle CPUs. Yielding collects
-  // input only while other processes need the CPU.
-  [[nodiscard]] bool ShouldYield(std::size_t link_bytes) const {
-    return link_bytes_per_second_ == 0 && link_bytes >= kMinYieldBytes &&
-           link_bytes <= kMaxYieldBytes;
+  // Small steps and unlimited links get no delay, which would slow them on idle CPUs. Yielding
+  // collects input only while other processes need the CPU, and spares the senders a wake-up.
+  [[nodiscard]] static bool ShouldYield(std::size_t link_bytes) {
+    return link_bytes >= kMinYieldBytes && link_bytes <= kMaxYieldBytes;
   }
 
  private:

@@ -51,11 +51,11 @@ TEST(BatchingPolicyTest, NeverDelaysUnlimitedLinks) {
   EXPECT_EQ(RunRounds(policy, 10, now), 0ms);
 }
 
-TEST(BatchingPolicyTest, YieldsOnlyAfterMediumRoundsOnUnlimitedLinks) {
-  EXPECT_TRUE(BatchingPolicy(0).ShouldYield(100 << 10));
-  EXPECT_FALSE(BatchingPolicy(0).ShouldYield(2 << 10));
-  EXPECT_FALSE(BatchingPolicy(0).ShouldYield(2 << 20));
-  EXPECT_FALSE(BatchingPolicy(kRate).ShouldYield(100 << 10));
+TEST(BatchingPolicyTest, YieldsExceptAfterHeartbeatsAndLargeRounds) {
+  EXPECT_FALSE(BatchingPolicy::ShouldYield(200));
+  EXPECT_TRUE(BatchingPolicy::ShouldYield(2 << 10));
+  EXPECT_TRUE(BatchingPolicy::ShouldYield(100 << 10));
+  EXPECT_FALSE(BatchingPolicy::ShouldYield(2 << 20));
 }
 
 }  // namespace

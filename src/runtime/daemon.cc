@@ -86,7 +86,7 @@ class Daemon final : public NodeEnvironment {
     if (has_client_backlog_) next_round_time_ = start;
     should_poll_ = polling_.FinishRound(link_bytes, start, node_.GetDecidedStepCount());
     trimmer_.FinishRound(link_bytes, start);
-    if (batching_.ShouldYield(link_bytes)) sched_yield();
+    if (BatchingPolicy::ShouldYield(link_bytes)) sched_yield();
   }
 
   void SendToClient(ClientId client, ByteView bytes) override {
