@@ -60,7 +60,7 @@ within 0.5% in a run of five steps. It cannot show an effect on latency, or one 
 | Reads of 96 KiB and frames of 48 KiB | +1.6%; no change at 7168 | No |
 | Prefetching 256 bytes of a held sum instead of 4 KiB; 8 records ahead instead of 2 | +1.6%; 0% | No |
 | Held sums non-temporal and prefetched whole, at 7168 | -1% | No |
-| A send buffer of 1 MiB, at 7168 on unlimited links | -2.7% | No: control frames wait behind it |
+| A send buffer of 1 MiB, at 7168 on unlimited links | -2.7% | Only there; see below |
 | 4 priorities instead of 16 | -2.6% | 8 |
 | Reading all links in each round under load, without epoll | 0% | No |
 
@@ -73,6 +73,36 @@ ended at 4.8 instead of 3.0 GB: a backlog touches new regions, which can only le
 
 At hidden size 7168 and 100 Mbit/s, a step fell from 177 to 121 CPU seconds (5 and 12 steps, not alternated). Local
 links no longer need TCP for large rows.
+
+## Large rows on unlimited links
+
+`reference` at hidden size 7168, with `--retain-steps 1` so that the page cache does not grow. The CPUs are saturated at
+30 GB/s from the first 0.2 s to the last 0.4 s. Of the CPU time, 16% is the kernel's copy from memory, 29% the rest of the
+socket calls, 8% `memcpy`, 5% hashes, 4% non-temporal stores and 14% the expert and the sums.
+
+| Option | Result | Kept |
+|---|---|---|
+| A send buffer of 1 MiB instead of 256 KiB; of 4 MiB | Steps of 3.05, 3.08 s to 2.88, 2.96 s; 2.91 s | 1 MiB on unlimited links |
+| Reads of 640 instead of 320 KiB | -1.2% CPU time | Yes |
+| A pipe of 512 KiB | -1.3% | No: a user's quota of pipe pages would last for 128 nodes |
+| All queues on huge pages | -0.9%, and +11% in the first step | No |
+| Splicing from 6 KiB | -0.4% | No |
+| 4 or 2 priorities instead of 8 | 2.96 s to 2.90 and 2.88 s, of two steps each | No: within the noise |
+| A source window of 0.25, 0.5 or 2 MiB instead of 1 | 3.22 s to 3.21, 3.17 and 3.36 s | No |
+
+The comparison between halves of the machines had shown only half of the send buffer's gain: bytes that a full socket refuses are
+copied, which also costs the receiver. Reusing a forwarded row's hash was estimated at 3% and not built. Every byte crosses the memory
+bus twice a hop, and the raw socket benchmark keeps its bytes in the cache, so the rest of the gap is not in the code's constants.
+
+With the default retention, steps 4 to 9 of a cluster were 20 to 25% slower than the later ones. The first guess was throttling of dirty
+pages, but no process waited for I/O. 18% of the CPU time was the zeroing of new page cache, which on this virtual machine is the host's
+first touch of that memory. The two cases at this size now run 24 steps, so that both periods show.
+
+## `balanced`
+
+It needs 16 to 17 CPU seconds, which is 0.52 s of all 32 cores, and its target is 0.52 s. Its trace shows a wave for each planning round, so
+fewer rounds looked promising: with 6, 4 and 2 the time ratio was 3.75, 3.46 and 3.75. Four rounds were not adopted, because the
+[balance of the links](routing-rounds.md) needs six, and that is what counts wherever the CPUs are not the limit.
 
 ## The byte loop
 

@@ -9,7 +9,7 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kReadBytes = 320 << 10;
+constexpr std::size_t kReadBytes = 640 << 10;
 // A longer tail grows in place, so that a large message is not copied again with each read.
 constexpr std::size_t kMaxCopiedTailBytes = 320 << 10;
 constexpr std::size_t kMaxIdleCapacity = 512 << 10;

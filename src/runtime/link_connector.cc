@@ -21,10 +21,17 @@ constexpr Duration kWarningInterval = 60s;
 constexpr std::size_t kMaxAttemptCount = 32;
 // Holds what a link sends in the longest batching delay.
 constexpr int kLocalSendBufferBytes = 256 << 10;
+// Holds a whole round, because the part of a frame that does not fit is copied twice.
+constexpr int kUnlimitedSendBufferBytes = 1 << 20;
 
 // The name is as unique, and as widely reachable, as a loopback address.
 std::string MakeLocalSocketName(const TcpAddress& address) {
   return "hulmesh/" + address.ToString();
+}
+
+void TuneLocalLink(const FileDescriptor& socket, const ClusterConfig& config) {
+  SetSendBufferSize(
+      socket, config.link_bytes_per_second > 0 ? kLocalSendBufferBytes : kUnlimitedSendBufferBytes);
 }
 
 // Reno takes each lost packet for congestion, and every step waits for the slowest link. BBR does
@@ -131,7 +138,7 @@ void LinkConnector::Dial(Port port, Time now) {
     ScheduleRedial(port, /*has_succeeded=*/false, now);
     return;
   }
-  SetSendBufferSize(descriptor, kLocalSendBufferBytes);
+  TuneLocalLink(descriptor, config_);
   StartAttempt(std::move(descriptor), port, now);
 }
 
@@ -140,7 +147,7 @@ void LinkConnector::AcceptConnections(const FileDescriptor& listener, Time now) 
     FileDescriptor descriptor = AcceptConnection(listener);
     if (!descriptor.IsOpen()) return;
     if (&listener == &local_listener_) {
-      SetSendBufferSize(descriptor, kLocalSendBufferBytes);
+      TuneLocalLink(descriptor, config_);
     } else {
       TuneRemoteLink(descriptor, config_);
     }
