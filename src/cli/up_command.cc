@@ -76,7 +76,9 @@ CommandRunner DefineUp(CLI::App& command) {
       .add_option("--credentials", arguments->credentials_directory,
                   "Directory written by `hulmesh credentials`")
       ->needs(host_file);
-  command.add_option("--base-port", arguments->base_port, "First of 6 + machine count TCP ports")
+  command
+      .add_option("--base-port", arguments->base_port,
+                  "First of 6 + machine count ports, for TCP and UDP")
       ->needs(host_file);
   command.add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for all machines")
       ->check(CLI::PositiveNumber);
