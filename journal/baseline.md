@@ -21,3 +21,37 @@ the same step used 65 of the 70 CPU seconds available. What changed for 50 Mbit/
 
 For scale, `dimension_order` at 25 Mbit/s took 6.38 s a step on a later commit (2 steps), 2.9 times as
 long.
+
+## Commit 74604d3 against earlier ones
+
+Three alternating runs of 6 steps of `speed/reference`:
+
+| | Time ratio p50 of each run | Worst step | CPU seconds a step |
+|---|---|---|---|
+| The `baseline` tag | 1.74, 1.58, 1.69 | 1.84 | 53-58 |
+| `553be2a` | 1.07, 1.09, 1.06 | 1.18 | 34-35 |
+
+Three alternating runs on a second virtual machine with 32 AMD EPYC vCPUs. Its other tenants were busiest
+during the first run and least during the third, which is the fairest pair.
+
+| Case | `51d1da9` | `6a5019c` |
+|---|---|---|
+| `rate/50`, 5 steps, time ratio p50 | 1.57, 1.38, 1.19 | 1.19, 1.15, 1.05 |
+| `speed/10x10x10`, 4 steps | 2.42, 2.19, 2.04 | 1.71, 1.58, 1.41 |
+| `speed/hidden_7168`, 2 steps | 2.61, 2.08, 1.98 | 2.01, 1.87, 1.85 |
+| `speed/one_token`, p50 in ms | 49.7, 56.0, 39.9 | 28.5, 25.8, 23.9 |
+| `speed/small_decode`, the pass in ms | 668, 764, 677 | 409, 387, 361 |
+
+Its run of 1,000 steps had a time ratio of 1.053 at p50 and 1.224 at p99, with all steps above 1.2 among the first 360. A step
+took 90% of the CPUs, so it followed the host's other tenants. That was the reason for the [spliced links](zero-copy-links.md).
+
+## Commit d7b8400 against 74604d3
+
+Three alternating runs of 6 steps of `reference`:
+
+| | Commit | Time ratio p50 of each run | Worst step | CPU seconds a step |
+|---|---|---|---|---|
+| 50 Mbit/s | 74604d3 | 1.039, 1.038, 1.045 | 1.07 | 27.6-28.2 |
+| | d7b8400 | 1.017, 1.020, 1.021 | 1.04 | 24.4 |
+| 80 Mbit/s | 74604d3 | 1.44, 1.30, 1.29 | 1.53 | 26.3-28.1 |
+| | d7b8400 | 1.10, 1.08, 1.07 | 1.31 | 19.5-21.6 |

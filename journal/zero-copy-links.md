@@ -91,11 +91,11 @@ socket calls, 8% `memcpy`, 5% hashes, 4% non-temporal stores and 14% the expert 
 | A source window of 0.25, 0.5 or 2 MiB instead of 1 | 3.22 s to 3.21, 3.17 and 3.36 s | No |
 
 The comparison between halves of the machines had shown only half of the send buffer's gain: bytes that a full socket refuses are
-copied, which also costs the receiver. Reusing a forwarded row's hash was estimated at 3% and not built. Every byte crosses the memory
-bus twice a hop, and the raw socket benchmark keeps its bytes in the cache, so the rest of the gap is not in the code's constants.
+copied, which probably costs the receiver too. Reusing a forwarded row's hash was estimated at 3% and not built. Every byte crosses the memory
+bus twice a hop, while the raw socket benchmark keeps its bytes in the cache and computes nothing.
 
 With the default retention, steps 4 to 9 of a cluster were 20 to 25% slower than the later ones. The first guess was throttling of dirty
-pages, but no process waited for I/O. 18% of the CPU time was the zeroing of new page cache, which on this virtual machine is the host's
+pages, but no process waited for I/O. 18% of the CPU time was the zeroing of new page cache, which on this virtual machine is probably the host's
 first touch of that memory. The two cases at this size now run 24 steps, so that both periods show.
 
 ## `balanced`
