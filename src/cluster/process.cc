@@ -22,6 +22,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSignalTimeout = 60s;
+constexpr std::size_t kMaxStatBytes = 1024;
 
 struct ProcessStat {
   pid_t pid = 0;
@@ -38,13 +39,18 @@ const std::string& GetBootId() {
 
 // Parses a file that holds `prefix` and then a line of /proc/PID/stat; see proc(5).
 std::optional<ProcessStat> ReadStat(const std::filesystem::path& path, const std::string& prefix) {
-  std::string text;
-  try {
-    text = ReadWholeFile(path);
-  } catch (const IoError&) {
-    if (access(path.c_str(), F_OK) == 0) throw;  // The process may well be alive.
-    return std::nullopt;
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text(2 * kMaxStatBytes, '\0');
+  const ssize_t size = file.IsOpen() ? read(file.Get(), text.data(), text.size()) : -1;
+  if (size < 0) {
+    // The error number comes first, because a starting process may have created the file since.
+    const int error_number = errno;
+    if (error_number == ENOENT || error_number == ESRCH || access(path.c_str(), F_OK) != 0) {
+      return std::nullopt;
+    }
+    ThrowSystemError(error_number, "read " + path.string());  // The process may well be alive.
   }
+  text.resize(size);
   const std::size_t name_end = text.rfind(')');
   if (!text.starts_with(prefix) || name_end == std::string::npos) return std::nullopt;
   std::istringstream stream(text.substr(name_end + 1));
@@ -87,7 +93,7 @@ struct ChildContext {
   }
   bool is_ready = true;
   if (context.pid_descriptor >= 0) {
-    std::array<char, 1024> stat;
+    std::array<char, kMaxStatBytes> stat;
     const ssize_t size = read(open("/proc/self/stat", O_RDONLY), stat.data(), stat.size());
     is_ready = size > 0 && write(context.pid_descriptor, stat.data(), size) == size;
   }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "hulmesh/error.h"
 #include "io/files.h"
 #include "io/temporary_directory.h"
@@ -43,6 +45,20 @@ TEST_F(ProcessTest, SparesProcessWithSamePidAndOtherStartTimeOrBoot) {
     EXPECT_EQ(KillProcesses({&stale_path, 1}), 0);
   }
   EXPECT_TRUE(FindProcess(pid_path_).has_value());
+}
+
+TEST_F(ProcessTest, ToleratesPidFileThatIsCreatedDuringTheLookup) {
+  const std::jthread writer([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      WritePrivateFile(pid_path_, "", Durability::kCached);
+      std::filesystem::remove(pid_path_);
+    }
+  });
+  for (int count = 0; count < 20'000; ++count) ASSERT_FALSE(FindProcess(pid_path_).has_value());
+}
+
+TEST_F(ProcessTest, UnreadablePidFileThrows) {
+  EXPECT_THROW(std::ignore = FindProcess(directory_.GetPath()), IoError);
 }
 
 TEST_F(ProcessTest, MissingProgramThrows) {
