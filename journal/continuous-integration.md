@@ -36,3 +36,15 @@ The slow link also stays the busiest link at that size, relative to its capacity
 the fault and 5.1 in the step after the kill; at 274 tokens and 23 Mbit/s it was 1.05 one step after the fault. The simulator shows it too
 (`--tokens 18 --link-rate 1.5625Mbit`: 3.0, 2.0, 1.9 and 2.5 in the four steps after the fault, with time ratios of 1.2 to 1.5), so CPU
 overload is not the whole cause. [early-tokens.md](early-tokens.md) has the rest.
+
+## The demo on 2 cores
+
+The proportional size was the wrong choice. At 18 tokens a machine, wake-ups and control messages were the bottleneck. Below 8 cores the demo
+now keeps 73 tokens and lowers only the link rate. On two virtual machines with 2 cores of their own, a step takes 10-14 s, the time ratio p50 is
+1.18 and 1.33, the load ratio before any fault is at most 1.08, and one step after the link slows down it is 1.14-1.15.
+
+## A status with stale link loads
+
+On 2 cores, 15 of 64 runs of the history checker's drain episodes failed: the status showed a degraded link with its load from before the
+fault. A step's telemetry arrives after its outcome, and the epoch that demotes the link discarded it. The root now
+waits for a decided step's link loads before it answers, and none of 64 runs failed.

@@ -86,3 +86,34 @@ virtual CPUs had stalled the heartbeat threads, but their logged delays refuted 
 mostly ports 0 to 2 of one machine, the first that a round reads: a loop that was descheduled in the
 middle of two consecutive rounds confirmed a suspicion although it had received data in between.
 Input now ends the suspicion.
+
+## The cost of the heartbeat thread
+
+The thread woke every 100 ms in each node, also with nothing to send. That was a third of the CPU time of
+an idle cluster, which had grown from 0.57 to 1.06 cores for 512 machines. The thread now sleeps on a
+`timerfd`, and the event loop postpones that timer while frames flow to all neighbors. A heartbeat frame may
+also leave up to 100 ms early instead of 50, so that a neighbor's frame triggers it and idle nodes share
+their wake-ups. The figures of the two parts by themselves were not kept; docs/performance.md has the result.
+
+## Heartbeats on a saturated network
+
+Two 8-core hosts with unlimited links saturate the tunnel between them. On the worst pair, at 1,000-2,000
+retransmission timeouts a step, links were reset again and the load ratio rose with them. One cause was
+the kernel ([packet-loss.md](packet-loss.md)). In the other, the log said "silent" and no thread was that
+late: the network had presumably dropped all seven datagrams of a timeout.
+
+512 machines, `reference`, 4 steps a run, alternating on that pair:
+
+| Interval between hosts | Runs with a reset | Largest load ratio of each run | Idle CPU of one of 8 hosts, with its tunnel |
+|---|---|---|---|
+| 100 ms (kept) | 4 of 4 | 1.46, 1.47, 1.94, 1.28 | 0.45-0.67 cores |
+| 25 ms | 0 of 4 | 1.04, 1.04, 1.05, 1.05 | 1.23-1.63 cores |
+
+Throughput was 1.1-1.4 GB/s against 1.2-1.6. But 25 ms costs every cluster most of a core a host, and on
+8 hosts at 20 Mbit/s it was slower in all six pairs of runs, by 2-30%.
+
+`experiments/stalled_heartbeats.patch` sends every 20 ms only while a link's frames are overdue. By the
+time it ran, that pair was about 1.6 times as fast, and the plain code had no reset in 16 runs on four pairs of
+hosts. The patch had resets in one of its 16, 103 of them, and its throughput was 7% lower on average
+(from 13% higher to 24% lower). With a cost and no demonstrated gain, it was not adopted. A reset costs time
+only, and a link rate that the network carries avoids it.

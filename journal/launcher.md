@@ -48,3 +48,25 @@ a paused member would hold up its own repetition for the 3 s of the read timeout
 The sender discards frames at the wire's rate. If the node gives up on the link meanwhile, the socket
 is kept open until the fault ends, since a FIN would tell the peer what a cut cable cannot. The fault is
 a file that the node reads at start and on request, so it also reaches a node that is paused or dead.
+
+## Forking on few CPUs
+
+On 2 cores the demo needed 25-28 s for `up`. One process forks a host's nodes, and each child started
+to dial and to flood link states at once, so the parent got an ever smaller share of the CPUs for the
+next fork. The children now block on the pipe that the parent already waited on, until all exist.
+
+`hulmesh up --torus 8x8x8` under `taskset -c 0,1`, alternating, on two virtual machines:
+
+| | Seconds |
+|---|---|
+| Children start at once | 45.3, 36.7, 36.1; 37.3, 22.4, 18.2 |
+| Children wait (chosen) | 6.6, 6.9, 5.7; 6.2, 5.2, 5.8 |
+
+With the change, 1,000 machines take 35-40 s on 2 cores and 2.7-4.6 s on 8, and 512 take 0.8-1.8 s on 8.
+
+## A race that left nodes behind
+
+The test that kills `up` with SIGKILL failed in 2 of about 30 runs of the `python` stage. A loop of that scenario leaked in 4 of 193
+starts, and the log named the cause: the guard had ended with "cannot open machines/43/pid". When a read of a pid file failed,
+`FindProcess` checked whether the file existed, and threw if so. A node that was just starting had created it between the two calls. It now
+decides by the error number of the failed call, and none of 305 starts leaked.

@@ -87,3 +87,20 @@ Sampling in a thread of its own exposed a fault of the product: nearly every sta
 Clients repeat a request that has no reply, so the root's rate-limited queue held only abandoned
 requests. The root now keeps the newest four, and the checker samples less often on a large cluster. The
 next run had the same faults and a split, and every collected history passed.
+
+## Larger writes on unlimited links
+
+Unlimited links get no batching delay, and two 8-core hosts are slower than one. The guess was that small
+writes overload the tunnel. 512 machines, `reference`, 3 steps a run, in rotation; GB/s of the first host:
+
+| Variant | 2 hosts | 4 hosts |
+|---|---|---|
+| Unchanged (kept) | 0.71, 0.83 | 0.74, 0.74 |
+| Nagle's algorithm | 0.58, 0.75 | 0.64, 0.83 |
+| A delay of 5 ms after each round of 4 KiB or more | 0.56 | 0.57, 0.80 |
+| The same with 20 ms | 0.76 | 0.68, 0.75 |
+| BBR | 0.82 | 0.65 |
+
+None is beyond the noise, and the number of TCP segments hardly fell. The tunnel between two hosts is one
+queue that 128 connections overflow, with 1,000 and more retransmission timeouts a step. A send buffer of 64 KiB was
+faster than the default in three of seven pairs of runs and slower in four. Nothing changed.
