@@ -128,3 +128,38 @@ With `--kinds drain` alone, 59 of 88 samples failed. The traffic had drained, bu
 step that is too small to price sent telemetry only once a second, and these steps take 50 ms. The root
 now asks for telemetry in every step while a link is degraded. The same four seeds then passed all 54
 samples.
+
+## The campaign after the spliced links
+
+A spliced frame stays in the sender's pages until its neighbor reads it. Two gaps hid bugs there:
+
+- The runs had rows of 32 to 128 values on slow links, and only a frame of 16 KiB is spliced.
+  `large_frames` has 1,024 values at 50 Mbit/s.
+- A sender that reuses a page too early fails the receiver's frame checks. The link is reset, the tokens
+  are sent again, and every row is right. Both planted bugs of this kind passed all rules that clients can
+  observe, so the rule `link` now reads the cluster's log.
+
+| Build, 90 s of `pause` episodes | Rows verified | Wrong | Rejections on links |
+|---|---|---|---|
+| Unchanged | 995,287 | 0 | 0 |
+| Reuses chunks before they are read | 595,123 | 0 | 2,356 |
+| Reuses the chunks of a closed link | 1,016,411 | 0 | 39 |
+
+The three older bugs gave their violations again. The stale epoch did so narrowly, with 2 wrong rows in 9 faults.
+
+On `d7b8400`, the runs in [the manual](../docs/guarantees.md#results) all passed at their first attempt. So
+did one with unlimited links, whose send buffers are larger: 23 faults and 448,350 rows, from
+`run --seed 73113 --seconds 30 --torus 3x3x2 --hidden 1024 --tokens 128 --link-rate unlimited --window 2
+--retain-steps 64 --kinds crash crash_wiped pause isolation cut_link`. In all, that is 336 faults and 28.7
+million rows. No large run drew the episode `isolation`. The stages `512`, `512_streaming` and
+`1000_streaming` were not run.
+
+Checking now takes longer than recording: 4 minutes on one core for the 60 s of `512_full_load`. The later
+large runs were therefore started with `run`, each while the previous record was being checked.
+
+Listing the promises of all pages showed one without a test: a node stops if etcd contradicts it.
+`tests/test_etcd_restore.py` now restores an old copy of all three members, and it passed without a change to
+the product.
+
+The link connector's test gained a warm-up before it sets the descriptor limit to 0, because UBSan needs a
+pipe. It still fails if the error of the dial or of the accept is rethrown, or if the redial is left out.
