@@ -64,7 +64,7 @@ def create_parser() -> argparse.ArgumentParser:
     attach = commands.add_parser("attach", help="record a running cluster's local ranks, and check")
     attach.add_argument("--state-dir", type=Path, required=True)
     add_settings(attach, ClientSettings(retain_steps=8, call_timeout=30))
-    campaign = commands.add_parser("campaign", help="run all modes and sizes, in about 15 minutes")
+    campaign = commands.add_parser("campaign", help="run all modes and sizes")
     campaign.add_argument("--seed", type=int, default=1)
     campaign.add_argument("--stages", nargs="+", choices=list(STAGES), default=list(STAGES))
     for command in (run, attach, campaign):
