@@ -69,4 +69,4 @@ With the change, 1,000 machines take 35-40 s on 2 cores and 2.7-4.6 s on 8, and 
 The test that kills `up` with SIGKILL failed in 2 of about 30 runs of the `python` stage. A loop of that scenario leaked in 4 of 193
 starts, and the log named the cause: the guard had ended with "cannot open machines/43/pid". When a read of a pid file failed,
 `FindProcess` checked whether the file existed, and threw if so. A node that was just starting had created it between the two calls. It now
-decides by the error number of the failed call, and none of 305 starts leaked.
+decides by the error number of the failed call, and none of 1,602 starts leaked.

@@ -104,3 +104,16 @@ writes overload the tunnel. 512 machines, `reference`, 3 steps a run, in rotatio
 None is beyond the noise, and the number of TCP segments hardly fell. The tunnel between two hosts is one
 queue that 128 connections overflow, with 1,000 and more retransmission timeouts a step. A send buffer of 64 KiB was
 faster than the default in three of seven pairs of runs and slower in four. Nothing changed.
+
+## The same measurements on slower hosts
+
+The repeat of all measurements on `d7b8400` was worse than that on `7d0d406` wherever the network matters. 512 machines on
+32 hosts at 50 Mbit/s had a `time_ratio` p50 of 1.43-1.67 instead of 1.08, and 16 hosts with two cores each moved 3.6-4.3 GB/s instead of
+5.7-6.6. One host with two cores was faster, at 0.9 GB/s instead of 0.37.
+
+Plain TCP reached only 0.10 GB/s on the slowest of these hosts, against 0.20 before, and the 16 fastest reproduced the earlier
+figures. Alternating on the 32 hosts, a build from before the changes in [packet-loss.md](packet-loss.md) gave 1.60, 1.27
+and 1.36, and the final code 1.60, 1.38 and 1.52. The hosts explain most of the loss. A regression of up to 10% is not excluded.
+
+One mistake of the method: a fresh cluster that was started on the ports of one that other hosts were still stopping linked to those old
+nodes. Its root stopped with "etcd was restored from an old disk", and the start failed. Consecutive runs need different ports.
