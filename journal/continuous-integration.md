@@ -15,7 +15,8 @@ The checks compile the sources four times: release, sanitizers, fuzzers and clan
   interfaces for a moment, and would fail the installation if etcd's port were in use.
 
 CPU seconds by stage, with about 250 source files and a partly filled compiler cache: lint 1,200, release build and unit tests 1,000, sanitizer build and tests 1,800.
-With the fuzzers and 5 minutes of pytest, that suggests 45 to 50 minutes on 2 cores. The whole sequence was not timed there.
+With the fuzzers and 5 minutes of pytest, that suggests 45 to 50 minutes on 2 cores. Three complete runs on such virtual machines later took 45 to 46:
+unit 3 minutes, python 5, sanitize 20, fuzz 6 and lint 12.
 
 ## The simulator's tests
 
@@ -30,7 +31,7 @@ package `chromium-sandbox`, which `--no-install-recommends` had left out. The pa
 
 The demo passes there with 18 tokens a machine at 1.56 Mbit/s, but shows the limits of scaling down: 12 CPU seconds a step on 2 cores that other programs
 also used, a time ratio of 2.7, and a load ratio of 1.20 to 1.22 in the steps before any fault. Larger batches should reduce the share of control
-bytes, but a run with 64 tokens did not end within its limit of 150 s on those cores, so the demo keeps the proportional size.
+bytes, but a run with 64 tokens did not end within its limit of 150 s on those cores, so the demo kept the proportional size at first.
 
 The slow link also stays the busiest link at that size, relative to its capacity. On 2 cores, the load ratio was 4.8 in the step after
 the fault and 5.1 in the step after the kill; at 274 tokens and 23 Mbit/s it was 1.05 one step after the fault. The simulator shows it too

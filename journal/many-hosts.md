@@ -111,7 +111,7 @@ The repeat of all measurements on `d7b8400` was worse than that on `7d0d406` whe
 32 hosts at 50 Mbit/s had a `time_ratio` p50 of 1.43-1.67 instead of 1.08, and 16 hosts with two cores each moved 3.6-4.3 GB/s instead of
 5.7-6.6. One host with two cores was faster, at 0.9 GB/s instead of 0.37.
 
-Plain TCP reached only 0.10 GB/s on the slowest of these hosts, against 0.20 before, and the 16 fastest reproduced the earlier
+Plain TCP reached only 0.10 GB/s on the slowest of these hosts, against 0.20 before, and the 16 fastest came close to the earlier
 figures. Alternating on the 32 hosts, a build from before the changes in [packet-loss.md](packet-loss.md) gave 1.60, 1.27
 and 1.36, and the final code 1.60, 1.38 and 1.52. The hosts explain most of the loss. A regression of up to 10% is not excluded.
 
