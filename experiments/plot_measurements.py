@@ -30,7 +30,7 @@ def plot_rates(axes: Axes, report_paths: list[Path]) -> None:
     rates = sorted(summaries)
     axes.loglog(rates, [summaries[rate]["time_ratio_p50"] for rate in rates], "o-", label="p50")
     axes.minorticks_off()
-    axes.set_xticks(rates, [str(rate) for rate in rates])
+    axes.set_xticks(rates, [str(rate) for rate in rates], fontsize="small")
     ratios = [1, TARGET_RATIO, 1.5, 2, 3]
     axes.set_yticks(ratios, [str(ratio) for ratio in ratios])
     axes.set(title="Step time against link rate", xlabel="Mbit/s")
