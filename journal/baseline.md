@@ -56,5 +56,5 @@ Three alternating runs of 6 steps of `reference`:
 | 80 Mbit/s | 74604d3 | 1.44, 1.30, 1.29 | 1.53 | 26.3-28.1 |
 | | d7b8400 | 1.10, 1.08, 1.07 | 1.31 | 19.5-21.6 |
 
-Its 1,000 steps had a time ratio of 1.015 at p50, 1.092 at p99 and 1.112 at most. The few dozen steps above 1.05 are spread over the
+Its 1,000 steps had a time ratio of 1.015 at p50, 1.092 at p99 and 1.112 at most. The 40 steps above 1.05 are spread over the
 whole run. The memory trimmer, which runs every 30 s, is a suspect that was not tested.
