@@ -183,6 +183,13 @@ So the yield gains 8% between steps that the client verifies, 2% nearly back to 
 (20% for `small_decode`). On limited links it gains 6% for one token and 2 to 4% for `balanced`, and changes nothing for `reference` at
 80 Mbit/s or at 10x10x10.
 
+Five alternating passes of `small_decode` on a quiet host took 250 to 283 ms with commit 74604d3 and 234 to 249 ms with both changes.
+
+The cost beside other programs was underestimated. With four busy loops a core and 16 tokens a machine (`overload/no_fault`, one run
+each), a step took 0.28 s with 74604d3 and 0.53 s now, with less CPU time. Each yield probably hands whole time slices to the loops.
+Suspending it after a slow yield, as polling does, is not enough by itself: in a large step, 15 other nodes make a yield as slow. The node
+would have to learn whose time it was.
+
 ## Result of the first attempt
 
 | p50, ms | Commit 51d1da9 | Now |
