@@ -141,7 +141,7 @@ double MeasureSocketRoofline(const Topology& topology, const SocketRooflineOptio
   const double start_bytes = sum_counters();
   std::this_thread::sleep_for(options.duration);
   const double bytes = sum_counters() - start_bytes;
-  return bytes / std::chrono::duration<double>(ReadClock() - start).count();
+  return bytes / ConvertToSeconds(ReadClock() - start);
 }
 
 }  // namespace hulmesh

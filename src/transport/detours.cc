@@ -20,7 +20,7 @@ std::vector<Detour> FindDetours(const Topology& topology, const NetworkView& vie
 
     std::vector<std::uint8_t> costs(topology.GetLinkIdCount());
     for (std::size_t link = 0; link < costs.size(); ++link) {
-      costs[link] = view.link_capacities[link] == 1 && link / kPortCount != machine ? 1 : 0;
+      costs[link] = view.link_capacities[link] == 1 && GetSender(link) != machine ? 1 : 0;
     }
     std::vector<Detour> candidates;
     std::size_t shortest = SIZE_MAX;

@@ -58,8 +58,7 @@ void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
   const std::uint64_t bytes = counters.transmitted_bytes - start.transmitted_bytes;
   if (bytes < kSampleBytes || counters.busy_time <= start.busy_time || nominal_rate_ == 0) return;
   link.sample_start = counters;
-  const double seconds =
-      std::chrono::duration<double>(counters.busy_time - start.busy_time).count();
+  const double seconds = ConvertToSeconds(counters.busy_time - start.busy_time);
   const auto fraction = static_cast<float>(static_cast<double>(bytes) / seconds / nominal_rate_);
   if (fraction >= kDegradedThreshold) {
     link.capacity = 1;

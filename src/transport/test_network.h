@@ -52,7 +52,7 @@ class TestNetwork {
       for (int link = 0; link < config.topology.GetLinkIdCount(); ++link) {
         if (stalled_link == link) continue;
         const Bytes frame = ConcatenateBytes(
-            machines[link / kPortCount].transport->FillFrame(link % kPortCount, 1024).parts);
+            machines[GetSender(link)].transport->FillFrame(GetPort(link), 1024).parts);
         if (frame.empty()) continue;
         const Endpoint receiver = config.topology.GetEndpoint(link);
         has_moved |=
