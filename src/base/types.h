@@ -22,7 +22,7 @@ using ExpertId = std::int16_t;    // Index in [0, expert_count), or kNoExpert.
 using SlotMask = std::uint32_t;   // Bit i denotes the i-th of a token's top_k slots.
 using StepId = std::uint64_t;     // Position in the sequence of recorded outcomes, from 0.
 using Epoch = std::uint32_t;      // Increases with each membership change. 0 means none.
-using ClientId = std::uint64_t;   // One client connection of one node; never reused; never 0.
+using ConnectionId = std::uint64_t;  // One client connection of one node; never reused; never 0.
 
 inline constexpr int kPortCount = 6;
 inline constexpr MachineId kNoMachine = 0xFFFF;

@@ -120,7 +120,7 @@ void ControlPlane::SendToChildren(ByteView message) {
   for (const Port port : state_.child_ports) transport_.SendToNeighbor(port, message, false);
 }
 
-void ControlPlane::ForwardToRoot(ClientId client, Bytes client_message) {
+void ControlPlane::ForwardToRoot(ConnectionId client, Bytes client_message) {
   const std::uint64_t request_id = next_request_id_++;
   SendForwardedRequest(request_id,
                        forwarded_requests_[request_id] = {client, std::move(client_message)});
@@ -136,7 +136,7 @@ void ControlPlane::HandleRootReply(const RootReply& reply) {
   if (!request.empty()) host_.SendToClient(request.mapped().client, reply.client_message);
 }
 
-void ControlPlane::HandleClientClosed(ClientId client) {
+void ControlPlane::HandleClientClosed(ConnectionId client) {
   std::erase_if(forwarded_requests_,
                 [&](const auto& entry) { return entry.second.client == client; });
 }

@@ -30,7 +30,7 @@ class ControlHost {
   virtual void HandlePlacementPreparation(const PlacementPreparation& preparation) = 0;
 
   virtual void SaveCheckpoint(const Checkpoint& checkpoint) = 0;
-  virtual void SendToClient(ClientId client, ByteView messages) = 0;
+  virtual void SendToClient(ConnectionId client, ByteView messages) = 0;
   virtual void SendStoreRequest(const StoreRequest& request) = 0;
   virtual void Log(LogLevel level, std::string_view message) = 0;
 };
@@ -60,8 +60,8 @@ class ControlPlane : private RootHost {
   // Contributes to a report of all members.
   void SendMemberReport(const ReportId& id, Bytes items, std::string error);
   // Sends an encoded client message to the root, in each epoch until the root answers the client.
-  void ForwardToRoot(ClientId client, Bytes client_message);
-  void HandleClientClosed(ClientId client);
+  void ForwardToRoot(ConnectionId client, Bytes client_message);
+  void HandleClientClosed(ConnectionId client);
 
   void Poll(std::uint32_t under_replicated_count);
   [[nodiscard]] Time GetNextDeadline() const;
@@ -74,7 +74,7 @@ class ControlPlane : private RootHost {
     std::optional<StepId> next_step;  // Set for a child that has subscribed in this epoch.
   };
   struct ForwardedRequest {
-    ClientId client = 0;
+    ConnectionId client = 0;
     Bytes client_message;
   };
 

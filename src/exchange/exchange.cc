@@ -41,7 +41,7 @@ void Exchange::SetPlacement(std::shared_ptr<const Placement> placement) {
   planner_->SetPlacement(std::move(placement));
 }
 
-void Exchange::HandleSubmit(ClientId client, std::uint64_t group, Submit submit) {
+void Exchange::HandleSubmit(ConnectionId client, std::uint64_t group, Submit submit) {
   Require<CorruptData>(submit.world.Contains(machine_) &&
                            submit.world.IsSubsetOf(MachineSet::MakeFull(config_.GetMachineCount())),
                        "world must contain rank={} and only ranks below {}", machine_,
@@ -58,12 +58,12 @@ void Exchange::HandleSubmit(ClientId client, std::uint64_t group, Submit submit)
   sources_.try_emplace(key, config_, machine_, host_, client, group, std::move(submit), now_);
 }
 
-void Exchange::HandleTokenRows(ClientId client, std::uint64_t group, const TokenRows& rows) {
+void Exchange::HandleTokenRows(ConnectionId client, std::uint64_t group, const TokenRows& rows) {
   Source* source = FindSource({group, rows.sequence});
   if (source != nullptr && source->GetClient() == client) source->AppendRows(rows.rows);
 }
 
-void Exchange::HandleClientClosed(ClientId client) {
+void Exchange::HandleClientClosed(ConnectionId client) {
   for (auto& [key, source] : sources_) {
     if (source.GetClient() == client) source.HandleClientClosed(now_);
   }
@@ -82,9 +82,9 @@ void Exchange::HandleBarrier(const StepKey& key) {
   if (Source* source = FindSource(key)) source->HandleBarrier();
 }
 
-ClientId Exchange::CloseStep(const StepKey& key) {
+ConnectionId Exchange::CloseStep(const StepKey& key) {
   const Source* source = FindSource(key);
-  const ClientId client = source == nullptr ? 0 : source->GetClient();
+  const ConnectionId client = source == nullptr ? 0 : source->GetClient();
   if (source != nullptr) was_last_step_guided_ = source->HasGuidance();
   sources_.erase(key);
   worker_bridge_.CloseStep(key);

@@ -23,9 +23,9 @@ class Exchange : private RelayListener {
   void SetPlacement(std::shared_ptr<const Placement> placement);
 
   // Throws CorruptData if the submission cannot be attributed to a step of this rank.
-  void HandleSubmit(ClientId client, std::uint64_t group, Submit submit);
-  void HandleTokenRows(ClientId client, std::uint64_t group, const TokenRows& rows);
-  void HandleClientClosed(ClientId client);
+  void HandleSubmit(ConnectionId client, std::uint64_t group, Submit submit);
+  void HandleTokenRows(ConnectionId client, std::uint64_t group, const TokenRows& rows);
+  void HandleClientClosed(ConnectionId client);
   [[nodiscard]] WorkerBridge& GetWorkerBridge() { return worker_bridge_; }
 
   void HandleStepRecords(StepStream& stream, Port port, ByteView records);
@@ -33,7 +33,7 @@ class Exchange : private RelayListener {
   void HandleBarrier(const StepKey& key);
   // Forgets a step and returns the connection that submitted it, or 0. Must precede
   // Transport::CloseStep.
-  ClientId CloseStep(const StepKey& key);
+  ConnectionId CloseStep(const StepKey& key);
   // Returns the steps that were submitted here and are undecided, ascending.
   [[nodiscard]] std::vector<StepKey> GetSubmittedSteps() const;
   [[nodiscard]] bool HasStepBoundToPlacement() const;

@@ -12,7 +12,7 @@ class ExchangeHost {
  public:
   virtual ~ExchangeHost() = default;
 
-  virtual void SendToClient(ClientId client, ByteView messages) = 0;
+  virtual void SendToClient(ConnectionId client, ByteView messages) = 0;
   // Contributes this machine's part of a report.
   virtual void SendReport(const Report& report) = 0;
   // Asks the root to fail the step for `report.error`.

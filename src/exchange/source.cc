@@ -52,8 +52,8 @@ std::string FindSubmitError(const ClusterConfig& config, MachineId rank, const S
 
 }  // namespace
 
-Source::Source(const ClusterConfig& config, MachineId machine, ExchangeHost& host, ClientId client,
-               std::uint64_t group, Submit submit, Time now)
+Source::Source(const ClusterConfig& config, MachineId machine, ExchangeHost& host,
+               ConnectionId client, std::uint64_t group, Submit submit, Time now)
     : config_(config),
       machine_(machine),
       host_(host),
@@ -94,7 +94,7 @@ Duration Source::EstimateDuration() const {
       std::chrono::duration<double>(bytes / config_.link_bytes_per_second));
 }
 
-void Source::ReplaceClient(ClientId client) {
+void Source::ReplaceClient(ConnectionId client) {
   client_ = client;
   ignores_rows_ = true;
   client_output_.clear();

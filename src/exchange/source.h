@@ -17,19 +17,19 @@ namespace hulmesh {
 class Source {
  public:
   // The references must outlive the source. An invalid `submit` fails the step.
-  Source(const ClusterConfig& config, MachineId machine, ExchangeHost& host, ClientId client,
+  Source(const ClusterConfig& config, MachineId machine, ExchangeHost& host, ConnectionId client,
          std::uint64_t group, Submit submit, Time now);
 
   [[nodiscard]] const StepTag& GetTag() const { return tag_; }
   // Returns 0 if the connection has closed.
-  [[nodiscard]] ClientId GetClient() const { return client_; }
+  [[nodiscard]] ConnectionId GetClient() const { return client_; }
   [[nodiscard]] bool HasPassedBarrier() const { return has_passed_barrier_; }
   [[nodiscard]] bool HasGuidance() const { return attempt_ && attempt_->guidance_count > 0; }
   [[nodiscard]] bool HasAttempt() const { return attempt_.has_value(); }
   [[nodiscard]] StepProgress GetProgress(Time now) const;
 
   // A duplicate submission moves the step to `client`. The first input stands.
-  void ReplaceClient(ClientId client);
+  void ReplaceClient(ConnectionId client);
   void HandleClientClosed(Time now);
   // Throws CorruptData if `rows` are not whole rows within the token count.
   void AppendRows(ByteView rows);
@@ -97,7 +97,7 @@ class Source {
   const ClusterConfig& config_;
   const MachineId machine_;
   ExchangeHost& host_;
-  ClientId client_;
+  ConnectionId client_;
   Submit submit_;
   StepTag tag_;
   Time deadline_;

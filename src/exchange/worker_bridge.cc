@@ -11,7 +11,7 @@ WorkerBridge::WorkerBridge(const ClusterConfig& config, ExchangeHost& host,
                            TermHandler handle_terms)
     : config_(config), host_(host), handle_terms_(std::move(handle_terms)) {}
 
-void WorkerBridge::SetWorker(ClientId client) {
+void WorkerBridge::SetWorker(ConnectionId client) {
   worker_ = client;
   is_worker_overdue_ = false;
   worker_deadline_ = kNever;
@@ -22,7 +22,7 @@ void WorkerBridge::SetWorker(ClientId client) {
   }
 }
 
-void WorkerBridge::HandleClientClosed(ClientId client) {
+void WorkerBridge::HandleClientClosed(ConnectionId client) {
   if (client == worker_) worker_ = 0;
   RefuseRequests(client);
 }
@@ -36,7 +36,7 @@ void WorkerBridge::RequestFromWorker(const ExpertWork& work, Time now) {
   if (worker_ == 0) worker_deadline_ = std::min(worker_deadline_, now + kWorkerTimeout);
 }
 
-void WorkerBridge::RequestFromRank(const ExpertWork& work, ClientId client) {
+void WorkerBridge::RequestFromRank(const ExpertWork& work, ConnectionId client) {
   const auto found = earlier_epoch_request_ids_.find(
       {work.tag.GetKey(), work.source, work.token_index, work.GetSlotMask()});
   if (found != earlier_epoch_request_ids_.end()) {
@@ -54,7 +54,7 @@ void WorkerBridge::RequestFromRank(const ExpertWork& work, ClientId client) {
   }
 }
 
-void WorkerBridge::AddRequest(const ExpertWork& work, ClientId client, bool is_retained) {
+void WorkerBridge::AddRequest(const ExpertWork& work, ConnectionId client, bool is_retained) {
   next_message_.slots.assign(work.slots.begin(), work.slots.end());
   next_message_ = {.request_id = first_request_id_ + requests_.size(),
                    .key = work.tag.GetKey(),
@@ -72,7 +72,7 @@ void WorkerBridge::AddRequest(const ExpertWork& work, ClientId client, bool is_r
                                  is_retained});
 }
 
-void WorkerBridge::HandleReply(ClientId client, const ExpertReply& reply) {
+void WorkerBridge::HandleReply(ConnectionId client, const ExpertReply& reply) {
   const std::uint64_t index = reply.request_id - first_request_id_;  // Wraps for an earlier id.
   if (index >= requests_.size()) return;
   std::optional<Request>& request = requests_[index];
@@ -97,7 +97,7 @@ void WorkerBridge::CompleteRequest(std::optional<Request>& request, ByteView ter
   }
 }
 
-void WorkerBridge::RefuseRequests(ClientId client) {
+void WorkerBridge::RefuseRequests(ConnectionId client) {
   for (std::optional<Request>& request : requests_) {
     if (request && request->client == client && !request->terms) CompleteRequest(request, {});
   }

@@ -22,17 +22,17 @@ class WorkerBridge {
   WorkerBridge(const ClusterConfig& config, ExchangeHost& host, TermHandler handle_terms);
 
   // Returns 0 if no connection serves experts.
-  [[nodiscard]] ClientId GetWorker() const { return worker_; }
-  void SetWorker(ClientId client);
-  void HandleClientClosed(ClientId client);
+  [[nodiscard]] ConnectionId GetWorker() const { return worker_; }
+  void SetWorker(ConnectionId client);
+  void HandleClientClosed(ConnectionId client);
 
   // Sends the token to the worker, which may take a few seconds to connect.
   void RequestFromWorker(const ExpertWork& work, Time now);
   // Two-call mode. A token that `client` has already received is not sent again, so that it
   // survives a new epoch. Any other token is refused if `client` is 0.
-  void RequestFromRank(const ExpertWork& work, ClientId client);
+  void RequestFromRank(const ExpertWork& work, ConnectionId client);
   // Throws CorruptData if the reply has the wrong size.
-  void HandleReply(ClientId client, const ExpertReply& reply);
+  void HandleReply(ConnectionId client, const ExpertReply& reply);
 
   // All relay handles have become invalid.
   void EndEpoch();
@@ -51,22 +51,22 @@ class WorkerBridge {
     std::uint32_t token_index = 0;
     SlotMask slots = 0;
     std::optional<std::uint32_t> handle;  // The relay entry that waits for the terms.
-    ClientId client = 0;                  // 0 while `message` waits for a worker.
+    ConnectionId client = 0;              // 0 while `message` waits for a worker.
     Bytes message;
     bool is_retained = false;    // Kept until the step closes, for later epochs.
     std::optional<Bytes> terms;  // The reply to a retained request.
   };
 
   // Creates a request, and sends it unless `client` is 0.
-  void AddRequest(const ExpertWork& work, ClientId client, bool is_retained);
+  void AddRequest(const ExpertWork& work, ConnectionId client, bool is_retained);
   void CompleteRequest(std::optional<Request>& request, ByteView terms);
-  void RefuseRequests(ClientId client);
+  void RefuseRequests(ConnectionId client);
   void DiscardFinishedPrefix();
 
   const ClusterConfig& config_;
   ExchangeHost& host_;
   TermHandler handle_terms_;
-  ClientId worker_ = 0;
+  ConnectionId worker_ = 0;
   bool is_worker_overdue_ = false;
   Time worker_deadline_ = kNever;
   // Request ids are consecutive. A finished request is empty until all earlier ones have finished.

@@ -29,7 +29,7 @@ ClientGateway::ClientGateway(const ClusterState& state, NodeEnvironment& environ
       exchange_(exchange),
       store_(store) {}
 
-std::size_t ClientGateway::HandleBytes(ClientId client, ByteView bytes) {
+std::size_t ClientGateway::HandleBytes(ConnectionId client, ByteView bytes) {
   ByteView remaining = bytes;
   try {
     while (const std::optional<ClientMessageView> message = TakeClientMessage(remaining)) {
@@ -50,7 +50,7 @@ std::size_t ClientGateway::HandleBytes(ClientId client, ByteView bytes) {
   return bytes.size() - remaining.size();
 }
 
-void ClientGateway::HandleHello(ClientId client, const ClientMessageView& message) {
+void ClientGateway::HandleHello(ConnectionId client, const ClientMessageView& message) {
   Require<CorruptData>(message.type == Hello::kType, "the first message must be a hello");
   const auto version = Reader(message.body).Take<std::uint32_t>();
   Require<CorruptData>(version == kProtocolVersion,
@@ -69,13 +69,13 @@ void ClientGateway::HandleHello(ClientId client, const ClientMessageView& messag
 }
 
 template <typename Message>
-void ClientGateway::ForwardToRoot(ClientId client, ByteView body) {
+void ClientGateway::ForwardToRoot(ConnectionId client, ByteView body) {
   Require<CorruptData>(body.size() <= kMaxForwardedBytes, "request has {} bytes; the limit is {}",
                        body.size(), kMaxForwardedBytes);
   control_.ForwardToRoot(client, EncodeClientMessage(Decode<Message>(body)));
 }
 
-void ClientGateway::HandleMessage(ClientId client, std::uint64_t group,
+void ClientGateway::HandleMessage(ConnectionId client, std::uint64_t group,
                                   const ClientMessageView& message) {
   const ByteView body = message.body;
   switch (message.type) {
@@ -117,7 +117,7 @@ void ClientGateway::HandleMessage(ClientId client, std::uint64_t group,
   }
 }
 
-void ClientGateway::HandleSubmit(ClientId client, std::uint64_t group, Submit submit) {
+void ClientGateway::HandleSubmit(ConnectionId client, std::uint64_t group, Submit submit) {
   const StepKey key{group, submit.sequence};
   if (const Outcome* outcome = state_.history.Find(key)) {
     environment_.SendToClient(client, EncodeClientMessage(OutcomeNotice{*outcome}));
@@ -144,7 +144,7 @@ void ClientGateway::HandleReceipt(StepId step) {
   }
 }
 
-void ClientGateway::HandleClosed(ClientId client) {
+void ClientGateway::HandleClosed(ConnectionId client) {
   connections_.erase(client);
   exchange_.HandleClientClosed(client);
   control_.HandleClientClosed(client);
@@ -168,7 +168,7 @@ void ClientGateway::Poll() {
   }
 }
 
-void ClientGateway::SendWelcome(ClientId client, Connection& connection) {
+void ClientGateway::SendWelcome(ConnectionId client, Connection& connection) {
   connection.is_welcomed = true;
   const std::uint64_t group = connection.hello.group;
   Welcome welcome{state_.history.GetNextSequence(group), state_.history.GetDecidedStepCount()};
@@ -187,7 +187,7 @@ void ClientGateway::HandlePlacementPreparation(const PlacementPreparation& prepa
     return;
   }
   deferred_preparation_.reset();
-  const ClientId worker = exchange_.GetWorkerBridge().GetWorker();
+  const ConnectionId worker = exchange_.GetWorkerBridge().GetWorker();
   if (worker == 0) {
     ReportPreparation(preparation.proposal, {});
     return;

@@ -19,8 +19,8 @@ class ClientGateway {
                 Exchange& exchange, ResultStore& store);
 
   // Has the contract of Node::HandleClientBytes.
-  [[nodiscard]] std::size_t HandleBytes(ClientId client, ByteView bytes);
-  void HandleClosed(ClientId client);
+  [[nodiscard]] std::size_t HandleBytes(ConnectionId client, ByteView bytes);
+  void HandleClosed(ConnectionId client);
   // Welcomes the waiting clients once the machine is serving.
   void Poll();
 
@@ -36,26 +36,26 @@ class ClientGateway {
     bool is_welcomed = false;
   };
   struct Preparation {
-    ClientId worker = 0;
+    ConnectionId worker = 0;
     std::uint64_t request_id = 0;
     std::uint32_t proposal = 0;
   };
 
-  void HandleHello(ClientId client, const ClientMessageView& message);
-  void HandleMessage(ClientId client, std::uint64_t group, const ClientMessageView& message);
-  void HandleSubmit(ClientId client, std::uint64_t group, Submit submit);
+  void HandleHello(ConnectionId client, const ClientMessageView& message);
+  void HandleMessage(ConnectionId client, std::uint64_t group, const ClientMessageView& message);
+  void HandleSubmit(ConnectionId client, std::uint64_t group, Submit submit);
   void HandleReceipt(StepId step);
-  void SendWelcome(ClientId client, Connection& connection);
+  void SendWelcome(ConnectionId client, Connection& connection);
   void ReportPreparation(std::uint32_t proposal, std::string error);
   template <typename Message>
-  void ForwardToRoot(ClientId client, ByteView body);
+  void ForwardToRoot(ConnectionId client, ByteView body);
 
   const ClusterState& state_;
   NodeEnvironment& environment_;
   ControlPlane& control_;
   Exchange& exchange_;
   ResultStore& store_;
-  std::map<ClientId, Connection> connections_;
+  std::map<ConnectionId, Connection> connections_;
   std::set<StepId> early_receipts_;
   std::optional<Preparation> preparation_;
   std::optional<PlacementPreparation> deferred_preparation_;

@@ -88,7 +88,7 @@ class Node::Implementation final : public TransportListener,
   void HandleOutcome(const Outcome& outcome, ByteView encoded_outcome,
                      bool needs_telemetry) override {
     store_->HandleOutcome(outcome);
-    if (const ClientId client = exchange_.CloseStep(outcome.key); client != 0) {
+    if (const ConnectionId client = exchange_.CloseStep(outcome.key); client != 0) {
       SendToClient(client, EncodeOutcomeNotice(encoded_outcome));
     }
     const std::list<StepStream> streams = transport_.CloseStep(outcome.key);
@@ -105,7 +105,7 @@ class Node::Implementation final : public TransportListener,
     gateway_.HandlePlacementPreparation(preparation);
   }
   void SaveCheckpoint(const Checkpoint& checkpoint) override { store_->SaveCheckpoint(checkpoint); }
-  void SendToClient(ClientId client, ByteView messages) override {
+  void SendToClient(ConnectionId client, ByteView messages) override {
     if (client != 0) environment_.SendToClient(client, messages);
   }
   void SendStoreRequest(const StoreRequest& request) override {
@@ -248,12 +248,12 @@ void Node::HandleInterfaceCounters(Port port, const InterfaceCounters& counters)
   if (node.monitor_.GetCapacity(port) != capacity) node.poll_time_ = node.now_;
 }
 
-std::size_t Node::HandleClientBytes(ClientId client, ByteView bytes, Time now) {
+std::size_t Node::HandleClientBytes(ConnectionId client, ByteView bytes, Time now) {
   implementation_->now_ = now;
   return implementation_->gateway_.HandleBytes(client, bytes);
 }
 
-void Node::HandleClientClosed(ClientId client, Time now) {
+void Node::HandleClientClosed(ConnectionId client, Time now) {
   implementation_->now_ = now;
   implementation_->gateway_.HandleClosed(client);
 }

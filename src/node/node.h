@@ -22,9 +22,9 @@ class NodeEnvironment {
   virtual ~NodeEnvironment() = default;
 
   // Appends to the connection's output. Ignored if the connection is closed.
-  virtual void SendToClient(ClientId client, ByteView bytes) = 0;
+  virtual void SendToClient(ConnectionId client, ByteView bytes) = 0;
   // Closes the connection after its output is written. HandleClientClosed is not called.
-  virtual void CloseClient(ClientId client) = 0;
+  virtual void CloseClient(ConnectionId client) = 0;
   // Closes the link's connection and starts to reconnect. HandleLinkDown is not called.
   virtual void ResetLink(Port port) = 0;
   // Makes one attempt, which ends in exactly one HandleStoreResponse within a few seconds. The node
@@ -83,8 +83,8 @@ class Node {
   void HandleInterfaceCounters(Port port, const InterfaceCounters& counters);
 
   // Like HandleLinkBytes. The first call with a new `client` opens the connection.
-  [[nodiscard]] std::size_t HandleClientBytes(ClientId client, ByteView bytes, Time now);
-  void HandleClientClosed(ClientId client, Time now);
+  [[nodiscard]] std::size_t HandleClientBytes(ConnectionId client, ByteView bytes, Time now);
+  void HandleClientClosed(ConnectionId client, Time now);
 
   void HandleStoreResponse(const StoreResponse& response, Time now);
 

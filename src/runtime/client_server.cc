@@ -52,12 +52,12 @@ void ClientServer::Flush(const PollSet& poll_set) {
   }
 }
 
-void ClientServer::SendToClient(ClientId client, ByteView bytes) {
+void ClientServer::SendToClient(ConnectionId client, ByteView bytes) {
   const auto found = clients_.find(client);
   if (found != clients_.end() && !found->second.is_closing) found->second.socket.Queue(bytes);
 }
 
-void ClientServer::CloseClient(ClientId client) {
+void ClientServer::CloseClient(ConnectionId client) {
   const auto found = clients_.find(client);
   if (found != clients_.end()) found->second.is_closing = true;
 }

@@ -23,8 +23,8 @@ class ClientServer {
   void Flush(const PollSet& poll_set);
 
   // As in NodeEnvironment.
-  void SendToClient(ClientId client, ByteView bytes);
-  void CloseClient(ClientId client);
+  void SendToClient(ConnectionId client, ByteView bytes);
+  void CloseClient(ConnectionId client);
 
  private:
   struct Client {
@@ -36,8 +36,8 @@ class ClientServer {
   void AcceptClients();
 
   FileDescriptor listener_;
-  std::map<ClientId, Client> clients_;
-  ClientId last_client_id_ = 0;
+  std::map<ConnectionId, Client> clients_;
+  ConnectionId last_client_id_ = 0;
 };
 
 }  // namespace hulmesh

@@ -89,10 +89,10 @@ class Daemon final : public NodeEnvironment {
     if (BatchingPolicy::ShouldYield(link_bytes)) sched_yield();
   }
 
-  void SendToClient(ClientId client, ByteView bytes) override {
+  void SendToClient(ConnectionId client, ByteView bytes) override {
     clients_.SendToClient(client, bytes);
   }
-  void CloseClient(ClientId client) override { clients_.CloseClient(client); }
+  void CloseClient(ConnectionId client) override { clients_.CloseClient(client); }
   void ResetLink(Port port) override { links_[port].RequestReset(); }
   void SendStoreRequest(const StoreRequest& request) override { etcd_.SendRequest(request); }
   void Log(LogLevel level, std::string_view message) override {

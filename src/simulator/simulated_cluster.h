@@ -93,7 +93,7 @@ class SimulatedCluster {
   std::vector<MemoryDisk> disks_;
   std::vector<std::shared_ptr<SimulatedProcess>> processes_;
   std::vector<LinkByteCounts> ended_process_counts_;  // Per LinkId.
-  ClientId client_count_ = 0;
+  ConnectionId client_count_ = 0;
 };
 
 }  // namespace hulmesh

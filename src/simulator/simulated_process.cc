@@ -74,7 +74,7 @@ void SimulatedProcess::DeliverLinkDown(Time time, Port port, std::uint32_t sessi
   });
 }
 
-void SimulatedProcess::DeliverClientBytes(Time time, ClientId client, Bytes bytes) {
+void SimulatedProcess::DeliverClientBytes(Time time, ConnectionId client, Bytes bytes) {
   DeliverInput(time, [this, client, bytes = std::move(bytes)] {
     if (!clients_.contains(client)) return;
     Bytes rest =
@@ -85,7 +85,7 @@ void SimulatedProcess::DeliverClientBytes(Time time, ClientId client, Bytes byte
   });
 }
 
-void SimulatedProcess::DeliverClientClose(Time time, ClientId client) {
+void SimulatedProcess::DeliverClientClose(Time time, ConnectionId client) {
   DeliverInput(time, [this, client] {
     if (clients_.erase(client) > 0) node_.HandleClientClosed(client, scheduler_.GetTime());
   });
@@ -104,7 +104,7 @@ void SimulatedProcess::CloseAllClients() {
   while (!clients_.empty()) CloseClient(clients_.begin()->first);
 }
 
-void SimulatedProcess::SendToClient(ClientId client, ByteView bytes) {
+void SimulatedProcess::SendToClient(ConnectionId client, ByteView bytes) {
   const auto found = clients_.find(client);
   if (found == clients_.end()) return;
   const std::shared_ptr<ClientSocket>& socket = found->second.socket;
@@ -119,7 +119,7 @@ void SimulatedProcess::SendToClient(ClientId client, ByteView bytes) {
                         });
 }
 
-void SimulatedProcess::CloseClient(ClientId client) {
+void SimulatedProcess::CloseClient(ConnectionId client) {
   const auto entry = clients_.extract(client);
   if (entry.empty()) return;
   const std::shared_ptr<ClientSocket>& socket = entry.mapped().socket;

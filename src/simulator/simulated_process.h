@@ -16,7 +16,7 @@ class SimulatedCluster;
 
 // Both ends of one client connection.
 struct ClientSocket {
-  ClientId id = 0;
+  ConnectionId id = 0;
   MachineId machine = 0;
   std::uint64_t group = 0;
   // The client's handlers. The bytes are whole messages. Neither is called after a local close.
@@ -45,8 +45,8 @@ class SimulatedProcess final : public NodeEnvironment,
   void DeliverLinkUp(Time time, Port port, std::uint32_t session);
   void DeliverLinkBytes(Time time, Port port, std::uint32_t session, Bytes bytes);
   void DeliverLinkDown(Time time, Port port, std::uint32_t session);
-  void DeliverClientBytes(Time time, ClientId client, Bytes bytes);
-  void DeliverClientClose(Time time, ClientId client);
+  void DeliverClientBytes(Time time, ConnectionId client, Bytes bytes);
+  void DeliverClientClose(Time time, ConnectionId client);
 
   void SetLinkRate(Port port, double bytes_per_second);
   void AcceptClient(const std::shared_ptr<ClientSocket>& socket);
@@ -63,8 +63,8 @@ class SimulatedProcess final : public NodeEnvironment,
     Bytes unconsumed_bytes;
   };
 
-  void SendToClient(ClientId client, ByteView bytes) override;
-  void CloseClient(ClientId client) override;
+  void SendToClient(ConnectionId client, ByteView bytes) override;
+  void CloseClient(ConnectionId client) override;
   void ResetLink(Port port) override;
   void SendStoreRequest(const StoreRequest& request) override;
   void Log(LogLevel level, std::string_view message) override;
@@ -78,7 +78,7 @@ class SimulatedProcess final : public NodeEnvironment,
   Scheduler& scheduler_;
   const MachineId machine_;
   std::vector<Link> links_;
-  std::map<ClientId, Client> clients_;
+  std::map<ConnectionId, Client> clients_;
   std::vector<Scheduler::Action> inputs_;
   bool is_paused_ = false;
   Time wake_time_ = kNever;

@@ -6,7 +6,7 @@ namespace hulmesh {
 namespace {
 
 template <typename Message>
-void SendClientMessage(StorageHost& host, ClientId client, const Message& message) {
+void SendClientMessage(StorageHost& host, ConnectionId client, const Message& message) {
   Bytes bytes;
   AppendClientMessage(message, bytes);
   host.SendToClient(client, bytes);
@@ -14,11 +14,11 @@ void SendClientMessage(StorageHost& host, ClientId client, const Message& messag
 
 }  // namespace
 
-void RequestCoordinator::HandleFetch(ClientId client, const FetchRequest& request) {
+void RequestCoordinator::HandleFetch(ConnectionId client, const FetchRequest& request) {
   AddRequest({client, request.request_id, {request.step, request.rank}});
 }
 
-void RequestCoordinator::HandleRelease(ClientId client, const ReleaseRequest& request) {
+void RequestCoordinator::HandleRelease(ConnectionId client, const ReleaseRequest& request) {
   AddRequest({client, request.request_id, {.step = request.step}, /*is_release=*/true});
 }
 

@@ -17,8 +17,8 @@ class RequestCoordinator {
   RequestCoordinator(StoreContext& context, CopyTransfer& transfer, ArchiveClient& archive)
       : context_(context), transfer_(transfer), archive_(archive) {}
 
-  void HandleFetch(ClientId client, const FetchRequest& request);
-  void HandleRelease(ClientId client, const ReleaseRequest& request);
+  void HandleFetch(ConnectionId client, const FetchRequest& request);
+  void HandleRelease(ConnectionId client, const ReleaseRequest& request);
   void HandleQueryReply(MachineId sender, const QueryReply& reply);
   // Abandons the rounds of the previous epoch.
   void Reset();
@@ -42,7 +42,7 @@ class RequestCoordinator {
   };
 
   struct Request {
-    ClientId client = 0;
+    ConnectionId client = 0;
     std::uint64_t client_request_id = 0;
     ResultId id;
     bool is_release = false;

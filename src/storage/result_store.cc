@@ -112,10 +112,10 @@ class FileResultStore final : public ResultStore {
     needs_flush_ = true;
   }
 
-  void HandleFetch(ClientId client, const FetchRequest& request) override {
+  void HandleFetch(ConnectionId client, const FetchRequest& request) override {
     coordinator_.HandleFetch(client, request);
   }
-  void HandleRelease(ClientId client, const ReleaseRequest& request) override {
+  void HandleRelease(ConnectionId client, const ReleaseRequest& request) override {
     coordinator_.HandleRelease(client, request);
   }
 

@@ -35,7 +35,7 @@ class StorageHost {
   virtual void SendStorageMessage(MachineId destination, StoragePriority priority,
                                   std::span<const Port> path, ByteView message) = 0;
   // Sends encoded client messages. Ignored if the connection is closed.
-  virtual void SendToClient(ClientId client, ByteView messages) = 0;
+  virtual void SendToClient(ConnectionId client, ByteView messages) = 0;
   // Leads to one call of ResultStore::HandleArchiveResponse.
   virtual void SendStoreRequest(const StoreRequest& request) = 0;
   // Returns nullptr if `step` is undecided or older than the outcome history.
@@ -83,8 +83,8 @@ class ResultStore {
   // The local client has this rank's results of `step`.
   virtual void MarkReceived(StepId step) = 0;
 
-  virtual void HandleFetch(ClientId client, const FetchRequest& request) = 0;
-  virtual void HandleRelease(ClientId client, const ReleaseRequest& request) = 0;
+  virtual void HandleFetch(ConnectionId client, const FetchRequest& request) = 0;
+  virtual void HandleRelease(ConnectionId client, const ReleaseRequest& request) = 0;
 
   // Returns the number of stored results that a holder of this epoch has not yet confirmed.
   [[nodiscard]] virtual std::uint32_t GetUnderReplicatedCount() const = 0;

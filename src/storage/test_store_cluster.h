@@ -147,7 +147,7 @@ class TestStoreCluster {
       ++cluster_.sent_message_count;
       cluster_.messages.push_back({machine_, destination, {message.begin(), message.end()}});
     }
-    void SendToClient(ClientId, ByteView bytes) override {
+    void SendToClient(ConnectionId, ByteView bytes) override {
       cluster_.client_bytes_.insert(cluster_.client_bytes_.end(), bytes.begin(), bytes.end());
     }
     void SendStoreRequest(const StoreRequest& request) override {
