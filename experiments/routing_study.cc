@@ -45,7 +45,7 @@ struct StudySettings {
 
 struct StepResult {
   StepMetrics metrics;
-  StepTraffic traffic;
+  PlannedTraffic traffic;
   double other_link_ratio = 0;  // The busiest link that leaves no busy host, over the switch.
   double exact_tree_size = 0;
 };
@@ -113,7 +113,7 @@ LinkId FindBusiestPort(const Placement& placement, const StepTokens& tokens) {
 // Returns the bytes of the busiest link whose sender's own results fill less than half of the
 // busiest such port.
 double FindOtherLinkBytes(const Placement& placement, const StepTokens& tokens,
-                          const StepTraffic& traffic) {
+                          const PlannedTraffic& traffic) {
   const std::vector<double> copy_counts = CountCopies(placement, tokens);
   const double threshold = std::ranges::max(copy_counts) / 2;
   std::uint64_t bytes = 0;
@@ -152,7 +152,7 @@ std::vector<StepResult> RunWorkload(const StudySettings& settings, const Workloa
     }
     const StepTokens tokens = workload->GenerateStep(step);
     StepResult& result = results.emplace_back();
-    StepTraffic& traffic = result.traffic = accounting.RunStep(tokens.layer, tokens.GetSpans());
+    PlannedTraffic& traffic = result.traffic = accounting.RunStep(tokens.layer, tokens.GetSpans());
     ModelDetours(config, view, traffic);
     result.metrics = ComputeStepMetrics(
         config, placement, view, tokens,

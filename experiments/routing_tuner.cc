@@ -58,7 +58,7 @@ TuningCase MakeCase(const std::string& text, std::uint64_t seed) {
 
 // Lower is better: the logarithms of step time, volume and load ratio, and a penalty for each
 // figure that comes close to its target.
-double ScoreStep(const TuningCase& tuning_case, std::size_t step, const StepTraffic& traffic) {
+double ScoreStep(const TuningCase& tuning_case, std::size_t step, const PlannedTraffic& traffic) {
   constexpr double kPenalty = 4;
   const SwitchLoads& switch_loads = tuning_case.switch_loads[step];
   std::vector<std::uint64_t> bytes = traffic.dispatch_bytes;

@@ -136,8 +136,10 @@ void Source::BeginAttempt(Planner& planner, Relay& relay, const MachineSet& memb
                                                                           : kNoMachine);
     }
   }
-  attempt.planner = planner.BeginBatch(
-      {submit_.layer, attempt.expert_ids, attempt.pinned_hosts, attempt.backup_holders});
+  attempt.planner = planner.BeginBatch({.layer = submit_.layer,
+                                        .expert_ids = attempt.expert_ids,
+                                        .pinned_hosts = attempt.pinned_hosts,
+                                        .backup_holders = attempt.backup_holders});
   if (attempt.token_indexes.size() <= kSmallBatchTokenCount &&
       config_.expert_mode != ExpertMode::kClient) {
     while (attempt.planner->CanPlanToken()) PlanToken(attempt);

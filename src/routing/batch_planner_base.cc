@@ -20,22 +20,24 @@ bool HasLostCapacity(const LinkGraph& before, const LinkGraph& after) {
 
 BatchPlannerBase::BatchPlannerBase(SourceState& state, const BatchRequest& request)
     : state_(state),
-      batch_{request, state.placement.get(), state.source, state.config.top_k},
+      batch_{request, state.source, state.config.top_k},
       latest_graph_(state.graph),
       end_token_(batch_.GetTokenCount()) {
-  HULMESH_CHECK(state.graph && state.placement, "source={} has no view or no placement",
+  if (!batch_.request.placement) batch_.request.placement = state.placement;
+  HULMESH_CHECK(state.graph && batch_.request.placement, "source={} has no view or no placement",
                 state.source);
   HULMESH_CHECK(request.expert_ids.size() % batch_.top_k == 0 &&
                     (request.pinned_hosts.empty() ||
                      request.pinned_hosts.size() == request.expert_ids.size()),
                 "batch has {} expert ids and {} pinned hosts for top_k={}",
                 request.expert_ids.size(), request.pinned_hosts.size(), batch_.top_k);
+  HULMESH_CHECK(
+      request.excluded_hosts.empty() || request.excluded_hosts.size() == request.expert_ids.size(),
+      "batch has {} expert ids and {} sets of excluded hosts", request.expert_ids.size(),
+      request.excluded_hosts.size());
   HULMESH_CHECK(request.backup_holders.size() < kMaxCopyCount, "batch has {} backup holders",
                 request.backup_holders.size());
-  for (const MachineId holder : request.backup_holders) {
-    HULMESH_CHECK(state.graph->IsMember(holder), "backup holder {} is not a member", holder);
-  }
-  unpriced_costs_ = state.GetUnpricedCosts(request.backup_holders);
+  unpriced_costs_ = state.GetUnpricedCosts(batch_.request);
 }
 
 void BatchPlannerBase::ApplyGuidance(ByteView guidance) { AcceptGuidance(guidance); }
@@ -48,7 +50,7 @@ void BatchPlannerBase::PlanNextToken(TokenRoute& route) {
     // a whole step's share in the time that remains.
     if (HasLostCapacity(GetGraph(), *latest_graph_)) {
       table_.reset();
-      unpriced_costs_ = state_.GetUnpricedCosts(batch_.request.backup_holders);
+      unpriced_costs_ = state_.GetUnpricedCosts(batch_.request);
     }
   }
   if (!table_) BuildTable();
@@ -57,10 +59,11 @@ void BatchPlannerBase::PlanNextToken(TokenRoute& route) {
   route.refused_slots = table_->GetTerminals(next_token_, terminals_);
   if (route.refused_slots == 0 && !terminals_.empty()) PlanRoutes(terminals_, route);
 
+  const bool is_padding = route.refused_slots == 0 && route.nodes.empty();
   const std::span<const MachineId> holders = batch_.request.backup_holders;
   for (std::size_t index = 0; index < route.backup_paths.size(); ++index) {
     route.backup_paths[index].clear();
-    if (index < holders.size()) {
+    if (!is_padding && index < holders.size() && GetGraph().IsMember(holders[index])) {
       PlanBackupPath(table_->GetBackupDistances(static_cast<int>(index)),
                      route.backup_paths[index]);
     }
@@ -102,7 +105,7 @@ void BatchPlannerBase::AppendSharedCounts(std::vector<std::uint32_t>& report) co
   for (std::size_t end = batch_.top_k; end <= expert_ids.size(); end += batch_.top_k) {
     for (const ExpertId expert : expert_ids.subspan(end - batch_.top_k, batch_.top_k)) {
       if (expert == kNoExpert) continue;
-      const auto hosts = batch_.placement->GetHosts(batch_.request.layer, expert);
+      const auto hosts = batch_.request.placement->GetHosts(batch_.request.layer, expert);
       if (hosts.size() != 1 || std::exchange(slot_ends[hosts[0]], end) != end) continue;
       report.resize(offset + state_.config.expert_count);
       ++report[offset + expert];

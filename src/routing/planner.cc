@@ -18,7 +18,6 @@ class PolicyPlanner final : public Planner {
 
   void SetPlacement(std::shared_ptr<const Placement> placement) override {
     state_.placement = std::move(placement);
-    state_.unpriced_costs.reset();
   }
 
   std::unique_ptr<BatchPlanner> BeginBatch(const BatchRequest& request) override {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "routing/route.h"
 #include "routing/routing_options.h"
 #include "topology/cluster_config.h"
 #include "topology/network_view.h"
@@ -21,33 +22,6 @@
 // A source may plan tokens before the first guidance arrives, as far as CanPlanToken() allows; it
 // plans all of those before it applies the guidance. So routes do not depend on timing.
 namespace hulmesh {
-
-// One machine of a route tree.
-struct RouteNode {
-  std::uint8_t child_ports = 0;  // Bit p is set if a child is behind port p.
-  SlotMask slots = 0;            // The slots whose experts run on this machine.
-};
-
-struct TokenRoute {
-  std::uint32_t token_index = 0;  // Index in BatchRequest::expert_ids / top_k.
-  // The slots whose expert has no host among the members. If any is set, `nodes` is empty.
-  SlotMask refused_slots = 0;
-  // Zero or more trees, each rooted at the source and in preorder with children by ascending port.
-  // Each used slot is in exactly one node. A multicast policy gives one tree, a unicast policy one
-  // path per host.
-  std::vector<RouteNode> nodes;
-  // The ports from the source to each of BatchRequest::backup_holders.
-  BackupPaths backup_paths;
-};
-
-// The spans must outlive the BatchPlanner.
-struct BatchRequest {
-  int layer = 0;
-  std::span<const ExpertId> expert_ids;  // [token_count, top_k]; may repeat within a token.
-  // Empty, or [token_count, top_k]: the host that must serve a slot, or kNoMachine for any host.
-  std::span<const MachineId> pinned_hosts;
-  std::span<const MachineId> backup_holders;  // Without the source.
-};
 
 // Plans the tokens of one source in one step.
 class BatchPlanner {
@@ -71,11 +45,13 @@ class Planner {
  public:
   virtual ~Planner() = default;
 
-  // Both setters require that no BatchPlanner exists, except that SetView may change nonzero link
-  // capacities at any time. Both are called before the first batch.
+  // Precedes the first batch. An open batch follows a change of nonzero link capacities, and must
+  // plan no token after any other change.
   virtual void SetView(const NetworkView& view) = 0;
+  // Sets the placement of later batches whose request has none.
   virtual void SetPlacement(std::shared_ptr<const Placement> placement) = 0;
-  // Several batches may be open at once. Each must be destroyed before the Planner.
+  // Several batches may be open at once. Each must be destroyed before the Planner and before
+  // the spans of its request.
   [[nodiscard]] virtual std::unique_ptr<BatchPlanner> BeginBatch(const BatchRequest& request) = 0;
 };
 

@@ -24,18 +24,6 @@ ClusterConfig MakeConfig(std::array<int, 3> shape, Policy policy, int replica_co
   return config;
 }
 
-void CutLink(const Topology& topology, LinkId link, NetworkView& view) {
-  view.link_capacities[link] = view.link_capacities[topology.GetReverseLink(link)] = 0;
-}
-
-void RemoveMachine(const Topology& topology, MachineId machine, NetworkView& view) {
-  view.members.Erase(machine);
-  for (int port = 0; port < kPortCount; ++port) {
-    if (topology.HasLink(MakeLinkId(machine, port)))
-      CutLink(topology, MakeLinkId(machine, port), view);
-  }
-}
-
 // Runs all rounds of a step in which only `source` has tokens.
 std::vector<TokenRoute> PlanBatch(const ClusterConfig& config, const NetworkView& view,
                                   MachineId source, const BatchRequest& request) {
@@ -101,156 +89,6 @@ DecodedRoute DecodeRoute(const Topology& topology, MachineId source, const Token
   return decoded;
 }
 
-// Plans `request` and checks every route against the contract in planner.h.
-void ExpectValidRoutes(const ClusterConfig& config, const NetworkView& view, MachineId source,
-                       const BatchRequest& request) {
-  const Placement placement = config.MakePlacement();
-  const std::vector<TokenRoute> routes = PlanBatch(config, view, source, request);
-  ASSERT_EQ(routes.size(), request.expert_ids.size() / config.top_k);
-  std::set<std::uint32_t> token_indexes;
-  for (const TokenRoute& route : routes) {
-    ASSERT_TRUE(token_indexes.insert(route.token_index).second);
-    const DecodedRoute decoded = DecodeRoute(config.topology, source, route);
-    for (const LinkId link : decoded.links) ASSERT_GT(view.link_capacities[link], 0);
-    SlotMask expected_refused_slots = 0;
-    for (int slot = 0; slot < config.top_k; ++slot) {
-      const std::size_t index = std::size_t{route.token_index} * config.top_k + slot;
-      const ExpertId expert = request.expert_ids[index];
-      if (expert == kNoExpert || route.refused_slots != 0) {
-        ASSERT_TRUE(decoded.slot_hosts[slot].empty());
-      }
-      if (expert == kNoExpert) continue;
-      const bool is_pinned =
-          !request.pinned_hosts.empty() && request.pinned_hosts[index] != kNoMachine;
-      const MachineSet hosts =
-          view.members & MachineSet(is_pinned ? request.pinned_hosts.subspan(index, 1)
-                                              : placement.GetHosts(0, expert));
-      if (hosts.IsEmpty()) expected_refused_slots |= SlotMask{1} << slot;
-      if (route.refused_slots != 0) continue;
-      ASSERT_EQ(decoded.slot_hosts[slot].size(), 1U);
-      ASSERT_TRUE(hosts.Contains(decoded.slot_hosts[slot][0]));
-    }
-    ASSERT_EQ(route.refused_slots, expected_refused_slots);
-
-    for (std::size_t index = 0; index < request.backup_holders.size(); ++index) {
-      MachineId machine = source;
-      for (const Port port : route.backup_paths[index]) {
-        ASSERT_GT(view.link_capacities[MakeLinkId(machine, port)], 0);
-        machine = config.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
-        ASSERT_NE(machine, source);
-      }
-      ASSERT_EQ(machine, request.backup_holders[index]);
-    }
-  }
-}
-
-// Checks skewed random batches with unused slots, repeated experts and pinned hosts.
-void ExpectValidRandomRoutes(const ClusterConfig& config, const NetworkView& view) {
-  const Placement placement = config.MakePlacement();
-  const std::vector<MachineId> members = view.members.ToVector();
-  std::mt19937 random(members.size());
-  for (const int token_count : {0, 1, 8, 9, 700}) {
-    std::vector<ExpertId> expert_ids;
-    std::vector<MachineId> pinned_hosts;
-    for (int index = 0; index < token_count * config.top_k; ++index) {
-      const int range = random() % 2 == 0 ? 3 : config.expert_count + 1;
-      const auto expert = static_cast<ExpertId>(static_cast<int>(random() % range) - 1);
-      expert_ids.push_back(expert);
-      const bool is_pinned = expert != kNoExpert && random() % 8 == 0;
-      pinned_hosts.push_back(is_pinned ? placement.GetHosts(0, expert).back() : kNoMachine);
-    }
-    for (const MachineId source : {members.back(), placement.GetHosts(0, 0).front()}) {
-      if (!view.members.Contains(source)) continue;
-      std::vector<MachineId> holders = members;
-      std::erase(holders, source);
-      std::ranges::shuffle(holders, random);
-      holders.resize(std::min<std::size_t>(holders.size(), kMaxCopyCount - 1));
-      ExpectValidRoutes(config, view, source, {0, expert_ids, {}, holders});
-      ExpectValidRoutes(config, view, source, {0, expert_ids, pinned_hosts, holders});
-    }
-  }
-}
-
-class PolicyTest : public ::testing::TestWithParam<Policy> {};
-
-TEST_P(PolicyTest, RoutesOnToriOfAnySize) {
-  for (const std::array<int, 3> shape : std::vector<std::array<int, 3>>{
-           {1, 1, 1}, {2, 1, 1}, {2, 2, 2}, {1, 3, 5}, {4, 4, 4}, {1, 1, 300}}) {
-    for (const int replica_count : {1, 2}) {
-      const ClusterConfig config = MakeConfig(shape, GetParam(), replica_count);
-      SCOPED_TRACE(config.topology.GetName());
-      ExpectValidRandomRoutes(config, MakeHealthyView(config.topology));
-    }
-  }
-}
-
-TEST_P(PolicyTest, AvoidsDeadMachinesAndLinksAndRefusesOnlyExpertsWithoutHost) {
-  for (const int replica_count : {1, 2}) {
-    const ClusterConfig config = MakeConfig({4, 3, 3}, GetParam(), replica_count);
-    NetworkView view = MakeHealthyView(config.topology);
-    const Placement placement = config.MakePlacement();
-    view.link_capacities[MakeLinkId(placement.GetHosts(0, 0).front(), 2)] = 0.1F;
-    view.link_capacities[MakeLinkId(9, 4)] = 1e-4F;
-    CutLink(config.topology, MakeLinkId(placement.GetHosts(0, 0).front(), 0), view);
-    RemoveMachine(config.topology, placement.GetHosts(0, 1).back(), view);
-    ExpectValidRandomRoutes(config, view);
-  }
-}
-
-TEST_P(PolicyTest, RoutesTokensWithMoreTerminalsThanLanes) {
-  ClusterConfig config = MakeConfig({4, 4, 3}, GetParam());
-  config.top_k = kMaxTopK;
-  config.expert_count = 60;
-  config.placement = MakeDefaultPlacement(config.topology, config.expert_count, 2);
-  ExpectValidRandomRoutes(config, MakeHealthyView(config.topology));
-}
-
-TEST_P(PolicyTest, SmallBatchFollowsNewViewPlacementAndBackupHolder) {
-  const ClusterConfig config = MakeConfig({8, 1, 1}, GetParam());
-  const auto planner = MakePlanner(config, 0);
-  const auto set_host = [&](MachineId host) {
-    std::vector<ExpertId> row(8, kNoExpert);
-    row[host] = 0;
-    planner->SetPlacement(std::make_shared<Placement>(PlacementRows{row}, 8, 1, 1));
-  };
-  // Returns the hop counts of a token's route and of its backup.
-  const auto count_hops = [&](MachineId holder) {
-    const std::vector<ExpertId> token{0, kNoExpert, kNoExpert, kNoExpert};
-    TokenRoute route;
-    planner->BeginBatch({0, token, {}, {&holder, 1}})->PlanNextToken(route);
-    return std::vector{route.nodes.size() - 1, route.backup_paths[0].size()};
-  };
-  NetworkView view = MakeHealthyView(config.topology);
-  planner->SetView(view);
-  set_host(2);
-  EXPECT_THAT(count_hops(1), ElementsAre(2, 1));
-  EXPECT_THAT(count_hops(6), ElementsAre(2, 2));
-  set_host(3);
-  EXPECT_THAT(count_hops(6), ElementsAre(3, 2));
-  CutLink(config.topology, MakeLinkId(1, 0), view);
-  planner->SetView(view);
-  EXPECT_THAT(count_hops(6), ElementsAre(5, 2));
-}
-
-TEST_P(PolicyTest, RoutesOnRingThatIsCutIntoLine) {
-  const ClusterConfig config = MakeConfig({20, 1, 1}, GetParam());
-  NetworkView view = MakeHealthyView(config.topology);
-  CutLink(config.topology, MakeLinkId(7, 0), view);
-  ExpectValidRandomRoutes(config, view);
-}
-
-TEST_P(PolicyTest, RejectsMalformedGuidance) {
-  const ClusterConfig config = MakeConfig({2, 2, 2}, GetParam());
-  const auto planner = MakePlanner(config, 0);
-  planner->SetView(MakeHealthyView(config.topology));
-  planner->SetPlacement(std::make_shared<Placement>(config.MakePlacement()));
-  EXPECT_THROW(planner->BeginBatch({})->ApplyGuidance(Bytes{1, 2, 3}), CorruptData);
-}
-
-INSTANTIATE_TEST_SUITE_P(AllPolicies, PolicyTest,
-                         ::testing::Values(Policy::kAdaptive, Policy::kStaticTree, Policy::kEcmp,
-                                           Policy::kDimensionOrder));
-
 // Returns the links of one token from machine 0 of a 5x5x5 torus to `hosts`.
 std::vector<LinkId> PlanLinks(Policy policy, const std::vector<MachineId>& hosts,
                               float first_link_capacity = 1) {
@@ -259,7 +97,7 @@ std::vector<LinkId> PlanLinks(Policy policy, const std::vector<MachineId>& hosts
   NetworkView view = MakeHealthyView(config.topology);
   view.link_capacities[0] = first_link_capacity;
   const std::vector<ExpertId> expert_ids(hosts.size());
-  const auto routes = PlanBatch(config, view, 0, {0, expert_ids, hosts, {}});
+  const auto routes = PlanBatch(config, view, 0, {.expert_ids = expert_ids, .pinned_hosts = hosts});
   return DecodeRoute(config.topology, 0, routes.at(0)).links;
 }
 

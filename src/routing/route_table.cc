@@ -11,17 +11,18 @@ RouteTable::RouteTable(const BatchContext& batch, const LinkGraph& graph, const 
       graph_(graph),
       known_(known),
       machine_columns_(graph.GetMachineCount(), kUnassigned),
-      expert_columns_(batch.placement->GetExpertCount(), kUnassigned) {
-  const std::size_t top_k = batch.top_k;
-  for (std::size_t index = first_token * top_k; index < end_token * top_k; ++index) {
+      first_slot_index_(std::size_t{first_token} * batch.top_k) {
+  std::vector<ColumnIndex> expert_columns(batch.request.placement->GetExpertCount(), kUnassigned);
+  for (std::size_t index = first_slot_index_; index < std::size_t{end_token} * batch.top_k;
+       ++index) {
     const ExpertId expert = batch.request.expert_ids[index];
+    ColumnIndex& column = slot_columns_.emplace_back(kUnassigned);
     if (expert == kNoExpert) continue;
-    if (const MachineId host = GetPinnedHost(index); host != kNoMachine) {
-      AddHostColumn({&host, 1}, hot_machines);
-    } else if (expert_columns_[expert] == kUnassigned) {
-      expert_columns_[expert] =
-          AddHostColumn(batch.placement->GetHosts(batch.request.layer, expert), hot_machines);
+    ColumnIndex& shared_column = IsConstrained(index) ? column : expert_columns[expert];
+    if (shared_column == kUnassigned) {
+      shared_column = AddHostColumn(ListCandidateHosts(index), hot_machines);
     }
+    column = shared_column;
   }
   const auto column_count = static_cast<int>(terminals_.size());
   if (known != nullptr) {
@@ -39,12 +40,8 @@ SlotMask RouteTable::GetTerminals(std::uint32_t token_index,
   SlotMask refused_slots = 0;
   for (int slot = 0; slot < batch_.top_k; ++slot) {
     const std::size_t index = std::size_t{token_index} * batch_.top_k + slot;
-    const ExpertId expert = batch_.request.expert_ids[index];
-    if (expert == kNoExpert) continue;
-    const MachineId host = GetPinnedHost(index);
-    ColumnIndex column = expert_columns_[expert];
-    if (host != kNoMachine) column = graph_.IsMember(host) ? machine_columns_[host] : kNoLiveHost;
-
+    const ColumnIndex column = slot_columns_[index - first_slot_index_];
+    if (column == kUnassigned) continue;
     const SlotMask mask = SlotMask{1} << slot;
     if (column == kNoLiveHost) {
       refused_slots |= mask;
@@ -58,8 +55,27 @@ SlotMask RouteTable::GetTerminals(std::uint32_t token_index,
   return refused_slots;
 }
 
-MachineId RouteTable::GetPinnedHost(std::size_t slot_index) const {
-  return batch_.request.pinned_hosts.empty() ? kNoMachine : batch_.request.pinned_hosts[slot_index];
+bool RouteTable::IsConstrained(std::size_t slot_index) const {
+  const BatchRequest& request = batch_.request;
+  return (!request.pinned_hosts.empty() && request.pinned_hosts[slot_index] != kNoMachine) ||
+         (!request.excluded_hosts.empty() && !request.excluded_hosts[slot_index].IsEmpty());
+}
+
+std::vector<MachineId> RouteTable::ListCandidateHosts(std::size_t slot_index) const {
+  const BatchRequest& request = batch_.request;
+  const bool is_pinned =
+      !request.pinned_hosts.empty() && request.pinned_hosts[slot_index] != kNoMachine;
+  std::vector<MachineId> hosts;
+  for (const MachineId host :
+       is_pinned ? request.pinned_hosts.subspan(slot_index, 1)
+                 : request.placement->GetHosts(request.layer, request.expert_ids[slot_index])) {
+    const bool is_excluded =
+        !request.excluded_hosts.empty() && request.excluded_hosts[slot_index].Contains(host);
+    if (graph_.IsMember(host) && !is_excluded) hosts.push_back(host);
+  }
+  const auto is_avoided = [&](MachineId host) { return request.avoided_hosts.Contains(host); };
+  if (!std::ranges::all_of(hosts, is_avoided)) std::erase_if(hosts, is_avoided);
+  return hosts;
 }
 
 ColumnIndex RouteTable::AddColumn(MachineId only_host) {
@@ -80,7 +96,6 @@ ColumnIndex RouteTable::AddHostColumn(std::span<const MachineId> hosts,
                                       const MachineSet& hot_machines) {
   ColumnIndex column = kNoLiveHost;
   for (const MachineId host : hosts) {
-    if (!graph_.IsMember(host)) continue;
     if (hosts.size() == 1) {
       column = AddMachineColumn(host);
     } else {

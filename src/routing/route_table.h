@@ -25,7 +25,6 @@ struct Terminal {
 // The inputs of routing that stay fixed during a batch.
 struct BatchContext {
   BatchRequest request;
-  const Placement* placement = nullptr;
   MachineId source = 0;
   int top_k = 0;
 
@@ -58,7 +57,10 @@ class RouteTable {
   static constexpr ColumnIndex kUnassigned = -1;
   static constexpr ColumnIndex kNoLiveHost = -2;
 
-  [[nodiscard]] MachineId GetPinnedHost(std::size_t slot_index) const;
+  // Returns true if the slot's hosts depend on more than its expert.
+  [[nodiscard]] bool IsConstrained(std::size_t slot_index) const;
+  // Returns the members that may serve the slot.
+  [[nodiscard]] std::vector<MachineId> ListCandidateHosts(std::size_t slot_index) const;
   ColumnIndex AddColumn(MachineId only_host);
   ColumnIndex AddMachineColumn(MachineId machine);
   ColumnIndex AddHostColumn(std::span<const MachineId> hosts, const MachineSet& hot_machines);
@@ -67,8 +69,9 @@ class RouteTable {
   const LinkGraph& graph_;
   const HostDistances* known_;
   std::vector<ColumnIndex> machine_columns_;
-  std::vector<ColumnIndex> expert_columns_;
-  std::vector<Terminal> terminals_;  // Per column, without slots.
+  std::size_t first_slot_index_;
+  std::vector<ColumnIndex> slot_columns_;  // From `first_slot_index_`.
+  std::vector<Terminal> terminals_;        // Per column, without slots.
   std::vector<ColumnDestination> destinations_;
   std::optional<DistanceTable> distances_;
   std::optional<DistanceTable> backup_distances_;

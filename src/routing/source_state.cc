@@ -22,11 +22,10 @@ const HostDistances* UnpricedCosts::GetHostDistances() {
   return host_distances_->get();
 }
 
-std::shared_ptr<UnpricedCosts> SourceState::GetUnpricedCosts(
-    std::span<const MachineId> backup_holders) {
-  if (!unpriced_costs || !std::ranges::equal(unpriced_costs->GetBackupHolders(), backup_holders)) {
-    unpriced_costs =
-        std::make_shared<UnpricedCosts>(config, source, graph, placement, backup_holders);
+std::shared_ptr<UnpricedCosts> SourceState::GetUnpricedCosts(const BatchRequest& request) {
+  if (!unpriced_costs || !unpriced_costs->Matches(request)) {
+    unpriced_costs = std::make_shared<UnpricedCosts>(config, source, graph, request.placement,
+                                                     request.backup_holders);
   }
   return unpriced_costs;
 }

@@ -7,6 +7,7 @@
 
 #include "routing/host_distances.h"
 #include "routing/link_costs.h"
+#include "routing/route.h"
 #include "routing/routing_options.h"
 
 namespace hulmesh {
@@ -21,7 +22,10 @@ class UnpricedCosts {
 
   [[nodiscard]] const LinkGraph& GetGraph() const { return *graph_; }
   [[nodiscard]] const LinkCosts& GetCosts() const { return costs_; }
-  [[nodiscard]] std::span<const MachineId> GetBackupHolders() const { return backup_holders_; }
+  [[nodiscard]] bool Matches(const BatchRequest& request) const {
+    return request.placement == placement_ &&
+           std::ranges::equal(request.backup_holders, backup_holders_);
+  }
   // Computes the distances in the first call. Returns null if they are too large to keep.
   [[nodiscard]] const HostDistances* GetHostDistances();
 
@@ -41,10 +45,11 @@ struct SourceState {
   MachineId source = 0;
   std::shared_ptr<const LinkGraph> graph;
   std::shared_ptr<const Placement> placement;
-  std::shared_ptr<UnpricedCosts> unpriced_costs;  // Reset when `graph` or `placement` changes.
+  std::shared_ptr<UnpricedCosts> unpriced_costs;  // Reset when `graph` changes.
 
-  // Returns `unpriced_costs`, which is replaced if it is null or has other holders.
-  std::shared_ptr<UnpricedCosts> GetUnpricedCosts(std::span<const MachineId> backup_holders);
+  // Returns `unpriced_costs`, which is replaced if it is null or has another placement or other
+  // holders than `request`.
+  std::shared_ptr<UnpricedCosts> GetUnpricedCosts(const BatchRequest& request);
 };
 
 }  // namespace hulmesh

@@ -48,7 +48,7 @@ std::size_t GetReportBytes(std::span<const std::uint32_t> report) {
   return size;
 }
 
-// Adds the bytes of routes to one thread's StepTraffic.
+// Adds the bytes of routes to one thread's PlannedTraffic.
 class RouteCounter {
  public:
   RouteCounter(const ClusterConfig& config, std::span<const double> partial_sum_bytes)
@@ -69,7 +69,7 @@ class RouteCounter {
     }
   }
 
-  StepTraffic& GetTraffic() { return traffic_; }
+  PlannedTraffic& GetTraffic() { return traffic_; }
 
  private:
   struct Subtree {
@@ -122,7 +122,7 @@ class RouteCounter {
   const ClusterConfig& config_;
   std::span<const double> partial_sum_bytes_;
   std::vector<TokenRoute> routes_{kTimedTokenCount};
-  StepTraffic traffic_;
+  PlannedTraffic traffic_;
 };
 
 // Calls function(counter, machine) for each of `machines`, on one thread per counter.
@@ -146,7 +146,7 @@ void AddElements(const std::vector<Value>& addend, std::vector<Value>& sum) {
   std::ranges::transform(addend, sum, sum.begin(), std::plus());
 }
 
-void AddRouteTraffic(const StepTraffic& addend, StepTraffic& sum) {
+void AddRouteTraffic(const PlannedTraffic& addend, PlannedTraffic& sum) {
   AddElements(addend.dispatch_bytes, sum.dispatch_bytes);
   AddElements(addend.combine_bytes, sum.combine_bytes);
   sum.token_count += addend.token_count;
@@ -159,7 +159,7 @@ void AddRouteTraffic(const StepTraffic& addend, StepTraffic& sum) {
 
 // Adds the reports up the spanning `tree`, which leaves their sum at its root.
 void SumReports(const LinkGraph& graph, std::span<const LinkId> tree,
-                std::vector<std::vector<std::uint32_t>>& reports, StepTraffic& traffic) {
+                std::vector<std::vector<std::uint32_t>>& reports, PlannedTraffic& traffic) {
   std::size_t max_bytes = 0;
   for (auto link = tree.rbegin(); link != tree.rend(); ++link) {
     const std::vector<std::uint32_t> report = std::move(reports[graph.GetReceiver(*link)]);
@@ -172,7 +172,7 @@ void SumReports(const LinkGraph& graph, std::span<const LinkId> tree,
 }
 
 void CountTelemetryBytes(const LinkGraph& graph, std::span<const LinkId> tree,
-                         StepTraffic& traffic) {
+                         PlannedTraffic& traffic) {
   std::vector<std::size_t> subtree_sizes(graph.GetMachineCount(), 1);
   for (auto link = tree.rbegin(); link != tree.rend(); ++link) {
     const std::size_t size = subtree_sizes[graph.GetReceiver(*link)];
@@ -231,8 +231,8 @@ void StepAccounting::SetPlacement(std::shared_ptr<const Placement> placement) {
   for (const auto& planner : planners_) planner->SetPlacement(placement_);
 }
 
-StepTraffic StepAccounting::RunStep(int layer,
-                                    std::span<const std::span<const ExpertId>> expert_ids) {
+PlannedTraffic StepAccounting::RunStep(int layer,
+                                       std::span<const std::span<const ExpertId>> expert_ids) {
   Require(expert_ids.size() == planners_.size(), "expert_ids has {} batches for {} machines",
           expert_ids.size(), planners_.size());
   const LinkGraph graph(config_.topology, view_);
@@ -241,13 +241,18 @@ StepTraffic StepAccounting::RunStep(int layer,
   std::vector<RouteCounter> counters(thread_count_, RouteCounter(config_, partial_sum_bytes_));
   std::vector<std::unique_ptr<BatchPlanner>> batches(planners_.size());
   std::vector<std::vector<std::uint32_t>> reports(planners_.size());
-  StepTraffic traffic = counters.front().GetTraffic();
+  PlannedTraffic traffic = counters.front().GetTraffic();
 
+  std::vector<std::vector<ExpertId>> routed_ids(planners_.size());
   RunOnSources(members, counters, [&](RouteCounter& counter, MachineId machine) {
+    for (std::size_t offset = 0; offset < expert_ids[machine].size(); offset += config_.top_k) {
+      const auto token = expert_ids[machine].subspan(offset, config_.top_k);
+      if (!IsPaddingToken(token)) std::ranges::copy(token, std::back_inserter(routed_ids[machine]));
+    }
     MeasureCall(counter.GetTraffic().planner_seconds, [&] {
       batches[machine] =
           planners_[machine]->BeginBatch({.layer = layer,
-                                          .expert_ids = expert_ids[machine],
+                                          .expert_ids = routed_ids[machine],
                                           .backup_holders = backup_holders_[machine]});
       reports[machine] = batches[machine]->TakeReport();
     });
@@ -285,7 +290,7 @@ StepTraffic StepAccounting::RunStep(int layer,
 
 // A fluid model: all traffic is offered at a constant pace, slightly faster than the busiest link
 // can send it, and a link queues what it cannot send in that time.
-std::vector<LinkTelemetry> StepAccounting::ModelTelemetry(const StepTraffic& traffic) const {
+std::vector<LinkTelemetry> StepAccounting::ModelTelemetry(const PlannedTraffic& traffic) const {
   constexpr double kOfferedTimeFraction = 0.9;
   std::vector<double> loads(traffic.dispatch_bytes.size());
   for (std::size_t link = 0; link < loads.size(); ++link) {

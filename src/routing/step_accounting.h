@@ -13,10 +13,10 @@
 namespace hulmesh {
 
 // The traffic of one step. The byte vectors have one entry per LinkId.
-struct StepTraffic {
+struct PlannedTraffic {
   std::vector<std::uint64_t> dispatch_bytes;  // With reports, guidance and telemetry.
   std::vector<std::uint64_t> combine_bytes;   // With backups.
-  std::uint64_t token_count = 0;
+  std::uint64_t token_count = 0;              // Without padding tokens.
   std::uint64_t refused_token_count = 0;
   std::uint64_t tree_link_count = 0;  // Dispatch records on all links.
   std::uint64_t tree_depth_sum = 0;   // Sum over tokens of the hops to the farthest host.
@@ -46,11 +46,11 @@ class StepAccounting {
 
   // `expert_ids[machine]` is [token_count, top_k], for every machine; it is ignored for a machine
   // that is not a member. Feeds the step's telemetry back to the controller.
-  [[nodiscard]] StepTraffic RunStep(int layer,
-                                    std::span<const std::span<const ExpertId>> expert_ids);
+  [[nodiscard]] PlannedTraffic RunStep(int layer,
+                                       std::span<const std::span<const ExpertId>> expert_ids);
 
  private:
-  [[nodiscard]] std::vector<LinkTelemetry> ModelTelemetry(const StepTraffic& traffic) const;
+  [[nodiscard]] std::vector<LinkTelemetry> ModelTelemetry(const PlannedTraffic& traffic) const;
 
   const ClusterConfig& config_;
   std::vector<double> partial_sum_bytes_;

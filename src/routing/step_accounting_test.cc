@@ -33,8 +33,8 @@ StepAccounting MakeAccounting(const ClusterConfig& config, int thread_count = 2)
 }
 
 // Runs a step in which each token picks `hot_expert` and three random experts.
-StepTraffic RunSkewedStep(StepAccounting& accounting, const ClusterConfig& config, int layer,
-                          ExpertId hot_expert, int token_count = kTokenCount) {
+PlannedTraffic RunSkewedStep(StepAccounting& accounting, const ClusterConfig& config, int layer,
+                             ExpertId hot_expert, int token_count = kTokenCount) {
   std::mt19937 random(hot_expert);
   std::vector<std::vector<ExpertId>> batches(config.GetMachineCount());
   for (std::vector<ExpertId>& batch : batches) {
@@ -49,7 +49,7 @@ StepTraffic RunSkewedStep(StepAccounting& accounting, const ClusterConfig& confi
 }
 
 // Returns the busiest link's combine load over that of the hot host's port on an ideal switch.
-double ComputeCombineRatio(const StepTraffic& traffic, const NetworkView& view,
+double ComputeCombineRatio(const PlannedTraffic& traffic, const NetworkView& view,
                            double port_capacity = kPortCount) {
   double max_load = 0;
   for (std::size_t link = 0; link < traffic.combine_bytes.size(); ++link) {
@@ -66,7 +66,7 @@ TEST(StepAccountingTest, CountsHeadersRowsAndBackupOfOneToken) {
   config.placement = {{0, 1, 2}};
   StepAccounting accounting = MakeAccounting(config);
   const std::vector<ExpertId> token{0, 1, 2, kNoExpert};
-  const StepTraffic traffic =
+  const PlannedTraffic traffic =
       accounting.RunStep(0, std::vector<std::span<const ExpertId>>{token, {}, {}});
   EXPECT_EQ(traffic.tree_link_count, 2U);
   EXPECT_EQ(traffic.max_tree_depth, 2);
@@ -75,6 +75,18 @@ TEST(StepAccountingTest, CountsHeadersRowsAndBackupOfOneToken) {
   EXPECT_GT(traffic.combine_bytes[MakeLinkId(0, 0)], kRowBytes);
   EXPECT_EQ(traffic.dispatch_bytes[MakeLinkId(0, 0)] - traffic.dispatch_bytes[MakeLinkId(1, 0)],
             kRouteNodeBytes + kRouteSlotBytes);
+}
+
+TEST(StepAccountingTest, PaddingTokensAddNoByte) {
+  const ClusterConfig config = MakeConfig(MakeTorus({2, 2, 2}));
+  const auto run_step = [&](std::size_t token_count) {
+    std::vector<ExpertId> batch(token_count * kTopK, kNoExpert);
+    batch[1] = 7;
+    const PlannedTraffic traffic =
+        MakeAccounting(config).RunStep(0, std::vector<std::span<const ExpertId>>(8, batch));
+    return std::tuple(traffic.token_count, traffic.dispatch_bytes, traffic.combine_bytes);
+  };
+  EXPECT_EQ(run_step(500), run_step(1));
 }
 
 TEST(StepAccountingTest, ResultDoesNotDependOnThreadCount) {

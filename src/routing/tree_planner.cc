@@ -62,8 +62,8 @@ AdaptivePlanner::AdaptivePlanner(SourceState& state, const BatchRequest& request
   if (token_count <= kSmallBatchTokenCount) return;
   const std::vector<std::uint32_t> report = CountExperts();
   const DemandEstimate demand =
-      EstimateDemand(state.config, GetGraph(), *state.placement, request.layer, token_count,
-                     std::span(report).subspan(kReportHeaderSize));
+      EstimateDemand(state.config, GetGraph(), *GetBatch().request.placement, request.layer,
+                     token_count, std::span(report).subspan(kReportHeaderSize));
   const MachineSet hot_machines = SelectHotMachines(demand, state.options);
   const std::vector<float> prices =
       ComputeFeedForwardPrices(GetGraph(), demand, hot_machines, state.options);

@@ -7,7 +7,7 @@
 
 namespace hulmesh {
 
-void ModelDetours(const ClusterConfig& config, const NetworkView& view, StepTraffic& traffic) {
+void ModelDetours(const ClusterConfig& config, const NetworkView& view, PlannedTraffic& traffic) {
   if (config.policy != Policy::kAdaptive) return;
   const auto get_bytes = [&](LinkId link) {
     return static_cast<double>(traffic.dispatch_bytes[link] + traffic.combine_bytes[link]);

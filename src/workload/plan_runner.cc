@@ -8,7 +8,7 @@
 namespace hulmesh {
 namespace {
 
-nlohmann::ordered_json MakePlannerFields(const StepTraffic& traffic) {
+nlohmann::ordered_json MakePlannerFields(const PlannedTraffic& traffic) {
   const auto routed_count = static_cast<double>(traffic.token_count - traffic.refused_token_count);
   return {
       {"unroutable_token_count", traffic.refused_token_count},
@@ -49,7 +49,7 @@ RunReport RunPlan(const Scenario& scenario, const StepObserver& on_step) {
     }
     StepTokens tokens = scenario.workload->GenerateStep(step);
     RemoveTokensOfDeadMachines(view.members, tokens);
-    StepTraffic planned = accounting.RunStep(tokens.layer, tokens.GetSpans());
+    PlannedTraffic planned = accounting.RunStep(tokens.layer, tokens.GetSpans());
     ModelDetours(config, view, planned);
     planner_seconds += planned.planner_seconds / view.members.GetCount();
     controller_seconds += planned.controller_seconds;

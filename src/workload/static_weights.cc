@@ -47,8 +47,8 @@ void TuneStaticWeights(ClusterConfig& config) {
   std::vector<float> prices(graph.GetLinkIdCount());
   LimitValues levels{std::vector(prices.size(), feedback.base_level), prices};
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
-    const StepTraffic traffic = accounting.RunStep(iteration % config.layer_count,
-                                                   DrawUniformTokens(config, random).GetSpans());
+    const PlannedTraffic traffic = accounting.RunStep(iteration % config.layer_count,
+                                                      DrawUniformTokens(config, random).GetSpans());
     std::vector<std::uint64_t> bytes = traffic.dispatch_bytes;
     std::ranges::transform(bytes, traffic.combine_bytes, bytes.begin(), std::plus());
     const float mean_bytes =

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/machine_set.h"
+#include "base/types.h"
+#include "topology/placement.h"
+
+// The input and the output of route planning.
+namespace hulmesh {
+
+// One machine of a route tree.
+struct RouteNode {
+  std::uint8_t child_ports = 0;  // Bit p is set if a child is behind port p.
+  SlotMask slots = 0;            // The slots whose experts run on this machine.
+};
+
+struct TokenRoute {
+  std::uint32_t token_index = 0;  // Index in BatchRequest::expert_ids / top_k.
+  // The slots that have no usable host among the members. If any is set, `nodes` is empty.
+  SlotMask refused_slots = 0;
+  // Zero or more trees, each rooted at the source and in preorder with children by ascending port.
+  // Each used slot is in exactly one node. A multicast policy gives one tree, a unicast policy one
+  // path per host. A padding token, whose slots are all kNoExpert, has no node.
+  std::vector<RouteNode> nodes;
+  // The ports from the source to each of BatchRequest::backup_holders. A path is empty for a
+  // padding token, and for a holder that is not a member.
+  BackupPaths backup_paths;
+};
+
+// Returns true if the token with these top_k `expert_ids` uses no expert.
+[[nodiscard]] inline bool IsPaddingToken(std::span<const ExpertId> expert_ids) {
+  return std::ranges::all_of(expert_ids, [](ExpertId expert) { return expert == kNoExpert; });
+}
+
+// The tokens of one source in one step, or one token for a retry.
+struct BatchRequest {
+  int layer = 0;
+  std::shared_ptr<const Placement> placement;
+  std::span<const ExpertId> expert_ids;  // [token_count, top_k]; may repeat within a token.
+  // Empty, or [token_count, top_k]: the host that must serve a slot, or kNoMachine for any host of
+  // its expert. A slot is refused if its pinned host is excluded or is not a member.
+  std::span<const MachineId> pinned_hosts;
+  // Empty, or [token_count, top_k]: the hosts that must not serve a slot.
+  std::span<const MachineSet> excluded_hosts;
+  // Machines whose worker seems unavailable. One serves a slot only if no other host can.
+  MachineSet avoided_hosts;
+  std::span<const MachineId> backup_holders;  // Without the source.
+};
+
+}  // namespace hulmesh
