@@ -1,6 +1,6 @@
 """An MoE layer written for DeepEP, in four processes. Only the import differs.
 
-Run it with `python examples/deep_ep_layer.py`; rank 0 starts the cluster by itself.
+Run it with `python examples/deep_ep_layer.py`; the buffer starts its cluster by itself.
 """
 
 import tempfile

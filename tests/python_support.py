@@ -1,6 +1,9 @@
 """Inputs, experts and expected results for the tests of the Python package."""
 
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -91,3 +94,10 @@ def assert_refuses_only(rank_result, batch, experts, expert_fn=reference.run_bui
     assert np.isnan(convert_bf16_to_float(rank_result.output[refused])).all()
     expected = compute_expected(batch, expert_fn=expert_fn)
     np.testing.assert_array_equal(rank_result.output[~refused], expected[~refused])
+
+
+def run_script(script, *arguments, **options):
+    package_parent = str(Path(hulmesh.__file__).parent.parent)
+    prelude = f"import sys; sys.path.insert(0, {package_parent!r}); import hulmesh, os, signal\n"
+    command = [sys.executable, "-c", prelude + script, *map(str, arguments)]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=50, **options)

@@ -1,11 +1,7 @@
 """Unusual and invalid inputs give the right result or a clear error, and never a hang."""
 
 import pickle
-import subprocess
-import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -251,55 +247,6 @@ def test_results_can_be_fetched_until_they_are_released(cluster, client):
         observer.release(result.step)
         with pytest.raises(hulmesh.ResultExpired):
             observer.fetch(result.step, 5)
-
-
-def run_script(script, *arguments, **options):
-    package_parent = str(Path(hulmesh.__file__).parent.parent)
-    prelude = f"import sys; sys.path.insert(0, {package_parent!r}); import hulmesh, os, signal\n"
-    command = [sys.executable, "-c", prelude + script, *map(str, arguments)]
-    return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=50, **options)
-
-
-def test_signal_interrupts_a_waiting_call(cluster):
-    script = """
-signal.signal(signal.SIGALRM, signal.default_int_handler)
-client = hulmesh.connect(sys.argv[1], [3], world=[3, 4], timeout=3600)
-signal.setitimer(signal.ITIMER_REAL, 0.2)
-try:
-    client.exchange({})
-except KeyboardInterrupt:
-    print("interrupted")
-"""
-    process = run_script(script, cluster.state_dir)
-    assert (process.returncode, process.stdout) == (0, "interrupted\n")
-
-
-def test_forked_child_cannot_use_or_disturb_the_client(cluster):
-    script = """
-client = hulmesh.connect(sys.argv[1], [3])
-if os.fork() == 0:
-    with client:
-        try:
-            client.exchange({})
-        except hulmesh.Error as error:
-            print(error)
-    sys.exit()
-print(os.wait()[1], list(client.exchange({})))
-"""
-    assert run_script(script, cluster.state_dir).stdout.endswith("connect after the fork\n0 [3]\n")
-
-
-def test_local_cluster_stops_when_its_process_is_killed():
-    script = """
-print(hulmesh.LocalCluster("2x1x1").state_dir, flush=True)
-os.kill(os.getpid(), signal.SIGKILL)
-"""
-    state_directory = Path(run_script(script).stdout.strip())
-    assert state_directory.name == "state"
-    deadline = time.monotonic() + 30
-    while state_directory.exists():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 def test_local_cluster_reports_an_invalid_flag():

@@ -100,3 +100,19 @@ def test_exchange_ignores_unused_slots_with_nan_weights():
     output = reference.run_exchange(x, [[-1, 3], [-1, -1]], [[np.nan, 1], [np.nan, 1]], layer=2)
     np.testing.assert_array_equal(output[0], reference.run_builtin_expert(2, 3, x[0]))
     assert not output[1].any()
+
+
+def test_bf16_bit_patterns_are_read_as_their_values():
+    bits = reference.round_to_bf16(make_rows(9))
+    values = reference.convert_bf16_to_float(bits)
+    np.testing.assert_array_equal(reference.round_to_bf16(bits), bits)
+    for actual, expected in zip(*map(reference.quantize_fp8, (bits, values)), strict=True):
+        np.testing.assert_array_equal(actual, expected)
+    ones = reference.round_to_bf16(np.ones((1, 1, 1)))
+    np.testing.assert_array_equal(reference.combine(ones, ones[0]), ones[0])
+
+
+@pytest.mark.parametrize("convert", [reference.round_to_bf16, reference.quantize_fp8])
+def test_fp8_bit_patterns_are_rejected(convert):
+    with pytest.raises(TypeError, match="dequantize_fp8"):
+        convert(reference.quantize_fp8([[1.0]])[0])

@@ -20,8 +20,9 @@ from hulmesh._arrays import (
     convert_bf16_rows,
     unpack_rows,
 )
+from hulmesh._torch_support import run_eagerly, select_gradient_inputs
 from hulmesh.errors import Error, InvalidArgument, OutcomeUnknown, StepTicket
-from hulmesh.results import RankResult, StepOutcome, StepResult, convert_rank_output
+from hulmesh.results import OutputFormat, RankResult, StepOutcome, StepResult, convert_rank_output
 from hulmesh.steps import DispatchHandle, PendingStep
 
 Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
@@ -100,6 +101,7 @@ class Client:
         for step in list(self._open_steps):
             step.cancel()
 
+    @run_eagerly
     def exchange(
         self,
         batches: Batches,
@@ -122,6 +124,7 @@ class Client:
         finally:
             step.cancel()
 
+    @run_eagerly
     def submit(
         self,
         batches: Batches,
@@ -135,13 +138,14 @@ class Client:
 
         With `copy=False`, the inputs must stay unchanged until the step has completed.
         """
-        native, as_tensor = self._start_step(
+        native, output_format = self._start_step(
             _native.Client.submit, batches, layer, allow_refused, timeout, copy
         )
-        step = PendingStep(native, self.settings, as_tensor)
+        step = PendingStep(native, output_format)
         self._open_steps.add(step)
         return step
 
+    @run_eagerly
     def dispatch(
         self,
         batches: Batches,
@@ -155,13 +159,14 @@ class Client:
         The arguments are those of `exchange`; `timeout` covers the step until `combine` returns.
         Needs `--expert-mode client` and a group that includes the hosts of the chosen experts.
         """
-        native, as_tensor = self._start_step(
+        native, output_format = self._start_step(
             _native.Client.dispatch, batches, layer, allow_refused, timeout, True
         )
-        handle = DispatchHandle(native, self.settings, as_tensor)
+        handle = DispatchHandle(native, output_format)
         self._open_steps.add(handle)
         return handle
 
+    @run_eagerly
     def combine(
         self, terms: Mapping[int, Array], handle: DispatchHandle, *, timeout: float | None = None
     ) -> StepResult:
@@ -173,6 +178,10 @@ class Client:
         if not isinstance(handle, DispatchHandle) or handle not in self._open_steps:
             raise InvalidArgument("handle was not returned by this client's dispatch")
         return handle._combine(terms, _convert_timeout(timeout))
+
+    def reject_step(self, reason: str, *, timeout: float | None = None) -> None:
+        """Fails the group's next step with `reason`, for a caller that cannot make its batches."""
+        self._get_native().reject_step(str(reason), _convert_timeout(timeout))
 
     def serve(self, timeout: float | None = None) -> None:
         """Blocks until `stop_serving`, `close` or `timeout` (None: forever). Raises ExpertFailed.
@@ -200,6 +209,7 @@ class Client:
             )
         return StepOutcome(*self._get_native().get_outcome(ticket, _convert_timeout(timeout)))
 
+    @run_eagerly
     def fetch(self, step: int, rank: int, *, timeout: float | None = None) -> RankResult:
         """Reads the stored results of any rank through any live node.
 
@@ -208,7 +218,7 @@ class Client:
         output = self._get_native().fetch(
             _convert_step(step), _convert_integer(rank, "rank"), _convert_timeout(timeout)
         )
-        return convert_rank_output(output, self.settings, self._tensors)
+        return convert_rank_output(output, OutputFormat(self.settings, self._tensors))
 
     def release(self, step: int, *, timeout: float | None = None) -> None:
         """Frees the stored results of all ranks of `step`."""
@@ -257,8 +267,7 @@ class Client:
         allow_refused: bool,
         timeout: float | None,
         copy: bool,
-    ) -> tuple[_Step, bool]:
-        """Returns the native step, and whether its results are tensors."""
+    ) -> tuple[_Step, OutputFormat]:
         seconds = None
         try:
             seconds = _convert_timeout(timeout)
@@ -269,7 +278,9 @@ class Client:
             self._get_native().reject_step(str(error), seconds)
             raise
         as_tensor = self._tensors or any(contains_tensor(batch[0]) for batch in batches.values())
-        return start(self._get_native(), converted, layer, seconds, bool(allow_refused)), as_tensor
+        inputs = select_gradient_inputs(batches.values())
+        native = start(self._get_native(), converted, layer, seconds, bool(allow_refused))
+        return native, OutputFormat(self.settings, as_tensor or bool(inputs), inputs)
 
 
 def connect(

@@ -5,21 +5,18 @@ import contextlib
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, Self, TypeAlias
+from typing import Any, Self
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from hulmesh._arrays import Array, Rows, convert_bf16_rows, convert_from_numpy, convert_to_numpy
+from hulmesh._arrays import Rows, convert_bf16_rows
+from hulmesh._buffer_steps import BufferSteps, Route, arrange_rows, make_row_keys, restore_scales
 from hulmesh._rank_group import RankGroup
-from hulmesh.client import Client
+from hulmesh._torch_support import attach_backward_error, run_eagerly, select_gradient_inputs
 from hulmesh.errors import InvalidArgument, RankLost, TokensRefused
 from hulmesh.results import ReceivedTokens
-from hulmesh.steps import DispatchHandle
-
-# Per received row, ascending: its source rank in the high bits and its token index in the low bits.
-_RowKeys: TypeAlias = NDArray[np.int64]
 
 # Only some ranks of a step get these, so they must not change the number of steps of a call.
 _RANK_ERRORS = (TokensRefused, RankLost)
@@ -76,62 +73,15 @@ class EventOverlap:
 
 @dataclass(eq=False)
 class _Handle:
-    """The routing of a dispatch, and its step if that still waits for a combine."""
-
-    buffer: "Buffer"
-    expert_count: int
-    topk_idx: torch.Tensor
-    client: Client
+    route: Route
     padded_row_count: int
-    step: DispatchHandle | None = None
-    row_keys: Any = None  # Of the caller's rows: the distinct ones of the first dispatch.
-
-
-def _make_row_keys(received: ReceivedTokens) -> _RowKeys:
-    return received.source_ranks.numpy().astype(np.int64) << 32 | received.token_indexes.numpy()
-
-
-def _arrange_rows(
-    rows: Array, keys: _RowKeys, output_keys: _RowKeys, min_row_count: int = 0, fill_value: int = 0
-) -> Array:
-    """Returns the row of each of `output_keys`, with `fill_value` for absent rows and as padding.
-
-    The keys differ only after a fault, which can remove a source's rows or deliver a row twice.
-    """
-    if min_row_count <= len(keys) and np.array_equal(keys, output_keys):
-        return rows
-    array = convert_to_numpy(rows, "rows")
-    shape = (max(min_row_count, len(output_keys)), array.shape[1])
-    output = np.full(shape, fill_value, array.dtype)
-    indexes = np.flatnonzero(np.isin(output_keys, keys))
-    output[indexes] = array[np.searchsorted(keys, output_keys[indexes])]
-    return convert_from_numpy(output, as_tensor=True)
-
-
-def _widen_scales(x: Rows, scale_count: int) -> Rows:
-    """Stores int32 scales, or fewer than `scale_count` a row, bit for bit in float32 scales."""
-    if not isinstance(x, tuple) or x[1].ndim != 2 or x[1].shape[1] > scale_count:
-        return x
-    values, scales = x
-    if scales.dtype not in (torch.float32, torch.int32):
-        return x
-    padding = (0, scale_count - scales.shape[1])
-    return values, torch.nn.functional.pad(scales, padding).view(torch.float32)
-
-
-def _restore_scales(rows: Rows, x: Rows) -> Rows:
-    """Undoes `_widen_scales(x)` on the received `rows`."""
-    if not isinstance(x, tuple):
-        return rows
-    scales = rows[1][:, : x[1].shape[1]].contiguous()
-    return rows[0], scales.view(torch.int32) if x[1].dtype == torch.int32 else scales
 
 
 def _select_experts(
     is_token_in_rank: torch.Tensor, local_expert_count: int, top_k: int
 ) -> torch.Tensor:
     """Returns ids that name one expert of each rank of a token. They have more than `top_k` columns
-    if a token has more ranks, which the client rejects for the whole group."""
+    if a token has more ranks."""
     tokens, ranks = torch.nonzero(is_token_in_rank, as_tuple=True)
     slots = is_token_in_rank.cumsum(dim=1)[tokens, ranks] - 1
     column_count = max(top_k, int(slots.max()) + 1 if len(slots) else 0)
@@ -142,18 +92,20 @@ def _select_experts(
 
 def _take_rows(handle: _Handle, received: ReceivedTokens, x: Rows) -> Rows:
     """Returns the received rows in the handle's order, and in the form of this rank's `x`."""
-    arrangement = (_make_row_keys(received), handle.row_keys, handle.padded_row_count)
+    arrangement = (make_row_keys(received), handle.route.row_keys, handle.padded_row_count)
     if isinstance(received.x, tuple):
-        return _restore_scales(tuple(_arrange_rows(part, *arrangement) for part in received.x), x)
-    return _arrange_rows(received.x, *arrangement)
+        return restore_scales(tuple(arrange_rows(part, *arrangement) for part in received.x), x)
+    return arrange_rows(received.x, *arrangement)
 
 
 def _convert_terms(handle: _Handle, rows: torch.Tensor, name: str) -> NDArray[np.uint16]:
     """Returns one BF16 row per key of `handle`. Raises InvalidArgument."""
-    row_count = len(handle.row_keys)
+    row_count, hidden_size = len(handle.route.row_keys), handle.route.client.settings.hidden_size
     if len(rows) not in (row_count, max(row_count, handle.padded_row_count)):
         raise InvalidArgument(f"{name} has {len(rows)} rows, but dispatch received {row_count}")
-    return convert_bf16_rows(rows[:row_count], name, None, handle.client.settings.hidden_size)
+    if row_count == 0:
+        return np.empty((0, hidden_size), np.uint16)
+    return convert_bf16_rows(rows[:row_count], name, None, hidden_size)
 
 
 def _list_biases(bias: Any, shape: tuple[int, int]) -> list[torch.Tensor]:
@@ -190,8 +142,9 @@ class Buffer:
     """Dispatch and combine among the ranks of a `torch.distributed` `group` or an mpi4py `comm`.
 
     Rank r is machine r and hosts the r-th run of consecutive experts. The cluster is that of
-    `state_dir` or the environment variable HULMESH_STATE_DIR. Without either, rank 0 starts a local
-    cluster for each shape that is dispatched. DeepEP's other arguments have no effect.
+    `state_dir` or the environment variable HULMESH_STATE_DIR. Without either, the buffer starts a
+    local cluster for each shape that is dispatched. DeepEP's other arguments have no effect. All
+    ranks construct their buffers together.
     """
 
     num_sms = 20
@@ -216,7 +169,9 @@ class Buffer:
             raise InvalidArgument(
                 "low_latency_mode=True is not supported; use dispatch and combine"
             )
-        self._ranks = RankGroup(group, comm, state_dir, timeout)
+        self._ranks = RankGroup(group, comm)
+        self._steps = BufferSteps(self._ranks, state_dir, timeout)
+        self._timeout = timeout
         self.group = self._ranks.communicator
         self.rank = self._ranks.rank
         self.group_size = self._ranks.size
@@ -225,12 +180,10 @@ class Buffer:
         self.num_nvl_bytes = num_nvl_bytes
         self.num_rdma_bytes = num_rdma_bytes
         self.low_latency_mode = low_latency_mode
-        self._open_handles: list[_Handle] = []  # Those with a step, oldest first.
 
     def destroy(self) -> None:
         """Disconnects. A local cluster stops when all ranks have called this or exited."""
-        self._open_handles.clear()
-        self._ranks.close()
+        self._steps.close()
 
     @staticmethod
     def is_sm90_compiled() -> bool:
@@ -253,6 +206,7 @@ class Buffer:
     def get_combine_config(num_ranks: int) -> Config:
         return Config()
 
+    @run_eagerly
     def get_dispatch_layout(
         self,
         topk_idx: torch.Tensor,
@@ -275,6 +229,7 @@ class Buffer:
         tokens_per_expert = torch.from_numpy(np.bincount(experts, minlength=num_experts)).int()
         return tokens_per_rank, None, tokens_per_expert, is_token_in_rank, EventOverlap()
 
+    @run_eagerly
     def dispatch(
         self,
         x: Rows,
@@ -299,56 +254,58 @@ class Buffer:
         and an event. With `handle`, repeats its routing and returns only rows and an event.
         Without `topk_idx`, `is_token_in_rank` gives the routing, and ids and weights are None.
         """
+        gradient_inputs = select_gradient_inputs((x, topk_weights))
         if handle is not None:
-            self._check_handle(handle)
-            received = self._start_step(handle, x, None)
-            return _take_rows(handle, received, x), None, None, None, None, EventOverlap()
-        routing = is_token_in_rank if topk_idx is None else topk_idx
-        if routing is None or num_tokens_per_expert is None:
-            raise InvalidArgument(
-                "dispatch needs handle, or num_tokens_per_expert and topk_idx or is_token_in_rank"
-            )
+            _, received = self._steps.dispatch(x, None, lambda: self._get_route(handle))
+            rows = attach_backward_error(_take_rows(handle, received, x), gradient_inputs)
+            return rows, None, None, None, None, EventOverlap()
 
-        expert_count = len(num_tokens_per_expert)
-        local_expert_count = self._ranks.count_local_experts(expert_count)
-        top_k = min(self.group_size, _MAX_TOP_K) if topk_idx is None else topk_idx.shape[-1]
-        client = self._ranks.get_client(expert_count, top_k, x)
-        if topk_idx is None:
-            ids = _select_experts(routing, local_expert_count, client.settings.top_k)
-        else:
-            ids = topk_idx.clone()
-        handle = _Handle(self, expert_count, ids, client, num_worst_tokens)
-        received = self._start_step(handle, x, topk_weights)
-        keys = _make_row_keys(received)
-        handle.row_keys = np.unique(keys)
-        arrangement = (keys, handle.row_keys, num_worst_tokens)
+        def create_route() -> Route:
+            if num_tokens_per_expert is None or (topk_idx is None and is_token_in_rank is None):
+                raise InvalidArgument(
+                    "dispatch needs handle, or num_tokens_per_expert and topk_idx or "
+                    "is_token_in_rank"
+                )
+            if expert_alignment < 1:
+                raise InvalidArgument(f"{expert_alignment=} is not positive")
+            expert_count = len(num_tokens_per_expert)
+            local_expert_count = self._ranks.count_local_experts(expert_count)
+            if topk_idx is not None:
+                return Route(self._steps, expert_count, topk_idx.clone())
+            top_k = min(self.group_size, _MAX_TOP_K)
+            ids = _select_experts(is_token_in_rank, local_expert_count, top_k)
+            return Route(self._steps, expert_count, ids)
+
+        route, received = self._steps.dispatch(
+            x, topk_weights, create_route, has_free_width=topk_idx is None
+        )
+        handle = _Handle(route, num_worst_tokens)
         local_ids = local_weights = None
         if topk_idx is None:
-            totals = torch.tensor(self._ranks.gather_objects(num_tokens_per_expert.tolist())).sum(
-                dim=0
-            )
+            totals = self._ranks.add_counts(num_tokens_per_expert, self._timeout)
             counts = totals.view(self.group_size, -1)[self.rank].tolist()
         else:
+            arrangement = (make_row_keys(received), route.row_keys, num_worst_tokens)
+            local_expert_count = route.expert_count // self.group_size
             # NumPy's operators take a tenth of the time of PyTorch's on a few rows.
-            received_ids = (
-                _arrange_rows(received.topk_idx, *arrangement, -1).numpy().astype(np.int64)
-            )
-            is_local = received_ids >= 0
-            received_ids -= is_local * (self.rank * local_expert_count)
-            counts = np.bincount(received_ids[is_local], minlength=local_expert_count).tolist()
-            local_ids = torch.from_numpy(received_ids)
+            ids = arrange_rows(received.topk_idx, *arrangement, -1).numpy().astype(np.int64)
+            is_local = ids >= 0
+            ids -= is_local * (self.rank * local_expert_count)
+            counts = np.bincount(ids[is_local], minlength=local_expert_count).tolist()
+            local_ids = torch.from_numpy(ids)
             if topk_weights is not None:
-                local_weights = _arrange_rows(received.topk_weights, *arrangement)
+                local_weights = arrange_rows(received.topk_weights, *arrangement)
         aligned_counts = [-(-count // expert_alignment) * expert_alignment for count in counts]
         return (
-            _take_rows(handle, received, x),
+            attach_backward_error(_take_rows(handle, received, x), gradient_inputs),
             local_ids,
-            local_weights,
+            attach_backward_error(local_weights, gradient_inputs),
             [] if num_worst_tokens > 0 else aligned_counts,
             handle,
             EventOverlap(),
         )
 
+    @run_eagerly
     def combine(
         self,
         x: torch.Tensor,
@@ -365,96 +322,33 @@ class Buffer:
         Returns the sums plus `bias`, the sums of `topk_weights`, and an event. Raises TokensRefused
         if one of this rank's tokens needed a rank that is dead.
         """
-        self._check_handle(handle)
+        route = self._get_route(handle)
         # A step that only some ranks take would pair up different calls, so all checks come first.
-        hidden_size = handle.client.settings.hidden_size
+        token_count, top_k = route.topk_idx.shape
+        hidden_size = route.client.settings.hidden_size
         rows = _convert_terms(handle, x, "x")
         weight_rows = None
         if topk_weights is not None:
-            parts = _split_weights(topk_weights, handle.topk_idx.shape[1], hidden_size)
+            parts = _split_weights(topk_weights, top_k, hidden_size)
             weight_rows = _convert_terms(handle, parts, "topk_weights")
-        addends = _list_biases(bias, (len(handle.topk_idx), hidden_size))
+        addends = _list_biases(bias, (token_count, hidden_size))
+        gradient_inputs = select_gradient_inputs((x, topk_weights))
 
         try:
-            combined = self._finish_step(handle, rows)
+            combined = attach_backward_error(self._steps.combine(route, rows), gradient_inputs)
         except _RANK_ERRORS:
             if weight_rows is not None:
                 with contextlib.suppress(*_RANK_ERRORS):
-                    self._finish_step(handle, weight_rows)
+                    self._steps.combine(route, weight_rows)
             raise
         if addends:
             combined = sum(addends, combined.float()).to(torch.bfloat16)
         weights = None
         if weight_rows is not None:
-            weights = _join_weights(
-                self._finish_step(handle, weight_rows), handle.topk_idx.shape[1]
-            )
-        return combined, weights, EventOverlap()
+            weights = _join_weights(self._steps.combine(route, weight_rows), top_k)
+        return combined, attach_backward_error(weights, gradient_inputs), EventOverlap()
 
-    def _check_handle(self, handle: object) -> None:
-        if not isinstance(handle, _Handle) or handle.buffer is not self:
+    def _get_route(self, handle: object) -> Route:
+        if not isinstance(handle, _Handle) or handle.route.steps is not self._steps:
             raise InvalidArgument("handle was not returned by this buffer's dispatch")
-
-    def _list_open_handles(self, client: Client) -> list[_Handle]:
-        return [handle for handle in self._open_handles if handle.client is client]
-
-    def _discard_steps(self, handles: list[_Handle]) -> None:
-        """Ends the steps of `handles` with zeros. A later combine then starts a new step."""
-        for handle in handles:
-            assert handle.step is not None
-            shape = (len(handle.step[self.rank].topk_idx), handle.client.settings.hidden_size)
-            with contextlib.suppress(*_RANK_ERRORS):
-                self._combine_rows(handle, np.zeros(shape, np.uint16))
-
-    def _start_step(
-        self, handle: _Handle, x: Rows, topk_weights: torch.Tensor | None
-    ) -> ReceivedTokens:
-        if topk_weights is None:
-            topk_weights = torch.zeros(handle.topk_idx.shape, dtype=torch.float32)
-        if handle.step is not None:
-            self._discard_steps([handle])
-        top_k = handle.client.settings.top_k
-        client = handle.client = self._ranks.get_client(handle.expert_count, top_k, x)
-        open_handles = self._list_open_handles(client)
-        if len(open_handles) == client.settings.window:
-            self._discard_steps(open_handles[:1])
-        x = _widen_scales(x, client.settings.scale_count)
-        handle.step = client.dispatch({self.rank: (x, handle.topk_idx, topk_weights)})
-        self._open_handles.append(handle)
-        return handle.step[self.rank]
-
-    def _start_placeholder_step(self, handle: _Handle) -> None:
-        """Dispatches zeros, since sums return only along the trees of a dispatch."""
-        settings, token_count = handle.client.settings, len(handle.topk_idx)
-        dtype = torch.uint8 if settings.is_fp8 else torch.bfloat16
-        x: Rows = torch.zeros(token_count, settings.hidden_size, dtype=dtype)
-        if settings.is_fp8:
-            x = (x, torch.zeros(token_count, settings.scale_count))
-        self._start_step(handle, x, None)
-
-    def _finish_step(self, handle: _Handle, rows: Array) -> torch.Tensor:
-        if handle.step is None:
-            self._start_placeholder_step(handle)
-        assert handle.step is not None
-        keys = _make_row_keys(handle.step[self.rank])
-        if not np.array_equal(keys, handle.row_keys):
-            unknown_keys = np.setdiff1d(keys, handle.row_keys)
-            if len(unknown_keys) > 0:
-                self._take_step(handle).cancel()
-                raise RankLost(
-                    f"rank {self.rank} or rank {unknown_keys[0] >> 32} was lost in the handle's "
-                    f"first dispatch, so x lacks {len(unknown_keys)} rows; dispatch without it"
-                )
-        return self._combine_rows(handle, _arrange_rows(rows, handle.row_keys, keys))
-
-    def _combine_rows(self, handle: _Handle, rows: Array) -> torch.Tensor:
-        return handle.client.combine({self.rank: rows}, self._take_step(handle))[self.rank].output
-
-    def _take_step(self, handle: _Handle) -> DispatchHandle:
-        # A client's steps complete in order.
-        open_handles = self._list_open_handles(handle.client)
-        self._discard_steps(open_handles[: open_handles.index(handle)])
-        step, handle.step = handle.step, None
-        assert step is not None
-        self._open_handles.remove(handle)
-        return step
+        return handle.route

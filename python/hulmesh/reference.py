@@ -1,7 +1,8 @@
 """Network-free NumPy references for the built-in expert and the exact combine.
 
 NumPy has no BF16 or FP8 type, so BF16 values are `uint16` bit patterns and FP8 e4m3fn values are
-`uint8` bit patterns. All roundings are to nearest even.
+`uint8` bit patterns. Every function reads a `uint16` array as BF16. All roundings are to nearest
+even.
 """
 
 from __future__ import annotations
@@ -41,10 +42,20 @@ def convert_bf16_to_float(bits: Bf16Array) -> NDArray[np.float32]:
     return np.asarray(words << np.uint32(16)).view(np.float32)
 
 
+def _convert_values(name: str, values: ArrayLike) -> NDArray[Any]:
+    """Returns `values` as numbers. Raises TypeError for FP8 bit patterns, which lack scales."""
+    array = np.asarray(values)
+    if array.dtype.kind == "u" and array.dtype.itemsize == 2:
+        return convert_bf16_to_float(array.astype(np.uint16, copy=False))
+    if array.dtype == np.uint8:
+        raise TypeError(f"{name} has dtype uint8, that of FP8 bit patterns; use dequantize_fp8")
+    return array
+
+
 def round_to_bf16(values: ArrayLike) -> Bf16Array:
     """Rounds to BF16 in one step, from float64 too. Every NaN becomes `CANONICAL_NAN`."""
     with np.errstate(over="ignore", invalid="ignore"):
-        array = np.asarray(values)
+        array = _convert_values("values", values)
         if array.dtype != np.float32:
             array = _round_to_precision(array.astype(np.float64), 8, -133).astype(np.float32)
         words = array.view(np.uint32)
@@ -74,7 +85,7 @@ def quantize_fp8(values: ArrayLike) -> Fp8Rows:
 
     FP8 e4m3fn has no infinity, so a value that is not finite becomes NaN.
     """
-    array = np.asarray(values, dtype=np.float32)
+    array = _convert_values("values", values).astype(np.float32, copy=False)
     is_finite = np.isfinite(array)
     magnitudes = np.where(is_finite, np.abs(array), np.float32(0))
     block_starts = np.arange(0, array.shape[-1], FP8_BLOCK_SIZE)
@@ -177,7 +188,7 @@ def combine(
     `expert_outputs` is BF16 of shape `[tokens, top_k, hidden]`. Slots in which `topk_idx` is -1
     are left out, whatever their weights and outputs.
     """
-    weights = np.asarray(topk_weights, dtype=np.float32)
+    weights = _convert_values("topk_weights", topk_weights).astype(np.float32, copy=False)
     outputs = convert_bf16_to_float(expert_outputs)
     if outputs.ndim != 3 or outputs.shape[:2] != weights.shape:
         raise ValueError(

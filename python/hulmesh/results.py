@@ -1,13 +1,14 @@
 """What the calls of a client return."""
 
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
 from hulmesh import _native
 from hulmesh._arrays import Array, Rows, convert_from_numpy
+from hulmesh._torch_support import attach_backward_error, run_eagerly
 from hulmesh.errors import RankLost
 
 
@@ -41,14 +42,27 @@ class StepOutcome:
     ranks: list[int]  # The ranks whose results can be fetched.
 
 
-def convert_rank_output(
-    native: _native.RankOutput, settings: _native.ClusterSettings, as_tensor: bool
-) -> RankResult:
+@dataclass(frozen=True, eq=False)
+class OutputFormat:
+    """How the results of a call are given to its caller."""
+
+    settings: _native.ClusterSettings
+    as_tensor: bool
+    gradient_inputs: list[Array] = field(default_factory=list)
+
+    def convert_array(self, array: Any) -> Array:
+        return attach_backward_error(
+            convert_from_numpy(array, self.as_tensor), self.gradient_inputs
+        )
+
+
+def convert_rank_output(native: _native.RankOutput, output_format: OutputFormat) -> RankResult:
+    settings = output_format.settings
     output = np.frombuffer(native.get_output(), np.uint16).reshape(-1, settings.hidden_size)
     mask_bytes = np.frombuffer(native.get_refused_slots(), np.uint8).reshape(-1, 4)
     refused = mask_bytes.view(np.uint32)[:, 0] != 0
     slots = np.unpackbits(mask_bytes, axis=1, count=settings.top_k, bitorder="little").view(bool)
-    return RankResult(*(convert_from_numpy(each, as_tensor) for each in (output, refused, slots)))
+    return RankResult(*map(output_format.convert_array, (output, refused, slots)))
 
 
 class StepResult(Mapping[int, RankResult]):
@@ -58,22 +72,21 @@ class StepResult(Mapping[int, RankResult]):
     indexing with one of them raises RankLost.
     """
 
-    def __init__(
-        self, native: _native.StepResult, settings: _native.ClusterSettings, as_tensor: bool
-    ) -> None:
+    def __init__(self, native: _native.StepResult, output_format: OutputFormat) -> None:
         self.step = native.step
         self.lost_ranks = native.lost_ranks
-        self._conversion = (native, settings, as_tensor)
+        self._conversion = (native, output_format)
         # A process with many ranks pays for the conversion only when it reads a result.
         self._results: dict[int, RankResult | None] = dict.fromkeys(native.get_ranks())
 
+    @run_eagerly
     def __getitem__(self, rank: int) -> RankResult:
         if rank not in self._results and rank in self.lost_ranks:
             raise RankLost(f"rank {rank} was lost in step {self.step}")
         result = self._results[rank]
         if result is None:
-            native, settings, as_tensor = self._conversion
-            result = convert_rank_output(native.get_output(rank), settings, as_tensor)
+            native, output_format = self._conversion
+            result = convert_rank_output(native.get_output(rank), output_format)
             self._results[rank] = result
         return result
 

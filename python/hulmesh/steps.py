@@ -1,5 +1,6 @@
 """Steps that have been started and have not returned their result."""
 
+import copy
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, cast
@@ -7,31 +8,29 @@ from typing import Any, cast
 import numpy as np
 
 from hulmesh import _native
-from hulmesh._arrays import Array, convert_bf16_rows, convert_from_numpy, unpack_rows
+from hulmesh._arrays import Array, convert_bf16_rows, unpack_rows
+from hulmesh._torch_support import attach_backward_error, run_eagerly, select_gradient_inputs
 from hulmesh.errors import Error, InvalidArgument, OutcomeUnknown, StepTicket, TokensRefused
-from hulmesh.results import ReceivedTokens, StepResult
+from hulmesh.results import OutputFormat, ReceivedTokens, StepResult
 
 
 def wait_for_result(
-    wait: Callable[[], _native.StepResult], settings: _native.ClusterSettings, as_tensor: bool
+    wait: Callable[[], _native.StepResult], output_format: OutputFormat
 ) -> StepResult:
     """Converts the native result that `wait` returns, or that its TokensRefused carries."""
     try:
-        return StepResult(wait(), settings, as_tensor)
+        return StepResult(wait(), output_format)
     except TokensRefused as error:
         message, native = str(error), cast(_native.StepResult, error.result)
-    raise TokensRefused(message, StepResult(native, settings, as_tensor))
+    raise TokensRefused(message, StepResult(native, output_format))
 
 
 class PendingStep:
     """The step of `Client.submit`. `ticket` identifies it for `Client.get_outcome`."""
 
-    def __init__(
-        self, native: _native.PendingStep, settings: _native.ClusterSettings, as_tensor: bool
-    ) -> None:
+    def __init__(self, native: _native.PendingStep, output_format: OutputFormat) -> None:
         self.ticket = StepTicket(*native.get_ticket())
-        self._settings = settings
-        self._as_tensor = as_tensor
+        self._format = output_format
         self._lock = threading.Lock()
         self._state: _native.PendingStep | StepResult | Error = native
 
@@ -40,6 +39,7 @@ class PendingStep:
         state = self._state
         return not isinstance(state, _native.PendingStep) or state.wait_for(0)
 
+    @run_eagerly
     def result(self, timeout: float | None = None) -> StepResult:
         """Waits for the step, and returns or raises as `Client.exchange` does.
 
@@ -56,7 +56,8 @@ class PendingStep:
         finally:
             del native  # The traceback of an exception must not keep the connections open.
         if isinstance(self._state, Error):
-            raise self._state
+            # The stored exception would form a reference cycle with its traceback.
+            raise copy.copy(self._state)
         return cast(StepResult, self._state)
 
     def cancel(self) -> None:
@@ -71,27 +72,27 @@ class PendingStep:
             if self._state is not native:
                 return
             try:
-                self._state = wait_for_result(native.wait, self._settings, self._as_tensor)
+                self._state = wait_for_result(native.wait, self._format)
             except Error as error:
-                self._state = type(error)(*error.args)  # Without the traceback.
+                self._state = copy.copy(error)  # Without the traceback.
 
 
 class DispatchHandle(Mapping[int, ReceivedTokens]):
     """A step between `dispatch` and `combine`. Maps the client's ranks to what they received."""
 
-    def __init__(
-        self, native: _native.DispatchHandle, settings: _native.ClusterSettings, as_tensor: bool
-    ) -> None:
+    def __init__(self, native: _native.DispatchHandle, output_format: OutputFormat) -> None:
         def convert(buffer: Any, dtype: type, *columns: int) -> Array:
             array: Any = np.frombuffer(buffer, dtype).reshape(-1, *columns)
-            return convert_from_numpy(array, as_tensor)
+            return output_format.convert_array(array)
 
+        settings, inputs = output_format.settings, output_format.gradient_inputs
         self._native: _native.DispatchHandle | None = native
-        self._settings = settings
-        self._as_tensor = as_tensor
+        self._format = output_format
         self._received = {
             rank: ReceivedTokens(
-                x=unpack_rows(rows, settings, as_tensor),
+                x=attach_backward_error(
+                    unpack_rows(rows, settings, output_format.as_tensor), inputs
+                ),
                 # A copy, since the native handle reads the ids again in combine.
                 topk_idx=convert(bytearray(ids), np.int32, settings.top_k),
                 topk_weights=convert(weights, np.float32, settings.top_k),
@@ -121,7 +122,7 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
     def _combine(self, terms: Mapping[int, Array], timeout: float | None) -> StepResult:
         if self._native is None:
             raise InvalidArgument("the dispatch handle has already been combined or cancelled")
-        hidden_size = self._settings.hidden_size
+        hidden_size = self._format.settings.hidden_size
         entries = [
             (rank, convert_bf16_rows(rows, f"rank {rank}: terms", None, hidden_size))
             for rank, rows in terms.items()
@@ -140,4 +141,7 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
             finally:
                 del native
 
-        return wait_for_result(send_terms, self._settings, self._as_tensor)
+        inputs = self._format.gradient_inputs + select_gradient_inputs(terms.values())
+        as_tensor = self._format.as_tensor or bool(inputs)
+        output_format = OutputFormat(self._format.settings, as_tensor, inputs)
+        return wait_for_result(send_terms, output_format)

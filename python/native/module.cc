@@ -10,6 +10,7 @@
 
 #include "buffers.h"
 #include "client/memory_pool.h"
+#include "gil.h"
 #include "hulmesh/client.h"
 
 namespace hulmesh::python {
@@ -21,7 +22,7 @@ using TicketTuple = std::tuple<std::uint64_t, std::uint32_t, std::uint64_t>;
 using BatchTuple =
     std::tuple<int, std::size_t, py::object, py::object, py::object, int, py::object>;
 using ExpertCallback = std::function<py::object(int layer, int expert, SharedBytes rows)>;
-using ReleaseGil = py::call_guard<py::gil_scoped_release>;
+using ReleaseGil = py::call_guard<GilRelease>;
 
 std::optional<Timeout> ConvertTimeout(Seconds seconds) {
   return seconds ? std::optional(Timeout(*seconds)) : std::nullopt;
@@ -29,12 +30,6 @@ std::optional<Timeout> ConvertTimeout(Seconds seconds) {
 
 TicketTuple ConvertTicket(const StepTicket& ticket) {
   return {ticket.group, ticket.sequence, ticket.earliest_step};
-}
-
-template <typename Function>
-auto CallWithoutGil(Function function) {
-  const py::gil_scoped_release release;
-  return function();
 }
 
 // Destructors that wait for the client's threads must let those threads take the GIL. A forked

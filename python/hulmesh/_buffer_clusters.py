@@ -1,0 +1,197 @@
+"""The clusters on which the steps of a DeepEP buffer run, and this rank's connections to them."""
+
+import contextlib
+import fcntl
+import json
+import os
+import secrets
+import struct
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from hulmesh._cluster_directory import ClusterDirectory, hold_directory, run_program
+from hulmesh._rank_group import RankGroup
+from hulmesh.client import Client, connect
+from hulmesh.errors import Error, InvalidArgument
+
+
+class Shape(NamedTuple):
+    """The settings that a cluster fixes and DeepEP takes from the arguments of each call."""
+
+    expert_count: int
+    top_k: int
+    hidden_size: int
+    is_fp8: bool
+
+
+# A dispatch's number, the count of ranks that wait for its shape, whether that is decided, and the
+# shape. Record n has the offset of n % _RECORD_COUNT.
+_RECORD = struct.Struct("<QI?qqq?")
+_RECORD_COUNT = 1 << 16
+_NO_SHAPE = Shape(0, 0, 0, False)
+_POLL_SECONDS = 0.0005
+
+
+def _factor_torus(machine_count: int) -> tuple[int, int, int]:
+    """Returns the most nearly cubic shape with `machine_count` machines."""
+
+    def list_divisors(value: int) -> Iterator[int]:
+        return (divisor for divisor in range(1, value + 1) if value % divisor == 0)
+
+    shapes = (
+        (x, y, machine_count // (x * y))
+        for x in list_divisors(machine_count)
+        for y in list_divisors(machine_count // x)
+    )
+    return min(shapes, key=sum)
+
+
+def _connect_rank(
+    state_dir: str | os.PathLike[str], ranks: RankGroup, group_name: str, timeout: float
+) -> Client:
+    """Raises InvalidArgument unless the cluster has DeepEP's placement."""
+    client = connect(
+        state_dir,
+        [ranks.rank],
+        world=range(ranks.size),
+        group_name=group_name,
+        tensors=True,
+        timeout=timeout,
+    )
+    with contextlib.ExitStack() as cleanup:
+        cleanup.enter_context(client)
+        local_expert_count = ranks.count_local_experts(client.settings.expert_count)
+        row = client.get_placement()[0]
+        slots_per_machine = len(row) // client.settings.machine_count
+        for slot, expert in enumerate(row):
+            if expert >= 0 and slot // slots_per_machine != expert // local_expert_count:
+                raise InvalidArgument(
+                    f"expert {expert} is on machine {slot // slots_per_machine}, but DeepEP needs "
+                    f"it on rank {expert // local_expert_count} only; use a placement that lists "
+                    f"the experts in order, {local_expert_count} per machine"
+                )
+        cleanup.pop_all()
+    return client
+
+
+class RunningCluster:
+    """The cluster of `state_dir`. The constructor is collective."""
+
+    def __init__(self, ranks: RankGroup, state_dir: str | os.PathLike[str], timeout: float) -> None:
+        # Several process groups and buffers can have the same ranks on one cluster.
+        group_name = "deep_ep " + ranks.gather_objects(secrets.token_hex(8))[0]
+        self._client = _connect_rank(state_dir, ranks, group_name, timeout)
+
+    def close(self) -> None:
+        self._client.close()
+
+    def select_client(self, number: int, shape: Shape | None, has_tokens: bool) -> Client:
+        return self._client
+
+
+class AutomaticClusters:
+    """One local cluster per shape, started at its first use. The constructor is collective.
+
+    A dispatch must take its step on the same cluster on all ranks, also if their shapes differ.
+    The first rank to arrive records the shape in a file, so that the others need not be alive.
+    """
+
+    def __init__(self, ranks: RankGroup, timeout: float) -> None:
+        self._ranks = ranks
+        self._timeout = timeout
+        self._clients: dict[Shape, Client] = {}
+        self._previous_shape = _NO_SHAPE
+        with contextlib.ExitStack() as cleanup:
+            path = None
+            if ranks.rank == 0:
+                directory = ClusterDirectory()
+                cleanup.callback(directory.release)
+                path = directory.path
+            self._path: Path = ranks.gather_objects(path)[0]
+            is_local = self._path.is_dir()
+            if is_local:
+                cleanup.enter_context(hold_directory(self._path))
+                self._records = os.open(self._path / "shapes", os.O_RDWR | os.O_CREAT, 0o600)
+                cleanup.callback(os.close, self._records)
+            if not all(local_flags := ranks.gather_objects(is_local)):
+                raise InvalidArgument(
+                    f"rank {local_flags.index(False)} is not on the host of rank 0; start a "
+                    "cluster on the hosts and pass its state_dir"
+                )
+            self._cleanup = cleanup.pop_all()
+
+    def close(self) -> None:
+        self._cleanup.close()
+
+    def select_client(self, number: int, shape: Shape | None, has_tokens: bool) -> Client:
+        """Returns the client for dispatch `number`, counted from 1, whose shape may be another.
+
+        `shape` is None for an invalid call. Raises on all ranks if no cluster can have the shape.
+        """
+        # A rank without tokens adopts the shape of the others.
+        is_waiting = shape is None or not (has_tokens or shape == self._previous_shape)
+        proposal = shape or self._previous_shape
+        deadline = time.monotonic() + self._timeout / 2
+        decision = self._update_record(number, proposal, is_waiting, is_first_visit=True)
+        while decision is None:
+            time.sleep(_POLL_SECONDS)
+            decision = self._update_record(number, proposal, time.monotonic() < deadline, False)
+        if decision not in self._clients:
+            state_dir = self._start_cluster(decision)
+            client = _connect_rank(state_dir, self._ranks, "deep_ep", self._timeout)
+            self._clients[decision] = self._cleanup.enter_context(client)
+        self._previous_shape = decision
+        return self._clients[decision]
+
+    def _update_record(
+        self, number: int, proposal: Shape, is_waiting: bool, is_first_visit: bool
+    ) -> Shape | None:
+        """Returns the shape of dispatch `number`, or None if this rank waits for another's."""
+        offset = number % _RECORD_COUNT * _RECORD.size
+        fcntl.flock(self._records, fcntl.LOCK_EX)
+        try:
+            content = os.pread(self._records, _RECORD.size, offset).ljust(_RECORD.size, b"\0")
+            recorded_number, waiting_count, is_decided, *shape = _RECORD.unpack(content)
+            if recorded_number > number:
+                raise Error(f"dispatch {number} is late: another rank is at {recorded_number}")
+            if recorded_number < number:
+                waiting_count, shape = 0, list(_NO_SHAPE)
+            elif is_decided:
+                return Shape(*shape)
+            waiting_count += is_first_visit
+            is_decided = not is_waiting or waiting_count == self._ranks.size
+            decision = Shape(*shape) if proposal == _NO_SHAPE else proposal
+            record = _RECORD.pack(number, waiting_count, is_decided, *decision)
+            os.pwrite(self._records, record, offset)
+            return decision if is_decided else None
+        finally:
+            fcntl.flock(self._records, fcntl.LOCK_UN)
+
+    def _start_cluster(self, shape: Shape) -> Path:
+        """Starts the cluster of `shape` unless another rank has, and returns its directory."""
+        if shape == _NO_SHAPE:
+            raise InvalidArgument("no rank passed valid arguments to the buffer's first dispatch")
+        state_dir = self._path / "-".join(str(int(value)) for value in shape)
+        with state_dir.with_suffix(".started").open("a") as marker:
+            fcntl.flock(marker, fcntl.LOCK_EX)
+            if os.fstat(marker.fileno()).st_size == 0:
+                placement = state_dir.with_suffix(".json")
+                experts = list(range(shape.expert_count))
+                placement.write_text(json.dumps({"physical_to_logical_map": [experts]}))
+                run_program(
+                    "up",
+                    state_dir=state_dir,
+                    torus="x".join(map(str, _factor_torus(self._ranks.size))),
+                    placement=placement,
+                    experts=shape.expert_count,
+                    top_k=shape.top_k,
+                    hidden=shape.hidden_size,
+                    dispatch_dtype="fp8" if shape.is_fp8 else "bf16",
+                    expert_mode="client",
+                    link_rate="unlimited",
+                    window=2,
+                )
+                marker.write("\n")
+        return state_dir

@@ -1,0 +1,77 @@
+"""Runs the `hulmesh` program, and stops the clusters of a temporary directory after their use."""
+
+import contextlib
+import fcntl
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from hulmesh.errors import Error
+
+PROGRAM_PATH = Path(__file__).parent / "bin" / "hulmesh"
+
+# Proceeds when the last shared lock is released, even if its holder is killed.
+_WATCHDOG_SCRIPT = """
+exec 3<"$1/lock" && flock 3 || exit
+for state_dir in "$1"/*/; do
+  [ ! -e "$state_dir/cluster.json" ] || "$2" down --state-dir "$(realpath "$state_dir")" || exit
+done
+rm -rf "$1"
+"""
+
+
+def run_program(*arguments: object, **options: object) -> str:
+    """Runs `hulmesh` with `options` as flags, and returns its output. Raises Error."""
+    command = [str(PROGRAM_PATH), *map(str, arguments)]
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        if value is not None and value is not False:
+            command.append(flag if value is True else f"{flag}={value}")
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    if process.returncode != 0:
+        raise Error(process.stderr.strip() or f"{command} exited with code {process.returncode}")
+    return process.stdout
+
+
+@contextlib.contextmanager
+def hold_directory(path: Path) -> Iterator[None]:
+    """Keeps the clusters of the ClusterDirectory at `path` running. Works in any process."""
+    with (path / "lock").open("a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_SH)
+        yield
+        fcntl.flock(lock_file, fcntl.LOCK_UN)  # Forked children share the descriptor.
+
+
+class ClusterDirectory:
+    """A temporary directory of state directories, or of links to them.
+
+    After `release` or the end of this process, and of every `hold_directory`, a watchdog process
+    stops the clusters and deletes the directory.
+    """
+
+    def __init__(self) -> None:
+        self.path = Path(tempfile.mkdtemp(prefix="hulmesh-"))
+        self._hold = contextlib.ExitStack()
+        self._hold.enter_context(hold_directory(self.path))
+        self._watchdog = subprocess.Popen(
+            ["sh", "-c", _WATCHDOG_SCRIPT, "sh", self.path, PROGRAM_PATH],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+        _held_directories.add(self)
+
+    def release(self) -> None:
+        _held_directories.discard(self)
+        self._hold.close()
+
+    def remove(self) -> None:
+        """Calls `release` and waits for the watchdog."""
+        self.release()
+        if (exit_code := self._watchdog.wait()) != 0:
+            raise Error(f"hulmesh down in {self.path} exited with code {exit_code}")
+
+
+# Garbage collection must not stop a cluster whose state directory is still in use.
+_held_directories: set[ClusterDirectory] = set()
