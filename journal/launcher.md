@@ -70,3 +70,37 @@ The test that kills `up` with SIGKILL failed in 2 of about 30 runs of the `pytho
 starts, and the log named the cause: the guard had ended with "cannot open machines/43/pid". When a read of a pid file failed,
 `FindProcess` checked whether the file existed, and threw if so. A node that was just starting had created it between the two calls. It now
 decides by the error number of the failed call, and none of 1,602 starts leaked.
+
+## What a failed `up` may stop
+
+"No process remains" was one rule for all starts. On real hosts it turned one fault into two: a host that rebooted while another was
+down served, timed out on the missing machines, and then stopped itself and a second etcd member. The rule now depends on who may rely on the host.
+
+| Start | On failure or interruption |
+|---|---|
+| A new directory; a stopped cluster on one host | Everything stops, unless it is one of several hosts and serves |
+| An existing directory of several hosts; some processes ran before | Nothing stops |
+
+Returning as soon as the local nodes serve was the first idea. After `down` and `up` on all hosts it would return in an epoch with half of the machines,
+and the first steps would refuse tokens. So a restart waits another 5 s for the rest.
+
+## Telling a copy of a pid file from the original
+
+| Option | Why not |
+|---|---|
+| The inode of the file | `cp -al` keeps it |
+| The inode of its directory | Not persistent on overlayfs |
+| The directory in the process's command line | Wrong after `mv` |
+| **The file's own path** | Chosen. A file is a copy if that path is in another directory and holds the same content, so a moved directory still works. |
+
+## etcd's first start
+
+The marker of a new member was deleted before `exec`, so after a failed start all three members looked wiped and waited for each other. Deleting it at the next
+start leaves a time in which a member that has voted, and loses its data, counts as new. The marker now lies in `member/wal`: etcd builds its first log in
+`wal.tmp`, deletes that directory and renames the log into place, so the marker disappears exactly when the member begins to have a history.
+
+## A paused etcd leader
+
+After the election, 30 steps took 0.21 s each. Followers had forwarded the repeated requests to the paused leader, where they stayed open for seconds. The client
+passed over any member with an old open request, so it cycled through all three. It now passes over a member only if nothing was answered since the request, and
+stays with the member that answered last. On real processes, one step waits for the election (1.6 s) and none after it exceeds 0.15 s.

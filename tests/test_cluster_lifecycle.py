@@ -75,6 +75,10 @@ def read_log(state_directory):
     return (state_directory / "cluster.log").read_text()
 
 
+def read_pid(directory):
+    return int((directory / "pid").read_text().splitlines()[0])
+
+
 @pytest.fixture
 def state_directory(tmp_path, run_hulmesh):
     """A directory name that is longer than a Unix socket's address."""
@@ -115,7 +119,9 @@ def start_host(tmp_path, run_hulmesh):
 def test_down_and_up_keep_settings_and_history(run_up, run_hulmesh, state_directory):
     run_up(*SMALL_CLUSTER)
     assert len(list_processes(state_directory)) == 8 + 3
-    assert_fails_with(run_up(check=False), "already running")
+    pids = list_processes(state_directory)
+    assert "already running" in run_up().stdout
+    assert list_processes(state_directory) == pids
     run_hulmesh("down", "--state-dir", state_directory)
     assert list_processes(state_directory) == []
 
@@ -124,6 +130,50 @@ def test_down_and_up_keep_settings_and_history(run_up, run_hulmesh, state_direct
     assert read_log(state_directory).count("epoch 1:") == 1
     run_hulmesh("down", "--state-dir", state_directory, "--remove")
     assert not state_directory.exists()
+
+
+def test_up_starts_only_the_missing_processes(run_up, run_hulmesh, state_directory):
+    run_up(*SMALL_CLUSTER)
+    victims = {read_pid(state_directory / name) for name in ("machines/3", "etcd/1")}
+    survivors = set(list_processes(state_directory)) - victims
+    for pid in victims:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: set(list_processes(state_directory)) == survivors)
+    wait_until(lambda: "evicted [3]" in read_log(state_directory))
+    run_up()
+    pids = set(list_processes(state_directory))
+    assert len(pids) == 8 + 3 and pids > survivors
+    output = run_hulmesh("bench", "--state-dir", state_directory, "--steps=1", "--tokens=5").stdout
+    assert "40/40 verified" in output
+
+
+def test_commands_on_a_copy_leave_the_original_running(
+    run_up, run_hulmesh, state_directory, tmp_path
+):
+    run_up("--torus", "2x1x1", "--experts", "8")
+    pids = list_processes(state_directory)
+    copy = tmp_path / "copy"
+    subprocess.run(["cp", "-al", state_directory, copy], check=True)
+    assert_fails_with(run_hulmesh("up", "--state-dir", copy, check=False), "already in use")
+    assert "stopped 0 processes" in run_hulmesh("down", "--state-dir", copy, "--remove").stdout
+    assert list_processes(state_directory) == pids
+
+
+@pytest.mark.parametrize("cause", ["program", "ports"])
+def test_cluster_starts_after_failed_first_start_of_etcd(
+    run_up, run_hulmesh, state_directory, cause
+):
+    run_up("--torus", "2x1x1", "--experts", "8", "--prepare-only")
+    environment = {"PATH": "/absent" if cause == "program" else os.environ["PATH"]}
+    with contextlib.ExitStack() as listeners:
+        for offset in range(ETCD_PORT_COUNT):
+            listeners.enter_context(socket.create_server(get_address(state_directory, offset)))
+        for member in range(3):
+            arguments = ("etcd", "--state-dir", state_directory, "--member", member)
+            assert run_hulmesh(*arguments, check=False, env=environment).returncode != 0
+    assert "serving" in run_up().stdout
+    # A member with data must never count as new again.
+    assert list((state_directory / "etcd").rglob("is_new")) == []
 
 
 @pytest.mark.parametrize("shape", ["1x1x1", "2x1x1", "3x1x2"])
@@ -247,6 +297,37 @@ def test_three_hosts_form_one_cluster_and_replace_a_lost_host(start_host, run_hu
     wait_until(lambda: has_etcd_member_joined(tmp_path / "c", 2))
 
 
+def test_host_serves_after_reboot_while_another_is_down(start_host, run_hulmesh, tmp_path):
+    start_host("a", "--no-wait")
+    start_host("b", "--no-wait")
+    wait_until(lambda: ": 5 members" in read_log(tmp_path / "a") + read_log(tmp_path / "b"))
+    run_hulmesh("down", "--state-dir", tmp_path / "b")
+    process = run_hulmesh("up", "--state-dir", tmp_path / "b")
+    assert "of host c are missing" in process.stderr
+    run_hulmesh("status", "--state-dir", tmp_path / "b")
+
+    # Without a quorum the host does not serve, but waits for the others.
+    for name in "ab":
+        run_hulmesh("down", "--state-dir", tmp_path / name)
+    process = run_hulmesh("up", "--state-dir", tmp_path / "b", "--timeout", 1, check=False)
+    assert_fails_with(process, "etcd has no quorum")
+    assert len(list_processes(tmp_path / "b")) == 3 + 1
+
+
+def test_placement_excludes_a_host_directly_after_its_stop(start_host, run_hulmesh, tmp_path):
+    for name in "abc":
+        start_host(name, *(["--no-wait"] if name != "c" else []))
+    dead_machines = [int(path.name) for path in (tmp_path / "a/machines").iterdir()]
+    run_hulmesh("down", "--state-dir", tmp_path / "a")
+    output_path = tmp_path / "placement.json"
+    run_hulmesh(
+        "place", "--state-dir", tmp_path / "c", "--exclude-dead", "--apply", "--output", output_path
+    )
+    (row,) = json.loads(output_path.read_text())["physical_to_logical_map"]
+    hosts = {slot // (len(row) // 8) for slot, expert in enumerate(row) if expert >= 0}
+    assert hosts.isdisjoint(dead_machines) and set(row) >= set(range(8))
+
+
 def test_benchmarks_of_three_hosts_share_steps_and_faults(start_host, run_hulmesh, tmp_path):
     for name in "abc":
         start_host(name, "--allow-faults", *(["--no-wait"] if name != "c" else []))
@@ -285,6 +366,28 @@ def test_host_with_other_credentials_is_rejected(start_host, tmp_path):
     process = start_host("c", "--timeout", 1, keys="other_keys", check=False)
     assert_fails_with(process, "does not serve after 1 s")
     assert list_processes(tmp_path / "c") == []
+
+
+@pytest.mark.parametrize("name", ["cluster.key", "cluster.crt", "authority.crt"])
+def test_mixed_credentials_are_rejected_and_can_be_repaired(start_host, tmp_path, name):
+    shutil.copytree(tmp_path / "keys", tmp_path / "mixed_keys")
+    shutil.copy(tmp_path / "other_keys" / name, tmp_path / "mixed_keys")
+    assert_fails_with(start_host("a", keys="mixed_keys", check=False), "copy all files")
+
+    start_host("a", "--prepare-only")
+    installed_path = tmp_path / "a" / "credentials" / name
+    shutil.copy(tmp_path / "other_keys" / name, installed_path)
+    start_host("a", "--prepare-only")
+    assert installed_path.read_bytes() == (tmp_path / "keys" / name).read_bytes()
+    process = start_host("a", keys="other_keys", check=False)
+    assert_fails_with(process, "holds a cluster with other credentials")
+
+
+def test_host_with_the_secret_and_other_certificates_is_rejected(start_host, tmp_path):
+    shutil.copy(tmp_path / "keys" / "link_secret", tmp_path / "other_keys")
+    start_host("a", "--no-wait")
+    start_host("b", "--no-wait", keys="other_keys")
+    wait_until(lambda: "their credentials differ" in read_log(tmp_path / "b"))
 
 
 def test_roofline_reports_a_positive_rate(run_hulmesh):

@@ -1,6 +1,7 @@
 """An installation and the Debian package run the main job outside the checkout."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -50,3 +51,10 @@ def test_installed_program_library_and_python_package_work(install, tmp_path, st
     run_command("cmake", "--build", build)
     state_directory = start_cluster("--torus=2x2x2", "--top-k=2", "--expert-mode=client")
     assert run_command(build / "exchange_example", state_directory).endswith(" = 8\n")
+
+
+def test_build_script_builds_every_installed_target():
+    rules = (SOURCE_DIRECTORY / "packaging/CMakeLists.txt").read_text()
+    installed_targets = set(re.findall(r"install\(TARGETS (\w+)", rules))
+    (command,) = re.findall(r"run_build build .*", (SOURCE_DIRECTORY / "scripts/build").read_text())
+    assert installed_targets and installed_targets <= set(command.split())

@@ -65,22 +65,33 @@ class PlaceCommand {
 
   int Run() {
     ValidateFlags();
-    if (!state_directory_.empty()) {
-      snapshot_ = TakeSnapshot(state_directory_, Timeout(timeout_seconds_));
-      Require<Error>(snapshot_.status.has_value(),
-                     "the cluster of --state-dir {} does not serve: {}", state_directory_.string(),
-                     snapshot_.error);
-    }
+    if (!state_directory_.empty()) UpdateSnapshot();
+    // The eviction of a machine that has just died is recorded before the placement at the latest.
+    do {
+      PlaceExperts();
+    } while (applies_ && excludes_dead_ && UpdateSnapshot());
+    return 0;
+  }
+
+ private:
+  // Returns whether machines have left the cluster since the previous snapshot.
+  bool UpdateSnapshot() {
+    const MachineSet members = snapshot_.status ? snapshot_.status->members : MachineSet();
+    snapshot_ = TakeSnapshot(state_directory_, Timeout(timeout_seconds_));
+    Require<Error>(snapshot_.status.has_value(), "the cluster of --state-dir {} does not serve: {}",
+                   state_directory_.string(), snapshot_.error);
+    return !members.IsSubsetOf(snapshot_.status->members);
+  }
+
+  void PlaceExperts() {
     const PlacementRows rows = HasDemand() ? SearchRows() : AdaptExistingRows();
     if (!output_path_.empty()) {
       WritePlacementFile(output_path_, rows);
       fmt::print("Wrote {} ({} x {} slots).\n", output_path_.string(), rows.size(), rows[0].size());
     }
     if (applies_) ApplyRows(rows);
-    return 0;
   }
 
- private:
   [[nodiscard]] bool WasGiven(const char* name) const { return command_.count(name) > 0; }
   [[nodiscard]] bool HasDemand() const {
     return WasGiven("--trace") || WasGiven("--workload") || WasGiven("--counts");

@@ -49,7 +49,9 @@ int RunUp(const UpArguments& arguments) {
     options.deployment = MakeDeployment(hosts, arguments.host_name, arguments.base_port);
     if (hosts.size() > 1) config.host_indexes = AssignMachines(hosts, config.topology);
   }
-  StartCluster(state_directory, config, options);
+  const LaunchResult result = StartCluster(state_directory, config, options);
+  if (!result.deficit.empty()) fmt::print(stderr, "hulmesh: warning: {}\n", result.deficit);
+  if (result.started_process_count == 0) fmt::print("all processes were already running\n");
   constexpr std::array kStageNames = {"prepared", "started", "serving"};
   fmt::print("{} of {} machines ({}) {} after {:.1f} s in {}\n",
              ListLocalMachines(state_directory).size(), config.GetMachineCount(),
@@ -59,7 +61,9 @@ int RunUp(const UpArguments& arguments) {
 }
 
 CommandRunner DefineUp(CLI::App& command) {
-  command.description("Start etcd and one process per machine, and return when the cluster serves");
+  command.description(
+      "Start etcd and one process per machine, or those that are missing, and wait until they "
+      "serve");
   command.footer(
       "Examples:\n"
       "  hulmesh up --state-dir /tmp/mesh --torus 4x4x4 --experts 32 --link-rate 100Mbit\n"

@@ -1,4 +1,4 @@
-hulmesh_add_module(cluster DEPENDS hulmesh_runtime)
+hulmesh_add_module(cluster DEPENDS hulmesh_client hulmesh_runtime)
 if(HULMESH_BUILD_TESTS)
   add_dependencies(cluster_test hulmesh)
   target_compile_definitions(cluster_test PRIVATE HULMESH_PROGRAM="$<TARGET_FILE:hulmesh>")

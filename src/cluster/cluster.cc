@@ -27,6 +27,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// How long a host that serves again waits for the other machines.
+constexpr Duration kRestartGracePeriod = std::chrono::seconds(5);
+
 // Creates the directory if needed, and excludes other launchers while the result is open.
 FileDescriptor LockStateDirectory(const fs::path& root) {
   if (!fs::is_directory(root) || fs::is_empty(root)) CreatePrivateDirectory(root);
@@ -39,16 +42,6 @@ FileDescriptor LockStateDirectory(const fs::path& root) {
   Require<Error>(flock(lock.Get(), LOCK_EX | LOCK_NB) == 0,
                  "another `hulmesh up` is using state directory {}", root.native());
   return lock;
-}
-
-void RequireStoppedCluster(const StateDirectory& state_directory) {
-  const auto process_count =
-      std::ranges::count_if(ListPidPaths(state_directory),
-                            [](const auto& path) { return FindProcess(path).has_value(); });
-  Require<Error>(
-      process_count == 0,
-      "the cluster in {} is already running with {} processes; stop it with `hulmesh down`",
-      state_directory.GetRoot().native(), process_count);
 }
 
 Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterConfig& config,
@@ -69,17 +62,28 @@ Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterCo
 Deployment CheckExistingCluster(const StateDirectory& state_directory, const ClusterConfig& config,
                                 const LaunchOptions& options) {
   Deployment deployment = LoadDeployment(state_directory);
+  Deployment requested = options.deployment.value_or(deployment);
+  requested.host_names = deployment.host_names;
   Require(ConvertConfigToJson(LoadClusterConfig(state_directory)) == ConvertConfigToJson(config) &&
-              options.deployment.value_or(deployment) == deployment,
+              requested == deployment,
           "state directory {} holds a cluster with other settings or hosts; delete it with "
           "`hulmesh down --remove`, or use another",
           state_directory.GetRoot().native());
-  Require(options.credentials_directory.empty() ||
-              LoadClusterSecret(options.credentials_directory) ==
-                  LoadClusterSecret(state_directory.GetCredentialsDirectory()),
+  return deployment;
+}
+
+// Credentials that share the secret or the authority with the installed ones are those of the same
+// cluster, and repair a partial copy.
+void UpdateCredentials(const StateDirectory& state_directory, const Deployment& deployment,
+                       const fs::path& source) {
+  const fs::path installed = state_directory.GetCredentialsDirectory();
+  ValidateCredentials(source.empty() ? installed : source, deployment.host_ips);
+  if (source.empty()) return;
+  Require(LoadClusterSecret(source) == LoadClusterSecret(installed) ||
+              LoadAuthorityFingerprint(source) == LoadAuthorityFingerprint(installed),
           "state directory {} holds a cluster with other credentials",
           state_directory.GetRoot().native());
-  return deployment;
+  CopyCredentials(source, installed);
 }
 
 void CreateClusterFiles(const StateDirectory& state_directory, const ClusterConfig& config,
@@ -96,22 +100,24 @@ void CreateClusterFiles(const StateDirectory& state_directory, const ClusterConf
   SaveClusterConfig(state_directory, config);  // Last: it marks the directory as complete.
 }
 
-void PrepareMachines(const StateDirectory& state_directory, std::span<const MachineId> machines) {
+void PrepareMachines(const StateDirectory& state_directory, std::span<const MachineId> machines,
+                     bool clears_link_faults) {
   CreatePrivateDirectory(state_directory.GetMachinesRoot());
   for (const MachineId machine : machines) {
     CreatePrivateDirectory(state_directory.GetMachineDirectory(machine));
-    for (Port port = 0; port < kPortCount; ++port)
+    for (Port port = 0; port < kPortCount && clears_link_faults; ++port) {
       SaveLinkFraction(state_directory, machine, port, 1);
+    }
   }
-  SyncDirectory(state_directory.GetMachinesRoot());
-  SyncDirectory(state_directory.GetRoot());
+  SyncDirectoryAndAncestors(state_directory.GetMachinesRoot());
 }
 
 // A new member queries its peers, and waits 1 s for each that listens but is still starting. So the
 // members start one after another.
-void StartEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment,
+void StartEtcdMembers(const StateDirectory& state_directory, std::span<const int> members,
                       const fs::path& executable) {
-  for (const int member : deployment.GetLocalEtcdMembers()) {
+  for (const int member : members) {
+    CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
     SpawnEtcdMember(state_directory, member, executable);
     const Time deadline = ReadClock() + std::chrono::milliseconds(500);
     while (!HasEtcdData(state_directory, member) && ReadClock() < deadline) {
@@ -122,40 +128,59 @@ void StartEtcdMembers(const StateDirectory& state_directory, const Deployment& d
 
 }  // namespace
 
-void StartCluster(const StateDirectory& state_directory, const ClusterConfig& config,
-                  const LaunchOptions& options) {
+LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterConfig& config,
+                          const LaunchOptions& options) {
   ValidateClusterConfig(config);
   const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
-  RequireStoppedCluster(state_directory);
   const bool is_new = !fs::exists(state_directory.GetConfigPath());
   const Deployment deployment = is_new ? PlanNewCluster(state_directory, config, options)
                                        : CheckExistingCluster(state_directory, config, options);
-  CheckHostResources(state_directory, config, deployment, MeasureFreeResources(state_directory));
-  CheckPorts(config, deployment);
-  const std::vector<MachineId> machines = deployment.GetLocalMachines(config);
+  if (!is_new) UpdateCredentials(state_directory, deployment, options.credentials_directory);
+  const ProcessList processes = ListLocalProcesses(config, deployment);
+  const ProcessList missing = ListMissingProcesses(state_directory, processes);
+  const bool was_stopped = missing.GetCount() == processes.GetCount();
+  const bool has_other_hosts = deployment.host_ips.size() > 1;
+  CheckHostResources(state_directory, missing, MeasureFreeResources(state_directory));
+  CheckPorts(config, deployment, missing);
 
   std::optional<ClusterGuard> guard;
-  guard.emplace(state_directory, is_new ? Removal::kAllButLog : Removal::kNothing,
-                options.executable);
-  if (is_new)
+  if (is_new || (was_stopped && !has_other_hosts)) {
+    guard.emplace(state_directory, is_new ? Removal::kAllButLog : Removal::kNothing,
+                  options.executable);
+  }
+  if (is_new) {
     CreateClusterFiles(state_directory, config, deployment, options.credentials_directory);
-  PrepareMachines(state_directory, machines);
-  if (deployment.host_ips.size() > 1) {
+  }
+  PrepareMachines(state_directory, missing.machines, /*clears_link_faults=*/was_stopped);
+  if (guard && has_other_hosts) {
     // Other hosts may come to rely on this host's data before its start fails.
     guard->Dismiss();
     guard.emplace(state_directory, Removal::kNothing, options.executable);
   }
-  if (options.last_stage >= LaunchStage::kSpawned) {
+  if (options.last_stage >= LaunchStage::kSpawned && missing.GetCount() > 0) {
     AppendToClusterLog(
         state_directory,
-        fmt::format("starting {} machines of {} on {}", machines.size(), config.topology.GetName(),
+        fmt::format("starting {} machines of {} and {} etcd members on {}", missing.machines.size(),
+                    config.topology.GetName(), missing.etcd_members.size(),
                     deployment.host_ips[deployment.local_host_index]));
-    StartEtcdMembers(state_directory, deployment, options.executable);
+    StartEtcdMembers(state_directory, missing.etcd_members, options.executable);
     SpawnLocalNodes(state_directory, options.executable);
   }
-  if (options.last_stage == LaunchStage::kServing)
-    WaitUntilServing(state_directory, options.timeout);
-  guard->Dismiss();
+  Readiness readiness{.is_host_serving = true};
+  if (options.last_stage == LaunchStage::kServing) {
+    readiness = WaitUntilServing(state_directory, options.timeout,
+                                 is_new ? options.timeout : kRestartGracePeriod);
+  }
+  const bool has_succeeded = readiness.deficit.empty() || (readiness.is_host_serving && !is_new);
+  const bool keeps_running =
+      !guard || has_succeeded || (readiness.is_host_serving && has_other_hosts);
+  if (guard && keeps_running) guard->Dismiss();
+  Require<Error>(has_succeeded, "the cluster {} after {} s: {}; {}see {}",
+                 readiness.is_host_serving ? "is incomplete" : "does not serve",
+                 options.timeout / std::chrono::seconds(1), readiness.deficit,
+                 keeps_running ? "this host's processes keep running; " : "",
+                 state_directory.GetLogPath().native());
+  return {missing.GetCount(), readiness.deficit};
 }
 
 int StopCluster(const StateDirectory& state_directory) {

@@ -25,12 +25,20 @@ struct LaunchOptions {
   Duration timeout = std::chrono::seconds(120);
 };
 
-// Starts etcd and one process per machine, and returns when all machines serve in one epoch. A
-// directory that holds a stopped cluster keeps its data and must have the same `config`. Throws
-// Error with one line that names the cause. No process remains after a failure, or if the caller is
-// interrupted or killed before the function returns.
-void StartCluster(const StateDirectory& state_directory, const ClusterConfig& config,
-                  const LaunchOptions& options = {});
+struct LaunchResult {
+  std::size_t started_process_count = 0;
+  std::string deficit;  // What the cluster lacks although this host serves; usually empty.
+};
+
+// Starts those of this host's etcd members and nodes that do not run, and returns when all machines
+// serve in one epoch. A directory that holds a cluster keeps its data and must have the same
+// `config`; for it, the function also returns when this host serves without some machines or links.
+//
+// Throws Error with one line that names the cause. After a failure, or if the caller is interrupted
+// or killed, no process remains, unless others may depend on this host: processes ran before, or
+// the cluster has several hosts and this one has served or been started before.
+LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterConfig& config,
+                          const LaunchOptions& options = {});
 
 // Ends all processes of the cluster on this host and keeps its data. Returns their number.
 int StopCluster(const StateDirectory& state_directory);

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "cluster/process.h"
-#include "runtime/deployment.h"
 
 namespace hulmesh {
 namespace {
@@ -23,6 +22,20 @@ void ShowMachineInCommandLine(MachineId machine) {
 }
 
 }  // namespace
+
+ProcessList ListLocalProcesses(const ClusterConfig& config, const Deployment& deployment) {
+  return {deployment.GetLocalMachines(config), deployment.GetLocalEtcdMembers()};
+}
+
+ProcessList ListMissingProcesses(const StateDirectory& state_directory, ProcessList processes) {
+  std::erase_if(processes.machines, [&](MachineId machine) {
+    return FindProcess(state_directory.GetNodePidPath(machine)).has_value();
+  });
+  std::erase_if(processes.etcd_members, [&](int member) {
+    return FindProcess(state_directory.GetEtcdPidPath(member)).has_value();
+  });
+  return processes;
+}
 
 // The canonical path gives the process the program's name in place of "exe".
 void SpawnNode(const StateDirectory& state_directory, MachineId machine,
@@ -48,7 +61,8 @@ void SpawnLocalNodes(const StateDirectory& state_directory,
 
 std::optional<MachineId> ForkLocalNodes(const StateDirectory& state_directory) {
   // The lower machine of a link dials, so in this order it mostly finds its peer listening.
-  std::vector<MachineId> machines = ListLocalMachines(state_directory);
+  std::vector<MachineId> machines =
+      ListMissingProcesses(state_directory, {ListLocalMachines(state_directory)}).machines;
   std::ranges::reverse(machines);
   std::vector<std::filesystem::path> pid_paths;
   for (const MachineId machine : machines)

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <thread>
 
+#include "cluster/etcd_health.h"
 #include "cluster/etcd_member.h"
 #include "cluster/fault_injection.h"
 #include "io/clock.h"
@@ -178,6 +179,41 @@ TEST_F(ClusterTest, EtcdClientFindsTheLeaderAgainAfterItIsKilled) {
   ASSERT_TRUE(WaitUntil(prefers_leader));
   Inject(fmt::format("kind=kill,etcd_member={}", etcd_.GetPreferredMember()));
   EXPECT_TRUE(WaitUntil(prefers_leader));
+}
+
+// Like a root, it repeats a request after 200 ms without an answer.
+TEST_F(ClusterTest, EtcdClientStaysAwayFromPausedLeaderOnceItIsReplaced) {
+  std::uint64_t request_id = 0;
+  const auto run_transaction = [&] {
+    const std::uint64_t first_id = request_id + 1;
+    for (Time retry_time{};;) {
+      if (ReadClock() >= retry_time) {
+        etcd_.SendRequest({.request_id = ++request_id, .puts = {{"test", {7}}}});
+        retry_time = ReadClock() + 200ms;
+      }
+      pollfd entry{.fd = etcd_.GetEventDescriptor().Get(), .events = POLLIN};
+      poll(&entry, 1, 10);
+      for (const StoreResponse& response : etcd_.TakeResponses()) {
+        if (response.request_id >= first_id && response.status == StoreStatus::kApplied) return;
+      }
+    }
+  };
+  std::vector<EtcdMemberHealth> members;
+  const auto find_leader = [&] {
+    return std::ranges::find_if(members, &EtcdMemberHealth::is_leader);
+  };
+  ASSERT_TRUE(WaitUntil([&] {
+    members = ReadEtcdHealth(directory_);
+    return find_leader() != members.end();
+  }));
+  const int leader = find_leader()->member;
+  run_transaction();
+  Inject(fmt::format("kind=pause,etcd_member={}", leader));
+  for (int count = 0; count < 30; ++count) {
+    run_transaction();
+    ASSERT_NE(etcd_.GetPreferredMember(), leader) << "count=" << count;
+  }
+  EXPECT_FALSE(ReadEtcdHealth(directory_)[leader].IsHealthy());
 }
 
 TEST_F(ClusterTest, EtcdReadPassesThroughTheRaftLog) {

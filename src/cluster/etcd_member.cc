@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <nlohmann/json.hpp>
 #include <sstream>
@@ -28,6 +29,31 @@ constexpr const char* kNewMemberFileName = "is_new";
 
 std::filesystem::path GetDataPath(const StateDirectory& state_directory, int member) {
   return state_directory.GetEtcdDirectory(member) / "data";
+}
+
+// etcd builds its first log in another directory, which then replaces this one.
+std::filesystem::path GetLogDirectory(const StateDirectory& state_directory, int member) {
+  return GetDataPath(state_directory, member) / "member/wal";
+}
+
+void CreateLogDirectory(const StateDirectory& state_directory, int member) {
+  const std::filesystem::path directory = GetLogDirectory(state_directory, member);
+  CreatePrivateDirectory(GetDataPath(state_directory, member));
+  CreatePrivateDirectory(directory.parent_path());
+  CreatePrivateDirectory(directory);
+}
+
+// Returns whether the member has never had a log. The marker moves into the log's directory, so it
+// outlasts a failed start, and disappears when etcd creates the log or the data is deleted.
+bool CheckFirstStart(const StateDirectory& state_directory, int member) {
+  const std::filesystem::path prepared_path =
+      state_directory.GetEtcdDirectory(member) / kNewMemberFileName;
+  const std::filesystem::path path = GetLogDirectory(state_directory, member) / kNewMemberFileName;
+  if (std::filesystem::exists(prepared_path)) {
+    CreateLogDirectory(state_directory, member);
+    std::filesystem::rename(prepared_path, path);
+  }
+  return std::filesystem::exists(path);
 }
 
 std::string MakeUrl(const TcpAddress& address) { return "https://" + address.ToString(); }
@@ -138,7 +164,10 @@ void PrepareEtcdMember(const StateDirectory& state_directory, int member) {
 }
 
 bool HasEtcdData(const StateDirectory& state_directory, int member) {
-  return std::filesystem::exists(GetDataPath(state_directory, member) / "member/wal");
+  std::error_code ignored;
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator(GetLogDirectory(state_directory, member), ignored),
+      [](const auto& entry) { return entry.path().extension() == ".wal"; });
 }
 
 void WipeEtcdMember(const StateDirectory& state_directory, int member) {
@@ -153,14 +182,14 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
 
   const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
-  const bool is_new = std::filesystem::exists(directory / kNewMemberFileName) &&
+  const bool is_new = CheckFirstStart(state_directory, member) &&
                       !HasJoinedFromOtherDirectory(state_directory, deployment, member);
   if (!is_new && !HasEtcdData(state_directory, member)) {
     WipeEtcdMember(state_directory, member);
     ReplaceMember(state_directory, deployment, member);
+    CreateLogDirectory(state_directory, member);
   }
-  std::filesystem::remove(directory / kNewMemberFileName);
-  SyncDirectory(directory);
+  SyncDirectoryAndAncestors(GetLogDirectory(state_directory, member));
 
   // ETCD_* and proxy variables would change or break the member, so it inherits none.
   const std::vector<std::string> environment = {"GOMAXPROCS=2"};

@@ -29,10 +29,10 @@ FreeResources MeasureFreeResources(const StateDirectory& state_directory) {
   return {GetAvailableMemoryBytes(), std::filesystem::space(state_directory.GetRoot()).available};
 }
 
-void CheckHostResources(const StateDirectory& state_directory, const ClusterConfig& config,
-                        const Deployment& deployment, const FreeResources& resources) {
-  const std::size_t node_count = deployment.GetLocalMachines(config).size();
-  const std::size_t member_count = deployment.GetLocalEtcdMembers().size();
+void CheckHostResources(const StateDirectory& state_directory, const ProcessList& processes,
+                        const FreeResources& resources) {
+  const std::size_t node_count = processes.machines.size();
+  const std::size_t member_count = processes.etcd_members.size();
   if (member_count > 0) std::ignore = FindEtcdProgram();
   RaiseDescriptorLimit(std::max(static_cast<int>(node_count) + 64, kDaemonDescriptorCount));
 
@@ -52,16 +52,17 @@ void CheckHostResources(const StateDirectory& state_directory, const ClusterConf
       resources.disk_bytes >> 20U);
 }
 
-void CheckPorts(const ClusterConfig& config, const Deployment& deployment) {
+void CheckPorts(const ClusterConfig& config, const Deployment& deployment,
+                const ProcessList& processes) {
   const int end_port = deployment.base_port + 2 * kEtcdMemberCount + config.GetMachineCount();
   Require(deployment.base_port > 0 && end_port <= 65536,
           "--base-port={} puts the ports of {} machines outside [1, 65535]", deployment.base_port,
           config.GetMachineCount());
-  for (const int member : deployment.GetLocalEtcdMembers()) {
+  for (const int member : processes.etcd_members) {
     std::ignore = ListenOnTcpSocket(deployment.GetEtcdClientAddress(member));
     std::ignore = ListenOnTcpSocket(deployment.GetEtcdPeerAddress(member));
   }
-  for (const MachineId machine : deployment.GetLocalMachines(config)) {
+  for (const MachineId machine : processes.machines) {
     std::ignore = ListenOnTcpSocket(deployment.GetNodeAddress(config, machine));
     std::ignore = BindUdpSocket(deployment.GetNodeAddress(config, machine));
   }
@@ -77,7 +78,7 @@ Deployment MakeLoopbackDeployment(const ClusterConfig& config) {
                                  1 + (bits >> 24U) % 254)},
         .base_port = kDefaultBasePort + static_cast<int>((bits >> 40U) % kBasePortCount)};
     try {
-      CheckPorts(config, deployment);
+      CheckPorts(config, deployment, ListLocalProcesses(config, deployment));
       return deployment;
     } catch (const IoError&) {
       if (attempt == kAttemptCount) throw;  // A listener on 0.0.0.0 holds one of the ports.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/cluster_processes.h"
 #include "io/state_directory.h"
 #include "runtime/deployment.h"
 
@@ -13,13 +14,14 @@ struct FreeResources {
 
 [[nodiscard]] FreeResources MeasureFreeResources(const StateDirectory& state_directory);
 
-// Throws Error if etcd is missing, or descriptors or `resources` do not suffice for this host's
-// idle processes.
-void CheckHostResources(const StateDirectory& state_directory, const ClusterConfig& config,
-                        const Deployment& deployment, const FreeResources& resources);
+// Throws Error if etcd is missing, or descriptors or `resources` do not suffice for the idle
+// `processes`.
+void CheckHostResources(const StateDirectory& state_directory, const ProcessList& processes,
+                        const FreeResources& resources);
 
-// Throws IoError, naming the address, unless this host can listen on all of its addresses.
-void CheckPorts(const ClusterConfig& config, const Deployment& deployment);
+// Throws IoError, naming the address, unless `processes` can listen on all of their addresses.
+void CheckPorts(const ClusterConfig& config, const Deployment& deployment,
+                const ProcessList& processes);
 
 // Returns a deployment on one random address in 127.0.0.0/8, with free ports. Clusters that start
 // at the same time get different addresses, so they do not compete for ports.

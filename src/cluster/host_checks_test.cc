@@ -16,8 +16,8 @@ using testing::ThrowsMessage;
 class HostResourcesTest : public testing::Test {
  protected:
   void CheckResources(std::uint64_t memory_mib, std::uint64_t disk_mib) const {
-    CheckHostResources(state_directory_, {.topology = MakeTorus({2, 2, 2})},
-                       {.host_ips = {"127.0.0.1"}}, {memory_mib << 20U, disk_mib << 20U});
+    CheckHostResources(state_directory_, {{0, 1, 2, 3, 4, 5, 6, 7}, {0, 1, 2}},
+                       {memory_mib << 20U, disk_mib << 20U});
   }
 
   TemporaryDirectory directory_;

@@ -160,6 +160,7 @@ Deployment MakeDeployment(const std::vector<HostEntry>& hosts, std::string_view 
   Deployment deployment{.host_ips = ListHostIps(hosts),
                         .local_host_index = static_cast<int>(local_host - hosts.begin()),
                         .base_port = base_port};
+  for (const HostEntry& host : hosts) deployment.host_names.push_back(host.name);
   for (int member = 0; member < kEtcdMemberCount; ++member) {
     deployment.etcd_host_indexes[member] = etcd_hosts[member % etcd_hosts.size()];
   }

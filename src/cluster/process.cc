@@ -2,15 +2,18 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 #include <csignal>
 #include <fstream>
 #include <iterator>
 #include <sstream>
 #include <thread>
+#include <utility>
 
 #include "base/check.h"
 #include "io/clock.h"
@@ -37,31 +40,82 @@ const std::string& GetBootId() {
   return boot_id;
 }
 
-// Parses a file that holds `prefix` and then a line of /proc/PID/stat; see proc(5).
-std::optional<ProcessStat> ReadStat(const std::filesystem::path& path, const std::string& prefix) {
+// Returns an empty string if the file is absent, or belongs to a process that has ended.
+std::string ReadProcessFile(const std::filesystem::path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::string text(2 * kMaxStatBytes, '\0');
+  std::string text(2 * kMaxStatBytes + PATH_MAX, '\0');
   const ssize_t size = file.IsOpen() ? read(file.Get(), text.data(), text.size()) : -1;
   if (size < 0) {
     // The error number comes first, because a starting process may have created the file since.
     const int error_number = errno;
     if (error_number == ENOENT || error_number == ESRCH || access(path.c_str(), F_OK) != 0) {
-      return std::nullopt;
+      return "";
     }
     ThrowSystemError(error_number, "read " + path.string());  // The process may well be alive.
   }
   text.resize(size);
-  const std::size_t name_end = text.rfind(')');
-  if (!text.starts_with(prefix) || name_end == std::string::npos) return std::nullopt;
-  std::istringstream stream(text.substr(name_end + 1));
+  return text;
+}
+
+// Parses the line of /proc/PID/stat; see proc(5).
+std::optional<ProcessStat> ParseStat(const std::string& line) {
+  const std::size_t name_end = line.rfind(')');
+  if (name_end == std::string::npos) return std::nullopt;
+  std::istringstream stream(line.substr(name_end + 1));
   std::vector<std::string> fields(3);  // So that the indexes are the field numbers of proc(5).
   fields.insert(fields.end(), std::istream_iterator<std::string>(stream), {});
   if (fields.size() <= 23) return std::nullopt;
-  return ProcessStat{.pid = std::stoi(text.substr(prefix.size())),
+  return ProcessStat{.pid = std::stoi(line),
                      .state = fields[3].front(),
                      .cpu_ticks = std::stod(fields[14]) + std::stod(fields[15]),
                      .thread_count = std::stoi(fields[20]),
                      .start_time = fields[22]};
+}
+
+// The lines of a pid file that do not depend on the process.
+struct PidFileTemplate {
+  explicit PidFileTemplate(const std::filesystem::path& pid_path)
+      : path_line(std::filesystem::weakly_canonical(pid_path).string() + "\n") {}
+
+  // Records the calling process with one write. Makes only system calls.
+  [[nodiscard, gnu::no_sanitize_address]] bool WriteTo(int descriptor) {
+    std::array<char, kMaxStatBytes> stat;
+    const int stat_descriptor = open("/proc/self/stat", O_RDONLY | O_CLOEXEC);
+    const ssize_t stat_size = read(stat_descriptor, stat.data(), stat.size());
+    close(stat_descriptor);
+    if (stat_size <= 0) return false;
+    std::size_t pid_size = 0;
+    while (stat[pid_size] != ' ') ++pid_size;
+    const std::array<iovec, 4> parts = {{{stat.data(), pid_size},
+                                         {boot_line.data(), boot_line.size()},
+                                         {stat.data(), static_cast<std::size_t>(stat_size)},
+                                         {path_line.data(), path_line.size()}}};
+    return std::cmp_equal(writev(descriptor, parts.data(), parts.size()),
+                          pid_size + boot_line.size() + stat_size + path_line.size());
+  }
+
+  std::string boot_line = "\n" + GetBootId();
+  std::string path_line;
+};
+
+// Returns the process that a pid file of this boot records, unless the file is a copy. Files of
+// version 0.1.0 have neither the first line nor the last.
+std::optional<ProcessStat> ReadPidFile(const std::filesystem::path& path) {
+  const std::string text = ReadProcessFile(path);
+  const std::size_t boot_offset = text.find(GetBootId());
+  if (boot_offset == std::string::npos) return std::nullopt;
+  const std::size_t stat_offset = boot_offset + GetBootId().size();
+  const std::size_t stat_end = text.find('\n', stat_offset);
+  if (stat_end == std::string::npos) return std::nullopt;
+  const std::filesystem::path original_path = text.substr(stat_end + 1, text.size() - stat_end - 2);
+  std::error_code ignored;
+  // After a move of the directory, the original path is absent or holds another file.
+  if (!original_path.empty() &&
+      !std::filesystem::equivalent(original_path.parent_path(), path.parent_path(), ignored) &&
+      ReadProcessFile(original_path) == text) {
+    return std::nullopt;
+  }
+  return ParseStat(text.substr(stat_offset, stat_end - stat_offset));
 }
 
 template <typename Predicate>
@@ -79,6 +133,7 @@ struct ChildContext {
   int input_descriptor = -1;
   int log_descriptor = -1;
   int pid_descriptor = -1;
+  PidFileTemplate* pid_template = nullptr;
   int error_number = 0;
 };
 
@@ -91,12 +146,8 @@ struct ChildContext {
     action.sa_handler = signal == SIGHUP ? SIG_IGN : SIG_DFL;
     sigaction(signal, &action, nullptr);
   }
-  bool is_ready = true;
-  if (context.pid_descriptor >= 0) {
-    std::array<char, kMaxStatBytes> stat;
-    const ssize_t size = read(open("/proc/self/stat", O_RDONLY), stat.data(), stat.size());
-    is_ready = size > 0 && write(context.pid_descriptor, stat.data(), size) == size;
-  }
+  const bool is_ready =
+      context.pid_template == nullptr || context.pid_template->WriteTo(context.pid_descriptor);
   if (is_ready && dup2(context.input_descriptor, STDIN_FILENO) >= 0 &&
       dup2(context.log_descriptor, STDOUT_FILENO) >= 0 &&
       dup2(context.log_descriptor, STDERR_FILENO) >= 0) {
@@ -131,12 +182,17 @@ FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
       CheckSystemCall(open(path.c_str(), flags | O_CLOEXEC, 0600), "open {}", path.native()));
 }
 
+FileDescriptor CreatePidFile(const std::filesystem::path& path) {
+  std::filesystem::remove(path);  // ext4 flushes a file that is truncated or replaces another.
+  return OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
+}
+
 }  // namespace
 
 std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path) {
-  const std::optional<ProcessStat> recorded = ReadStat(pid_path, GetBootId());
+  const std::optional<ProcessStat> recorded = ReadPidFile(pid_path);
   if (!recorded) return std::nullopt;
-  const auto current = ReadStat(fmt::format("/proc/{}/stat", recorded->pid), "");
+  const auto current = ParseStat(ReadProcessFile(fmt::format("/proc/{}/stat", recorded->pid)));
   if (!current || current->start_time != recorded->start_time) return std::nullopt;
   // A zombie keeps its sockets until its last thread has ended.
   if ((current->state == 'Z' || current->state == 'X') && current->thread_count <= 1) {
@@ -162,7 +218,10 @@ void ClaimPidFile(const std::filesystem::path& pid_path) {
                    pid_path.parent_path().native(), process->pid);
     return;
   }
-  WritePrivateFile(pid_path, GetBootId() + ReadWholeFile("/proc/self/stat"), Durability::kCached);
+  const FileDescriptor file = CreatePidFile(pid_path);
+  if (!PidFileTemplate(pid_path).WriteTo(file.Get())) {
+    ThrowSystemError(errno, "write " + pid_path.string());
+  }
 }
 
 pid_t SpawnProcess(const SpawnRequest& request) {
@@ -170,16 +229,17 @@ pid_t SpawnProcess(const SpawnRequest& request) {
   const FileDescriptor null_device = OpenFile("/dev/null", O_RDONLY);
   const FileDescriptor log = OpenFile(request.log_path, O_WRONLY | O_APPEND | O_CREAT);
   FileDescriptor pid_file;
+  std::optional<PidFileTemplate> pid_template;
   if (!request.pid_path.empty()) {
-    std::filesystem::remove(request.pid_path);  // ext4 flushes a file that replaces another.
-    WritePrivateFile(request.pid_path, GetBootId(), Durability::kCached);
-    pid_file = OpenFile(request.pid_path, O_WRONLY | O_APPEND);
+    pid_file = CreatePidFile(request.pid_path);
+    pid_template.emplace(request.pid_path);
   }
   ChildContext context{.arguments = arguments.data(),
                        .input_descriptor = request.input_descriptor >= 0 ? request.input_descriptor
                                                                          : null_device.Get(),
                        .log_descriptor = log.Get(),
-                       .pid_descriptor = pid_file.Get()};
+                       .pid_descriptor = pid_file.Get(),
+                       .pid_template = pid_template ? &*pid_template : nullptr};
 
   // Unlike posix_spawn, this lets the child record itself, so no moment exists at which the
   // caller's death would leave an unknown process. The caller's handlers must not run in the child.
@@ -211,7 +271,6 @@ std::optional<std::size_t> ForkProcesses(std::span<const std::filesystem::path> 
   for (std::size_t index = 0; index < pid_paths.size() && !child_index; ++index) {
     if (CheckSystemCall(fork(), "start a process") != 0) continue;
     setpgid(0, 0);
-    std::filesystem::remove(pid_paths[index]);  // ext4 flushes a file that replaces another.
     ClaimPidFile(pid_paths[index]);
     // The process that killed the parent may have read the pid files before this one existed.
     if (getppid() != parent) _exit(1);

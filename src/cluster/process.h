@@ -10,8 +10,9 @@
 
 #include "io/file_descriptor.h"
 
-// A pid file holds the boot id and a copy of /proc/PID/stat, whose start time tells the process
-// from a later one with the same pid. Processes are signalled only through such files.
+// A pid file has four lines: the pid, the boot id, a copy of /proc/PID/stat, whose start time tells
+// the process from a later one with the same pid, and the file's own path, which tells the file
+// from a copy. Processes are signalled only through such files.
 namespace hulmesh {
 
 struct ProcessInfo {
@@ -20,7 +21,7 @@ struct ProcessInfo {
   double cpu_seconds = 0;
 };
 
-// Returns std::nullopt if the file is absent or its process has ended.
+// Returns std::nullopt if the file is absent, is a copy, or its process has ended.
 [[nodiscard]] std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path);
 
 // Returns the bytes of a line such as "Pss: 1200 kB" in a file of /proc, or 0 if there is none.

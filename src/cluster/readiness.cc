@@ -4,7 +4,9 @@
 #include <thread>
 
 #include "base/check.h"
+#include "client/status_query.h"
 #include "cluster/cluster_processes.h"
+#include "cluster/etcd_health.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
 #include "io/clock.h"
@@ -62,30 +64,83 @@ void RequireLiveNode(const StateDirectory& state_directory, MachineId machine) {
       FindLastLine(state_directory.GetLogPath(), fmt::format("critical machine {}:", machine))));
 }
 
+Readiness CheckNodes(const StateDirectory& state_directory, const ClusterConfig& config,
+                     const Deployment& deployment, NodeProbe& probe) {
+  const std::vector<MachineId> machines = deployment.GetLocalMachines(config);
+  const auto reports = probe.ReadReports(1s);
+  Readiness readiness{.is_host_serving = true};
+  for (const MachineId machine : machines) {
+    const std::optional<NodeReport>& report = reports[machine];
+    if (!report) RequireLiveNode(state_directory, machine);
+    const bool is_serving = report && report->status.is_serving;
+    // The first machine that does not serve explains more than one that only lacks a neighbor.
+    if (readiness.deficit.empty() || (readiness.is_host_serving && !is_serving)) {
+      readiness.deficit = DescribeUnreadiness(config, deployment, machine, report);
+    }
+    readiness.is_host_serving &= is_serving;
+    if (readiness.deficit.empty() && report->status.epoch != reports[machines[0]]->status.epoch) {
+      readiness.deficit = "the epoch keeps changing";
+    }
+  }
+  return readiness;
+}
+
+std::string DescribeUnhealthyEtcd(const std::vector<EtcdMemberHealth>& members) {
+  for (const EtcdMemberHealth& health : members) {
+    if (!health.IsHealthy()) return fmt::format("etcd member {}: {}", health.member, health.error);
+  }
+  return "";
+}
+
+// A node sees only its own links, so the cluster is asked for the cause.
+std::string FindRootCause(const StateDirectory& state_directory, const ClusterConfig& config,
+                          const Deployment& deployment, const Readiness& readiness) {
+  if (!readiness.is_host_serving) {
+    const std::vector<EtcdMemberHealth> members = ReadEtcdHealth(state_directory);
+    if (2 * std::ranges::count_if(members, &EtcdMemberHealth::IsHealthy) > kEtcdMemberCount) {
+      return readiness.deficit;
+    }
+    return fmt::format("{}; etcd has no quorum: {}", readiness.deficit,
+                       DescribeUnhealthyEtcd(members));
+  }
+  try {
+    const MachineSet missing = MachineSet::MakeFull(config.GetMachineCount()) -
+                               QueryClusterStatus(state_directory.GetRoot(), 2s).members;
+    if (missing.IsEmpty()) return readiness.deficit;
+    return fmt::format("machines {} are missing", DescribeMachines(config, deployment, missing));
+  } catch (const Unavailable&) {
+    return readiness.deficit;
+  }
+}
+
 }  // namespace
 
-void WaitUntilServing(const StateDirectory& state_directory, Duration timeout) {
+Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,
+                           Duration grace_period) {
   const ClusterConfig config = LoadClusterConfig(state_directory);
   const Deployment deployment = LoadDeployment(state_directory);
-  const std::vector<MachineId> machines = deployment.GetLocalMachines(config);
+  const ProcessList processes = ListLocalProcesses(config, deployment);
   const Time deadline = ReadClock() + timeout;
+  Time grace_deadline = kNever;
   NodeProbe probe(state_directory);
   while (true) {
     RequireLiveEtcdMembers(state_directory, deployment);
-    const auto reports = probe.ReadReports(1s);
-    std::string reason;
-    for (const MachineId machine : machines) {
-      if (!reports[machine]) RequireLiveNode(state_directory, machine);
-      if (!reason.empty()) continue;
-      reason = DescribeUnreadiness(config, deployment, machine, reports[machine]);
-      if (reason.empty() && reports[machine]->status.epoch != reports[machines[0]]->status.epoch) {
-        reason = "the epoch keeps changing";
-      }
+    Readiness readiness = CheckNodes(state_directory, config, deployment, probe);
+    if (processes.machines.empty()) return readiness;  // The hosts with machines wait for etcd.
+    if (readiness.deficit.empty()) {
+      readiness.deficit =
+          DescribeUnhealthyEtcd(ReadEtcdHealth(state_directory, processes.etcd_members));
+      if (readiness.deficit.empty()) return readiness;
+      grace_deadline = kNever;  // A member that has lost its data needs several seconds.
+    } else {
+      grace_deadline =
+          readiness.is_host_serving ? std::min(grace_deadline, ReadClock() + grace_period) : kNever;
     }
-    if (reason.empty()) return;
-    Require<Error>(ReadClock() < deadline, "the cluster does not serve after {} s: {}; see {}",
-                   timeout / 1s, reason, state_directory.GetLogPath().native());
-    std::this_thread::sleep_for(10ms + machines.size() * 100us);
+    if (ReadClock() >= std::min(deadline, grace_deadline)) {
+      readiness.deficit = FindRootCause(state_directory, config, deployment, readiness);
+      return readiness;
+    }
+    std::this_thread::sleep_for(10ms + processes.machines.size() * 100us);
   }
 }
 

@@ -1,11 +1,20 @@
 #pragma once
 
+#include <string>
+
 #include "io/state_directory.h"
 
 namespace hulmesh {
 
-// Returns when each node of this host serves, with all its links and all machines, in one epoch.
-// Throws Error if a process of this host ends, or after `timeout`, naming what is missing.
-void WaitUntilServing(const StateDirectory& state_directory, Duration timeout);
+struct Readiness {
+  bool is_host_serving = false;  // Each node of this host serves.
+  std::string deficit;           // Empty if the cluster is complete; otherwise what is missing.
+};
+
+// Waits until the cluster is complete: this host's etcd members are healthy, and each of its nodes
+// serves, with all its links and all machines, in one epoch. Returns earlier after `timeout`, or
+// when this host has served for `grace_period`. Throws Error if a process of this host ends.
+[[nodiscard]] Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,
+                                         Duration grace_period);
 
 }  // namespace hulmesh

@@ -80,6 +80,12 @@ void BufferedSocket::Flush() {
   if (2 * output_offset_ >= output_.size()) ErasePrefix(output_, std::exchange(output_offset_, 0));
 }
 
+void BufferedSocket::Shutdown() {
+  shutdown(descriptor_.Get(), SHUT_RDWR);
+  output_ = Bytes();
+  output_offset_ = 0;
+}
+
 std::size_t BufferedSocket::Write(std::span<const ByteView> parts) {
   const std::span<iovec> vectors = MakeIoVectors(parts);
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};

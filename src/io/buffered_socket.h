@@ -30,6 +30,7 @@ class BufferedSocket {
   // discarded and the remaining input can still be read.
   [[nodiscard]] bool HasEnded() const { return has_ended_; }
   [[nodiscard]] bool HasOutput() const { return !output_.empty(); }
+  [[nodiscard]] std::size_t GetOutputBytes() const { return output_.size() - output_offset_; }
   [[nodiscard]] std::uint64_t GetWrittenBytes() const { return written_bytes_; }
   void AddTo(PollSet& poll_set) const { poll_set.Add(descriptor_, HasOutput()); }
 
@@ -46,6 +47,8 @@ class BufferedSocket {
   // Appends to the output for the next Flush.
   void Queue(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
   void Flush();
+  // Discards the output. Receive still returns what the peer has written so far, and then ends.
+  void Shutdown();
 
  private:
   std::size_t Write(std::span<const ByteView> parts);

@@ -51,4 +51,19 @@ void SyncDirectory(const std::filesystem::path& path) {
   CheckSystemCall(fsync(directory.Get()), "sync {}", path.native());
 }
 
+void SyncDirectoryAndAncestors(const std::filesystem::path& path) {
+  const auto get_device = [](const std::filesystem::path& directory) {
+    struct stat status {};
+    CheckSystemCall(stat(directory.c_str(), &status), "inspect {}", directory.native());
+    return status.st_dev;
+  };
+  std::filesystem::path directory = std::filesystem::canonical(path);
+  const dev_t device = get_device(directory);
+  SyncDirectory(directory);
+  while (directory.has_relative_path() && get_device(directory.parent_path()) == device) {
+    directory = directory.parent_path();
+    if (access(directory.c_str(), R_OK) == 0) SyncDirectory(directory);
+  }
+}
+
 }  // namespace hulmesh

@@ -21,5 +21,7 @@ void CreatePrivateDirectory(const std::filesystem::path& path);
 
 // Makes the directory's entries survive a power loss. Throws IoError.
 void SyncDirectory(const std::filesystem::path& path);
+// Makes the directory itself survive too: also syncs its readable ancestors on its file system.
+void SyncDirectoryAndAncestors(const std::filesystem::path& path);
 
 }  // namespace hulmesh

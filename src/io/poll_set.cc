@@ -11,6 +11,7 @@ PollSet::PollSet()
     : epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")) {}
 
 void PollSet::Clear() {
+  deadline_ = kNever;
   for (const int descriptor : registered_descriptors_) {
     entries_[descriptor].is_added = false;
     entries_[descriptor].events = 0;
@@ -46,7 +47,7 @@ bool PollSet::WaitUntil(Time deadline) {
   constexpr Duration kMaxTimeout = std::chrono::hours(24);
   const Time now = ReadClock();
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
-      std::min(std::max(deadline, now) - now, kMaxTimeout));
+      std::min(std::max(std::min(deadline, deadline_), now) - now, kMaxTimeout));
   ready_events_.resize(registered_descriptors_.size() + 1);
   const int count =
       epoll_wait(epoll_.Get(), ready_events_.data(), static_cast<int>(ready_events_.size()),

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "base/types.h"
@@ -18,6 +19,8 @@ class PollSet {
   void Clear();
   // Watches for input, and for buffer space if `has_output`. Ignores a closed descriptor.
   void Add(const FileDescriptor& descriptor, bool has_output = false);
+  // Makes the waits before the next Clear end by `deadline`.
+  void AddDeadline(Time deadline) { deadline_ = std::min(deadline_, deadline); }
   // Returns at the first event, or at `deadline` on the clock of ReadClock, rounded up to 1 ms.
   // Returns whether there are events.
   bool WaitUntil(Time deadline);
@@ -47,6 +50,7 @@ class PollSet {
   }
 
   FileDescriptor epoll_;
+  Time deadline_ = kNever;
   std::vector<Entry> entries_;  // Indexed by descriptor.
   std::vector<int> registered_descriptors_;
   std::vector<epoll_event> ready_events_;

@@ -97,6 +97,14 @@ void SetSendBufferSize(const FileDescriptor& socket, int size) {
                   "set a send buffer of {} bytes", size);
 }
 
+ucred GetPeerCredentials(const FileDescriptor& socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  CheckSystemCall(getsockopt(socket.Get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size),
+                  "read the credentials of a socket's peer");
+  return credentials;
+}
+
 FileDescriptor AcceptConnection(const FileDescriptor& listener) {
   FileDescriptor connection(
       accept4(listener.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/socket.h>
+
 #include <filesystem>
 
 #include "io/file_descriptor.h"
@@ -25,6 +27,9 @@ void SendEmptyDatagram(const FileDescriptor& socket, const std::string& name);
 
 // Lets about `size` bytes wait in the kernel, or as many as the system's limit allows.
 void SetSendBufferSize(const FileDescriptor& socket, int size);
+
+// Returns the process that connected or listened. Its pid is 0 if it is in another pid namespace.
+[[nodiscard]] ucred GetPeerCredentials(const FileDescriptor& socket);
 
 // Returns a closed descriptor if no connection is pending. Works for TCP listeners too.
 [[nodiscard]] FileDescriptor AcceptConnection(const FileDescriptor& listener);

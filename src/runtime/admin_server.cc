@@ -8,7 +8,7 @@ AdminServer::AdminServer(const std::filesystem::path& socket_path, Handler handl
     : listener_(ListenOnUnixSocket(socket_path)), handler_(std::move(handler)) {}
 
 void AdminServer::AddTo(PollSet& poll_set) const {
-  if (connections_.size() < kMaxConnectionCount) poll_set.Add(listener_);
+  if (connections_.size() < kMaxConnectionCount) listener_.AddTo(poll_set);
   for (const BufferedSocket& connection : connections_) connection.AddTo(poll_set);
 }
 
@@ -20,8 +20,7 @@ void AdminServer::HandleEvents(const PollSet& poll_set) {
     connection.Flush();
   }
   std::erase_if(connections_, std::mem_fn(&BufferedSocket::HasEnded));
-  if (!poll_set.IsReadable(listener_)) return;
-  FileDescriptor descriptor = AcceptConnection(listener_);
+  FileDescriptor descriptor = listener_.Accept(poll_set);
   if (descriptor.IsOpen()) connections_.emplace_back(std::move(descriptor));
 }
 

@@ -6,6 +6,7 @@
 
 #include "io/buffered_socket.h"
 #include "runtime/admin_messages.h"
+#include "runtime/listener.h"
 
 namespace hulmesh {
 
@@ -23,7 +24,7 @@ class AdminServer {
  private:
   std::size_t AnswerRequests(ByteView input, BufferedSocket& connection);
 
-  FileDescriptor listener_;
+  Listener listener_;
   Handler handler_;
   std::vector<BufferedSocket> connections_;
 };

@@ -1,5 +1,9 @@
 #include "runtime/client_server.h"
 
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include "io/clock.h"
 #include "io/unix_socket.h"
 #include "protocol/client_messages.h"
@@ -12,42 +16,61 @@ constexpr int kSendBufferBytes = 1 << 20;
 // Most of the smallest send buffer that a client may have.
 constexpr std::size_t kBacklogBytes = 160 << 10;
 
-}  // namespace
-
-ClientServer::ClientServer(const std::filesystem::path& socket_path)
-    : listener_(ListenOnUnixSocket(socket_path)) {}
-
-void ClientServer::AddTo(PollSet& poll_set) const {
-  poll_set.Add(listener_);
-  for (const auto& [id, client] : clients_) client.socket.AddTo(poll_set);
+// Returns a pidfd of the peer. A peer in another pid namespace has pid 0 and is not watched.
+FileDescriptor WatchPeerProcess(BufferedSocket& socket) {
+  const pid_t pid = GetPeerCredentials(socket.GetDescriptor()).pid;
+  FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  // The process has exited, or the node lacks resources and the client must connect again.
+  if (!process.IsOpen() && (errno == ESRCH || errno == EMFILE || errno == ENFILE))
+    socket.Shutdown();
+  return process;
 }
 
-bool ClientServer::Receive(const PollSet& poll_set, Node& node) {
+}  // namespace
+
+ClientServer::ClientServer(const std::filesystem::path& socket_path, ClientOutputLimit limit)
+    : listener_(ListenOnUnixSocket(socket_path)), output_limit_(limit) {}
+
+void ClientServer::AddTo(PollSet& poll_set) const {
+  listener_.AddTo(poll_set);
+  for (const auto& [id, client] : clients_) {
+    client.socket.AddTo(poll_set);
+    poll_set.Add(client.process);
+  }
+}
+
+bool ClientServer::Receive(const PollSet& poll_set, Handler& handler) {
   bool has_backlog = false;
   for (auto& entry : clients_) {
     Client& client = entry.second;
+    if (poll_set.IsReadable(client.process)) {
+      client.process.Close();
+      client.socket.Shutdown();
+    }
     if (!poll_set.IsReadable(client.socket.GetDescriptor())) continue;
-    const auto consume = [&node, &entry](ByteView bytes) {
-      return entry.second.is_closing ? bytes.size()
-                                     : node.HandleClientBytes(entry.first, bytes, ReadClock());
+    const auto consume = [&handler, &entry](ByteView bytes) {
+      return entry.second.is_closing ? bytes.size() : handler.HandleClientBytes(entry.first, bytes);
     };
     has_backlog |= client.socket.Receive(consume) >= kBacklogBytes;
     if (client.socket.HasEnded() && !std::exchange(client.is_closing, true)) {
-      node.HandleClientClosed(entry.first, ReadClock());
+      handler.HandleClientClosed(entry.first);
     }
   }
-  if (poll_set.IsReadable(listener_)) AcceptClients();
+  AcceptClients(poll_set);
   return has_backlog;
 }
 
 void ClientServer::Flush(const PollSet& poll_set) {
   for (auto entry = clients_.begin(); entry != clients_.end();) {
     Client& client = entry->second;
-    if (!client.is_blocked || poll_set.IsWritable(client.socket.GetDescriptor())) {
+    if (client.stall_start == kNever || poll_set.IsWritable(client.socket.GetDescriptor())) {
       client.socket.Flush();
-      client.is_blocked = client.socket.HasOutput();
+      client.stall_start = client.socket.HasOutput() ? ReadClock() : kNever;
+    } else {
+      EnforceOutputLimit(client);
     }
-    const bool is_finished = client.is_closing && (!client.is_blocked || client.socket.HasEnded());
+    const bool is_finished =
+        client.is_closing && (!client.socket.HasOutput() || client.socket.HasEnded());
     entry = is_finished ? clients_.erase(entry) : std::next(entry);
   }
 }
@@ -62,12 +85,13 @@ void ClientServer::CloseClient(ConnectionId client) {
   if (found != clients_.end()) found->second.is_closing = true;
 }
 
-void ClientServer::AcceptClients() {
-  for (FileDescriptor descriptor; (descriptor = AcceptConnection(listener_)).IsOpen();) {
+void ClientServer::AcceptClients(const PollSet& poll_set) {
+  for (FileDescriptor descriptor; (descriptor = listener_.Accept(poll_set)).IsOpen();) {
     SetSendBufferSize(descriptor, kSendBufferBytes);
     BufferedSocket socket(std::move(descriptor));
     if (clients_.size() < kMaxClientCount) {
-      clients_.emplace(++last_client_id_, Client{std::move(socket)});
+      FileDescriptor process = WatchPeerProcess(socket);
+      clients_.emplace(++last_client_id_, Client{std::move(socket), std::move(process)});
       continue;
     }
     Bytes message;
@@ -76,6 +100,16 @@ void ClientServer::AcceptClients() {
         message);
     socket.Send(message);
   }
+}
+
+void ClientServer::EnforceOutputLimit(Client& client) const {
+  if (client.socket.GetOutputBytes() <= output_limit_.max_unread_bytes) return;
+  const Duration stall_time = ReadClock() - client.stall_start;
+  if (stall_time < output_limit_.max_stall_time) return;
+  spdlog::warn("disconnected client process {}: it has read nothing for {:.0f} s and {} MiB wait",
+               GetPeerCredentials(client.socket.GetDescriptor()).pid, ConvertToSeconds(stall_time),
+               client.socket.GetOutputBytes() >> 20U);
+  client.socket.Shutdown();
 }
 
 }  // namespace hulmesh

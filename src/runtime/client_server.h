@@ -1,24 +1,41 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <map>
 
 #include "io/buffered_socket.h"
-#include "node/node.h"
+#include "runtime/listener.h"
 
 namespace hulmesh {
 
-// The client socket of one machine and its connections.
+// A client that leaves more than `max_unread_bytes` and reads nothing for `max_stall_time` is
+// disconnected. A client that reads never is, however large its results are.
+struct ClientOutputLimit {
+  std::size_t max_unread_bytes = 256 << 20;
+  Duration max_stall_time = std::chrono::seconds(10);
+};
+
+// The client socket of one machine and its connections. A connection ends with the process that
+// opened it, even if a forked child still holds its descriptor.
 class ClientServer {
  public:
   static constexpr std::size_t kMaxClientCount = 256;
 
-  explicit ClientServer(const std::filesystem::path& socket_path);
+  // As in Node.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual std::size_t HandleClientBytes(ConnectionId client, ByteView bytes) = 0;
+    virtual void HandleClientClosed(ConnectionId client) = 0;
+  };
+
+  explicit ClientServer(const std::filesystem::path& socket_path, ClientOutputLimit limit = {});
 
   void AddTo(PollSet& poll_set) const;
   // Reads once from each client. Returns whether one probably has more to send; a delay of the next
   // round would then limit its throughput.
-  [[nodiscard]] bool Receive(const PollSet& poll_set, Node& node);
+  [[nodiscard]] bool Receive(const PollSet& poll_set, Handler& handler);
   // Writes once to each client that has output.
   void Flush(const PollSet& poll_set);
 
@@ -29,13 +46,16 @@ class ClientServer {
  private:
   struct Client {
     BufferedSocket socket;
+    FileDescriptor process;  // A pidfd. Closed if the process has exited or cannot be watched.
     bool is_closing = false;
-    bool is_blocked = false;  // The latest write left output behind.
+    Time stall_start = kNever;  // When the latest write left output behind.
   };
 
-  void AcceptClients();
+  void AcceptClients(const PollSet& poll_set);
+  void EnforceOutputLimit(Client& client) const;
 
-  FileDescriptor listener_;
+  Listener listener_;
+  ClientOutputLimit output_limit_;
   std::map<ConnectionId, Client> clients_;
   ConnectionId last_client_id_ = 0;
 };

@@ -21,7 +21,7 @@ using Certificate = LibraryPointer<X509, X509_free>;
 using MemoryFile = LibraryPointer<BIO, BIO_free>;
 
 void CheckOpenSsl(bool has_succeeded) {
-  Require<Error>(has_succeeded, "cannot create a certificate: OpenSSL error {:#x}",
+  Require<Error>(has_succeeded, "cannot process a certificate: OpenSSL error {:#x}",
                  ERR_get_error());
 }
 
@@ -66,6 +66,32 @@ void WritePemFile(const std::filesystem::path& path, Encoder encoder) {
   WritePrivateFile(path, {text, size});
 }
 
+constexpr std::array kFileNames = {kSecretFileName, kAuthorityFileName, kCertificateFileName,
+                                   kKeyFileName};
+
+template <typename Object, typename Decoder>
+Object ReadPemFile(const std::filesystem::path& path, std::string_view kind, Decoder decoder) {
+  const std::string text = ReadWholeFile(path);
+  const MemoryFile memory(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  Object object(decoder(memory.get(), nullptr, nullptr, nullptr));
+  Require(object != nullptr, "{} is not a PEM {}", path.native(), kind);
+  return object;
+}
+
+Certificate ReadCertificate(const std::filesystem::path& path) {
+  return ReadPemFile<Certificate>(path, "certificate", PEM_read_bio_X509);
+}
+
+// Returns X509_V_OK, or the reason for which a TLS peer would reject the certificate now.
+int VerifyCertificate(const Certificate& certificate, const Certificate& authority) {
+  const LibraryPointer<X509_STORE, X509_STORE_free> store(X509_STORE_new());
+  const LibraryPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
+  CheckOpenSsl(store && context && X509_STORE_add_cert(store.get(), authority.get()) == 1 &&
+               X509_STORE_CTX_init(context.get(), store.get(), certificate.get(), nullptr) == 1 &&
+               X509_verify_cert(context.get()) >= 0);
+  return X509_STORE_CTX_get_error(context.get());
+}
+
 }  // namespace
 
 void CreateCredentials(const std::filesystem::path& directory,
@@ -102,8 +128,7 @@ void CreateCredentials(const std::filesystem::path& directory,
 void CopyCredentials(const std::filesystem::path& source,
                      const std::filesystem::path& destination) {
   CreatePrivateDirectory(destination);
-  for (const char* name :
-       {kSecretFileName, kAuthorityFileName, kCertificateFileName, kKeyFileName}) {
+  for (const char* name : kFileNames) {
     WritePrivateFile(destination / name, ReadWholeFile(source / name));
   }
 }
@@ -112,10 +137,17 @@ void ValidateCredentials(const std::filesystem::path& directory,
                          std::span<const std::string> host_ips) {
   std::ignore = LoadClusterSecret(directory);
   const std::filesystem::path path = directory / kCertificateFileName;
-  const std::string text = ReadWholeFile(path);
-  const MemoryFile memory(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
-  const Certificate certificate(PEM_read_bio_X509(memory.get(), nullptr, nullptr, nullptr));
-  Require(certificate != nullptr, "{} is not a PEM certificate", path.native());
+  const Certificate certificate = ReadCertificate(path);
+  const Key key = ReadPemFile<Key>(directory / kKeyFileName, "key", PEM_read_bio_PrivateKey);
+  Require(X509_check_private_key(certificate.get(), key.get()) == 1,
+          "{} is not the key of {}; copy all files of one `hulmesh credentials` run", kKeyFileName,
+          path.native());
+  const int error = VerifyCertificate(certificate, ReadCertificate(directory / kAuthorityFileName));
+  Require(error != X509_V_ERR_CERT_NOT_YET_VALID && error != X509_V_ERR_CERT_HAS_EXPIRED,
+          "{}: {}; check this host's clock", path.native(), X509_verify_cert_error_string(error));
+  Require(error == X509_V_OK,
+          "{} is not the issuer of {} ({}); copy all files of one `hulmesh credentials` run",
+          kAuthorityFileName, path.native(), X509_verify_cert_error_string(error));
   for (const std::string& ip : host_ips) {
     Require(X509_check_ip_asc(certificate.get(), ip.c_str(), 0) == 1,
             "{} is not valid for host address {}; it was created for another host file",
@@ -131,6 +163,13 @@ ClusterSecret LoadClusterSecret(const std::filesystem::path& directory) {
                        path.native(), content.size(), secret.size());
   std::ranges::copy(content, secret.begin());
   return secret;
+}
+
+AuthorityFingerprint LoadAuthorityFingerprint(const std::filesystem::path& directory) {
+  AuthorityFingerprint fingerprint{};
+  CheckOpenSsl(X509_digest(ReadCertificate(directory / kAuthorityFileName).get(), EVP_sha256(),
+                           fingerprint.data(), nullptr) == 1);
+  return fingerprint;
 }
 
 std::uint64_t DrawRandomBits() {

@@ -41,11 +41,12 @@ ClusterIdentity LoadIdentity(const StateDirectory& state_directory, ClusterConfi
   // Each host tunes these with its own math library, and sources need not agree on them.
   config.static_link_prices.clear();
   return {.secret = LoadClusterSecret(state_directory.GetCredentialsDirectory()),
-          .config_digest = HashBytes(Encode(ConvertConfigToJson(config).dump()))};
+          .config_digest = HashBytes(Encode(ConvertConfigToJson(config).dump())),
+          .authority = LoadAuthorityFingerprint(state_directory.GetCredentialsDirectory())};
 }
 
 // Connects a Node to sockets, files, etcd and the clock, on one thread.
-class Daemon final : public NodeEnvironment {
+class Daemon final : public NodeEnvironment, public ClientServer::Handler {
  public:
   Daemon(const StateDirectory& state_directory, MachineId machine)
       : state_directory_(state_directory),
@@ -98,6 +99,13 @@ class Daemon final : public NodeEnvironment {
   void Log(LogLevel level, std::string_view message) override {
     constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
     spdlog::log(kLevels[static_cast<std::size_t>(level)], "{}", message);
+  }
+
+  std::size_t HandleClientBytes(ConnectionId client, ByteView bytes) override {
+    return node_.HandleClientBytes(client, bytes, ReadClock());
+  }
+  void HandleClientClosed(ConnectionId client) override {
+    node_.HandleClientClosed(client, ReadClock());
   }
 
  private:
@@ -190,7 +198,7 @@ class Daemon final : public NodeEnvironment {
     }
     heartbeats_.Receive(
         poll_set_, [this](std::uint32_t session) { node_.HandleHeartbeat(session, ReadClock()); });
-    has_client_backlog_ = clients_.Receive(poll_set_, node_);
+    has_client_backlog_ = clients_.Receive(poll_set_, *this);
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) {
       for (const StoreResponse& response : etcd_.TakeResponses()) {
         node_.HandleStoreResponse(response, ReadClock());

@@ -1,14 +1,17 @@
 #include "runtime/deployment.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/check.h"
 #include "io/files.h"
 
 namespace hulmesh {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deployment, host_ips, local_host_index, etcd_host_indexes,
-                                   base_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Deployment, host_ips, local_host_index,
+                                                etcd_host_indexes, base_port, host_names)
 
 std::vector<int> Deployment::GetLocalEtcdMembers() const {
   std::vector<int> members;
@@ -28,6 +31,24 @@ std::vector<MachineId> Deployment::GetLocalMachines(const ClusterConfig& config)
 
 TcpAddress Deployment::GetNodeAddress(const ClusterConfig& config, MachineId machine) const {
   return MakeAddress(GetHostIndex(config, machine), 2 * kEtcdMemberCount + machine);
+}
+
+std::string DescribeMachines(const ClusterConfig& config, const Deployment& deployment,
+                             const MachineSet& machines) {
+  constexpr std::size_t kMaxNameCount = 8;
+  if (deployment.host_ips.size() == 1) return machines.ToString();
+  std::set<int> host_indexes;
+  for (const MachineId machine : machines.ToVector()) {
+    host_indexes.insert(GetHostIndex(config, machine));
+  }
+  std::vector<std::string> names;
+  for (const int index : host_indexes) {
+    if (names.size() < kMaxNameCount) names.push_back(deployment.GetHostName(index));
+  }
+  const std::size_t omitted_count = host_indexes.size() - names.size();
+  return fmt::format("{} of host{} {}{}", machines.ToString(), names.size() == 1 ? "" : "s",
+                     fmt::join(names, ", "),
+                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
 }
 
 Deployment LoadDeployment(const StateDirectory& state_directory) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/machine_set.h"
 #include "io/state_directory.h"
 #include "io/tcp_socket.h"
 #include "topology/cluster_config.h"
@@ -19,9 +20,13 @@ struct Deployment {
   int local_host_index = 0;
   std::array<int, kEtcdMemberCount> etcd_host_indexes{};
   int base_port = kDefaultBasePort;
+  std::vector<std::string> host_names;  // Empty without a host file, and in version 0.1.0.
 
   bool operator==(const Deployment&) const = default;
 
+  [[nodiscard]] const std::string& GetHostName(int host_index) const {
+    return (host_names.empty() ? host_ips : host_names).at(host_index);
+  }
   [[nodiscard]] bool IsLocalEtcdMember(int member) const {
     return etcd_host_indexes.at(member) == local_host_index;
   }
@@ -49,6 +54,11 @@ struct Deployment {
                                          MachineId machine) {
   return GetHostIndex(config, machine) == deployment.local_host_index;
 }
+
+// Returns text such as "[4, 5]", or with several hosts "[4, 5] of host b".
+[[nodiscard]] std::string DescribeMachines(const ClusterConfig& config,
+                                           const Deployment& deployment,
+                                           const MachineSet& machines);
 
 [[nodiscard]] Deployment LoadDeployment(const StateDirectory& state_directory);
 void SaveDeployment(const StateDirectory& state_directory, const Deployment& deployment);

@@ -17,7 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxOutstandingCount = 32;  // On one member.
-// A request that finds an older one outstanding for this long goes to the next member.
+// A member that has answered no transaction for this long after a request is passed over. Older
+// requests do not count: those that a follower forwarded to a lost leader stay open for seconds.
 constexpr Duration kSlowRequestTime = 100ms;
 constexpr Duration kConnectionTimeout = 1s;
 constexpr Duration kSilenceTimeout = 3s;
@@ -41,6 +42,7 @@ EtcdClient::EtcdClient(Deployment deployment, StateDirectory state_directory)
       epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "create an epoll")),
       timer_(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "create a timerfd")) {
   WatchDescriptor(epoll_, timer_, kTimerIndex);
+  unanswered_times_.fill(kNever);
   for (int member = kEtcdMemberCount - 1; member >= 0; --member) {
     if (deployment_.IsLocalEtcdMember(member)) preferred_member_ = member;
   }
@@ -82,9 +84,7 @@ std::vector<StoreResponse> EtcdClient::TakeResponses() {
 
 void EtcdClient::StartTransaction(Transaction transaction) {
   transaction.start_time = ReadClock();
-  const auto& outstanding = members_[preferred_member_].transactions;
-  if (!outstanding.empty() &&
-      transaction.start_time - outstanding.begin()->second.start_time > kSlowRequestTime) {
+  if (transaction.start_time - kSlowRequestTime > unanswered_times_[preferred_member_]) {
     RotatePreferredMember();
   }
   if (members_[preferred_member_].transactions.size() == kMaxOutstandingCount) {
@@ -100,6 +100,7 @@ void EtcdClient::StartCall(int index, std::optional<Transaction> transaction) {
   const std::uint64_t call_id = transaction ? next_call_id_++ : kStatusCallId;
   std::string_view message;
   if (transaction) {
+    unanswered_times_[index] = std::min(unanswered_times_[index], transaction->start_time);
     message = (member.transactions[call_id] = std::move(*transaction)).message;
   } else {
     member.has_status_call = true;
@@ -151,12 +152,18 @@ void EtcdClient::HandleResponses(int index) {
         HandleMemberStatus(index, response.message);
       } else {
         HandleTransactionResult(transaction.mapped().request_id, response.message);
+        unanswered_times_[index] = kNever;
+        if (leader_term_ == 0) preferred_member_ = index;
       }
     } catch (const Error& error) {
       if (transaction.empty()) continue;
       responses_.push_back({.request_id = transaction.mapped().request_id});
       ReportFailure(index, error.what());
-      if (index == preferred_member_) RotatePreferredMember();
+      // The failure of an old request says nothing against a member that has answered since.
+      if (index == preferred_member_ &&
+          transaction.mapped().start_time >= unanswered_times_[index]) {
+        RotatePreferredMember();
+      }
     }
   }
 }
@@ -173,13 +180,14 @@ void EtcdClient::HandleMemberStatus(int index, std::string_view message) {
   // A leader that is cut off from the others claims an older term.
   if (!status.is_leader || status.raft_term < raft_term_) return;
   preferred_member_ = index;
+  unanswered_times_[index] = kNever;
   leader_term_ = status.raft_term;
 }
 
 void EtcdClient::CloseConnection(int index, std::string_view reason) {
   Member member = std::exchange(members_[index], {});
   const bool may_have_sent = member.connection && member.connection->IsEstablished();
-  if (index == preferred_member_) RotatePreferredMember();
+  if (index == preferred_member_ && unanswered_times_[index] != kNever) RotatePreferredMember();
   for (auto& [call_id, transaction] : member.transactions) {
     if (!may_have_sent && ++transaction.unreachable_member_count < kEtcdMemberCount) {
       unsent_transactions_.push_back(std::move(transaction));
@@ -199,6 +207,7 @@ void EtcdClient::ReportFailure(int index, std::string_view reason) {
 
 void EtcdClient::RotatePreferredMember() {
   preferred_member_ = (preferred_member_ + 1) % kEtcdMemberCount;
+  unanswered_times_[preferred_member_] = kNever;
   leader_term_ = 0;
 }
 

@@ -73,6 +73,8 @@ class EtcdClient {
   Time timer_time_ = kNever;
 
   std::array<Member, kEtcdMemberCount> members_;
+  // Per member: the start of its first transaction since its latest result, or kNever.
+  std::array<Time, kEtcdMemberCount> unanswered_times_{};
   std::vector<StoreResponse> responses_;
   std::vector<Transaction> unsent_transactions_;
   std::uint64_t next_call_id_ = 1;

@@ -12,6 +12,21 @@ namespace {
 
 constexpr std::chrono::seconds kConnectionTimeout(1);
 
+std::string DescribeFailure(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+    case httplib::Error::ConnectionTimeout:
+      return "no connection; the member or its host is down";
+    case httplib::Error::SSLConnection:
+    case httplib::Error::Read:
+      return "no answer; the member is starting or paused, or rejects this host's certificate";
+    case httplib::Error::SSLServerVerification:
+      return "its certificate is from another authority, or not valid at this host's time";
+    default:
+      return httplib::to_string(error);
+  }
+}
+
 }  // namespace
 
 EtcdConnection::EtcdConnection(TcpAddress address,
@@ -29,7 +44,7 @@ EtcdConnection::EtcdConnection(TcpAddress address,
   client_->set_tcp_nodelay(true);
   client_->set_connection_timeout(kConnectionTimeout);
   client_->set_read_timeout(response_timeout);
-  client_->set_write_timeout(kTransferTimeout);
+  client_->set_write_timeout(std::min(response_timeout, kTransferTimeout));
 }
 
 EtcdConnection::~EtcdConnection() = default;
@@ -37,7 +52,7 @@ EtcdConnection::~EtcdConnection() = default;
 nlohmann::json EtcdConnection::Post(const std::string& path, const std::string& body) {
   const httplib::Result result = client_->Post(path, body, "application/json");
   Require<IoError>(static_cast<bool>(result), "etcd at {}: {}", address_.ToString(),
-                   httplib::to_string(result.error()));
+                   DescribeFailure(result.error()));
   Require<IoError>(result->status == 200, "etcd at {} returned status {}: {:.200}",
                    address_.ToString(), result->status, result->body);
   return nlohmann::json::parse(result->body);

@@ -1,9 +1,11 @@
 #include "runtime/link_connector.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "io/unix_socket.h"
 
 namespace hulmesh {
@@ -29,7 +31,12 @@ std::string MakeLocalSocketName(const TcpAddress& address) {
   return "hulmesh/" + address.ToString();
 }
 
-void TuneLocalLink(const FileDescriptor& socket, const ClusterConfig& config) {
+// An abstract socket has no permissions, and only the start of a link is authenticated, so a
+// process of another user must not get between the two ends.
+void PrepareLocalLink(const FileDescriptor& socket, const ClusterConfig& config) {
+  const uid_t peer_user = GetPeerCredentials(socket).uid;
+  Require<IoError>(peer_user == geteuid(), "the peer runs as uid={}, and this node as uid={}",
+                   peer_user, geteuid());
   SetSendBufferSize(
       socket, config.link_bytes_per_second > 0 ? kLocalSendBufferBytes : kUnlimitedSendBufferBytes);
 }
@@ -59,8 +66,8 @@ LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& depl
 }
 
 void LinkConnector::AddTo(PollSet& poll_set) const {
-  poll_set.Add(tcp_listener_);
-  poll_set.Add(local_listener_);
+  tcp_listener_.AddTo(poll_set);
+  local_listener_.AddTo(poll_set);
   for (const Attempt& attempt : attempts_) attempt.socket.AddTo(poll_set);
 }
 
@@ -98,12 +105,10 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
     }
     attempt = attempts_.erase(attempt);
   }
-  for (const FileDescriptor* listener : {&tcp_listener_, &local_listener_}) {
+  for (Listener* listener : {&tcp_listener_, &local_listener_}) {
     try {
-      if (poll_set.IsReadable(*listener)) AcceptConnections(*listener, now);
+      AcceptConnections(*listener, poll_set, now);
     } catch (const IoError& error) {
-      // accept(2) also reports a lack of memory or descriptors, and a new connection's network
-      // error.
       LogFailure(error, now);
     }
   }
@@ -138,16 +143,16 @@ void LinkConnector::Dial(Port port, Time now) {
     ScheduleRedial(port, /*has_succeeded=*/false, now);
     return;
   }
-  TuneLocalLink(descriptor, config_);
+  PrepareLocalLink(descriptor, config_);
   StartAttempt(std::move(descriptor), port, now);
 }
 
-void LinkConnector::AcceptConnections(const FileDescriptor& listener, Time now) {
+void LinkConnector::AcceptConnections(Listener& listener, const PollSet& poll_set, Time now) {
   for (int count = 0; count < kPortCount; ++count) {
-    FileDescriptor descriptor = AcceptConnection(listener);
+    FileDescriptor descriptor = listener.Accept(poll_set);
     if (!descriptor.IsOpen()) return;
     if (&listener == &local_listener_) {
-      TuneLocalLink(descriptor, config_);
+      PrepareLocalLink(descriptor, config_);
     } else {
       TuneRemoteLink(descriptor, config_);
     }

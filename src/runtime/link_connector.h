@@ -7,6 +7,7 @@
 #include "io/buffered_socket.h"
 #include "runtime/deployment.h"
 #include "runtime/link_handshake.h"
+#include "runtime/listener.h"
 
 namespace hulmesh {
 
@@ -55,7 +56,7 @@ class LinkConnector {
   [[nodiscard]] bool NeedsDial(Port port, const Demands& demands) const;
   void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, Time now);
   void Dial(Port port, Time now);
-  void AcceptConnections(const FileDescriptor& listener, Time now);
+  void AcceptConnections(Listener& listener, const PollSet& poll_set, Time now);
   // Returns false if the attempt has failed.
   bool AdvanceAttempt(Attempt& attempt, const PollSet& poll_set, const Demands& demands, Time now);
   void LogFailure(const Error& error, Time now);
@@ -65,8 +66,8 @@ class LinkConnector {
   const Deployment& deployment_;
   ClusterIdentity identity_;
   MachineId machine_;
-  FileDescriptor tcp_listener_;
-  FileDescriptor local_listener_;
+  Listener tcp_listener_;
+  Listener local_listener_;
   std::list<Attempt> attempts_;  // Oldest first.
   std::array<Dialer, kPortCount> dialers_;
   Time next_warning_time_{};

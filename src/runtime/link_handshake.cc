@@ -50,8 +50,8 @@ std::uint32_t LinkHandshake::GetSession() const {
 }
 
 LinkHandshake::Digest LinkHandshake::ComputeDigest(Purpose purpose) const {
-  const Bytes message =
-      purpose == Purpose::kClusterId ? Encode(purpose) : Encode(purpose, transcript_);
+  const Bytes message = purpose == Purpose::kClusterId ? Encode(purpose, identity_->authority)
+                                                       : Encode(purpose, transcript_);
   Digest digest{};
   crypto_auth(digest.data(), message.data(), message.size(), identity_->secret.data());
   return digest;

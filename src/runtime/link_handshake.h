@@ -15,6 +15,8 @@ struct ClusterIdentity {
   ClusterSecret secret{};
   std::uint64_t config_digest = 0;
   std::uint32_t protocol_version = kLinkProtocolVersion;
+  // A machine with another authority could not reach etcd when it becomes the root.
+  AuthorityFingerprint authority{};
 };
 
 // Mutual challenge-response authentication of a new connection, without I/O:

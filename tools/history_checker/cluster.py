@@ -28,8 +28,8 @@ class RunAborted(Exception):
 
 def limit_file_size(state_directory: Path, machine: int, byte_count: int) -> None:
     """Makes each write of the machine's current process fail past `byte_count`, as a full disk."""
-    process_status = (state_directory / "machines" / str(machine) / "pid").read_text().split()
-    resource.prlimit(int(process_status[1]), resource.RLIMIT_FSIZE, (byte_count, byte_count))
+    pid_lines = (state_directory / "machines" / str(machine) / "pid").read_text().splitlines()
+    resource.prlimit(int(pid_lines[0]), resource.RLIMIT_FSIZE, (byte_count, byte_count))
 
 
 class Torus:

@@ -1,0 +1,59 @@
+#include "cluster/etcd_health.h"
+
+#include <csignal>
+#include <future>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "runtime/deployment.h"
+#include "runtime/etcd_connection.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::chrono::seconds kResponseTimeout{1};
+
+EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
+                                  const Deployment& deployment, int member) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  EtcdMemberHealth health{.member = member};
+  try {
+    const nlohmann::json status =
+        EtcdConnection(deployment.GetEtcdClientAddress(member),
+                       state_directory.GetCredentialsDirectory(), kResponseTimeout)
+            .Post("/v3/maintenance/status", "{}");
+    health.member_id = status.at("header").at("member_id");
+    health.is_leader = status.value("leader", "") == health.member_id;
+    if (status.contains("errors")) health.error = status.at("errors").at(0);
+  } catch (const std::exception& error) {
+    health.error = error.what();
+  }
+  return health;
+}
+
+}  // namespace
+
+std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory,
+                                             std::span<const int> members) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  std::vector<std::future<EtcdMemberHealth>> requests;
+  for (const int member : members) {
+    requests.push_back(std::async(std::launch::async, ReadMemberHealth, std::cref(state_directory),
+                                  std::cref(deployment), member));
+  }
+  std::vector<EtcdMemberHealth> results;
+  results.reserve(requests.size());
+  for (auto& request : requests) results.push_back(request.get());
+  return results;
+}
+
+std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory) {
+  std::array<int, kEtcdMemberCount> members{};
+  std::iota(members.begin(), members.end(), 0);
+  return ReadEtcdHealth(state_directory, members);
+}
+
+}  // namespace hulmesh

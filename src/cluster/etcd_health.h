@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/state_directory.h"
+
+namespace hulmesh {
+
+struct EtcdMemberHealth {
+  int member = 0;
+  bool is_leader = false;
+  std::string member_id;  // etcd's own, in decimal. Empty if the member has not answered.
+  std::string error;      // Empty if the member answers, knows a leader and has no alarm.
+
+  [[nodiscard]] bool IsHealthy() const { return error.empty(); }
+};
+
+// Asks `members` in parallel. One that is paused or unreachable takes about 1 s.
+[[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory,
+                                                           std::span<const int> members);
+// The same for all members.
+[[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory);
+
+}  // namespace hulmesh

@@ -1,0 +1,96 @@
+#include "runtime/client_server.h"
+
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "io/clock.h"
+#include "io/temporary_directory.h"
+#include "io/unix_socket.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxUnreadBytes = 1 << 20;
+
+class ClientServerTest : public testing::Test, public ClientServer::Handler {
+ protected:
+  std::size_t HandleClientBytes(ConnectionId client, ByteView bytes) override {
+    client_ = client;
+    input_.append(bytes.begin(), bytes.end());
+    return bytes.size();
+  }
+  void HandleClientClosed(ConnectionId /*client*/) override { is_closed_ = true; }
+
+  void RunRound() {
+    poll_set_.Clear();
+    server_.AddTo(poll_set_);
+    poll_set_.WaitUntil(ReadClock() + 1ms);
+    std::ignore = server_.Receive(poll_set_, *this);
+    server_.Flush(poll_set_);
+  }
+  template <typename Predicate>
+  [[nodiscard]] bool RunUntil(Predicate is_done) {
+    for (const Time deadline = ReadClock() + 60s; !is_done(); RunRound()) {
+      if (ReadClock() > deadline) return false;
+    }
+    return true;
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.GetPath() / "client.sock";
+  ClientServer server_{path_, {kMaxUnreadBytes, 0s}};
+  PollSet poll_set_;
+  ConnectionId client_ = 0;
+  std::string input_;
+  bool is_closed_ = false;
+};
+
+// The parameter says whether the parent exits before the server accepts its connection.
+class ForkedClientTest : public ClientServerTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(BeforeAndAfterAccept, ForkedClientTest, testing::Bool());
+
+TEST_P(ForkedClientTest, ConnectionEndsWithItsProcessAfterItsLastBytes) {
+  std::array<int, 2> parent_pipe{};  // Each process lives until the test closes its pipe.
+  std::array<int, 2> child_pipe{};
+  ASSERT_EQ(pipe(parent_pipe.data()) | pipe(child_pipe.data()), 0);
+  const pid_t parent = fork();
+  if (parent == 0) {
+    close(parent_pipe[1]);
+    close(child_pipe[1]);
+    const FileDescriptor socket = ConnectToUnixSocket(path_);
+    char ignored = 0;
+    if (fork() == 0) _exit(static_cast<int>(read(child_pipe[0], &ignored, 1)));
+    std::ignore = write(socket.Get(), "first ", 6);
+    std::ignore = read(parent_pipe[0], &ignored, 1);
+    _exit(write(socket.Get(), "last", 4) == 4 ? 0 : 1);
+  }
+  const std::array descriptors = {FileDescriptor(parent_pipe[0]), FileDescriptor(child_pipe[0]),
+                                  FileDescriptor(child_pipe[1])};
+  if (!GetParam()) {
+    EXPECT_TRUE(RunUntil([&] { return !input_.empty(); }));
+  }
+  EXPECT_FALSE(is_closed_);
+  close(parent_pipe[1]);
+  waitpid(parent, nullptr, 0);
+  EXPECT_TRUE(RunUntil([&] { return is_closed_; }));
+  EXPECT_EQ(input_, "first last");
+}
+
+TEST_F(ClientServerTest, DisconnectsClientOnlyAboveTheOutputLimit) {
+  const FileDescriptor socket = ConnectToUnixSocket(path_);
+  ASSERT_EQ(write(socket.Get(), "x", 1), 1);
+  ASSERT_TRUE(RunUntil([&] { return !input_.empty(); }));
+  server_.SendToClient(client_, Bytes(kMaxUnreadBytes));
+  for (int round = 0; round < 10; ++round) RunRound();
+  EXPECT_FALSE(is_closed_);
+  server_.SendToClient(client_, Bytes(8 * kMaxUnreadBytes));
+  EXPECT_TRUE(RunUntil([&] { return is_closed_; }));
+}
+
+}  // namespace
+}  // namespace hulmesh
