@@ -5,6 +5,7 @@
 #include <string>
 #include <tuple>
 #include <type_traits>
+#include <variant>
 #include <vector>
 
 #include "base/check.h"
@@ -18,7 +19,8 @@
 namespace hulmesh {
 
 // Encoding: numbers and enums are little-endian at their own width; strings, vectors and ByteViews
-// have a uint32 count first; an optional has a bool first; a struct is its fields in order.
+// have a uint32 count first; an optional has a bool first, and a variant a uint8 index; a struct is
+// its fields in order.
 template <typename Value>
 concept Scalar =
     (std::is_arithmetic_v<Value> && !std::is_same_v<Value, bool>) || std::is_enum_v<Value>;
@@ -47,6 +49,11 @@ class Writer {
   void Write(const std::optional<Value>& value) {
     Write(value.has_value());
     if (value) Write(*value);
+  }
+  template <typename... Alternatives>
+  void Write(const std::variant<Alternatives...>& value) {
+    Write(static_cast<std::uint8_t>(value.index()));
+    std::visit([&](const auto& alternative) { this->Write(alternative); }, value);
   }
   template <typename Struct>
   auto Write(const Struct& value) -> decltype(value.TieFields(), void()) {
@@ -104,6 +111,14 @@ class Reader {
   void Read(std::optional<Value>& value) {
     value.reset();
     if (Take<bool>()) value = Take<Value>();
+  }
+  template <typename... Alternatives>
+  void Read(std::variant<Alternatives...>& value) {
+    const std::size_t index = Take<std::uint8_t>();
+    Require<CorruptData>(index < sizeof...(Alternatives), "variant index={} is outside [0, {})",
+                         index, sizeof...(Alternatives));
+    std::size_t candidate = 0;
+    ((candidate++ == index ? this->Read(value.template emplace<Alternatives>()) : void()), ...);
   }
   template <typename Struct>
   auto Read(Struct& value) -> decltype(value.TieFields(), void()) {

@@ -23,6 +23,11 @@ using SlotMask = std::uint32_t;   // Bit i denotes the i-th of a token's top_k s
 using StepId = std::uint64_t;     // Position in the sequence of recorded outcomes, from 0.
 using Epoch = std::uint32_t;      // Increases with each membership change. 0 means none.
 using ConnectionId = std::uint64_t;  // One client connection of one node; never reused; never 0.
+using ClientId = std::uint64_t;      // Random; new with each connect; never 0.
+using ClusterId = std::uint64_t;     // Random; drawn by the first root. 0 means unknown.
+using JobId = std::uint64_t;         // Counts the jobs of a cluster from 1. 0 means none.
+using CallIndex = std::uint64_t;     // Counts the calls of a job from 0.
+using LogPosition = std::uint64_t;   // The number of entries in a prefix of the decision log.
 
 inline constexpr int kPortCount = 6;
 inline constexpr MachineId kNoMachine = 0xFFFF;

@@ -14,7 +14,7 @@ constexpr const char* kGroup = "Cluster options";
 
 template <typename Value>
 auto AssignTo(Value ClusterConfig::*member) {
-  return [member](ClusterConfig& config, Value value) { config.*member = value; };
+  return [member](ClusterConfig& config, auto value) { config.*member = value; };
 }
 
 template <typename Value, typename Parser>
@@ -82,14 +82,19 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
           ParseInto(&Config::expert_mode, ParseExpertMode));
   AddFlag(command, "--allow-faults", defaults.allow_faults, "Permit fault injection",
           AssignTo(&Config::allow_faults));
-  AddFlag(command, "--window", defaults.window, "Steps of one client group in flight",
-          AssignTo(&Config::window));
+  AddFlag(command, "--window", defaults.GetWindow(),
+          "Steps of one job in flight; by default at least --layers", AssignTo(&Config::window));
   AddFlag(command, "--copies", defaults.copy_count, "Machines that store each result",
           AssignTo(&Config::copy_count));
-  AddFlag(command, "--retain-steps", defaults.retained_step_count,
-          "Newer steps after which delivered results expire",
+  AddFlag(command, "--retain-steps", defaults.GetRetainedStepCount(true),
+          "Newer steps after which received results expire; by default at least --layers",
           AssignTo(&Config::retained_step_count));
-  AddFlag(command, "--fsync", defaults.fsync, "Make results survive a power loss on all holders",
+  AddFlag(command, "--retain-unclaimed",
+          FormatDuration(defaults.unclaimed_retention.value_or(Duration{})),
+          "Serving time after which results that no client has received expire, or never",
+          ParseInto(&Config::unclaimed_retention, ParseUnclaimedRetention));
+  AddFlag(command, "--fsync,!--no-fsync", defaults.fsync,
+          "Sync each copy before its step is acknowledged, so that it survives a power loss",
           AssignTo(&Config::fsync));
 }
 

@@ -38,7 +38,7 @@ class ClientCore final : private ConnectionListener {
   void HandleOutcomeNotice(std::size_t rank_index, ByteView body) override {
     step_queue_.HandleOutcomeNotice(rank_index, body);
   }
-  void HandleOutcomeExpired(const StepKey& key) override { step_queue_.HandleOutcomeExpired(key); }
+  void HandleOutcomeExpired(const CallId& key) override { step_queue_.HandleOutcomeExpired(key); }
   void HandleExpertRequests(std::size_t rank_index, RequestBuffer requests) override {
     experts_.AddRequests(rank_index, std::move(requests));
   }

@@ -43,7 +43,7 @@ std::uint64_t GenerateGroupId() {
   return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
-ResultExpired MakeExpiredError(const StepKey& key) {
+ResultExpired MakeExpiredError(const CallId& key) {
   return ResultExpired(
       fmt::format("the outcome of call {} is older than the cluster's history", key.sequence));
 }
@@ -128,7 +128,7 @@ std::uint32_t ClusterRequests::GetNextSequence(std::uint64_t group, const Reques
 }
 
 Outcome ClusterRequests::QueryOutcome(const StepTicket& ticket, const RequestLimits& limits) {
-  const StepKey key{.group = ticket.group, .sequence = ticket.sequence};
+  const CallId key{.group = ticket.group, .sequence = ticket.sequence};
   const Bytes query = EncodeClientMessage(OutcomeQuery{key, ticket.earliest_step});
   Outcome outcome;
   const auto handle_message = [&](const ClientMessageView& message) {

@@ -9,7 +9,7 @@
 namespace hulmesh::internal {
 
 [[nodiscard]] std::uint64_t GenerateGroupId();
-[[nodiscard]] ResultExpired MakeExpiredError(const StepKey& key);
+[[nodiscard]] ResultExpired MakeExpiredError(const CallId& key);
 
 // The requests that any node of this host can answer. Each one moves on to another node if its node
 // dies or stalls, and throws Unavailable when its limits expire. Thread-safe.

@@ -39,7 +39,7 @@ struct RankConnection::ReceivedEvents {
   TimePoint time = Clock::now();
   std::vector<std::pair<std::shared_ptr<ClientStep>, std::size_t>> new_row_counts;
   std::vector<ByteView> notices;
-  std::vector<StepKey> expired_keys;
+  std::vector<CallId> expired_keys;
   RequestBuffer expert_requests;
   bool has_state_change = false;
 };
@@ -111,7 +111,7 @@ bool RankConnection::HandleEvents(std::uint32_t events, Bytes& buffer) {
     listener_.HandleExpertRequests(rank_index_, std::move(received.expert_requests));
   }
   for (const ByteView notice : received.notices) listener_.HandleOutcomeNotice(rank_index_, notice);
-  for (const StepKey& key : received.expired_keys) listener_.HandleOutcomeExpired(key);
+  for (const CallId& key : received.expired_keys) listener_.HandleOutcomeExpired(key);
   if (received.has_state_change) listener_.HandleStateChange();
   return state_ != State::kClosed;
 }

@@ -18,7 +18,7 @@ class ConnectionListener {
   // A connection was welcomed or closed, or one of its dispatches completed.
   virtual void HandleStateChange() = 0;
   virtual void HandleOutcomeNotice(std::size_t rank_index, ByteView body) = 0;
-  virtual void HandleOutcomeExpired(const StepKey& key) = 0;
+  virtual void HandleOutcomeExpired(const CallId& key) = 0;
   // `requests` holds ExpertRequest and PreparePlacement messages.
   virtual void HandleExpertRequests(std::size_t rank_index, RequestBuffer requests) = 0;
 };

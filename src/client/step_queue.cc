@@ -151,7 +151,7 @@ void StepQueue::HandleOutcomeNotice(std::size_t rank_index, ByteView body) {
     // Every connection gets the same outcome, so all but the first need only its leading fields.
     Reader reader(body);
     reader.Take<StepId>();
-    ClientStep* const found = FindAttachedStep(reader.Take<StepKey>());
+    ClientStep* const found = FindAttachedStep(reader.Take<CallId>());
     if (found == nullptr) return;
     ClientStep& step = *found;
     const bool is_first = !step.outcome;
@@ -167,7 +167,7 @@ void StepQueue::HandleOutcomeNotice(std::size_t rank_index, ByteView body) {
   }
 }
 
-void StepQueue::HandleOutcomeExpired(const StepKey& key) {
+void StepQueue::HandleOutcomeExpired(const CallId& key) {
   const std::lock_guard lock(mutex_);
   ClientStep* step = FindAttachedStep(key);
   if (step == nullptr || step->outcome) return;
@@ -177,10 +177,10 @@ void StepQueue::HandleOutcomeExpired(const StepKey& key) {
   AdvanceSteps();
 }
 
-ClientStep* StepQueue::FindAttachedStep(const StepKey& key) const {
+ClientStep* StepQueue::FindAttachedStep(const CallId& key) const {
   for (const auto& step : steps_) {
     const bool is_attached = step->is_started && !step->is_detached;
-    if (is_attached && key == StepKey{step->ticket.group, step->ticket.sequence}) return step.get();
+    if (is_attached && key == CallId{step->ticket.group, step->ticket.sequence}) return step.get();
   }
   return nullptr;
 }
@@ -208,7 +208,7 @@ void StepQueue::KeepLateOutcome(const ClientStep& step) {
 std::optional<Outcome> StepQueue::FindLateOutcome(const StepTicket& ticket) {
   const std::lock_guard lock(mutex_);
   const auto found =
-      std::ranges::find(late_outcomes_, StepKey{ticket.group, ticket.sequence}, &Outcome::key);
+      std::ranges::find(late_outcomes_, CallId{ticket.group, ticket.sequence}, &Outcome::key);
   return found == late_outcomes_.end() ? std::nullopt : std::optional(*found);
 }
 

@@ -44,7 +44,7 @@ class StepQueue {
 
   void HandleStateChange();
   void HandleOutcomeNotice(std::size_t rank_index, ByteView body);
-  void HandleOutcomeExpired(const StepKey& key);
+  void HandleOutcomeExpired(const CallId& key);
 
  private:
   void RunTimers(const std::stop_token& stop);
@@ -54,7 +54,7 @@ class StepQueue {
   void ScheduleWakeup(TimePoint time);
   void StartStep(const std::shared_ptr<ClientStep>& step);
   void DetachStep(ClientStep& step);
-  [[nodiscard]] ClientStep* FindAttachedStep(const StepKey& key) const;
+  [[nodiscard]] ClientStep* FindAttachedStep(const CallId& key) const;
   void SetOutcome(ClientStep& step, Outcome outcome);
   void KeepLateOutcome(const ClientStep& step);
   [[nodiscard]] bool AreDeliveriesFinished(ClientStep& step);

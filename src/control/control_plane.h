@@ -25,7 +25,7 @@ class ControlHost {
   virtual void HandleOutcome(const Outcome& outcome, ByteView encoded_outcome,
                              bool needs_telemetry) = 0;
   virtual void HandleGuidance(const GuidanceMessage& guidance) = 0;
-  virtual void HandleBarrier(const StepKey& key) = 0;
+  virtual void HandleBarrier(const CallId& key) = 0;
   // Must lead to a report of ReportKind::kPlacement.
   virtual void HandlePlacementPreparation(const PlacementPreparation& preparation) = 0;
 
@@ -105,7 +105,7 @@ class ControlPlane : private RootHost {
   ReportAggregator aggregator_;
   Leadership leadership_;
   std::array<Neighbor, kPortCount> neighbors_;
-  std::set<StepKey> steps_with_telemetry_;
+  std::set<CallId> steps_with_telemetry_;
   std::uint32_t next_history_round_ = 0;
   std::map<std::uint64_t, ForwardedRequest> forwarded_requests_;
   std::uint64_t next_request_id_ = 0;

@@ -41,7 +41,7 @@ void DecisionLog::StartEpochWrite(const EpochAnnouncement& announcement, Time no
 }
 
 void DecisionLog::StartOutcomeWrite(const Outcome& outcome,
-                                    const std::vector<StepKey>& expired_calls,
+                                    const std::vector<CallId>& expired_calls,
                                     StoreRequest archive_writes, Time now) {
   HULMESH_CHECK(outcome.step == head_.decided_step_count && outcome.epoch == head_.epoch,
                 "outcome step={} epoch={} does not follow the head with {} steps in epoch={}",
@@ -114,7 +114,7 @@ DecisionLog::Decisions DecisionLog::ParseRead(const StoreResponse& response) {
       Require<Error>(decisions.epoch.has_value(), "etcd holds a placement but no epoch");
       decisions.epoch->placement = Decode<PlacementRows>(entry.value);
     } else if (entry.key == kExpiredCallsKey) {
-      decisions.expired_calls = Decode<std::vector<StepKey>>(entry.value);
+      decisions.expired_calls = Decode<std::vector<CallId>>(entry.value);
     } else {
       decisions.outcomes.push_back(entry.value);
     }

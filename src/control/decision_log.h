@@ -25,7 +25,7 @@ class DecisionLog {
     bool is_write = false;
     bool is_conflict = false;  // Another root has moved the head. The other fields are empty.
     std::vector<Bytes> outcomes;
-    std::vector<StepKey> expired_calls;  // Of a read: those before the oldest outcome in etcd.
+    std::vector<CallId> expired_calls;  // Of a read: those before the oldest outcome in etcd.
     std::optional<EpochAnnouncement> epoch;
   };
 
@@ -36,7 +36,7 @@ class DecisionLog {
   void StartRead(StepId first_step, Time now);
   // The writes need the head of a completed operation.
   void StartEpochWrite(const EpochAnnouncement& announcement, Time now);
-  void StartOutcomeWrite(const Outcome& outcome, const std::vector<StepKey>& expired_calls,
+  void StartOutcomeWrite(const Outcome& outcome, const std::vector<CallId>& expired_calls,
                          StoreRequest archive_writes, Time now);
   // Forgets the operation, which may still apply. A read must come next.
   void Abandon() { request_.reset(); }

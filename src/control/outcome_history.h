@@ -23,7 +23,7 @@ class OutcomeHistory {
 
   // Requires `outcome.step >= GetDecidedStepCount()`. A gap discards all earlier outcomes, and
   // `expired_calls` then stands for them.
-  const Outcome& Append(Outcome outcome, std::span<const StepKey> expired_calls) {
+  const Outcome& Append(Outcome outcome, std::span<const CallId> expired_calls) {
     if (outcome.step > GetDecidedStepCount()) {
       outcomes_.clear();
       first_step_ = outcome.step;
@@ -38,15 +38,15 @@ class OutcomeHistory {
   }
 
   // Returns each group's last call before the history, for the groups that were last active.
-  [[nodiscard]] const std::vector<StepKey>& GetExpiredCalls() const { return expired_calls_; }
+  [[nodiscard]] const std::vector<CallId>& GetExpiredCalls() const { return expired_calls_; }
   // Returns what GetExpiredCalls will return after the next outcome.
-  [[nodiscard]] std::vector<StepKey> GetNextExpiredCalls() const {
-    std::vector<StepKey> calls = expired_calls_;
+  [[nodiscard]] std::vector<CallId> GetNextExpiredCalls() const {
+    std::vector<CallId> calls = expired_calls_;
     if (outcomes_.size() == kLength) AddExpiredCall(outcomes_.front().key, calls);
     return calls;
   }
   // For a call that is not in the history: true if it must not get an outcome any more.
-  [[nodiscard]] bool IsExpired(const StepKey& key) const {
+  [[nodiscard]] bool IsExpired(const CallId& key) const {
     return key.sequence < GetNextExpiredSequence(key.group);
   }
   // True if calls of `group` may have left the history without a record.
@@ -54,7 +54,7 @@ class OutcomeHistory {
     return expired_calls_.size() == kMaxExpiredGroupCount && GetNextExpiredSequence(group) == 0;
   }
   // False if the call is certain to have no outcome before the history.
-  [[nodiscard]] bool MayHaveExpired(const StepKey& key) const {
+  [[nodiscard]] bool MayHaveExpired(const CallId& key) const {
     return (IsExpired(key) || MayHaveForgotten(key.group)) && Find(key) == nullptr;
   }
 
@@ -77,7 +77,7 @@ class OutcomeHistory {
     return step >= first_step_ && step < GetDecidedStepCount() ? &outcomes_[step - first_step_]
                                                                : nullptr;
   }
-  [[nodiscard]] const Outcome* Find(const StepKey& key) const {
+  [[nodiscard]] const Outcome* Find(const CallId& key) const {
     if (key == absent_key_) return nullptr;
     const Outcome* found = FindLatest([&](const Outcome& outcome) { return outcome.key == key; });
     if (found == nullptr) absent_key_ = key;
@@ -98,8 +98,8 @@ class OutcomeHistory {
   }
 
  private:
-  static void AddExpiredCall(StepKey key, std::vector<StepKey>& calls) {
-    const auto previous = std::ranges::find(calls, key.group, &StepKey::group);
+  static void AddExpiredCall(CallId key, std::vector<CallId>& calls) {
+    const auto previous = std::ranges::find(calls, key.group, &CallId::group);
     if (previous != calls.end()) {
       key = std::max(key, *previous);
       calls.erase(previous);
@@ -109,15 +109,15 @@ class OutcomeHistory {
     calls.push_back(key);
   }
   [[nodiscard]] std::uint32_t GetNextExpiredSequence(std::uint64_t group) const {
-    const auto found = std::ranges::find(expired_calls_, group, &StepKey::group);
+    const auto found = std::ranges::find(expired_calls_, group, &CallId::group);
     return found == expired_calls_.end() ? 0 : found->sequence + 1;
   }
 
-  std::vector<StepKey> expired_calls_;  // The most recent group is last.
+  std::vector<CallId> expired_calls_;  // The most recent group is last.
   StepId first_step_ = 0;
   std::deque<Outcome> outcomes_;
   // The latest miss of Find. Each message of a step in flight would otherwise scan all outcomes.
-  mutable std::optional<StepKey> absent_key_;
+  mutable std::optional<CallId> absent_key_;
 };
 
 }  // namespace hulmesh

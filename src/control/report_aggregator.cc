@@ -77,7 +77,7 @@ Time ReportAggregator::GetNextDeadline() const {
   return deadline;
 }
 
-void ReportAggregator::CloseStep(const StepKey& key) {
+void ReportAggregator::CloseStep(const CallId& key) {
   std::erase_if(pending_, [&](const auto& entry) {
     return entry.first.key == key && entry.first.kind < ReportKind::kTelemetry;
   });

@@ -23,7 +23,7 @@ class ReportAggregator {
   [[nodiscard]] Time GetNextDeadline() const;
 
   // Drops the reports of a decided step, except its telemetry.
-  void CloseStep(const StepKey& key);
+  void CloseStep(const CallId& key);
   void Clear() { pending_.clear(); }
 
  private:

@@ -63,7 +63,7 @@ class RootService {
   WeightController& weights_;
   StatusRecorder& status_;
   StepCoordinator steps_;
-  std::multimap<StepKey, Requester> outcome_requesters_;
+  std::multimap<CallId, Requester> outcome_requesters_;
   std::deque<StatusQuery> queries_awaiting_telemetry_;
   std::deque<StatusQuery> status_queries_;  // From other machines.
   Time next_status_reply_time_{};

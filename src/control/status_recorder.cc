@@ -2,7 +2,7 @@
 
 namespace hulmesh {
 
-void StatusRecorder::RecordStart(const StepKey& key, Time now) {
+void StatusRecorder::RecordStart(const CallId& key, Time now) {
   // A step whose ranks have all died gets no outcome, and would stay forever.
   constexpr std::size_t kMaxStartTimeCount = 1024;
   if (start_times_.size() >= kMaxStartTimeCount) start_times_.clear();

@@ -12,7 +12,7 @@ namespace hulmesh {
 class StatusRecorder {
  public:
   // The first call for a step counts, so that its time includes the attempts of earlier epochs.
-  void RecordStart(const StepKey& key, Time now);
+  void RecordStart(const CallId& key, Time now);
   void RecordOutcome(const Outcome& outcome, Time now);
   void RecordDemand(int layer, std::vector<std::uint32_t> expert_counts);
   // Says that the step decided at `decision_time` will send loads that a status should wait for.
@@ -29,7 +29,7 @@ class StatusRecorder {
 
  private:
   ClusterStatus totals_;
-  std::map<StepKey, Time> start_times_;
+  std::map<CallId, Time> start_times_;
   int layer_ = 0;
   std::vector<LinkTelemetry> telemetry_;
   Time expected_decision_time_{};

@@ -63,7 +63,7 @@ StepCoordinator::StepCoordinator(const ClusterState& state, RootHost& host,
       status_(status),
       step_count_limit_(ComputeInitialStepCountLimit(state.record.base_step_count)) {}
 
-StepCoordinator::PendingStep* StepCoordinator::OpenStep(const StepKey& key, Time now) {
+StepCoordinator::PendingStep* StepCoordinator::OpenStep(const CallId& key, Time now) {
   if (const auto found = steps_.find(key); found != steps_.end()) return &found->second;
   if (state_.history.Find(key) != nullptr) return nullptr;
   PendingStep& step = steps_[key];
@@ -91,7 +91,7 @@ StepCoordinator::PendingStep* StepCoordinator::RecordReport(const Report& report
   return step;
 }
 
-void StepCoordinator::RequireOutcome(const StepKey& key, Time now) { OpenStep(key, now); }
+void StepCoordinator::RequireOutcome(const CallId& key, Time now) { OpenStep(key, now); }
 
 void StepCoordinator::HandleProgress(const Report& report, Time now) {
   PendingStep* step = RecordReport(report, now);
@@ -154,8 +154,8 @@ void StepCoordinator::ReleaseHeldSteps(Time now) {
   }
 }
 
-void StepCoordinator::SendGuidance(const StepKey& key, PendingStep& step,
-                                   const PackedCounts& counts, Time now) {
+void StepCoordinator::SendGuidance(const CallId& key, PendingStep& step, const PackedCounts& counts,
+                                   Time now) {
   std::vector<std::uint32_t> sums;
   counts.AddTo(sums);
   const bool is_first = !step.controller;
@@ -216,8 +216,8 @@ void StepCoordinator::VisitDecidableSteps(Visitor visit) const {
 }
 
 std::optional<Outcome> StepCoordinator::FindNextOutcome(Time now) const {
-  const std::pair<const StepKey, PendingStep>* next = nullptr;
-  VisitDecidableSteps([&](const StepKey& key, const PendingStep& step) {
+  const std::pair<const CallId, PendingStep>* next = nullptr;
+  VisitDecidableSteps([&](const CallId& key, const PendingStep& step) {
     const bool is_decidable =
         step.results || now >= step.deadline || (step.is_submitted && !step.summary.error.empty());
     if (is_decidable && (next == nullptr || step.start_time < next->second.start_time)) {
@@ -270,7 +270,7 @@ void StepCoordinator::HandleOutcome(const Outcome& outcome, Time now) {
 
 Time StepCoordinator::GetNextDeadline() const {
   Time deadline = kNever;
-  VisitDecidableSteps([&](const StepKey&, const PendingStep& step) {
+  VisitDecidableSteps([&](const CallId&, const PendingStep& step) {
     deadline = std::min(deadline, step.deadline);
   });
   return deadline;

@@ -22,7 +22,7 @@ class StepCoordinator {
   void HandleReport(const Report& report, Time now);
   void HandleProgress(const Report& report, Time now);
   // Makes sure that the step gets an outcome, even if no machine has it in flight.
-  void RequireOutcome(const StepKey& key, Time now);
+  void RequireOutcome(const CallId& key, Time now);
 
   // While set, new steps get no guidance, so that an epoch can begin between two steps.
   void SetHoldsNewSteps(bool holds_new_steps, Time now);
@@ -54,12 +54,12 @@ class StepCoordinator {
   };
 
   // Returns nullptr if the step is decided.
-  PendingStep* OpenStep(const StepKey& key, Time now);
+  PendingStep* OpenStep(const CallId& key, Time now);
   PendingStep* RecordReport(const Report& report, Time now);
   // True if the first guidance of `step` must wait.
   [[nodiscard]] bool IsHeld(const PendingStep& step) const;
   void ReleaseHeldSteps(Time now);
-  void SendGuidance(const StepKey& key, PendingStep& step, const PackedCounts& counts, Time now);
+  void SendGuidance(const CallId& key, PendingStep& step, const PackedCounts& counts, Time now);
   [[nodiscard]] bool HasDegradedLink() const;
   void HandleTelemetry(const Report& report);
   [[nodiscard]] std::string DescribeTimeout(const PendingStep& step) const;
@@ -72,8 +72,8 @@ class StepCoordinator {
   WeightController& weights_;
   StatusRecorder& status_;
   std::uint64_t step_count_limit_;
-  std::map<StepKey, PendingStep> steps_;
-  std::map<StepKey, PendingStep> steps_awaiting_telemetry_;
+  std::map<CallId, PendingStep> steps_;
+  std::map<CallId, PendingStep> steps_awaiting_telemetry_;
   bool holds_new_steps_ = false;
   bool holds_all_new_steps_ = false;
   Time next_status_telemetry_time_{};

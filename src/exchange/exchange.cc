@@ -46,7 +46,7 @@ void Exchange::HandleSubmit(ConnectionId client, std::uint64_t group, Submit sub
                            submit.world.IsSubsetOf(MachineSet::MakeFull(config_.GetMachineCount())),
                        "world must contain rank={} and only ranks below {}", machine_,
                        config_.GetMachineCount());
-  const StepKey key{group, submit.sequence};
+  const CallId key{group, submit.sequence};
   if (Source* source = FindSource(key)) {
     source->HandleClientClosed(now_);
     source->ReplaceClient(client);
@@ -78,11 +78,11 @@ void Exchange::HandleGuidance(const GuidanceMessage& guidance) {
   if (Source* source = FindSource(guidance.key)) source->HandleGuidance(guidance);
 }
 
-void Exchange::HandleBarrier(const StepKey& key) {
+void Exchange::HandleBarrier(const CallId& key) {
   if (Source* source = FindSource(key)) source->HandleBarrier();
 }
 
-ConnectionId Exchange::CloseStep(const StepKey& key) {
+ConnectionId Exchange::CloseStep(const CallId& key) {
   const Source* source = FindSource(key);
   const ConnectionId client = source == nullptr ? 0 : source->GetClient();
   if (source != nullptr) was_last_step_guided_ = source->HasGuidance();
@@ -92,8 +92,8 @@ ConnectionId Exchange::CloseStep(const StepKey& key) {
   return client;
 }
 
-std::vector<StepKey> Exchange::GetSubmittedSteps() const {
-  std::vector<StepKey> keys;
+std::vector<CallId> Exchange::GetSubmittedSteps() const {
+  std::vector<CallId> keys;
   keys.reserve(sources_.size());
   for (const auto& [key, source] : sources_) keys.push_back(key);
   return keys;
@@ -160,14 +160,14 @@ void Exchange::RunExperts(const ExpertWork& work) {
   AddTerms(work.tag, work.handle, work.GetSlotMask(), {terms.data(), term});
 }
 
-void Exchange::HandleTokenComplete(const StepKey& key, std::uint32_t token_index,
+void Exchange::HandleTokenComplete(const CallId& key, std::uint32_t token_index,
                                    SlotMask refused_slots, std::span<const PartialSumView> sums) {
   sources_.at(key).HandleTokenComplete(token_index, refused_slots, sums);
 }
 
-void Exchange::HandleTokenDelivered(const StepKey& key) { sources_.at(key).HandleTokenDelivered(); }
+void Exchange::HandleTokenDelivered(const CallId& key) { sources_.at(key).HandleTokenDelivered(); }
 
-Source* Exchange::FindSource(const StepKey& key) {
+Source* Exchange::FindSource(const CallId& key) {
   const auto found = sources_.find(key);
   return found == sources_.end() ? nullptr : &found->second;
 }

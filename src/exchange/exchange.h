@@ -30,12 +30,12 @@ class Exchange : private RelayListener {
 
   void HandleStepRecords(StepStream& stream, Port port, ByteView records);
   void HandleGuidance(const GuidanceMessage& guidance);
-  void HandleBarrier(const StepKey& key);
+  void HandleBarrier(const CallId& key);
   // Forgets a step and returns the connection that submitted it, or 0. Must precede
   // Transport::CloseStep.
-  ConnectionId CloseStep(const StepKey& key);
+  ConnectionId CloseStep(const CallId& key);
   // Returns the steps that were submitted here and are undecided, ascending.
-  [[nodiscard]] std::vector<StepKey> GetSubmittedSteps() const;
+  [[nodiscard]] std::vector<CallId> GetSubmittedSteps() const;
   [[nodiscard]] bool HasStepBoundToPlacement() const;
 
   // Sources send only while `is_serving`.
@@ -47,11 +47,11 @@ class Exchange : private RelayListener {
 
  private:
   void RunExperts(const ExpertWork& work) override;
-  void HandleTokenComplete(const StepKey& key, std::uint32_t token_index, SlotMask refused_slots,
+  void HandleTokenComplete(const CallId& key, std::uint32_t token_index, SlotMask refused_slots,
                            std::span<const PartialSumView> sums) override;
-  void HandleTokenDelivered(const StepKey& key) override;
+  void HandleTokenDelivered(const CallId& key) override;
 
-  [[nodiscard]] Source* FindSource(const StepKey& key);
+  [[nodiscard]] Source* FindSource(const CallId& key);
   [[nodiscard]] Relay& OpenRelay(StepStream& stream);
   void AddTerms(const StepTag& tag, std::uint32_t handle, SlotMask slots, ByteView terms);
 
@@ -66,7 +66,7 @@ class Exchange : private RelayListener {
   std::vector<MachineId> backup_holders_;
   WorkerBridge worker_bridge_;
   std::list<Relay> relays_;
-  std::map<StepKey, Source> sources_;
+  std::map<CallId, Source> sources_;
   bool was_last_step_guided_ = true;
   Time source_deadline_ = kNever;
 };

@@ -21,10 +21,10 @@ class ExchangeHost {
   [[nodiscard]] virtual bool IsEpochOutdated() const = 0;
 
   // These three have the contracts of the ResultStore methods with the same names.
-  virtual void BeginResults(const StepKey& key, std::uint32_t token_count) = 0;
-  virtual void AppendResult(const StepKey& key, const TokenResult& result,
+  virtual void BeginResults(const CallId& key, std::uint32_t token_count) = 0;
+  virtual void AppendResult(const CallId& key, const TokenResult& result,
                             const BackupPaths& paths) = 0;
-  [[nodiscard]] virtual std::optional<RankResult> GetConfirmedResult(const StepKey& key) const = 0;
+  [[nodiscard]] virtual std::optional<RankResult> GetConfirmedResult(const CallId& key) const = 0;
 };
 
 }  // namespace hulmesh

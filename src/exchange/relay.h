@@ -33,11 +33,11 @@ class RelayListener {
   // Must lead to Relay::AddTerms for the slots, in this call or later.
   virtual void RunExperts(const ExpertWork& work) = 0;
   // A token of this machine is complete. `sums` cover all its slots unless `refused_slots` is set.
-  virtual void HandleTokenComplete(const StepKey& key, std::uint32_t token_index,
+  virtual void HandleTokenComplete(const CallId& key, std::uint32_t token_index,
                                    SlotMask refused_slots,
                                    std::span<const PartialSumView> sums) = 0;
   // Two-call mode: a token of this machine has reached all its experts.
-  virtual void HandleTokenDelivered(const StepKey& key) = 0;
+  virtual void HandleTokenDelivered(const CallId& key) = 0;
 };
 
 // One machine's part in the trees of one step in one epoch. It copies each token to its children,

@@ -40,7 +40,7 @@ class RelayTest : public testing::Test, public RelayListener {
     EXPECT_EQ(work.slots[0].expert, 7 + work.slots[0].slot);
     handles[work.slots[0].slot] = work.handle;
   }
-  void HandleTokenComplete(const StepKey& /*key*/, std::uint32_t token_index, SlotMask refused,
+  void HandleTokenComplete(const CallId& /*key*/, std::uint32_t token_index, SlotMask refused,
                            std::span<const PartialSumView> sums) override {
     EXPECT_EQ(token_index, 42);
     refused_slots = refused;
@@ -48,7 +48,7 @@ class RelayTest : public testing::Test, public RelayListener {
     RoundPartialSums(sums, kHiddenSize, row.data());
     results.push_back(LoadUnaligned<std::uint16_t>(row.data()));
   }
-  void HandleTokenDelivered(const StepKey& /*key*/) override {}
+  void HandleTokenDelivered(const CallId& /*key*/) override {}
 
   void AddTerm(unsigned slot, std::uint16_t value) {
     relays[slot + 1].AddTerms(handles[slot], 1U << slot,

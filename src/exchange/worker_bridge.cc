@@ -121,7 +121,7 @@ void WorkerBridge::EndEpoch() {
   DiscardFinishedPrefix();
 }
 
-void WorkerBridge::CloseStep(const StepKey& key) {
+void WorkerBridge::CloseStep(const CallId& key) {
   for (std::optional<Request>& request : requests_) {
     if (request && request->tag.GetKey() == key) request.reset();
   }

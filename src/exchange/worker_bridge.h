@@ -36,12 +36,12 @@ class WorkerBridge {
 
   // All relay handles have become invalid.
   void EndEpoch();
-  void CloseStep(const StepKey& key);
+  void CloseStep(const CallId& key);
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const { return worker_deadline_; }
 
  private:
-  using TokenId = std::tuple<StepKey, MachineId, std::uint32_t, SlotMask>;
+  using TokenId = std::tuple<CallId, MachineId, std::uint32_t, SlotMask>;
 
   struct Request {
     [[nodiscard]] TokenId GetTokenId() const { return {tag.GetKey(), source, token_index, slots}; }

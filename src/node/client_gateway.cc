@@ -118,14 +118,14 @@ void ClientGateway::HandleMessage(ConnectionId client, std::uint64_t group,
 }
 
 void ClientGateway::HandleSubmit(ConnectionId client, std::uint64_t group, Submit submit) {
-  const StepKey key{group, submit.sequence};
+  const CallId key{group, submit.sequence};
   if (const Outcome* outcome = state_.history.Find(key)) {
     environment_.SendToClient(client, EncodeClientMessage(OutcomeNotice{*outcome}));
   } else if (state_.history.IsExpired(key)) {
     environment_.SendToClient(client, EncodeClientMessage(OutcomeExpired{key}));
   } else {
     // While this machine is evicted, its client gets the outcomes through other nodes and moves on.
-    for (const StepKey& earlier : exchange_.GetSubmittedSteps()) {
+    for (const CallId& earlier : exchange_.GetSubmittedSteps()) {
       if (earlier.group != group || std::uint64_t{earlier.sequence} + kMaxCallLag > key.sequence)
         continue;
       exchange_.CloseStep(earlier);
@@ -172,7 +172,7 @@ void ClientGateway::SendWelcome(ConnectionId client, Connection& connection) {
   connection.is_welcomed = true;
   const std::uint64_t group = connection.hello.group;
   Welcome welcome{state_.history.GetNextSequence(group), state_.history.GetDecidedStepCount()};
-  for (const StepKey& key : exchange_.GetSubmittedSteps()) {
+  for (const CallId& key : exchange_.GetSubmittedSteps()) {
     if (key.group == group)
       welcome.next_sequence = std::max(welcome.next_sequence, key.sequence + 1);
   }

@@ -58,7 +58,7 @@ class Node::Implementation final : public TransportListener,
   void HandleStepRecords(StepStream& stream, Port port, ByteView records) override {
     exchange_.HandleStepRecords(stream, port, records);
   }
-  [[nodiscard]] bool IsStepDecided(const StepKey& key) const override {
+  [[nodiscard]] bool IsStepDecided(const CallId& key) const override {
     return FindOutcome(key) != nullptr;
   }
 
@@ -78,7 +78,7 @@ class Node::Implementation final : public TransportListener,
   }
   void HandleViewChanged() override { exchange_.SetView(state_.view); }
   void HandleHistoryGap() override {
-    for (const StepKey& key : exchange_.GetSubmittedSteps()) {
+    for (const CallId& key : exchange_.GetSubmittedSteps()) {
       if (!state_.history.MayHaveExpired(key)) continue;
       SendToClient(exchange_.CloseStep(key), EncodeClientMessage(OutcomeExpired{key}));
       transport_.CloseStep(key);
@@ -100,7 +100,7 @@ class Node::Implementation final : public TransportListener,
   void HandleGuidance(const GuidanceMessage& guidance) override {
     exchange_.HandleGuidance(guidance);
   }
-  void HandleBarrier(const StepKey& key) override { exchange_.HandleBarrier(key); }
+  void HandleBarrier(const CallId& key) override { exchange_.HandleBarrier(key); }
   void HandlePlacementPreparation(const PlacementPreparation& preparation) override {
     gateway_.HandlePlacementPreparation(preparation);
   }
@@ -117,14 +117,14 @@ class Node::Implementation final : public TransportListener,
   [[nodiscard]] bool IsEpochOutdated() const override { return state_.IsEpochOutdated(); }
   void SendReport(const Report& report) override { control_.SendReport(report); }
   void SendFailure(const Report& report) override { control_.SendProgress(report); }
-  void BeginResults(const StepKey& key, std::uint32_t token_count) override {
+  void BeginResults(const CallId& key, std::uint32_t token_count) override {
     store_->BeginResults(key, token_count);
   }
-  void AppendResult(const StepKey& key, const TokenResult& result,
+  void AppendResult(const CallId& key, const TokenResult& result,
                     const BackupPaths& paths) override {
     store_->AppendResult(key, result, paths);
   }
-  [[nodiscard]] std::optional<RankResult> GetConfirmedResult(const StepKey& key) const override {
+  [[nodiscard]] std::optional<RankResult> GetConfirmedResult(const CallId& key) const override {
     return store_->GetConfirmedResult(key);
   }
 
@@ -140,13 +140,13 @@ class Node::Implementation final : public TransportListener,
   [[nodiscard]] const Outcome* FindOutcome(StepId step) const override {
     return state_.history.Find(step);
   }
-  [[nodiscard]] const Outcome* FindOutcome(const StepKey& key) const override {
+  [[nodiscard]] const Outcome* FindOutcome(const CallId& key) const override {
     return state_.history.Find(key);
   }
   [[nodiscard]] std::uint64_t GetDecidedStepCount() const override {
     return state_.history.GetDecidedStepCount();
   }
-  [[nodiscard]] bool MayHaveLeftHistory(const StepKey& key) const override {
+  [[nodiscard]] bool MayHaveLeftHistory(const CallId& key) const override {
     return state_.history.MayHaveExpired(key);
   }
   [[nodiscard]] bool IsDecisionInDoubt() const override { return control_.IsDecisionInDoubt(); }

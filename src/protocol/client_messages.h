@@ -7,6 +7,7 @@
 #include "base/machine_set.h"
 #include "base/serialization.h"
 #include "protocol/cluster_status.h"
+#include "protocol/job_entries.h"
 #include "protocol/outcome.h"
 #include "topology/placement.h"
 
@@ -22,84 +23,211 @@ inline constexpr std::uint64_t kNoGroup = 0;
 enum class ClientMessageType : std::uint8_t {
   // From the client.
   kHello = 1,
+  kAttach,
+  kLeave,
+  kHeartbeat,
   kSubmit,
   kTokenRows,
+  kCombine,
+  kCancel,
+  kSkip,
   kResultsReceived,
   kExpertReply,
+  kExpertsLoaded,
   kOutcomeQuery,
   kFetchRequest,
   kReleaseRequest,
   kStatusRequest,
   kPlacementRequest,
   kApplyPlacementRequest,
-  kPlacementPrepared,
   // From the node.
   kWelcome = 64,
+  kAttachReply,
+  kRankState,
   kResultRow,
+  kSealed,
   kOutcomeNotice,
   kOutcomeExpired,
+  kRejectionNotice,
   kExpertRequest,
+  kLoadExperts,
   kDispatchComplete,
   kFetchRow,
   kFetchReply,
   kStatusReply,
   kPlacementReply,
   kRequestReply,
-  kPreparePlacement,
   kFatalError,
 };
 
 // The first message. The node answers with Welcome once it is a member and has caught up, or with
-// FatalError. The client sends nothing else before the Welcome.
+// FatalError: for another cluster, or if another connected client has this rank in `group` or
+// serves its experts. The client sends only Heartbeats before the Welcome.
 struct Hello {
   static constexpr auto kType = ClientMessageType::kHello;
   std::uint32_t protocol_version = 0;
+  ClusterId cluster = 0;  // From the client's first Welcome.
   std::uint64_t group = 0;
-  bool serves_experts = false;  // The latest such connection receives the ExpertRequests.
-  HULMESH_FIELDS(protocol_version, group, serves_experts)
+  ClientDescription client;
+  HULMESH_FIELDS(protocol_version, cluster, group, client)
 };
 
 struct Welcome {
   static constexpr auto kType = ClientMessageType::kWelcome;
-  std::uint32_t next_sequence = 0;  // After the group's latest step that this node knows.
-  std::uint64_t decided_step_count = 0;
-  HULMESH_FIELDS(next_sequence, decided_step_count)
+  ClusterId cluster = 0;
+  LogPosition position = 0;
+  HULMESH_FIELDS(cluster, position)
 };
 
-// Opens this rank's part of a step; TokenRows follow. Sequences must ascend on a connection. The
-// node answers with a ResultRow per token, in any order, and then with the OutcomeNotice, which may
-// also come early if the step failed or this rank was lost. If the step is already decided, only
-// the notice is sent. After a reconnection the client submits its undecided steps again.
+// Asks the root, through any welcomed connection, to make `connected_ranks` part of the group's job
+// and the workers of their machines. A client sends it when it connects, and again for ranks that
+// have reconnected or are lost. One is outstanding at a time, and is repeated unchanged on another
+// connection if needed. Until the AttachReply, the client sends no call from `next_index` on.
+struct Attach {
+  static constexpr auto kType = ClientMessageType::kAttach;
+  std::uint32_t attach_number = 0;  // Counts the client's requests from 1.
+  ClientDescription client;
+  LogPosition connect_position = 0;  // The highest of the Welcomes before the first request.
+  std::uint64_t group = 0;
+  MachineRanges world;
+  JobId job = 0;  // 0 if the client has none, or has made no call in it because it joins.
+  MachineRanges owned_ranks;
+  MachineRanges connected_ranks;
+  CallIndex next_index = 0;  // The first call that the client has sent to no node.
+  HULMESH_FIELDS(attach_number, client, connect_position, group, world, job, owned_ranks,
+                 connected_ranks, next_index)
+};
+
+enum class AttachStatus : std::uint8_t {
+  kActive,    // `connected_ranks` take part in the calls from `next_index` on, unless lost again.
+  kJoining,   // All open calls are lost. RankStates tell the failure and the next index.
+  kJobEnded,  // For a client that owns its whole world, which then attaches with job=0.
+  kRejected,  // Final: the client was replaced, or contradicts the job or the cluster.
+};
+
+struct AttachReply {
+  static constexpr auto kType = ClientMessageType::kAttachReply;
+  std::uint32_t attach_number = 0;
+  AttachStatus status = AttachStatus::kRejected;
+  JobId job = 0;
+  std::string error;
+  HULMESH_FIELDS(attach_number, status, job, error)
+};
+
+enum class RankStatus : std::uint8_t { kAwaited, kActive, kJoining, kLost };
+
+// The failed step that told a job's ranks about a joining client.
+struct JoinFailure {
+  StepId step = 0;
+  std::string message;
+  HULMESH_FIELDS(step, message)
+  bool operator==(const JoinFailure&) const = default;
+};
+
+// What the log says about this connection's rank; sent whenever it changes. The client submits on a
+// connection once the rank is active there with the `attach_number` that covered that connection.
+// A client that is replaced gets a FatalError instead.
+struct RankState {
+  static constexpr auto kType = ClientMessageType::kRankState;
+  JobId job = 0;  // Changes if a new job takes over a joiner that has made no call.
+  std::uint32_t attach_number = 0;
+  RankStatus status = RankStatus::kLost;
+  // The rank's first call. A former joiner continues here, and counts earlier calls as noticed.
+  CallIndex begin_index = 0;
+  std::optional<CallIndex> start_index;     // Of the job's latest start.
+  std::optional<JoinFailure> join_failure;  // The client's next call raises it, once.
+  HULMESH_FIELDS(job, attach_number, status, begin_index, start_index, join_failure)
+  bool operator==(const RankState&) const = default;
+};
+
+// Has the effect of closing the connection. The node closes it once the log has recorded that, so
+// that the group's next client does not join the job that is ending.
+struct Leave {
+  static constexpr auto kType = ClientMessageType::kLeave;
+  HULMESH_FIELDS()
+};
+
+// Any other message counts as one too. See kClientHeartbeatInterval.
+struct Heartbeat {
+  static constexpr auto kType = ClientMessageType::kHeartbeat;
+  HULMESH_FIELDS()
+};
+
+// Opens this rank's part of a call; TokenRows follow. Indexes ascend on a connection, and a call is
+// never sent twice to a rank, not even after a reconnection. The node answers with a ResultRow per
+// token that is not padding, in any order, a Sealed per epoch, and at last the OutcomeNotice, which
+// comes early if the call is decided or the rank is lost in it.
 struct Submit {
   static constexpr auto kType = ClientMessageType::kSubmit;
-  std::uint32_t sequence = 0;
+  CallIndex index = 0;
   std::uint16_t layer = 0;
   // Two-call mode: ExpertRequests go to the submitting connection, and DispatchComplete ends them.
   bool is_two_call = false;
-  MachineSet world;                        // The ranks of the group.
+  DispatchDtype dtype = DispatchDtype::kBf16;
+  std::uint64_t label = 0;  // Chosen by the caller. All ranks must agree on it, as on the layer.
+  // One more than the latest call for which the caller had got any exception, and StepFailed, when
+  // it made this call; or 0. A call fails if its caller has not noticed the job's latest failure.
+  CallIndex error_end_index = 0;
+  CallIndex failed_end_index = 0;
   std::uint32_t timeout_milliseconds = 0;  // After it, the root fails the step and names the cause.
   std::string rejection;                   // If not empty, the step fails with this reason.
   std::uint32_t token_count = 0;
   std::vector<ExpertId> expert_ids;  // [token_count, top_k]
   std::vector<float> weights;        // [token_count, top_k]
-  HULMESH_FIELDS(sequence, layer, is_two_call, world, timeout_milliseconds, rejection, token_count,
-                 expert_ids, weights)
+  HULMESH_FIELDS(index, layer, is_two_call, dtype, label, error_end_index, failed_end_index,
+                 timeout_milliseconds, rejection, token_count, expert_ids, weights)
 };
 
 // The next whole dispatch rows of a submission, in token order.
 struct TokenRows {
   static constexpr auto kType = ClientMessageType::kTokenRows;
-  std::uint32_t sequence = 0;
+  CallIndex index = 0;
   ByteView rows;
-  HULMESH_FIELDS(sequence, rows)
+  HULMESH_FIELDS(index, rows)
 };
 
-// Provisional until a committed outcome has the digest of all of the rank's rows.
+// Two-call mode: the caller now waits for the results. The timeout of the Submit ends with the
+// DispatchComplete, so a call that no rank combines never times out.
+struct Combine {
+  static constexpr auto kType = ClientMessageType::kCombine;
+  CallIndex index = 0;
+  std::uint32_t timeout_milliseconds = 0;
+  HULMESH_FIELDS(index, timeout_milliseconds)
+};
+
+// Stops a submitted call and fails it, unless all of this rank's tokens are finished.
+struct Cancel {
+  static constexpr auto kType = ClientMessageType::kCancel;
+  CallIndex index = 0;
+  std::string reason;
+  HULMESH_FIELDS(index, reason)
+};
+
+// The caller has noticed the failure of its latest call, `next_index` - 1, and has no open call.
+// The rank skips the calls up to the job's next start: the first RankState with a `start_index` of
+// at least `next_index` gives the index of its next call. Repeated after a reconnection.
+struct Skip {
+  static constexpr auto kType = ClientMessageType::kSkip;
+  CallIndex next_index = 0;
+  HULMESH_FIELDS(next_index)
+};
+
+// Final, and sent once. It is durable only after the outcome.
 struct ResultRow {
   static constexpr auto kType = ClientMessageType::kResultRow;
-  std::uint32_t sequence = 0;
+  CallIndex index = 0;
   TokenResult result;
-  HULMESH_FIELDS(sequence, result)
+  HULMESH_FIELDS(index, result)
+};
+
+// Follows the call's last ResultRow. The rows are the committed ones if Outcome::Includes holds for
+// `epoch`; otherwise the client fetches the committed ones, and checks that they are its own.
+struct Sealed {
+  static constexpr auto kType = ClientMessageType::kSealed;
+  CallIndex index = 0;
+  Epoch epoch = 0;
+  std::uint64_t digest = 0;
+  HULMESH_FIELDS(index, epoch, digest)
 };
 
 struct OutcomeNotice {
@@ -108,27 +236,35 @@ struct OutcomeNotice {
   HULMESH_FIELDS(outcome)
 };
 
-// The client holds this rank's results of `step`, so they may expire.
+// The call is certain to fail, but gets its step number only after the job's earlier calls.
+struct RejectionNotice {
+  static constexpr auto kType = ClientMessageType::kRejectionNotice;
+  CallId call;
+  Failure failure;
+  HULMESH_FIELDS(call, failure)
+};
+
+// The caller has this rank's results of `step` and their acknowledgement, so they may expire.
 struct ResultsReceived {
   static constexpr auto kType = ClientMessageType::kResultsReceived;
   StepId step = 0;
   HULMESH_FIELDS(step)
 };
 
-// Asks for the OutcomeNotice of a step. A step that no machine has in flight is recorded as failed.
+// Asks any node for the OutcomeNotice of a call, which is sent when the call is decided.
 struct OutcomeQuery {
   static constexpr auto kType = ClientMessageType::kOutcomeQuery;
-  StepKey key;
-  StepId earliest_step = 0;  // A decided_step_count that the client knew before it submitted.
-  HULMESH_FIELDS(key, earliest_step)
+  CallId call;
+  bool forces_outcome = false;  // If no live machine has the call, it is recorded as failed.
+  HULMESH_FIELDS(call, forces_outcome)
 };
 
-// The outcome, if there was one, is older than the history that the cluster keeps. This is final,
+// The call has no outcome and never gets one, or its outcome is past its retention. This is final,
 // and also answers a Submit.
 struct OutcomeExpired {
   static constexpr auto kType = ClientMessageType::kOutcomeExpired;
-  StepKey key;
-  HULMESH_FIELDS(key)
+  CallId call;
+  HULMESH_FIELDS(call)
 };
 
 struct SlotAssignment {
@@ -138,37 +274,59 @@ struct SlotAssignment {
   HULMESH_FIELDS(slot, expert, weight)
 };
 
-// One token for the experts on this machine. Needs exactly one ExpertReply.
+// One token for the experts on this machine. Needs one ExpertReply, which is ignored if it is late.
 struct ExpertRequest {
   static constexpr auto kType = ClientMessageType::kExpertRequest;
   std::uint64_t request_id = 0;
-  StepKey key;
+  CallId call;
   std::uint16_t layer = 0;
   bool is_two_call = false;  // If set, the request belongs to this connection's two-call Submit.
+  DispatchDtype dtype = DispatchDtype::kBf16;
   MachineId source = 0;
   std::uint32_t token_index = 0;
   std::vector<SlotAssignment> slots;
   ByteView row;
-  HULMESH_FIELDS(request_id, key, layer, is_two_call, source, token_index, slots, row)
+  HULMESH_FIELDS(request_id, call, layer, is_two_call, dtype, source, token_index, slots, row)
 };
 
 struct ExpertReply {
   static constexpr auto kType = ClientMessageType::kExpertReply;
   std::uint64_t request_id = 0;
+  SlotMask failed_slots = 0;  // Those whose expert raised, or whose handle was discarded.
   // BF16 rows, already weighted, whose sum stands for all slots of the request: one per slot, or
-  // one for all. Empty refuses the slots.
+  // one for all. Empty if `failed_slots` is nonzero.
   ByteView terms;
-  HULMESH_FIELDS(request_id, terms)
+  HULMESH_FIELDS(request_id, failed_slots, terms)
 };
 
-// Two-call mode: all ExpertRequests of the step have been sent on this connection.
+// Names all experts that the worker must hold from now on; it may drop any other. Sent whenever the
+// worker attaches and whenever they change, and answered with ExpertsLoaded. The node sends
+// requests only for experts that the worker has confirmed and that no later LoadExperts has
+// omitted.
+struct LoadExperts {
+  static constexpr auto kType = ClientMessageType::kLoadExperts;
+  std::uint64_t request_id = 0;
+  bool is_initial_placement = false;           // No other placement was ever prepared.
+  std::vector<std::vector<ExpertId>> experts;  // One row, or one per layer; each ascending.
+  HULMESH_FIELDS(request_id, is_initial_placement, experts)
+};
+
+struct ExpertsLoaded {
+  static constexpr auto kType = ClientMessageType::kExpertsLoaded;
+  std::uint64_t request_id = 0;
+  std::string error;  // If not empty, no additional expert is confirmed.
+  HULMESH_FIELDS(request_id, error)
+};
+
+// Two-call mode: all ExpertRequests of the call have been sent on this connection.
 struct DispatchComplete {
   static constexpr auto kType = ClientMessageType::kDispatchComplete;
-  std::uint32_t sequence = 0;
-  HULMESH_FIELDS(sequence)
+  CallIndex index = 0;
+  HULMESH_FIELDS(index)
 };
 
-// Answered with FetchRows in any order, possibly repeated, and then one FetchReply.
+// Answered with FetchRows in any order, possibly repeated, and then one FetchReply. Padding has
+// none.
 struct FetchRequest {
   static constexpr auto kType = ClientMessageType::kFetchRequest;
   std::uint64_t request_id = 0;
@@ -191,7 +349,8 @@ enum class FetchStatus : std::uint8_t {
   kStepFailed,   // The step has no results.
   kRankMissing,  // The outcome does not include the rank.
   kExpired,      // Past the retention period, or released.
-  kLost,         // No member has a copy.
+  kLost,         // No machine has a copy.
+  kUnreachable,  // No member has a copy, but one of `absent_machines` may.
 };
 
 struct FetchReply {
@@ -199,8 +358,10 @@ struct FetchReply {
   std::uint64_t request_id = 0;
   FetchStatus status = FetchStatus::kOk;
   std::uint32_t token_count = 0;
-  std::uint64_t digest = 0;  // As in RankResult.
-  HULMESH_FIELDS(request_id, status, token_count, digest)
+  std::uint64_t digest = 0;  // As in ResultSummary.
+  ClientId client = 0;       // That submitted the tokens; 0 for a result of format version 1.
+  MachineSet absent_machines;
+  HULMESH_FIELDS(request_id, status, token_count, digest, client, absent_machines)
 };
 
 // Frees the retained results of all ranks of `step`. Answered with a RequestReply.
@@ -238,27 +399,13 @@ struct PlacementReply {
   HULMESH_FIELDS(request_id, rows)
 };
 
-// Installs a placement between two steps. Answered with a RequestReply once it is in use.
+// Answered with a RequestReply once the placement is in use, or is certain not to be installed.
 struct ApplyPlacementRequest {
   static constexpr auto kType = ClientMessageType::kApplyPlacementRequest;
-  std::uint64_t request_id = 0;
+  std::uint64_t request_id = 0;  // Random, so that the root recognizes a repeated request.
+  std::uint32_t timeout_milliseconds = 0;  // After it, the root abandons the change.
   PlacementRows rows;
-  HULMESH_FIELDS(request_id, rows)
-};
-
-// Tells the connection that serves experts what its machine will host. Needs a PlacementPrepared.
-struct PreparePlacement {
-  static constexpr auto kType = ClientMessageType::kPreparePlacement;
-  std::uint64_t request_id = 0;
-  std::vector<std::vector<ExpertId>> hosted_experts;  // One row, or one per layer.
-  HULMESH_FIELDS(request_id, hosted_experts)
-};
-
-struct PlacementPrepared {
-  static constexpr auto kType = ClientMessageType::kPlacementPrepared;
-  std::uint64_t request_id = 0;
-  std::string error;  // If not empty, the placement is not installed.
-  HULMESH_FIELDS(request_id, error)
+  HULMESH_FIELDS(request_id, timeout_milliseconds, rows)
 };
 
 struct RequestReply {
@@ -272,7 +419,8 @@ struct RequestReply {
 struct FatalError {
   static constexpr auto kType = ClientMessageType::kFatalError;
   std::string reason;
-  HULMESH_FIELDS(reason)
+  bool is_permanent = false;  // The client must not reconnect, and fails all its calls.
+  HULMESH_FIELDS(reason, is_permanent)
 };
 
 template <typename Message>
@@ -289,14 +437,6 @@ template <typename Message>
 [[nodiscard]] Bytes EncodeClientMessage(const Message& message) {
   Bytes output;
   AppendClientMessage(message, output);
-  return output;
-}
-
-// Equals EncodeClientMessage of an OutcomeNotice, without encoding each rank's result again.
-[[nodiscard]] inline Bytes EncodeOutcomeNotice(ByteView encoded_outcome) {
-  Bytes output =
-      Encode(static_cast<std::uint32_t>(1 + encoded_outcome.size()), OutcomeNotice::kType);
-  output.insert(output.end(), encoded_outcome.begin(), encoded_outcome.end());
   return output;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/machine_set.h"
@@ -30,6 +31,26 @@ struct StepStatus {
   HULMESH_FIELDS(step, epoch, layer, is_committed, token_count, refused_count, seconds)
 };
 
+struct JobStatus {
+  JobId job = 0;
+  CallIndex next_index = 0;
+  bool is_running = false;
+  MachineSet world;
+  MachineSet awaited_ranks;
+  MachineSet joining_ranks;
+  MachineSet lost_ranks;
+  HULMESH_FIELDS(job, next_index, is_running, world, awaited_ranks, joining_ranks, lost_ranks)
+};
+
+// Counts of results, each of one rank in one step. They are those of the current epoch.
+struct ResultCounts {
+  std::uint64_t under_replicated_count = 0;
+  std::uint64_t lost_count = 0;
+  std::uint64_t unclaimed_count = 0;  // No client has received them.
+  HULMESH_FIELDS(under_replicated_count, lost_count, unclaimed_count)
+  bool operator==(const ResultCounts&) const = default;
+};
+
 // The root's view of the cluster. Step histories start when this machine became the root.
 struct ClusterStatus {
   Epoch epoch = 0;
@@ -38,7 +59,9 @@ struct ClusterStatus {
   std::uint64_t decided_step_count = 0;
   std::uint32_t pending_step_count = 0;
   std::uint32_t placement_version = 0;
-  std::uint64_t under_replicated_result_count = 0;  // Results of one rank that wait for repair.
+  std::optional<ResultCounts> result_counts;  // Empty until all members have counted.
+  MachineSet absent_workers;  // Members that host experts, whose worker is absent or paused.
+  std::vector<JobStatus> jobs;
   std::uint64_t failed_step_count = 0;
   std::uint64_t token_count = 0;
   std::uint64_t refused_token_count = 0;
@@ -46,8 +69,8 @@ struct ClusterStatus {
   std::vector<LinkStatus> links;             // Ascending; without unconnected ports.
   std::vector<std::uint32_t> expert_counts;  // Token copies per expert in the latest step.
   HULMESH_FIELDS(epoch, root, members, decided_step_count, pending_step_count, placement_version,
-                 under_replicated_result_count, failed_step_count, token_count, refused_token_count,
-                 recent_steps, links, expert_counts)
+                 result_counts, absent_workers, jobs, failed_step_count, token_count,
+                 refused_token_count, recent_steps, links, expert_counts)
 };
 
 }  // namespace hulmesh

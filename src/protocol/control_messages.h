@@ -99,7 +99,7 @@ struct OutcomeAnnouncement {
   static constexpr auto kType = ControlMessageType::kOutcomeAnnouncement;
   ByteView outcome;  // An encoded Outcome.
   // If the receiver cannot get the previous outcome: OutcomeHistory::GetExpiredCalls at this one.
-  std::vector<StepKey> expired_calls;
+  std::vector<CallId> expired_calls;
   HULMESH_FIELDS(outcome, expired_calls)
 };
 
@@ -115,7 +115,7 @@ enum class ReportKind : std::uint8_t {
 inline constexpr std::uint64_t kHistoryReportInterval = 32;
 
 struct ReportId {
-  StepKey key;
+  CallId key;
   ReportKind kind = ReportKind::kPlanning;
   std::uint32_t round = 0;
   HULMESH_FIELDS(key, kind, round)
@@ -159,7 +159,7 @@ struct Progress {
 
 struct GuidanceMessage {
   static constexpr auto kType = ControlMessageType::kGuidance;
-  StepKey key;
+  CallId key;
   bool needs_telemetry = false;
   bool is_after_barrier = false;  // A rank has passed the dispatch barrier in an earlier epoch.
   // A lower bound on the step's duration, from its busiest expert. 0 on unlimited links.
@@ -170,7 +170,7 @@ struct GuidanceMessage {
 
 struct DispatchBarrier {
   static constexpr auto kType = ControlMessageType::kDispatchBarrier;
-  StepKey key;
+  CallId key;
   HULMESH_FIELDS(key)
 };
 

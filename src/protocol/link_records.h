@@ -63,7 +63,7 @@ struct StepTag {
   std::uint16_t layer = 0;
   std::uint8_t is_two_call = 0;
 
-  [[nodiscard]] StepKey GetKey() const { return {group, sequence}; }
+  [[nodiscard]] CallId GetKey() const { return {group, sequence}; }
   bool operator==(const StepTag&) const = default;
 };
 

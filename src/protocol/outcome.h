@@ -1,57 +1,88 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <compare>
+#include <functional>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "base/hash.h"
+#include "base/machine_ranges.h"
 #include "base/serialization.h"
 #include "base/types.h"
 
 namespace hulmesh {
 
 // Identifies a step until it is decided; the StepId is assigned with the outcome.
-struct StepKey {
-  std::uint64_t group = 0;     // The client group.
-  std::uint32_t sequence = 0;  // Counts the group's calls.
-  HULMESH_FIELDS(group, sequence)
-  auto operator<=>(const StepKey&) const = default;
+struct CallId {
+  JobId job = 0;
+  CallIndex index = 0;
+  HULMESH_FIELDS(job, index)
+  auto operator<=>(const CallId&) const = default;
 };
 
-// Describes the complete, stored results of one rank in one step.
-struct RankResult {
-  MachineId rank = 0;
-  std::uint32_t token_count = 0;
+// The values are stored in etcd.
+enum class FailureCode : std::uint8_t {
+  kRejected = 1,        // A rank's call was invalid or was cancelled.
+  kMismatch = 2,        // The ranks disagree on the layer, the mode or the label.
+  kTimeout = 3,         // The message names the late ranks, workers or holders.
+  kJoin = 4,            // A process has joined the job.
+  kOwnerChange = 5,     // A worker was replaced by one that may have other weights.
+  kModelMismatch = 6,   // A worker that the step needs has another model id.
+  kNoCapacity = 7,      // The step does not fit a node's memory or the disks.
+  kTooFewMachines = 8,  // No second machine is left to store a copy.
+  kAbandoned = 9,       // No live machine has the call.
+};
+
+struct Failure {
+  FailureCode code = FailureCode::kRejected;
+  std::string message;
+  std::uint64_t minimum_label = 0;  // For kMismatch: the lowest Submit::label that the root saw.
+  HULMESH_FIELDS(code, message, minimum_label)
+  bool operator==(const Failure&) const = default;
+};
+
+// Describes the complete results of one rank in one call, or adds up those of several ranks.
+struct ResultSummary {
+  std::uint32_t token_count = 0;  // With padding.
   std::uint32_t refused_count = 0;
-  std::uint64_t digest = 0;  // The sum of HashTokenResult over the tokens, modulo 2^64.
-  // The machines that confirmed a copy, other than `rank`; unused entries are kNoMachine.
-  std::array<MachineId, kMaxCopyCount - 1> backup_holders{kNoMachine, kNoMachine, kNoMachine};
-  HULMESH_FIELDS(rank, token_count, refused_count, digest, backup_holders)
-  bool operator==(const RankResult&) const = default;
+  // The sum of HashTokenResult, modulo 2^64. A token whose slots are all kNoExpert is padding: its
+  // result is a row of zeros that is neither sent, stored nor hashed.
+  std::uint64_t digest = 0;
+  HULMESH_FIELDS(token_count, refused_count, digest)
+  bool operator==(const ResultSummary&) const = default;
 };
 
-// The final decision on a step, as recorded in etcd.
+// The final decision on a call, as recorded in etcd.
 struct Outcome {
   StepId step = 0;
-  StepKey key;
+  CallId call;
   Epoch epoch = 0;
   std::uint16_t layer = 0;
-  bool is_committed = false;
-  std::string failure_reason;
-  // Ascending by rank; empty for a failed step. A rank of the group that is absent was lost.
-  std::vector<RankResult> results;
-  HULMESH_FIELDS(step, key, epoch, layer, is_committed, failure_reason, results)
+  std::optional<Failure> failure;
+  MachineRanges ranks;  // Those with results. Any other rank of the job was lost in this step.
+  ResultSummary totals;
+  std::uint32_t microseconds = 0;  // The longest that a rank took, from its submission to its seal.
+  HULMESH_FIELDS(step, call, epoch, layer, failure, ranks, totals, microseconds)
   bool operator==(const Outcome&) const = default;
 
-  // Returns nullptr if the outcome does not include `rank`.
-  [[nodiscard]] const RankResult* FindResult(MachineId rank) const {
-    const auto found = std::lower_bound(
-        results.begin(), results.end(), rank,
-        [](const RankResult& result, MachineId value) { return result.rank < value; });
-    return found != results.end() && found->rank == rank ? &*found : nullptr;
+  [[nodiscard]] bool IsCommitted() const { return !failure; }
+  // Returns whether the results that `rank` sealed in `seal_epoch` are the committed ones. A rank
+  // has one node process in an epoch, and that process accepts one input for a call.
+  [[nodiscard]] bool Includes(MachineId rank, Epoch seal_epoch) const {
+    return IsCommitted() && seal_epoch == epoch && ranks.Contains(rank);
   }
+};
+
+// Finds the outcomes of decided calls and steps, in memory or in etcd.
+class OutcomeFinder {
+ public:
+  // Gets nullptr if the outcome is past its retention, or if the job ended without that call. It is
+  // called once: before FindOutcome returns, or when etcd has answered.
+  using Handler = std::function<void(const Outcome* outcome)>;
+
+  virtual ~OutcomeFinder() = default;
+  virtual void FindOutcome(const CallId& call, Handler handler) = 0;
+  virtual void FindOutcome(StepId step, Handler handler) = 0;
 };
 
 // The result of one token. `row` is BF16 [hidden_size], and empty if `refused_slots` is nonzero.

@@ -29,7 +29,7 @@ struct ResultId {
 // The part of a committed outcome that concerns one rank.
 struct CommitRecord {
   StepId step = 0;
-  StepKey key;
+  CallId key;
   RankResult result;
   HULMESH_FIELDS(step, key, result)
   bool operator==(const CommitRecord&) const = default;

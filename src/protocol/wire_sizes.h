@@ -7,8 +7,8 @@
 namespace hulmesh {
 
 // Between a client and its node, and between two nodes. Both ends must have the same.
-inline constexpr std::uint32_t kProtocolVersion = 1;
-inline constexpr std::uint32_t kLinkProtocolVersion = 3;
+inline constexpr std::uint32_t kProtocolVersion = 2;
+inline constexpr std::uint32_t kLinkProtocolVersion = 4;
 
 inline constexpr std::size_t kFrameHeaderBytes = 16;
 inline constexpr std::size_t kMaxFrameBytes = 4 << 20;

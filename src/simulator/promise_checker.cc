@@ -29,7 +29,7 @@ PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
 void PromiseChecker::HandleClientMessage(const ClientSocket& socket,
                                          const ClientMessageView& message, Epoch epoch) {
   if (message.type == DispatchComplete::kType) {
-    const StepKey key{socket.group, Decode<DispatchComplete>(message.body).sequence};
+    const CallId key{socket.group, Decode<DispatchComplete>(message.body).sequence};
     steps_.at(key).barrier_epochs.insert(epoch);
   } else if (message.type == ExpertRequest::kType) {
     const auto request = Decode<ExpertRequest>(message.body);
@@ -46,7 +46,7 @@ void PromiseChecker::HandleClientMessage(const ClientSocket& socket,
   }
 }
 
-const Outcome* PromiseChecker::FindOutcome(const StepKey& key) const {
+const Outcome* PromiseChecker::FindOutcome(const CallId& key) const {
   const auto found = step_ids_.find(key);
   return found == step_ids_.end() ? nullptr : &outcomes_[found->second];
 }
@@ -211,7 +211,7 @@ void PromiseChecker::RecordNotice(const Outcome& outcome) {
   announced_step_count_ = std::max(announced_step_count_, outcome.step + 1);
 }
 
-void PromiseChecker::CheckExpiredCall(const StepKey& key) const {
+void PromiseChecker::CheckExpiredCall(const CallId& key) const {
   const bool has_left_history = std::ranges::any_of(outcomes_, [&](const Outcome& outcome) {
     return outcome.step + OutcomeHistory::kLength < outcomes_.size() &&
            outcome.key.group == key.group && outcome.key.sequence >= key.sequence;

@@ -26,9 +26,9 @@ class PromiseChecker {
 
   explicit PromiseChecker(SimulatedCluster& cluster);
 
-  [[nodiscard]] StepInputs& GetStepInputs(const StepKey& key) { return steps_[key]; }
+  [[nodiscard]] StepInputs& GetStepInputs(const CallId& key) { return steps_[key]; }
   [[nodiscard]] const std::vector<Outcome>& GetOutcomes() const { return outcomes_; }
-  [[nodiscard]] const Outcome* FindOutcome(const StepKey& key) const;
+  [[nodiscard]] const Outcome* FindOutcome(const CallId& key) const;
   [[nodiscard]] const std::vector<EpochRecord>& GetEpochs() const { return epochs_; }
   [[nodiscard]] const Placement& GetPlacement() const { return placements_.rbegin()->second; }
 
@@ -38,7 +38,7 @@ class PromiseChecker {
   // Reads one rank's copies from the disks of their holders, at the moment of the commit.
   void CheckStoredCopies(const Outcome& outcome) const;
   void RecordNotice(const Outcome& outcome);
-  void CheckExpiredCall(const StepKey& key) const;
+  void CheckExpiredCall(const CallId& key) const;
   // Files of a running machine were corrupted, possibly those of a step in flight.
   void RecordDiskCorruption(MachineId machine) { corrupt_disks_.Insert(machine); }
   [[nodiscard]] const MachineSet& GetCorruptDisks() const { return corrupt_disks_; }
@@ -76,10 +76,10 @@ class PromiseChecker {
   const ClusterConfig& config_;
   std::vector<EpochRecord> epochs_;        // Epoch e is at index e - 1.
   std::map<Epoch, Placement> placements_;  // By placement version.
-  std::map<StepKey, StepInputs> steps_;
+  std::map<CallId, StepInputs> steps_;
   std::vector<Outcome> outcomes_;
   std::vector<MachineSet> unreliable_hosts_;  // Per outcome.
-  std::map<StepKey, StepId> step_ids_;
+  std::map<CallId, StepId> step_ids_;
   std::map<std::uint64_t, std::uint32_t> last_committed_sequences_;  // By group.
   std::uint64_t announced_step_count_ = 0;
   std::set<ResultId> received_results_;

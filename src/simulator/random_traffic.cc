@@ -41,7 +41,7 @@ void RandomTraffic::Driver::ScheduleCall() {
       });
 }
 
-const RankInput& RandomTraffic::Driver::GetInput(const StepKey& key, MachineId rank) {
+const RankInput& RandomTraffic::Driver::GetInput(const CallId& key, MachineId rank) {
   PromiseChecker::StepInputs& step = traffic_.checker_.GetStepInputs(key);
   const auto [entry, is_new] = step.inputs.try_emplace(rank);
   if (!is_new) return entry->second;
@@ -63,7 +63,7 @@ void RandomTraffic::Driver::HandleNotice(const Outcome& outcome) {
   traffic_.checker_.RecordNotice(outcome);
 }
 
-bool RandomTraffic::Driver::IsDecided(const StepKey& key) const {
+bool RandomTraffic::Driver::IsDecided(const CallId& key) const {
   return traffic_.checker_.FindOutcome(key) != nullptr;
 }
 
@@ -151,7 +151,7 @@ bool RandomTraffic::AreClientsConnected() {
       workers_, [](SimulatedWorker& worker) { return worker.GetConnection().IsReady(); });
 }
 
-MachineSet RandomTraffic::FindUnreliableHosts(const StepKey& key) {
+MachineSet RandomTraffic::FindUnreliableHosts(const CallId& key) {
   MachineSet hosts;
   const Time start_time = checker_.GetStepInputs(key).start_time;
   const auto add_if_reconnected = [&](const NodeConnection& connection) {
@@ -168,7 +168,7 @@ MachineSet RandomTraffic::FindUnreliableHosts(const StepKey& key) {
   return hosts;
 }
 
-RankInput RandomTraffic::DrawInput(const StepKey& key, MachineId rank) {
+RankInput RandomTraffic::DrawInput(const CallId& key, MachineId rank) {
   const ClusterConfig& config = setup_.config;
   RankInput input;
   Submit& submit = input.submit;

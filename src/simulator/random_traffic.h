@@ -30,7 +30,7 @@ class RandomTraffic {
   [[nodiscard]] const SimulatedRequester& GetRequester() const { return requester_; }
   [[nodiscard]] bool AreClientsConnected();
   // Returns the machines whose experts' client was disconnected at some time during the step.
-  [[nodiscard]] MachineSet FindUnreliableHosts(const StepKey& key);
+  [[nodiscard]] MachineSet FindUnreliableHosts(const CallId& key);
 
  private:
   class Driver final : public ClientDelegate {
@@ -44,9 +44,9 @@ class RandomTraffic {
     SimulatedClient client;
 
    private:
-    const RankInput& GetInput(const StepKey& key, MachineId rank) override;
+    const RankInput& GetInput(const CallId& key, MachineId rank) override;
     void HandleNotice(const Outcome& outcome) override;
-    [[nodiscard]] bool IsDecided(const StepKey& key) const override;
+    [[nodiscard]] bool IsDecided(const CallId& key) const override;
     void HandleCallEnd(CallResult result) override;
 
     RandomTraffic& traffic_;
@@ -56,7 +56,7 @@ class RandomTraffic {
   [[nodiscard]] const GroupSetup& GetGroup(std::uint64_t group) const {
     return setup_.groups[group - 1];
   }
-  [[nodiscard]] RankInput DrawInput(const StepKey& key, MachineId rank);
+  [[nodiscard]] RankInput DrawInput(const CallId& key, MachineId rank);
   [[nodiscard]] Duration DrawTimeout();
   void SendRandomRequest(Driver& driver);
   void FetchAndCheck(ResultId id, bool allows_loss);

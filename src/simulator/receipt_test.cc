@@ -10,8 +10,8 @@ using namespace std::chrono_literals;
 // One client drives both machines, with one token a rank.
 class ReceiptTest : public testing::Test, public ClientDelegate {
  public:
-  const RankInput& GetInput(const StepKey& /*key*/, MachineId /*rank*/) override { return input; }
-  [[nodiscard]] bool IsDecided(const StepKey& /*key*/) const override { return false; }
+  const RankInput& GetInput(const CallId& /*key*/, MachineId /*rank*/) override { return input; }
+  [[nodiscard]] bool IsDecided(const CallId& /*key*/) const override { return false; }
   void HandleCallEnd(CallResult result) override {
     EXPECT_TRUE(result.outcome && result.outcome->is_committed);
   }

@@ -57,7 +57,7 @@ SimulatedClient::Call* SimulatedClient::FindCall(std::uint32_t sequence) {
 void SimulatedClient::SendSubmission(Call& call, NodeConnection& connection) {
   if (!connection.IsReady() || call.is_decided) return;
   const MachineId rank = connection.GetMachine();
-  const StepKey key = call.result.key;
+  const CallId key = call.result.key;
   const RankInput& input = delegate_.GetInput(key, rank);
   if (input.is_absent) return;
   Submit submit = input.submit;

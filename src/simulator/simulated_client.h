@@ -10,7 +10,7 @@ namespace hulmesh {
 
 // The end of one call, as its client sees it.
 struct CallResult {
-  StepKey key;
+  CallId key;
   std::optional<Outcome> outcome;  // Empty if it was older than the cluster's history.
   // For the client's ranks that the outcome includes, unless their fetch failed.
   std::map<MachineId, ReceivedRows> outputs;
@@ -22,11 +22,11 @@ class ClientDelegate {
   virtual ~ClientDelegate() = default;
 
   // Called for each transmission. The result must not change while the call is open.
-  virtual const RankInput& GetInput(const StepKey& key, MachineId rank) = 0;
-  virtual void HandleResultRow(const StepKey& /*key*/) {}
+  virtual const RankInput& GetInput(const CallId& key, MachineId rank) = 0;
+  virtual void HandleResultRow(const CallId& /*key*/) {}
   virtual void HandleNotice(const Outcome& /*outcome*/) {}
   // Stands for the client's knowledge that the other processes of its group have moved on.
-  [[nodiscard]] virtual bool IsDecided(const StepKey& key) const = 0;
+  [[nodiscard]] virtual bool IsDecided(const CallId& key) const = 0;
   // Calls end in order.
   virtual void HandleCallEnd(CallResult result) = 0;
 };

@@ -104,10 +104,10 @@ class WorkloadRun final : public ClientDelegate {
     std::deque<ScheduledFault> faults;  // Those not yet injected.
   };
 
-  const RankInput& GetInput(const StepKey& key, MachineId rank) override {
+  const RankInput& GetInput(const CallId& key, MachineId rank) override {
     return steps_.at(key.sequence).inputs[rank];
   }
-  void HandleResultRow(const StepKey& key) override {
+  void HandleResultRow(const CallId& key) override {
     Step& step = steps_.at(key.sequence);
     ScheduleFaults(step, FaultMoment::kDispatch);
     if (++step.result_count == (step.token_count + 1) / 2) {
@@ -118,7 +118,7 @@ class WorkloadRun final : public ClientDelegate {
     const auto found = steps_.find(outcome.key.sequence);
     if (found != steps_.end()) found->second.is_announced = true;
   }
-  [[nodiscard]] bool IsDecided(const StepKey&) const override { return false; }
+  [[nodiscard]] bool IsDecided(const CallId&) const override { return false; }
 
   void HandleCallEnd(CallResult call) override {
     const auto entry = steps_.extract(call.key.sequence);

@@ -28,7 +28,7 @@ void BackupSource::BeginEpoch() {
   }
 }
 
-void BackupSource::BeginResults(const StepKey& key, std::uint32_t token_count) {
+void BackupSource::BeginResults(const CallId& key, std::uint32_t token_count) {
   EndResults(key);
   Attempt attempt{.id = next_attempt_id_++};
   if (token_count > 0) {
@@ -39,7 +39,7 @@ void BackupSource::BeginResults(const StepKey& key, std::uint32_t token_count) {
   attempts_.emplace(key, attempt);
 }
 
-void BackupSource::AppendResult(const StepKey& key, const TokenResult& result,
+void BackupSource::AppendResult(const CallId& key, const TokenResult& result,
                                 const BackupPaths& paths) {
   const auto found = attempts_.find(key);
   if (found == attempts_.end()) return;  // The step is already decided.
@@ -54,7 +54,7 @@ void BackupSource::AppendResult(const StepKey& key, const TokenResult& result,
   }
 }
 
-std::optional<RankResult> BackupSource::GetConfirmedResult(const StepKey& key) const {
+std::optional<RankResult> BackupSource::GetConfirmedResult(const CallId& key) const {
   const auto found = attempts_.find(key);
   if (found == attempts_.end() || context_.epoch == 0) return std::nullopt;
   const Attempt& attempt = found->second;
@@ -73,7 +73,7 @@ std::optional<RankResult> BackupSource::GetConfirmedResult(const StepKey& key) c
   return result;
 }
 
-void BackupSource::EndResults(const StepKey& key) {
+void BackupSource::EndResults(const CallId& key) {
   const auto entry = attempts_.extract(key);
   if (entry.empty()) return;
   const PendingCopy* ended_copy = entry.mapped().copy;
@@ -128,7 +128,7 @@ void BackupSource::SendReceipts() {
   }
 }
 
-BackupSource::Attempt* BackupSource::FindAttempt(const StepKey& key, std::uint32_t id) {
+BackupSource::Attempt* BackupSource::FindAttempt(const CallId& key, std::uint32_t id) {
   const auto found = attempts_.find(key);
   if (found == attempts_.end()) return nullptr;
   return found->second.id == id && found->second.copy != nullptr ? &found->second : nullptr;

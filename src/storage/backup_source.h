@@ -15,11 +15,11 @@ class BackupSource {
 
   // Voids all confirmations and asks the holders of the new epoch what they have.
   void BeginEpoch();
-  void BeginResults(const StepKey& key, std::uint32_t token_count);
-  void AppendResult(const StepKey& key, const TokenResult& result, const BackupPaths& paths);
-  [[nodiscard]] std::optional<RankResult> GetConfirmedResult(const StepKey& key) const;
+  void BeginResults(const CallId& key, std::uint32_t token_count);
+  void AppendResult(const CallId& key, const TokenResult& result, const BackupPaths& paths);
+  [[nodiscard]] std::optional<RankResult> GetConfirmedResult(const CallId& key) const;
   // Ends the attempt. A complete copy stays pending, since it may have been reported.
-  void EndResults(const StepKey& key);
+  void EndResults(const CallId& key);
 
   void HandleConfirmation(MachineId sender, const BackupConfirmation& confirmation);
   void HandleInventory(MachineId sender, const InventoryReply& inventory);
@@ -37,13 +37,13 @@ class BackupSource {
     std::array<std::optional<std::uint64_t>, kMaxCopyCount - 1> confirmed_digests;
   };
 
-  [[nodiscard]] Attempt* FindAttempt(const StepKey& key, std::uint32_t id);
+  [[nodiscard]] Attempt* FindAttempt(const CallId& key, std::uint32_t id);
   void SendRecord(std::size_t holder_index, const Segment& segment, const TokenResult& result,
                   std::span<const Port> path);
 
   StoreContext& context_;
   std::uint32_t next_attempt_id_;
-  std::map<StepKey, Attempt> attempts_;
+  std::map<CallId, Attempt> attempts_;
   std::vector<MachineId> holders_;  // Without this machine.
   std::array<bool, kMaxCopyCount - 1> needs_receipt_{};
   Bytes message_buffer_;

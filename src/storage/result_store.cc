@@ -96,17 +96,17 @@ class FileResultStore final : public ResultStore {
     if (now >= flush_time_) Flush();
   }
 
-  void BeginResults(const StepKey& key, std::uint32_t token_count) override {
+  void BeginResults(const CallId& key, std::uint32_t token_count) override {
     source_.BeginResults(key, token_count);
   }
-  void AppendResult(const StepKey& key, const TokenResult& result,
+  void AppendResult(const CallId& key, const TokenResult& result,
                     const BackupPaths& paths) override {
     source_.AppendResult(key, result, paths);
   }
-  [[nodiscard]] std::optional<RankResult> GetConfirmedResult(const StepKey& key) const override {
+  [[nodiscard]] std::optional<RankResult> GetConfirmedResult(const CallId& key) const override {
     return source_.GetConfirmedResult(key);
   }
-  void AbandonResults(const StepKey& key) override { source_.EndResults(key); }
+  void AbandonResults(const CallId& key) override { source_.EndResults(key); }
   void MarkReceived(StepId step) override {
     source_.MarkReceived(step);
     needs_flush_ = true;

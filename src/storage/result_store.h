@@ -40,10 +40,10 @@ class StorageHost {
   virtual void SendStoreRequest(const StoreRequest& request) = 0;
   // Returns nullptr if `step` is undecided or older than the outcome history.
   [[nodiscard]] virtual const Outcome* FindOutcome(StepId step) const = 0;
-  [[nodiscard]] virtual const Outcome* FindOutcome(const StepKey& key) const = 0;
+  [[nodiscard]] virtual const Outcome* FindOutcome(const CallId& key) const = 0;
   [[nodiscard]] virtual std::uint64_t GetDecidedStepCount() const = 0;
   // False if the call is certain to have no outcome before the history.
-  [[nodiscard]] virtual bool MayHaveLeftHistory(const StepKey& key) const = 0;
+  [[nodiscard]] virtual bool MayHaveLeftHistory(const CallId& key) const = 0;
   // True on the root while etcd may hold an outcome that no member has.
   [[nodiscard]] virtual bool IsDecisionInDoubt() const = 0;
 };
@@ -72,14 +72,14 @@ class ResultStore {
   virtual void Poll(Time now) = 0;
 
   // Opens this rank's results of a step, discarding an earlier attempt with the same key.
-  virtual void BeginResults(const StepKey& key, std::uint32_t token_count) = 0;
+  virtual void BeginResults(const CallId& key, std::uint32_t token_count) = 0;
   // Adds each token once. `paths` lead to SelectCopyHolders(...)[1...] of the current epoch.
-  virtual void AppendResult(const StepKey& key, const TokenResult& result,
+  virtual void AppendResult(const CallId& key, const TokenResult& result,
                             const BackupPaths& paths) = 0;
   // Returns a value once all tokens are in a file here and confirmed by all holders in this epoch.
-  [[nodiscard]] virtual std::optional<RankResult> GetConfirmedResult(const StepKey& key) const = 0;
+  [[nodiscard]] virtual std::optional<RankResult> GetConfirmedResult(const CallId& key) const = 0;
   // Ends an attempt whose outcome may never be passed, such as one that the root never saw.
-  virtual void AbandonResults(const StepKey& key) = 0;
+  virtual void AbandonResults(const CallId& key) = 0;
   // The local client has this rank's results of `step`.
   virtual void MarkReceived(StepId step) = 0;
 

@@ -15,7 +15,7 @@ using ::testing::ThrowsMessage;
 
 TEST(ResultStoreTest, ConfirmsOnlyAfterHolderHasAllTokensInAnyOrder) {
   TestStoreCluster cluster;
-  const StepKey key{1, 0};
+  const CallId key{1, 0};
   cluster.GetStore(0).BeginResults(key, 3);
   for (const std::uint32_t token : {2, 0, 1}) cluster.AppendToken(0, key, token);
   EXPECT_FALSE(cluster.GetStore(0).GetConfirmedResult(key));
@@ -38,7 +38,7 @@ TEST(ResultStoreTest, RankWithoutTokensNeedsNoWriteOrMessage) {
 
 TEST(ResultStoreTest, NewEpochVoidsConfirmationAndResendsOnlyMissingTokens) {
   TestStoreCluster cluster;
-  const StepKey key{1, 0};
+  const CallId key{1, 0};
   cluster.GetStore(0).BeginResults(key, 10);
   for (std::uint32_t token = 0; token < 10; ++token) cluster.AppendToken(0, key, token);
   cluster.messages.resize(8);

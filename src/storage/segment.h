@@ -15,7 +15,7 @@ namespace hulmesh {
 
 // Identifies the results of one rank before their step is decided.
 struct AttemptId {
-  StepKey key;
+  CallId key;
   MachineId rank = 0;
   std::uint32_t attempt = 0;  // Chosen by the source; differs for each of its attempts.
   HULMESH_FIELDS(key, rank, attempt)

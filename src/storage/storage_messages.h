@@ -27,7 +27,7 @@ enum class StorageMessageType : std::uint8_t {
 // One token of the sender's rank. Records arrive in any order.
 struct BackupRecord {
   static constexpr auto kType = StorageMessageType::kBackupRecord;
-  StepKey key;
+  CallId key;
   std::uint32_t attempt = 0;
   std::uint32_t token_count = 0;
   TokenResult result;
@@ -37,7 +37,7 @@ struct BackupRecord {
 // The sender has all tokens of the attempt in a file.
 struct BackupConfirmation {
   static constexpr auto kType = StorageMessageType::kBackupConfirmation;
-  StepKey key;
+  CallId key;
   std::uint32_t attempt = 0;
   std::uint64_t digest = 0;
   HULMESH_FIELDS(key, attempt, digest)
@@ -46,14 +46,14 @@ struct BackupConfirmation {
 // Sent after an epoch change. Answered with a BackupConfirmation or an InventoryReply.
 struct InventoryRequest {
   static constexpr auto kType = StorageMessageType::kInventoryRequest;
-  StepKey key;
+  CallId key;
   std::uint32_t attempt = 0;
   HULMESH_FIELDS(key, attempt)
 };
 
 struct InventoryReply {
   static constexpr auto kType = StorageMessageType::kInventoryReply;
-  StepKey key;
+  CallId key;
   std::uint32_t attempt = 0;
   ByteView token_bitmap;  // As in Segment::GetTokenBitmap; empty if the sender has no token.
   HULMESH_FIELDS(key, attempt, token_bitmap)

@@ -74,13 +74,13 @@ class TestStoreCluster {
   }
 
   // Token 1 is refused.
-  void AppendToken(MachineId rank, const StepKey& key, std::uint32_t token) {
+  void AppendToken(MachineId rank, const CallId& key, std::uint32_t token) {
     const Bytes row(token == 1 ? 0 : config_.GetResultRowBytes(), token + key.sequence);
     GetStore(rank).AppendResult(key, {token, token == 1 ? 1U : 0U, row}, {});
   }
   // Returns the outcome that would commit the next step.
   Outcome PrepareStep(MachineId rank, std::uint32_t token_count) {
-    const StepKey key{1, static_cast<std::uint32_t>(outcomes_.size())};
+    const CallId key{1, static_cast<std::uint32_t>(outcomes_.size())};
     GetStore(rank).BeginResults(key, token_count);
     for (std::uint32_t token = 0; token < token_count; ++token) AppendToken(rank, key, token);
     DeliverMessages();
@@ -153,14 +153,14 @@ class TestStoreCluster {
     void SendStoreRequest(const StoreRequest& request) override {
       cluster_.archive_requests_.emplace_back(machine_, request);
     }
-    [[nodiscard]] bool MayHaveLeftHistory(const StepKey& key) const override {
+    [[nodiscard]] bool MayHaveLeftHistory(const CallId& key) const override {
       return key.sequence + kHistoryLength < GetDecidedStepCount();
     }
     [[nodiscard]] const Outcome* FindOutcome(StepId step) const override {
       const std::uint64_t count = GetDecidedStepCount();
       return step < count && step + kHistoryLength >= count ? &cluster_.outcomes_[step] : nullptr;
     }
-    [[nodiscard]] const Outcome* FindOutcome(const StepKey& key) const override {
+    [[nodiscard]] const Outcome* FindOutcome(const CallId& key) const override {
       return FindOutcome(StepId{key.sequence});
     }
     [[nodiscard]] std::uint64_t GetDecidedStepCount() const override {

@@ -15,8 +15,8 @@ constexpr std::array<std::string_view, 4> kPolicyNames = {"adaptive", "static_tr
                                                           "dimension_order"};
 constexpr std::array<std::string_view, 2> kDtypeNames = {"bf16", "fp8"};
 constexpr std::array<std::string_view, 2> kExpertModeNames = {"builtin", "client"};
-constexpr int kMaxWindow = 8;
 constexpr int kMaxRetainedStepCount = 65536;
+constexpr int kFormatVersion = 2;
 
 struct RateUnit {
   std::string_view name;
@@ -24,6 +24,34 @@ struct RateUnit {
 };
 constexpr std::array<RateUnit, 3> kRateUnits = {
     {{"Gbit", 1e9 / 8}, {"Mbit", 1e6 / 8}, {"kbit", 1e3 / 8}}};
+
+struct DurationUnit {
+  std::string_view name;
+  Duration duration;
+};
+constexpr std::array<DurationUnit, 6> kDurationUnits = {{{"d", std::chrono::hours(24)},
+                                                         {"h", std::chrono::hours(1)},
+                                                         {"m", std::chrono::minutes(1)},
+                                                         {"s", std::chrono::seconds(1)},
+                                                         {"ms", std::chrono::milliseconds(1)},
+                                                         {"us", std::chrono::microseconds(1)}}};
+constexpr Duration kMaxDuration = std::chrono::hours(24 * 365 * 100);
+
+nlohmann::json ConvertOptionalToJson(std::optional<int> value) {
+  return value ? nlohmann::json(*value) : nlohmann::json();
+}
+
+std::optional<int> ParseOptional(const nlohmann::json& json) {
+  return json.is_null() ? std::nullopt : std::optional(json.get<int>());
+}
+
+// Format version 1 stored its defaults like choices, and kept unclaimed results without a limit.
+void UpgradeFromFormat1(ClusterConfig& config) {
+  if (config.window == 1) config.window.reset();
+  if (config.retained_step_count == kDefaultRetainedStepCount) config.retained_step_count.reset();
+  config.unclaimed_retention.reset();
+  config.fsync = true;
+}
 
 void ValidateRange(std::string_view option, int value, int minimum, int maximum) {
   Require(value >= minimum && value <= maximum, "{}={} is outside [{}, {}]", option, value, minimum,
@@ -60,9 +88,9 @@ void ValidateClusterConfig(const ClusterConfig& config) {
   ValidateRange("--top-k", config.top_k, 1, kMaxTopK);
   ValidateRange("--hidden", config.hidden_size, 1, kMaxHiddenSize);
   ValidateRange("--layers", config.layer_count, 1, kMaxLayerCount);
-  ValidateRange("--window", config.window, 1, kMaxWindow);
+  ValidateRange("--window", config.GetWindow(), 1, kMaxWindow);
   ValidateRange("--copies", config.copy_count, 1, kMaxCopyCount);
-  ValidateRange("--retain-steps", config.retained_step_count, 0, kMaxRetainedStepCount);
+  ValidateRange("--retain-steps", config.GetRetainedStepCount(true), 0, kMaxRetainedStepCount);
   Require(std::isfinite(config.link_bytes_per_second) && config.link_bytes_per_second >= 0,
           "link_bytes_per_second={} must be finite and not negative", config.link_bytes_per_second);
   Require(config.policy != Policy::kDimensionOrder || config.topology.GetShape()[0] > 0,
@@ -80,22 +108,26 @@ void ValidateClusterConfig(const ClusterConfig& config) {
 }
 
 nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
-  nlohmann::json json = {{"topology", ConvertTopologyToJson(config.topology)},
-                         {"placement", config.placement},
-                         {"expert_count", config.expert_count},
-                         {"top_k", config.top_k},
-                         {"hidden_size", config.hidden_size},
-                         {"layer_count", config.layer_count},
-                         {"dispatch_dtype", FormatDispatchDtype(config.dispatch_dtype)},
-                         {"link_bytes_per_second", config.link_bytes_per_second},
-                         {"policy", FormatPolicy(config.policy)},
-                         {"expert_mode", FormatExpertMode(config.expert_mode)},
-                         {"allow_faults", config.allow_faults},
-                         {"window", config.window},
-                         {"copy_count", config.copy_count},
-                         {"retained_step_count", config.retained_step_count},
-                         {"fsync", config.fsync},
-                         {"host_indexes", config.host_indexes}};
+  nlohmann::json json = {
+      {"format_version", kFormatVersion},
+      {"topology", ConvertTopologyToJson(config.topology)},
+      {"placement", config.placement},
+      {"expert_count", config.expert_count},
+      {"top_k", config.top_k},
+      {"hidden_size", config.hidden_size},
+      {"layer_count", config.layer_count},
+      {"dispatch_dtype", FormatDispatchDtype(config.dispatch_dtype)},
+      {"link_bytes_per_second", config.link_bytes_per_second},
+      {"policy", FormatPolicy(config.policy)},
+      {"expert_mode", FormatExpertMode(config.expert_mode)},
+      {"allow_faults", config.allow_faults},
+      {"window", ConvertOptionalToJson(config.window)},
+      {"copy_count", config.copy_count},
+      {"retained_step_count", ConvertOptionalToJson(config.retained_step_count)},
+      {"unclaimed_retention",
+       config.unclaimed_retention ? FormatDuration(*config.unclaimed_retention) : "never"},
+      {"fsync", config.fsync},
+      {"host_indexes", config.host_indexes}};
   if (!config.static_link_prices.empty()) json["static_link_prices"] = config.static_link_prices;
   return json;
 }
@@ -103,6 +135,10 @@ nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
 ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
   ClusterConfig config;
   try {
+    const int version = json.value("format_version", 1);
+    Require(version <= kFormatVersion,
+            "the cluster configuration has format version={}; this program reads up to {}", version,
+            kFormatVersion);
     config.topology = ParseTopology(json.at("topology"));
     json.at("placement").get_to(config.placement);
     json.at("expert_count").get_to(config.expert_count);
@@ -114,12 +150,18 @@ ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
     config.policy = ParsePolicy(json.at("policy").get<std::string>());
     config.expert_mode = ParseExpertMode(json.at("expert_mode").get<std::string>());
     json.at("allow_faults").get_to(config.allow_faults);
-    json.at("window").get_to(config.window);
+    config.window = ParseOptional(json.at("window"));
     json.at("copy_count").get_to(config.copy_count);
-    json.at("retained_step_count").get_to(config.retained_step_count);
+    config.retained_step_count = ParseOptional(json.at("retained_step_count"));
     json.at("fsync").get_to(config.fsync);
     json.at("host_indexes").get_to(config.host_indexes);
     config.static_link_prices = json.value("static_link_prices", Bytes{});
+    if (version == 1) {
+      UpgradeFromFormat1(config);
+    } else {
+      config.unclaimed_retention =
+          ParseUnclaimedRetention(json.at("unclaimed_retention").get<std::string>());
+    }
   } catch (const nlohmann::json::exception& error) {
     throw InvalidArgument(fmt::format("invalid cluster configuration: {}", error.what()));
   }
@@ -149,6 +191,30 @@ ExpertMode ParseExpertMode(std::string_view text) {
 
 std::string_view FormatExpertMode(ExpertMode mode) {
   return kExpertModeNames.at(static_cast<std::size_t>(mode));
+}
+
+Duration ParseDuration(std::string_view option, std::string_view text) {
+  if (text == "0") return {};
+  const std::string_view number = text.substr(0, text.find_first_not_of("0123456789."));
+  const std::optional<double> value = ParseNumber<double>(number);
+  const auto* unit =
+      std::ranges::find(kDurationUnits, text.substr(number.size()), &DurationUnit::name);
+  Require(value && unit != kDurationUnits.end() && *value * unit->duration <= kMaxDuration,
+          "{}='{}' is not a number followed by us, ms, s, m, h or d, of at most 100 years", option,
+          text);
+  return std::chrono::round<Duration>(value.value_or(0) * unit->duration);
+}
+
+std::string FormatDuration(Duration duration) {
+  const DurationUnit& unit = *std::find_if(
+      kDurationUnits.begin(), kDurationUnits.end() - 1,
+      [&](const DurationUnit& candidate) { return duration % candidate.duration == Duration{}; });
+  return duration == Duration{} ? "0" : fmt::format("{}{}", duration / unit.duration, unit.name);
+}
+
+std::optional<Duration> ParseUnclaimedRetention(std::string_view text) {
+  if (text == "never") return std::nullopt;
+  return ParseDuration("--retain-unclaimed", text);
 }
 
 double ParseLinkRate(std::string_view text) {

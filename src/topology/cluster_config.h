@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,9 @@
 namespace hulmesh {
 
 inline constexpr int kEtcdMemberCount = 3;
+inline constexpr int kMaxWindow = 1024;
+inline constexpr int kDefaultWindow = 128;
+inline constexpr int kDefaultRetainedStepCount = 8;
 
 enum class Policy : std::uint8_t { kAdaptive, kStaticTree, kEcmp, kDimensionOrder };
 enum class ExpertMode : std::uint8_t { kBuiltin, kClient };
@@ -29,16 +33,28 @@ struct ClusterConfig {
   Policy policy = Policy::kAdaptive;
   ExpertMode expert_mode = ExpertMode::kBuiltin;
   bool allow_faults = false;
-  int window = 1;      // Steps of one client group that may be in flight.
-  int copy_count = 2;  // Machines that store each result, the source included.
-  int retained_step_count = 8;
-  bool fsync = false;
+  std::optional<int> window;               // See GetWindow.
+  int copy_count = 2;                      // Machines that store each result, the source included.
+  std::optional<int> retained_step_count;  // See GetRetainedStepCount.
+  // The serving time after which results that no client has received expire. Empty means never.
+  std::optional<Duration> unclaimed_retention = std::chrono::hours(1);
+  bool fsync = true;
   // Per machine: the index of the physical host that runs it. Empty if there is only one host.
   std::vector<std::uint16_t> host_indexes;
   // Policy::kStaticTree: the encoded price of each LinkId. Empty means equal weights.
   Bytes static_link_prices;
 
   [[nodiscard]] int GetMachineCount() const { return topology.GetMachineCount(); }
+  // Returns the number of calls of one job that may be in flight: by default at least a pass.
+  [[nodiscard]] int GetWindow() const {
+    return window.value_or(std::max(kDefaultWindow, layer_count));
+  }
+  // Returns the number of newer steps after which received results expire. A live job counts only
+  // its own steps, and by default keeps a pass; any other counts the steps of the cluster.
+  [[nodiscard]] int GetRetainedStepCount(bool is_job_live) const {
+    return retained_step_count.value_or(
+        std::max(kDefaultRetainedStepCount, is_job_live ? layer_count : 0));
+  }
   [[nodiscard]] std::size_t GetDispatchRowBytes() const {
     return hulmesh::GetDispatchRowBytes(dispatch_dtype, hidden_size);
   }
@@ -61,6 +77,11 @@ void ValidateClusterConfig(const ClusterConfig& config);
 [[nodiscard]] std::string_view FormatDispatchDtype(DispatchDtype dtype);
 [[nodiscard]] ExpertMode ParseExpertMode(std::string_view text);
 [[nodiscard]] std::string_view FormatExpertMode(ExpertMode mode);
+// Converts between a duration such as "1ms", "30s", "15m", "1h" or "7d", and its value.
+[[nodiscard]] Duration ParseDuration(std::string_view option, std::string_view text);
+[[nodiscard]] std::string FormatDuration(Duration duration);
+// Takes a duration or "never".
+[[nodiscard]] std::optional<Duration> ParseUnclaimedRetention(std::string_view text);
 // Converts between "50Mbit", "1Gbit" or "unlimited" and bytes per second.
 [[nodiscard]] double ParseLinkRate(std::string_view text);
 [[nodiscard]] std::string FormatLinkRate(double bytes_per_second);

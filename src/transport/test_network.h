@@ -22,14 +22,14 @@ class TestNetwork {
     void HandleStepRecords(StepStream& stream, Port port, ByteView records) override {
       while (!records.empty()) handle_step_record(stream, port, TakeRecord(records));
     }
-    [[nodiscard]] bool IsStepDecided(const StepKey& key) const override {
+    [[nodiscard]] bool IsStepDecided(const CallId& key) const override {
       return decided_steps.contains(key);
     }
 
     std::unique_ptr<Transport> transport;
     std::vector<Bytes> messages;
     std::function<void(StepStream&, Port, ByteView)> handle_step_record;
-    std::set<StepKey> decided_steps;
+    std::set<CallId> decided_steps;
   };
 
   explicit TestNetwork(std::array<int, 3> shape)

@@ -125,7 +125,7 @@ StepStream& Transport::OpenStream(const StepTag& tag) {
   return streams_.emplace_back(StepStream{.tag = tag, .order = order});
 }
 
-std::list<StepStream> Transport::CloseStep(const StepKey& key) {
+std::list<StepStream> Transport::CloseStep(const CallId& key) {
   std::list<StepStream> closed;
   for (auto next = streams_.begin(); next != streams_.end();) {
     const auto stream = next++;

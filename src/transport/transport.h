@@ -24,7 +24,7 @@ class TransportListener {
   virtual void HandleUnicast(Channel channel, MachineId sender, ByteView message) = 0;
   // Takes consecutive dispatch and combine records. Must not close a step or change the epoch.
   virtual void HandleStepRecords(StepStream& stream, Port port, ByteView records) = 0;
-  [[nodiscard]] virtual bool IsStepDecided(const StepKey& key) const = 0;
+  [[nodiscard]] virtual bool IsStepDecided(const CallId& key) const = 0;
 };
 
 // Queues records for the links of one machine, frames them, and forwards routed records. Within an
@@ -52,7 +52,7 @@ class Transport {
 
   [[nodiscard]] StepStream& OpenStream(const StepTag& tag);
   // Drops the step's streams and queued records, and returns the streams for their link loads.
-  std::list<StepStream> CloseStep(const StepKey& key);
+  std::list<StepStream> CloseStep(const CallId& key);
 
   // These four have the contracts of the Node methods with the same names.
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes);

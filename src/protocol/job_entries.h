@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/outcome.h"
+
+// The entries of the decision log that change jobs and workers. They are stored in etcd, so a
+// change needs a new format version.
+namespace hulmesh {
+
+// What a client says about itself.
+struct ClientDescription {
+  ClientId id = 0;
+  std::string process;   // For messages, such as "process 1234 on host-a".
+  std::string model_id;  // May be empty.
+  bool serves_experts = false;
+  bool has_fixed_placement = false;  // It is wrong after a change of the placement.
+  // The experts per layer that a worker can hold on each rank, if it loads and drops them on
+  // request; otherwise 0.
+  std::uint16_t expert_slot_count = 0;
+  HULMESH_FIELDS(id, process, model_id, serves_experts, has_fixed_placement, expert_slot_count)
+};
+
+// Starts a suspended job, and supersedes the group's previous one. That job's joiners that have
+// made no call move to the new one. The other ranks are awaited if their machines are members.
+struct JobCreated {
+  JobId job = 0;
+  std::uint64_t group = 0;
+  MachineRanges world;
+  HULMESH_FIELDS(job, group, world)
+};
+
+struct ClientAttached {
+  JobId job = 0;
+  ClientDescription client;
+  std::uint32_t attach_number = 0;
+  MachineRanges owned_ranks;
+  MachineRanges connected_ranks;  // Become active, or joining. The client's new others are lost.
+  bool is_joining = false;        // All ranks of the client wait for the next JobStarted.
+  CallIndex next_index = 0;       // The client has not used this index or a later one.
+  HULMESH_FIELDS(job, client, attach_number, owned_ranks, connected_ranks, is_joining, next_index)
+};
+
+struct RanksLost {
+  JobId job = 0;
+  MachineRanges ranks;
+  CallIndex end_index = 0;       // The ranks still take part in earlier calls.
+  CallIndex used_end_index = 0;  // Their nodes have seen no call from this one on.
+  bool has_client_left = false;  // Otherwise it may be paused, and may return.
+  HULMESH_FIELDS(job, ranks, end_index, used_end_index, has_client_left)
+};
+
+// Ends a suspension at the job's next call, and accepts the workers' present owners.
+struct JobStarted {
+  JobId job = 0;
+  std::string model_id;
+  HULMESH_FIELDS(job, model_id)
+};
+
+// An outcome, and what it means for the job. A failure suspends the job.
+struct CallDecided {
+  Outcome outcome;
+  // The call failed only because of the job's latest failure, which stays the one to be noticed.
+  bool is_consequence = false;
+  HULMESH_FIELDS(outcome, is_consequence)
+};
+
+// The call will fail, although an earlier one is undecided.
+struct CallRejected {
+  CallId call;
+  Failure failure;
+  HULMESH_FIELDS(call, failure)
+};
+
+// No further call of the job gets an outcome.
+struct JobEnded {
+  JobId job = 0;
+  HULMESH_FIELDS(job)
+};
+
+// The workers of these machines have disconnected.
+struct WorkersDetached {
+  MachineRanges machines;
+  HULMESH_FIELDS(machines)
+};
+
+// Advances the time for which the cluster has served, which no wall clock affects.
+struct ServingTimeAdvanced {
+  std::uint64_t milliseconds = 0;
+  HULMESH_FIELDS(milliseconds)
+};
+
+}  // namespace hulmesh

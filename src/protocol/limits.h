@@ -1,0 +1,33 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "base/types.h"
+#include "topology/cluster_config.h"
+
+// The limits and timeouts on which several components must agree.
+namespace hulmesh {
+
+// Undecided calls of one job at one node. Rejected and cancelled calls can exceed the window.
+inline constexpr std::size_t kMaxOpenCallCount = std::size_t{2} * kMaxWindow;
+static_assert(kMaxWindow >= kMaxLayerCount, "a window must be able to hold a whole pass");
+
+// Jobs that the log records at once. Above it, a new job ends the oldest one without a live client.
+inline constexpr std::size_t kMaxJobCount = 4096;
+
+// Of a failure's message, a model id and the description of a process.
+inline constexpr std::size_t kMaxTextBytes = 1024;
+
+// A client that serves experts or has peers writes to each connection at least this often. After
+// kClientSilenceTimeout, plus the node's allowance for scheduling delays, it counts as paused.
+inline constexpr Duration kClientHeartbeatInterval = std::chrono::milliseconds(150);
+inline constexpr Duration kClientSilenceTimeout = std::chrono::milliseconds(700);
+static_assert(kClientSilenceTimeout > 4 * kClientHeartbeatInterval);
+
+// A restarted node waits this long for the clients of its earlier process.
+inline constexpr Duration kReconnectTimeout = std::chrono::seconds(1);
+// A new job waits this long for a worker of an expert that no other worker serves.
+inline constexpr Duration kWorkerStartTimeout = std::chrono::seconds(3);
+
+}  // namespace hulmesh

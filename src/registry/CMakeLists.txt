@@ -1,0 +1,1 @@
+hulmesh_add_module(registry DEPENDS hulmesh_protocol)

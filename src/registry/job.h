@@ -1,0 +1,100 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/client_messages.h"
+#include "protocol/job_entries.h"
+
+namespace hulmesh {
+
+// One client of a job.
+struct JobClient {
+  ClientDescription description;
+  std::uint32_t attach_number = 0;  // Of its latest recorded request.
+  bool is_newcomer = false;         // It joins, and has made no call in this job.
+  bool has_left = false;
+  std::optional<JoinFailure> join_failure;  // Set once the other ranks have been told of its join.
+  HULMESH_FIELDS(description, attach_number, is_newcomer, has_left, join_failure)
+};
+
+// One rank of a job's world. It takes part in the calls [begin_index, end_index).
+struct JobRank {
+  static constexpr CallIndex kNoEnd = UINT64_MAX;
+
+  MachineId rank = 0;
+  RankStatus status = RankStatus::kAwaited;
+  ClientId client = 0;  // The latest owner.
+  std::uint32_t attach_number = 0;
+  CallIndex begin_index = 0;
+  CallIndex end_index = kNoEnd;
+  // While it is lost: the call with which its client could continue as if nothing had happened.
+  CallIndex resume_index = kNoEnd;
+  HULMESH_FIELDS(rank, status, client, attach_number, begin_index, end_index, resume_index)
+
+  [[nodiscard]] bool IsInCall(CallIndex index) const {
+    return index >= begin_index && index < end_index;
+  }
+};
+
+struct JobStart {
+  CallIndex index = 0;
+  LogPosition position = 0;
+  std::string model_id;
+  HULMESH_FIELDS(index, position, model_id)
+};
+
+struct JobFailure {
+  CallIndex index = 0;
+  Failure failure;
+  HULMESH_FIELDS(index, failure)
+};
+
+// One run of a group's clients, as a function of the log. A job begins suspended, and each failure
+// suspends it again: no call runs until all ranks have submitted the same one and noticed the
+// failure. The reasons are in journal/jobs-and-pairing.md.
+struct Job {
+  JobId id = 0;
+  std::uint64_t group = 0;
+  bool is_superseded = false;  // The group has a newer job.
+  bool is_running = false;
+  // Changes whenever a report on an undecided call may have become false.
+  std::uint32_t version = 0;
+  CallIndex next_index = 0;      // The first undecided call.
+  CallIndex used_end_index = 0;  // No lost or joining rank has used a call from this one on.
+  std::optional<JobStart> start;
+  std::optional<JobFailure> failure;    // The latest that the callers must notice.
+  std::optional<JobFailure> rejection;  // The first undecided call that is certain to fail.
+  std::vector<JobRank> ranks;           // Ascending.
+  std::vector<JobClient> clients;       // The latest owners of `ranks`.
+  HULMESH_FIELDS(id, group, is_superseded, is_running, version, next_index, used_end_index, start,
+                 failure, rejection, ranks, clients)
+
+  // Both return nullptr if there is none.
+  [[nodiscard]] const JobRank* FindRank(MachineId rank) const;
+  [[nodiscard]] const JobClient* FindClient(ClientId client) const;
+
+  [[nodiscard]] MachineSet GetWorld() const;
+  [[nodiscard]] MachineSet GetRanks(RankStatus status) const;
+  // Returns the ranks that take part in an undecided call, awaited ones included.
+  [[nodiscard]] MachineSet GetCallRanks(CallIndex index) const;
+  [[nodiscard]] bool IsInCall(MachineId rank, CallIndex index) const;
+
+  // True if a client that has been part of the job is active or returning.
+  [[nodiscard]] bool HasLiveClient() const;
+  // True if a client joins, and no failure has told the other ranks yet.
+  [[nodiscard]] bool HasUnannouncedJoin() const;
+  // Returns whether the caller of `submit` had noticed the latest failure.
+  [[nodiscard]] bool IsNoticed(CallIndex error_end_index, CallIndex failed_end_index) const;
+
+  void ApplyEntry(const ClientAttached& entry);
+  void ApplyEntry(const RanksLost& entry);
+  void ApplyEntry(const JobStarted& entry, LogPosition position);
+  void ApplyEntry(const CallDecided& entry);
+  void ApplyEntry(const CallRejected& entry);
+  // Makes the ranks outside `members` lost from the first undecided call.
+  void EvictRanks(const MachineSet& members);
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,43 @@
+#include "registry/worker_table.h"
+
+namespace hulmesh {
+
+const WorkerRecord& WorkerTable::GetWorker(MachineId machine) const {
+  static const WorkerRecord kNoWorker;
+  return machine < workers_.size() ? workers_[machine] : kNoWorker;
+}
+
+MachineSet WorkerTable::GetAttachedMachines() const {
+  MachineSet machines;
+  for (std::size_t machine = 0; machine < workers_.size(); ++machine) {
+    if (workers_[machine].is_attached) machines.Insert(machine);
+  }
+  return machines;
+}
+
+void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet& machines,
+                               LogPosition position) {
+  for (const MachineId machine : machines.ToVector()) {
+    if (machine >= workers_.size()) workers_.resize(machine + 1);
+    WorkerRecord& worker = workers_[machine];
+    if (worker.client.id != client.id) {
+      const bool has_same_model =
+          !client.model_id.empty() && client.model_id == worker.client.model_id;
+      if (worker.client.id != 0 && !has_same_model) {
+        worker.change_position = worker.is_attached ? position : worker.detach_position;
+      }
+      worker.client = client;
+      worker.attach_position = position;
+    }
+    worker.is_attached = true;
+  }
+}
+
+void WorkerTable::DetachWorkers(const MachineSet& machines, LogPosition position) {
+  for (const MachineId machine : (machines & GetAttachedMachines()).ToVector()) {
+    workers_[machine].is_attached = false;
+    workers_[machine].detach_position = position;
+  }
+}
+
+}  // namespace hulmesh
