@@ -1,74 +1,104 @@
 #pragma once
 
-#include <list>
 #include <map>
 #include <memory>
+#include <vector>
 
-#include "exchange/source.h"
-#include "exchange/worker_bridge.h"
+#include "exchange/call_state.h"
+#include "exchange/exchange_host.h"
+#include "exchange/step_progress.h"
+#include "protocol/client_messages.h"
+#include "registry/registry.h"
+#include "routing/router.h"
+#include "transport/transport.h"
 
 namespace hulmesh {
 
-// Runs the source, relay and expert roles of one machine for all steps in flight.
-class Exchange : private RelayListener {
+class ResultStore;
+class ExpertHost;
+class Step;
+struct ExchangeContext;
+
+// Runs the source, relay and expert host roles of one machine for all calls in flight. It sends
+// ResultRow, Sealed, ExpertRequest, LoadExperts and DispatchComplete to clients, and no report.
+// Methods ignore a call that is decided or has no source here. Not thread-safe.
+class Exchange final : private StepRecordHandler {
  public:
-  // The references must outlive the exchange. `now` is the node's clock.
-  Exchange(const ClusterConfig& config, MachineId machine, Transport& transport, ExchangeHost& host,
-           const Time& now);
+  // The references must outlive the exchange. `now` is the node's clock. The exchange takes the
+  // step records of `transport`.
+  Exchange(const ClusterConfig& config, MachineId machine, const Registry& registry, Router& router,
+           Transport& transport, ResultStore& store, ExchangeHost& host, const Time& now);
+  ~Exchange() override;
 
-  // Voids all trees and partial sums. Must precede Transport::BeginEpoch.
+  // Voids all trees and partial sums. Finished tokens stand. Precedes Transport::BeginEpoch.
   void EndEpoch();
-  // Called for each epoch in which this machine is a member, and when link capacities change.
-  void SetView(const NetworkView& view);
-  void SetPlacement(std::shared_ptr<const Placement> placement);
+  // Sets the machines whose worker seems unavailable. It affects only the choice among replicas.
+  void SetAvoidedHosts(const MachineSet& hosts);
+  // Closes the decided calls, follows the placement, and moves the slots of two-call steps off lost
+  // ranks. GetSourceState shows the effect on return.
+  void HandleRegistryChanged();
 
-  // Throws CorruptData if the submission cannot be attributed to a step of this rank.
-  void HandleSubmit(ConnectionId client, std::uint64_t group, Submit submit);
-  void HandleTokenRows(ConnectionId client, std::uint64_t group, const TokenRows& rows);
-  void HandleClientClosed(ConnectionId client);
-  [[nodiscard]] WorkerBridge& GetWorkerBridge() { return worker_bridge_; }
+  // Validates and admits this rank's part of a call; an invalid or rejected `submit`, or one that
+  // does not fit the memory, gives a source with a failure. Nothing is sent before StartSource.
+  // Throws CorruptData if the call already has a source.
+  void OpenSource(const CallId& call, ConnectionId connection, ClientId client, Submit submit);
+  // Throws CorruptData if `rows` are not whole rows within the token count.
+  void AppendRows(const CallId& call, ByteView rows);
+  // Lets the source run under the job's latest start; may repeat. Until `worker_deadline`, a token
+  // whose last host has no worker is retried instead of refused.
+  void StartSource(const CallId& call, Time worker_deadline);
+  // Stops the source for good and abandons its results: it is cancelled, the call will fail, or
+  // this rank is lost in it. The machine goes on relaying and hosting for the other ranks.
+  void DropSource(const CallId& call);
+  // All ranks of a two-call step have delivered their tokens. May repeat.
+  void HandleBarrier(const CallId& call);
+  // A source that has all its rows goes on without its connection. The experts of a two-call
+  // source become unavailable, so its rank should be lost in calls that have not passed a barrier.
+  void HandleConnectionClosed(ConnectionId connection);
 
-  void HandleStepRecords(StepStream& stream, Port port, ByteView records);
-  void HandleGuidance(const GuidanceMessage& guidance);
-  void HandleBarrier(const CallId& key);
-  // Forgets a step and returns the connection that submitted it, or 0. Must precede
-  // Transport::CloseStep.
-  ConnectionId CloseStep(const CallId& key);
-  // Returns the steps that were submitted here and are undecided, ascending.
-  [[nodiscard]] std::vector<CallId> GetSubmittedSteps() const;
-  [[nodiscard]] bool HasStepBoundToPlacement() const;
+  // Returns the default state if there is no source, or if it was dropped.
+  [[nodiscard]] SourceState GetSourceState(const CallId& call) const;
+  // Returns the calls whose SourceState may have changed since the last time. Call it after Poll.
+  [[nodiscard]] std::vector<CallId> TakeChangedCalls();
+  // Also works on a machine without a source.
+  [[nodiscard]] CallWait DescribeWait(const CallId& call) const;
 
-  // Sources send only while `is_serving`.
+  // Sets the connection of the client that registry.workers records for this machine, or 0.
+  void SetWorker(ConnectionId connection);
+  // The open requests of a paused worker are answered as unavailable.
+  void SetWorkerPaused(bool is_paused);
+  // Takes the replies of the worker and of two-call clients. Throws CorruptData.
+  void HandleExpertReply(ConnectionId connection, const ExpertReply& reply);
+  void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
+  // True with built-in experts, or if a worker is set, is not paused, and has confirmed a load.
+  [[nodiscard]] bool IsWorkerAvailable() const;
+  [[nodiscard]] ExpertLoadState GetLoadState() const;
+  // Returns the oldest version that an unfinished source uses, or else the current one.
+  [[nodiscard]] std::uint32_t GetOldestPlacementVersion() const;
+
+  // Sources send only while `is_serving`. Call it after the store's Poll, and before the router's.
   void Poll(bool is_serving);
+  // Valid after the router's Poll, which may change the pace of the sources.
   [[nodiscard]] Time GetNextDeadline() const;
+
+  // True if this machine has tokens in flight, as a source or as a relay.
+  [[nodiscard]] bool HasStepInFlight() const;
+  // Valid for a decided call until HandleRegistryChanged. All zero if the call is not open.
+  [[nodiscard]] StepTelemetry GetTelemetry(const CallId& call) const;
   // Returns the progress of this rank's step that is closest to its end.
   [[nodiscard]] StepProgress GetProgress() const;
   [[nodiscard]] std::size_t GetOpenTokenCount() const;
 
  private:
-  void RunExperts(const ExpertWork& work) override;
-  void HandleTokenComplete(const CallId& key, std::uint32_t token_index, SlotMask refused_slots,
-                           std::span<const PartialSumView> sums) override;
-  void HandleTokenDelivered(const CallId& key) override;
+  [[nodiscard]] StepStream* FindOrOpenStream(const StepTag& tag) override;
+  void HandleStepRecords(StepStream& stream, Port port, ByteView records) override;
 
-  [[nodiscard]] Source* FindSource(const CallId& key);
-  [[nodiscard]] Relay& OpenRelay(StepStream& stream);
-  void AddTerms(const StepTag& tag, std::uint32_t handle, SlotMask slots, ByteView terms);
+  [[nodiscard]] Step* FindStep(const CallId& call) const;
+  [[nodiscard]] Step& OpenStep(const CallId& call);
 
-  const ClusterConfig& config_;
-  const MachineId machine_;
-  Transport& transport_;
-  ExchangeHost& host_;
-  const Time& now_;
-  std::unique_ptr<Planner> planner_;
-  std::shared_ptr<const Placement> placement_;
-  MachineSet members_;
-  std::vector<MachineId> backup_holders_;
-  WorkerBridge worker_bridge_;
-  std::list<Relay> relays_;
-  std::map<CallId, Source> sources_;
-  bool was_last_step_guided_ = true;
-  Time source_deadline_ = kNever;
+  std::unique_ptr<ExchangeContext> context_;
+  std::unique_ptr<ExpertHost> expert_host_;
+  std::map<CallId, std::unique_ptr<Step>> steps_;
 };
 
 }  // namespace hulmesh

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <optional>
-
-#include "protocol/control_messages.h"
-#include "routing/planner.h"
+#include "base/types.h"
 
 namespace hulmesh {
 
@@ -12,19 +9,11 @@ class ExchangeHost {
  public:
   virtual ~ExchangeHost() = default;
 
-  virtual void SendToClient(ConnectionId client, ByteView messages) = 0;
-  // Contributes this machine's part of a report.
-  virtual void SendReport(const Report& report) = 0;
-  // Asks the root to fail the step for `report.error`.
-  virtual void SendFailure(const Report& report) = 0;
-  // Returns true if the link states call for a new epoch. Takes time linear in the machine count.
-  [[nodiscard]] virtual bool IsEpochOutdated() const = 0;
-
-  // These three have the contracts of the ResultStore methods with the same names.
-  virtual void BeginResults(const CallId& key, std::uint32_t token_count) = 0;
-  virtual void AppendResult(const CallId& key, const TokenResult& result,
-                            const BackupPaths& paths) = 0;
-  [[nodiscard]] virtual std::optional<RankResult> GetConfirmedResult(const CallId& key) const = 0;
+  // Sends encoded client messages. Ignored if `connection` is 0 or closed.
+  virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
+  // Returns the bytes that this process can still allocate and use. It may read files, so it is
+  // called only once per several megabytes of growth.
+  [[nodiscard]] virtual std::uint64_t GetAvailableMemory() = 0;
 };
 
 }  // namespace hulmesh

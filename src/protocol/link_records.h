@@ -15,10 +15,10 @@ enum class RecordType : std::uint8_t {
   kRouted,        // A source-routed message or a detour.
   kStepTag,       // Names the step of the records that follow in the frame.
   kDispatch,
-  kTerm,        // A combine record with one plain BF16 term.
-  kPartialSum,  // A combine record with an encoded sum.
-  kRefusal,     // A combine record whose payload is the SlotMask of the refused slots.
-  kDelivered,   // Two-call mode: the token has reached all experts of the subtree.
+  kTerm,         // A combine record with one plain BF16 term.
+  kPartialSum,   // A combine record with an encoded sum.
+  kUnavailable,  // A combine record whose payload is one or more UnavailableSlots.
+  kDelivered,    // Two-call mode: the token has reached the subtree, whose hosts took `slots`.
 };
 
 [[nodiscard]] constexpr bool IsStepRecord(RecordType type) {
@@ -34,6 +34,19 @@ enum class Channel : std::uint8_t {
   kBulk,
   kDetour,
 };
+
+// Why a host gives no term for a slot.
+enum class UnavailableReason : std::uint8_t {
+  kNoWorker,      // None is attached.
+  kStarting,      // The worker is about to reconnect or has not confirmed its first load.
+  kFailed,        // The worker is paused, has exited, has raised or does not hold the expert.
+  kOtherModel,    // The worker's model id is not the job's.
+  kOwnerChanged,  // The worker was replaced after the job's start.
+};
+
+[[nodiscard]] inline std::uint64_t HashModelId(const std::string& model_id) {
+  return HashBytes({reinterpret_cast<const std::uint8_t*>(model_id.data()), model_id.size()});
+}
 
 #pragma pack(push, 1)
 
@@ -56,14 +69,17 @@ class RecordHeader {
   std::uint32_t bits_ = 0;
 };
 
-// Ranks that disagree on the layer or the mode have different tags, so their data never meets.
+// Ranks that disagree on any field have different tags, so their data never meets.
 struct StepTag {
-  std::uint64_t group = 0;
-  std::uint32_t sequence = 0;
+  JobId job = 0;
+  CallIndex index = 0;
+  LogPosition start_position = 0;  // Of the job's start, which accepted the workers' owners.
+  std::uint64_t model_hash = 0;    // HashModelId of that start's model id.
   std::uint16_t layer = 0;
   std::uint8_t is_two_call = 0;
+  DispatchDtype dtype = DispatchDtype::kBf16;
 
-  [[nodiscard]] CallId GetKey() const { return {group, sequence}; }
+  [[nodiscard]] CallId GetCall() const { return {job, index}; }
   bool operator==(const StepTag&) const = default;
 };
 
@@ -85,6 +101,12 @@ struct CombineHeader {
   RecordHeader header;
   std::uint32_t handle = 0;
   SlotMask slots = 0;  // The slots that the record accounts for.
+};
+
+struct UnavailableSlots {
+  SlotMask slots = 0;
+  MachineId host = 0;
+  UnavailableReason reason = UnavailableReason::kFailed;
 };
 
 // Followed by `hop_count` ports and the content.

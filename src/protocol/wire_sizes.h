@@ -8,13 +8,13 @@ namespace hulmesh {
 
 // Between a client and its node, and between two nodes. Both ends must have the same.
 inline constexpr std::uint32_t kProtocolVersion = 2;
-inline constexpr std::uint32_t kLinkProtocolVersion = 4;
+inline constexpr std::uint32_t kLinkProtocolVersion = 5;
 
 inline constexpr std::size_t kFrameHeaderBytes = 16;
 inline constexpr std::size_t kMaxFrameBytes = 4 << 20;
 inline constexpr std::size_t kMaxRecordBytes = 3 * kMaxFrameBytes / 4 - (16 << 10);
 // Precedes the records of one step within a frame.
-inline constexpr std::size_t kStepTagRecordBytes = 19;
+inline constexpr std::size_t kStepTagRecordBytes = 40;
 
 // A dispatch record is the header, the subtree below the link, and the row.
 inline constexpr std::size_t kDispatchHeaderBytes = 15;

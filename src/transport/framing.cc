@@ -104,10 +104,7 @@ std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
     std::optional<StepTag> tag;
     const auto resolve_stream = [&] {
       generation = closed_stream_generation_;
-      stream = tag ? FindStream(*tag) : nullptr;
-      if (tag && stream == nullptr && !listener_.IsStepDecided(tag->GetKey())) {
-        stream = &OpenStream(*tag);
-      }
+      stream = tag && step_handler_ != nullptr ? step_handler_->FindOrOpenStream(*tag) : nullptr;
     };
     for (ByteView records = frame.subspan(sizeof(header)); !records.empty();) {
       const ByteView record = TakeRecord(records);
@@ -121,7 +118,8 @@ std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
       } else if (type == RecordType::kStepTag) {
         tag = ReadHeader<StepTagRecord>(record).tag;
         const int layer = tag->layer;
-        Require<CorruptData>(layer < config_.layer_count, "step tag has layer={}", layer);
+        Require<CorruptData>(layer < config_.layer_count && tag->dtype <= DispatchDtype::kFp8,
+                             "step tag has layer={} dtype={}", layer, static_cast<int>(tag->dtype));
         resolve_stream();
       } else {
         if (generation != closed_stream_generation_) resolve_stream();
@@ -170,7 +168,7 @@ const Detour* Transport::SelectDetour(Port port) const {
                                  ? !IsAheadOfOtherDetours(detour)
                                  : static_cast<double>(queue.GetByteCount()) > retained_bytes;
     if (is_eligible && queue.GetFrontAttributes().allows_detour &&
-        (link.queue.IsEmpty() || queue.GetFrontRank() < link.queue.GetFrontRank())) {
+        (link.queue.IsEmpty() || queue.IsFrontMoreUrgent(link.queue))) {
       return &detour;
     }
   }

@@ -11,15 +11,8 @@ constexpr std::size_t kOtherBytesPerBulkByte = 15;
 // A bucket that never drains drops its sent entries when it has this many.
 constexpr std::uint32_t kMinErasedEntryCount = 256;
 
-// A rank is the traffic class, the order of the step and the priority, from the highest bits down.
-constexpr unsigned kClassShift = 30;
-constexpr unsigned kOrderShift = 10;
-constexpr unsigned kOrderMask = 0xFFFFF;
-constexpr unsigned kPriorityMask = 0x3FF;
-
-TrafficClass GetTrafficClass(std::uint32_t rank) {
-  return static_cast<TrafficClass>(rank >> kClassShift);
-}
+// A job's turn ends after this many bytes. A change of the job costs a step tag.
+constexpr std::size_t kTurnBytes = 8 << 10;
 
 // Returns a view that is valid until the next call. The buffer stays in the cache.
 ByteView JoinParts(RecordParts parts) {
@@ -35,10 +28,9 @@ ByteView JoinParts(RecordParts parts) {
 }  // namespace
 
 void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts) {
-  std::uint32_t rank = static_cast<std::uint32_t>(attributes.traffic_class) << kClassShift;
-  if (attributes.stream != nullptr) {
-    rank |= ((attributes.stream->order & kOrderMask) << kOrderShift) |
-            (attributes.priority & kPriorityMask);
+  Rank rank{attributes.traffic_class};
+  if (const StepStream* stream = attributes.stream) {
+    rank = {attributes.traffic_class, stream->tag.job, stream->tag.index, attributes.priority};
   }
   RankRecords& records = OpenBucket(rank, attributes.stream);
   const ByteView record = JoinParts(parts);
@@ -52,12 +44,21 @@ void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts) {
 RecordAttributes LinkQueue::GetFrontAttributes() const {
   const Bucket& bucket = buckets_[GetFrontIndex()];
   const Entry& entry = bucket.records->GetFront();
-  return {.traffic_class = GetTrafficClass(bucket.rank),
+  return {.traffic_class = bucket.rank.traffic_class,
           .category = entry.category,
           .outlives_epoch = entry.outlives_epoch,
           .allows_detour = entry.allows_detour,
-          .priority = static_cast<std::uint16_t>(bucket.rank & kPriorityMask),
+          .priority = bucket.rank.priority,
           .stream = bucket.records->stream};
+}
+
+bool LinkQueue::IsFrontMoreUrgent(const LinkQueue& other) const {
+  const Rank& rank = buckets_[GetFrontIndex()].rank;
+  const Rank& other_rank = other.buckets_[other.GetFrontIndex()].rank;
+  if (rank.traffic_class == other_rank.traffic_class && rank.job != other_rank.job) {
+    return popped_count_ % 2 == other.popped_count_ % 2;
+  }
+  return rank < other_rank;
 }
 
 std::uint64_t LinkQueue::Pop(ChunkedBytes& output) {
@@ -67,7 +68,16 @@ std::uint64_t LinkQueue::Pop(ChunkedBytes& output) {
   const std::size_t size = entry.size;
   records.bytes.Take(size, output);
   byte_count_ -= size;
-  if (GetTrafficClass(buckets_[index].rank) == TrafficClass::kBulk) {
+  ++popped_count_;
+  const Rank& rank = buckets_[index].rank;
+  if (rank.traffic_class == TrafficClass::kStep) {
+    turn_bytes_ = size + (std::exchange(turn_job_, rank.job) == rank.job ? turn_bytes_ : 0);
+    if (turn_bytes_ >= kTurnBytes) {
+      ++turn_job_;
+      turn_bytes_ = 0;
+    }
+  }
+  if (rank.traffic_class == TrafficClass::kBulk) {
     bulk_debt_bytes_ = kOtherBytesPerBulkByte * size;
   } else {
     bulk_debt_bytes_ -= std::min(bulk_debt_bytes_, size);
@@ -105,15 +115,27 @@ void LinkQueue::EndEpoch() {
 
 std::size_t LinkQueue::GetFrontIndex() const {
   const std::size_t last_index = bucket_count_ - 1;
-  const bool is_bulk_next =
-      bulk_debt_bytes_ == 0 && GetTrafficClass(buckets_[last_index].rank) == TrafficClass::kBulk;
-  return is_bulk_next ? last_index : 0;
+  const Rank& first = buckets_[0].rank;
+  const Rank& last = buckets_[last_index].rank;
+  if (bulk_debt_bytes_ == 0 && last.traffic_class == TrafficClass::kBulk) return last_index;
+  if (first.traffic_class != TrafficClass::kStep || first.job == last.job) return 0;
+  const std::size_t index = FindBucket({TrafficClass::kStep, turn_job_});
+  const bool is_step =
+      index < bucket_count_ && buckets_[index].rank.traffic_class == TrafficClass::kStep;
+  return is_step ? index : 0;
 }
 
-LinkQueue::RankRecords& LinkQueue::OpenBucket(std::uint32_t rank, StepStream* stream) {
-  std::size_t index = 0;
-  while (index < bucket_count_ && buckets_[index].rank < rank) ++index;
-  if (index < bucket_count_ && buckets_[index].rank == rank) return *buckets_[index].records;
+std::size_t LinkQueue::FindBucket(const Rank& rank) const {
+  const auto buckets = std::span(buckets_).first(bucket_count_);
+  return std::ranges::lower_bound(buckets, rank, {}, &Bucket::rank) - buckets.begin();
+}
+
+LinkQueue::RankRecords& LinkQueue::OpenBucket(const Rank& rank, StepStream* stream) {
+  std::size_t index = FindBucket(rank);
+  // A call has several streams if its ranks have different tags.
+  for (; index < bucket_count_ && buckets_[index].rank == rank; ++index) {
+    if (buckets_[index].records->stream == stream) return *buckets_[index].records;
+  }
   if (bucket_count_ == buckets_.size()) buckets_.emplace_back();
   for (std::size_t moved = bucket_count_++; moved > index; --moved) {
     std::swap(buckets_[moved], buckets_[moved - 1]);

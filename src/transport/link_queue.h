@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <compare>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -16,10 +18,11 @@ struct StepLinkLoad {
   std::size_t peak_queue_bytes = 0;
 };
 
-// The transport's state for one step. Valid until the step is closed or the epoch ends.
+// The transport's state for one step.
 struct StepStream {
   StepTag tag;
-  std::uint32_t order = 0;  // Streams that opened earlier are sent first.
+  void* owner = nullptr;  // For the StepRecordHandler.
+  std::list<StepStream>::iterator position;
   std::array<StepLinkLoad, kPortCount> loads;
   bool predates_slowdown = false;  // A link of this machine lost capacity while it was open.
 };
@@ -36,7 +39,7 @@ struct RecordAttributes {
   ByteCategory category = ByteCategory::kControl;
   bool outlives_epoch = false;
   bool allows_detour = false;
-  // Within a step; lower is earlier. Below 1024. Each value in use costs a partly filled chunk.
+  // Within a step; lower is earlier. Each value in use costs a partly filled chunk.
   std::uint16_t priority = 0;
   StepStream* stream = nullptr;  // Set for TrafficClass::kStep.
 };
@@ -44,8 +47,9 @@ struct RecordAttributes {
 // The encoded record is the concatenation of the parts.
 using RecordParts = std::initializer_list<ByteView>;
 
-// The records that wait for one link, ordered by class, step, priority and arrival. While bulk
-// records wait, they get a fixed small share of the link, so that repair and fetch cannot starve.
+// The records that wait for one link, ordered by class. Jobs take turns with equal bytes, and the
+// records of one job are ordered by call, priority and arrival. While bulk records wait, they get a
+// fixed small share of the link, so that repair and fetch cannot starve.
 // Records of one rank are stored back to back in their wire form, so a hop costs one copy.
 class LinkQueue {
  public:
@@ -58,8 +62,8 @@ class LinkQueue {
   [[nodiscard]] std::size_t GetFrontSize() const {
     return buckets_[GetFrontIndex()].records->GetFront().size;
   }
-  // Lower is earlier. Comparable between the queues of one machine.
-  [[nodiscard]] std::uint32_t GetFrontRank() const { return buckets_[GetFrontIndex()].rank; }
+  // Compares the front records of two queues of one machine. Those of two jobs take turns.
+  [[nodiscard]] bool IsFrontMoreUrgent(const LinkQueue& other) const;
   // Moves the front record as ByteQueue::Take does, and returns its HashBytes.
   std::uint64_t Pop(ChunkedBytes& output);
 
@@ -72,6 +76,13 @@ class LinkQueue {
   void EndEpoch();
 
  private:
+  struct Rank {
+    TrafficClass traffic_class = TrafficClass::kControl;
+    JobId job = 0;
+    CallIndex index = 0;
+    std::uint16_t priority = 0;
+    auto operator<=>(const Rank&) const = default;
+  };
   struct Entry {
     std::uint64_t hash;
     std::uint32_t size;
@@ -88,21 +99,25 @@ class LinkQueue {
     std::uint32_t front_index = 0;
     ByteQueue bytes;
   };
-  // Small, so that a search by rank reads few cache lines.
   struct Bucket {
-    std::uint32_t rank = 0;
+    Rank rank;
     std::unique_ptr<RankRecords> records = std::make_unique<RankRecords>();
   };
 
   [[nodiscard]] std::size_t GetFrontIndex() const;
-  [[nodiscard]] RankRecords& OpenBucket(std::uint32_t rank, StepStream* stream);
+  // Returns the index of the first bucket whose rank is not below `rank`.
+  [[nodiscard]] std::size_t FindBucket(const Rank& rank) const;
+  [[nodiscard]] RankRecords& OpenBucket(const Rank& rank, StepStream* stream);
   void RemoveBucket(std::size_t index);
 
   // The first `bucket_count_` have records and ascend by rank. The others are kept for reuse.
   std::vector<Bucket> buckets_;
   std::size_t bucket_count_ = 0;
   std::size_t byte_count_ = 0;
+  std::size_t popped_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
+  JobId turn_job_ = 0;               // The first job from this one on has the turn.
+  std::size_t turn_bytes_ = 0;       // Sent in this turn.
   bool bypasses_cache_ = false;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -12,7 +13,7 @@ namespace hulmesh {
 // For tests: the transports of a torus in epoch 1, joined by function calls.
 class TestNetwork {
  public:
-  struct Machine : TransportListener {
+  struct Machine : TransportListener, StepRecordHandler {
     void HandleNeighborMessage(Port /*port*/, ByteView message) override {
       messages.emplace_back(message.begin(), message.end());
     }
@@ -22,14 +23,18 @@ class TestNetwork {
     void HandleStepRecords(StepStream& stream, Port port, ByteView records) override {
       while (!records.empty()) handle_step_record(stream, port, TakeRecord(records));
     }
-    [[nodiscard]] bool IsStepDecided(const CallId& key) const override {
-      return decided_steps.contains(key);
+    [[nodiscard]] StepStream* FindOrOpenStream(const StepTag& tag) override {
+      if (decided_steps.contains(tag.GetCall())) return nullptr;
+      StepStream*& stream = streams[tag.GetCall()];
+      if (stream == nullptr) stream = &transport->OpenStream(tag);
+      return stream;
     }
 
     std::unique_ptr<Transport> transport;
     std::vector<Bytes> messages;
     std::function<void(StepStream&, Port, ByteView)> handle_step_record;
     std::set<CallId> decided_steps;
+    std::map<CallId, StepStream*> streams;
   };
 
   explicit TestNetwork(std::array<int, 3> shape)
@@ -37,6 +42,7 @@ class TestNetwork {
     epoch = {.epoch = 1, .root = 0, .machines = std::vector<MemberRecord>(machines.size(), {1})};
     for (std::size_t machine = 0; machine < machines.size(); ++machine) {
       machines[machine].transport = std::make_unique<Transport>(config, machine, machines[machine]);
+      machines[machine].transport->SetStepRecordHandler(&machines[machine]);
       for (unsigned port = 0; port < kPortCount; ++port) {
         if (!config.topology.HasLink(MakeLinkId(machine, port))) continue;
         machines[machine].transport->HandleLinkUp(port);

@@ -45,8 +45,6 @@ void Transport::BeginEpoch(const EpochRecord& record, bool is_member) {
     link.queue.EndEpoch();
   }
   detours_.clear();
-  streams_.clear();
-  ++closed_stream_generation_;
   local_messages_.clear();
 }
 
@@ -113,28 +111,16 @@ void Transport::Enqueue(Port port, const RecordAttributes& attributes, RecordPar
     link.queue.Push(attributes, parts);
 }
 
-StepStream* Transport::FindStream(const StepTag& tag) {
-  const auto found = std::find_if(streams_.begin(), streams_.end(),
-                                  [&](const StepStream& stream) { return stream.tag == tag; });
-  return found == streams_.end() ? nullptr : &*found;
-}
-
 StepStream& Transport::OpenStream(const StepTag& tag) {
-  if (StepStream* stream = FindStream(tag)) return *stream;
-  const std::uint32_t order = streams_.empty() ? 0 : streams_.back().order + 1;
-  return streams_.emplace_back(StepStream{.tag = tag, .order = order});
+  StepStream& stream = streams_.emplace_back(StepStream{.tag = tag});
+  stream.position = std::prev(streams_.end());
+  return stream;
 }
 
-std::list<StepStream> Transport::CloseStep(const CallId& key) {
-  std::list<StepStream> closed;
-  for (auto next = streams_.begin(); next != streams_.end();) {
-    const auto stream = next++;
-    if (stream->tag.GetKey() != key) continue;
-    for (Link& link : links_) link.queue.RemoveStream(*stream);
-    closed.splice(closed.end(), streams_, stream);
-    ++closed_stream_generation_;
-  }
-  return closed;
+void Transport::CloseStream(StepStream& stream) {
+  for (Link& link : links_) link.queue.RemoveStream(stream);
+  streams_.erase(stream.position);
+  ++closed_stream_generation_;
 }
 
 void Transport::DeliverLocalMessages() {
@@ -153,7 +139,7 @@ void Transport::HandleRecords(Port port, ByteView records, StepStream* stream) {
   }
   Require<CorruptData>(IsStepRecord(type), "record type={} is invalid here",
                        static_cast<int>(type));
-  if (stream != nullptr) listener_.HandleStepRecords(*stream, port, records);
+  if (stream != nullptr) step_handler_->HandleStepRecords(*stream, port, records);
 }
 
 void Transport::HandleRouted(ByteView record, StepStream* stream) {

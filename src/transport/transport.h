@@ -22,9 +22,18 @@ class TransportListener {
 
   virtual void HandleNeighborMessage(Port port, ByteView message) = 0;
   virtual void HandleUnicast(Channel channel, MachineId sender, ByteView message) = 0;
-  // Takes consecutive dispatch and combine records. Must not close a step or change the epoch.
+};
+
+// Owns the streams and consumes their records. A method may send and throw CorruptData, but must
+// not close a stream or change the epoch.
+class StepRecordHandler {
+ public:
+  virtual ~StepRecordHandler() = default;
+
+  // Returns nullptr if the call is decided.
+  [[nodiscard]] virtual StepStream* FindOrOpenStream(const StepTag& tag) = 0;
+  // Takes consecutive dispatch and combine records.
   virtual void HandleStepRecords(StepStream& stream, Port port, ByteView records) = 0;
-  [[nodiscard]] virtual bool IsStepDecided(const CallId& key) const = 0;
 };
 
 // Queues records for the links of one machine, frames them, and forwards routed records. Within an
@@ -35,9 +44,12 @@ class Transport {
   // The references must outlive the transport.
   Transport(const ClusterConfig& config, MachineId machine, TransportListener& listener);
 
+  // Step records are dropped while there is no handler.
+  void SetStepRecordHandler(StepRecordHandler* handler) { step_handler_ = handler; }
+
   void HandleLinkUp(Port port) { links_[port].is_connected = true; }
   void HandleLinkDown(Port port);
-  // Drops everything that belongs to the previous epoch, StepStreams included.
+  // Drops everything that belongs to the previous epoch.
   void BeginEpoch(const EpochRecord& record, bool is_member);
   // Starts or stops detours around this machine's degraded links.
   void SetView(const NetworkView& view);
@@ -50,9 +62,9 @@ class Transport {
   void SendStepRecord(StepStream& stream, Port port, ByteCategory category, std::uint16_t priority,
                       RecordParts parts);
 
+  // The stream is valid until CloseStream, which also drops its queued records.
   [[nodiscard]] StepStream& OpenStream(const StepTag& tag);
-  // Drops the step's streams and queued records, and returns the streams for their link loads.
-  std::list<StepStream> CloseStep(const CallId& key);
+  void CloseStream(StepStream& stream);
 
   // These four have the contracts of the Node methods with the same names.
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes);
@@ -85,7 +97,6 @@ class Transport {
   void HandleRecords(Port port, ByteView records, StepStream* stream);
   void HandleRouted(ByteView record, StepStream* stream);
   void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream);
-  [[nodiscard]] StepStream* FindStream(const StepTag& tag);
   // Returns true if only a detour may send the front record of `port`.
   [[nodiscard]] bool IsWaitingForDetour(Port port) const;
   [[nodiscard]] bool IsAheadOfOtherDetours(const Detour& detour) const;
@@ -98,13 +109,14 @@ class Transport {
   const ClusterConfig& config_;
   const MachineId machine_;
   TransportListener& listener_;
+  StepRecordHandler* step_handler_ = nullptr;
   Epoch epoch_ = 0;
   bool is_member_ = false;
   std::array<Link, kPortCount> links_;
   std::vector<std::uint8_t> link_costs_;
   std::optional<PathTree> unicast_paths_;  // Computed on first use in an epoch.
   std::vector<Detour> detours_;
-  std::list<StepStream> streams_;
+  std::list<StepStream> streams_;               // In the order of their opening.
   std::uint64_t closed_stream_generation_ = 0;  // Changes when StepStream pointers become invalid.
   std::deque<LocalMessage> local_messages_;
 };

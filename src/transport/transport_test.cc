@@ -11,11 +11,14 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-void SendTerm(Transport& transport, std::uint32_t sequence, std::uint32_t handle,
-              std::uint16_t priority) {
+// Queues a term on port 0 of machine 0.
+void SendTerm(TestNetwork& network, CallIndex index, std::uint32_t handle, std::uint16_t priority,
+              JobId job = 0) {
+  TestNetwork::Machine& sender = network.machines[0];
   const CombineHeader header{{RecordType::kTerm, sizeof(CombineHeader) + 500}, handle, 1};
-  transport.SendStepRecord(transport.OpenStream({.sequence = sequence}), 0, ByteCategory::kCombine,
-                           priority, {ViewAsBytes(header), Bytes(500)});
+  sender.transport->SendStepRecord(*sender.FindOrOpenStream({.job = job, .index = index}), 0,
+                                   ByteCategory::kCombine, priority,
+                                   {ViewAsBytes(header), Bytes(500)});
 }
 
 // Records the handles that machine 1 receives from machine 0.
@@ -38,19 +41,32 @@ TEST(TransportTest, SendsOlderStepFirstAndThenByPriority) {
   TestNetwork network({3, 1, 1});
   std::vector<std::uint32_t> handles;
   CollectHandles(network, handles);
-  Transport& sender = *network.machines[0].transport;
-  SendTerm(sender, 0, 10, 9);
-  SendTerm(sender, 1, 11, 0);
-  SendTerm(sender, 0, 12, 3);
+  SendTerm(network, 1, 11, 0);
+  SendTerm(network, 0, 10, 9);
+  SendTerm(network, 0, 12, 3);
   network.DeliverFrames();
   EXPECT_THAT(handles, ElementsAre(12, 10, 11));
+}
+
+TEST(TransportTest, SharesLinkEquallyAmongJobs) {
+  TestNetwork network({3, 1, 1});
+  std::vector<std::uint32_t> handles;
+  CollectHandles(network, handles);
+  for (JobId job = 1; job <= 3; ++job) {
+    for (int count = 0; count < 1000; ++count) SendTerm(network, 7 * job, job, 0, job);
+  }
+  network.DeliverFrames();
+  ASSERT_EQ(handles.size(), 3000);
+  for (std::uint32_t job = 1; job <= 3; ++job) {
+    EXPECT_NEAR(std::count(handles.begin(), handles.begin() + 300, job), 100, 16);
+  }
 }
 
 TEST(TransportTest, GivesBulkRecordsOneSixteenthOfSaturatedLink) {
   TestNetwork network({3, 1, 1});
   Transport& sender = *network.machines[0].transport;
   for (std::uint32_t handle = 0; handle < 1000; ++handle) {
-    SendTerm(sender, 0, handle, 0);
+    SendTerm(network, 0, handle, 0);
     sender.SendUnicast(Channel::kBulk, 1, Bytes(500));
   }
   const auto frame_bytes = static_cast<double>(sender.FillFrame(0, 256 << 10).size);
@@ -63,11 +79,11 @@ TEST(TransportTest, DropsRecordsOfStaleEpochAndOfDecidedStep) {
   std::vector<std::uint32_t> handles;
   CollectHandles(network, handles);
   network.machines[1].decided_steps.insert({0, 7});
-  SendTerm(*network.machines[0].transport, 7, 1, 0);
+  SendTerm(network, 7, 1, 0);
   network.DeliverFrames();
   ++network.epoch.epoch;
   network.machines[1].transport->BeginEpoch(network.epoch, true);
-  SendTerm(*network.machines[0].transport, 8, 2, 0);
+  SendTerm(network, 8, 2, 0);
   network.DeliverFrames();
   EXPECT_THAT(handles, IsEmpty());
 }
@@ -78,7 +94,7 @@ TEST(TransportTest, KeepsOnlyLinkMessagesInOrderAcrossAnEpoch) {
   const Bytes large_message(40000, 1);
   sender.SendToNeighbor(0, large_message, /*outlives_epoch=*/true);
   sender.SendToNeighbor(0, Bytes{2}, /*outlives_epoch=*/false);
-  SendTerm(sender, 0, 0, 0);
+  SendTerm(network, 0, 0, 0);
   sender.SendToNeighbor(0, Bytes{3}, /*outlives_epoch=*/true);
   ++network.epoch.epoch;
   for (auto& machine : network.machines) machine.transport->BeginEpoch(network.epoch, true);
@@ -104,7 +120,7 @@ TEST(TransportTest, DetoursQueuedRecordsToTheSameNeighborPortWhenLinkIsDegraded)
   std::vector<std::uint32_t> handles;
   CollectHandles(network, handles);
   Transport& sender = *network.machines[0].transport;
-  for (std::uint32_t handle = 0; handle < 50; ++handle) SendTerm(sender, 0, handle, 0);
+  for (std::uint32_t handle = 0; handle < 50; ++handle) SendTerm(network, 0, handle, 0);
   NetworkView view = MakeHealthyView(network.config.topology);
   view.link_capacities[0] = 0.001F;
   sender.SetView(view);
@@ -125,7 +141,7 @@ TEST(TransportTest, SplitsAllDispatchEvenlyAmongDetoursIfOnlyItsDirectionIsSlow)
   sender.SetView(view);
   const RecordHeader header(RecordType::kDispatch, 1000);
   for (int index = 0; index < 1000; ++index) {
-    sender.SendStepRecord(sender.OpenStream({}), 0, ByteCategory::kDispatch, 0,
+    sender.SendStepRecord(*network.machines[0].FindOrOpenStream({}), 0, ByteCategory::kDispatch, 0,
                           {ViewAsBytes(header), Bytes(1000 - sizeof(header))});
   }
   network.DeliverFrames();
@@ -140,8 +156,8 @@ TEST(TransportTest, DetoursAroundHalfRateLinkOnlyInStepsThatWereOpenWhenItSlowed
   std::vector<std::uint32_t> handles;
   CollectHandles(network, handles);
   Transport& sender = *network.machines[0].transport;
-  const auto send_step = [&](std::uint32_t sequence) {
-    for (std::uint32_t handle = 0; handle < 500; ++handle) SendTerm(sender, sequence, handle, 0);
+  const auto send_step = [&](CallIndex index) {
+    for (std::uint32_t handle = 0; handle < 500; ++handle) SendTerm(network, index, handle, 0);
   };
   NetworkView view = MakeHealthyView(network.config.topology);
   view.link_capacities[0] = 0.5F;
@@ -149,7 +165,7 @@ TEST(TransportTest, DetoursAroundHalfRateLinkOnlyInStepsThatWereOpenWhenItSlowed
   sender.SetView(view);
   EXPECT_GT(sender.GetQueuedBytes(2), 0);
   network.DeliverFrames();
-  sender.CloseStep(StepTag{}.GetKey());
+  sender.CloseStream(*network.machines[0].FindOrOpenStream({}));
 
   send_step(1);
   sender.SetView(view);

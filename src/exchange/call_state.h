@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/machine_set.h"
+#include "protocol/outcome.h"
+
+// What the exchange tells the other components about its calls.
+namespace hulmesh {
+
+// This rank's part of one call.
+struct SourceState {
+  bool has_all_rows = false;
+  bool are_tokens_finished = false;
+  // Two-call mode: the barrier has passed, or each token is refused or has reached hosts that are
+  // in the call. It becomes false again in a new epoch, and when such a host is lost.
+  bool is_delivered = false;
+  // Sealed, and confirmed by all holders in this epoch. In two-call mode, only after the barrier.
+  std::optional<ResultSummary> confirmed;
+  std::optional<Failure> failure;  // Final. The source has stopped, and the call must fail.
+  bool operator==(const SourceState&) const = default;
+};
+
+// What a call waits for at this machine.
+struct CallWait {
+  MachineSet awaited_holders;  // That have not confirmed this rank's finished results.
+  // This machine's worker or two-call client has requests of the call that it could answer.
+  bool has_open_requests = false;
+  MachineSet loading_hosts;  // This rank's tokens wait for these workers to connect or to load.
+};
+
+// The worker's progress with registry.placements.GetRequiredExperts.
+struct ExpertLoadState {
+  bool is_loaded = true;  // Also if there is no worker.
+  std::string error;      // Of the latest load, if it failed.
+};
+
+// This machine's share of one step.
+struct StepTelemetry {
+  struct LinkLoad {
+    std::uint64_t dispatch_bytes = 0;
+    std::uint64_t combine_bytes = 0;  // With backups.
+    std::uint32_t peak_queue_bytes = 0;
+    HULMESH_FIELDS(dispatch_bytes, combine_bytes, peak_queue_bytes)
+  };
+  struct ExpertCount {
+    ExpertId expert = 0;
+    std::uint32_t count = 0;
+    HULMESH_FIELDS(expert, count)
+  };
+
+  std::array<LinkLoad, kPortCount> links;  // Outgoing, in the latest epoch.
+  std::vector<ExpertCount> expert_counts;  // Slots that arrived for the experts here; ascending.
+  HULMESH_FIELDS(links, expert_counts)
+};
+
+}  // namespace hulmesh
