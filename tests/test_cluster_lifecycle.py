@@ -16,7 +16,9 @@ import subprocess
 import time
 from pathlib import Path
 
+import hulmesh
 import pytest
+from python_support import assert_results_equal, make_batches
 
 SMALL_CLUSTER = ("--torus", "2x2x2", "--experts", "8")
 ETCD_PORT_COUNT = 6
@@ -130,6 +132,24 @@ def test_down_and_up_keep_settings_and_history(run_up, run_hulmesh, state_direct
     assert read_log(state_directory).count("epoch 1:") == 1
     run_hulmesh("down", "--state-dir", state_directory, "--remove")
     assert not state_directory.exists()
+
+
+def test_stopped_cluster_takes_new_settings_and_keeps_its_results(
+    run_up, run_hulmesh, state_directory
+):
+    run_up("--torus", "3x1x1", "--experts", "8", "--hidden", "64")
+    with hulmesh.connect(state_directory, ranks=[0, 1]) as client:
+        batches = make_batches(client, 5)
+        step = client.exchange(batches).step
+    flags = ("--link-rate=1Gbit", "--policy=static_tree", "--copies=3", "--retain-steps=99")
+    assert_fails_with(run_up(*flags, check=False), "stop it with `hulmesh down` first")
+    run_hulmesh("down", "--state-dir", state_directory)
+    run_up(*flags)
+    status = json.loads(run_hulmesh("status", "--state-dir", state_directory, "--json").stdout)
+    assert (status["link_rate"], status["policy"]) == ("1Gbit", "static_tree")
+    with hulmesh.connect(state_directory, ranks=[0, 1]) as client:
+        assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+        assert_results_equal(client.exchange(batches), batches)
 
 
 def test_up_starts_only_the_missing_processes(run_up, run_hulmesh, state_directory):

@@ -62,6 +62,14 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
   AddFlag(command, "--link-rate", FormatLinkRate(defaults.link_bytes_per_second),
           "Rate of each direction of a link, such as 1Gbit, or unlimited",
           ParseInto(&Config::link_bytes_per_second, ParseLinkRate));
+  AddFlag(command, "--link-latency", FormatDuration(defaults.link_latency),
+          "Delay of the emulated wire in each direction, such as 1ms",
+          ParseInto(&Config::link_latency,
+                    [](auto& text) { return ParseDuration("--link-latency", text); }));
+  AddFlag(command, "--link-emulation", string("on"),
+          "With off, --link-rate is the nominal rate of real links, and nothing limits them",
+          ParseInto(&Config::emulates_links, [](auto& text) { return text == "on"; }))
+      ->check(CLI::IsMember({"on", "off"}));
   CLI::Option* replicas =
       command.add_option("--replicas", replica_count_, "Hosts per expert in the default placement")
           ->group(kGroup);
@@ -140,7 +148,7 @@ void ClusterFlags::RequireAgreement(const ClusterConfig& existing) const {
     flag.apply(config);
     const nlohmann::json actual = ConvertConfigToJson(config);
     for (const auto& [key, value] : expected.items()) {
-      if (actual.at(key) == value) continue;
+      if (actual.at(key) == value || !IsFixedSetting(key)) continue;
       throw InvalidArgument(
           fmt::format("{}={} contradicts the cluster in the state directory, which has {}={:.60}",
                       flag.option->get_name(), flag.option->results().back(), key,

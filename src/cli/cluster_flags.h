@@ -26,7 +26,7 @@ class ClusterFlags {
   // Returns `base` with the flags that were given, validated. It gets the default placement if
   // `base` has none, or the flags set --replicas or change the topology or the expert count.
   [[nodiscard]] ClusterConfig OverrideConfig(ClusterConfig base) const;
-  // Throws InvalidArgument, naming the flag, if a given flag contradicts an existing cluster.
+  // Throws InvalidArgument, naming the flag, if a given flag contradicts a fixed setting.
   void RequireAgreement(const ClusterConfig& existing) const;
 
  private:

@@ -13,6 +13,7 @@ namespace hulmesh {
 namespace {
 
 constexpr int kNotServingExitCode = 3;  // As `systemctl status` for a service that does not run.
+constexpr int kCriticalProblemExitCode = 4;
 constexpr char kClearScreen[] = "\x1b[H\x1b[2J";
 
 struct StatusOptions {
@@ -20,26 +21,32 @@ struct StatusOptions {
   bool use_json = false;
   bool use_prometheus = false;
   bool watch = false;
+  bool checks_health = false;
   double interval_seconds = 1;
   double timeout_seconds = 5;
 };
 
-std::string FormatSnapshot(const Snapshot& snapshot, const StatusOptions& options) {
-  if (options.use_prometheus) return FormatPrometheusMetrics(snapshot);
-  if (options.use_json) {
-    const int indent = options.watch ? -1 : 2;
-    return ConvertSnapshotToJson(snapshot, /*include_all_links=*/false).dump(indent) + "\n";
-  }
-  if (!options.watch) return FormatStatusText(snapshot);
-  return (isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n") + FormatStatusText(snapshot);
+std::string FormatDocument(const nlohmann::json& document, const StatusOptions& options) {
+  if (options.use_prometheus) return FormatPrometheusMetrics(document);
+  if (options.use_json) return document.dump(options.watch ? -1 : 2) + "\n";
+  if (!options.watch) return FormatStatusText(document);
+  return (isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n") + FormatStatusText(document);
+}
+
+int SelectExitCode(const nlohmann::json& document, const StatusOptions& options) {
+  if (document["state"] != "serving") return kNotServingExitCode;
+  const nlohmann::json& problems = document["problems"];
+  const bool is_critical = !problems.empty() && problems.front()["is_critical"];
+  return options.checks_health && is_critical ? kCriticalProblemExitCode : 0;
 }
 
 int RunStatus(const StatusOptions& options) {
   while (true) {
-    const Snapshot snapshot =
-        TakeSnapshot(options.state_directory, Timeout(options.timeout_seconds));
-    fmt::print("{}", FormatSnapshot(snapshot, options));
-    if (!options.watch) return snapshot.status ? 0 : kNotServingExitCode;
+    const nlohmann::json document = ConvertSnapshotToJson(
+        TakeSnapshot(options.state_directory, Timeout(options.timeout_seconds)),
+        /*includes_details=*/options.use_prometheus);
+    fmt::print("{}", FormatDocument(document, options));
+    if (!options.watch) return SelectExitCode(document, options);
     if (std::fflush(stdout) != 0) return 1;
     std::this_thread::sleep_for(Timeout(options.interval_seconds));
   }
@@ -54,6 +61,11 @@ CommandRunner DefineStatus(CLI::App& command) {
   auto* watch = command.add_flag("--watch", options->watch, "Repeat until interrupted");
   command.add_flag("--prometheus", options->use_prometheus, "Print Prometheus metrics")
       ->excludes(json, watch);
+  command
+      .add_flag("--check", options->checks_health,
+                "Exit with 4 during a critical problem, such as an expert without a host or a "
+                "result that lacks a copy")
+      ->excludes(watch);
   command.add_option("--interval", options->interval_seconds, "Seconds between updates of --watch")
       ->check(CLI::Range(0.05, 3600.0));
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for the root")

@@ -31,8 +31,13 @@ ClusterConfig ResolveConfig(const StateDirectory& state_directory, const Cluster
     TuneStaticWeights(config);
     return config;
   }
-  ClusterConfig config = LoadClusterConfig(state_directory);
-  flags.RequireAgreement(config);
+  const ClusterConfig existing = LoadClusterConfig(state_directory);
+  flags.RequireAgreement(existing);
+  ClusterConfig config = flags.OverrideConfig(existing);
+  if (config.policy != existing.policy) {
+    config.static_link_prices.clear();
+    TuneStaticWeights(config);
+  }
   return config;
 }
 
@@ -68,6 +73,7 @@ CommandRunner DefineUp(CLI::App& command) {
       "Examples:\n"
       "  hulmesh up --state-dir /tmp/mesh --torus 4x4x4 --experts 32 --link-rate 100Mbit\n"
       "  hulmesh up --state-dir /tmp/mesh    # after `down`: same settings, same data\n"
+      "  hulmesh up --state-dir /tmp/mesh --link-rate 1Gbit    # or with new settings\n"
       "  hulmesh up --state-dir /srv/mesh --host-file hosts.txt --host a --credentials keys");
   const auto arguments = std::make_shared<UpArguments>(command);
   AddStateDirectoryOption(command, arguments->state_directory);

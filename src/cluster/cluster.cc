@@ -1,11 +1,13 @@
 #include "cluster/cluster.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "base/check.h"
@@ -59,17 +61,37 @@ Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterCo
   return *options.deployment;
 }
 
-Deployment CheckExistingCluster(const StateDirectory& state_directory, const ClusterConfig& config,
-                                const LaunchOptions& options) {
+Deployment CheckExistingDeployment(const StateDirectory& state_directory,
+                                   const LaunchOptions& options) {
   Deployment deployment = LoadDeployment(state_directory);
   Deployment requested = options.deployment.value_or(deployment);
   requested.host_names = deployment.host_names;
-  Require(ConvertConfigToJson(LoadClusterConfig(state_directory)) == ConvertConfigToJson(config) &&
-              requested == deployment,
-          "state directory {} holds a cluster with other settings or hosts; delete it with "
+  Require(requested == deployment,
+          "state directory {} holds a cluster with other hosts or ports; delete it with "
           "`hulmesh down --remove`, or use another",
           state_directory.GetRoot().native());
   return deployment;
+}
+
+void UpdateSettings(const StateDirectory& state_directory, const ClusterConfig& config,
+                    bool is_stopped) {
+  const nlohmann::json changes = nlohmann::json::diff(
+      ConvertConfigToJson(LoadClusterConfig(state_directory)), ConvertConfigToJson(config));
+  std::set<std::string> keys;
+  for (const nlohmann::json& change : changes) {
+    const std::string path = change.at("path");
+    const std::string key = path.substr(1, path.find('/', 1) - 1);
+    Require(!IsFixedSetting(key),
+            "state directory {} holds a cluster with other {}; delete it with "
+            "`hulmesh down --remove`, or use another",
+            state_directory.GetRoot().native(), key);
+    Require(is_stopped, "the cluster in {} runs with another {}; stop it with `hulmesh down` first",
+            state_directory.GetRoot().native(), key);
+    keys.insert(key);
+  }
+  if (keys.empty()) return;
+  SaveClusterConfig(state_directory, config);
+  AppendToClusterLog(state_directory, fmt::format("changed settings: {}", fmt::join(keys, ", ")));
 }
 
 // Credentials that share the secret or the authority with the installed ones are those of the same
@@ -134,12 +156,15 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
   const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
   const bool is_new = !fs::exists(state_directory.GetConfigPath());
   const Deployment deployment = is_new ? PlanNewCluster(state_directory, config, options)
-                                       : CheckExistingCluster(state_directory, config, options);
-  if (!is_new) UpdateCredentials(state_directory, deployment, options.credentials_directory);
+                                       : CheckExistingDeployment(state_directory, options);
   const ProcessList processes = ListLocalProcesses(config, deployment);
   const ProcessList missing = ListMissingProcesses(state_directory, processes);
   const bool was_stopped = missing.GetCount() == processes.GetCount();
   const bool has_other_hosts = deployment.host_ips.size() > 1;
+  if (!is_new) {
+    UpdateCredentials(state_directory, deployment, options.credentials_directory);
+    UpdateSettings(state_directory, config, was_stopped);
+  }
   CheckHostResources(state_directory, missing, MeasureFreeResources(state_directory));
   CheckPorts(config, deployment, missing);
 

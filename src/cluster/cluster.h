@@ -31,8 +31,9 @@ struct LaunchResult {
 };
 
 // Starts those of this host's etcd members and nodes that do not run, and returns when all machines
-// serve in one epoch. A directory that holds a cluster keeps its data and must have the same
-// `config`; for it, the function also returns when this host serves without some machines or links.
+// serve in one epoch. A directory that holds a cluster keeps its data; for it, the function also
+// returns when this host serves without some machines or links. If it is stopped, `config` may
+// differ in the settings that are not fixed.
 //
 // Throws Error with one line that names the cause. After a failure, or if the caller is interrupted
 // or killed, no process remains, unless others may depend on this host: processes ran before, or

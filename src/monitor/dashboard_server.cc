@@ -21,25 +21,41 @@ constexpr Timeout kQueryTimeout{5};  // Below Prometheus's default scrape timeou
 constexpr Duration kSnapshotLifetime = std::chrono::seconds(1);
 constexpr int kThreadCount = 16;
 
-// Limits the queries that reach the root, however many browsers and scrapers there are.
-class SnapshotCache {
+struct Documents {
+  std::string status;
+  std::string metrics;
+  std::string error;  // Says why the others are empty.
+};
+
+// Limits the queries that reach the root, and the formatting, however many viewers there are.
+class DocumentCache {
  public:
-  explicit SnapshotCache(const StateDirectory& state_directory)
+  explicit DocumentCache(const StateDirectory& state_directory)
       : state_directory_(state_directory) {}
 
-  Snapshot GetSnapshot() {
+  std::shared_ptr<const Documents> GetDocuments() {
     const std::lock_guard lock(mutex_);
     if (ReadClock() >= expiry_time_) {
-      snapshot_ = TakeSnapshot(state_directory_, kQueryTimeout);
+      documents_ = std::make_shared<const Documents>(MakeDocuments());
       expiry_time_ = ReadClock() + kSnapshotLifetime;
     }
-    return snapshot_;
+    return documents_;
   }
 
  private:
+  [[nodiscard]] Documents MakeDocuments() const {
+    try {
+      const nlohmann::json document = ConvertSnapshotToJson(
+          TakeSnapshot(state_directory_, kQueryTimeout), /*includes_details=*/true);
+      return {document.dump(), FormatPrometheusMetrics(document)};
+    } catch (const std::exception& error) {
+      return {.error = error.what()};
+    }
+  }
+
   const StateDirectory& state_directory_;
   std::mutex mutex_;
-  Snapshot snapshot_;
+  std::shared_ptr<const Documents> documents_;
   Time expiry_time_{};
 };
 
@@ -120,27 +136,31 @@ std::filesystem::path GetDashboardTokenPath(const StateDirectory& state_director
 void ServeDashboard(
     const StateDirectory& state_directory, int port,
     const std::function<void(const std::string& origin, const std::string& token)>& on_listening) {
-  SnapshotCache cache(state_directory);
-  cache.GetSnapshot();  // Rejects a directory without a cluster before a file is written there.
+  std::ignore = LoadClusterConfig(state_directory);  // Throws before a file is written there.
+  DocumentCache cache(state_directory);
   const std::string token = LoadOrCreateToken(GetDashboardTokenPath(state_directory));
 
   httplib::Server server;
   server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+  server.set_keep_alive_max_count(1);  // An idle connection would occupy a thread.
   AddAccessChecks(server, token);
   server.Get("/", [page = RenderDashboardPage()](const auto&, auto& response) {
     response.set_content(page, "text/html; charset=utf-8");
   });
   // The library compresses the exact types "application/json" and "text/*" with Brotli at its
   // highest level if the client accepts that, which takes longer than the polling interval.
-  server.Get("/status.json", [&](const auto&, auto& response) {
-    response.set_content(
-        ConvertSnapshotToJson(cache.GetSnapshot(), /*include_all_links=*/true).dump(),
-        "application/json; charset=utf-8");
-  });
-  server.Get("/metrics", [&](const auto&, auto& response) {
-    response.set_content(FormatPrometheusMetrics(cache.GetSnapshot()),
-                         "text/plain; version=0.0.4; charset=utf-8");
-  });
+  const auto serve = [&](const char* path, std::string Documents::*content, const char* type) {
+    server.Get(path, [&cache, content, type](const auto&, auto& response) {
+      const std::shared_ptr<const Documents> documents = cache.GetDocuments();
+      if (documents->error.empty()) {
+        response.set_content(*documents.*content, type);
+      } else {
+        SetError(response, 503, documents->error);
+      }
+    });
+  };
+  serve("/status.json", &Documents::status, "application/json; charset=utf-8");
+  serve("/metrics", &Documents::metrics, "text/plain; version=0.0.4; charset=utf-8");
   on_listening(fmt::format("http://{}:{}", kLoopbackAddress, BindToLoopback(server, port)), token);
   Require<IoError>(server.listen_after_bind(), "cannot accept connections on {}", kLoopbackAddress);
 }

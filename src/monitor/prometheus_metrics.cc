@@ -6,11 +6,46 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <array>
+
+#include "monitor/problems.h"
 
 namespace hulmesh {
 namespace {
 
+using nlohmann::json;
 using prometheus::Registry;
+
+// A metric without labels: the value of a field, or the length of a list.
+struct FieldMetric {
+  std::string_view name;  // A counter if it ends in "_total".
+  const char* field;
+  const char* help;
+};
+
+constexpr std::array kFieldMetrics = std::to_array<FieldMetric>({
+    {"machines", "machine_count", "Machines of the topology."},
+    {"local_processes", "running_process_count", "Node processes on the exporter's host."},
+    {"local_free_disk_bytes", "free_disk_bytes", "Free disk space on the exporter's host."},
+    {"epoch", "epoch", "Number of the current membership epoch."},
+    {"root_machine", "root", "Index of the root machine."},
+    {"members", "member_count", "Machines in the current epoch."},
+    {"placement_version", "placement_version", "Version of the placement in use."},
+    {"unhosted_experts", "unhosted_experts", "Experts without a live host."},
+    {"absent_workers", "absent_workers", "Members whose worker is absent or paused."},
+    {"slow_machines", "slow_machines", "Machines that send slowly on all links."},
+    {"degraded_links", "degraded_links", "Directed links below their nominal rate."},
+    {"down_links", "down_links", "Directed links between members that are down."},
+    {"jobs", "jobs", "Jobs that the cluster records."},
+    {"steps_total", "decided_step_count", "Steps with a recorded outcome."},
+    {"failed_steps_total", "failed_step_count", "Steps that failed under the current root."},
+    {"tokens_total", "token_count", "Tokens under the current root."},
+    {"refused_tokens_total", "refused_token_count", "Tokens refused under the current root."},
+    {"pending_steps", "pending_step_count", "Steps in flight."},
+    {"under_replicated_results", "under_replicated_result_count", "Results that lack a copy."},
+    {"lost_results", "lost_result_count", "Retained results without a copy on any member."},
+    {"unclaimed_results", "unclaimed_result_count", "Results that no client has received."},
+});
 
 auto& AddGaugeFamily(Registry& registry, const std::string& name, const std::string& help) {
   return prometheus::BuildGauge().Name("hulmesh_" + name).Help(help).Register(registry);
@@ -20,38 +55,50 @@ void AddGauge(Registry& registry, const std::string& name, const std::string& he
   AddGaugeFamily(registry, name, help).Add({}).Set(value);
 }
 
-void AddCounter(Registry& registry, const std::string& name, const std::string& help,
-                double value) {
-  auto& family = prometheus::BuildCounter().Name("hulmesh_" + name).Help(help).Register(registry);
-  family.Add({}).Increment(value);
-}
-
-void AddMembershipMetrics(Registry& registry, int machine_count, const ClusterStatus& status) {
-  AddGauge(registry, "epoch", "Number of the current membership epoch.", status.epoch);
-  AddGauge(registry, "root_machine", "Index of the root machine.", status.root);
-  AddGauge(registry, "members", "Machines in the current epoch.", status.members.GetCount());
-  AddGauge(registry, "placement_version", "Version of the placement in use.",
-           status.placement_version);
-  auto& family = AddGaugeFamily(registry, "machine_up", "1 if the machine is a member.");
-  for (int machine = 0; machine < machine_count; ++machine) {
-    family.Add({{"machine", std::to_string(machine)}}).Set(status.members.Contains(machine));
+void AddFieldMetric(Registry& registry, const FieldMetric& metric, const json& document) {
+  const auto field = document.find(metric.field);
+  if (field == document.end() || field->is_null()) return;
+  const double value =
+      field->is_array() ? static_cast<double>(field->size()) : field->get<double>();
+  const std::string name(metric.name);
+  if (name.ends_with("_total")) {
+    auto& family =
+        prometheus::BuildCounter().Name("hulmesh_" + name).Help(metric.help).Register(registry);
+    family.Add({}).Increment(value);
+  } else {
+    AddGauge(registry, name, metric.help, value);
   }
 }
 
-void AddStepMetrics(Registry& registry, const ClusterStatus& status) {
-  AddCounter(registry, "steps_total", "Steps with a recorded outcome.", status.decided_step_count);
-  AddCounter(registry, "failed_steps_total", "Steps that failed under the current root.",
-             status.failed_step_count);
-  AddCounter(registry, "tokens_total", "Tokens under the current root.", status.token_count);
-  AddCounter(registry, "refused_tokens_total", "Tokens refused under the current root.",
-             status.refused_token_count);
-  AddGauge(registry, "pending_steps", "Steps in flight.", status.pending_step_count);
-  AddGauge(registry, "under_replicated_results", "Results of one rank that wait for repair.",
-           status.under_replicated_result_count);
-  if (status.recent_steps.empty()) return;
+void AddHealthMetrics(Registry& registry, const json& document) {
+  AddGauge(registry, "up", "1 if the cluster's root answers.",
+           document["state"] == "serving" ? 1 : 0);
+  auto& problems = AddGaugeFamily(registry, "problem", "1 while `hulmesh status` lists this kind.");
+  for (const std::string& kind : ListProblemKinds()) problems.Add({{"kind", kind}});
+  for (const json& problem : document["problems"]) problems.Add({{"kind", problem["kind"]}}).Set(1);
+  auto& healthy = AddGaugeFamily(registry, "etcd_member_healthy", "1 if the member is healthy.");
+  auto& leader = AddGaugeFamily(registry, "etcd_member_leader", "1 if the member leads.");
+  for (const json& member : document["etcd_members"]) {
+    const prometheus::Labels labels = {{"member", member["member"].dump()},
+                                       {"host", member["host"]}};
+    healthy.Add(labels).Set(member["is_healthy"] ? 1 : 0);
+    leader.Add(labels).Set(member["is_leader"] ? 1 : 0);
+  }
+}
 
+void AddMachineMetrics(Registry& registry, const json& document) {
+  auto& family = AddGaugeFamily(registry, "machine_up", "1 if the machine is a member.");
+  for (int machine = 0; machine < document["machine_count"]; ++machine) {
+    family.Add({{"machine", std::to_string(machine)}}).Set(1);
+  }
+  for (const json& machine : document["dead_machines"])
+    family.Add({{"machine", machine.dump()}}).Set(0);
+}
+
+void AddStepMetrics(Registry& registry, const json& document) {
   std::vector<double> seconds;
-  for (const StepStatus& step : status.recent_steps) seconds.push_back(step.seconds);
+  for (const json& step : document["recent_steps"]) seconds.push_back(step["step_seconds"]);
+  if (seconds.empty()) return;
   AddGauge(registry, "latest_step_seconds", "Duration of the latest step.", seconds.back());
   std::sort(seconds.begin(), seconds.end());
   AddGauge(registry, "recent_step_median_seconds", "Median duration of the last 128 steps.",
@@ -60,43 +107,37 @@ void AddStepMetrics(Registry& registry, const ClusterStatus& status) {
            seconds.back());
   auto& family =
       AddGaugeFamily(registry, "expert_tokens", "Tokens of an expert in the latest step.");
-  for (std::size_t expert = 0; expert < status.expert_counts.size(); ++expert) {
-    family.Add({{"expert", std::to_string(expert)}}).Set(status.expert_counts[expert]);
+  for (const auto& count : document["expert_counts"].items()) {
+    family.Add({{"expert", count.key()}}).Set(count.value());
   }
 }
 
-void AddLinkMetrics(Registry& registry, const std::vector<LinkStatus>& links) {
-  AddGauge(registry, "degraded_links", "Directed links below their nominal rate.",
-           std::count_if(links.begin(), links.end(), IsDegraded));
-  auto& capacities = AddGaugeFamily(registry, "link_capacity_ratio",
-                                    "Measured rate over nominal rate; 0 if the link is down.");
-  auto& step_bytes = AddGaugeFamily(registry, "link_step_bytes", "Bytes in the latest step.");
-  auto& queue_bytes =
-      AddGaugeFamily(registry, "link_peak_queue_bytes", "Peak queue depth in the latest step.");
-  auto& weights = AddGaugeFamily(registry, "link_weight", "Routing cost in hops.");
-  for (const LinkStatus& link : links) {
-    const prometheus::Labels labels = {{"machine", std::to_string(GetSender(link.link))},
-                                       {"direction", std::string(GetLinkDirection(link.link))}};
-    capacities.Add(labels).Set(link.is_live ? link.measured_fraction : 0);
-    step_bytes.Add(labels).Set(link.step_bytes);
-    queue_bytes.Add(labels).Set(link.peak_queue_bytes);
-    weights.Add(labels).Set(link.weight);
+void AddLinkMetrics(Registry& registry, const json& links) {
+  constexpr std::array kLinkMetrics = std::to_array<FieldMetric>({
+      {"link_capacity_ratio", "measured_fraction", "Measured rate over nominal rate; 0 if down."},
+      {"link_step_bytes", "step_bytes", "Bytes in the latest step."},
+      {"link_peak_queue_bytes", "peak_queue_bytes", "Peak queue depth in the latest step."},
+      {"link_weight", "weight", "Routing cost in hops."},
+  });
+  for (const FieldMetric& metric : kLinkMetrics) {
+    auto& family = AddGaugeFamily(registry, std::string(metric.name), metric.help);
+    for (const json& link : links) {
+      family.Add({{"machine", link["machine"].dump()}, {"direction", link["direction"]}})
+          .Set(link[metric.field]);
+    }
   }
 }
 
 }  // namespace
 
-std::string FormatPrometheusMetrics(const Snapshot& snapshot) {
+std::string FormatPrometheusMetrics(const json& document) {
   Registry registry;
-  const int machine_count = snapshot.config.GetMachineCount();
-  AddGauge(registry, "up", "1 if the cluster's root answers.", snapshot.status.has_value());
-  AddGauge(registry, "machines", "Machines of the topology.", machine_count);
-  AddGauge(registry, "local_processes", "Node processes on the exporter's host.",
-           snapshot.running_process_count);
-  if (snapshot.status) {
-    AddMembershipMetrics(registry, machine_count, *snapshot.status);
-    AddStepMetrics(registry, *snapshot.status);
-    AddLinkMetrics(registry, snapshot.status->links);
+  AddHealthMetrics(registry, document);
+  for (const FieldMetric& metric : kFieldMetrics) AddFieldMetric(registry, metric, document);
+  if (document["state"] == "serving") {
+    AddMachineMetrics(registry, document);
+    AddStepMetrics(registry, document);
+    AddLinkMetrics(registry, document["links"]);
   }
   return prometheus::TextSerializer().Serialize(registry.Collect());
 }

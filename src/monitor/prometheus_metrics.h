@@ -1,13 +1,12 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <string>
-
-#include "monitor/snapshot.h"
 
 namespace hulmesh {
 
-// Returns the metrics of the whole cluster in Prometheus's text format 0.0.4. A snapshot without a
-// status gives `hulmesh_up 0` and only the metrics that need no root.
-[[nodiscard]] std::string FormatPrometheusMetrics(const Snapshot& snapshot);
+// Returns the metrics of a status document with details, in Prometheus's text format 0.0.4. A
+// metric is absent while its field is absent or null.
+[[nodiscard]] std::string FormatPrometheusMetrics(const nlohmann::json& document);
 
 }  // namespace hulmesh

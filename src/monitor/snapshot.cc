@@ -3,43 +3,53 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <future>
 #include <numeric>
 
 #include "client/status_query.h"
 #include "cluster/node_probe.h"
 #include "hulmesh/client.h"
+#include "runtime/credentials.h"
 
 namespace hulmesh {
 namespace {
 
+// The counts include the other experts of refused tokens, which are not sent, if they include an
+// expert without a host.
+double EstimateSentShare(const HostLists& live_hosts, const ClusterStatus& status,
+                         const StepStatus& step) {
+  for (std::size_t expert = 0; expert < status.expert_counts.size(); ++expert) {
+    if (status.expert_counts[expert] > 0 && live_hosts[expert].empty()) {
+      return 1 - static_cast<double>(step.refused_count) / step.token_count;
+    }
+  }
+  return 1;
+}
+
 // Returns, per machine, the expected number of tokens that have at least one expert there.
 std::vector<double> EstimateReceivedTokens(const ClusterConfig& config, const ClusterStatus& status,
                                            const StepStatus& step) {
-  const HostLists live_hosts = config.MakePlacement().ListLiveHosts(step.layer, status.members);
+  const HostLists live_hosts =
+      config.MakePlacement().ListLiveHosts(step.layer, status.members - status.absent_workers);
+  const double sent_share = EstimateSentShare(live_hosts, status, step);
+  const double sent_count = std::max(1U, step.token_count - step.refused_count);
   std::vector<double> received_counts(config.GetMachineCount());
   for (int expert = 0; expert < config.expert_count; ++expert) {
     const auto live_host_count = static_cast<double>(live_hosts[expert].size());
     for (const MachineId host : live_hosts[expert]) {
-      const double copy_count = status.expert_counts[expert] / live_host_count;
-      received_counts[host] += copy_count * (1 - received_counts[host] / step.token_count);
+      const double copy_count = sent_share * status.expert_counts[expert] / live_host_count;
+      received_counts[host] += copy_count * (1 - received_counts[host] / sent_count);
     }
   }
   return received_counts;
 }
 
-}  // namespace
-
-Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
-  Snapshot snapshot{.config = LoadClusterConfig(state_directory)};
-  for (const MachineId machine : ListLocalMachines(state_directory)) {
-    snapshot.running_process_count +=
-        GetNodeProcessState(state_directory, machine) != ProcessState::kDead;
-  }
+void QueryRoot(const StateDirectory& state_directory, Timeout timeout, Snapshot& snapshot) {
   if (snapshot.running_process_count == 0) {
     snapshot.error =
         fmt::format("no node runs on this host; start it with `hulmesh up --state-dir {}`",
                     state_directory.GetRoot().string());
-    return snapshot;
+    return;
   }
   try {
     ClusterStatus status = QueryClusterStatus(state_directory.GetRoot(), timeout);
@@ -54,6 +64,27 @@ Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
         "of the members; see {}",
         snapshot.running_process_count, timeout.count(), state_directory.GetLogPath().string());
   }
+}
+
+}  // namespace
+
+Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
+  Snapshot snapshot{.config = LoadClusterConfig(state_directory),
+                    .deployment = LoadDeployment(state_directory),
+                    .free_disk_bytes = std::filesystem::space(state_directory.GetRoot()).available};
+  auto etcd_members =
+      std::async(std::launch::async, [&] { return ReadEtcdHealth(state_directory); });
+  try {
+    ValidateCredentials(state_directory.GetCredentialsDirectory(), snapshot.deployment.host_ips);
+  } catch (const Error& error) {
+    snapshot.credentials_error = error.what();
+  }
+  for (const MachineId machine : ListLocalMachines(state_directory)) {
+    snapshot.running_process_count +=
+        GetNodeProcessState(state_directory, machine) != ProcessState::kDead;
+  }
+  QueryRoot(state_directory, timeout, snapshot);
+  snapshot.etcd_members = etcd_members.get();
   return snapshot;
 }
 

@@ -4,16 +4,22 @@
 #include <string>
 #include <vector>
 
+#include "cluster/etcd_health.h"
 #include "hulmesh/types.h"
 #include "io/state_directory.h"
 #include "protocol/cluster_status.h"
+#include "runtime/deployment.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh {
 
 // What is known about a cluster at one moment.
 struct Snapshot {
-  ClusterConfig config;           // With the placement in use.
+  ClusterConfig config;  // With the placement in use.
+  Deployment deployment;
+  std::uint64_t free_disk_bytes = 0;  // For the state directory of this host.
+  std::vector<EtcdMemberHealth> etcd_members;
+  std::string credentials_error;  // Says why this host cannot use its credentials now.
   int running_process_count = 0;  // Node processes of this host, paused ones included.
   std::optional<ClusterStatus> status;
   std::string error;  // Says why `status` is absent.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "monitor/problems.h"
+
 namespace hulmesh {
 namespace {
 
@@ -100,7 +102,72 @@ json DescribeSteps(const std::vector<StepStatus>& steps) {
   return descriptions;
 }
 
-json DescribeStatus(const ClusterConfig& config, const ClusterStatus& status) {
+json DescribeJobs(const std::vector<JobStatus>& jobs) {
+  json descriptions = json::array();
+  for (const JobStatus& job : jobs) {
+    descriptions.push_back({{"job", job.job},
+                            {"state", job.is_running ? "running" : "suspended"},
+                            {"next_call", job.next_index},
+                            {"ranks", job.world.ToVector()},
+                            {"awaited_ranks", job.awaited_ranks.ToVector()},
+                            {"joining_ranks", job.joining_ranks.ToVector()},
+                            {"lost_ranks", job.lost_ranks.ToVector()}});
+  }
+  return descriptions;
+}
+
+json DescribeHosts(const Snapshot& snapshot, const MachineSet& members) {
+  const std::size_t host_count = snapshot.deployment.host_ips.size();
+  std::vector<MachineSet> machines(host_count);
+  for (MachineId machine = 0; machine < snapshot.config.GetMachineCount(); ++machine) {
+    machines[GetHostIndex(snapshot.config, machine)].Insert(machine);
+  }
+  json descriptions = json::array();
+  for (int index = 0; index < std::ssize(machines); ++index) {
+    descriptions.push_back({{"name", snapshot.deployment.GetHostName(index)},
+                            {"machine_count", machines[index].GetCount()},
+                            {"member_count", (machines[index] & members).GetCount()}});
+  }
+  return descriptions;
+}
+
+json DescribeEtcdMembers(const Snapshot& snapshot) {
+  json descriptions = json::array();
+  for (const EtcdMemberHealth& health : snapshot.etcd_members) {
+    const Deployment& deployment = snapshot.deployment;
+    descriptions.push_back(
+        {{"member", health.member},
+         {"host", deployment.GetHostName(deployment.etcd_host_indexes.at(health.member))},
+         {"is_healthy", health.IsHealthy()},
+         {"is_leader", health.is_leader},
+         {"error", health.IsHealthy() ? json() : json(health.error)}});
+  }
+  return descriptions;
+}
+
+// Faults of cables affect single links, mostly in both directions. A machine that is short of CPU
+// time sends slowly on all of its links, while its neighbors do not.
+std::vector<MachineId> FindSlowMachines(const Topology& topology,
+                                        const std::vector<LinkStatus>& links) {
+  std::vector<bool> is_degraded(topology.GetLinkIdCount());
+  for (const LinkStatus& link : links) is_degraded[link.link] = IsDegraded(link);
+  MachineSet suspects;
+  MachineSet fast_machines;
+  std::vector<int> degraded_counts(topology.GetMachineCount());
+  for (const LinkStatus& link : links) {
+    const MachineId machine = GetSender(link.link);
+    if (link.is_live && !IsDegraded(link)) fast_machines.Insert(machine);
+    if (!IsDegraded(link) || is_degraded[topology.GetReverseLink(link.link)]) continue;
+    if (++degraded_counts[machine] > 1) suspects.Insert(machine);
+  }
+  return (suspects - fast_machines).ToVector();
+}
+
+json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
+  const ClusterConfig& config = snapshot.config;
+  const auto get_result_count = [&](std::uint64_t ResultCounts::*count) {
+    return status.result_counts ? json(*status.result_counts.*count) : json();
+  };
   const MachineSet& members = status.members;
   // The links of a dead machine are implied by its entry in `dead_machines`.
   const auto is_down = [&](const LinkStatus& link) {
@@ -108,46 +175,62 @@ json DescribeStatus(const ClusterConfig& config, const ClusterStatus& status) {
            members.Contains(config.topology.GetEndpoint(link.link).machine);
   };
   const std::optional<double> ideal_seconds = EstimateIdealSeconds(config, status);
-  return {{"epoch", status.epoch},
-          {"root", status.root},
-          {"member_count", members.GetCount()},
-          {"dead_machines", (MachineSet::MakeFull(config.GetMachineCount()) - members).ToVector()},
-          {"unhosted_experts", FindUnhostedExperts(config, members)},
-          {"placement_version", status.placement_version},
-          {"decided_step_count", status.decided_step_count},
-          {"pending_step_count", status.pending_step_count},
-          {"failed_step_count", status.failed_step_count},
-          {"token_count", status.token_count},
-          {"refused_token_count", status.refused_token_count},
-          {"under_replicated_result_count", status.under_replicated_result_count},
-          {"recent_steps", DescribeSteps(status.recent_steps)},
-          {"estimated_ideal_seconds", ideal_seconds ? json(*ideal_seconds) : json()},
-          {"degraded_links", DescribeLinks(config, status.links, IsDegraded)},
-          {"down_links", DescribeLinks(config, status.links, is_down)},
-          {"busiest_links",
-           DescribeLinks(config, FindBusiestLinks(status.links), [](auto&) { return true; })},
-          {"hot_experts", DescribeHotExperts(config, status)}};
+  return {
+      {"epoch", status.epoch},
+      {"root", status.root},
+      {"member_count", members.GetCount()},
+      {"dead_machines", (MachineSet::MakeFull(config.GetMachineCount()) - members).ToVector()},
+      {"unhosted_experts", FindUnhostedExperts(config, members - status.absent_workers)},
+      {"absent_workers", status.absent_workers.ToVector()},
+      {"slow_machines", FindSlowMachines(config.topology, status.links)},
+      {"hosts", DescribeHosts(snapshot, members)},
+      {"jobs", DescribeJobs(status.jobs)},
+      {"placement_version", status.placement_version},
+      {"decided_step_count", status.decided_step_count},
+      {"pending_step_count", status.pending_step_count},
+      {"failed_step_count", status.failed_step_count},
+      {"token_count", status.token_count},
+      {"refused_token_count", status.refused_token_count},
+      {"under_replicated_result_count", get_result_count(&ResultCounts::under_replicated_count)},
+      {"lost_result_count", get_result_count(&ResultCounts::lost_count)},
+      {"unclaimed_result_count", get_result_count(&ResultCounts::unclaimed_count)},
+      {"recent_steps", DescribeSteps(status.recent_steps)},
+      {"estimated_ideal_seconds", ideal_seconds ? json(*ideal_seconds) : json()},
+      {"degraded_links", DescribeLinks(config, status.links, IsDegraded)},
+      {"down_links", DescribeLinks(config, status.links, is_down)},
+      {"busiest_links",
+       DescribeLinks(config, FindBusiestLinks(status.links), [](auto&) { return true; })},
+      {"hot_experts", DescribeHotExperts(config, status)}};
 }
 
 }  // namespace
 
-json ConvertSnapshotToJson(const Snapshot& snapshot, bool include_all_links) {
+json ConvertSnapshotToJson(const Snapshot& snapshot, bool includes_details) {
   const ClusterConfig& config = snapshot.config;
   json document = {{"topology", config.topology.GetName()},
                    {"shape", config.topology.GetShape()},
                    {"machine_count", config.GetMachineCount()},
                    {"policy", FormatPolicy(config.policy)},
                    {"link_rate", FormatLinkRate(config.link_bytes_per_second)},
-                   {"running_process_count", snapshot.running_process_count}};
-  if (!snapshot.status) {
+                   {"expert_mode", FormatExpertMode(config.expert_mode)},
+                   {"copy_count", config.copy_count},
+                   {"running_process_count", snapshot.running_process_count},
+                   {"free_disk_bytes", snapshot.free_disk_bytes},
+                   {"etcd_members", DescribeEtcdMembers(snapshot)}};
+  if (!snapshot.credentials_error.empty()) {
+    document["credentials_error"] = snapshot.credentials_error;
+  }
+  if (snapshot.status) {
+    document["state"] = "serving";
+    document.update(DescribeStatus(snapshot, *snapshot.status));
+  } else {
     document["state"] = snapshot.running_process_count == 0 ? "stopped" : "unavailable";
     document["error"] = snapshot.error;
-    return document;
   }
-  document["state"] = "serving";
-  document.update(DescribeStatus(config, *snapshot.status));
-  if (include_all_links) {
+  document["problems"] = ListProblems(document);
+  if (snapshot.status && includes_details) {
     document["links"] = DescribeLinks(config, snapshot.status->links, [](auto&) { return true; });
+    document["expert_counts"] = snapshot.status->expert_counts;
   }
   return document;
 }

@@ -6,9 +6,9 @@
 
 namespace hulmesh {
 
-// Returns the document of `hulmesh status --json`; docs/monitoring.md lists its fields. With
-// `include_all_links`, it also has `links`, which the dashboard draws.
-[[nodiscard]] nlohmann::json ConvertSnapshotToJson(const Snapshot& snapshot,
-                                                   bool include_all_links);
+// Returns the document of `hulmesh status --json`; docs/monitoring.md lists its fields. The text,
+// the metrics and the dashboard are all made from it. With `includes_details`, it also has `links`
+// and `expert_counts`.
+[[nodiscard]] nlohmann::json ConvertSnapshotToJson(const Snapshot& snapshot, bool includes_details);
 
 }  // namespace hulmesh

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "monitor/status_json.h"
+#include "monitor/problems.h"
 
 namespace hulmesh {
 namespace {
@@ -19,10 +19,9 @@ std::string FormatOmittedCount(const json& list) {
                                        : "";
 }
 
-std::string FormatIndexes(const json& list) {
-  auto indexes = list.get<std::vector<int>>();
-  indexes.resize(std::min(indexes.size(), kMaxListedCount));
-  return fmt::format("{}{}", fmt::join(indexes, ", "), FormatOmittedCount(list));
+std::string GetText(const json& value) {
+  if (value.is_null()) return "unknown";
+  return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
 std::string FormatSeconds(const json& value) {
@@ -59,7 +58,7 @@ std::string FormatExpertTable(const json& experts) {
   for (const json& expert : experts) {
     text += fmt::format(kRowFormat, expert["expert"].dump(), expert["token_count"].dump(),
                         fmt::format("{:.1f}x", expert["mean_ratio"].get<double>()),
-                        FormatIndexes(expert["hosts"]));
+                        FormatList(expert["hosts"]));
   }
   return text;
 }
@@ -79,37 +78,66 @@ std::string FormatStepTimes(const json& document) {
       seconds.size());
 }
 
+std::string FormatEtcdMembers(const json& members) {
+  std::vector<std::string> states;
+  for (const json& member : members) {
+    const char* const role = member["is_leader"] ? "leader" : "follower";
+    states.push_back(
+        fmt::format("{} {}", GetText(member["member"]), member["is_healthy"] ? role : "unhealthy"));
+  }
+  return fmt::format("etcd       {}\n", fmt::join(states, ", "));
+}
+
+std::string FormatJobs(const json& jobs) {
+  if (jobs.empty()) return "";
+  std::string text = "\nJobs\n";
+  for (std::size_t index = 0; index < std::min(jobs.size(), kMaxListedCount); ++index) {
+    const json& job = jobs[index];
+    text += fmt::format("  job {}: {} at call {}, {} ranks", GetText(job["job"]),
+                        GetText(job["state"]), GetText(job["next_call"]), job["ranks"].size());
+    for (const std::string state : {"awaited", "joining", "lost"}) {
+      const json& ranks = job[state + "_ranks"];
+      if (!ranks.empty()) text += fmt::format("; {}: {}", state, FormatList(ranks));
+    }
+    text += "\n";
+  }
+  if (jobs.size() > kMaxListedCount) text += fmt::format(" {}\n", FormatOmittedCount(jobs));
+  return text;
+}
+
 }  // namespace
 
-std::string FormatStatusText(const Snapshot& snapshot) {
-  const json document = ConvertSnapshotToJson(snapshot, /*include_all_links=*/false);
-  const ClusterConfig& config = snapshot.config;
-  std::string text =
-      fmt::format("Cluster    {}: {}, policy {}, link rate {}\n",
-                  document["state"].get<std::string>(), config.topology.GetName(),
-                  FormatPolicy(config.policy), FormatLinkRate(config.link_bytes_per_second));
-  if (!snapshot.status) return text + fmt::format("Reason     {}\n", snapshot.error);
-
-  const ClusterStatus& status = *snapshot.status;
-  text += fmt::format("Members    {} of {} in epoch {}, root {}\n", status.members.GetCount(),
-                      config.GetMachineCount(), status.epoch, status.root);
-  if (const json& machines = document["dead_machines"]; !machines.empty()) {
-    text += fmt::format("Dead       machines {}\n", FormatIndexes(machines));
+std::string FormatStatusText(const json& document) {
+  const auto get_text = [&](const char* field) { return GetText(document.at(field)); };
+  std::string text = fmt::format("Cluster    {}: {}, policy {}, link rate {}\n", get_text("state"),
+                                 get_text("topology"), get_text("policy"), get_text("link_rate"));
+  for (const json& problem : document["problems"]) {
+    text += fmt::format("{:<10} {}\n", problem["is_critical"] ? "CRITICAL" : "Warning",
+                        GetText(problem["message"]));
   }
-  if (const json& experts = document["unhosted_experts"]; !experts.empty()) {
-    text +=
-        fmt::format("No host    experts {}; their tokens are refused\n", FormatIndexes(experts));
+  if (document["state"] != "stopped") text += FormatEtcdMembers(document["etcd_members"]);
+  if (document["state"] != "serving") return text;
+
+  text += fmt::format("Members    {} of {} in epoch {}, root {}\n", get_text("member_count"),
+                      get_text("machine_count"), get_text("epoch"), get_text("root"));
+  if (document["expert_mode"] == "client") {
+    text += fmt::format("Workers    {} absent or paused\n", document["absent_workers"].size());
   }
   text += fmt::format("Links      {} degraded, {} down between members\n",
                       document["degraded_links"].size(), document["down_links"].size());
-  text += fmt::format("Steps      {} decided, {} in flight, {} failed\n", status.decided_step_count,
-                      status.pending_step_count, status.failed_step_count);
+  text += fmt::format("Steps      {} decided, {} in flight; {} failed under this root\n",
+                      get_text("decided_step_count"), get_text("pending_step_count"),
+                      get_text("failed_step_count"));
   text += FormatStepTimes(document);
-  text += fmt::format("Tokens     {}, of which {} refused\n", status.token_count,
-                      status.refused_token_count);
-  text += fmt::format("Results    {} with fewer than {} copies\n",
-                      status.under_replicated_result_count, config.copy_count);
-  return text + FormatLinkTable("Degraded links", document["degraded_links"]) +
+  text += fmt::format("Tokens     {} under this root, of which {} refused\n",
+                      get_text("token_count"), get_text("refused_token_count"));
+  text += fmt::format("Results    {} with fewer than {} copies, {} lost, {} unclaimed\n",
+                      get_text("under_replicated_result_count"), get_text("copy_count"),
+                      get_text("lost_result_count"), get_text("unclaimed_result_count"));
+  text += fmt::format("Disk       {:.1f} GB free on this host\n",
+                      document["free_disk_bytes"].get<double>() / 1e9);
+  return text + FormatJobs(document["jobs"]) +
+         FormatLinkTable("Degraded links", document["degraded_links"]) +
          FormatLinkTable("Links down", document["down_links"]) +
          FormatLinkTable("Busiest links", document["busiest_links"]) +
          FormatExpertTable(document["hot_experts"]);

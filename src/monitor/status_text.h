@@ -1,12 +1,12 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <string>
-
-#include "monitor/snapshot.h"
 
 namespace hulmesh {
 
-// Returns the output of `hulmesh status`: one screen, with the faults before the load.
-[[nodiscard]] std::string FormatStatusText(const Snapshot& snapshot);
+// Returns the output of `hulmesh status` for its document: one screen, with the faults before the
+// load.
+[[nodiscard]] std::string FormatStatusText(const nlohmann::json& document);
 
 }  // namespace hulmesh

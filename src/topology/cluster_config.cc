@@ -17,6 +17,7 @@ constexpr std::array<std::string_view, 2> kDtypeNames = {"bf16", "fp8"};
 constexpr std::array<std::string_view, 2> kExpertModeNames = {"builtin", "client"};
 constexpr int kMaxRetainedStepCount = 65536;
 constexpr int kFormatVersion = 2;
+constexpr Duration kMaxLinkLatency = std::chrono::milliseconds(100);
 
 struct RateUnit {
   std::string_view name;
@@ -93,6 +94,10 @@ void ValidateClusterConfig(const ClusterConfig& config) {
   ValidateRange("--retain-steps", config.GetRetainedStepCount(true), 0, kMaxRetainedStepCount);
   Require(std::isfinite(config.link_bytes_per_second) && config.link_bytes_per_second >= 0,
           "link_bytes_per_second={} must be finite and not negative", config.link_bytes_per_second);
+  Require(config.link_latency <= kMaxLinkLatency, "--link-latency={} exceeds {}",
+          FormatDuration(config.link_latency), FormatDuration(kMaxLinkLatency));
+  Require(config.emulates_links || config.link_latency == Duration{},
+          "--link-latency={} needs --link-emulation=on", FormatDuration(config.link_latency));
   Require(config.policy != Policy::kDimensionOrder || config.topology.GetShape()[0] > 0,
           "--policy=dimension_order needs coordinates, which topology '{}' does not have",
           config.topology.GetName());
@@ -107,6 +112,13 @@ void ValidateClusterConfig(const ClusterConfig& config) {
   static_cast<void>(config.MakePlacement());
 }
 
+bool IsFixedSetting(std::string_view key) {
+  constexpr std::array<std::string_view, 7> kFixedKeys = {
+      "topology",    "placement",   "expert_count", "top_k",
+      "hidden_size", "layer_count", "host_indexes"};
+  return std::ranges::count(kFixedKeys, key) > 0;
+}
+
 nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
   nlohmann::json json = {
       {"format_version", kFormatVersion},
@@ -118,6 +130,8 @@ nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
       {"layer_count", config.layer_count},
       {"dispatch_dtype", FormatDispatchDtype(config.dispatch_dtype)},
       {"link_bytes_per_second", config.link_bytes_per_second},
+      {"link_latency", FormatDuration(config.link_latency)},
+      {"emulates_links", config.emulates_links},
       {"policy", FormatPolicy(config.policy)},
       {"expert_mode", FormatExpertMode(config.expert_mode)},
       {"allow_faults", config.allow_faults},
@@ -147,6 +161,8 @@ ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
     json.at("layer_count").get_to(config.layer_count);
     config.dispatch_dtype = ParseDispatchDtype(json.at("dispatch_dtype").get<std::string>());
     json.at("link_bytes_per_second").get_to(config.link_bytes_per_second);
+    config.link_latency = ParseDuration("link_latency", json.value("link_latency", "0"));
+    config.emulates_links = json.value("emulates_links", true);
     config.policy = ParsePolicy(json.at("policy").get<std::string>());
     config.expert_mode = ParseExpertMode(json.at("expert_mode").get<std::string>());
     json.at("allow_faults").get_to(config.allow_faults);

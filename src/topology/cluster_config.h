@@ -30,6 +30,8 @@ struct ClusterConfig {
   int layer_count = 1;
   DispatchDtype dispatch_dtype = DispatchDtype::kBf16;
   double link_bytes_per_second = 50e6 / 8;  // Nominal, for each direction. 0 means unlimited.
+  Duration link_latency{};                  // Of the emulated wire, one way.
+  bool emulates_links = true;               // Otherwise the real network limits the rate.
   Policy policy = Policy::kAdaptive;
   ExpertMode expert_mode = ExpertMode::kBuiltin;
   bool allow_faults = false;
@@ -66,6 +68,10 @@ struct ClusterConfig {
 
 // Throws InvalidArgument, naming the option and its value.
 void ValidateClusterConfig(const ClusterConfig& config);
+
+// Returns whether stored data depends on the setting with this key of ConvertConfigToJson. All
+// others can change while the cluster is stopped.
+[[nodiscard]] bool IsFixedSetting(std::string_view key);
 
 [[nodiscard]] nlohmann::json ConvertConfigToJson(const ClusterConfig& config);
 [[nodiscard]] ClusterConfig ParseClusterConfig(const nlohmann::json& json);
