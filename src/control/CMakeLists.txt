@@ -1,1 +1,1 @@
-hulmesh_add_module(control DEPENDS hulmesh_transport hulmesh_routing)
+hulmesh_add_module(control DEPENDS hulmesh_commit hulmesh_membership hulmesh_transport)

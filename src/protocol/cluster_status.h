@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -9,7 +10,26 @@
 
 namespace hulmesh {
 
-// One directed link of the topology. Loads are those of the latest step that sent telemetry.
+struct LinkLoad {
+  std::uint64_t step_bytes = 0;  // Of dispatch and combine records.
+  std::uint32_t peak_queue_bytes = 0;
+  HULMESH_FIELDS(step_bytes, peak_queue_bytes)
+};
+
+struct ExpertLoad {
+  ExpertId expert = 0;
+  std::uint32_t token_count = 0;
+  HULMESH_FIELDS(expert, token_count)
+};
+
+// What one machine has sent and computed in one step.
+struct StepTelemetry {
+  std::array<LinkLoad, kPortCount> links;
+  std::vector<ExpertLoad> experts;  // An expert may occur several times.
+  HULMESH_FIELDS(links, experts)
+};
+
+// One directed link of the topology. Loads are those of a recent committed step.
 struct LinkStatus {
   LinkId link = 0;
   bool is_live = false;
@@ -27,7 +47,7 @@ struct StepStatus {
   bool is_committed = false;
   std::uint32_t token_count = 0;
   std::uint32_t refused_count = 0;
-  double seconds = 0;  // At the root, from the first submission to the recorded outcome.
+  double seconds = 0;  // The longest that a rank took, from its submission to its seal.
   HULMESH_FIELDS(step, epoch, layer, is_committed, token_count, refused_count, seconds)
 };
 
@@ -51,11 +71,12 @@ struct ResultCounts {
   bool operator==(const ResultCounts&) const = default;
 };
 
-// The root's view of the cluster. Step histories start when this machine became the root.
+// The root's view of the cluster; while machines are suspected, that of the answering machine.
 struct ClusterStatus {
   Epoch epoch = 0;
   MachineId root = 0;
   MachineSet members;
+  MachineSet suspected;  // Members that are unreachable, but whose eviction is not recorded yet.
   std::uint64_t decided_step_count = 0;
   std::uint32_t pending_step_count = 0;
   std::uint32_t placement_version = 0;
@@ -68,7 +89,7 @@ struct ClusterStatus {
   std::vector<StepStatus> recent_steps;      // Oldest first; at most 128.
   std::vector<LinkStatus> links;             // Ascending; without unconnected ports.
   std::vector<std::uint32_t> expert_counts;  // Token copies per expert in the latest step.
-  HULMESH_FIELDS(epoch, root, members, decided_step_count, pending_step_count, placement_version,
+  HULMESH_FIELDS(epoch, root, members, suspected, decided_step_count, pending_step_count, placement_version,
                  result_counts, absent_workers, jobs, failed_step_count, token_count,
                  refused_token_count, recent_steps, links, expert_counts)
 };

@@ -1,12 +1,17 @@
 #include "registry/registry.h"
 
+#include <utility>
+
 namespace hulmesh {
 namespace {
 
 struct EntryApplier {
   void operator()(const EpochRecord& record) const {
+    const MachineSet previous_members = std::exchange(registry.members, record.GetMembers());
+    registry.cluster_id = record.cluster_id;
     registry.epoch = record.epoch;
-    registry.members = record.GetMembers();
+    registry.epochs.AppendEpoch(record);
+    registry.retention.PinOutcomes(previous_members - registry.members, registry.decided_step_count);
     registry.jobs.EvictRanks(registry.members);
     registry.workers.DetachWorkers(registry.workers.GetAttachedMachines() - registry.members,
                                    registry.position);
@@ -16,6 +21,9 @@ struct EntryApplier {
                   "step={} is decided after {} steps", entry.outcome.step,
                   registry.decided_step_count);
     ++registry.decided_step_count;
+    registry.totals.failed_step_count += entry.outcome.IsCommitted() ? 0 : 1;
+    registry.totals.token_count += entry.outcome.totals.token_count;
+    registry.totals.refused_token_count += entry.outcome.totals.refused_count;
     registry.jobs.GetJob(entry.outcome.call.job).ApplyEntry(entry);
   }
   void operator()(const JobCreated& entry) const {
@@ -41,6 +49,21 @@ struct EntryApplier {
   }
   void operator()(const ServingTimeAdvanced& entry) const {
     registry.serving_milliseconds += entry.milliseconds;
+  }
+  void operator()(const RetentionAdvanced& entry) const {
+    registry.retention.ApplyEntry(entry, {registry.position, registry.decided_step_count, registry.serving_milliseconds}, registry.members);
+  }
+  void operator()(const FormatUpgraded& entry) const {
+    registry.cluster_id = entry.cluster_id;
+    registry.epoch = entry.epoch;
+    registry.members = entry.members;
+    registry.decided_step_count = entry.decided_step_count;
+    registry.format1_step_count = entry.decided_step_count;
+    registry.placements.ApplyEntry(entry, registry.position);
+  }
+  template <typename PlacementEntry>
+  void operator()(const PlacementEntry& entry) const {
+    registry.placements.ApplyEntry(entry, registry.position);
   }
 
   Registry& registry;

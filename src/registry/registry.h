@@ -2,8 +2,11 @@
 
 #include <variant>
 
-#include "protocol/control_messages.h"
+#include "protocol/epoch_record.h"
+#include "registry/epoch_history.h"
 #include "registry/job_table.h"
+#include "registry/placement_table.h"
+#include "registry/retention_table.h"
 #include "registry/worker_table.h"
 
 namespace hulmesh {
@@ -11,19 +14,33 @@ namespace hulmesh {
 // An entry of the decision log. The index of the alternative is stored, so new ones go last.
 using LogEntry =
     std::variant<EpochRecord, CallDecided, JobCreated, ClientAttached, RanksLost, JobStarted,
-                 CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced>;
+                 CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced, PlacementStaged, PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired, RetentionAdvanced, FormatUpgraded>;
+
+// Sums over all outcomes of format version 2.
+struct StepTotals {
+  std::uint64_t failed_step_count = 0;
+  std::uint64_t token_count = 0;
+  std::uint64_t refused_token_count = 0;
+  HULMESH_FIELDS(failed_step_count, token_count, refused_token_count)
+};
 
 // The replicated state machine: everything that follows from a prefix of the decision log. Its
-// encoding is the log's snapshot.
+// encoding is part of the log's snapshot. Call `placements.BindConfig` before using `placements`.
 struct Registry {
   LogPosition position = 0;
   std::uint64_t decided_step_count = 0;
+  std::uint64_t format1_step_count = 0;  // Steps decided before the upgrade to format version 2.
   std::uint64_t serving_milliseconds = 0;
+  ClusterId cluster_id = 0;
   Epoch epoch = 0;
   MachineSet members;
+  EpochHistory epochs;
   JobTable jobs;
   WorkerTable workers;
-  HULMESH_FIELDS(position, decided_step_count, serving_milliseconds, epoch, members, jobs, workers)
+  PlacementTable placements;
+  RetentionTable retention;
+  StepTotals totals;
+  HULMESH_FIELDS(position, decided_step_count, format1_step_count, serving_milliseconds, cluster_id, epoch, members, epochs, jobs, workers, placements, retention, totals)
 
   void ApplyEntry(const LogEntry& entry);
 };

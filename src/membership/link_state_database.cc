@@ -1,4 +1,4 @@
-#include "control/link_state_database.h"
+#include "membership/link_state_database.h"
 
 namespace hulmesh {
 namespace {
@@ -23,7 +23,8 @@ bool LinkStateDatabase::SetLocalState(LinkState state) {
   state.version = current.version;
   if (state == current) return false;
   ++state.version;
-  ReplaceState(state, std::nullopt);
+  states_[machine_] = state;
+  MarkUpdated(machine_, std::nullopt);
   return true;
 }
 
@@ -36,13 +37,6 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
   LinkState& current = states_[state.machine];
   if (std::tie(state.version, state.incarnation) <=
       std::tie(current.version, current.incarnation)) {
-    // A restarted machine must learn the last version of its earlier incarnation.
-    if (state.incarnation != current.incarnation &&
-        deferred_machines_[port].Contains(state.machine)) {
-      updated_machines_[port].Insert(state.machine);
-      deferred_machines_[port].Erase(state.machine);
-      return true;
-    }
     return false;
   }
   if (state.machine == machine_) {
@@ -50,37 +44,19 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
     current.version = state.version + 1;
     MarkUpdated(machine_, std::nullopt);
   } else {
-    ReplaceState(state, port);
+    current = state;
+    MarkUpdated(state.machine, port);
   }
   return true;
 }
 
-void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port> source_port) {
-  LinkState previous = std::exchange(states_[state.machine], state);
-  previous.version = state.version;
-  previous.under_replicated_count = state.under_replicated_count;
-  MarkUpdated(state.machine, source_port, /*is_deferrable=*/previous == state);
-}
-
-void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> source_port,
-                                    bool is_deferrable) {
+void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> source_port) {
   for (Port port = 0; port < kPortCount; ++port) {
     if (port == source_port) {
       updated_machines_[port].Erase(machine);
-      deferred_machines_[port].Erase(machine);
-    } else if (is_deferrable && deferring_ports_[port]) {
-      deferred_machines_[port].Insert(machine);
     } else {
       updated_machines_[port].Insert(machine);
     }
-  }
-}
-
-void LinkStateDatabase::SetDeferringPorts(std::bitset<kPortCount> ports) {
-  deferring_ports_ = ports;
-  for (Port port = 0; port < kPortCount; ++port) {
-    if (ports[port]) continue;
-    updated_machines_[port] = updated_machines_[port] | std::exchange(deferred_machines_[port], {});
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <optional>
 #include <vector>
 
@@ -19,15 +18,10 @@ class LinkStateDatabase {
   [[nodiscard]] const LinkState& GetState(MachineId machine) const { return states_[machine]; }
   // Publishes this machine's state, whose identity fields are ignored. Returns true if it changed.
   bool SetLocalState(LinkState state);
-  // Takes a state from the neighbor behind `port`. Returns true if it is new or needs an answer.
-  // Throws CorruptData.
+  // Takes a state from the neighbor behind `port`. Returns true if it is new. Throws CorruptData.
   bool MergeState(Port port, const LinkState& state);
   // A new connection gets all states.
   void HandleLinkUp(Port port);
-  // On these ports, a state whose only change is `under_replicated_count` waits until a later call
-  // no longer names the port. Each epoch changes that count on all machines, which would occupy a
-  // slow link for seconds.
-  void SetDeferringPorts(std::bitset<kPortCount> ports);
   // Returns and clears the states that the neighbor behind `port` has not been sent.
   [[nodiscard]] LinkStates TakeUpdates(Port port);
 
@@ -42,15 +36,12 @@ class LinkStateDatabase {
 
  private:
   [[nodiscard]] float GetCapacity(LinkId link) const;
-  void ReplaceState(const LinkState& state, std::optional<Port> source_port);
-  void MarkUpdated(MachineId machine, std::optional<Port> source_port, bool is_deferrable = false);
+  void MarkUpdated(MachineId machine, std::optional<Port> source_port);
 
   const Topology& topology_;
   const MachineId machine_;
   std::vector<LinkState> states_;
   std::array<MachineSet, kPortCount> updated_machines_;
-  std::array<MachineSet, kPortCount> deferred_machines_;
-  std::bitset<kPortCount> deferring_ports_;
 };
 
 }  // namespace hulmesh

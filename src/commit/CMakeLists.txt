@@ -1,0 +1,1 @@
+hulmesh_add_module(commit DEPENDS hulmesh_registry)

@@ -1,0 +1,64 @@
+#include "commit/log_format.h"
+
+#include <array>
+
+namespace hulmesh {
+namespace {
+
+const char* GetPrefix(KeySpace space) {
+  constexpr std::array kPrefixes{"log/", "snapshot/", "archive/", "index/"};
+  return kPrefixes[static_cast<std::size_t>(space)];
+}
+
+}  // namespace
+
+std::string MakeKey(KeySpace space, std::uint64_t number) {
+  return fmt::format("{}{:020}", GetPrefix(space), number);
+}
+
+std::string MakeSnapshotKey(LogPosition position, std::uint64_t offset) {
+  return fmt::format("{}/{:020}", MakeKey(KeySpace::kSnapshot, position), offset);
+}
+
+KeyRange MakeKeyRange(KeySpace space, std::uint64_t begin, std::uint64_t end) {
+  return {MakeKey(space, begin), MakeKey(space, end)};
+}
+
+std::uint64_t ParseKeyNumber(const std::string& key) {
+  return std::stoull(key.substr(key.find('/') + 1));
+}
+
+Bytes EncodeHead(const LogHead& head) {
+  return head.cursor.position == 0 ? Bytes{} : Encode(kLogFormatVersion, head);
+}
+
+std::uint32_t ReadFormatVersion(ByteView value) { return Reader(value).Take<std::uint32_t>(); }
+
+LogHead DecodeHead(ByteView value) {
+  const std::uint32_t version = ReadFormatVersion(value);
+  Require<Error>(version == kLogFormatVersion,
+                 "etcd holds format version={}; this program reads 1 and {}", version,
+                 kLogFormatVersion);
+  return Decode<LogHead>(value.subspan(sizeof(version)));
+}
+
+LogCursor ComputeEndCursor(const LogBatch& batch, ByteView encoded_batch) {
+  LogCursor cursor{batch.base.position + batch.entries.size(), batch.base.decided_step_count,
+                   HashBytes(encoded_batch)};
+  for (const LogEntry& entry : batch.entries) {
+    if (std::holds_alternative<CallDecided>(entry)) ++cursor.decided_step_count;
+    if (const auto* upgrade = std::get_if<FormatUpgraded>(&entry)) {
+      cursor.decided_step_count = upgrade->decided_step_count;
+    }
+  }
+  return cursor;
+}
+
+std::optional<LogBatch> FindProposedBatch(const StoreRequest& request) {
+  for (const KeyValue& put : request.puts) {
+    if (put.key.starts_with(GetPrefix(KeySpace::kLog))) return Decode<LogBatch>(put.value);
+  }
+  return std::nullopt;
+}
+
+}  // namespace hulmesh

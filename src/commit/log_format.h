@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/store_messages.h"
+#include "registry/registry.h"
+
+// The keys and values of etcd in format version 2.
+namespace hulmesh {
+
+inline constexpr std::uint32_t kLogFormatVersion = 2;
+inline constexpr const char* kHeadKey = "head";
+
+// Every write is conditional on this value, which never repeats. The key is absent at position 0.
+struct LogHead {
+  ClusterId cluster_id = 0;
+  Epoch epoch = 0;
+  LogCursor cursor;
+  std::uint64_t writer_incarnation = 0;
+  LogPosition first_position = 0;     // The batches before it are deleted.
+  LogPosition snapshot_position = 0;  // Of the complete snapshot, or 0.
+  std::uint64_t snapshot_bytes = 0;
+  std::uint64_t bytes_since_snapshot = 0;  // Of the batches, since the latest snapshot was begun.
+  HULMESH_FIELDS(cluster_id, epoch, cursor, writer_incarnation, first_position, snapshot_position,
+                 snapshot_bytes, bytes_since_snapshot)
+};
+
+// The entries of one transaction.
+struct LogBatch {
+  LogCursor base;  // The log before these entries.
+  std::vector<LogEntry> entries;
+  HULMESH_FIELDS(base, entries)
+};
+
+struct LogSnapshot {
+  std::uint64_t log_hash = 0;
+  Registry registry;
+  std::vector<Outcome> outcomes;  // The latest; at least those that are not archived.
+  HULMESH_FIELDS(log_hash, registry, outcomes)
+};
+
+// The calls [begin_index, end_index) of one job. An archive chunk's index is a vector of these.
+struct CallRange {
+  JobId job = 0;
+  CallIndex begin_index = 0;
+  CallIndex end_index = 0;
+  HULMESH_FIELDS(job, begin_index, end_index)
+};
+
+// The key spaces, each of which is ordered by a number.
+enum class KeySpace : std::uint8_t {
+  kLog,       // By base position: a LogBatch.
+  kSnapshot,  // By position, and then by offset: a part of a LogSnapshot.
+  kArchive,   // By chunk number: a vector of Outcomes.
+  kIndex,     // By chunk number: a vector of CallRanges.
+};
+
+[[nodiscard]] std::string MakeKey(KeySpace space, std::uint64_t number);
+[[nodiscard]] std::string MakeSnapshotKey(LogPosition position, std::uint64_t offset);
+// Returns the keys of `space` with numbers in [begin, end).
+[[nodiscard]] KeyRange MakeKeyRange(KeySpace space, std::uint64_t begin, std::uint64_t end);
+// Returns the number of a key of MakeKey.
+[[nodiscard]] std::uint64_t ParseKeyNumber(const std::string& key);
+
+[[nodiscard]] Bytes EncodeHead(const LogHead& head);
+// Returns the format version of a head's value.
+[[nodiscard]] std::uint32_t ReadFormatVersion(ByteView value);
+// Throws Error for another format version.
+[[nodiscard]] LogHead DecodeHead(ByteView value);
+
+// Returns the log's cursor after `batch`, whose encoding is `encoded_batch`.
+[[nodiscard]] LogCursor ComputeEndCursor(const LogBatch& batch, ByteView encoded_batch);
+// Returns the batch that `request` would record, if any.
+[[nodiscard]] std::optional<LogBatch> FindProposedBatch(const StoreRequest& request);
+
+}  // namespace hulmesh

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace hulmesh {
+
+// The sizes and intervals of the decision log. Tests reduce them to reach the rare paths. All
+// machines of a cluster must use the same `archive_chunk_length`, for as long as it exists.
+struct LogLimits {
+  // With the archived outcomes and a part of a snapshot, this stays below etcd's 10 MB a request.
+  std::size_t max_batch_bytes = 2 << 20;
+  std::size_t fragment_bytes = 32 << 10;  // Of a control message, in one record.
+  std::size_t tail_bytes = 256 << 10;     // Of the batches that a machine keeps for its children.
+  // A snapshot follows this many bytes of batches, or twice its own size if that is more.
+  std::size_t snapshot_interval_bytes = 128 << 10;
+  std::size_t snapshot_part_bytes = 256 << 10;  // That one transaction adds to its batch.
+  std::uint32_t archive_chunk_length = 256;     // Outcomes in one key, and in a snapshot.
+  std::uint32_t recent_outcome_count = 1024;    // In memory; at least `archive_chunk_length`.
+  // An outcome is kept for both this many steps and this much serving time.
+  std::uint64_t retained_step_count = 1 << 20;
+  Duration retention_time = std::chrono::minutes(10);
+  std::uint64_t retention_interval_steps = 1 << 14;  // Between two RetentionAdvanced entries.
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,1 @@
+hulmesh_add_module(membership DEPENDS hulmesh_protocol)

@@ -1,0 +1,133 @@
+#include "registry/placement_table.h"
+
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+// A repeated request arrives within its timeout, and so long before this many others have ended.
+constexpr std::size_t kMaxResultCount = 64;
+
+}  // namespace
+
+PlacementRows ListHostedExperts(std::span<const Placement* const> placements, MachineId machine,
+                                int machine_count) {
+  std::size_t row_count = 1;
+  for (const Placement* placement : placements) {
+    row_count = std::max(row_count, placement->GetRows().size());
+  }
+  PlacementRows hosted_rows(row_count);
+  for (std::size_t layer = 0; layer < row_count; ++layer) {
+    std::vector<ExpertId>& experts = hosted_rows[layer];
+    for (const Placement* placement : placements) {
+      const PlacementRows& rows = placement->GetRows();
+      const std::span<const ExpertId> row = rows[rows.size() == 1 ? 0 : layer];
+      const std::size_t slot_count = row.size() / machine_count;
+      const auto slots = row.subspan(machine * slot_count, slot_count);
+      experts.insert(experts.end(), slots.begin(), slots.end());
+    }
+    std::erase(experts, kNoExpert);
+    std::ranges::sort(experts);
+    experts.erase(std::unique(experts.begin(), experts.end()), experts.end());
+  }
+  return hosted_rows;
+}
+
+void PlacementTable::BindConfig(const ClusterConfig& config) {
+  config_ = &config;
+  current_ = BuildPlacement(stored_current_);
+  other_ = phase_ == Phase::kStable ? VersionedPlacement{} : BuildPlacement(stored_other_);
+}
+
+VersionedPlacement PlacementTable::BuildPlacement(const StoredPlacement& stored) const {
+  return {stored.version,
+          std::make_shared<Placement>(stored.version == 0 ? config_->placement : stored.rows,
+                                      config_->GetMachineCount(), config_->expert_count,
+                                      config_->layer_count)};
+}
+
+const VersionedPlacement* PlacementTable::FindPrepared() const {
+  return phase_ == Phase::kPrepared ? &other_ : nullptr;
+}
+
+const VersionedPlacement* PlacementTable::FindRetiring() const {
+  return phase_ == Phase::kRetiring ? &other_ : nullptr;
+}
+
+PlacementRows PlacementTable::GetRequiredExperts(MachineId machine) const {
+  std::vector<const Placement*> placements{current_.placement.get()};
+  if (phase_ != Phase::kStable) placements.push_back(other_.placement.get());
+  return ListHostedExperts(placements, machine, config_->GetMachineCount());
+}
+
+const PlacementResult* PlacementTable::FindResult(std::uint64_t request_id) const {
+  const auto found = std::ranges::find(results_, request_id, &PlacementResult::request_id);
+  return found == results_.end() ? nullptr : &*found;
+}
+
+void PlacementTable::ApplyEntry(const PlacementStaged& entry, LogPosition /*position*/) {
+  if (entry.row_count != 0) {
+    staged_rows_ = entry.starts_from_current
+                       ? stored_current_.rows
+                       : PlacementRows(entry.row_count, std::vector(entry.row_length, kNoExpert));
+  }
+  for (const SlotRun& run : entry.runs) {
+    HULMESH_CHECK(run.row < staged_rows_.size() &&
+                      run.first_slot + run.experts.size() <= staged_rows_[run.row].size(),
+                  "row={} and first_slot={} are outside the staged placement", run.row,
+                  run.first_slot);
+    std::ranges::copy(run.experts, staged_rows_[run.row].begin() + run.first_slot);
+  }
+}
+
+void PlacementTable::ApplyEntry(const PlacementPrepared& entry, LogPosition position) {
+  HULMESH_CHECK(phase_ == Phase::kStable, "position={} prepares a second placement", position);
+  phase_ = Phase::kPrepared;
+  preparation_ = entry;
+  stored_other_ = {++last_version_, std::exchange(staged_rows_, {})};
+  other_ = BuildPlacement(stored_other_);
+  change_position_ = position;
+}
+
+void PlacementTable::ApplyEntry(const PlacementSwitched& /*entry*/, LogPosition position) {
+  HULMESH_CHECK(phase_ == Phase::kPrepared, "position={} switches to no placement", position);
+  phase_ = Phase::kRetiring;
+  std::swap(stored_current_, stored_other_);
+  std::swap(current_, other_);
+  change_position_ = position;
+  AppendResult({preparation_.request_id});
+}
+
+void PlacementTable::ApplyEntry(const PlacementAbandoned& entry, LogPosition position) {
+  staged_rows_.clear();
+  if (phase_ == Phase::kPrepared && entry.request_id == preparation_.request_id) {
+    EndChange(position);
+  }
+  AppendResult({entry.request_id, entry.error});
+}
+
+void PlacementTable::ApplyEntry(const PlacementRetired& /*entry*/, LogPosition position) {
+  HULMESH_CHECK(phase_ == Phase::kRetiring, "position={} retires no placement", position);
+  EndChange(position);
+}
+
+void PlacementTable::ApplyEntry(const FormatUpgraded& entry, LogPosition position) {
+  last_version_ = entry.placement_version;
+  stored_current_ = {entry.placement_version, entry.placement};
+  current_ = BuildPlacement(stored_current_);
+  change_position_ = position;
+}
+
+void PlacementTable::EndChange(LogPosition position) {
+  phase_ = Phase::kStable;
+  stored_other_ = {};
+  other_ = {};
+  change_position_ = position;
+}
+
+void PlacementTable::AppendResult(PlacementResult result) {
+  if (results_.size() == kMaxResultCount) results_.erase(results_.begin());
+  results_.push_back(std::move(result));
+}
+
+}  // namespace hulmesh

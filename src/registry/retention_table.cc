@@ -1,0 +1,29 @@
+#include "registry/retention_table.h"
+
+namespace hulmesh {
+
+void RetentionTable::ApplyEntry(const RetentionAdvanced& entry, const RetentionMarker& marker,
+                                const MachineSet& members) {
+  durable_step_count_ = markers_.back().decided_step_count;
+  expired_step_count_ = entry.expired_step_count;
+  for (OutcomePin& pin : pins_) {
+    if (pin.end_step <= durable_step_count_) pin.machines = pin.machines - members;
+  }
+  std::erase_if(pins_, [](const OutcomePin& pin) { return pin.machines.IsEmpty(); });
+  std::erase_if(markers_, [&](const RetentionMarker& other) {
+    return other.decided_step_count <= expired_step_count_;
+  });
+  markers_.push_back(marker);
+}
+
+void RetentionTable::PinOutcomes(const MachineSet& evicted_machines,
+                                 std::uint64_t decided_step_count) {
+  if (evicted_machines.IsEmpty()) return;
+  if (pins_.empty() || pins_.back().begin_step != durable_step_count_) {
+    pins_.push_back({.begin_step = durable_step_count_});
+  }
+  pins_.back().machines = pins_.back().machines | evicted_machines;
+  pins_.back().end_step = decided_step_count;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/log_entries.h"
+
+namespace hulmesh {
+
+// The state of the log at a RetentionAdvanced entry.
+struct RetentionMarker {
+  LogPosition position = 0;
+  std::uint64_t decided_step_count = 0;
+  std::uint64_t serving_milliseconds = 0;
+  HULMESH_FIELDS(position, decided_step_count, serving_milliseconds)
+};
+
+// The outcomes of [begin_step, end_step) stay until `machines` have returned and identified their
+// copies. Later outcomes cannot match the seals that they hold.
+struct OutcomePin {
+  MachineSet machines;
+  StepId begin_step = 0;
+  StepId end_step = 0;
+  HULMESH_FIELDS(machines, begin_step, end_step)
+};
+
+// Says which outcomes etcd must keep, as a function of the log.
+class RetentionTable {
+ public:
+  // Returns the marker whose position the members must make durable next.
+  [[nodiscard]] const RetentionMarker& GetLatestMarker() const { return markers_.back(); }
+  // Ascending; without those before the expired steps.
+  [[nodiscard]] const std::vector<RetentionMarker>& GetMarkers() const { return markers_; }
+  // Ascending by `begin_step`.
+  [[nodiscard]] const std::vector<OutcomePin>& GetPins() const { return pins_; }
+  [[nodiscard]] std::uint64_t GetExpiredStepCount() const { return expired_step_count_; }
+
+  void ApplyEntry(const RetentionAdvanced& entry, const RetentionMarker& marker,
+                  const MachineSet& members);
+  void PinOutcomes(const MachineSet& evicted_machines, std::uint64_t decided_step_count);
+
+ private:
+  std::vector<RetentionMarker> markers_ = std::vector<RetentionMarker>(1);
+  std::vector<OutcomePin> pins_;
+  std::uint64_t durable_step_count_ = 0;
+  std::uint64_t expired_step_count_ = 0;
+
+ public:
+  HULMESH_FIELDS(markers_, pins_, durable_step_count_, expired_step_count_)
+};
+
+}  // namespace hulmesh
