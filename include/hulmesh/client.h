@@ -29,15 +29,40 @@ struct ClientOptions {
   std::string group_name;  // Distinguishes groups with the same `world`.
   // Serves the experts of `ranks`. Requires `--expert-mode client`.
   ExpertFunction expert_function;
-  PlacementCallback placement_callback;  // Optional. Requires `expert_function`.
-  // The limit on concurrent calls of the two functions above, which run on background threads. 0
-  // means one per rank, at most one per core.
+  // Optional, for a worker. It is called before a new placement is used, and on connecting unless
+  // the cluster has its initial placement.
+  PlacementCallback placement_callback;
+  // The limit on concurrent calls of the expert function and `placement_callback`, which run on
+  // background threads. 0 means one per rank, at most one per core.
   int expert_concurrency = 0;
   int io_thread_count = 0;  // 0 selects a count that suits the ranks and the cores.
   Timeout timeout{60};      // For connecting, and the default of every call.
   // Optional. A blocked call invokes it a few times a second, on the caller's thread. If it throws,
   // the call cancels its step and propagates the exception.
   std::function<void()> check_interrupt;
+
+  // In place of `expert_function`: gets the rows of all experts of a rank at once.
+  GroupedExpertFunction grouped_expert_function;
+  // Names the weights. Workers with different ids never serve one step, and a worker can be
+  // replaced by one with the same id without a failed step.
+  std::string model_id;
+  // For a caller that computes the hosts of the experts itself. While it is connected, the cluster
+  // rejects every change of the placement.
+  bool has_fixed_placement = false;
+  // In place of `placement_callback`, for a worker that can hold `expert_slot_count` experts per
+  // rank and layer. It starts with none. `load_experts` runs on a thread of its own while serving
+  // goes on; if it throws, it must leave none of its experts loaded. `drop_experts` is called when
+  // no expert call uses its experts any more. The calls for one rank never overlap.
+  int expert_slot_count = 0;
+  WeightCallback load_experts;
+  WeightCallback drop_experts;
+};
+
+// What a pending step has reached. A step that ends early reports the remaining events at once.
+enum class StepEvent : std::uint8_t {
+  kDispatched,  // Only for a dispatch: DispatchHandle::GetReceived does not block.
+  kOutputs,     // PendingStep::GetOutputs does not block.
+  kCompleted,   // PendingStep::Wait does not block.
 };
 
 struct StepOptions {
@@ -47,24 +72,41 @@ struct StepOptions {
   // Called as result rows arrive, with the counts of all of the client's ranks. It runs on I/O
   // threads, one call at a time, and must not throw, block or call the client.
   std::function<void(std::size_t received_row_count, std::size_t total_row_count)> on_progress;
+  std::optional<Dtype> dtype;  // Of the rows. By default the cluster's `--dispatch-dtype`.
+  // The step fails with FailureKind::kMismatch unless all ranks pass the same label.
+  std::uint64_t label = 0;
+  // Optional. Owns the memory of the batches, so that ~PendingStep need not wait. Any of the
+  // client's threads may release it.
+  std::shared_ptr<void> storage;
+  // Called once per event, in order, with the restrictions of `on_progress`. It may run before the
+  // submitting call returns. An event loop can write to an eventfd here.
+  std::function<void(StepEvent event)> on_event;
 };
 
-// A submitted step. It keeps the connections of its Client open. The destructor waits for the step
-// to complete. Thread-safe. A moved-from object can only be assigned to or destroyed.
+// A submitted step. Thread-safe. A moved-from object can only be assigned to or destroyed.
 class PendingStep {
  public:
   PendingStep(PendingStep&& other) noexcept;
   PendingStep& operator=(PendingStep&& other) noexcept;
+  // Waits until the client no longer uses the memory of the batches. The step goes on, and
+  // Client::Synchronize or Client::Close reports its failure.
   ~PendingStep();
 
+  // Waits until the call has a number, which takes time only while the client joins its group,
+  // reconnects, or has thrown from Synchronize before the other ranks did.
   [[nodiscard]] StepTicket GetTicket() const;
-  // Returns whether Wait would return or throw at once, after waiting for at most `timeout`.
+  // Return whether Wait, or GetOutputs, would return or throw at once, after at most `timeout`.
   [[nodiscard]] bool WaitFor(Timeout timeout) const;
-  // Waits for the step, at most until its timeout. Returns and throws as Client::Exchange does.
-  // Can be called once.
+  [[nodiscard]] bool WaitForOutputs(Timeout timeout) const;
+  // Returns the rows as soon as all have arrived, usually before the acknowledgement. They are
+  // exact and final, and Wait returns the same memory; but they are not yet durable, and the step
+  // may still fail. Throws as Wait does. Can be called repeatedly.
+  StepResult GetOutputs();
+  // Waits for the acknowledgement, at most until the step's timeout. Returns and throws as
+  // Client::Exchange does. Can be called once.
   StepResult Wait();
-  // Completes the step with OutcomeUnknown unless it has completed. Afterwards the client no longer
-  // uses the caller's memory.
+  // Stops the step, which then fails unless all of the client's tokens are finished, and completes
+  // it with OutcomeUnknown. Afterwards the client no longer uses the caller's memory.
   void Cancel();
 
  private:
@@ -77,39 +119,49 @@ class PendingStep {
   std::shared_ptr<internal::ClientStep> step_;
 };
 
-// A two-call step between Dispatch and Combine. It keeps the connections open. Destroying it
-// without a Combine refuses the received tokens.
+// A two-call step between its dispatch and its combine. It has no timeout while it is open. Steps
+// are acknowledged in order, so a call that waits for an acknowledgement first discards the earlier
+// open handles of its thread. Not thread-safe.
 class DispatchHandle {
  public:
   DispatchHandle(DispatchHandle&& other) noexcept;
   DispatchHandle& operator=(DispatchHandle&& other) noexcept;
-  ~DispatchHandle();
+  ~DispatchHandle();  // Calls Discard.
 
-  // One entry per rank of the client, ascending. It has no rows for a dead rank.
-  [[nodiscard]] const std::vector<ReceivedTokens>& GetReceived() const { return *received_; }
+  // Returns whether GetReceived would return or throw at once, after at most `timeout`.
+  [[nodiscard]] bool WaitFor(Timeout timeout) const;
+  // One entry per rank of the client, ascending. It has no rows for a lost rank. After
+  // Client::SubmitDispatch it waits, and throws as Client::Dispatch does.
+  [[nodiscard]] const std::vector<ReceivedTokens>& GetReceived() const { return *ShareReceived(); }
   // The same entries, which then outlive the handle.
-  [[nodiscard]] std::shared_ptr<const std::vector<ReceivedTokens>> ShareReceived() const {
-    return received_;
-  }
+  [[nodiscard]] std::shared_ptr<const std::vector<ReceivedTokens>> ShareReceived() const;
+  // Returns false once the handle has been combined or discarded.
+  [[nodiscard]] bool IsOpen() const;
+  // Unless the handle was combined, refuses the received tokens and gives up this client's results.
+  // It does not block, and fails no step.
+  void Discard();
 
  private:
   friend class Client;
-  explicit DispatchHandle(PendingStep step);
+  DispatchHandle(std::shared_ptr<internal::ClientCore> core,
+                 std::shared_ptr<internal::ClientStep> step);
 
-  PendingStep step_;
-  std::shared_ptr<const std::vector<ReceivedTokens>> received_;
+  std::shared_ptr<internal::ClientCore> core_;
+  std::shared_ptr<internal::ClientStep> step_;
 };
 
 // A connection to the nodes of some ranks. It reconnects by itself when a node restarts. All calls
 // are thread-safe; steps complete in the order of their calls. A `timeout` of std::nullopt selects
-// ClientOptions::timeout, and a call that no node answers in time throws Unavailable.
+// ClientOptions::timeout, and a call that no node answers in time throws Unavailable. In a forked
+// child, every call on an inherited object throws InvalidArgument, and destructors do nothing.
 class Client {
  public:
   // Connects to the cluster of `state_directory`. Succeeds although some of the ranks are dead.
-  // Throws InvalidArgument, or Unavailable if all of them are.
+  // Throws InvalidArgument, ClientRejected, or Unavailable if all of them are.
   explicit Client(const std::filesystem::path& state_directory, const ClientOptions& options = {});
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
+  // Calls Close and ignores its exception; during stack unwinding, calls Abort instead.
   ~Client();
 
   [[nodiscard]] const ClusterSettings& GetSettings() const;
@@ -118,50 +170,76 @@ class Client {
   // Sends each token to its experts and returns, per token, with both roundings to nearest even,
   //   bf16(exact sum over the slots of bf16(weight * expert output)).
   // A rank of the client without a batch submits no tokens. Throws StepFailed, OutcomeUnknown,
-  // TokensRefused, ResultLost, or ResultExpired if the group is far ahead of this client. An
-  // invalid argument throws InvalidArgument and fails the step for the other clients of the group.
+  // TokensRefused, ResultLost, ResultExpired, or RankLost if the group went on without this client.
+  // An invalid argument throws InvalidArgument and fails the step for the group's other clients.
   StepResult Exchange(std::span<const TokenBatch> batches, const StepOptions& options = {});
   // Starts an Exchange and returns at once. A step beyond the cluster's window waits its turn.
   [[nodiscard]] PendingStep Submit(std::span<const TokenBatch> batches,
                                    const StepOptions& options = {});
   // Fails the group's next step with `reason`, for a caller that cannot produce its batches.
   void RejectStep(const std::string& reason, const StepOptions& options = {});
+  // Waits until all earlier steps are decided, and returns the ranks of the group that any step
+  // since the previous Synchronize has lost. Throws the first exception of these steps that no call
+  // has thrown yet, or OutcomeUnknown at the timeout. If the latest step has failed, the next call
+  // pairs with the other ranks' next call after their Synchronize, however many each had submitted.
+  std::vector<int> Synchronize(std::optional<Timeout> timeout = {});
 
   // The first half of a step in which the caller runs the experts between two calls. Returns when
   // all tokens have arrived. Requires `--expert-mode client`, and that the group includes the hosts
-  // of the chosen experts. `options` and the memory of `batches` apply until Combine returns.
+  // of the chosen experts. The timeout of `options` ends here; the rest, and the memory of
+  // `batches`, apply until the step has its outputs.
   [[nodiscard]] DispatchHandle Dispatch(std::span<const TokenBatch> batches,
                                         const StepOptions& options = {});
-  // The second half. Needs `terms` for each rank that received rows. Returns and throws as Exchange
-  // does. Throws InvalidArgument for a used or foreign `handle`; invalid `terms` leave it usable.
+  // Starts a Dispatch and returns at once.
+  [[nodiscard]] DispatchHandle SubmitDispatch(std::span<const TokenBatch> batches,
+                                              const StepOptions& options = {});
+  // The second half. Needs `terms` for each rank that received rows. `timeout` is by default that
+  // of the dispatch. Returns and throws as Exchange does. Throws InvalidArgument for a `handle`
+  // that is foreign or not open; invalid `terms` leave it open.
   StepResult Combine(DispatchHandle& handle, std::span<const ExpertTerms> terms,
                      std::optional<Timeout> timeout = {});
+  // Starts a Combine, and no longer uses `terms` when it returns. With PendingStep::GetOutputs,
+  // open handles can be combined in any order that all ranks share.
+  [[nodiscard]] PendingStep SubmitCombine(DispatchHandle& handle,
+                                          std::span<const ExpertTerms> terms,
+                                          std::optional<Timeout> timeout = {});
 
-  // Blocks until `duration` has passed (by default, forever) or StopServing is called, and returns
-  // whether StopServing was called. Experts are served in the background with or without this
-  // call. Throws ExpertFailed if the expert function has thrown since the last report, which is
-  // either this exception or the message of a TokensRefused.
+  // Blocks until `duration` has passed (by default, forever) or StopServing or Close is called, and
+  // returns whether one was called. Experts are served in the background with or without this
+  // call. Throws ClientRejected, or ExpertFailed if one of the worker's functions has thrown since
+  // the last report, which is either this exception or the message of a TokensRefused.
   bool Serve(std::optional<Timeout> duration = {});
   // Makes all current and later calls of Serve return.
   void StopServing();
+
+  // Discards the open handles, waits for the other steps, each until its timeout, and disconnects.
+  // Then throws a failure of a step that no call has reported. When it returns or throws, none of
+  // the caller's functions runs any more. Later calls throw InvalidArgument, except Close and
+  // Abort; pending steps keep their results. Must not be called from an expert function.
+  void Close();
+  // Like Close, but cancels the pending steps, and reports nothing.
+  void Abort();
 
   // Returns the final outcome of a step, and records a step that no machine has in flight as
   // failed. Throws OutcomeUnknown at the timeout, or ResultExpired.
   StepOutcome GetOutcome(const StepTicket& ticket, std::optional<Timeout> timeout = {});
   // Reads the stored results of any rank through any live node, and verifies their digest. Throws
-  // StepFailed, RankLost, ResultExpired, ResultLost, or InvalidArgument for an undecided step.
+  // StepFailed, RankLost, ResultExpired, ResultLost, ResultUnreachable, or InvalidArgument for an
+  // undecided step.
   RankOutput Fetch(std::uint64_t step, int rank, std::optional<Timeout> timeout = {});
   // Frees the stored results of all ranks of `step`.
   void Release(std::uint64_t step, std::optional<Timeout> timeout = {});
 
   // Returns the placement in use.
   PlacementMap GetPlacement(std::optional<Timeout> timeout = {});
-  // Installs `placement` between two steps and returns once it is in use. Throws InvalidArgument if
-  // it does not fit the cluster, and Error if the cluster rejects it.
+  // Has the workers load `placement` while steps go on, and returns once it is in use. Throws
+  // InvalidArgument if it does not fit the cluster, OutcomeUnknown if the cluster has not answered
+  // within the timeout, and Error if it is certain not to be installed.
   void ApplyPlacement(const PlacementMap& placement, std::optional<Timeout> timeout = {});
 
  private:
   std::shared_ptr<internal::ClientCore> core_;
+  int uncaught_exception_count_;
 };
 
 }  // namespace hulmesh

@@ -23,6 +23,13 @@ using Timeout = std::chrono::duration<double>;
 // i / (row length / machine_count) and holds an expert id, or -1.
 using PlacementMap = std::vector<std::vector<std::int16_t>>;
 
+// The step number of a call that has none yet, or never gets one.
+inline constexpr std::uint64_t kNoStep = UINT64_MAX;
+
+// The element type of dispatch rows. A row is `hidden_size` BF16 values, or `hidden_size` FP8
+// e4m3fn values followed by one float32 scale per 128 values. Rows need no alignment.
+enum class Dtype : std::uint8_t { kBf16, kFp8 };
+
 // The settings with which the cluster was started.
 struct ClusterSettings {
   int machine_count = 0;
@@ -30,21 +37,23 @@ struct ClusterSettings {
   int top_k = 0;
   int hidden_size = 0;
   int layer_count = 0;
-  int window = 0;  // Steps of one client group that may be in flight.
-  bool is_fp8 = false;
+  int window = 0;       // Steps of one client group that may be in flight.
+  bool is_fp8 = false;  // The default of StepOptions::dtype.
   bool has_client_experts = false;
-  // The size of a dispatch row: `hidden_size` BF16 values, or `hidden_size` FP8 e4m3fn values
-  // followed by `scale_count` float32 scales, one per 128 values. Rows need no alignment.
-  std::size_t row_bytes = 0;
-  int scale_count = 0;              // 0 for BF16.
+  std::size_t row_bytes = 0;        // Of a dispatch row of the default dtype.
+  int scale_count = 0;              // In such a row; 0 for BF16.
   std::size_t max_token_count = 0;  // For one rank in one step.
+
+  [[nodiscard]] Dtype GetDefaultDtype() const { return is_fp8 ? Dtype::kFp8 : Dtype::kBf16; }
+  [[nodiscard]] std::size_t GetRowBytes(Dtype dtype) const;
+  [[nodiscard]] int GetScaleCount(Dtype dtype) const;
 };
 
 using ExpertIdSpan = std::variant<std::span<const std::int16_t>, std::span<const std::int32_t>,
                                   std::span<const std::int64_t>>;
 
-// The tokens of one rank in one step. The memory that it refers to is not copied: it must stay
-// valid and unchanged until the step has completed or has been cancelled.
+// The tokens of one rank in one step. The memory that it refers to must stay valid and unchanged
+// until the step has its outputs or an error, or has been cancelled or discarded.
 struct TokenBatch {
   int rank = 0;
   std::size_t token_count = 0;
@@ -54,7 +63,8 @@ struct TokenBatch {
   ExpertIdSpan expert_ids;         // [token_count, top_k]. -1 skips the slot.
   std::span<const float> weights;  // [token_count, top_k]
   // Receives the BF16 [token_count, hidden_size] result. If empty, the client provides the memory.
-  // Its content is unspecified unless the step returns a result for this rank.
+  // Its content is unspecified unless the step returns a result for this rank. It must not overlap
+  // the `rows`, `scales` or `output` of any batch of the call.
   std::span<std::uint16_t> output;
 };
 
@@ -81,9 +91,10 @@ struct StepTimes {
   TimePoint acknowledged;  // All results were verified against the outcome.
 };
 
-// An acknowledged step: its results are complete and stored on several machines.
+// An acknowledged step, whose results are complete and stored on several machines; or the early
+// outputs of PendingStep::GetOutputs, whose `lost_ranks` are only those of this client.
 struct StepResult {
-  std::uint64_t step = 0;           // The step number, unique in the cluster.
+  std::uint64_t step = 0;           // Unique in the cluster. kNoStep for early outputs.
   std::vector<RankOutput> outputs;  // For the client's ranks that were not lost; ascending.
   std::vector<int> lost_ranks;      // The ranks of the group that the step excludes; ascending.
   StepTimes times;
@@ -94,17 +105,31 @@ struct StepResult {
 
 // Identifies a call before its step has a number. Valid in any client of the same cluster.
 struct StepTicket {
-  std::uint64_t group = 0;
-  std::uint32_t sequence = 0;
-  std::uint64_t earliest_step = 0;  // A lower bound on the step number.
+  std::uint64_t job = 0;  // 0 for a call that ended before the client could send it.
+  std::uint64_t index = 0;
+};
+
+// Why a step failed.
+enum class FailureKind : std::uint8_t {
+  kUnknown,         // Only for Client::Fetch, and for a call that was never sent.
+  kRejected,        // A rank's call was invalid or was cancelled.
+  kMismatch,        // The ranks disagree on the layer, the mode or the label.
+  kTimeout,         // The message names the late ranks, workers or holders.
+  kJoin,            // A process has joined the job. All ranks restart at a common point.
+  kOwnerChange,     // A worker was replaced by one that may have other weights.
+  kModelMismatch,   // A worker that the step needs has another model id.
+  kNoCapacity,      // The step does not fit a node's memory or the disks.
+  kTooFewMachines,  // No second machine is left to store a copy.
+  kAbandoned,       // No live machine has the call.
 };
 
 // The final, recorded decision on a step.
 struct StepOutcome {
-  std::uint64_t step = 0;
+  std::uint64_t step = 0;  // kNoStep for a call that was never sent.
   bool is_committed = false;
   std::string failure_reason;
   std::vector<int> ranks;  // The ranks whose results can be fetched; ascending.
+  FailureKind failure_kind = FailureKind::kUnknown;
 };
 
 // Rows for one expert. The views are valid during the call of the ExpertFunction.
@@ -116,13 +141,34 @@ struct ExpertBatch {
   std::span<const std::byte> rows;  // `row_count` dispatch rows.
   std::span<std::uint16_t> output;  // To be filled: unweighted BF16 [row_count, hidden_size].
   std::shared_ptr<void> storage;    // A copy keeps `rows` valid after the call.
+  Dtype dtype = Dtype::kBf16;
+  int hidden_size = 0;
 };
 
-// If it throws, the tokens of the batch are refused and the hosting client reports ExpertFailed.
+// The rows that wait for the experts of one rank in one layer, grouped by expert. The views are
+// valid during the call of the GroupedExpertFunction.
+struct GroupedExpertBatch {
+  int rank = 0;
+  int layer = 0;
+  std::span<const std::int32_t> experts;     // Ascending; only those that have rows.
+  std::span<const std::int32_t> row_counts;  // Per entry of `experts`.
+  std::size_t row_count = 0;                 // Their sum.
+  std::span<const std::byte> rows;           // `row_count` dispatch rows.
+  std::span<std::uint16_t> output;  // To be filled: unweighted BF16 [row_count, hidden_size].
+  std::shared_ptr<void> storage;    // A copy keeps `rows` valid after the call.
+  Dtype dtype = Dtype::kBf16;
+  int hidden_size = 0;
+};
+
+// If one throws, the tokens of the batch go to other replicas or are refused, and the hosting
+// client reports ExpertFailed.
 using ExpertFunction = std::function<void(const ExpertBatch& batch)>;
+using GroupedExpertFunction = std::function<void(const GroupedExpertBatch& batch)>;
 // Prepares `rank` to host `experts` (one row, or one per layer) in addition to its current ones.
 // If it throws, the placement is not installed.
 using PlacementCallback = std::function<void(int rank, const PlacementMap& experts)>;
+// Loads or drops the weights of `experts` on `rank`: one ascending row per layer, possibly empty.
+using WeightCallback = std::function<void(int rank, const PlacementMap& experts)>;
 
 // What one rank received in Client::Dispatch: one row per token that has experts on this rank,
 // sorted by source rank and token index. After a fault a token may appear twice.
@@ -135,6 +181,7 @@ struct ReceivedTokens {
   std::vector<std::int32_t> expert_ids;     // [row_count, top_k]; -1 in slots of other ranks.
   std::vector<float> weights;               // [row_count, top_k]; 0 in slots of other ranks.
   std::shared_ptr<void> storage;            // Owns `rows`.
+  Dtype dtype = Dtype::kBf16;               // That of the call.
 };
 
 // The expert results of one rank for Client::Combine.
@@ -145,18 +192,27 @@ struct ExpertTerms {
   std::span<const std::uint16_t> terms;
 };
 
-// The step is recorded as failed: no rank has a result. The next step may succeed.
+// The step has failed: no rank has a result. So do the group's later calls that were made before
+// this exception was thrown. Calls after it may succeed.
 class StepFailed : public Error {
  public:
-  StepFailed(const std::string& message, std::uint64_t step) : Error(message), step_(step) {}
+  StepFailed(const std::string& message, std::uint64_t step,
+             FailureKind kind = FailureKind::kUnknown, std::uint64_t minimum_label = 0)
+      : Error(message), step_(step), kind_(kind), minimum_label_(minimum_label) {}
+  // Returns kNoStep if the step gets its number only after an earlier dispatch is combined.
   [[nodiscard]] std::uint64_t GetStep() const { return step_; }
+  [[nodiscard]] FailureKind GetKind() const { return kind_; }
+  // For kMismatch: the lowest StepOptions::label among the calls that were compared.
+  [[nodiscard]] std::uint64_t GetMinimumLabel() const { return minimum_label_; }
 
  private:
   std::uint64_t step_;
+  FailureKind kind_;
+  std::uint64_t minimum_label_;
 };
 
 // The timeout expired before the step was acknowledged. It may still commit, or may have committed;
-// Client::GetOutcome tells.
+// Client::GetOutcome tells. After Client::ApplyPlacement, Client::GetPlacement tells.
 class OutcomeUnknown : public Error {
  public:
   OutcomeUnknown(const std::string& message, StepTicket ticket) : Error(message), ticket_(ticket) {}
@@ -166,7 +222,7 @@ class OutcomeUnknown : public Error {
   StepTicket ticket_;
 };
 
-// The step was acknowledged, but some tokens of the client needed an unavailable expert.
+// Some tokens of the client needed an expert that has no available host. The others have results.
 class TokensRefused : public Error {
  public:
   TokensRefused(const std::string& message, StepResult result)
@@ -177,7 +233,7 @@ class TokensRefused : public Error {
   std::shared_ptr<const StepResult> result_;
 };
 
-// The rank's machine was not a member when the step committed, so the rank has no result.
+// The rank's machine or client was absent from the step, so the rank has no result.
 class RankLost : public Error {
  public:
   using Error::Error;
@@ -189,16 +245,29 @@ class ResultExpired : public Error {
   using Error::Error;
 };
 
-// No live machine has a copy of the results.
+// No machine has a copy of the results.
 class ResultLost : public Error {
  public:
   using Error::Error;
+};
+
+// No live machine has a copy of the results, but one of the absent machines in the message may.
+class ResultUnreachable : public ResultLost {
+ public:
+  using ResultLost::ResultLost;
 };
 
 // No node answered within the timeout.
 class Unavailable : public Error {
  public:
   using Error::Error;
+};
+
+// The cluster refuses this client permanently: another process owns its ranks or their experts, it
+// was replaced, or the state directory now holds another cluster. All its calls throw this.
+class ClientRejected : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
 };
 
 // The client's ExpertFunction threw. The message names rank, layer, expert and the exception.

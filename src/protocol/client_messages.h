@@ -94,8 +94,10 @@ struct Attach {
   MachineRanges owned_ranks;
   MachineRanges connected_ranks;
   CallIndex next_index = 0;  // The first call that the client has sent to no node.
+  // The first call that has no ticket. If the client joins, the job starts here or later.
+  CallIndex used_end_index = 0;
   HULMESH_FIELDS(attach_number, client, connect_position, group, world, job, owned_ranks,
-                 connected_ranks, next_index)
+                 connected_ranks, next_index, used_end_index)
 };
 
 enum class AttachStatus : std::uint8_t {

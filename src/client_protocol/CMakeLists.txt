@@ -1,0 +1,1 @@
+hulmesh_add_module(client_protocol DEPENDS hulmesh_protocol hulmesh_numeric)

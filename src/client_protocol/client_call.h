@@ -1,0 +1,101 @@
+#pragma once
+
+#include <exception>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/outcome.h"
+
+namespace hulmesh {
+
+// What a ClientSession needs to know about a call. The rows stay with the SessionHost.
+struct CallDescription {
+  std::uint16_t layer = 0;
+  bool is_two_call = false;
+  DispatchDtype dtype = DispatchDtype::kBf16;
+  std::uint64_t label = 0;
+  Duration timeout{};
+  std::size_t byte_count = 0;  // Its share of kWindowBytes.
+  // If not empty, the call only fails its step, and the caller has had its exception.
+  std::string rejection;
+};
+
+// One rank's part of a call.
+struct CallRank {
+  enum class State : std::uint8_t {
+    kUnsent,
+    kSent,      // The rank's present connection has it.
+    kOrphaned,  // Its node may have had it, but sends nothing more.
+    kExcluded,  // It is never sent.
+  };
+
+  State state = State::kUnsent;
+  bool is_dispatched = false;  // Its DispatchComplete has arrived.
+  bool is_verified = false;    // Its rows are the committed ones.
+  bool is_fetching = false;
+  std::optional<std::uint64_t> digest;  // Of its rows, once the host has all of them.
+  Epoch seal_epoch = 0;
+  std::uint64_t seal_digest = 0;
+};
+
+// One call of a client. A SessionHost derives from it to add the rows, and only reads the rest.
+class ClientCall {
+ public:
+  ClientCall() = default;
+  ClientCall(const ClientCall&) = delete;
+  ClientCall& operator=(const ClientCall&) = delete;
+  virtual ~ClientCall() = default;
+
+  // Returns whether the caller gets rows of the rank. Requires `has_outputs`.
+  [[nodiscard]] bool HasRows(std::size_t rank_index) const {
+    return is_complete ? ranks[rank_index].is_verified : ranks[rank_index].digest.has_value();
+  }
+
+  CallDescription description;
+  std::uint64_t serial = 0;  // Counts the calls of the client from 1.
+  std::optional<CallId> id;
+  std::vector<CallRank> ranks;  // In the order of the client's ranks.
+  std::optional<Outcome> outcome;
+
+  // Each implies the earlier ones, and stays set. With `has_outputs`, the host must stop using the
+  // caller's memory. `is_complete` without `error` is the acknowledgement.
+  bool is_dispatched = false;
+  bool has_outputs = false;
+  bool is_complete = false;
+  std::exception_ptr error;  // One of the exceptions of hulmesh/types.h.
+
+  bool is_combined = false;
+  bool is_discarded = false;
+
+ private:
+  friend class ClientSession;
+  friend class CallProgress;
+  friend class CallNumbering;
+
+  Time deadline_ = kNever;
+  Time cluster_deadline_ = kNever;  // At which the root fails the step; before `deadline_`.
+  Time wait_start_{};               // Of the latest evidence that the call makes progress.
+  std::string cancellation_;        // Sent as the rejection to the ranks that do not have the call.
+  std::optional<Failure> certain_failure_;
+  bool is_step_failed_ = false;  // `error` is a StepFailed.
+  bool is_started_ = false;      // The window has admitted it.
+  bool is_decided_ = false;      // It has an outcome, or never gets one.
+  bool is_stale_ = false;        // The client has had to join again since it made the call.
+  bool is_running_ = false;      // A row or a seal shows that the job has started it.
+  std::size_t awaited_row_rank_count_ = 0;  // Ranks that are not excluded and have no `digest`.
+  std::uint64_t query_generation_ = 0;      // Of the connection on which its outcome was asked for.
+  bool is_query_forcing_ = false;
+
+  // The latest calls whose exception, and StepFailed, had reached the caller before this call.
+  std::shared_ptr<const ClientCall> error_call_;
+  std::shared_ptr<const ClientCall> failed_call_;
+  std::uint64_t numbering_run_ = 0;
+  CallIndex error_end_index_ = 0;
+  CallIndex failed_end_index_ = 0;
+};
+
+using CallPointer = std::shared_ptr<ClientCall>;
+
+}  // namespace hulmesh

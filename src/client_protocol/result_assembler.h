@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "hulmesh/types.h"
+#include "protocol/outcome.h"
+
+namespace hulmesh {
+
+// Stores the result rows of one rank, in any order, and maintains their digest. A stored row never
+// changes. Not thread-safe.
+class ResultAssembler {
+ public:
+  ResultAssembler() = default;
+  // `output` is [token_count, hidden_size]; `storage` owns it, or is null.
+  ResultAssembler(int rank, int hidden_size, std::span<std::uint16_t> output,
+                  std::shared_ptr<void> storage);
+
+  // Expects no row for the tokens whose `top_k` entries of `expert_ids` are all kNoExpert.
+  void MarkPadding(std::span<const ExpertId> expert_ids, int top_k);
+  // Returns false, and ignores `result`, if the token has a row. Throws CorruptData.
+  bool AddRow(const TokenResult& result);
+  // Adds the rows of `source`, which has the same shape, for the tokens that have none.
+  void AddMissingRows(const RankOutput& source);
+  // Takes the tokens without a row for padding. Their rows become zeros, like those of MarkPadding.
+  void FillMissingRows();
+  // From now on, only hashes the rows.
+  void ReleaseOutput();
+
+  [[nodiscard]] std::size_t GetMissingCount() const { return missing_count_; }
+  [[nodiscard]] std::uint64_t GetDigest() const { return digest_; }
+  [[nodiscard]] const RankOutput& GetOutput() const { return output_; }
+
+ private:
+  enum class RowState : std::uint8_t { kMissing, kPadding, kStored };
+
+  void ZeroPaddingRows();
+
+  RankOutput output_;
+  std::size_t hidden_size_ = 0;
+  std::vector<RowState> states_;
+  std::size_t missing_count_ = 0;
+  std::uint64_t digest_ = 0;
+};
+
+}  // namespace hulmesh
