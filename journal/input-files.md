@@ -27,3 +27,22 @@ lines: with commas as separators, `a,b` would be read as host `a` at address `b`
   divide the bytes.
 - A trace cannot mark a token as absent, so the padding of short batches counts as tokens. Dropping tokens without experts would
   change the reports of existing traces.
+
+## Routing logs from public repositories
+
+The capture reader had been written from the serving frameworks' documentation. It refused all 11 files that were then collected from
+public repositories, because researchers log with their own hooks.
+
+| Form | Now |
+|---|---|
+| JSON Lines with `layer` and `topk_ids`, one file per layer or all in one (6 files) | Loads. Rows are collected per layer number and joined by position. Their `token_idx` restarts in every forward pass, so it cannot be the key. |
+| JSON Lines with one token's `layers`; `{layer: rows}` | Load |
+| `.npz` of `[layers, tokens, top_k]` arrays | Loads. Before, such an array saved as `.npy` was read as 48 tokens of 1,000 layers. |
+| `.npz` of 513 arrays, of which a quarter hold selections | An error that names `--array`; loads with it |
+| CSV with project-specific columns; an engine's own format | Still refused, now with the cause |
+
+In the hook logs, 66% and 80% of the rows were one selection, from vLLM's warm-up passes. The importer now says so and names the
+`--skip-tokens` value. It does not drop them by itself, since an incast is legitimate traffic.
+
+A trace was replayed from a file mapping, and `numpy.save` to the same name ended the run with SIGBUS. Reading each step with `pread`
+would mix two files silently, so the ids are now copied once, at 2 bytes each, in the pass that already validated them.

@@ -27,6 +27,12 @@ def encode_npy(array):
     return buffer.getvalue()
 
 
+def encode_npz(**arrays):
+    buffer = io.BytesIO()
+    np.savez_compressed(buffer, **arrays)
+    return buffer.getvalue()
+
+
 def encode_base64(content):
     return base64.b64encode(content).decode()
 
@@ -86,6 +92,27 @@ CAPTURE_ENCODERS = {
         }
     ).encode(),
     "npy": lambda routes: encode_npy(np.asfortranarray(routes.astype(">u2"))),
+    "npz": lambda routes: encode_npz(
+        expert_count=256, model="name", first=routes[:60], weights=routes / 2, second=routes[60:]
+    ),
+    "npz_by_layer": lambda routes: encode_npz(
+        **{f"layer{9 + layer}_ids": routes[:, layer] for layer in (2, 0, 1)}
+    ),
+    "hook_with_row_per_line": lambda routes: encode_json_lines(
+        [{"type": "meta", "layers_logged": [0, 4, 8]}]
+        + [
+            {"layer": 4 * layer, "topk_ids": row}
+            for batch in np.array_split(routes, 4)
+            for layer in range(3)
+            for row in batch[:, layer].tolist()
+        ]
+    ),
+    "hook_with_token_per_line": lambda routes: encode_json_lines(
+        {"tok": index, "layers": token} for index, token in enumerate(routes.tolist())
+    ),
+    "lists_by_layer": lambda routes: json.dumps(
+        {9 + layer: routes[:, layer].tolist() for layer in range(3)}
+    ).encode(),
     "sglang": lambda routes: json.dumps(
         [make_sglang_response(routes, prompt_tokens=30, completion_tokens=len(routes) - 29)]
     ).encode(),
@@ -122,7 +149,49 @@ def test_zero_rows_are_reported_and_add_no_load_to_expert_zero(run_import, run_h
     assert "1 of 192 rows" in process.stdout
     routes[7, 3] = -1
     np.testing.assert_array_equal(extract_routes(np.load(trace_path)), routes[:, 2:])
-    run_hulmesh("plan", "--torus", "2x2x2", *shlex.split(process.stdout.split("with:")[1]))
+    run_hulmesh("plan", *shlex.split(process.stdout.split("with:")[1]))
+
+
+@pytest.mark.parametrize(
+    ("token_count", "flags", "expected_note"),
+    [(200, [], "as [layers, tokens, top_k]"), (20, ["--first-axis", "layers"], "20 tokens of 3")],
+)
+def test_array_with_layers_first_is_transposed(run_import, token_count, flags, expected_note):
+    routes = make_routes(token_count, layer_count=3)
+    process, trace_path = run_import("trace", encode_npy(routes.swapaxes(0, 1)), *flags)
+    assert expected_note in process.stdout
+    np.testing.assert_array_equal(extract_routes(np.load(trace_path)), routes)
+
+
+def test_ambiguous_axis_order_is_reported(run_import):
+    process, _ = run_import("trace", encode_npy(make_routes(48, 100)))
+    assert "--first-axis layers" in process.stdout
+
+
+def test_array_option_selects_arrays_of_npz_file(run_import):
+    routes = make_routes(token_count=20, layer_count=1)
+    content = encode_npz(resident=np.ones((20, 32), int), demand=routes[:, 0])
+    assert "--array PATTERN" in run_import("trace", content, check=False)[0].stderr
+    _, trace_path = run_import("trace", content, "--array", "dem*")
+    np.testing.assert_array_equal(extract_routes(np.load(trace_path)), routes)
+
+
+def test_replay_options_have_topology_and_expert_count(run_import):
+    routes = make_routes(token_count=200, layer_count=2) % 60
+    process, _ = run_import("trace", encode_npy(routes), "--topology", "mesh:2x2x2")
+    assert "--topology mesh:2x2x2 --experts 60" in process.stdout
+    assert "Warning" not in process.stdout
+
+
+def test_warm_up_is_reported_and_can_be_skipped(run_import):
+    routes = make_routes(token_count=200, layer_count=2)
+    routes[:130] = routes[0]
+    routes[5] = routes[5, :, ::-1]
+    process, _ = run_import("trace", encode_npy(routes))
+    assert "260 of 400 rows" in process.stdout
+    assert "--skip-tokens 130" in process.stdout
+    _, trace_path = run_import("trace", encode_npy(routes), "--skip-tokens", 130)
+    np.testing.assert_array_equal(extract_routes(np.load(trace_path)), routes[130:])
 
 
 def test_zero_is_an_expert_when_top_k_is_one(run_import):
@@ -152,6 +221,12 @@ SGLANG_CHAT_CAPTURE = json.dumps(make_sglang_chat_response(make_routes(3, 61))).
         ("trace", b'{"routed_experts": [[[1, 2]]]}\n{"routed', [], "document 2"),
         ("trace", encode_npy(np.zeros((4, 2, 8), np.int32)), [], "no routing was captured"),
         ("trace", encode_npy(np.full((4, 2, 8), 65535, np.uint16)), [], "expert id 65535"),
+        ("trace", b'{"1": [[1], [2]], "2": [[3]]}', [], "layer 2 has 1 tokens, but layer 1 has 2"),
+        ("trace", encode_npz(ids=make_routes(9, 2))[:-30], [], "truncated or invalid ZIP"),
+        ("trace", encode_npz(ids=make_routes(9, 2)), ["--array", "x"], "matches --array 'x'"),
+        ("trace", encode_npy(make_routes(9, 2)), ["--skip-tokens", 9], "leaves none of the 9"),
+        ("trace", b"layer,expert\n0,1\n", [], "such as CSV"),
+        ("trace", b"\x1f\x8b\x08", [], "gunzip"),
         ("placement", b'{"logical_count": [[1, 2]]}', [], "hulmesh place"),
         ("placement", b"PK\x03\x04", [], "numpy.save"),
         ("placement", encode_npy(np.ones((2, 4, 2), np.int64)), [], "expected [layers, slots]"),

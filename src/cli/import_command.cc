@@ -20,7 +20,9 @@ struct ImportOptions {
   std::filesystem::path output_path;
   std::string topology = "8x8x8";
   PlacementMapping mapping;
-  RawCaptureShape raw_shape;
+  CaptureOptions capture;
+  std::string first_axis;
+  std::size_t skipped_token_count = 0;
   int max_token_count = 293;
 };
 
@@ -41,19 +43,30 @@ void ImportPlacement(const ImportOptions& options, const Topology& topology) {
 }
 
 void ImportTrace(const ImportOptions& options, const Topology& topology) {
-  Capture capture;
+  CaptureOptions capture_options = options.capture;
+  if (!options.first_axis.empty())
+    capture_options.has_layers_first = options.first_axis == "layers";
+  CaptureReader reader(capture_options);
   for (const std::filesystem::path& path : options.input_paths) {
-    AppendCaptureFile(ReadWholeFile(path), path.string(), options.raw_shape, capture);
+    reader.AppendFile(ReadWholeFile(path), path.string());
   }
+  Capture capture = reader.TakeCapture();
+  PrintNotes({reader.GetNotes().begin(), reader.GetNotes().end()});
+  SkipTokens(options.skipped_token_count, capture);
   PrintNotes(RemoveUnroutedRows(capture));
+  if (const auto warning = DescribeIdenticalRows(capture)) PrintNotes({*warning});
   const std::size_t pass_count = WriteCaptureAsTrace(
       options.output_path, capture, topology.GetMachineCount(), options.max_token_count);
+  const int largest_id = std::ranges::max(capture.expert_ids);
+  const bool is_torus = topology.GetName() == FormatShape(topology.GetShape());
   fmt::print(
-      "Read {} tokens of {} layers with top-k {}; the largest expert id is {}.\n"
-      "Wrote {}. Replay it once with: --trace {} --steps {}\n",
-      capture.GetTokenCount(), capture.layer_count, capture.top_k,
-      *std::max_element(capture.expert_ids.begin(), capture.expert_ids.end()),
-      options.output_path.string(), options.output_path.string(), pass_count * capture.layer_count);
+      "Read {0} tokens of {1} layers with top-k {2}; the largest expert id is {3}, so the model "
+      "has "
+      "at least {4} experts.\n"
+      "Wrote {5}. Replay it once with: --trace {5} {6} {7} --experts {4} --steps {8}\n",
+      capture.GetTokenCount(), capture.layer_count, capture.top_k, largest_id, largest_id + 1,
+      options.output_path.string(), is_torus ? "--torus" : "--topology", options.topology,
+      pass_count * capture.layer_count);
 }
 
 void AddSharedOptions(CLI::App& command, ImportOptions& options) {
@@ -86,21 +99,31 @@ CLI::App* AddPlacementCommand(CLI::App& parent, ImportOptions& options) {
 }
 
 void AddTraceCommand(CLI::App& parent, ImportOptions& options) {
-  CLI::App* command =
-      parent.add_subcommand("trace", "Turn routing captures of vLLM or SGLang into a trace");
-  command
-      ->add_option("files", options.input_paths, "Responses as JSON or JSON Lines, or .npy arrays")
+  CLI::App* command = parent.add_subcommand(
+      "trace", "Turn routing captures of vLLM, SGLang or a logging hook into a trace");
+  command->add_option("files", options.input_paths, "JSON, JSON Lines, .npy or .npz files")
       ->required()
       ->default_str("");
   AddSharedOptions(*command, options);
   command->add_option("--tokens", options.max_token_count, "Most tokens of a machine in one step")
       ->check(CLI::Range(1, static_cast<int>(kMaxBatchTokenCount)));
   command
-      ->add_option("--model-layers", options.raw_shape.layer_count,
+      ->add_option("--model-layers", options.capture.layer_count,
                    "For SGLang: num_hidden_layers of the model, dense layers included")
       ->check(CLI::Range(1, kMaxLayerCount));
-  command->add_option("--top-k", options.raw_shape.top_k, "For SGLang: routed experts per token")
+  command->add_option("--top-k", options.capture.top_k, "For SGLang: routed experts per token")
       ->check(CLI::Range(1, kMaxTopK));
+  command
+      ->add_option("--first-axis", options.first_axis,
+                   "For .npy and .npz: what the first of three axes counts (default: tokens, "
+                   "unless only the second is longer than 128)")
+      ->check(CLI::IsMember({"tokens", "layers"}));
+  command->add_option("--array", options.capture.array_pattern,
+                      "For .npz: a shell pattern for the names of the arrays with expert ids");
+  command
+      ->add_option("--skip-tokens", options.skipped_token_count,
+                   "Drops this many tokens at the start, such as a warm-up")
+      ->check(CLI::NonNegativeNumber);
   command->footer(
       "Examples:\n"
       "  hulmesh import trace vllm.jsonl --torus 8x8x8 --output trace.npy\n"

@@ -32,8 +32,9 @@ void ReadTrace(const std::string& path, int expert_count) {
 // Returns the trace's file, or nothing if the capture is rejected.
 std::optional<MemoryFile> ImportCapture(const std::string& content) {
   try {
-    Capture capture;
-    AppendCaptureFile(content, "capture", {.layer_count = 1, .top_k = 2}, capture);
+    CaptureReader reader({.layer_count = 1, .top_k = 2});
+    reader.AppendFile(content, "capture");
+    Capture capture = reader.TakeCapture();
     std::ignore = RemoveUnroutedRows(capture);
     MemoryFile file("");
     WriteCaptureAsTrace(file.GetPath(), capture, /*machine_count=*/2, /*max_token_count=*/2);
@@ -55,7 +56,7 @@ void FuzzTraces(FuzzedDataProvider& input) {
     return;
   }
   const auto sample = input.PickValueInArray<std::string>(
-      {MakeNpyFile({3, 2, 2}),
+      {MakeNpyFile({3, 2, 2}), R"({"layer": 1, "topk_ids": [1, 2]} {"0": [[3, 1]]})",
        R"({"meta_info": {"routed_experts": "AQACAA==", "routed_experts_dtype": "uint16"}})",
        R"({"prompt_routed_experts": [[[0, 0], [1, 2]]]} [{"routed_experts": [[[0, 0], [3, -1]]]}])"});
   // Whatever the importer writes must load.

@@ -1,2 +1,2 @@
-pkg_check_modules(IMPORTER_SODIUM REQUIRED IMPORTED_TARGET GLOBAL libsodium)
-hulmesh_add_module(importer DEPENDS hulmesh_workload PkgConfig::IMPORTER_SODIUM)
+pkg_check_modules(IMPORTER_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL libsodium libzip)
+hulmesh_add_module(importer DEPENDS hulmesh_workload PkgConfig::IMPORTER_LIBRARIES)

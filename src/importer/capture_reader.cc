@@ -1,8 +1,11 @@
 #include "importer/capture_reader.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "base/check.h"
 #include "importer/input_formats.h"
@@ -14,158 +17,281 @@ using nlohmann::json;
 
 // Batch APIs wrap a response in a few objects; nothing real is nested deeper.
 constexpr int kMaxSearchDepth = 16;
+// No published model has more layers, so a longer axis counts tokens.
+constexpr std::size_t kMaxPlausibleLayerCount = 128;
 
-void RequireShape(std::size_t layer_count, std::size_t top_k, const std::string& name,
-                  Capture& capture) {
-  Require(layer_count >= 1 && layer_count <= kMaxLayerCount && top_k >= 1 && top_k <= kMaxTopK,
-          "{} has layers={} and top_k={}; expected [tokens, layers, top_k] with layers in [1, {}] "
-          "and top_k in [1, {}]",
-          name, layer_count, top_k, kMaxLayerCount, kMaxTopK);
-  if (capture.expert_ids.empty()) {
-    capture.layer_count = layer_count;
-    capture.top_k = top_k;
-  }
-  Require(layer_count == capture.layer_count && top_k == capture.top_k,
-          "{} has layers={} and top_k={}, but earlier tokens have layers={} and top_k={}", name,
-          layer_count, top_k, capture.layer_count, capture.top_k);
-}
-
-void AppendExpertId(std::int64_t expert, const std::string& name, Capture& capture) {
+ExpertId ConvertToExpertId(std::int64_t expert, const std::string& name) {
   Require(expert >= kNoExpert && expert < kMaxExpertCount, "{} has expert id {}, outside [-1, {})",
           name, expert, kMaxExpertCount);
-  capture.expert_ids.push_back(static_cast<ExpertId>(expert));
+  return static_cast<ExpertId>(expert);
 }
 
-void AppendNpyFile(std::string_view content, const std::string& name, Capture& capture) {
-  const NpyArray array = ParseNpyFile(content, name);
+std::int64_t GetInteger(const json& value, std::string_view meaning, const std::string& name) {
+  if (!value.is_number_integer() || value.get<double>() > INT32_MAX) {
+    throw InvalidArgument(fmt::format("{}: expected an integer {}, found {}", name, meaning,
+                                      value.is_number() ? value.dump() : value.type_name()));
+  }
+  return value.get<std::int64_t>();
+}
+
+// Returns the number in a label such as "12" or "layer_12_ids".
+std::optional<std::int64_t> ParseLayerLabel(const std::string& label) {
+  static const std::regex kPattern(R"(^([0-9]{1,9})$|layers?[_. -]?([0-9]{1,9}))",
+                                   std::regex::icase);
+  std::smatch match;
+  if (!std::regex_search(label, match, kPattern)) return std::nullopt;
+  return std::stoll(match[match[1].matched ? 1 : 2]);
+}
+
+bool IsListOfLists(const json& value) {
+  return value.is_array() && !value.empty() && value.front().is_array();
+}
+
+}  // namespace
+
+void CaptureReader::AppendFile(std::string_view content, const std::string& name) {
+  const std::size_t previous_id_count = CountIds();
+  if (IsNpyFile(content)) {
+    AppendSavedArray(ParseNpyFile(content, name), std::filesystem::path(name).filename());
+  } else if (IsZipArchive(content)) {
+    AppendArchive(content, name);
+  } else {
+    std::size_t document_count = 0;
+    VisitJsonDocuments(content, name, [&](const json& document) {
+      SearchDocument(document, 0, fmt::format("{} document {}", name, ++document_count), {});
+    });
+  }
+  Require(CountIds() > previous_id_count,
+          "{} has no tokens: expected topk_ids, layers, lists by layer number, or routed_experts, "
+          "which a server sends with --enable-return-routed-experts",
+          name);
+}
+
+Capture CaptureReader::TakeCapture() {
+  Require(!layers_.empty(), "no capture file was given");
+  Capture capture{.layer_count = layers_.size(), .top_k = top_k_.value_or(1)};
+  const auto& [first_layer, first_ids] = *layers_.begin();
+  for (const auto& [layer, ids] : layers_) {
+    Require(ids.size() == first_ids.size(),
+            "layer {} has {} tokens, but layer {} has {}; each token needs a row in every layer",
+            layer, ids.size() / capture.top_k, first_layer, first_ids.size() / capture.top_k);
+  }
+  capture.expert_ids.reserve(CountIds());
+  for (std::size_t offset = 0; offset < first_ids.size(); offset += capture.top_k) {
+    for (const auto& [layer, ids] : layers_) {
+      std::ranges::copy(std::span(ids).subspan(offset, capture.top_k),
+                        std::back_inserter(capture.expert_ids));
+    }
+  }
+  layers_.clear();
+  return capture;
+}
+
+std::vector<ExpertId>& CaptureReader::GetLayer(std::int64_t layer,
+                                               std::optional<std::size_t> layer_count,
+                                               std::size_t top_k, const std::string& name) {
+  Require(top_k >= 1 && top_k <= kMaxTopK, "{} has top_k={}; expected a value in [1, {}]", name,
+          top_k, kMaxTopK);
+  Require(top_k == top_k_.value_or(top_k), "{} has top_k={}, but earlier tokens have top_k={}",
+          name, top_k, top_k_.value_or(0));
+  top_k_ = top_k;
+  if (layer_count) {
+    Require(layer_count == layer_count_.value_or(*layer_count),
+            "{} has layers={}, but earlier tokens have layers={}", name, *layer_count,
+            layer_count_.value_or(0));
+    layer_count_ = layer_count;
+  }
+  std::vector<ExpertId>& ids = layers_[layer];
+  Require(layers_.size() <= kMaxLayerCount, "{} has more than {} layers", name, kMaxLayerCount);
+  return ids;
+}
+
+std::size_t CaptureReader::CountIds() const {
+  std::size_t count = 0;
+  for (const auto& [layer, ids] : layers_) count += ids.size();
+  return count;
+}
+
+void CaptureReader::AppendArchive(std::string_view content, const std::string& name) {
+  std::optional<std::string> first_label;
+  VisitNpzArrays(content, name, [&](const std::string& label, std::string_view member) {
+    if (fnmatch(options_.array_pattern.c_str(), label.c_str(), 0) != 0 || !HasIntegerType(member)) {
+      return;
+    }
+    const NpyArray array = ParseNpyFile(member, fmt::format("{}: array {}", name, label));
+    if (array.GetShape().size() < 2) return;
+    try {
+      AppendSavedArray(array, label);
+    } catch (const InvalidArgument& error) {
+      throw InvalidArgument(
+          fmt::format("{}; if only some arrays hold expert ids, select them with --array PATTERN",
+                      error.what()));
+    }
+    if (!first_label) {
+      first_label = label;
+    } else {
+      notes_.insert(
+          fmt::format("Joined the arrays of {}, starting with {}; --array PATTERN selects some.",
+                      name, *first_label));
+    }
+  });
+  Require(first_label.has_value(),
+          "{} has no integer array with 2 or 3 axes whose name matches --array '{}'", name,
+          options_.array_pattern);
+}
+
+bool CaptureReader::HasLayersFirst(const std::vector<std::size_t>& shape) {
+  if (options_.has_layers_first) return *options_.has_layers_first;
+  if (shape[0] > kMaxPlausibleLayerCount) return false;
+  const bool has_layers_first = shape[1] > kMaxPlausibleLayerCount;
+  notes_.insert(has_layers_first ? "Read arrays with a long second axis as [layers, tokens, "
+                                   "top_k]; --first-axis tokens changes that."
+                                 : "Read arrays with two short axes as [tokens, layers, top_k]; "
+                                   "--first-axis layers changes that.");
+  return has_layers_first;
+}
+
+void CaptureReader::AppendSavedArray(const NpyArray& array, const std::string& label) {
   array.RequireIntegers();
   const std::vector<std::size_t>& shape = array.GetShape();
-  Require(shape.size() == 3, "{} has shape [{}]; expected [tokens, layers, top_k]", name,
-          fmt::join(shape, ", "));
-  RequireShape(shape[1], shape[2], name, capture);
+  if (shape.size() != 2) return AppendArray(array, shape.size() == 3 && HasLayersFirst(shape));
+  std::vector<ExpertId>& ids =
+      GetLayer(ParseLayerLabel(label).value_or(0), std::nullopt, shape[1], array.GetName());
   const std::vector<std::size_t>& strides = array.GetStrides();
-  for (std::size_t token = 0; token < shape[0]; ++token) {
-    for (std::size_t layer = 0; layer < shape[1]; ++layer) {
+  for (std::size_t index = 0; index < shape[0] * shape[1]; ++index) {
+    const std::size_t offset = index / shape[1] * strides[0] + index % shape[1] * strides[1];
+    ids.push_back(ConvertToExpertId(array.GetInteger(offset), array.GetName()));
+  }
+}
+
+void CaptureReader::AppendArray(const NpyArray& array, bool has_layers_first) {
+  array.RequireIntegers();
+  const std::string& name = array.GetName();
+  const std::vector<std::size_t>& shape = array.GetShape();
+  Require(shape.size() == 3,
+          "{} has shape [{}]; expected [tokens, layers, top_k], [layers, tokens, top_k] or "
+          "[tokens, top_k]",
+          name, fmt::join(shape, ", "));
+  const std::vector<std::size_t>& strides = array.GetStrides();
+  const int layer_axis = has_layers_first ? 0 : 1;
+  for (std::size_t layer = 0; layer < shape[layer_axis]; ++layer) {
+    std::vector<ExpertId>& ids =
+        GetLayer(static_cast<std::int64_t>(layer), shape[layer_axis], shape[2], name);
+    for (std::size_t token = 0; token < shape[1 - layer_axis]; ++token) {
+      const std::size_t start = layer * strides[layer_axis] + token * strides[1 - layer_axis];
       for (std::size_t slot = 0; slot < shape[2]; ++slot) {
-        const std::size_t offset = token * strides[0] + layer * strides[1] + slot * strides[2];
-        AppendExpertId(array.GetInteger(offset), name, capture);
+        ids.push_back(ConvertToExpertId(array.GetInteger(start + slot * strides[2]), name));
       }
     }
   }
 }
 
-void AppendNestedLists(const json& tokens, const std::string& name, Capture& capture) {
-  for (const json& layers : tokens) {
-    Require(layers.is_array() && !layers.empty(), "{} is not a list of [tokens, layers, top_k]",
-            name);
-    for (const json& slots : layers) {
-      Require(slots.is_array(), "{} is not a list of [tokens, layers, top_k]", name);
-      RequireShape(layers.size(), slots.size(), name, capture);
-      for (const json& slot : slots) {
-        if (!slot.is_number_integer() || slot.get<double>() > INT32_MAX) {
-          throw InvalidArgument(fmt::format("{}: expected an integer expert id, found {}", name,
-                                            slot.is_number() ? slot.dump() : slot.type_name()));
-        }
-        AppendExpertId(slot.get<std::int64_t>(), name, capture);
-      }
-    }
-  }
-}
-
-// What the user and the enclosing objects of a response tell about an array without a header.
-struct RawArrayDescription {
-  RawCaptureShape shape;
-  std::string dtype = "int32";
-  std::size_t max_token_count = SIZE_MAX;
-};
-
-void UpdateDescription(const json& object, RawArrayDescription& description) {
-  if (const auto dtype = object.find("routed_experts_dtype");
-      dtype != object.end() && !dtype->is_null()) {
+void CaptureReader::SearchDocument(const json& value, int depth, const std::string& name,
+                                   RawArrayDescription description) {
+  if (depth > kMaxSearchDepth) return;
+  if (value.contains("topk_ids")) return AppendTokenRecord(value, name);
+  if (value.contains("layers") && IsListOfLists(value["layers"]))
+    return AppendToken(value["layers"], name);
+  if (const auto dtype = value.find("routed_experts_dtype");
+      dtype != value.end() && !dtype->is_null()) {
     description.dtype = dtype->get<std::string>();
   }
-  const json& usage = object.contains("usage") ? object["usage"] : object;
+  const json& usage = value.contains("usage") ? value["usage"] : value;
   const auto prompt = usage.find("prompt_tokens");
   const auto completion = usage.find("completion_tokens");
   if (prompt != usage.end() && prompt->is_number_unsigned() && completion != usage.end() &&
       completion->is_number_unsigned()) {
     description.max_token_count = prompt->get<std::size_t>() + completion->get<std::size_t>();
   }
-}
-
-template <typename Element>
-void AppendRawArray(std::string_view bytes, const std::string& name,
-                    const RawArrayDescription& description, Capture& capture) {
-  const RawCaptureShape& shape = description.shape;
-  Require(shape.layer_count && shape.top_k,
-          "{} holds expert ids without a shape, as SGLang sends them; give the model's "
-          "num_hidden_layers as --model-layers and its num_experts_per_tok as --top-k",
-          name);
-  RequireShape(*shape.layer_count, *shape.top_k, name, capture);
-  const std::size_t token_bytes = capture.layer_count * capture.top_k * sizeof(Element);
-  Require(bytes.size() % token_bytes == 0,
-          "{} has {} bytes, which is not a multiple of the {} bytes of a token with --model-layers "
-          "{} and --top-k {}; --model-layers includes dense layers",
-          name, bytes.size(), token_bytes, capture.layer_count, capture.top_k);
-  Require(bytes.size() / token_bytes <= description.max_token_count,
-          "{} would have {} tokens with --model-layers {} and --top-k {}, but prompt_tokens and "
-          "completion_tokens add up to {}; check both options against the model",
-          name, bytes.size() / token_bytes, capture.layer_count, capture.top_k,
-          description.max_token_count);
-  const auto* const data = reinterpret_cast<const std::uint8_t*>(bytes.data());
-  for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof(Element)) {
-    AppendExpertId(LoadUnaligned<Element>(data + offset), name, capture);
-  }
-}
-
-void AppendField(const json& value, const std::string& name, const RawArrayDescription& description,
-                 Capture& capture) {
-  if (value.is_array()) return AppendNestedLists(value, name, capture);
-  Require(value.is_string(), "{} is a {}; expected base64 text or a list", name, value.type_name());
-  const std::string bytes = DecodeBase64(value.get_ref<const std::string&>(), name);
-  if (IsNpyFile(bytes)) return AppendNpyFile(bytes, name, capture);
-  const std::string& dtype = description.dtype;
-  if (dtype == "int32") return AppendRawArray<std::int32_t>(bytes, name, description, capture);
-  if (dtype == "int16") return AppendRawArray<std::int16_t>(bytes, name, description, capture);
-  if (dtype == "uint16") return AppendRawArray<std::uint16_t>(bytes, name, description, capture);
-  Require(dtype == "uint8",
-          "{} has routed_experts_dtype={:.20}; expected int32, int16, uint16 or uint8", name,
-          dtype);
-  AppendRawArray<std::uint8_t>(bytes, name, description, capture);
-}
-
-void SearchForFields(const json& value, int depth, const std::string& name,
-                     RawArrayDescription description, Capture& capture) {
-  if (depth > kMaxSearchDepth) return;
-  UpdateDescription(value, description);
   for (const char* key : {"prompt_routed_experts", "routed_experts"}) {
     const auto field = value.find(key);
     if (field == value.end() || field->is_null()) continue;
-    AppendField(*field, fmt::format("{}: {}", name, key), description, capture);
+    AppendResponseField(*field, fmt::format("{}: {}", name, key), description);
   }
-  for (const json& child : value) {
-    if (child.is_structured()) SearchForFields(child, depth + 1, name, description, capture);
+  for (const auto& [key, child] : value.items()) {
+    const bool may_be_layer = depth == 0 && value.is_object() && IsListOfLists(child);
+    if (const auto layer = may_be_layer ? ParseLayerLabel(key) : std::nullopt) {
+      for (const json& slots : child) AppendRow(slots, *layer, std::nullopt, name);
+    } else if (child.is_structured()) {
+      SearchDocument(child, depth + 1, name, description);
+    }
   }
 }
 
-}  // namespace
-
-void AppendCaptureFile(std::string_view content, const std::string& name,
-                       const RawCaptureShape& raw_shape, Capture& capture) {
-  const std::size_t previous_token_count = capture.GetTokenCount();
-  if (IsNpyFile(content)) {
-    AppendNpyFile(content, name, capture);
-  } else {
-    std::size_t document_count = 0;
-    VisitJsonDocuments(content, name, [&](const json& document) {
-      SearchForFields(document, 0, fmt::format("{} document {}", name, ++document_count),
-                      {.shape = raw_shape}, capture);
-    });
+void CaptureReader::AppendTokenRecord(const json& record, const std::string& name) {
+  std::optional<std::int64_t> layer;
+  for (const char* key : {"layer", "layer_id", "layer_idx"}) {
+    if (record.contains(key)) layer = GetInteger(record[key], key, name);
   }
-  Require(capture.GetTokenCount() > previous_token_count,
-          "{} has no tokens in a routed_experts field; start the server with "
-          "--enable-return-routed-experts",
+  const json& ids = record["topk_ids"];
+  if (!IsListOfLists(ids)) return AppendRow(ids, layer.value_or(0), std::nullopt, name);
+  if (layer) {
+    for (const json& slots : ids) AppendRow(slots, *layer, std::nullopt, name);
+  } else {
+    notes_.insert("Read each topk_ids without a layer field as one token's [layers, top_k].");
+    AppendToken(ids, name);
+  }
+}
+
+template <typename Element>
+void CaptureReader::AppendRawArray(std::string_view bytes, const std::string& name,
+                                   std::size_t max_token_count) {
+  Require(options_.layer_count && options_.top_k,
+          "{} holds expert ids without a shape, as SGLang sends them; give the model's "
+          "num_hidden_layers as --model-layers and its num_experts_per_tok as --top-k",
           name);
+  const std::size_t layer_count = options_.layer_count.value_or(1);
+  const std::size_t top_k = options_.top_k.value_or(1);
+  const std::size_t token_bytes = layer_count * top_k * sizeof(Element);
+  Require(bytes.size() % token_bytes == 0,
+          "{} has {} bytes, which is not a multiple of the {} bytes of a token with --model-layers "
+          "{} and --top-k {}; --model-layers includes dense layers",
+          name, bytes.size(), token_bytes, layer_count, top_k);
+  Require(bytes.size() / token_bytes <= max_token_count,
+          "{} would have {} tokens with --model-layers {} and --top-k {}, but prompt_tokens and "
+          "completion_tokens add up to {}; check both options against the model",
+          name, bytes.size() / token_bytes, layer_count, top_k, max_token_count);
+  const auto* element = reinterpret_cast<const std::uint8_t*>(bytes.data());
+  for (std::size_t row = 0; row < bytes.size() / sizeof(Element) / top_k; ++row) {
+    std::vector<ExpertId>& ids =
+        GetLayer(static_cast<std::int64_t>(row % layer_count), layer_count, top_k, name);
+    for (std::size_t slot = 0; slot < top_k; ++slot, element += sizeof(Element)) {
+      ids.push_back(ConvertToExpertId(LoadUnaligned<Element>(element), name));
+    }
+  }
+}
+
+void CaptureReader::AppendResponseField(const json& value, const std::string& name,
+                                        const RawArrayDescription& description) {
+  if (value.is_array()) {
+    for (const json& layers : value) AppendToken(layers, name);
+    return;
+  }
+  Require(value.is_string(), "{} is a {}; expected base64 text or a list", name, value.type_name());
+  const std::string bytes = DecodeBase64(value.get_ref<const std::string&>(), name);
+  if (IsNpyFile(bytes)) return AppendArray(ParseNpyFile(bytes, name), false);
+  const auto& [dtype, max_token_count] = description;
+  if (dtype == "int32") return AppendRawArray<std::int32_t>(bytes, name, max_token_count);
+  if (dtype == "int16") return AppendRawArray<std::int16_t>(bytes, name, max_token_count);
+  if (dtype == "uint16") return AppendRawArray<std::uint16_t>(bytes, name, max_token_count);
+  Require(dtype == "uint8",
+          "{} has routed_experts_dtype={:.20}; expected int32, int16, uint16 or uint8", name,
+          dtype);
+  AppendRawArray<std::uint8_t>(bytes, name, max_token_count);
+}
+
+void CaptureReader::AppendToken(const json& layers, const std::string& name) {
+  Require(IsListOfLists(layers), "{} is not a list of [tokens, layers, top_k]", name);
+  std::int64_t layer = 0;
+  for (const json& slots : layers) AppendRow(slots, layer++, layers.size(), name);
+}
+
+void CaptureReader::AppendRow(const json& slots, std::int64_t layer,
+                              std::optional<std::size_t> layer_count, const std::string& name) {
+  Require(slots.is_array(), "{}: expected a list of expert ids, found {}", name, slots.type_name());
+  std::vector<ExpertId>& ids = GetLayer(layer, layer_count, slots.size(), name);
+  for (const json& slot : slots)
+    ids.push_back(ConvertToExpertId(GetInteger(slot, "expert id", name), name));
 }
 
 }  // namespace hulmesh

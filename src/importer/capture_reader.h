@@ -1,17 +1,21 @@
 #pragma once
 
+#include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/types.h"
+#include "workload/npy_array.h"
 
 namespace hulmesh {
 
 // The experts that a model chose for a sequence of tokens.
 struct Capture {
-  std::size_t layer_count = 0;  // Both are 0 until the first token is appended.
+  std::size_t layer_count = 0;
   std::size_t top_k = 0;
   std::vector<ExpertId> expert_ids;  // [tokens, layer_count, top_k]
 
@@ -23,16 +27,63 @@ struct Capture {
   }
 };
 
-// SGLang sends expert ids without their shape, so the user supplies it.
-struct RawCaptureShape {
+// What the user tells about files that do not describe themselves.
+struct CaptureOptions {
+  // SGLang sends expert ids without their shape.
   std::optional<int> layer_count;  // With dense layers.
   std::optional<int> top_k;
+  std::optional<bool> has_layers_first;  // The order of the axes in .npy and .npz files.
+  std::string array_pattern = "*";       // A shell pattern that selects arrays of .npz files.
 };
 
-// Appends the tokens of one file: a .npy array of [tokens, layers, top_k], or JSON or JSON Lines
-// with `prompt_routed_experts` and `routed_experts` fields at any level. Throws InvalidArgument,
-// also if the file has no tokens or its shape differs from that of `capture`.
-void AppendCaptureFile(std::string_view content, const std::string& name,
-                       const RawCaptureShape& raw_shape, Capture& capture);
+// Joins the tokens of capture files; docs/import.md lists the formats. All methods throw
+// InvalidArgument.
+class CaptureReader {
+ public:
+  explicit CaptureReader(CaptureOptions options) : options_(std::move(options)) {}
+
+  // Throws if the file has no tokens, or its shape differs from that of earlier ones.
+  void AppendFile(std::string_view content, const std::string& name);
+  // Throws unless all layers have equally many tokens.
+  [[nodiscard]] Capture TakeCapture();
+  // Returns one line for each assumption that the reader made.
+  [[nodiscard]] const std::set<std::string>& GetNotes() const { return notes_; }
+
+ private:
+  // What the enclosing objects of a response tell about an array without a header.
+  struct RawArrayDescription {
+    std::string dtype = "int32";
+    std::size_t max_token_count = SIZE_MAX;
+  };
+
+  // Returns the ids of `layer`, to which the caller appends rows of `top_k` ids. `layer_count` is
+  // that of the token, or empty for a row that stands alone.
+  std::vector<ExpertId>& GetLayer(std::int64_t layer, std::optional<std::size_t> layer_count,
+                                  std::size_t top_k, const std::string& name);
+  [[nodiscard]] std::size_t CountIds() const;
+
+  void AppendArchive(std::string_view content, const std::string& name);
+  [[nodiscard]] bool HasLayersFirst(const std::vector<std::size_t>& shape);
+  // An array of [tokens, top_k] belongs to the layer that `label` names, or to layer 0.
+  void AppendSavedArray(const NpyArray& array, const std::string& label);
+  void AppendArray(const NpyArray& array, bool has_layers_first);
+
+  void SearchDocument(const nlohmann::json& value, int depth, const std::string& name,
+                      RawArrayDescription description);
+  void AppendTokenRecord(const nlohmann::json& record, const std::string& name);
+  void AppendResponseField(const nlohmann::json& value, const std::string& name,
+                           const RawArrayDescription& description);
+  template <typename Element>
+  void AppendRawArray(std::string_view bytes, const std::string& name, std::size_t max_token_count);
+  void AppendToken(const nlohmann::json& layers, const std::string& name);
+  void AppendRow(const nlohmann::json& slots, std::int64_t layer,
+                 std::optional<std::size_t> layer_count, const std::string& name);
+
+  CaptureOptions options_;
+  std::optional<std::size_t> layer_count_;
+  std::optional<std::size_t> top_k_;
+  std::map<std::int64_t, std::vector<ExpertId>> layers_;  // [tokens, top_k] by layer number.
+  std::set<std::string> notes_;
+};
 
 }  // namespace hulmesh

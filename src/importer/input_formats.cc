@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
+#include <zip.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <sstream>
 
 #include "base/check.h"
@@ -29,7 +31,8 @@ nlohmann::json ConvertAxis(const NpyArray& array, std::size_t axis, std::size_t 
 bool IsNpyFile(std::string_view content) { return content.starts_with("\x93NUMPY"); }
 
 NpyArray ParseNpyFile(std::string_view content, const std::string& name) {
-  return {ByteView(reinterpret_cast<const std::uint8_t*>(content.data()), content.size()), name};
+  return {ByteView(reinterpret_cast<const std::uint8_t*>(content.data()), content.size()),
+          content.size(), name};
 }
 
 nlohmann::json ConvertNpyToJson(std::string_view content, const std::string& name,
@@ -41,14 +44,61 @@ nlohmann::json ConvertNpyToJson(std::string_view content, const std::string& nam
   return ConvertAxis(array, 0, 0);
 }
 
+bool HasIntegerType(std::string_view content) {
+  static const std::regex kPattern(R"('descr': *'[<>|=]?[iu][1248]')");
+  const std::string_view header = content.substr(0, NpyArray::kMaxPrefixBytes);
+  return std::regex_search(header.begin(), header.end(), kPattern);
+}
+
+bool IsZipArchive(std::string_view content) { return content.starts_with("PK"); }
+
+void VisitNpzArrays(std::string_view content, const std::string& name,
+                    const std::function<void(const std::string&, std::string_view)>& visit) {
+  constexpr std::string_view kSuffix = ".npy";
+  constexpr std::size_t kChunkBytes = 1 << 20;
+  constexpr std::size_t kMaxArrayBytes = std::size_t{16} << 30U;
+  const std::unique_ptr<zip_source_t, decltype(&zip_source_free)> source(
+      zip_source_buffer_create(content.data(), content.size(), 0, nullptr), zip_source_free);
+  const std::unique_ptr<zip_t, decltype(&zip_discard)> archive(
+      zip_open_from_source(source.get(), ZIP_RDONLY, nullptr), zip_discard);
+  Require(archive != nullptr,
+          "{} is a truncated or invalid ZIP archive; save its array with numpy.save", name);
+  zip_source_keep(source.get());  // The archive has taken one reference.
+  for (zip_int64_t index = 0; index < zip_get_num_entries(archive.get(), 0); ++index) {
+    zip_stat_t entry{};
+    const std::unique_ptr<zip_file_t, decltype(&zip_fclose)> file(
+        zip_fopen_index(archive.get(), index, 0), zip_fclose);
+    Require(file && zip_stat_index(archive.get(), index, 0, &entry) == 0,
+            "cannot read entry {} of {}: {}", index, name, zip_strerror(archive.get()));
+    const std::string_view entry_name = entry.name;
+    Require(entry_name.ends_with(kSuffix),
+            "{} is not a .npz file, since it contains {:.100}; save its array with numpy.save",
+            name, entry_name);
+    std::string member;
+    for (zip_int64_t count = 1; count > 0;) {
+      const std::size_t size = member.size();
+      Require(std::max<std::size_t>(size, entry.size) <= kMaxArrayBytes,
+              "{:.100} in {} exceeds the limit of {} bytes", entry_name, name, kMaxArrayBytes);
+      member.resize(size + std::min<std::size_t>(kChunkBytes, entry.size + 1));
+      count = zip_fread(file.get(), &member[size], member.size() - size);
+      Require(count >= 0, "cannot read {:.100} in {}: {}", entry_name, name,
+              zip_file_strerror(file.get()));
+      member.resize(size + count);
+    }
+    visit(std::string(entry_name.substr(0, entry_name.size() - kSuffix.size())), member);
+  }
+}
+
 void RejectZipArchive(std::string_view content, const std::string& name) {
-  Require(!content.starts_with("PK"),
+  Require(!IsZipArchive(content),
           "{} is a ZIP archive, such as a .pt or .npz file; save its array with numpy.save", name);
 }
 
 void VisitJsonDocuments(std::string_view content, const std::string& name,
                         const std::function<void(const nlohmann::json&)>& visit) {
   RejectZipArchive(content, name);
+  Require(!content.starts_with("\x1f\x8b"), "{} is compressed with gzip; run gunzip on it first",
+          name);
   std::istringstream stream{std::string(content)};
   std::size_t document_number = 1;
   do {
@@ -58,8 +108,9 @@ void VisitJsonDocuments(std::string_view content, const std::string& name,
       visit(document);
     } catch (const nlohmann::json::exception& error) {
       throw InvalidArgument(
-          fmt::format("cannot read {} as .npy or UTF-8 JSON: document {}: {:.300}", name,
-                      document_number, error.what()));
+          fmt::format("cannot read {} as .npy or UTF-8 JSON (other text, such as CSV, is not "
+                      "read): document {}: {:.300}",
+                      name, document_number, error.what()));
     }
     ++document_number;
   } while (!(stream >> std::ws).eof());

@@ -19,6 +19,12 @@ namespace hulmesh {
 [[nodiscard]] nlohmann::json ConvertNpyToJson(std::string_view content, const std::string& name,
                                               std::size_t max_axis_count,
                                               std::string_view expected_shape);
+// Returns true if the .npy file's elements are integers, whether or not the rest is valid.
+[[nodiscard]] bool HasIntegerType(std::string_view content);
+[[nodiscard]] bool IsZipArchive(std::string_view content);
+// Calls `visit` with the name and the .npy file of each array of a .npz file, in order.
+void VisitNpzArrays(std::string_view content, const std::string& name,
+                    const std::function<void(const std::string&, std::string_view)>& visit);
 // Rejects the ZIP archives of numpy.savez and torch.save, with advice on how to convert them.
 void RejectZipArchive(std::string_view content, const std::string& name);
 

@@ -91,6 +91,49 @@ std::vector<std::string> RemoveUnroutedRows(Capture& capture) {
   return notes;
 }
 
+void SkipTokens(std::size_t token_count, Capture& capture) {
+  Require(token_count < capture.GetTokenCount(), "--skip-tokens {} leaves none of the {} tokens",
+          token_count, capture.GetTokenCount());
+  const auto id_count =
+      static_cast<std::ptrdiff_t>(token_count * capture.layer_count * capture.top_k);
+  capture.expert_ids.erase(capture.expert_ids.begin(), capture.expert_ids.begin() + id_count);
+}
+
+std::optional<std::string> DescribeIdenticalRows(const Capture& capture) {
+  const std::size_t token_count = capture.GetTokenCount();
+  std::size_t identical_count = 0;
+  std::size_t leading_count = token_count;
+  for (std::size_t layer = 0; layer < capture.layer_count; ++layer) {
+    const auto is_identical = [&](std::size_t left, std::size_t right) {
+      return std::ranges::is_permutation(capture.GetRow(left, layer), capture.GetRow(right, layer));
+    };
+    // The Boyer-Moore vote finds a row that more than half of the tokens have.
+    std::size_t candidate = 0;
+    for (std::size_t token = 0, vote_count = 0; token < token_count; ++token) {
+      if (vote_count == 0) candidate = token;
+      vote_count = is_identical(candidate, token) ? vote_count + 1 : vote_count - 1;
+    }
+    for (std::size_t token = 0; token < token_count; ++token) {
+      if (is_identical(candidate, token)) {
+        ++identical_count;
+      } else {
+        leading_count = std::min(leading_count, token);
+      }
+    }
+  }
+  const std::size_t row_count = token_count * capture.layer_count;
+  if (token_count < 4 || 2 * identical_count <= row_count) return std::nullopt;
+  std::string note = fmt::format(
+      "Warning: {} of {} rows select the same experts as each other in their layer, as in a "
+      "warm-up.",
+      identical_count, row_count);
+  if (leading_count > 1 && leading_count < token_count) {
+    note +=
+        fmt::format(" The first {0} tokens are such; --skip-tokens {0} drops them.", leading_count);
+  }
+  return note;
+}
+
 std::size_t WriteCaptureAsTrace(const std::filesystem::path& path, const Capture& capture,
                                 int machine_count, int max_token_count) {
   const std::size_t pass_token_count = static_cast<std::size_t>(machine_count) * max_token_count;

@@ -14,6 +14,12 @@ namespace hulmesh {
 // InvalidArgument if no layer remains.
 [[nodiscard]] std::vector<std::string> RemoveUnroutedRows(Capture& capture);
 
+// Drops the first `token_count` tokens. Throws InvalidArgument if none remains.
+void SkipTokens(std::size_t token_count, Capture& capture);
+
+// Returns a warning if most rows select the same experts as each other, as in a server's warm-up.
+[[nodiscard]] std::optional<std::string> DescribeIdenticalRows(const Capture& capture);
+
 // Writes a trace of [passes, layers, machines, tokens, top_k] with each token of `capture` once,
 // and returns the number of passes: the fewest in which no batch exceeds `max_token_count`. Each
 // batch is a run of consecutive tokens, and batch sizes differ by at most 1. Throws IoError.

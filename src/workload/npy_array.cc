@@ -1,8 +1,6 @@
 #include "workload/npy_array.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
@@ -10,7 +8,6 @@
 #include <regex>
 
 #include "base/check.h"
-#include "io/file_descriptor.h"
 
 namespace hulmesh {
 namespace {
@@ -19,15 +16,6 @@ constexpr std::string_view kMagic = "\x93NUMPY";
 constexpr std::size_t kMinFileBytes = 12;
 constexpr std::size_t kMaxHeaderBytes = 4096;
 constexpr std::size_t kHeaderAlignment = 64;
-
-std::shared_ptr<const std::uint8_t> MapFile(const std::string& name, std::size_t size) {
-  const FileDescriptor file(
-      CheckSystemCall(open(name.c_str(), O_RDONLY | O_CLOEXEC), "open {}", name));
-  void* const address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.Get(), 0);
-  CheckSystemCall(address == MAP_FAILED ? -1 : 0, "map {}", name);
-  return {static_cast<const std::uint8_t*>(address),
-          [address, size](const std::uint8_t*) { munmap(address, size); }};
-}
 
 // Removes the magic string, the version and the header from `content` and returns the header.
 std::string TakeHeader(std::string_view& content, const std::string& name) {
@@ -72,20 +60,15 @@ std::vector<std::size_t> ParseDimensions(const std::string& text, const std::str
 
 }  // namespace
 
-NpyArray::NpyArray(const std::filesystem::path& path) : name_(path.string()) {
-  std::error_code error;
-  const std::size_t file_bytes = std::filesystem::file_size(path, error);
-  Require<IoError>(!error, "cannot read {}: {}", name_, error.message());
-  if (file_bytes > 0) mapping_ = MapFile(name_, file_bytes);
-  Parse({mapping_.get(), file_bytes});
-}
-
-void NpyArray::Parse(ByteView bytes) {
+NpyArray::NpyArray(ByteView bytes, std::size_t file_bytes, std::string name)
+    : name_(std::move(name)) {
   Require(bytes.size() >= kMinFileBytes, "{} is not a .npy file: it has {} bytes", name_,
           bytes.size());
   std::string_view content(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   const std::string header = TakeHeader(content, name_);
-  elements_ = reinterpret_cast<const std::uint8_t*>(content.data());
+  header_bytes_ = bytes.size() - content.size();
+  elements_ = bytes.data() + header_bytes_;
+  const std::size_t data_bytes = file_bytes - header_bytes_;
   descriptor_ = FindField(header, "descr", R"(['"]([ -&(-~]*?)['"])", name_);
   ParseElementType();
   shape_ = ParseDimensions(FindField(header, "shape", R"(\(([0-9L, ]*)\))", name_), name_);
@@ -100,12 +83,12 @@ void NpyArray::Parse(ByteView bytes) {
     stride *= shape_[axis];
     required_bytes *= static_cast<double>(shape_[axis]);
   }
-  Require(required_bytes <= static_cast<double>(content.size()),
+  Require(required_bytes <= static_cast<double>(data_bytes),
           "{} is truncated: shape [{}] needs {:.0f} bytes of data, found {}", name_,
-          fmt::join(shape_, ", "), required_bytes, content.size());
-  Require(required_bytes == static_cast<double>(content.size()),
+          fmt::join(shape_, ", "), required_bytes, data_bytes);
+  Require(required_bytes == static_cast<double>(data_bytes),
           "{} has {:.0f} bytes after its array; save all steps as one array", name_,
-          static_cast<double>(content.size()) - required_bytes);
+          static_cast<double>(data_bytes) - required_bytes);
 }
 
 void NpyArray::ParseElementType() {
@@ -121,8 +104,8 @@ void NpyArray::RequireIntegers() const {
   Require(!HasFloats(), "{} has element type '{}'; expected an integer type", name_, descriptor_);
 }
 
-std::int64_t NpyArray::GetInteger(std::size_t offset) const {
-  const std::uint64_t bits = LoadBits(offset);
+std::int64_t NpyArray::DecodeInteger(const std::uint8_t* element) const {
+  const std::uint64_t bits = LoadBits(element);
   if (element_kind_ == 'u')
     return static_cast<std::int64_t>(std::min<std::uint64_t>(bits, INT64_MAX));
   const std::size_t unused_bits = 64 - 8 * element_bytes_;
@@ -130,13 +113,12 @@ std::int64_t NpyArray::GetInteger(std::size_t offset) const {
 }
 
 double NpyArray::GetFloat(std::size_t offset) const {
-  const std::uint64_t bits = LoadBits(offset);
+  const std::uint64_t bits = LoadBits(elements_ + offset * element_bytes_);
   if (element_bytes_ == sizeof(double)) return std::bit_cast<double>(bits);
   return std::bit_cast<float>(static_cast<std::uint32_t>(bits));
 }
 
-std::uint64_t NpyArray::LoadBits(std::size_t offset) const {
-  const std::uint8_t* const bytes = elements_ + offset * element_bytes_;
+std::uint64_t NpyArray::LoadBits(const std::uint8_t* bytes) const {
   std::uint64_t bits = 0;
   for (std::size_t index = 0; index < element_bytes_; ++index) {
     bits = (bits << 8U) | bytes[is_big_endian_ ? index : element_bytes_ - 1 - index];

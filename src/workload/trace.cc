@@ -4,17 +4,34 @@
 
 #include <algorithm>
 #include <fstream>
+#include <numeric>
+#include <utility>
 
 #include "base/check.h"
 #include "base/parallel.h"
 #include "io/file_descriptor.h"
 
 namespace hulmesh {
+namespace {
+
+NpyArray ReadHeader(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::size_t file_bytes = std::filesystem::file_size(path, error);
+  Require<IoError>(!error, "cannot read {}: {}", path.string(), error.message());
+  std::ifstream file(path, std::ios::binary);
+  CheckSystemCall(file ? 0 : -1, "open {}", path.string());
+  Bytes prefix(std::min(file_bytes, NpyArray::kMaxPrefixBytes));
+  file.read(reinterpret_cast<char*>(prefix.data()), std::ssize(prefix));
+  return {ByteView(prefix).first(file.gcount()), file_bytes, path.string()};
+}
+
+}  // namespace
 
 class Trace::RepeatingWorkload : public Workload {
  public:
   RepeatingWorkload(Trace trace, const ClusterConfig& config)
       : trace_(std::move(trace)),
+        elements_(trace_.ReadElements()),
         expert_count_(config.expert_count),
         top_k_(config.top_k),
         layer_count_(config.layer_count) {}
@@ -24,19 +41,21 @@ class Trace::RepeatingWorkload : public Workload {
     tokens.expert_ids.resize(trace_.GetSizeFromEnd(3));
     RunInParallel(tokens.expert_ids.size(), [&](std::size_t machine) {
       tokens.expert_ids[machine] =
-          trace_.ReadBatch(step % trace_.GetStepCount(), machine, expert_count_, top_k_);
+          trace_.ReadBatch(elements_, step % trace_.GetStepCount(), machine, expert_count_, top_k_);
     });
     return tokens;
   }
 
  private:
   Trace trace_;
+  std::vector<ExpertId> elements_;
   int expert_count_;
   int top_k_;
   int layer_count_;
 };
 
-Trace::Trace(const std::filesystem::path& path) : array_(path) {
+Trace::Trace(const std::filesystem::path& path)
+    : array_(ReadHeader(path)), write_time_(std::filesystem::last_write_time(path)) {
   array_.RequireIntegers();
   const std::vector<std::size_t>& shape = array_.GetShape();
   Require(shape.size() == 4 || shape.size() == 5,
@@ -74,15 +93,40 @@ std::unique_ptr<Workload> Trace::MakeWorkload(const ClusterConfig& config) const
   Require(GetLayerCount().value_or(config.layer_count) == config.layer_count,
           "trace {} has {} layers, but --layers is {}", array_.GetName(),
           GetLayerCount().value_or(0), config.layer_count);
-  RunInParallel(GetStepCount() * machine_count, [&](std::size_t index) {
-    std::ignore =
-        ReadBatch(index / machine_count, index % machine_count, config.expert_count, config.top_k);
-  });
-  return std::make_unique<RepeatingWorkload>(*this, config);
+  auto workload = std::make_unique<RepeatingWorkload>(*this, config);
+  for (std::size_t step = 0; step < GetStepCount(); ++step)
+    std::ignore = workload->GenerateStep(step);
+  return workload;
 }
 
-std::vector<ExpertId> Trace::ReadBatch(std::size_t step, std::size_t machine, int expert_count,
-                                       int top_k) const {
+std::vector<ExpertId> Trace::ReadElements() const {
+  constexpr std::size_t kChunkElementCount = 1 << 16;
+  const std::string& name = array_.GetName();
+  std::vector<ExpertId> elements(std::reduce(array_.GetShape().begin(), array_.GetShape().end(),
+                                             std::size_t{1}, std::multiplies()));
+  std::ifstream file(name, std::ios::binary);
+  file.seekg(static_cast<std::streamoff>(array_.GetHeaderBytes()));
+  Bytes chunk;
+  for (std::size_t first = 0; first < elements.size(); first += kChunkElementCount) {
+    const std::size_t count = std::min(kChunkElementCount, elements.size() - first);
+    chunk.resize(count * array_.GetElementBytes());
+    if (!file.read(reinterpret_cast<char*>(chunk.data()), std::ssize(chunk))) break;
+    for (std::size_t index = 0; index < count; ++index) {
+      const std::int64_t expert = array_.DecodeInteger(&chunk[index * array_.GetElementBytes()]);
+      Require(std::in_range<ExpertId>(expert),
+              "trace {} has expert id {} in element {}; expected -1 or an id below {}", name,
+              expert, first + index, kMaxExpertCount);
+      elements[first + index] = static_cast<ExpertId>(expert);
+    }
+  }
+  std::error_code error;
+  Require<IoError>(file && std::filesystem::last_write_time(name, error) == write_time_,
+                   "trace {} changed while it was read", name);
+  return elements;
+}
+
+std::vector<ExpertId> Trace::ReadBatch(std::span<const ExpertId> elements, std::size_t step,
+                                       std::size_t machine, int expert_count, int top_k) const {
   const std::vector<std::size_t>& all_strides = array_.GetStrides();
   const auto strides = std::span(all_strides).last(3);
   const std::size_t layer_count = GetLayerCount().value_or(1);
@@ -93,12 +137,12 @@ std::vector<ExpertId> Trace::ReadBatch(std::size_t step, std::size_t machine, in
   std::vector<ExpertId> expert_ids(token_count * top_k, kNoExpert);
   for (std::size_t token = 0; token < token_count; ++token) {
     for (std::size_t slot = 0; slot < slot_count; ++slot) {
-      const std::int64_t expert = array_.GetInteger(start + token * strides[1] + slot * strides[2]);
+      const ExpertId expert = elements[start + token * strides[1] + slot * strides[2]];
       Require(expert >= kNoExpert && expert < expert_count,
               "trace {} has expert id {} in step {}, machine {}, token {}, slot {}; expected -1 or "
               "an id below --experts {}",
               array_.GetName(), expert, step, machine, token, slot, expert_count);
-      expert_ids[token * top_k + slot] = static_cast<ExpertId>(expert);
+      expert_ids[token * top_k + slot] = expert;
     }
   }
   return expert_ids;

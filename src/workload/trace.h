@@ -23,7 +23,8 @@ class Trace {
   [[nodiscard]] int GetTopK() const { return static_cast<int>(GetSizeFromEnd(1)); }
 
   // Returns the trace as a workload that repeats. A token gets unused slots up to `config.top_k`.
-  // Reads the whole file once, and throws InvalidArgument unless it fits `config`.
+  // Copies the ids into memory, so a later change of the file has no effect. Throws IoError, or
+  // InvalidArgument unless the trace fits `config`.
   [[nodiscard]] std::unique_ptr<Workload> MakeWorkload(const ClusterConfig& config) const;
 
  private:
@@ -33,10 +34,14 @@ class Trace {
   [[nodiscard]] std::size_t GetSizeFromEnd(std::size_t axis) const {
     return array_.GetShape()[array_.GetShape().size() - axis];
   }
-  [[nodiscard]] std::vector<ExpertId> ReadBatch(std::size_t step, std::size_t machine,
+  // Returns all elements in the file's order.
+  [[nodiscard]] std::vector<ExpertId> ReadElements() const;
+  [[nodiscard]] std::vector<ExpertId> ReadBatch(std::span<const ExpertId> elements,
+                                                std::size_t step, std::size_t machine,
                                                 int expert_count, int top_k) const;
 
-  NpyArray array_;
+  NpyArray array_;  // Only the header.
+  std::filesystem::file_time_type write_time_;
 };
 
 // Writes the first `step_count` steps of `workload` as a trace, with a layer axis if they are whole
