@@ -1,6 +1,7 @@
 """Runs `hulmesh plan`, which also covers the trace reader and the workload flags."""
 
 import json
+import subprocess
 
 import numpy as np
 import pytest
@@ -86,6 +87,37 @@ def test_saved_trace_repeats_workload(run_plan, tmp_path):
     assert list_loads(run_plan("--trace", "trace.npy", "--torus", "2x2x2")) == list_loads(named)
 
 
+def test_padding_changes_no_metric(run_plan, tmp_path):
+    def plan_trace(array):
+        np.save(tmp_path / "trace.npy", array)
+        steps = run_plan("--trace", "trace.npy", *TRACE_FLAGS)["steps"]
+        fields = ("load_ratio", "bound_ratio", "total_link_bytes", "links_per_token")
+        return [[step[field] for field in fields] for step in steps]
+
+    padded = np.pad(TRACE, [(0, 0), (0, 0), (300, 700), (0, 0)], constant_values=-1)
+    assert plan_trace(padded) == plan_trace(TRACE)
+
+
+def test_random_workload_has_the_correlations_of_recorded_traffic(run_plan, tmp_path):
+    statistics = {"correlated": [], "independent": []}
+    for seed in range(1, 9):
+        flags = ("--workload", "random", "--seed", seed, "--torus", "2x2x2", "--tokens", 2000)
+        report = run_plan(*flags, "--steps", 1, "--policy", "ecmp", "--save-trace", "trace.npy")
+        batch = max(np.load(tmp_path / "trace.npy")[0, 0], key=lambda rows: (rows >= 0).sum())
+        picks = (batch[batch[:, 0] >= 0, :, None] == np.arange(256)).any(axis=1)
+        assert (picks.sum(axis=1) == 8).all()
+        shared_with_next = (picks[1:] & picks[:-1]).sum() / picks.sum()
+        shared_with_distant = (picks[50:] & picks[:-50]).sum() / picks.sum()
+        correlations = np.corrcoef(picks[:, picks.sum(axis=0) > 20].T)
+        np.fill_diagonal(correlations, 0)
+        kind = report["config"]["scenario"].split()[-2]
+        statistics[kind].append(
+            (shared_with_next - shared_with_distant, np.median(correlations.max(axis=1)))
+        )
+    assert (np.min(statistics["correlated"], axis=0) > [0.15, 0.15]).all()
+    assert (np.max(statistics["independent"], axis=0) < [0.03, 0.12]).all()
+
+
 def test_all_encodings_of_trace_give_same_plan(run_plan, tmp_path):
     def plan_trace(array, version=None):
         with open(tmp_path / "trace.npy", "wb") as file:
@@ -131,6 +163,17 @@ def test_rejects_damaged_trace_file(get_plan_error, tmp_path):
     ]:
         path.write_bytes(damaged)
         assert expected in get_plan_error("--trace", path, *TRACE_FLAGS)
+
+
+def test_trace_that_is_rewritten_during_run_has_no_effect(hulmesh_path, tmp_path):
+    np.save(tmp_path / "trace.npy", TRACE)
+    command = [hulmesh_path, "plan", "--trace", "trace.npy", *TRACE_FLAGS, "--steps", 2000]
+    with subprocess.Popen(map(str, command), cwd=tmp_path, stdout=subprocess.PIPE) as process:
+        # The rest of the output exceeds the pipe's buffer, so the run cannot end before the rewrite.
+        assert process.stdout.readline().startswith(b"step   0")
+        (tmp_path / "trace.npy").write_bytes(b"")
+        assert b"2000 run" in process.stdout.read()
+    assert process.returncode == 0
 
 
 def test_trace_without_layer_axis_needs_layers(get_plan_error, tmp_path):

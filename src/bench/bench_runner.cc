@@ -198,11 +198,13 @@ class BenchRun {
                      const CounterSample& last_sample) {
     std::vector<StepRecord> records;
     std::vector<const StepTokens*> tokens;
+    std::vector<InjectedFault> faults;
     std::vector<float> capacities =
         membership_.GetViewBefore(steps_[first].GetStep()).link_capacities;
     for (std::size_t index = first; index < first + count; ++index) {
       records.push_back(CheckStep(steps_[index], bounds_[index]));
       tokens.push_back(&steps_[index].GetTokens());
+      std::ranges::copy(steps_[index].GetInjectedFaults(), std::back_inserter(faults));
       const NetworkView& next_view = membership_.GetViewBefore(steps_[index].GetStep() + 1);
       for (LinkId link = 0; link < capacities.size(); ++link) {
         capacities[link] = std::max(capacities[link], next_view.link_capacities[link]);
@@ -212,6 +214,9 @@ class BenchRun {
     const NetworkView view =
         membership_.GetFinalView(last_step.GetStep(), last_step.GetLostRanks());
     LinkTraffic traffic = link_meter_.MeasureInterval(first_sample, last_sample, capacities);
+    traffic.capacity_changes =
+        ListCapacityChanges(first_sample, last_sample, faults,
+                            membership_.GetViewBefore(steps_[first].GetStep()).link_capacities);
     const std::vector<StepMetrics> metrics =
         ComputeIntervalMetrics(config_, placement_, view, tokens, ranks_.size(), traffic);
     for (std::size_t index = 0; index < count; ++index) {

@@ -36,6 +36,9 @@ class BenchStep {
   [[nodiscard]] bool IsAcknowledged() const { return result_.has_value(); }
   [[nodiscard]] bool IsOutcomeUnknown() const { return is_outcome_unknown_; }
   [[nodiscard]] MachineSet GetLostRanks() const;
+  [[nodiscard]] const std::vector<InjectedFault>& GetInjectedFaults() const {
+    return injected_faults_;
+  }
   // Returns the record without results and metrics.
   [[nodiscard]] StepRecord MakeRecord() const;
 

@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "cluster/fault_injection.h"
+#include "cluster/node_probe.h"
+#include "io/clock.h"
 #include "runtime/deployment.h"
 
 namespace hulmesh {
@@ -12,6 +14,7 @@ namespace {
 
 constexpr int kMomentCount = 3;
 constexpr int kCancelled = -1;
+constexpr Duration kSampleTimeout = std::chrono::seconds(1);
 
 // Faults with the same moment and delay.
 struct FaultGroup {
@@ -61,12 +64,52 @@ std::vector<FaultGroup> PrepareFaultGroups(const StateDirectory& state_directory
   return groups;
 }
 
+std::vector<LinkFaultSample> SampleLinks(NodeProbe& probe, const Topology& topology,
+                                         const Fault& fault) {
+  std::vector<LinkFaultSample> samples;
+  for (const LinkId link : fault.ListLinks(topology)) {
+    const MachineId sender = GetSender(link);
+    const auto report =
+        probe.SendCommand(AdminCommand::kReport, {&sender, 1}, kSampleTimeout)[sender];
+    if (!report) continue;
+    samples.push_back({link, static_cast<float>(fault.GetLinkFraction()), ReadClock(),
+                       report->ports[GetPort(link)].counts});
+  }
+  return samples;
+}
+
+// Samples a restored link before the injection and a slowed one after it, so that no byte that was
+// sent at the full rate counts at the low one.
+void InjectGroup(const FaultGroup& group, NodeProbe& probe, const Topology& topology,
+                 std::vector<InjectedFault>& injected_faults) {
+  std::vector<InjectedFault> faults;
+  for (const ScheduledFault& scheduled : group.scheduled_faults) {
+    InjectedFault& fault = faults.emplace_back(InjectedFault{.scheduled = scheduled});
+    if (scheduled.fault.kind == FaultKind::kRestoreLink) {
+      fault.link_samples = SampleLinks(probe, topology, scheduled.fault);
+    }
+  }
+  const auto start_time = std::chrono::steady_clock::now();
+  group.inject();
+  const auto end_time = std::chrono::steady_clock::now();
+  for (InjectedFault& fault : faults) {
+    fault.start_time = start_time;
+    fault.end_time = end_time;
+    if (fault.scheduled.fault.IsLinkFault() &&
+        fault.scheduled.fault.kind != FaultKind::kRestoreLink) {
+      fault.link_samples = SampleLinks(probe, topology, fault.scheduled.fault);
+    }
+    injected_faults.push_back(std::move(fault));
+  }
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(const StateDirectory& state_directory, const ClusterConfig& config,
                              const std::vector<ScheduledFault>& faults) {
   const std::vector<FaultGroup> groups = PrepareFaultGroups(state_directory, config, faults);
-  injected_faults_ = std::async(std::launch::async, [this, groups] {
+  const auto probe = std::make_shared<NodeProbe>(state_directory);
+  injected_faults_ = std::async(std::launch::async, [this, &config, groups, probe] {
     std::vector<InjectedFault> injected_faults;
     std::array<std::optional<std::chrono::steady_clock::time_point>, kMomentCount> moment_times;
     for (const FaultGroup& group : groups) {
@@ -79,11 +122,7 @@ FaultInjector::FaultInjector(const StateDirectory& state_directory, const Cluste
       auto& moment_time = moment_times[static_cast<int>(first.moment)];
       if (!moment_time) moment_time = std::chrono::steady_clock::now();
       std::this_thread::sleep_until(*moment_time + first.delay);
-      const auto start_time = std::chrono::steady_clock::now();
-      group.inject();
-      for (const ScheduledFault& fault : group.scheduled_faults) {
-        injected_faults.push_back({fault, start_time, std::chrono::steady_clock::now()});
-      }
+      InjectGroup(group, *probe, config.topology, injected_faults);
     }
     return injected_faults;
   });

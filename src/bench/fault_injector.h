@@ -6,14 +6,24 @@
 #include <vector>
 
 #include "io/state_directory.h"
+#include "transport/link_counters.h"
 #include "workload/fault_schedule.h"
 
 namespace hulmesh {
+
+// The counters of a link at the time when a fault changed its capacity.
+struct LinkFaultSample {
+  LinkId link = 0;
+  float capacity = 0;  // After the change.
+  Time time{};
+  LinkByteCounts counts;
+};
 
 struct InjectedFault {
   ScheduledFault scheduled;
   std::chrono::steady_clock::time_point start_time;
   std::chrono::steady_clock::time_point end_time;  // The fault was in effect by then.
+  std::vector<LinkFaultSample> link_samples;
 };
 
 // Injects the faults of one step, from its own thread, as the step's results arrive: a dispatch
@@ -22,6 +32,7 @@ struct InjectedFault {
 class FaultInjector {
  public:
   // `faults` are ordered by moment. Those whose target is on another host are left to that host.
+  // `config` must outlive the injector.
   FaultInjector(const StateDirectory& state_directory, const ClusterConfig& config,
                 const std::vector<ScheduledFault>& faults);
   FaultInjector(const FaultInjector&) = delete;

@@ -5,6 +5,25 @@
 
 namespace hulmesh {
 
+std::vector<CapacityChange> ListCapacityChanges(const CounterSample& first,
+                                                const CounterSample& last,
+                                                std::span<const InjectedFault> faults,
+                                                std::vector<float> capacities) {
+  std::vector<CapacityChange> changes;
+  for (const InjectedFault& fault : faults) {
+    for (const LinkFaultSample& sample : fault.link_samples) {
+      const std::optional<NodeReport>& start = first.reports[GetSender(sample.link)];
+      if (!start) continue;
+      const double step_fraction = ConvertToSeconds(sample.time - first.end_time) /
+                                   ConvertToSeconds(last.start_time - first.end_time);
+      changes.push_back(MakeCapacityChange(
+          sample.link, std::exchange(capacities[sample.link], sample.capacity), step_fraction,
+          start->ports[GetPort(sample.link)].counts, sample.counts));
+    }
+  }
+  return changes;
+}
+
 LinkMeter::LinkMeter(int machine_count, double link_bytes_per_second)
     : link_bytes_per_second_(link_bytes_per_second),
       counted_bytes_(static_cast<std::size_t>(machine_count) * kPortCount),

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "bench/fault_injector.h"
 #include "runtime/admin_messages.h"
 #include "workload/step_metrics.h"
 
@@ -16,6 +17,13 @@ struct CounterSample {
   Time end_time{};
   std::vector<std::optional<NodeReport>> reports;  // Per machine; empty if it did not answer.
 };
+
+// Returns the changes that `faults` made between two samples. `capacities` has, per LinkId, the
+// fraction of the nominal rate at the first one.
+[[nodiscard]] std::vector<CapacityChange> ListCapacityChanges(const CounterSample& first,
+                                                              const CounterSample& last,
+                                                              std::span<const InjectedFault> faults,
+                                                              std::vector<float> capacities);
 
 // Turns the nodes' cumulative counters into the traffic of intervals, and compares them with the
 // kernel's socket counters and the link rate.

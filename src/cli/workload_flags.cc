@@ -33,7 +33,10 @@ WorkloadFlags::WorkloadFlags(CLI::App& command)
           .add_option("--tokens", spec_.token_count,
                       "Tokens a machine in each step, or their maximum (293 in most workloads)")
           ->group(kGroup);
-  command.add_option("--seed", spec_.seed, "Selects the hot experts and the tokens")->group(kGroup);
+  command
+      .add_option("--seed", spec_.seed,
+                  "Selects the hot experts and the tokens, and all of --workload random")
+      ->group(kGroup);
   command
       .add_option("--trace", trace_path_,
                   "Expert ids as .npy: [steps, machines, tokens, top_k], which needs --layers, or "
@@ -71,7 +74,7 @@ Scenario WorkloadFlags::MakeScenario(const ClusterConfig& existing) const {
 }
 
 ClusterConfig WorkloadFlags::MakeNamedConfig() const {
-  const WorkloadDefaults defaults = GetWorkloadDefaults(spec_.name);
+  const WorkloadDefaults defaults = GetWorkloadDefaults(spec_);
   ClusterConfig config = cluster_flags_.OverrideConfig({.topology = MakeTorus(defaults.shape),
                                                         .layer_count = defaults.layer_count,
                                                         .dispatch_dtype = DispatchDtype::kFp8});

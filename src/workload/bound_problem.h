@@ -17,6 +17,8 @@ struct BoundProblem {
   double dispatch_ratio_per_token = 0;
   double combine_ratio_per_token = 0;
 
+  int backup_count = 0;  // Per token that is not padding.
+
   // False for an unused slot and for an expert without a live host.
   [[nodiscard]] bool IsServed(ExpertId expert) const {
     return expert != kNoExpert && !live_hosts[expert].empty();

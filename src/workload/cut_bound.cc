@@ -21,8 +21,15 @@ constexpr int kMaxSlabOffsetCount = 16;
 struct Cut {
   std::vector<MachineId> machines;  // Ascending members.
   BoundLimit limit = BoundLimit::kCut;
-  double ratio_per_token = 0;
+  double dispatch_ratio_per_token = 0;
+  double combine_ratio_per_token = 0;
+  double backup_count = 0;  // Backups that must leave the set, whichever machines hold them.
   double estimated_ratio = 0;
+
+  [[nodiscard]] double ComputeRatio(double entering_token_count) const {
+    return std::max(entering_token_count * dispatch_ratio_per_token,
+                    (entering_token_count + backup_count) * combine_ratio_per_token);
+  }
 };
 
 void KeepTightestCuts(std::vector<Cut>& cuts, std::size_t count) {
@@ -43,11 +50,13 @@ class CutSelector {
   explicit CutSelector(const BoundProblem& problem)
       : problem_(problem),
         members_(problem.view.members.ToVector()),
+        token_counts_(problem.topology.GetMachineCount()),
         pick_counts_(problem.live_hosts.size()),
         hosted_experts_(problem.topology.GetMachineCount()),
         is_inside_(problem.topology.GetMachineCount()) {
     for (const MachineId source : members_) {
-      token_count_ += static_cast<double>(problem.tokens.GetTokenCount(source));
+      token_count_ += token_counts_[source] =
+          static_cast<double>(problem.tokens.CountRoutedTokens(source));
       for (const ExpertId expert : problem.tokens.expert_ids[source]) {
         if (expert != kNoExpert) ++pick_counts_[expert];
       }
@@ -80,7 +89,7 @@ class CutSelector {
     double outside_token_count = token_count_;
     double miss_probability = 1;
     for (const MachineId machine : machines) {
-      outside_token_count -= static_cast<double>(problem_.tokens.GetTokenCount(machine));
+      outside_token_count -= token_counts_[machine];
       for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
         const float capacity = problem_.view.link_capacities[link];
         if (capacity == 0 || is_inside(problem_.topology.GetEndpoint(link).machine)) continue;
@@ -95,12 +104,15 @@ class CutSelector {
       }
     }
     for (const MachineId machine : machines) is_inside_[machine] = 0;
-    const double ratio_per_token =
-        inbound_capacity == 0 ? 0
-                              : std::max(problem_.dispatch_ratio_per_token / inbound_capacity,
-                                         problem_.combine_ratio_per_token / outbound_capacity);
-    return {std::move(machines), limit, ratio_per_token,
-            outside_token_count * (1 - miss_probability) * ratio_per_token};
+    Cut cut{std::move(machines), limit};
+    if (inbound_capacity == 0) return cut;
+    cut.dispatch_ratio_per_token = problem_.dispatch_ratio_per_token / inbound_capacity;
+    cut.combine_ratio_per_token = problem_.combine_ratio_per_token / outbound_capacity;
+    if (std::ssize(cut.machines) <= problem_.backup_count) {
+      cut.backup_count = token_count_ - outside_token_count;
+    }
+    cut.estimated_ratio = cut.ComputeRatio(outside_token_count * (1 - miss_probability));
+    return cut;
   }
 
   std::vector<Cut> MakeHostCuts() {
@@ -117,8 +129,8 @@ class CutSelector {
     std::vector<Cut> cuts;
     for (const MachineId source : members_) {
       Cut& cut = cuts.emplace_back(MakeCut({source}, BoundLimit::kPort));
-      cut.estimated_ratio =
-          cut.ratio_per_token * static_cast<double>(problem_.tokens.GetTokenCount(source));
+      cut.backup_count = 0;
+      cut.estimated_ratio = cut.ComputeRatio(token_counts_[source]);
     }
     KeepTightestCuts(cuts, kPortCutCount);
     for (Cut& cut : cuts) {
@@ -188,6 +200,7 @@ class CutSelector {
   const BoundProblem& problem_;
   std::vector<MachineId> members_;
   double token_count_ = 0;
+  std::vector<double> token_counts_;                   // Per machine; without padding.
   std::vector<double> pick_counts_;                    // Per expert.
   std::vector<std::vector<ExpertId>> hosted_experts_;  // Per machine.
   std::vector<std::uint8_t> is_inside_;                // Per machine; 0 outside MakeCut.
@@ -230,7 +243,7 @@ TorusBound ComputeCutBound(const BoundProblem& problem) {
   const std::vector<std::size_t> counts = CountEnteringTokens(problem, cuts);
   TorusBound bound;
   for (std::size_t index = 0; index < cuts.size(); ++index) {
-    const double ratio = static_cast<double>(counts[index]) * cuts[index].ratio_per_token;
+    const double ratio = cuts[index].ComputeRatio(static_cast<double>(counts[index]));
     if (ratio > bound.ratio) bound = {.ratio = ratio, .limit = cuts[index].limit};
   }
   return bound;

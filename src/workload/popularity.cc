@@ -7,8 +7,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr double kMinPeakFactor = 4;
-constexpr double kMaxPeakFactor = 14;
 // Keeps every expert selectable when the hot ones would take all copies.
 constexpr double kMinPopularity = 1e-6;
 
@@ -32,10 +30,11 @@ std::vector<double> MakeHotPopularity(int expert_count, std::span<const int> hot
   return popularity;
 }
 
-std::vector<double> DrawLongTailedPopularity(int expert_count, Random& random) {
+std::vector<double> DrawLongTailedPopularity(int expert_count, Random& random,
+                                             double min_peak_factor, double max_peak_factor) {
   // With few experts, the busiest one takes at most half of all copies.
-  const double peak_factor =
-      std::min(expert_count / 2.0, std::lerp(kMinPeakFactor, kMaxPeakFactor, random.DrawUniform()));
+  const double peak_factor = std::min(
+      expert_count / 2.0, std::lerp(min_peak_factor, max_peak_factor, random.DrawUniform()));
   std::vector<double> scores(expert_count);
   for (double& score : scores) score = random.DrawNormal();
 

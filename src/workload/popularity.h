@@ -18,7 +18,9 @@ inline constexpr double kHotExpertFactor = 4;
                                                     std::span<const int> hot_experts,
                                                     std::span<const double> factors);
 
-// Returns a log-normal popularity whose largest entry is drawn from [4, 14].
-[[nodiscard]] std::vector<double> DrawLongTailedPopularity(int expert_count, Random& random);
+// Returns a log-normal popularity whose largest entry is drawn between the two factors.
+[[nodiscard]] std::vector<double> DrawLongTailedPopularity(int expert_count, Random& random,
+                                                           double min_peak_factor = 4,
+                                                           double max_peak_factor = 14);
 
 }  // namespace hulmesh

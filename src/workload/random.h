@@ -21,6 +21,7 @@ enum class RandomStream : std::uint8_t {
   kValuePool,
   kTokenValues,
   kBoundSample,
+  kScenario,
 };
 
 // A SplitMix64 generator. Unlike the standard distributions, its results do not depend on the

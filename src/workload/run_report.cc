@@ -7,6 +7,8 @@
 #include <map>
 #include <numeric>
 
+#include "workload/random_workload.h"
+
 namespace hulmesh {
 namespace {
 
@@ -167,7 +169,9 @@ Json RunReport::MakeConfigJson() const {
             {"steps", scenario_.step_count},          {"faults", faults}};
   if (scenario_.trace_path.empty()) {
     json["tokens"] =
-        scenario_.spec.token_count.value_or(GetWorkloadDefaults(scenario_.spec.name).token_count);
+        scenario_.spec.token_count.value_or(GetWorkloadDefaults(scenario_.spec).token_count);
+    if (scenario_.spec.name == kRandomWorkloadName)
+      json["scenario"] = DescribeRandomScenario(scenario_.spec.seed);
   } else {
     json["trace"] = scenario_.trace_path;
   }
@@ -220,8 +224,13 @@ Json RunReport::ConvertToJson() const {
 
 std::string RunReport::FormatSummary() const {
   const Json summary = MakeSummaryJson();
-  std::string text = FormatItems(
-      summary, "steps", {{"step_count", "{:.0f} run"}, {"failed_step_count", "{:.0f} failed"}});
+  std::string text;
+  if (scenario_.spec.name == kRandomWorkloadName) {
+    text = fmt::format("{:<12}{}, {}\n", "scenario", scenario_.config.topology.GetName(),
+                       DescribeRandomScenario(scenario_.spec.seed));
+  }
+  text += FormatItems(summary, "steps",
+                      {{"step_count", "{:.0f} run"}, {"failed_step_count", "{:.0f} failed"}});
   text += FormatItems(summary, "tokens",
                       {{"token_count", "{:.0f} submitted"},
                        {"verified_count", "{:.0f} verified"},

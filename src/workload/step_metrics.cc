@@ -7,12 +7,36 @@ namespace {
 
 std::size_t CountRoutedTokens(const MachineSet& members, const StepTokens& tokens) {
   std::size_t count = 0;
-  for (const MachineId machine : members.ToVector()) {
-    for (std::size_t index = 0; index < tokens.GetTokenCount(machine); ++index) {
-      if (std::ranges::max(tokens.GetToken(machine, index)) != kNoExpert) ++count;
-    }
-  }
+  for (const MachineId machine : members.ToVector()) count += tokens.CountRoutedTokens(machine);
   return count;
+}
+
+struct LinkLoad {
+  double dispatch = 0;
+  double combine = 0;
+  double mean_capacity = 0;
+};
+
+LinkLoad ComputeLinkLoad(const LinkTraffic& traffic, LinkId link, float final_capacity) {
+  LinkLoad load;
+  CapacityChange start;
+  const auto add_interval = [&](const CapacityChange& end) {
+    const double divisor = end.previous_capacity > 0 ? end.previous_capacity : 1;
+    // The counters of a machine that died or restarted can fall.
+    const auto get_load = [&](std::uint64_t start_bytes, std::uint64_t end_bytes) {
+      return static_cast<double>(std::max(start_bytes, end_bytes) - start_bytes) / divisor;
+    };
+    load.dispatch += get_load(start.dispatch_bytes, end.dispatch_bytes);
+    load.combine += get_load(start.combine_bytes, end.combine_bytes);
+    load.mean_capacity += (end.step_fraction - start.step_fraction) * end.previous_capacity;
+    start = end;
+  };
+  for (const CapacityChange& change : traffic.capacity_changes) {
+    if (change.link == link) add_interval(change);
+  }
+  add_interval(
+      {link, final_capacity, 1, traffic.dispatch_bytes[link], traffic.combine_bytes[link]});
+  return load;
 }
 
 }  // namespace
@@ -25,38 +49,50 @@ void LinkTraffic::AppendLink(const LinkByteCounts& start, const LinkByteCounts& 
   dispatch_record_count += end.dispatch_record_count - start.dispatch_record_count;
 }
 
+CapacityChange MakeCapacityChange(LinkId link, float previous_capacity, double step_fraction,
+                                  const LinkByteCounts& start, const LinkByteCounts& counts) {
+  LinkTraffic traffic;
+  // The counters of a machine that has restarted count from its restart.
+  traffic.AppendLink(counts.control_bytes >= start.control_bytes ? start : LinkByteCounts{},
+                     counts);
+  return {link, previous_capacity, std::clamp(step_fraction, 0.0, 1.0), traffic.dispatch_bytes[0],
+          traffic.combine_bytes[0]};
+}
+
 StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& placement,
                                const NetworkView& view, const StepTokens& tokens,
                                const LinkTraffic& traffic) {
-  StepMetrics metrics{.switch_loads = ComputeSwitchLoads(config, placement, view, tokens)};
+  StepMetrics metrics;
+  NetworkView mean_view = view;
   double dispatch_load = 0;
   double combine_load = 0;
   int live_link_count = 0;
   for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
     const bool is_live = view.link_capacities[link] > 0;
-    const double capacity = is_live ? view.link_capacities[link] : 1;
-    const auto get_load = [&](std::uint64_t bytes) {
-      return static_cast<double>(bytes) / capacity;
-    };
+    const LinkLoad load = ComputeLinkLoad(traffic, link, view.link_capacities[link]);
+    if (is_live && load.mean_capacity > 0)
+      mean_view.link_capacities[link] = static_cast<float>(load.mean_capacity);
     const std::uint64_t bytes = traffic.dispatch_bytes[link] + traffic.combine_bytes[link];
-    dispatch_load = std::max(dispatch_load, get_load(traffic.dispatch_bytes[link]));
-    combine_load = std::max(combine_load, get_load(traffic.combine_bytes[link]));
-    if (get_load(bytes) > metrics.busiest_link_load) {
-      metrics.busiest_link_load = get_load(bytes);
+    dispatch_load = std::max(dispatch_load, load.dispatch);
+    combine_load = std::max(combine_load, load.combine);
+    if (load.dispatch + load.combine > metrics.busiest_link_load) {
+      metrics.busiest_link_load = load.dispatch + load.combine;
       metrics.busiest_link = link;
     }
     metrics.busiest_link_bytes = std::max(metrics.busiest_link_bytes, bytes);
     metrics.total_link_bytes += bytes;
     live_link_count += is_live ? 1 : 0;
   }
+  metrics.switch_loads = ComputeSwitchLoads(config, placement, mean_view, tokens);
   metrics.dispatch_ratio = DivideOrNan(dispatch_load, metrics.switch_loads.dispatch);
   metrics.combine_ratio = DivideOrNan(combine_load, metrics.switch_loads.combine);
   metrics.load_ratio = std::max(metrics.dispatch_ratio, metrics.combine_ratio);
   metrics.overlapped_ratio =
       DivideOrNan(metrics.busiest_link_load, metrics.switch_loads.overlapped);
-  metrics.bound = metrics.switch_loads.overlapped > 0
-                      ? ComputeTorusBound(config, placement, view, tokens, metrics.switch_loads)
-                      : TorusBound{.ratio = kUndefined};
+  metrics.bound =
+      metrics.switch_loads.overlapped > 0
+          ? ComputeTorusBound(config, placement, mean_view, tokens, metrics.switch_loads)
+          : TorusBound{.ratio = kUndefined};
   metrics.mean_link_bytes =
       static_cast<double>(metrics.total_link_bytes) / std::max(1, live_link_count);
   metrics.links_per_token =

@@ -21,11 +21,27 @@ inline constexpr double kUndefined = std::numeric_limits<double>::quiet_NaN();
   return divisor > 0 ? dividend / divisor : kUndefined;
 }
 
+// The part of a step before a link's capacity changed.
+struct CapacityChange {
+  LinkId link = 0;
+  float previous_capacity = 0;
+  double step_fraction = 0;  // The share of the step's duration that had passed.
+  // The link's bytes from the start of the step to the change.
+  std::uint64_t dispatch_bytes = 0;
+  std::uint64_t combine_bytes = 0;
+};
+
+// `start` and `counts` are the link's counters at the start of the step and at the change.
+[[nodiscard]] CapacityChange MakeCapacityChange(LinkId link, float previous_capacity,
+                                                double step_fraction, const LinkByteCounts& start,
+                                                const LinkByteCounts& counts);
+
 // The bytes that one step wrote to each LinkId.
 struct LinkTraffic {
-  std::vector<std::uint64_t> dispatch_bytes;  // With control.
-  std::vector<std::uint64_t> combine_bytes;   // With backups.
-  std::uint64_t dispatch_record_count = 0;    // On all links.
+  std::vector<std::uint64_t> dispatch_bytes;     // With control.
+  std::vector<std::uint64_t> combine_bytes;      // With backups.
+  std::uint64_t dispatch_record_count = 0;       // On all links.
+  std::vector<CapacityChange> capacity_changes;  // In the order of time.
 
   // Appends the next LinkId, whose counters went from `start` to `end`.
   void AppendLink(const LinkByteCounts& start, const LinkByteCounts& end);
@@ -48,8 +64,9 @@ struct StepMetrics {
   double links_per_token = 0;  // Over the tokens that use an expert.
 };
 
-// `view` describes the end of the step; bytes on a link that is down by then count against the
-// nominal capacity. The caller clears refused tokens first.
+// `view` describes the end of the step. Each byte counts at the capacity that its link had when it
+// was sent, or at the nominal one if the link was down. The switch and the bound have the mean
+// capacities of the links that are up at the end. The caller clears refused tokens first.
 [[nodiscard]] StepMetrics ComputeStepMetrics(const ClusterConfig& config,
                                              const Placement& placement, const NetworkView& view,
                                              const StepTokens& tokens, const LinkTraffic& traffic);

@@ -115,6 +115,20 @@ TEST_F(IdealSwitchTest, LoadRatioIsThatOfTheWorsePhase) {
   EXPECT_DOUBLE_EQ(metrics.links_per_token, 1);
 }
 
+TEST_F(IdealSwitchTest, BytesCountAtTheCapacityOfTheirTimeAndTheSwitchHasTheMean) {
+  SetPlacement({0, -1, -1, -1});
+  AddTokens(1, 10, {0, kNoExpert});
+  faults_.ApplyFault({.kind = FaultKind::kSlowLink, .machine = 0, .fraction = 0.125});
+  LinkTraffic traffic{std::vector<std::uint64_t>(24), std::vector<std::uint64_t>(24), 10};
+  traffic.combine_bytes[MakeLinkId(0, 0)] = 1100;
+  traffic.capacity_changes = {{MakeLinkId(0, 0), 1, 0.75, 0, 1000},
+                              {MakeLinkId(1, 1), 1, 0.75, 0, 0}};
+  const StepMetrics metrics =
+      ComputeStepMetrics(config_, config_.MakePlacement(), faults_.ComputeView(), tokens_, traffic);
+  EXPECT_DOUBLE_EQ(metrics.busiest_link_load, 1000 + 100 * 8);
+  EXPECT_DOUBLE_EQ(metrics.switch_loads.combine, 10 * kCombineBytes / (1 + 0.75 + 0.25 * 0.125));
+}
+
 TEST_F(IdealSwitchTest, RatiosAreUndefinedWithoutRemoteCopies) {
   SetPlacement({0, -1, -1, -1});
   AddTokens(0, 10, {0, kNoExpert});

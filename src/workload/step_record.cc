@@ -58,6 +58,8 @@ Json ConvertStepToJson(const Scenario& scenario, const StepRecord& record) {
                {"load_promise_missed", record.MissesLoadPromise()},
                {"busiest_link", metrics.busiest_link},
                {"busiest_link_bytes", metrics.busiest_link_bytes},
+               {"busiest_link_seconds",
+                DivideOrNan(metrics.busiest_link_load, scenario.config.link_bytes_per_second)},
                {"mean_link_bytes", metrics.mean_link_bytes},
                {"total_link_bytes", metrics.total_link_bytes},
                {"links_per_token", metrics.links_per_token},
@@ -68,8 +70,6 @@ Json ConvertStepToJson(const Scenario& scenario, const StepRecord& record) {
     json["step_seconds"] = *record.step_seconds;
     json["ideal_seconds"] = record.GetIdealSeconds(scenario.config);
     json["time_ratio"] = record.GetTimeRatio(scenario.config);
-    json["busiest_link_seconds"] =
-        DivideOrNan(metrics.busiest_link_load, scenario.config.link_bytes_per_second);
   }
   Json& faults = json["faults"] = Json::array();
   for (const ScheduledFault& fault : scenario.GetFaultsOfStep(record.step)) {

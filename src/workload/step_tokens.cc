@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "routing/route.h"
+
 namespace hulmesh {
 
 std::size_t StepTokens::GetTotalTokenCount() const {
@@ -10,6 +12,14 @@ std::size_t StepTokens::GetTotalTokenCount() const {
     token_count += GetTokenCount(machine);
   }
   return token_count;
+}
+
+std::size_t StepTokens::CountRoutedTokens(std::size_t machine) const {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < GetTokenCount(machine); ++index) {
+    if (!IsPaddingToken(GetToken(machine, index))) ++count;
+  }
+  return count;
 }
 
 void StepTokens::ClearToken(std::size_t machine, std::size_t index) {

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/parallel.h"
+#include "routing/route.h"
 #include "workload/cut_bound.h"
 #include "workload/random.h"
 #include "workload/tree_size_bound.h"
@@ -29,15 +30,17 @@ double ComputeLowerConfidenceLimit(const std::vector<double>& samples) {
   return std::max(0.0, mean - (4 * std::sqrt(square_sum) + 10 * mean) / count);
 }
 
-// The busiest link has at least the mean load, and each token needs the links of a Steiner tree.
+// The busiest link has at least the mean load. Each token needs the links of a Steiner tree, and
+// one more for each backup.
 TorusBound ComputeVolumeBound(const BoundProblem& problem, std::size_t sample_count) {
-  std::vector<std::size_t> first_indexes = {0};  // Per machine, among the tokens of all members.
-  for (int machine = 0; machine < problem.tokens.GetMachineCount(); ++machine) {
-    const bool is_member = problem.view.members.Contains(machine);
-    first_indexes.push_back(first_indexes.back() +
-                            (is_member ? problem.tokens.GetTokenCount(machine) : 0));
+  std::vector<std::pair<MachineId, std::span<const ExpertId>>> tokens;
+  for (const MachineId machine : problem.view.members.ToVector()) {
+    for (std::size_t index = 0; index < problem.tokens.GetTokenCount(machine); ++index) {
+      const auto token = problem.tokens.GetToken(machine, index);
+      if (!IsPaddingToken(token)) tokens.emplace_back(machine, token);
+    }
   }
-  const std::size_t token_count = first_indexes.back();
+  const std::size_t token_count = tokens.size();
   const bool is_sampled = token_count > sample_count;
   std::vector<double> tree_sizes(std::min(token_count, sample_count));
   RunInParallel((tree_sizes.size() + kSamplesPerTask - 1) / kSamplesPerTask, [&](std::size_t task) {
@@ -45,19 +48,19 @@ TorusBound ComputeVolumeBound(const BoundProblem& problem, std::size_t sample_co
     Random random(task, RandomStream::kBoundSample);
     const std::size_t end = std::min(tree_sizes.size(), (task + 1) * kSamplesPerTask);
     for (std::size_t sample = task * kSamplesPerTask; sample < end; ++sample) {
-      const std::size_t index = is_sampled ? random.DrawIndex(token_count) : sample;
-      const auto source = static_cast<MachineId>(std::ranges::upper_bound(first_indexes, index) -
-                                                 first_indexes.begin() - 1);
-      tree_sizes[sample] = tree_size_bound.CountDisjointCuts(
-          source, problem.tokens.GetToken(source, index - first_indexes[source]));
+      const auto [source, token] = tokens[is_sampled ? random.DrawIndex(token_count) : sample];
+      tree_sizes[sample] = tree_size_bound.CountDisjointCuts(source, token);
     }
   });
   const double link_count =
       is_sampled ? ComputeLowerConfidenceLimit(tree_sizes) * static_cast<double>(token_count)
                  : std::accumulate(tree_sizes.begin(), tree_sizes.end(), 0.0);
   const std::vector<float>& capacities = problem.view.link_capacities;
-  const double ratio = link_count / std::accumulate(capacities.begin(), capacities.end(), 0.0) *
-                       std::max(problem.dispatch_ratio_per_token, problem.combine_ratio_per_token);
+  const double backup_link_count = static_cast<double>(token_count) * problem.backup_count;
+  const double ratio =
+      std::max(link_count * problem.dispatch_ratio_per_token,
+               (link_count + backup_link_count) * problem.combine_ratio_per_token) /
+      std::accumulate(capacities.begin(), capacities.end(), 0.0);
   return {.ratio = ratio, .limit = BoundLimit::kVolume, .is_sampled = is_sampled};
 }
 
@@ -74,7 +77,8 @@ TorusBound ComputeTorusBound(const ClusterConfig& config, const Placement& place
       .dispatch_ratio_per_token =
           static_cast<double>(config.GetDispatchRowBytes()) / switch_loads.dispatch,
       .combine_ratio_per_token =
-          static_cast<double>(config.GetResultRowBytes()) / switch_loads.combine};
+          static_cast<double>(config.GetResultRowBytes()) / switch_loads.combine,
+      .backup_count = std::min(config.copy_count, view.members.GetCount()) - 1};
   const TorusBound cut_bound = ComputeCutBound(problem);
   TorusBound volume_bound = ComputeVolumeBound(problem, kPilotSampleCount);
   if (volume_bound.is_sampled && kPilotMargin * volume_bound.ratio > cut_bound.ratio) {

@@ -20,7 +20,8 @@ struct TorusBound {
   bool is_sampled = false;
 };
 
-// Assumes that a token takes at least a dispatched row on each link, and its result a BF16 row.
+// Assumes that a token takes at least a dispatched row on each link, and its result and each backup
+// a BF16 row.
 // `switch_loads` is the result of ComputeSwitchLoads for the other arguments, and is not zero.
 [[nodiscard]] TorusBound ComputeTorusBound(const ClusterConfig& config, const Placement& placement,
                                            const NetworkView& view, const StepTokens& tokens,

@@ -28,7 +28,7 @@ class TorusBoundTest : public testing::Test {
                               .combine = static_cast<double>(config_.GetResultRowBytes())});
   }
 
-  ClusterConfig config_;
+  ClusterConfig config_{.copy_count = 1};
   NetworkView view_;
   StepTokens tokens_;
 };
@@ -84,6 +84,16 @@ TEST_F(TorusBoundTest, ComputesVolumeExactlyForPermutationAndConservativelyFromS
   EXPECT_DOUBLE_EQ(ComputeBound(hosts).volume_ratio, 1);
   for (std::vector<ExpertId>& batch : tokens_.expert_ids) batch.resize(100, batch[0]);
   EXPECT_NEAR(ComputeBound(hosts).volume_ratio, 99, 0.99);
+}
+
+TEST_F(TorusBoundTest, CountsBackupsOfTokensThatAreNotPadding) {
+  UseTorus({4, 4, 4}, 1);
+  config_.copy_count = 3;
+  AddTokensToAllMachines({0, kNoExpert});
+  // The host's own backups leave through its ports at least once.
+  EXPECT_DOUBLE_EQ(ComputeBound({{5}}).ratio, (63.0 + 1) / 6);
+  // The mean distance is 3 hops.
+  EXPECT_DOUBLE_EQ(ComputeBound({{5}}).volume_ratio, (3.0 + 2) / 6);
 }
 
 TEST_F(TorusBoundTest, NamesVolumeAsLimitOfUniformLoad) {

@@ -8,6 +8,8 @@
 #include "base/check.h"
 #include "base/parallel.h"
 #include "workload/popularity.h"
+#include "workload/random_workload.h"
+#include "workload/regions.h"
 #include "workload/token_sampler.h"
 #include "workload/workload_placement.h"
 
@@ -76,26 +78,6 @@ std::vector<double> DrawLayerPopularity(std::uint64_t seed, int layer, int exper
   return DrawLongTailedPopularity(expert_count, random);
 }
 
-// Returns the machines of a random half: a slab across one dimension, or a range of indexes if the
-// topology has no coordinates.
-MachineSet DrawHalf(const Topology& topology, Random& random) {
-  const int machine_count = topology.GetMachineCount();
-  std::vector<std::pair<int, int>> strides_and_sizes;
-  int next_stride = 1;
-  for (const int size : topology.GetShape()) {
-    if (size > 1) strides_and_sizes.emplace_back(next_stride, size);
-    next_stride *= size;
-  }
-  if (strides_and_sizes.empty()) strides_and_sizes.emplace_back(1, machine_count);
-  const auto [stride, size] = strides_and_sizes[random.DrawIndex(strides_and_sizes.size())];
-  const int offset = static_cast<int>(random.DrawIndex(size));
-  MachineSet half;
-  for (int machine = 0; machine < machine_count; ++machine) {
-    if ((machine / stride + offset) % size < (size + 1) / 2) half.Insert(machine);
-  }
-  return half;
-}
-
 class NamedWorkload : public Workload {
  public:
   NamedWorkload(const WorkloadSpec& spec, const ClusterConfig& config)
@@ -106,13 +88,10 @@ class NamedWorkload : public Workload {
         expert_count_(config.expert_count),
         top_k_(config.top_k),
         layer_count_(config.layer_count) {
-    Require(token_count_ >= 0 && token_count_ <= static_cast<int>(kMaxBatchTokenCount),
-            "--tokens {} is outside [0, {}]", token_count_, kMaxBatchTokenCount);
-    Require(top_k_ <= expert_count_, "--top-k {} exceeds --experts {}", top_k_, expert_count_);
     if (definition_.skew != Skew::kRegionalHot) return;
     Random random(seed_, RandomStream::kRegions);
     for (int index = 0; index < GetHotExpertCount(); ++index) {
-      regions_.push_back(DrawHalf(config.topology, random));
+      regions_.push_back(DrawRegions(config.topology, 2, random).front());
     }
   }
 
@@ -210,16 +189,19 @@ PlacementRows DrawProportionalRows(std::uint64_t seed, const ClusterConfig& conf
 
 std::vector<std::string> GetWorkloadNames() {
   std::vector<std::string> names;
-  names.reserve(kDefinitions.size());
+  names.reserve(kDefinitions.size() + 1);
   for (const Definition& definition : kDefinitions) names.emplace_back(definition.name);
+  names.emplace_back(kRandomWorkloadName);
   return names;
 }
 
-WorkloadDefaults GetWorkloadDefaults(std::string_view name) {
-  return FindDefinition(name).defaults;
+WorkloadDefaults GetWorkloadDefaults(const WorkloadSpec& spec) {
+  if (spec.name == kRandomWorkloadName) return DrawRandomDefaults(spec.seed);
+  return FindDefinition(spec.name).defaults;
 }
 
 PlacementRows MakeWorkloadPlacement(const WorkloadSpec& spec, const ClusterConfig& config) {
+  if (spec.name == kRandomWorkloadName) return DrawRandomPlacement(spec.seed, config);
   const Layout layout = FindDefinition(spec.name).layout;
   if (layout == Layout::kDefault) {
     return MakeDefaultPlacement(config.topology, config.expert_count, 1);
@@ -234,12 +216,18 @@ PlacementRows MakeWorkloadPlacement(const WorkloadSpec& spec, const ClusterConfi
 }
 
 std::unique_ptr<Workload> MakeWorkload(const WorkloadSpec& spec, const ClusterConfig& config) {
+  const int token_count = spec.token_count.value_or(GetWorkloadDefaults(spec).token_count);
+  Require(token_count >= 0 && token_count <= static_cast<int>(kMaxBatchTokenCount),
+          "--tokens {} is outside [0, {}]", token_count, kMaxBatchTokenCount);
+  Require(config.top_k <= config.expert_count, "--top-k {} exceeds --experts {}", config.top_k,
+          config.expert_count);
+  if (spec.name == kRandomWorkloadName) return MakeRandomWorkload(spec.seed, token_count, config);
   return std::make_unique<NamedWorkload>(spec, config);
 }
 
 ClusterConfig MakeWorkloadConfig(const WorkloadSpec& spec,
                                  std::optional<std::array<int, 3>> shape) {
-  const WorkloadDefaults defaults = GetWorkloadDefaults(spec.name);
+  const WorkloadDefaults defaults = GetWorkloadDefaults(spec);
   ClusterConfig config{.topology = MakeTorus(shape.value_or(defaults.shape)),
                        .layer_count = defaults.layer_count,
                        .dispatch_dtype = DispatchDtype::kFp8};

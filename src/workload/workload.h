@@ -39,7 +39,7 @@ struct WorkloadDefaults {
 
 [[nodiscard]] std::vector<std::string> GetWorkloadNames();
 // Throws InvalidArgument for an unknown name, as the functions below do.
-[[nodiscard]] WorkloadDefaults GetWorkloadDefaults(std::string_view name);
+[[nodiscard]] WorkloadDefaults GetWorkloadDefaults(const WorkloadSpec& spec);
 
 // Returns the workload's own placement. Does not read `config.placement`.
 [[nodiscard]] PlacementRows MakeWorkloadPlacement(const WorkloadSpec& spec,
