@@ -1,1 +1,1 @@
-hulmesh_add_module(node DEPENDS hulmesh_control hulmesh_exchange hulmesh_storage)
+hulmesh_add_module(node DEPENDS hulmesh_control hulmesh_exchange hulmesh_replication)

@@ -40,6 +40,7 @@ enum class ClientMessageType : std::uint8_t {
   kStatusRequest,
   kPlacementRequest,
   kApplyPlacementRequest,
+  kListResultsRequest,
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -58,6 +59,7 @@ enum class ClientMessageType : std::uint8_t {
   kPlacementReply,
   kRequestReply,
   kFatalError,
+  kListResultsReply,
 };
 
 // The first message. The node answers with Welcome once it is a member and has caught up, or with
@@ -366,12 +368,39 @@ struct FetchReply {
   HULMESH_FIELDS(request_id, status, token_count, digest, client, absent_machines)
 };
 
-// Frees the retained results of all ranks of `step`. Answered with a RequestReply.
+// Frees the retained results of all ranks of `step_count` steps from `step` on. Answered with a
+// RequestReply.
 struct ReleaseRequest {
   static constexpr auto kType = ClientMessageType::kReleaseRequest;
   std::uint64_t request_id = 0;
   StepId step = 0;
-  HULMESH_FIELDS(request_id, step)
+  std::uint64_t step_count = 1;
+  HULMESH_FIELDS(request_id, step, step_count)
+};
+
+// Asks for the steps from `first_step` on that have retained results.
+struct ListResultsRequest {
+  static constexpr auto kType = ClientMessageType::kListResultsRequest;
+  std::uint64_t request_id = 0;
+  StepId first_step = 0;
+  HULMESH_FIELDS(request_id, first_step)
+};
+
+struct StoredStep {
+  StepId step = 0;
+  JobId job = 0;  // 0 for a step of format version 1.
+  MachineSet ranks;
+  MachineSet unclaimed_ranks;  // No client has received their results.
+  MachineSet lost_ranks;       // No member has a copy.
+  std::uint64_t token_count = 0;
+  HULMESH_FIELDS(step, job, ranks, unclaimed_ranks, lost_ranks, token_count)
+};
+
+struct ListResultsReply {
+  static constexpr auto kType = ClientMessageType::kListResultsReply;
+  std::uint64_t request_id = 0;
+  std::vector<StoredStep> steps;  // The lowest ones, ascending. Empty only if there is none.
+  HULMESH_FIELDS(request_id, steps)
 };
 
 struct StatusRequest {

@@ -1,0 +1,1 @@
+hulmesh_add_module(replication DEPENDS hulmesh_store hulmesh_registry)

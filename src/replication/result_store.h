@@ -1,0 +1,107 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/machine_set.h"
+#include "protocol/checkpoint.h"
+#include "protocol/client_messages.h"
+#include "protocol/outcome.h"
+#include "registry/registry.h"
+#include "replication/storage_host.h"
+#include "store/disk.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// The results of this machine's rank in one call.
+struct ResultDescription {
+  CallId call;
+  ClientId client = 0;
+  std::uint16_t layer = 0;
+  std::uint32_t token_count = 0;  // With padding.
+  std::uint32_t row_count = 0;    // The tokens that are not padding.
+};
+
+struct BackupState {
+  std::optional<ResultSummary> summary;  // Set once all rows are appended.
+  bool is_confirmed = false;             // All holders have synced a seal of the current epoch.
+  std::optional<Failure> failure;        // Final; such as kNoCapacity.
+  MachineSet awaited_holders;            // Those that have not confirmed; this machine may be one.
+};
+
+// Stores this machine's results and its copies of other machines' results, and runs backup,
+// retention, repair and fetch. Throws IoError if the disk fails or belongs to another cluster, and
+// CorruptData for a malformed message. Not thread-safe.
+class ResultStore {
+ public:
+  virtual ~ResultStore() = default;
+
+  // Starts an epoch in which this machine is a member. All messages in flight are lost and all
+  // confirmations are void. Nothing is sealed or answered until the registry has reached `epoch`,
+  // and nothing is written before the first call.
+  virtual void BeginEpoch(ClusterId cluster, Epoch epoch, MachineId root,
+                          const MachineSet& members) = 0;
+  // This machine is no longer a member; nothing is sent until the next BeginEpoch.
+  virtual void LeaveEpoch() = 0;
+  // Called for outcomes in ascending order, after the registry has them. Some may be skipped.
+  virtual void HandleOutcome(const Outcome& outcome) = 0;
+  virtual void HandleRegistryChanged() = 0;
+  virtual void HandleMessage(MachineId sender, ByteView message) = 0;
+  virtual void HandleArchiveResponse(const StoreResponse& response) = 0;
+  // Starts and completes syncs, and performs deferred work. Call it after each batch of inputs and
+  // of appended results, when the disk has completed a sync, and at GetNextDeadline.
+  virtual void Poll(Time now) = 0;
+  // Returns kNever if there is none, and a past time if the last Poll was followed by new work.
+  [[nodiscard]] virtual Time GetNextDeadline() const = 0;
+  // On the serving root: adds the entries that record releases to the next transaction.
+  virtual void ProposeEntries(std::vector<LogEntry>& entries) = 0;
+
+  // Selects the holders of a call that starts to run. The results end with the call's outcome, or
+  // with AbandonResults.
+  virtual void BeginResults(const ResultDescription& description) = 0;
+  // Returns at most copy_count - 1 other machines, for which AppendResult expects paths. They may
+  // change in a new epoch, or if a disk is full or slow.
+  [[nodiscard]] virtual std::vector<MachineId> GetBackupHolders(const CallId& call) const = 0;
+  // Adds each token that is not padding once; the last one seals the results. The store keeps a
+  // copy in memory, and resends it by itself. `paths` consist of live links of the current epoch; a
+  // holder to which none leads gets the shortest path.
+  virtual void AppendResult(const CallId& call, const TokenResult& result,
+                            const BackupPaths& paths) = 0;
+  // Returns an empty state for a call that has ended.
+  [[nodiscard]] virtual BackupState GetBackupState(const CallId& call) const = 0;
+  // Returns and clears the calls that have been confirmed or have failed.
+  [[nodiscard]] virtual std::vector<CallId> TakeChangedCalls() = 0;
+  // Frees the call's results, except for sealed copies, which wait for the outcome. Does nothing
+  // for a call that is decided or has not begun. The call may be begun again.
+  virtual void AbandonResults(const CallId& call) = 0;
+  // The local client has this rank's results of `step`.
+  virtual void MarkReceived(StepId step) = 0;
+
+  virtual void HandleFetch(ConnectionId connection, const FetchRequest& request) = 0;
+  virtual void HandleRelease(ConnectionId connection, const ReleaseRequest& request) = 0;
+  virtual void HandleList(ConnectionId connection, const ListResultsRequest& request) = 0;
+  virtual void HandleConnectionClosed(ConnectionId connection) = 0;
+
+  // On the root: returns the counts of the current epoch, once all members have reported them.
+  [[nodiscard]] virtual std::optional<ResultCounts> GetClusterCounts() const = 0;
+  // On the root: returns the members that have reported a slow disk.
+  [[nodiscard]] virtual MachineSet GetSlowDisks() const = 0;
+  // Returns a position up to which this machine no longer needs the log to identify its copies,
+  // even after a power loss. It starts at 0 in each process.
+  [[nodiscard]] virtual LogPosition GetDurablePosition() const = 0;
+  // Returns the value of the last SaveCheckpoint, or zeros if the disk is empty or corrupt.
+  [[nodiscard]] virtual Checkpoint LoadCheckpoint() const = 0;
+  // Is cheap. The value is synced in the background, within about 50 ms.
+  virtual void SaveCheckpoint(const Checkpoint& checkpoint) = 0;
+};
+
+// Recovers the contents of `disk`. Throws IoError if they belong to another machine or have a newer
+// format. `incarnation` is random and new with each start of the process. The references must
+// outlive the store, and `outcome_finder` must call no handler after the store's destruction.
+[[nodiscard]] std::unique_ptr<ResultStore> OpenResultStore(
+    const ClusterConfig& config, MachineId machine, std::uint64_t incarnation, Disk& disk,
+    const Registry& registry, OutcomeFinder& outcome_finder, StorageHost& host);
+
+}  // namespace hulmesh

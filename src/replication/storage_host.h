@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/types.h"
+#include "protocol/store_messages.h"
+
+namespace hulmesh {
+
+enum class StoragePriority : std::uint8_t {
+  kControl,  // Small messages; ahead of all data.
+  kBackup,   // Ahead of dispatch and combine. May arrive in any order.
+  kBulk,     // Repair and fetch; gets idle capacity, and a small share of a saturated link.
+};
+
+// The etcd requests of a ResultStore have ids from this one on.
+inline constexpr std::uint64_t kFirstArchiveRequestId = std::uint64_t{1} << 63U;
+
+// What a ResultStore needs from its node. No method calls back into the store.
+class StorageHost {
+ public:
+  virtual ~StorageHost() = default;
+
+  // Sends at most 1 MiB to ResultStore::HandleMessage of a member, which may be this machine. The
+  // message arrives once, in the current epoch, or a new epoch follows. An empty `path` selects the
+  // shortest. Messages of kControl and of kBulk to one destination each stay in order.
+  virtual void SendStorageMessage(MachineId destination, StoragePriority priority,
+                                  std::span<const Port> path, ByteView message) = 0;
+  // Sends encoded client messages. Ignored if the connection is closed.
+  virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
+  // Leads to one call of ResultStore::HandleArchiveResponse.
+  virtual void SendStoreRequest(const StoreRequest& request) = 0;
+  // As Router::SortBackupHolders.
+  virtual void SortBackupHolders(int layer, std::span<MachineId> candidates) = 0;
+  virtual void LogWarning(const std::string& message) = 0;
+};
+
+}  // namespace hulmesh

@@ -1,1 +1,0 @@
-hulmesh_add_module(storage DEPENDS hulmesh_protocol)

@@ -1,0 +1,1 @@
+hulmesh_add_module(store DEPENDS hulmesh_format)

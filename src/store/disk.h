@@ -1,0 +1,55 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace hulmesh {
+
+// File sizes, and the offsets at which writing starts, are multiples of this.
+inline constexpr std::size_t kDiskBlockBytes = 4096;
+
+using SyncId = std::uint64_t;  // Counts the calls of Disk::StartSync from 1.
+
+struct FileDescription {
+  std::string name;
+  std::uint64_t size = 0;
+};
+
+// The flat data directory of one machine: real files in the daemon, memory in the simulator.
+// Writes, syncs and removals take effect in the order of their calls, and never wait for the
+// device. Every method throws IoError on failure.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Returns the directory's name, for messages.
+  [[nodiscard]] virtual std::string GetName() const = 0;
+  [[nodiscard]] virtual std::vector<FileDescription> ListFiles() = 0;
+  // Sees all earlier writes. Returns the number of bytes read, which is smaller at the end of the
+  // file and 0 if it is absent.
+  [[nodiscard]] virtual std::size_t ReadFile(const std::string& name, std::uint64_t offset,
+                                             std::span<std::uint8_t> output) = 0;
+  [[nodiscard]] virtual std::uint64_t GetFreeBytes() = 0;
+  // Creates a file of `size` zeros, so that no write within it needs further space. Returns false,
+  // and leaves no file, if the disk is full.
+  [[nodiscard]] virtual bool AllocateFile(const std::string& name, std::uint64_t size) = 0;
+  virtual void RemoveFile(const std::string& name) = 0;
+
+  // Selects where Write continues. The rest of the block that was written last may become zeros.
+  virtual void SetWritePosition(const std::string& name, std::uint64_t offset) = 0;
+  // Copies `head` and then `tail`, which must end within the file. They may stay in memory.
+  virtual void Write(ByteView head, ByteView tail) = 0;
+  // Starts to move the written bytes to the device, so that the next sync has less to do.
+  virtual void StartWriteBack() = 0;
+  // Once the sync is complete, all earlier writes survive a power loss; on a disk that was opened
+  // without syncs, only a crash of the process.
+  virtual SyncId StartSync(Time now) = 0;
+  // Returns the latest complete sync, or 0. Syncs complete in order. Throws if a write or a sync
+  // has failed, or if the directory was removed.
+  [[nodiscard]] virtual SyncId PollSyncs(Time now) = 0;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <limits>
+#include <map>
+#include <random>
+#include <string>
+
+#include "store/disk.h"
+
+namespace hulmesh {
+
+// A Disk in memory with fault injection, for tests and the simulator. A copy is a snapshot.
+class MemoryDisk final : public Disk {
+ public:
+  [[nodiscard]] std::string GetName() const override { return "in memory"; }
+  [[nodiscard]] std::vector<FileDescription> ListFiles() override;
+  [[nodiscard]] std::size_t ReadFile(const std::string& name, std::uint64_t offset,
+                                     std::span<std::uint8_t> output) override;
+  [[nodiscard]] std::uint64_t GetFreeBytes() override;
+  [[nodiscard]] bool AllocateFile(const std::string& name, std::uint64_t size) override;
+  void RemoveFile(const std::string& name) override;
+  void SetWritePosition(const std::string& name, std::uint64_t offset) override;
+  void Write(ByteView head, ByteView tail) override;
+  void StartWriteBack() override {}
+  SyncId StartSync(Time now) override;
+  [[nodiscard]] SyncId PollSyncs(Time now) override;
+
+  // A sync completes this long after its start, and not before an earlier one.
+  void SetSyncDelay(Duration delay) { sync_delay_ = delay; }
+  // Returns when PollSyncs has a new result, or kNever. The node must be polled then.
+  [[nodiscard]] Time GetNextCompletionTime() const;
+  // Without durable syncs, as with --no-fsync, a power loss can undo any write.
+  void SetSyncsDurable(bool are_durable) { are_syncs_durable_ = are_durable; }
+  // A failing sync loses its writes, and makes PollSyncs throw.
+  void SetSyncFailure(bool fails) { fails_syncs_ = fails; }
+  // Allocations that would raise the total size of the files above `capacity_bytes` fail.
+  void SetCapacity(std::size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+
+  // Models the end of the process: the writes since the last StartSync are lost, and the other
+  // writes stay readable.
+  void EndProcess();
+  // Models a power loss: each sector that no complete sync covers keeps or loses its new content at
+  // random, and a file that was never synced may disappear.
+  void LoseUnsyncedData(std::mt19937_64& random);
+  // Inverts one random bit in the written part of each file, with the given probability.
+  void CorruptFiles(double probability, std::mt19937_64& random);
+  // Creates or replaces a durable file.
+  void SetFile(const std::string& name, Bytes content);
+
+  [[nodiscard]] std::size_t GetUsedBytes() const { return used_bytes_; }
+  [[nodiscard]] std::uint64_t GetSyncCount() const { return started_sync_; }
+
+ private:
+  struct File {
+    Bytes content;  // Zeros follow up to `size`.
+    std::size_t size = 0;
+    SyncId creation_sync = 0;  // The sync that makes the directory entry durable.
+  };
+  struct UnsyncedWrite {
+    SyncId sync = 0;  // The first that covers it.
+    std::string name;
+    std::size_t offset = 0;
+    std::size_t size = 0;
+    Bytes previous_content;  // Zeros follow up to `size`.
+  };
+
+  void UndoWrite(const UnsyncedWrite& write, std::size_t begin_offset, std::size_t end_offset);
+  void UndoWritesAfter(SyncId sync);
+
+  std::map<std::string, File> files_;
+  std::string write_name_;
+  std::size_t write_offset_ = 0;
+  std::deque<UnsyncedWrite> unsynced_writes_;
+  std::deque<Time> completion_times_;  // Of the syncs after `completed_sync_`.
+  SyncId started_sync_ = 0;
+  SyncId completed_sync_ = 0;
+  SyncId durable_sync_ = 0;
+  Duration sync_delay_{};
+  bool are_syncs_durable_ = true;
+  bool fails_syncs_ = false;
+  std::size_t capacity_bytes_ = std::numeric_limits<std::size_t>::max();
+  std::size_t used_bytes_ = 0;
+};
+
+}  // namespace hulmesh
