@@ -13,6 +13,8 @@ struct EntryApplier {
     registry.epochs.AppendEpoch(record);
     registry.retention.PinOutcomes(previous_members - registry.members, registry.decided_step_count);
     registry.jobs.EvictRanks(registry.members);
+    registry.results.AddEpoch(previous_members - registry.members, registry.decided_step_count);
+    registry.results.RemoveInactiveJobs(registry.jobs);
     registry.workers.DetachWorkers(registry.workers.GetAttachedMachines() - registry.members,
                                    registry.position);
   }
@@ -25,6 +27,7 @@ struct EntryApplier {
     registry.totals.token_count += entry.outcome.totals.token_count;
     registry.totals.refused_token_count += entry.outcome.totals.refused_count;
     registry.jobs.GetJob(entry.outcome.call.job).ApplyEntry(entry);
+    registry.results.AddOutcome(entry.outcome, registry.jobs);
   }
   void operator()(const JobCreated& entry) const {
     registry.jobs.ApplyEntry(entry, registry.members);
@@ -36,6 +39,7 @@ struct EntryApplier {
   }
   void operator()(const RanksLost& entry) const {
     registry.jobs.GetJob(entry.job).ApplyEntry(entry);
+    registry.results.RemoveInactiveJobs(registry.jobs);
   }
   void operator()(const JobStarted& entry) const {
     registry.jobs.GetJob(entry.job).ApplyEntry(entry, registry.position);
@@ -43,13 +47,18 @@ struct EntryApplier {
   void operator()(const CallRejected& entry) const {
     registry.jobs.GetJob(entry.call.job).ApplyEntry(entry);
   }
-  void operator()(const JobEnded& entry) const { registry.jobs.ApplyEntry(entry); }
+  void operator()(const JobEnded& entry) const {
+    registry.jobs.ApplyEntry(entry);
+    registry.results.RemoveInactiveJobs(registry.jobs);
+  }
   void operator()(const WorkersDetached& entry) const {
     registry.workers.DetachWorkers(entry.machines.ToSet(), registry.position);
   }
   void operator()(const ServingTimeAdvanced& entry) const {
     registry.serving_milliseconds += entry.milliseconds;
+    registry.results.AdvanceServingTime(registry.serving_milliseconds, registry.decided_step_count);
   }
+  void operator()(const ResultRetentionUpdated& entry) const { registry.results.ApplyEntry(entry); }
   void operator()(const RetentionAdvanced& entry) const {
     registry.retention.ApplyEntry(entry, {registry.position, registry.decided_step_count, registry.serving_milliseconds}, registry.members);
   }

@@ -6,6 +6,7 @@
 #include "registry/epoch_history.h"
 #include "registry/job_table.h"
 #include "registry/placement_table.h"
+#include "registry/result_retention.h"
 #include "registry/retention_table.h"
 #include "registry/worker_table.h"
 
@@ -14,7 +15,7 @@ namespace hulmesh {
 // An entry of the decision log. The index of the alternative is stored, so new ones go last.
 using LogEntry =
     std::variant<EpochRecord, CallDecided, JobCreated, ClientAttached, RanksLost, JobStarted,
-                 CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced, PlacementStaged, PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired, RetentionAdvanced, FormatUpgraded>;
+                 CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced, PlacementStaged, PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired, RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated>;
 
 // Sums over all outcomes of format version 2.
 struct StepTotals {
@@ -39,8 +40,9 @@ struct Registry {
   WorkerTable workers;
   PlacementTable placements;
   RetentionTable retention;
+  ResultRetention results;
   StepTotals totals;
-  HULMESH_FIELDS(position, decided_step_count, format1_step_count, serving_milliseconds, cluster_id, epoch, members, epochs, jobs, workers, placements, retention, totals)
+  HULMESH_FIELDS(position, decided_step_count, format1_step_count, serving_milliseconds, cluster_id, epoch, members, epochs, jobs, workers, placements, retention, results, totals)
 
   void ApplyEntry(const LogEntry& entry);
 };
