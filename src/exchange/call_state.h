@@ -1,11 +1,10 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/machine_set.h"
+#include "protocol/cluster_status.h"
 #include "protocol/outcome.h"
 
 // What the exchange tells the other components about its calls.
@@ -36,25 +35,6 @@ struct CallWait {
 struct ExpertLoadState {
   bool is_loaded = true;  // Also if there is no worker.
   std::string error;      // Of the latest load, if it failed.
-};
-
-// This machine's share of one step.
-struct StepTelemetry {
-  struct LinkLoad {
-    std::uint64_t dispatch_bytes = 0;
-    std::uint64_t combine_bytes = 0;  // With backups.
-    std::uint32_t peak_queue_bytes = 0;
-    HULMESH_FIELDS(dispatch_bytes, combine_bytes, peak_queue_bytes)
-  };
-  struct ExpertCount {
-    ExpertId expert = 0;
-    std::uint32_t count = 0;
-    HULMESH_FIELDS(expert, count)
-  };
-
-  std::array<LinkLoad, kPortCount> links;  // Outgoing, in the latest epoch.
-  std::vector<ExpertCount> expert_counts;  // Slots that arrived for the experts here; ascending.
-  HULMESH_FIELDS(links, expert_counts)
 };
 
 }  // namespace hulmesh

@@ -1,187 +1,218 @@
 #include "exchange/exchange.h"
 
-#include "numeric/builtin_expert.h"
-#include "topology/copy_holders.h"
+#include "exchange/step.h"
 
 namespace hulmesh {
-namespace {
 
-constexpr std::size_t kMaxOpenSubmissionCount = 256;
+Exchange::Exchange(const ClusterConfig& config, MachineId machine, const Registry& registry,
+                   Router& router, Transport& transport, ResultStore& store, ExchangeHost& host,
+                   const Time& now)
+    : context_(std::make_unique<ExchangeContext>(
+          ExchangeContext{config, machine, registry, router, transport, store, host, now})),
+      expert_host_(std::make_unique<ExpertHost>(*context_)) {
+  transport.SetStepRecordHandler(this);
+}
 
-}  // namespace
-
-Exchange::Exchange(const ClusterConfig& config, MachineId machine, Transport& transport,
-                   ExchangeHost& host, const Time& now)
-    : config_(config),
-      machine_(machine),
-      transport_(transport),
-      host_(host),
-      now_(now),
-      planner_(MakePlanner(config, machine)),
-      worker_bridge_(config, host, std::bind_front(&Exchange::AddTerms, this)) {}
+Exchange::~Exchange() { context_->transport.SetStepRecordHandler(nullptr); }
 
 void Exchange::EndEpoch() {
-  for (auto& [key, source] : sources_) source.EndAttempt();
-  worker_bridge_.EndEpoch();
-  relays_.clear();
-}
-
-void Exchange::SetView(const NetworkView& view) {
-  planner_->SetView(view);
-  members_ = view.members;
-  backup_holders_ = SelectCopyHolders(config_, members_, machine_);
-  std::erase(backup_holders_, machine_);
-}
-
-void Exchange::SetPlacement(std::shared_ptr<const Placement> placement) {
-  if (placement != placement_) {
-    for (auto& [key, source] : sources_) source.HandlePlacementChange();
+  is_serving_ = false;
+  for (const auto& [call, step] : steps_) {
+    step->EndEpoch();
+    ActivateSource(call, *step);
   }
-  placement_ = placement;
-  planner_->SetPlacement(std::move(placement));
 }
 
-void Exchange::HandleSubmit(ConnectionId client, std::uint64_t group, Submit submit) {
-  Require<CorruptData>(submit.world.Contains(machine_) &&
-                           submit.world.IsSubsetOf(MachineSet::MakeFull(config_.GetMachineCount())),
-                       "world must contain rank={} and only ranks below {}", machine_,
-                       config_.GetMachineCount());
-  const CallId key{group, submit.sequence};
-  if (Source* source = FindSource(key)) {
-    source->HandleClientClosed(now_);
-    source->ReplaceClient(client);
+void Exchange::SetAvoidedHosts(const MachineSet& hosts) { context_->avoided_hosts = hosts; }
+
+void Exchange::HandleRegistryChanged() {
+  const JobTable& jobs = context_->registry.jobs;
+  // A job's calls are decided in order.
+  for (auto entry = steps_.begin(); entry != steps_.end();) {
+    const CallId call = entry->first;
+    if (jobs.IsDecided(call)) {
+      active_steps_.erase(call);
+      entry = steps_.erase(entry);
+    } else {
+      entry = steps_.upper_bound({call.job, UINT64_MAX});
+    }
+  }
+  expert_host_->HandleRegistryChanged();
+  for (const auto& [number, host] : context_->two_call_hosts) {
+    steps_.at(host->GetCall())->HandleRegistryChanged();
+  }
+}
+
+void Exchange::OpenSource(const CallId& call, ConnectionId connection, ClientId client,
+                          Submit submit) {
+  if (context_->registry.jobs.IsDecided(call)) return;
+  Step& step = OpenStep(call);
+  step.OpenSource(connection, client, std::move(submit));
+  ActivateSource(call, step);
+}
+
+void Exchange::AppendRows(const CallId& call, ByteView rows) {
+  if (Source* source = FindSource(call)) source->AppendRows(rows);
+}
+
+void Exchange::StartSource(const CallId& call, Time worker_deadline) {
+  Source* source = FindSource(call);
+  if (source == nullptr) return;
+  source->Start(worker_deadline);
+  ActivateSource(call, *FindStep(call));
+}
+
+void Exchange::DropSource(const CallId& call) {
+  if (Step* step = FindStep(call)) step->DropSource();
+}
+
+void Exchange::HandleBarrier(const CallId& call) {
+  if (Step* step = FindStep(call)) step->HandleBarrier();
+}
+
+void Exchange::HandleConnectionClosed(ConnectionId connection) {
+  expert_host_->HandleConnectionClosed(connection);
+  for (const auto& [call, step] : steps_) step->HandleConnectionClosed(connection);
+}
+
+SourceState Exchange::GetSourceState(const CallId& call) const {
+  const Source* source = FindSource(call);
+  return source == nullptr ? SourceState{} : source->GetState();
+}
+
+std::vector<CallId> Exchange::TakeChangedCalls() {
+  CollectBackupChanges();
+  std::vector<CallId> calls = std::exchange(context_->changed_calls, {});
+  std::ranges::sort(calls);
+  calls.erase(std::unique(calls.begin(), calls.end()), calls.end());
+  std::erase_if(calls, [&](const CallId& call) {
+    Step* step = FindStep(call);
+    if (step != nullptr) ActivateSource(call, *step);  // A failed source must free its memory.
+    return step == nullptr || step->FindSource() == nullptr;
+  });
+  return calls;
+}
+
+CallWait Exchange::DescribeWait(const CallId& call) const {
+  const Step* step = FindStep(call);
+  return step == nullptr ? CallWait{} : step->DescribeWait();
+}
+
+void Exchange::SetWorker(ConnectionId connection) { expert_host_->SetWorker(connection); }
+
+void Exchange::SetWorkerPaused(bool is_paused) { expert_host_->SetWorkerPaused(is_paused); }
+
+void Exchange::HandleExpertReply(ConnectionId connection, const ExpertReply& reply) {
+  if ((reply.request_id & TwoCallHost::kRequestIdFlag) == 0) {
+    expert_host_->HandleReply(connection, reply);
     return;
   }
-  Require<CorruptData>(sources_.size() < kMaxOpenSubmissionCount,
-                       "rank={} already has the maximum of {} undecided steps", machine_,
-                       kMaxOpenSubmissionCount);
-  sources_.try_emplace(key, config_, machine_, host_, client, group, std::move(submit), now_);
+  const auto found = context_->two_call_hosts.find(TwoCallHost::GetHostNumber(reply.request_id));
+  if (found != context_->two_call_hosts.end()) found->second->HandleReply(connection, reply);
 }
 
-void Exchange::HandleTokenRows(ConnectionId client, std::uint64_t group, const TokenRows& rows) {
-  Source* source = FindSource({group, rows.sequence});
-  if (source != nullptr && source->GetClient() == client) source->AppendRows(rows.rows);
+void Exchange::HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply) {
+  expert_host_->HandleExpertsLoaded(connection, reply);
 }
 
-void Exchange::HandleClientClosed(ConnectionId client) {
-  for (auto& [key, source] : sources_) {
-    if (source.GetClient() == client) source.HandleClientClosed(now_);
+bool Exchange::IsWorkerAvailable() const { return expert_host_->IsWorkerAvailable(); }
+
+ExpertLoadState Exchange::GetLoadState() const { return expert_host_->GetLoadState(); }
+
+std::uint32_t Exchange::GetOldestPlacementVersion() const {
+  PlacementVersion version = context_->registry.placements.GetCurrent().version;
+  for (const auto& [call, step] : active_steps_) {
+    version = std::min(version, step->FindSource()->GetPlacementVersion().value_or(version));
   }
-  worker_bridge_.HandleClientClosed(client);
-}
-
-void Exchange::HandleStepRecords(StepStream& stream, Port port, ByteView records) {
-  OpenRelay(stream).HandleRecords(port, records);
-}
-
-void Exchange::HandleGuidance(const GuidanceMessage& guidance) {
-  if (Source* source = FindSource(guidance.key)) source->HandleGuidance(guidance);
-}
-
-void Exchange::HandleBarrier(const CallId& key) {
-  if (Source* source = FindSource(key)) source->HandleBarrier();
-}
-
-ConnectionId Exchange::CloseStep(const CallId& key) {
-  const Source* source = FindSource(key);
-  const ConnectionId client = source == nullptr ? 0 : source->GetClient();
-  if (source != nullptr) was_last_step_guided_ = source->HasGuidance();
-  sources_.erase(key);
-  worker_bridge_.CloseStep(key);
-  relays_.remove_if([&](const Relay& relay) { return relay.GetStream().tag.GetKey() == key; });
-  return client;
-}
-
-std::vector<CallId> Exchange::GetSubmittedSteps() const {
-  std::vector<CallId> keys;
-  keys.reserve(sources_.size());
-  for (const auto& [key, source] : sources_) keys.push_back(key);
-  return keys;
-}
-
-bool Exchange::HasStepBoundToPlacement() const {
-  return std::ranges::any_of(sources_,
-                             [](const auto& entry) { return entry.second.IsBoundToPlacement(); });
+  return version;
 }
 
 void Exchange::Poll(bool is_serving) {
-  worker_bridge_.Poll(now_);
-  source_deadline_ = kNever;
+  is_serving_ = is_serving;
+  expert_host_->Poll();
   if (!is_serving) return;
-  for (auto& [key, source] : sources_) {
-    if (!source.HasAttempt()) {
-      // The root decides a group's steps in order only if it learns of them in order.
-      for (auto& entry : sources_) entry.second.SendDelayedReport(now_);
-      source.BeginAttempt(*planner_, OpenRelay(transport_.OpenStream(source.GetTag())), members_,
-                          backup_holders_, was_last_step_guided_, now_);
-    }
-    source_deadline_ = std::min(source_deadline_, source.Poll(now_));
+  for (auto entry = active_steps_.begin(); entry != active_steps_.end();) {
+    Step& step = *entry->second;
+    step.PollSource();
+    entry = step.FindSource()->IsIdle() ? active_steps_.erase(entry) : std::next(entry);
   }
 }
 
 Time Exchange::GetNextDeadline() const {
-  return std::min(source_deadline_, worker_bridge_.GetNextDeadline());
+  Time deadline = expert_host_->HasPendingLoad() ? context_->now : kNever;
+  if (!is_serving_) return deadline;
+  for (const auto& [call, step] : active_steps_) {
+    deadline = std::min(deadline, step->FindSource()->GetNextDeadline());
+  }
+  return deadline;
+}
+
+bool Exchange::HasStepInFlight() const {
+  return !active_steps_.empty() || std::ranges::any_of(steps_, [](const auto& entry) {
+    return entry.second->GetOpenTokenCount() > 0;
+  });
+}
+
+StepTelemetry Exchange::GetTelemetry(const CallId& call) const {
+  const Step* step = FindStep(call);
+  return step == nullptr ? StepTelemetry{} : step->GetTelemetry();
 }
 
 StepProgress Exchange::GetProgress() const {
   std::optional<StepProgress> first;
-  for (const auto& [key, source] : sources_) {
-    const StepProgress progress = source.GetProgress(now_);
-    if (!first || progress.remaining_time < first->remaining_time) first = progress;
+  for (const auto& [call, step] : active_steps_) {
+    const std::optional<StepProgress> progress = step->FindSource()->GetProgress();
+    if (progress && (!first || progress->remaining_time < first->remaining_time)) first = progress;
   }
   return first.value_or(StepProgress{});
 }
 
 std::size_t Exchange::GetOpenTokenCount() const {
   std::size_t count = 0;
-  for (const Relay& relay : relays_) count += relay.GetOpenTokenCount();
+  for (const auto& [call, step] : steps_) count += step->GetOpenTokenCount();
   return count;
 }
 
-void Exchange::RunExperts(const ExpertWork& work) {
-  if (config_.expert_mode == ExpertMode::kClient) {
-    const Source* source = work.tag.is_two_call != 0 ? FindSource(work.tag.GetKey()) : nullptr;
-    if (source == nullptr) {
-      worker_bridge_.RequestFromWorker(work, now_);
-    } else {
-      worker_bridge_.RequestFromRank(work, source->HasPassedBarrier() ? 0 : source->GetClient());
+StepStream* Exchange::FindOrOpenStream(const StepTag& tag) {
+  const CallId call = tag.GetCall();
+  if (context_->registry.jobs.IsDecided(call)) return nullptr;
+  return &OpenStep(call).OpenRelay(tag).GetStream();
+}
+
+void Exchange::HandleStepRecords(StepStream& stream, Port port, ByteView records) {
+  Relay::GetOwner(stream).HandleRecords(port, records);
+}
+
+Step* Exchange::FindStep(const CallId& call) const {
+  const auto found = steps_.find(call);
+  return found == steps_.end() ? nullptr : found->second.get();
+}
+
+Source* Exchange::FindSource(const CallId& call) const {
+  const Step* step = FindStep(call);
+  return step == nullptr ? nullptr : step->FindSource();
+}
+
+Step& Exchange::OpenStep(const CallId& call) {
+  std::unique_ptr<Step>& step = steps_[call];
+  if (step == nullptr) step = std::make_unique<Step>(*context_, *expert_host_, call);
+  return *step;
+}
+
+void Exchange::ActivateSource(const CallId& call, Step& step) {
+  const Source* source = step.FindSource();
+  if (source != nullptr && !source->IsIdle()) active_steps_.emplace(call, &step);
+}
+
+void Exchange::CollectBackupChanges() {
+  for (const CallId& call : context_->store.TakeChangedCalls()) {
+    Source* source = FindSource(call);
+    if (source == nullptr) continue;
+    context_->changed_calls.push_back(call);
+    if (std::optional<Failure> failure = context_->store.GetBackupState(call).failure) {
+      source->Fail(std::move(*failure));
     }
-    return;
   }
-  thread_local Bytes terms;
-  terms.resize(std::max(terms.size(), work.slots.size() * config_.GetResultRowBytes()));
-  std::uint8_t* term = terms.data();
-  for (const SlotAssignment& slot : work.slots) {
-    RunBuiltinExpert(work.tag.layer, slot.expert, config_.dispatch_dtype, work.row.data(),
-                     config_.hidden_size, term);
-    ComputeTerm(slot.weight, term, config_.hidden_size, term);
-    term += config_.GetResultRowBytes();
-  }
-  AddTerms(work.tag, work.handle, work.GetSlotMask(), {terms.data(), term});
-}
-
-void Exchange::HandleTokenComplete(const CallId& key, std::uint32_t token_index,
-                                   SlotMask refused_slots, std::span<const PartialSumView> sums) {
-  sources_.at(key).HandleTokenComplete(token_index, refused_slots, sums);
-}
-
-void Exchange::HandleTokenDelivered(const CallId& key) { sources_.at(key).HandleTokenDelivered(); }
-
-Source* Exchange::FindSource(const CallId& key) {
-  const auto found = sources_.find(key);
-  return found == sources_.end() ? nullptr : &found->second;
-}
-
-Relay& Exchange::OpenRelay(StepStream& stream) {
-  for (Relay& relay : relays_) {
-    if (&relay.GetStream() == &stream) return relay;
-  }
-  RelayListener& listener = *this;
-  return relays_.emplace_back(config_, transport_, stream, listener);
-}
-
-void Exchange::AddTerms(const StepTag& tag, std::uint32_t handle, SlotMask slots, ByteView terms) {
-  OpenRelay(transport_.OpenStream(tag)).AddTerms(handle, slots, terms);
 }
 
 }  // namespace hulmesh

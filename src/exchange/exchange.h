@@ -16,6 +16,7 @@ namespace hulmesh {
 
 class ResultStore;
 class ExpertHost;
+class Source;
 class Step;
 struct ExchangeContext;
 
@@ -58,7 +59,8 @@ class Exchange final : private StepRecordHandler {
 
   // Returns the default state if there is no source, or if it was dropped.
   [[nodiscard]] SourceState GetSourceState(const CallId& call) const;
-  // Returns the calls whose SourceState may have changed since the last time. Call it after Poll.
+  // Returns the calls whose SourceState may have changed since the last time. Call it after the
+  // store's Poll.
   [[nodiscard]] std::vector<CallId> TakeChangedCalls();
   // Also works on a machine without a source.
   [[nodiscard]] CallWait DescribeWait(const CallId& call) const;
@@ -76,7 +78,7 @@ class Exchange final : private StepRecordHandler {
   // Returns the oldest version that an unfinished source uses, or else the current one.
   [[nodiscard]] std::uint32_t GetOldestPlacementVersion() const;
 
-  // Sources send only while `is_serving`. Call it after the store's Poll, and before the router's.
+  // Sources send only while `is_serving`. Call it before the Polls of the store and the router.
   void Poll(bool is_serving);
   // Valid after the router's Poll, which may change the pace of the sources.
   [[nodiscard]] Time GetNextDeadline() const;
@@ -94,11 +96,17 @@ class Exchange final : private StepRecordHandler {
   void HandleStepRecords(StepStream& stream, Port port, ByteView records) override;
 
   [[nodiscard]] Step* FindStep(const CallId& call) const;
+  [[nodiscard]] Source* FindSource(const CallId& call) const;
   [[nodiscard]] Step& OpenStep(const CallId& call);
+  // Adds the step to `active_steps_` if its source has work.
+  void ActivateSource(const CallId& call, Step& step);
+  void CollectBackupChanges();
 
   std::unique_ptr<ExchangeContext> context_;
   std::unique_ptr<ExpertHost> expert_host_;
   std::map<CallId, std::unique_ptr<Step>> steps_;
+  std::map<CallId, Step*> active_steps_;  // Those whose source is not idle.
+  bool is_serving_ = false;
 };
 
 }  // namespace hulmesh

@@ -17,18 +17,44 @@ std::uint16_t GetCombinePriority(std::uint8_t progress) {
   return (progress + kDispatchLead) / kProgressPerPriority;
 }
 
+std::vector<UnavailableSlots> ParseUnavailableSlots(ByteView payload, SlotMask slots,
+                                                    int machine_count) {
+  std::vector<UnavailableSlots> entries;
+  do {
+    const auto entry = ReadHeader<UnavailableSlots>(payload);
+    const SlotMask entry_slots = entry.slots;
+    Require<CorruptData>(entry_slots != 0 && (entry_slots & ~slots) == 0 &&
+                             entry.host < machine_count &&
+                             entry.reason <= UnavailableReason::kOwnerChanged,
+                         "unavailable slots={:#x} are malformed", entry_slots);
+    slots &= ~entry_slots;
+    entries.push_back(entry);
+    payload = payload.subspan(sizeof(entry));
+  } while (!payload.empty());
+  return entries;
+}
+
 }  // namespace
 
-Relay::Relay(const ClusterConfig& config, Transport& transport, StepStream& stream,
-             RelayListener& listener)
-    : config_(config), transport_(transport), stream_(stream), listener_(listener) {}
+Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
+             Transport& transport, StepTraffic& traffic, RelayListener& listener)
+    : config_(config),
+      machine_(machine),
+      transport_(transport),
+      stream_(transport.OpenStream(tag)),
+      traffic_(traffic),
+      listener_(listener) {
+  stream_.owner = this;
+}
 
-void Relay::StartToken(MachineId source, std::uint32_t token_index, std::uint8_t progress,
-                       ByteView route, ByteView row) {
-  DistributeToken(
-      kLocalPort,
-      {.progress = progress, .handle = token_index, .source = source, .token_index = token_index},
-      route, row);
+void Relay::StartToken(std::uint32_t source_handle, std::uint32_t token_index,
+                       std::uint8_t progress, ByteView route, ByteView row) {
+  DistributeToken(kLocalPort,
+                  {.progress = progress,
+                   .handle = source_handle,
+                   .source = machine_,
+                   .token_index = token_index},
+                  route, row);
 }
 
 // The entries and the held sums are cold, so their loads start before they are needed.
@@ -68,7 +94,7 @@ void Relay::HandleRecord(Port port, ByteView record) {
   if (type == RecordType::kDispatch) {
     const auto header = ReadHeader<DispatchHeader>(record);
     const ByteView body = record.subspan(sizeof(header));
-    const std::size_t row_bytes = config_.GetDispatchRowBytes();
+    const std::size_t row_bytes = GetDispatchRowBytes(GetTag().dtype, config_.hidden_size);
     Require<CorruptData>(body.size() > row_bytes, "dispatch size={} is too small", record.size());
     DistributeToken(port, header, body.first(body.size() - row_bytes), body.last(row_bytes));
     return;
@@ -76,54 +102,57 @@ void Relay::HandleRecord(Port port, ByteView record) {
   const auto header = ReadHeader<CombineHeader>(record);
   const ByteView payload = record.subspan(sizeof(header));
   if (type == RecordType::kDelivered) {
-    Entry& entry = GetEntry(header.handle);
-    Require<CorruptData>(entry.undelivered_count > 0, "delivery is confirmed twice");
-    if (--entry.undelivered_count == 0) HandleDelivered(entry);
-  } else if (type == RecordType::kRefusal) {
-    const auto refused_slots = Decode<SlotMask>(payload);
-    Require<CorruptData>(refused_slots != 0, "refusal names no slot");
-    AddContribution(header.handle, header.slots, refused_slots, {});
+    AddDelivery(header.handle, header.slots);
+  } else if (type == RecordType::kUnavailable) {
+    AddAnswer(header.handle, header.slots,
+              ParseUnavailableSlots(payload, header.slots, config_.GetMachineCount()), {});
   } else {
     const PartialSumView sum{payload, type == RecordType::kTerm};
     Require<CorruptData>(!sum.is_single_term || payload.size() == config_.GetResultRowBytes(),
                          "term has size={}", payload.size());
-    AddContribution(header.handle, header.slots, 0, {&sum, 1});
+    AddAnswer(header.handle, header.slots, {}, {&sum, 1});
   }
 }
 
 void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView route, ByteView row) {
   const std::uint32_t handle = entries_.Insert({header.handle, parent_port, header.progress});
-  Entry& entry = entries_[handle];
   header.handle = handle;
 
-  local_slots_.clear();
+  thread_local std::vector<SlotAssignment> local_slots;
+  local_slots.clear();
   RouteReader reader(route);
   int child_count = 0;
   while (!reader.IsAtEnd()) {
-    for (unsigned ports = reader.ReadNode(local_slots_); ports != 0; ports &= ports - 1) {
+    for (unsigned ports = reader.ReadNode(local_slots); ports != 0; ports &= ports - 1) {
       ++child_count;
+      const Port port = std::countr_zero(ports);
+      const SlotMask earlier_slots = reader.GetSlots();
       const ByteView subtree = reader.ReadSubtree();
-      header.header = {RecordType::kDispatch, sizeof(header) + subtree.size() + row.size()};
-      transport_.SendStepRecord(stream_, std::countr_zero(ports), ByteCategory::kDispatch,
+      const std::size_t size = sizeof(header) + subtree.size() + row.size();
+      header.header = {RecordType::kDispatch, size};
+      traffic_.AddDispatch(port, reader.GetSlots() & ~earlier_slots, size);
+      transport_.SendStepRecord(stream_, port, ByteCategory::kDispatch,
                                 GetDispatchPriority(header.progress),
                                 {ViewAsBytes(header), subtree, row});
     }
   }
   Require<CorruptData>(reader.GetSlots() != 0, "route has no slot");
+  for (const SlotAssignment& slot : local_slots) {
+    Require<CorruptData>(
+        slot.slot < config_.top_k && slot.expert >= 0 && slot.expert < config_.expert_count,
+        "route has slot={} expert={}", slot.slot, slot.expert);
+  }
+  const bool is_two_call = GetTag().is_two_call != 0;
+  Entry& entry = entries_[handle];
   entry.slots = reader.GetSlots();
   entry.missing_slots = entry.slots;
-  entry.undelivered_count = stream_.tag.is_two_call != 0 ? child_count : 0;
+  entry.undelivered_count = is_two_call ? child_count + 1 : 0;
   ++open_token_count_;
 
-  if (!local_slots_.empty()) {
-    for (const SlotAssignment& slot : local_slots_) {
-      Require<CorruptData>(slot.expert >= 0 && slot.expert < config_.expert_count,
-                           "route has expert={}", slot.expert);
-    }
-    listener_.RunExperts(
-        {stream_.tag, handle, header.source, header.token_index, local_slots_, row});
-  }
-  if (stream_.tag.is_two_call != 0 && child_count == 0) HandleDelivered(entry);
+  const bool is_accepted =
+      !local_slots.empty() &&
+      listener_.RunExperts({this, handle, header.source, header.token_index, local_slots, row});
+  if (is_two_call) AddDelivery(handle, is_accepted ? GetSlotMask(local_slots) : 0);
 }
 
 Relay::Entry& Relay::GetEntry(std::uint32_t handle) {
@@ -131,73 +160,98 @@ Relay::Entry& Relay::GetEntry(std::uint32_t handle) {
   return entries_[handle];
 }
 
-void Relay::HandleDelivered(Entry& entry) {
+void Relay::AddDelivery(std::uint32_t handle, SlotMask accepted_slots) {
+  Entry& entry = GetEntry(handle);
+  Require<CorruptData>(entry.undelivered_count > 0, "delivery is confirmed twice");
+  entry.accepted_slots |= accepted_slots;
+  if (--entry.undelivered_count > 0) return;
   if (entry.parent_port == kLocalPort) {
-    listener_.HandleTokenDelivered(stream_.tag.GetKey());
+    listener_.HandleTokenDelivered(entry.parent_handle, entry.accepted_slots == entry.slots);
   } else {
-    SendToParent(entry, RecordType::kDelivered, {});
+    SendToParent(entry, RecordType::kDelivered, entry.accepted_slots, {});
   }
+  if (entry.missing_slots == 0) entries_.Remove(handle);
 }
 
 void Relay::AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms) {
   const std::size_t row_bytes = config_.GetResultRowBytes();
   std::array<PartialSumView, kMaxTopK> sums;
   const std::size_t count = terms.size() / row_bytes;
-  HULMESH_CHECK(count <= static_cast<std::size_t>(std::popcount(slots)),
+  HULMESH_CHECK(count >= 1 && count <= static_cast<std::size_t>(std::popcount(slots)),
                 "term count={} slots={:#x}", count, slots);
   for (std::size_t index = 0; index < count; ++index) {
     sums[index] = {terms.subspan(index * row_bytes, row_bytes), true};
   }
-  AddContribution(handle, slots, count == 0 ? slots : 0, {sums.data(), count});
+  AddAnswer(handle, slots, {}, {sums.data(), count});
 }
 
-void Relay::AddContribution(std::uint32_t handle, SlotMask slots, SlotMask refused_slots,
-                            std::span<const PartialSumView> sums) {
+void Relay::AddUnavailableSlots(std::uint32_t handle, SlotMask slots, SlotMask failed_slots,
+                                UnavailableReason reason) {
+  const UnavailableSlots unavailable{failed_slots, machine_, reason};
+  AddAnswer(handle, slots, {&unavailable, 1}, {});
+}
+
+void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
+                      std::span<const UnavailableSlots> unavailable,
+                      std::span<const PartialSumView> sums) {
   Entry& entry = GetEntry(handle);
   Require<CorruptData>(slots != 0 && (slots & ~entry.missing_slots) == 0,
-                       "contribution has slots={:#x}, but missing_slots={:#x}", slots,
+                       "answer has slots={:#x}, but missing_slots={:#x}", slots,
                        entry.missing_slots);
   entry.missing_slots &= ~slots;
-  entry.refused_slots |= refused_slots;
+  if (!unavailable.empty()) {
+    entry.has_unavailable_slots = true;
+    entry.held_sums.Clear();
+    std::ranges::copy(unavailable, std::back_inserter(unavailable_slots_[handle]));
+  }
   if (entry.missing_slots != 0) {
+    if (entry.has_unavailable_slots) return;
     for (const PartialSumView& sum : sums) entry.held_sums.Add(sum);
     return;
   }
 
-  thread_local std::vector<PartialSumView> inputs;
-  inputs.assign(sums.begin(), sums.end());
-  entry.held_sums.AppendTo(inputs);
-  if (entry.parent_port == kLocalPort) {
-    listener_.HandleTokenComplete(stream_.tag.GetKey(), entry.parent_handle, entry.refused_slots,
-                                  inputs);
+  if (entry.has_unavailable_slots) {
+    const std::vector<UnavailableSlots> all =
+        std::move(unavailable_slots_.extract(handle).mapped());
+    if (entry.parent_port == kLocalPort) {
+      listener_.HandleTokenComplete(entry.parent_handle, all, {});
+    } else {
+      SendToParent(entry, RecordType::kUnavailable, entry.slots,
+                   {ViewAsBytes(all[0]).data(), all.size() * sizeof(UnavailableSlots)});
+    }
   } else {
-    SendSum(entry, inputs);
+    thread_local std::vector<PartialSumView> inputs;
+    inputs.assign(sums.begin(), sums.end());
+    entry.held_sums.AppendTo(inputs);
+    if (entry.parent_port == kLocalPort) {
+      listener_.HandleTokenComplete(entry.parent_handle, {}, inputs);
+    } else {
+      SendSum(entry, inputs);
+    }
+    entry.held_sums.Clear();
   }
-  entry.held_sums.Clear();
   --open_token_count_;
-  // In two-call mode a kDelivered record can still arrive for the handle.
-  if (stream_.tag.is_two_call == 0) entries_.Remove(handle);
+  if (entry.undelivered_count == 0) entries_.Remove(handle);
 }
 
 void Relay::SendSum(const Entry& entry, std::span<const PartialSumView> sums) {
-  if (entry.refused_slots != 0) {
-    SendToParent(entry, RecordType::kRefusal, Encode(entry.refused_slots));
-  } else if (sums.size() == 1) {
-    SendToParent(entry, sums[0].is_single_term ? RecordType::kTerm : RecordType::kPartialSum,
-                 sums[0].bytes);
-  } else {
+  PartialSumView sum = sums[0];
+  if (sums.size() > 1) {
     thread_local Bytes merged;
     merged.resize(GetMaxPartialSumBytes(config_.hidden_size));
-    const std::size_t size = MergePartialSums(sums, config_.hidden_size, merged.data());
-    SendToParent(entry, RecordType::kPartialSum, {merged.data(), size});
+    sum = {{merged.data(), MergePartialSums(sums, config_.hidden_size, merged.data())}, false};
   }
+  traffic_.AddCombine(entry.slots, sizeof(CombineHeader) + sum.bytes.size());
+  SendToParent(entry, sum.is_single_term ? RecordType::kTerm : RecordType::kPartialSum, entry.slots,
+               sum.bytes);
 }
 
-void Relay::SendToParent(const Entry& entry, RecordType type, ByteView payload) {
+void Relay::SendToParent(const Entry& entry, RecordType type, SlotMask slots, ByteView payload) {
   const CombineHeader header{
-      {type, sizeof(CombineHeader) + payload.size()}, entry.parent_handle, entry.slots};
+      {type, sizeof(CombineHeader) + payload.size()}, entry.parent_handle, slots};
+  const bool has_sum = type == RecordType::kTerm || type == RecordType::kPartialSum;
   transport_.SendStepRecord(stream_, entry.parent_port, ByteCategory::kCombine,
-                            type == RecordType::kDelivered ? 0 : GetCombinePriority(entry.progress),
+                            has_sum ? GetCombinePriority(entry.progress) : 0,
                             {ViewAsBytes(header), payload});
 }
 

@@ -1,43 +1,50 @@
 #pragma once
 
+#include <unordered_map>
 #include <vector>
 
 #include "base/cache_lines.h"
 #include "base/slab.h"
 #include "exchange/sum_list.h"
 #include "protocol/client_messages.h"
+#include "routing/router.h"
 #include "transport/transport.h"
 
 namespace hulmesh {
 
+class Relay;
+
 // A token that has arrived at a host of some of its experts.
 struct ExpertWork {
-  StepTag tag;
-  std::uint32_t handle = 0;  // For Relay::AddTerms.
+  Relay* relay = nullptr;
+  std::uint32_t handle = 0;  // For the relay's AddTerms and AddUnavailableSlots.
   MachineId source = 0;
   std::uint32_t token_index = 0;
   std::span<const SlotAssignment> slots;
   ByteView row;
-
-  [[nodiscard]] SlotMask GetSlotMask() const {
-    SlotMask mask = 0;
-    for (const SlotAssignment& slot : slots) mask |= 1U << slot.slot;
-    return mask;
-  }
 };
 
+[[nodiscard]] inline SlotMask GetSlotMask(std::span<const SlotAssignment> slots) {
+  SlotMask mask = 0;
+  for (const SlotAssignment& slot : slots) mask |= 1U << slot.slot;
+  return mask;
+}
+
+// No method may start a token.
 class RelayListener {
  public:
   virtual ~RelayListener() = default;
 
-  // Must lead to Relay::AddTerms for the slots, in this call or later.
-  virtual void RunExperts(const ExpertWork& work) = 0;
-  // A token of this machine is complete. `sums` cover all its slots unless `refused_slots` is set.
-  virtual void HandleTokenComplete(const CallId& key, std::uint32_t token_index,
-                                   SlotMask refused_slots,
+  // Must lead to one answer for each slot, in this call or later. Returns false if the token of a
+  // two-call step does not count as delivered.
+  virtual bool RunExperts(const ExpertWork& work) = 0;
+  // All slots of a token that StartToken sent are answered. `sums` cover them if `unavailable` is
+  // empty.
+  virtual void HandleTokenComplete(std::uint32_t source_handle,
+                                   std::span<const UnavailableSlots> unavailable,
                                    std::span<const PartialSumView> sums) = 0;
-  // Two-call mode: a token of this machine has reached all its experts.
-  virtual void HandleTokenDelivered(const CallId& key) = 0;
+  // Two-call mode: such a token has reached all its hosts, and `is_accepted` if they all took it.
+  virtual void HandleTokenDelivered(std::uint32_t source_handle, bool is_accepted) = 0;
 };
 
 // One machine's part in the trees of one step in one epoch. It copies each token to its children,
@@ -45,33 +52,44 @@ class RelayListener {
 // throw CorruptData.
 class Relay {
  public:
-  // The references must outlive the relay.
-  Relay(const ClusterConfig& config, Transport& transport, StepStream& stream,
-        RelayListener& listener);
+  // The references must outlive the relay. Its destruction drops its queued records.
+  Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag, Transport& transport,
+        StepTraffic& traffic, RelayListener& listener);
+  Relay(const Relay&) = delete;
+  Relay& operator=(const Relay&) = delete;
+  ~Relay() { transport_.CloseStream(stream_); }
 
-  [[nodiscard]] const StepStream& GetStream() const { return stream_; }
+  [[nodiscard]] static Relay& GetOwner(const StepStream& stream) {
+    return *static_cast<Relay*>(stream.owner);
+  }
+  [[nodiscard]] StepStream& GetStream() const { return stream_; }
+  [[nodiscard]] const StepTag& GetTag() const { return stream_.tag; }
   [[nodiscard]] std::size_t GetOpenTokenCount() const { return open_token_count_; }
 
   // Sends one of this machine's tokens down `route`, which must have at least one slot.
-  void StartToken(MachineId source, std::uint32_t token_index, std::uint8_t progress,
+  void StartToken(std::uint32_t source_handle, std::uint32_t token_index, std::uint8_t progress,
                   ByteView route, ByteView row);
   // Takes consecutive dispatch and combine records.
   void HandleRecords(Port port, ByteView records);
-  // Adds BF16 rows whose sum stands for `slots`. No rows refuse the slots.
+  // Answers `slots` with BF16 rows whose sum stands for them: at least one, and at most one a slot.
   void AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms);
+  // Answers `slots` without terms, because of `failed_slots`, which are some of them.
+  void AddUnavailableSlots(std::uint32_t handle, SlotMask slots, SlotMask failed_slots,
+                           UnavailableReason reason);
 
  private:
   static constexpr Port kLocalPort = kPortCount;
 
   // One token that passes through this machine.
   struct alignas(kCacheLineBytes) Entry {
-    std::uint32_t parent_handle = 0;  // The token index at the source.
+    std::uint32_t parent_handle = 0;
     Port parent_port = 0;
     std::uint8_t progress = 0;
-    std::uint8_t undelivered_count = 0;  // Children that have not sent kDelivered.
+    std::uint8_t undelivered_count = 0;  // Two-call mode: of the children and this machine.
+    bool has_unavailable_slots = false;
     SlotMask slots = 0;
     SlotMask missing_slots = 0;  // 0 for a free entry.
-    SlotMask refused_slots = 0;
+    SlotMask accepted_slots = 0;
     SumList held_sums;
   };
 
@@ -80,20 +98,24 @@ class Relay {
   void HandleRecord(Port port, ByteView record);
   void DistributeToken(Port parent_port, DispatchHeader header, ByteView route, ByteView row);
   [[nodiscard]] Entry& GetEntry(std::uint32_t handle);
-  void HandleDelivered(Entry& entry);
-  // `sums` need to stay valid only during the call.
-  void AddContribution(std::uint32_t handle, SlotMask slots, SlotMask refused_slots,
-                       std::span<const PartialSumView> sums);
+  void AddDelivery(std::uint32_t handle, SlotMask accepted_slots);
+  // The spans need to stay valid only during the call.
+  void AddAnswer(std::uint32_t handle, SlotMask slots,
+                 std::span<const UnavailableSlots> unavailable,
+                 std::span<const PartialSumView> sums);
   void SendSum(const Entry& entry, std::span<const PartialSumView> sums);
-  void SendToParent(const Entry& entry, RecordType type, ByteView payload);
+  void SendToParent(const Entry& entry, RecordType type, SlotMask slots, ByteView payload);
 
   const ClusterConfig& config_;
+  const MachineId machine_;
   Transport& transport_;
   StepStream& stream_;
+  StepTraffic& traffic_;
   RelayListener& listener_;
   Slab<Entry> entries_;  // Indexed by handle.
+  std::unordered_map<std::uint32_t, std::vector<UnavailableSlots>>
+      unavailable_slots_;  // By handle.
   std::size_t open_token_count_ = 0;
-  std::vector<SlotAssignment> local_slots_;
 };
 
 }  // namespace hulmesh

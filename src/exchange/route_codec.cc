@@ -12,12 +12,12 @@ constexpr unsigned kHasMoreSlots = 0x80;
 
 }  // namespace
 
-Bytes EncodeRoute(std::span<const RouteNode> nodes, const ExpertId* expert_ids,
-                  const float* weights) {
+void EncodeRoute(std::span<const RouteNode> nodes, std::span<const ExpertId> expert_ids,
+                 std::span<const float> weights, Bytes& route) {
   std::size_t size = 0;
   for (const RouteNode& node : nodes)
     size += kRouteNodeBytes + kRouteSlotBytes * std::popcount(node.slots);
-  Bytes route(size);
+  route.resize(size);
   std::uint8_t* output = route.data();
   for (const RouteNode& node : nodes) {
     *output++ = node.child_ports | (node.slots != 0 ? kHasSlots : 0);
@@ -29,7 +29,6 @@ Bytes EncodeRoute(std::span<const RouteNode> nodes, const ExpertId* expert_ids,
       StoreUnaligned(output + 3, weights[slot]);
     }
   }
-  return route;
 }
 
 void FindSlotHosts(const Topology& topology, MachineId source, std::span<const RouteNode> nodes,

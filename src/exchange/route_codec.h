@@ -4,7 +4,8 @@
 
 #include "base/serialization.h"
 #include "protocol/client_messages.h"
-#include "routing/planner.h"
+#include "routing/route.h"
+#include "topology/topology.h"
 
 // A route on the wire is its nodes in preorder. A node is one byte, with the child ports in bits
 // 0-5 and kHasSlots, followed by its slots. A slot is a byte with the slot index and kHasMoreSlots,
@@ -12,9 +13,9 @@
 // only its own.
 namespace hulmesh {
 
-// `expert_ids` and `weights` are the token's top_k entries.
-[[nodiscard]] Bytes EncodeRoute(std::span<const RouteNode> nodes, const ExpertId* expert_ids,
-                                const float* weights);
+// Overwrites `route`. `expert_ids` and `weights` are the token's top_k entries.
+void EncodeRoute(std::span<const RouteNode> nodes, std::span<const ExpertId> expert_ids,
+                 std::span<const float> weights, Bytes& route);
 
 // Writes the machine that serves each slot of `nodes` into `hosts`.
 void FindSlotHosts(const Topology& topology, MachineId source, std::span<const RouteNode> nodes,

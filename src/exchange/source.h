@@ -1,119 +1,133 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
-#include <unordered_map>
 
-#include "exchange/exchange_host.h"
+#include "exchange/call_state.h"
+#include "exchange/exchange_context.h"
 #include "exchange/relay.h"
 #include "exchange/step_progress.h"
+#include "exchange/token_batch.h"
 
 namespace hulmesh {
 
-// This rank's part of one step: takes the client's tokens, plans and sends them within a window,
-// stores and returns the results, and reports to the root. It lasts until the outcome; each epoch
-// starts a new attempt with the tokens that are still unfinished.
+// This rank's part of one call: it takes the client's tokens, sends them at the router's pace, and
+// stores and returns their results. A finished token stands; each epoch starts a new round with the
+// others. The derived types decide what happens while a token is in flight.
 class Source {
  public:
-  // The references must outlive the source. An invalid `submit` fails the step.
-  Source(const ClusterConfig& config, MachineId machine, ExchangeHost& host, ConnectionId client,
-         std::uint64_t group, Submit submit, Time now);
+  Source(const Source&) = delete;
+  Source& operator=(const Source&) = delete;
+  virtual ~Source() = default;
 
-  [[nodiscard]] const StepTag& GetTag() const { return tag_; }
-  // Returns 0 if the connection has closed.
-  [[nodiscard]] ConnectionId GetClient() const { return client_; }
-  [[nodiscard]] bool HasPassedBarrier() const { return has_passed_barrier_; }
-  [[nodiscard]] bool HasGuidance() const { return attempt_ && attempt_->guidance_count > 0; }
-  [[nodiscard]] bool HasAttempt() const { return attempt_.has_value(); }
-  [[nodiscard]] StepProgress GetProgress(Time now) const;
-
-  // A duplicate submission moves the step to `client`. The first input stands.
-  void ReplaceClient(ConnectionId client);
-  void HandleClientClosed(Time now);
-  // Throws CorruptData if `rows` are not whole rows within the token count.
+  // These have the contracts of the Exchange methods.
   void AppendRows(ByteView rows);
+  void Start(Time worker_deadline);
+  [[nodiscard]] virtual SourceState GetState() const;
+  [[nodiscard]] virtual CallWait DescribeWait() const;
+  virtual void HandleBarrier() {}
+  virtual void HandleRegistryChanged() {}
+  // Frees the input and the results. The answers for tokens in flight are then ignored.
+  void Drop();
+  // Keeps the first failure. The source stops in the next Poll.
+  void Fail(Failure failure);
 
-  // `planner` and `relay` must outlive the attempt. `expects_guidance` predicts whether some rank
-  // will wait for guidance; it affects only speed.
-  void BeginAttempt(Planner& planner, Relay& relay, const MachineSet& members,
-                    std::span<const MachineId> backup_holders, bool expects_guidance, Time now);
-  void EndAttempt();
-  // True for a two-call step whose rows may be at the hosts of an earlier epoch.
-  [[nodiscard]] bool IsBoundToPlacement() const {
-    return submit_.is_two_call && has_started_in_earlier_epoch_;
+  // These have the contracts of the RelayListener methods.
+  virtual void HandleTokenComplete(std::uint32_t handle,
+                                   std::span<const UnavailableSlots> unavailable,
+                                   std::span<const PartialSumView> sums) = 0;
+  virtual void HandleTokenDelivered(std::uint32_t /*handle*/, bool /*is_accepted*/) {}
+
+  [[nodiscard]] ConnectionId GetConnection() const { return connection_; }
+  [[nodiscard]] const StepTag& GetTag() const { return tag_; }
+  // True if the source has tokens to send, and has not had a relay in this epoch.
+  [[nodiscard]] bool CanBeginRound() const;
+  // `relay` must last until EndEpoch.
+  void BeginRound(Relay& relay);
+  virtual void EndEpoch();
+
+  // True if Poll has nothing to do before the next Start, Fail or EndEpoch.
+  [[nodiscard]] bool IsIdle() const;
+  // Does a bounded amount of work. Requires a serving node.
+  void Poll();
+  [[nodiscard]] Time GetNextDeadline() const;
+  [[nodiscard]] std::optional<PlacementVersion> GetPlacementVersion() const;
+  [[nodiscard]] std::optional<StepProgress> GetProgress() const;
+
+ protected:
+  Source(ExchangeContext& context, const CallId& call, ConnectionId connection, ClientId client,
+         Submit submit);
+
+  // Adds the constraints of the mode to the request for a round's `token_indexes`. Its spans must
+  // stay valid until EndEpoch.
+  virtual void ConstrainRound(std::span<const std::uint32_t> /*token_indexes*/,
+                              BatchRequest& /*request*/) {}
+  [[nodiscard]] virtual bool IsWindowOpen() const { return true; }
+  // Must lead to SendToken or FinishToken. It may take the backup paths of `route`.
+  virtual void HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) = 0;
+  // Sends a token again, at the time that ScheduleRetry has set.
+  virtual void RetryToken(std::uint32_t token_index) = 0;
+
+  [[nodiscard]] ExchangeContext& GetContext() const { return context_; }
+  // True while the answers for tokens in flight matter. The following methods require it.
+  [[nodiscard]] bool IsRunning() const { return round_ != nullptr && !failure_; }
+  [[nodiscard]] std::uint32_t GetTokenCount() const { return token_count_; }
+  [[nodiscard]] std::span<const ExpertId> GetExpertIds(std::uint32_t token_index) const {
+    return batch_->GetExpertIds(token_index);
   }
-  // Sends the first planning report, if it still waits for the result.
-  void SendDelayedReport(Time now);
-  void HandleGuidance(const GuidanceMessage& guidance);
-  void HandlePlacementChange();
-  void HandleBarrier();
-  void HandleTokenDelivered();
-  void HandleTokenComplete(std::uint32_t token_index, SlotMask refused_slots,
-                           std::span<const PartialSumView> sums);
-  // Does a bounded amount of work, and returns the time of the next call that needs no input.
-  [[nodiscard]] Time Poll(Time now);
-
- private:
-  struct PlannedToken {
-    std::uint32_t token_index = 0;
-    SlotMask refused_slots = 0;
-    Bytes route;
-    BackupPaths backup_paths;
-  };
-  struct Attempt {
-    Relay* relay = nullptr;
-    Time start_time{};
-    Duration minimum_duration{};
-    Time planning_report_time{};
-    std::vector<std::uint32_t> token_indexes;  // Maps the planner's indexes to the client's.
-    std::vector<ExpertId> expert_ids;
-    std::vector<MachineId> pinned_hosts;
-    std::vector<MachineId> backup_holders;
-    std::unique_ptr<BatchPlanner> planner;
-    std::deque<PlannedToken> planned_tokens;
-    std::unordered_map<std::uint32_t, BackupPaths> tokens_in_flight;
-    std::size_t sent_count = 0;
-    std::size_t undelivered_count = 0;
-    std::uint32_t guidance_count = 0;
-    std::uint32_t report_count = 0;
-    bool awaits_guidance = true;
-    bool holds_early_tokens = false;  // No token is sent before the first guidance.
-    bool has_reported_delivery = false;
-    bool has_reported_result = false;
-  };
-
-  [[nodiscard]] Duration EstimateDuration() const;
-  [[nodiscard]] Report MakeReport(ReportKind kind, Time now) const;
-  void PlanToken(Attempt& attempt);
-  // Returns when the next planned token is due, or kNever if it waits for something else.
-  [[nodiscard]] Time GetSendTime(const Attempt& attempt) const;
-  void SendToken(Attempt& attempt);
-  void SendPlanningReport(Attempt& attempt, Time now);
-  void SendReports(Attempt& attempt, Time now);
+  [[nodiscard]] Time GetWorkerDeadline() const { return worker_deadline_; }
+  // True if the router has returned each token of this round.
+  [[nodiscard]] bool AreTokensRouted() const;
+  // Returns the request for a retry, on the current placement.
+  [[nodiscard]] BatchRequest MakeRetryRequest(std::uint32_t token_index) const;
+  void ScheduleRetry(std::uint32_t token_index, Duration delay);
+  // The relay may call HandleTokenComplete or HandleTokenDelivered before this returns.
+  void SendToken(std::uint32_t handle, std::uint32_t token_index, std::span<const RouteNode> nodes);
   void FinishToken(std::uint32_t token_index, SlotMask refused_slots,
                    std::span<const PartialSumView> sums, const BackupPaths& backup_paths);
+  void MarkChanged() { context_.changed_calls.push_back(tag_.GetCall()); }
 
-  const ClusterConfig& config_;
-  const MachineId machine_;
-  ExchangeHost& host_;
-  ConnectionId client_;
-  Submit submit_;
+ private:
+  // From kStoring on, the store has the call's results.
+  enum class Phase : std::uint8_t { kHeld, kStarted, kStoring, kStopped };
+
+  // The sending of the unfinished tokens in one epoch.
+  struct Round {
+    Relay* relay = nullptr;
+    Time start_time{};
+    PlacementVersion placement_version = 0;
+    std::vector<std::uint32_t> token_indexes;  // Maps the router's indexes to the client's.
+    std::vector<ExpertId> expert_ids;
+    std::vector<MachineId> backup_holders;
+    std::unique_ptr<BatchRouter> router;
+    std::size_t routed_count = 0;
+    std::multimap<Time, std::uint32_t> retries;
+  };
+
+  void AdmitBatch(Submit submit);
+  void BeginResults();
+  void SendDueTokens();
+  [[nodiscard]] bool CanSeal() const;
+  void SendSeal();
+  void FlushClientOutput();
+  void Stop();
+  void ReleaseInput();
+
+  ExchangeContext& context_;
+  const ConnectionId connection_;
+  const ClientId client_;
+  const std::uint32_t token_count_;
   StepTag tag_;
-  Time deadline_;
-  Bytes rows_;
-  bool ignores_rows_ = false;
-  bool has_passed_barrier_ = false;
-  bool has_started_in_earlier_epoch_ = false;
-  bool has_delivered_tokens_ = false;  // In any attempt.
-  // The rank joined a two-call step after its barrier. It sends nothing and is reported as lost.
-  bool has_withdrawn_ = false;
-  std::vector<bool> is_finished_;
-  std::uint32_t finished_count_ = 0;
-  // Two-call mode: the host to which each slot was sent, since only that host has its result.
-  std::vector<MachineId> slot_hosts_;
+  Time worker_deadline_{};
+  std::unique_ptr<TokenBatch> batch_;  // Until the tokens are finished, or the source stops.
+  std::vector<bool> is_finished_;      // Padding is finished from the start.
+  std::uint32_t unfinished_count_ = 0;
+  Phase phase_ = Phase::kHeld;
+  bool is_dropped_ = false;
+  bool has_sent_seal_ = false;  // In this epoch.
+  std::optional<Failure> failure_;
+  std::unique_ptr<Round> round_;
   Bytes client_output_;
-  std::optional<Attempt> attempt_;
 };
 
 }  // namespace hulmesh

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "exchange/memory_admission.h"
+#include "registry/registry.h"
+#include "replication/result_store.h"
+#include "routing/router.h"
+#include "transport/transport.h"
+
+namespace hulmesh {
+
+class TwoCallHost;
+
+// The node's components, and the state that all steps of one machine share.
+struct ExchangeContext {
+  const ClusterConfig& config;
+  MachineId machine;
+  const Registry& registry;
+  Router& router;
+  Transport& transport;
+  ResultStore& store;
+  ExchangeHost& host;
+  const Time& now;
+
+  MemoryAdmission memory{host, machine};
+  MachineSet avoided_hosts;
+  std::vector<CallId> changed_calls;                     // May have duplicates.
+  std::map<std::uint32_t, TwoCallHost*> two_call_hosts;  // By the number in their request ids.
+  std::uint32_t two_call_host_count = 0;                 // Since the start.
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,161 @@
+#include "exchange/expert_host.h"
+
+#include "exchange/expert_messages.h"
+#include "numeric/builtin_expert.h"
+
+namespace hulmesh {
+
+void ExpertHost::SetWorker(ConnectionId connection) {
+  if (connection == (worker_ ? worker_->connection : 0)) return;
+  FailOpenRequests();
+  worker_.reset();
+  is_paused_ = false;
+  if (connection == 0) return;
+  const WorkerRecord& record = context_.registry.workers.GetWorker(context_.machine);
+  worker_ = Worker{connection, record.client.id, HashModelId(record.client.model_id),
+                   record.change_position};
+  has_had_worker_ = true;
+  HandleRegistryChanged();
+}
+
+void ExpertHost::SetWorkerPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (is_paused) FailOpenRequests();
+}
+
+void ExpertHost::HandleConnectionClosed(ConnectionId connection) {
+  if (worker_ && worker_->connection == connection) SetWorker(0);
+}
+
+void ExpertHost::HandleRegistryChanged() {
+  if (!worker_) return;
+  if (worker_->client != context_.registry.workers.GetWorker(context_.machine).client.id) {
+    FailOpenRequests();
+    worker_.reset();
+    return;
+  }
+  if (worker_->loader.FollowPlacement(context_.registry.placements, context_.machine)) {
+    worker_->drop_request_id = first_request_id_ + requests_.size();
+  }
+}
+
+void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) {
+  const std::uint64_t index = reply.request_id - first_request_id_;  // Wraps for an earlier id.
+  if (!worker_ || worker_->connection != connection || index >= requests_.size()) return;
+  Request& request = requests_[index];
+  if (request.relay == nullptr) return;
+  ValidateExpertReply(context_.config, reply, request.slots);
+  ApplyExpertReply(reply, *std::exchange(request.relay, nullptr), request.handle, request.slots);
+  DiscardClosedRequests();
+}
+
+void ExpertHost::HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply) {
+  if (worker_ && worker_->connection == connection) worker_->loader.HandleReply(reply);
+}
+
+bool ExpertHost::IsWorkerAvailable() const {
+  return context_.config.expert_mode == ExpertMode::kBuiltin ||
+         (worker_ && !is_paused_ && worker_->loader.HasLoadedOnce());
+}
+
+ExpertLoadState ExpertHost::GetLoadState() const {
+  return worker_ ? worker_->loader.GetState() : ExpertLoadState{};
+}
+
+void ExpertHost::RunExperts(const ExpertWork& work) {
+  if (context_.config.expert_mode == ExpertMode::kBuiltin) {
+    RunBuiltinExperts(work);
+    return;
+  }
+  const StepTag& tag = work.relay->GetTag();
+  const SlotMask slots = GetSlotMask(work.slots);
+  const std::optional<UnavailableReason> reason = FindUnavailableReason(tag);
+  if (reason || !worker_) {
+    work.relay->AddUnavailableSlots(work.handle, slots, slots,
+                                    reason.value_or(UnavailableReason::kNoWorker));
+    return;
+  }
+  SlotMask unconfirmed_slots = 0;
+  for (const SlotAssignment& slot : work.slots) {
+    if (!worker_->loader.IsConfirmed(tag.layer, slot.expert)) unconfirmed_slots |= 1U << slot.slot;
+  }
+  if (unconfirmed_slots != 0) {
+    work.relay->AddUnavailableSlots(
+        work.handle, slots, unconfirmed_slots,
+        worker_->loader.IsLoading() ? UnavailableReason::kStarting : UnavailableReason::kFailed);
+    return;
+  }
+  context_.host.SendToClient(worker_->connection,
+                             EncodeExpertRequest(first_request_id_ + requests_.size(), work));
+  requests_.push_back({work.relay, work.handle, slots});
+}
+
+void ExpertHost::RunBuiltinExperts(const ExpertWork& work) const {
+  const ClusterConfig& config = context_.config;
+  const StepTag& tag = work.relay->GetTag();
+  thread_local Bytes terms;
+  terms.resize(std::max(terms.size(), work.slots.size() * config.GetResultRowBytes()));
+  std::uint8_t* term = terms.data();
+  for (const SlotAssignment& slot : work.slots) {
+    RunBuiltinExpert(tag.layer, slot.expert, tag.dtype, work.row.data(), config.hidden_size, term);
+    ComputeTerm(slot.weight, term, config.hidden_size, term);
+    term += config.GetResultRowBytes();
+  }
+  work.relay->AddTerms(work.handle, GetSlotMask(work.slots), {terms.data(), term});
+}
+
+std::optional<UnavailableReason> ExpertHost::FindUnavailableReason(const StepTag& tag) const {
+  const Registry& registry = context_.registry;
+  // A token can overtake the log entry that attaches the worker.
+  const bool is_log_behind = registry.position < tag.start_position;
+  if (!worker_) {
+    const bool awaits_reconnection =
+        !has_had_worker_ && registry.workers.GetWorker(context_.machine).is_attached;
+    if (is_log_behind || awaits_reconnection) return UnavailableReason::kStarting;
+    return UnavailableReason::kNoWorker;
+  }
+  if (is_paused_) return UnavailableReason::kFailed;
+  if (worker_->model_hash != tag.model_hash) return UnavailableReason::kOtherModel;
+  if (worker_->change_position > tag.start_position) return UnavailableReason::kOwnerChanged;
+  return std::nullopt;
+}
+
+bool ExpertHost::HasOpenRequests(const Relay& relay) const {
+  return std::ranges::find(requests_, &relay, &Request::relay) != requests_.end();
+}
+
+void ExpertHost::CancelRequests(const Relay& relay) {
+  if (relay.GetOpenTokenCount() == 0) return;
+  for (Request& request : requests_) {
+    if (request.relay == &relay) request.relay = nullptr;
+  }
+  DiscardClosedRequests();
+}
+
+bool ExpertHost::HasPendingLoad() const {
+  return worker_ && first_request_id_ >= worker_->drop_request_id && worker_->loader.HasRequest();
+}
+
+void ExpertHost::Poll() {
+  if (!worker_ || !HasPendingLoad()) return;
+  context_.host.SendToClient(worker_->connection,
+                             EncodeClientMessage(worker_->loader.TakeRequest()));
+}
+
+void ExpertHost::FailOpenRequests() {
+  for (Request& request : requests_) {
+    if (request.relay == nullptr) continue;
+    std::exchange(request.relay, nullptr)
+        ->AddUnavailableSlots(request.handle, request.slots, request.slots,
+                              UnavailableReason::kFailed);
+  }
+  DiscardClosedRequests();
+}
+
+void ExpertHost::DiscardClosedRequests() {
+  for (; !requests_.empty() && requests_.front().relay == nullptr; ++first_request_id_) {
+    requests_.pop_front();
+  }
+}
+
+}  // namespace hulmesh

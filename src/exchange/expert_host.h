@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+
+#include "exchange/call_state.h"
+#include "exchange/exchange_context.h"
+#include "exchange/expert_loader.h"
+#include "exchange/relay.h"
+
+namespace hulmesh {
+
+// Runs this machine's experts for one-call steps: the built-in ones, or those of the worker. It
+// answers each slot exactly once, and with a term only if the worker holds the expert and is one
+// that the token's job has accepted.
+class ExpertHost {
+ public:
+  explicit ExpertHost(ExchangeContext& context) : context_(context) {}
+
+  // These have the contracts of the Exchange methods.
+  void SetWorker(ConnectionId connection);
+  void SetWorkerPaused(bool is_paused);
+  void HandleConnectionClosed(ConnectionId connection);
+  void HandleRegistryChanged();
+  void HandleReply(ConnectionId connection, const ExpertReply& reply);
+  void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
+  [[nodiscard]] bool IsWorkerAvailable() const;
+  [[nodiscard]] ExpertLoadState GetLoadState() const;
+
+  void RunExperts(const ExpertWork& work);
+  [[nodiscard]] bool HasOpenRequests(const Relay& relay) const;
+  // Forgets the requests of a relay that is about to be destroyed.
+  void CancelRequests(const Relay& relay);
+  // True if Poll would send a LoadExperts.
+  [[nodiscard]] bool HasPendingLoad() const;
+  void Poll();
+
+ private:
+  struct Worker {
+    ConnectionId connection = 0;
+    ClientId client = 0;
+    std::uint64_t model_hash = 0;
+    LogPosition change_position = 0;
+    ExpertLoader loader;
+    // The requests below this id may need an expert that the next LoadExperts omits.
+    std::uint64_t drop_request_id = 0;
+  };
+  struct Request {
+    Relay* relay = nullptr;  // Null once it is answered or cancelled.
+    std::uint32_t handle = 0;
+    SlotMask slots = 0;
+  };
+
+  void RunBuiltinExperts(const ExpertWork& work) const;
+  // Returns why the worker may serve no slot of the step, if so.
+  [[nodiscard]] std::optional<UnavailableReason> FindUnavailableReason(const StepTag& tag) const;
+  void FailOpenRequests();
+  void DiscardClosedRequests();
+
+  ExchangeContext& context_;
+  std::optional<Worker> worker_;
+  bool is_paused_ = false;
+  bool has_had_worker_ = false;
+  // Request ids are consecutive. A closed request stays until all earlier ones are closed.
+  std::deque<Request> requests_;
+  std::uint64_t first_request_id_ = 1;
+};
+
+}  // namespace hulmesh

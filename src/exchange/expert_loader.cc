@@ -1,0 +1,72 @@
+#include "exchange/expert_loader.h"
+
+#include "protocol/limits.h"
+
+namespace hulmesh {
+namespace {
+
+const std::vector<ExpertId>& GetLayerRow(const PlacementRows& rows, std::size_t layer) {
+  return rows[rows.size() == 1 ? 0 : layer];
+}
+
+bool IsSubset(const PlacementRows& subset, const PlacementRows& superset) {
+  for (std::size_t layer = 0; layer < std::max(subset.size(), superset.size()); ++layer) {
+    if (!std::ranges::includes(GetLayerRow(superset, layer), GetLayerRow(subset, layer))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+PlacementRows IntersectRows(const PlacementRows& left, const PlacementRows& right) {
+  PlacementRows rows(std::max(left.size(), right.size()));
+  for (std::size_t layer = 0; layer < rows.size(); ++layer) {
+    std::ranges::set_intersection(GetLayerRow(left, layer), GetLayerRow(right, layer),
+                                  std::back_inserter(rows[layer]));
+  }
+  return rows;
+}
+
+}  // namespace
+
+bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId machine) {
+  const LogPosition position = placements.GetChangePosition();
+  if (std::exchange(change_position_, position) == position) return false;
+  is_initial_placement_ = placements.IsInitial();
+  PlacementRows required_experts = placements.GetRequiredExperts(machine);
+  // A failed load is repeated for each change.
+  if (required_experts == required_experts_ && error_.empty()) return false;
+  required_experts_ = std::move(required_experts);
+  needs_request_ = true;
+  error_.clear();
+  const bool drops_experts = !IsSubset(confirmed_experts_, required_experts_);
+  confirmed_experts_ = IntersectRows(confirmed_experts_, required_experts_);
+  if (requested_experts_)
+    requested_experts_ = IntersectRows(*requested_experts_, required_experts_);
+  is_loaded_ = IsSubset(required_experts_, confirmed_experts_);
+  return drops_experts;
+}
+
+LoadExperts ExpertLoader::TakeRequest() {
+  needs_request_ = false;
+  requested_experts_ = required_experts_;
+  return LoadExperts{++request_id_, is_initial_placement_, required_experts_};
+}
+
+void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {
+  if (!requested_experts_ || reply.request_id != request_id_) return;
+  if (reply.error.empty()) {
+    confirmed_experts_ = std::move(*requested_experts_);
+    has_loaded_once_ = true;
+    is_loaded_ = IsSubset(required_experts_, confirmed_experts_);
+  } else if (!needs_request_) {
+    error_ = reply.error.substr(0, kMaxTextBytes);
+  }
+  requested_experts_.reset();
+}
+
+bool ExpertLoader::IsConfirmed(int layer, ExpertId expert) const {
+  return std::ranges::binary_search(GetLayerRow(confirmed_experts_, layer), expert);
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "exchange/call_state.h"
+#include "protocol/client_messages.h"
+#include "registry/placement_table.h"
+
+namespace hulmesh {
+
+// Tracks which experts one connection of a worker must hold, and which it has confirmed. One
+// LoadExperts is outstanding at a time.
+class ExpertLoader {
+ public:
+  // Returns true if a confirmed expert is no longer required. It is unconfirmed from then on.
+  bool FollowPlacement(const PlacementTable& placements, MachineId machine);
+  [[nodiscard]] bool HasRequest() const { return needs_request_ && !requested_experts_; }
+  // Returns the message to send. Requires HasRequest.
+  [[nodiscard]] LoadExperts TakeRequest();
+  // Ignores a reply to anything but the outstanding request.
+  void HandleReply(const ExpertsLoaded& reply);
+
+  [[nodiscard]] bool IsConfirmed(int layer, ExpertId expert) const;
+  [[nodiscard]] bool IsLoading() const { return needs_request_ || requested_experts_.has_value(); }
+  [[nodiscard]] bool HasLoadedOnce() const { return has_loaded_once_; }
+  [[nodiscard]] ExpertLoadState GetState() const { return {is_loaded_, error_}; }
+
+ private:
+  std::optional<LogPosition> change_position_;
+  bool is_initial_placement_ = false;
+  // Each has one row or one per layer. The last two are subsets of the first.
+  PlacementRows required_experts_;
+  PlacementRows confirmed_experts_{{}};
+  std::optional<PlacementRows> requested_experts_;
+  std::uint64_t request_id_ = 0;
+  bool needs_request_ = false;
+  bool has_loaded_once_ = false;
+  bool is_loaded_ = false;
+  std::string error_;
+};
+
+}  // namespace hulmesh

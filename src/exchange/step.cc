@@ -1,0 +1,143 @@
+#include "exchange/step.h"
+
+#include "exchange/one_call_source.h"
+#include "exchange/two_call_source.h"
+
+namespace hulmesh {
+
+Step::Step(ExchangeContext& context, ExpertHost& expert_host, const CallId& call)
+    : context_(context),
+      expert_host_(expert_host),
+      call_(call),
+      traffic_(context.router.OpenStep({call.job, call.index})) {}
+
+void Step::OpenSource(ConnectionId connection, ClientId client, Submit submit) {
+  Require<CorruptData>(source_ == nullptr, "rank={} has already submitted index={} of job={}",
+                       context_.machine, call_.index, call_.job);
+  if (!submit.is_two_call) {
+    source_ =
+        std::make_unique<OneCallSource>(context_, call_, connection, client, std::move(submit));
+    return;
+  }
+  source_ = std::make_unique<TwoCallSource>(context_, call_, connection, client, std::move(submit));
+  TwoCallHost& host = OpenTwoCallHost();
+  if (const std::optional<Failure>& failure = host.GetFailure()) source_->Fail(*failure);
+  if (source_->GetState().failure) {
+    host.RemoveCaller();
+  } else {
+    host.SetCaller(connection);
+  }
+}
+
+void Step::DropSource() {
+  if (source_ == nullptr) return;
+  source_->Drop();
+  if (two_call_host_) two_call_host_->RemoveCaller();
+}
+
+void Step::HandleBarrier() {
+  if (two_call_host_) two_call_host_->HandleBarrier();
+  if (source_) source_->HandleBarrier();
+}
+
+void Step::HandleConnectionClosed(ConnectionId connection) {
+  if (two_call_host_ && source_ && source_->GetConnection() == connection) {
+    two_call_host_->RemoveCaller();
+  }
+}
+
+void Step::HandleRegistryChanged() {
+  if (two_call_host_ == nullptr) return;
+  if (source_) source_->HandleRegistryChanged();
+  two_call_host_->HandleRegistryChanged();
+}
+
+void Step::EndEpoch() {
+  if (source_) source_->EndEpoch();
+  if (two_call_host_) two_call_host_->EndEpoch();
+  CloseRelays();
+}
+
+CallWait Step::DescribeWait() const {
+  CallWait wait = source_ ? source_->DescribeWait() : CallWait{};
+  wait.has_open_requests = (two_call_host_ && two_call_host_->HasOpenRequests()) ||
+                           std::ranges::any_of(relays_, [&](const Relay& relay) {
+                             return expert_host_.HasOpenRequests(relay);
+                           });
+  return wait;
+}
+
+StepTelemetry Step::GetTelemetry() const {
+  StepTelemetry telemetry;
+  for (const Relay& relay : relays_) {
+    for (int port = 0; port < kPortCount; ++port) {
+      const StepLinkLoad& load = relay.GetStream().loads[port];
+      LinkLoad& link = telemetry.links[port];
+      link.step_bytes += load.dispatch_bytes + load.combine_bytes;
+      link.peak_queue_bytes =
+          std::clamp<std::size_t>(load.peak_queue_bytes, link.peak_queue_bytes, UINT32_MAX);
+    }
+  }
+  for (std::size_t expert = 0; expert < expert_counts_.size(); ++expert) {
+    if (expert_counts_[expert] == 0) continue;
+    telemetry.experts.push_back({static_cast<ExpertId>(expert), expert_counts_[expert]});
+  }
+  return telemetry;
+}
+
+std::size_t Step::GetOpenTokenCount() const {
+  std::size_t count = 0;
+  for (const Relay& relay : relays_) count += relay.GetOpenTokenCount();
+  return count;
+}
+
+void Step::PollSource() {
+  if (source_->CanBeginRound()) source_->BeginRound(OpenRelay(source_->GetTag()));
+  source_->Poll();
+}
+
+Relay& Step::OpenRelay(const StepTag& tag) {
+  for (Relay& relay : relays_) {
+    if (relay.GetTag() == tag) return relay;
+  }
+  RelayListener& listener = *this;
+  return relays_.emplace_back(context_.config, context_.machine, tag, context_.transport, *traffic_,
+                              listener);
+}
+
+bool Step::RunExperts(const ExpertWork& work) {
+  expert_counts_.resize(context_.config.expert_count);
+  for (const SlotAssignment& slot : work.slots) ++expert_counts_[slot.expert];
+  if (work.relay->GetTag().is_two_call == 0) {
+    expert_host_.RunExperts(work);
+    return true;
+  }
+  TwoCallHost& host = OpenTwoCallHost();
+  const bool is_accepted = host.AddToken(work);
+  if (const std::optional<Failure>& failure = host.GetFailure(); failure && source_) {
+    source_->Fail(*failure);
+  }
+  return is_accepted;
+}
+
+void Step::HandleTokenComplete(std::uint32_t source_handle,
+                               std::span<const UnavailableSlots> unavailable,
+                               std::span<const PartialSumView> sums) {
+  source_->HandleTokenComplete(source_handle, unavailable, sums);
+}
+
+void Step::HandleTokenDelivered(std::uint32_t source_handle, bool is_accepted) {
+  source_->HandleTokenDelivered(source_handle, is_accepted);
+}
+
+TwoCallHost& Step::OpenTwoCallHost() {
+  if (two_call_host_ == nullptr) two_call_host_ = std::make_unique<TwoCallHost>(context_, call_);
+  return *two_call_host_;
+}
+
+void Step::CloseRelays() {
+  for (const Relay& relay : relays_) expert_host_.CancelRequests(relay);
+  relays_.clear();
+}
+
+}  // namespace hulmesh

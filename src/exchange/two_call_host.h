@@ -1,0 +1,78 @@
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "exchange/exchange_context.h"
+#include "exchange/relay.h"
+
+namespace hulmesh {
+
+// Gives the tokens of one two-call step to this rank's own caller, and never to the worker. The
+// caller sees each slot of a token once, so requests and replies are kept for the tokens that their
+// sources send again: in a new epoch, or after the loss of another host.
+class TwoCallHost {
+ public:
+  // The request ids of two-call steps have this bit, the host's number, and then 32 bits of index.
+  static constexpr std::uint64_t kRequestIdFlag = std::uint64_t{1} << 63U;
+  [[nodiscard]] static std::uint32_t GetHostNumber(std::uint64_t request_id) {
+    return (request_id & ~kRequestIdFlag) >> 32U;
+  }
+
+  TwoCallHost(ExchangeContext& context, const CallId& call);
+  TwoCallHost(const TwoCallHost&) = delete;
+  TwoCallHost& operator=(const TwoCallHost&) = delete;
+  ~TwoCallHost() { context_.two_call_hosts.erase(number_); }
+
+  [[nodiscard]] const CallId& GetCall() const { return call_; }
+  // Set if the tokens that arrived did not fit the memory.
+  [[nodiscard]] const std::optional<Failure>& GetFailure() const { return failure_; }
+  [[nodiscard]] bool HasOpenRequests() const;
+
+  // The local rank has submitted the call. It gets the tokens that came earlier.
+  void SetCaller(ConnectionId connection);
+  // The open requests, and any new ones, are answered as unavailable.
+  void RemoveCaller();
+  void HandleBarrier();
+  void HandleRegistryChanged();
+  // Has the contract of RelayListener::RunExperts.
+  [[nodiscard]] bool AddToken(const ExpertWork& work);
+  void HandleReply(ConnectionId connection, const ExpertReply& reply);
+  // All relays are about to be destroyed.
+  void EndEpoch();
+
+ private:
+  static constexpr std::uint32_t kNoRequest = UINT32_MAX;
+
+  enum class State : std::uint8_t { kAwaitingCaller, kDispatching, kCombining, kWithoutCaller };
+
+  // Some slots of one token.
+  struct Request {
+    SlotMask slots = 0;
+    std::uint32_t next_index = kNoRequest;  // Of a request for other slots of the token.
+    Relay* relay = nullptr;                 // With `handle`, the entry that waits for the reply.
+    std::uint32_t handle = 0;
+    bool is_answered = false;
+    SlotMask failed_slots = 0;
+    Bytes terms;
+  };
+
+  void AddRequest(const ExpertWork& work, std::uint32_t& first_index);
+  void FailOpenRequests();
+  // Passes the reply to the entry that waits for it, if both exist.
+  static void ForwardReply(Request& request);
+  [[nodiscard]] bool IsOutsideCall() const;
+
+  ExchangeContext& context_;
+  const CallId call_;
+  const std::uint32_t number_;
+  State state_ = State::kAwaitingCaller;
+  ConnectionId connection_ = 0;
+  LogPosition start_position_ = 0;  // The highest of the tokens' tags.
+  Bytes held_messages_;             // For the caller that is awaited.
+  std::vector<Request> requests_;
+  std::unordered_map<std::uint64_t, std::uint32_t> first_indexes_;  // By source and token index.
+  std::optional<Failure> failure_;
+};
+
+}  // namespace hulmesh

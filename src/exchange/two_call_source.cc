@@ -1,0 +1,182 @@
+#include "exchange/two_call_source.h"
+
+#include "exchange/route_codec.h"
+
+namespace hulmesh {
+namespace {
+
+// A host rejects a token only until it or the source has read the next entries of the log.
+constexpr Duration kRejectionRetryDelay = std::chrono::milliseconds(10);
+
+}  // namespace
+
+SourceState TwoCallSource::GetState() const {
+  SourceState state = Source::GetState();
+  if (!state.has_all_rows) return state;
+  state.is_delivered = has_passed_barrier_ || state.are_tokens_finished ||
+                       (IsRunning() && AreTokensRouted() && undelivered_count_ == 0);
+  if (!has_passed_barrier_) state.confirmed.reset();
+  return state;
+}
+
+void TwoCallSource::HandleBarrier() {
+  if (std::exchange(has_passed_barrier_, true)) return;
+  MarkChanged();
+  if (!IsRunning()) return;
+  for (std::uint32_t token_index = 0; token_index < tokens_.size(); ++token_index) {
+    const SlotMask slots = tokens_[token_index].unavailable_slots;
+    if (slots != 0) CompleteToken(token_index, slots, {});
+  }
+}
+
+void TwoCallSource::HandleRegistryChanged() {
+  if (!IsRunning() || !UpdateLostHosts() || has_passed_barrier_) return;
+  for (std::uint32_t token_index = 0; token_index < tokens_.size(); ++token_index) {
+    const Stage stage = tokens_[token_index].stage;
+    if ((stage == Stage::kSent || stage == Stage::kDelivered) && UsesLostHost(token_index)) {
+      ScheduleResend(token_index, {});
+    }
+  }
+}
+
+void TwoCallSource::HandleTokenComplete(std::uint32_t handle,
+                                        std::span<const UnavailableSlots> unavailable,
+                                        std::span<const PartialSumView> sums) {
+  Token* token = FindToken(handle);
+  if (token == nullptr) return;
+  for (const UnavailableSlots& answer : unavailable) token->unavailable_slots |= answer.slots;
+  if (unavailable.empty() || has_passed_barrier_) {
+    CompleteToken(attempt_tokens_[handle], token->unavailable_slots, sums);
+  }
+}
+
+void TwoCallSource::HandleTokenDelivered(std::uint32_t handle, bool is_accepted) {
+  Token* token = FindToken(handle);
+  if (token == nullptr) return;
+  if (is_accepted || has_passed_barrier_) {
+    SetStage(*token, Stage::kDelivered);
+    return;
+  }
+  ScheduleResend(attempt_tokens_[handle], kRejectionRetryDelay);
+}
+
+void TwoCallSource::EndEpoch() {
+  Source::EndEpoch();
+  tokens_.clear();
+  attempt_tokens_.clear();
+  undelivered_count_ = 0;
+}
+
+void TwoCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
+                                   BatchRequest& request) {
+  tokens_.resize(GetTokenCount());
+  UpdateLostHosts();
+  // A slot whose only hosts are avoided is routed to one, and then refused by RetryToken.
+  request.avoided_hosts = lost_hosts_;
+  if (slot_hosts_.empty()) {
+    slot_hosts_.assign(std::size_t{GetTokenCount()} * GetContext().config.top_k, kNoMachine);
+    return;
+  }
+  pinned_hosts_.clear();
+  for (const std::uint32_t token_index : token_indexes) {
+    for (const MachineId host : GetSlotHosts(token_index)) {
+      pinned_hosts_.push_back(!has_passed_barrier_ && lost_hosts_.Contains(host) ? kNoMachine
+                                                                                 : host);
+    }
+  }
+  request.pinned_hosts = pinned_hosts_;
+}
+
+void TwoCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) {
+  const ExchangeContext& context = GetContext();
+  Token& token = tokens_[token_index];
+  token.backup_paths = std::move(route.backup_paths);
+  const bool is_retry = token.stage == Stage::kScheduled;
+  if (route.refused_slots != 0) {
+    // The round's router does not know that lost ranks serve nothing, so it may name too few slots.
+    if (is_retry) {
+      CompleteToken(token_index, route.refused_slots, {});
+    } else {
+      ScheduleResend(token_index, {});
+    }
+    return;
+  }
+  FindSlotHosts(context.config.topology, context.machine, route.nodes,
+                GetSlotHosts(token_index).data());
+  if (!has_passed_barrier_ && UsesLostHost(token_index)) {
+    ScheduleResend(token_index, {});
+    return;
+  }
+  SetStage(token, Stage::kSent);
+  token.handle = attempt_tokens_.size();
+  attempt_tokens_.push_back(token_index);
+  SendToken(token.handle, token_index, route.nodes);
+}
+
+void TwoCallSource::RetryToken(std::uint32_t token_index) {
+  const std::span<MachineId> hosts = GetSlotHosts(token_index);
+  std::vector<MachineSet> excluded_hosts(hosts.size());
+  for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
+    if (!has_passed_barrier_ && lost_hosts_.Contains(hosts[slot])) hosts[slot] = kNoMachine;
+    if (hosts[slot] == kNoMachine) excluded_hosts[slot] = lost_hosts_;
+  }
+  BatchRequest request = MakeRetryRequest(token_index);
+  request.pinned_hosts = hosts;
+  request.excluded_hosts = excluded_hosts;
+  TokenRoute route;
+  GetContext().router.RouteToken(request, route);
+  HandleRoutedToken(token_index, route);
+}
+
+std::span<MachineId> TwoCallSource::GetSlotHosts(std::uint32_t token_index) {
+  const std::size_t top_k = GetContext().config.top_k;
+  return std::span(slot_hosts_).subspan(token_index * top_k, top_k);
+}
+
+bool TwoCallSource::UpdateLostHosts() {
+  const ExchangeContext& context = GetContext();
+  const Job* job = context.registry.jobs.FindJob(GetTag().job);
+  if (job == nullptr || std::exchange(job_version_, job->version) == job->version) return false;
+  const MachineSet hosts =
+      MachineSet::MakeFull(context.config.GetMachineCount()) - job->GetCallRanks(GetTag().index);
+  return std::exchange(lost_hosts_, hosts) != hosts;
+}
+
+bool TwoCallSource::UsesLostHost(std::uint32_t token_index) {
+  return std::ranges::any_of(GetSlotHosts(token_index),
+                             [&](MachineId host) { return lost_hosts_.Contains(host); });
+}
+
+TwoCallSource::Token* TwoCallSource::FindToken(std::uint32_t handle) {
+  if (!IsRunning()) return nullptr;
+  Token& token = tokens_[attempt_tokens_[handle]];
+  const bool is_in_flight = token.stage == Stage::kSent || token.stage == Stage::kDelivered;
+  return is_in_flight && token.handle == handle ? &token : nullptr;
+}
+
+void TwoCallSource::SetStage(Token& token, Stage stage) {
+  const auto count_undelivered = [](Stage value) {
+    return value == Stage::kScheduled || value == Stage::kSent ? 1U : 0U;
+  };
+  const std::size_t earlier_count = undelivered_count_;
+  undelivered_count_ += count_undelivered(stage);
+  undelivered_count_ -= count_undelivered(std::exchange(token.stage, stage));
+  if ((earlier_count == 0) != (undelivered_count_ == 0) && AreTokensRouted()) MarkChanged();
+}
+
+void TwoCallSource::ScheduleResend(std::uint32_t token_index, Duration delay) {
+  Token& token = tokens_[token_index];
+  token.unavailable_slots = 0;
+  SetStage(token, Stage::kScheduled);
+  ScheduleRetry(token_index, delay);
+}
+
+void TwoCallSource::CompleteToken(std::uint32_t token_index, SlotMask refused_slots,
+                                  std::span<const PartialSumView> sums) {
+  Token& token = tokens_[token_index];
+  token.unavailable_slots = 0;
+  SetStage(token, Stage::kFinished);
+  FinishToken(token_index, refused_slots, sums, token.backup_paths);
+}
+
+}  // namespace hulmesh
