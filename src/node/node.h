@@ -6,9 +6,11 @@
 
 #include "base/log_level.h"
 #include "base/types.h"
+#include "commit/log_limits.h"
 #include "exchange/step_progress.h"
+#include "protocol/cluster_status.h"
 #include "protocol/store_messages.h"
-#include "storage/disk.h"
+#include "store/disk.h"
 #include "topology/cluster_config.h"
 #include "transport/frame.h"
 #include "transport/link_counters.h"
@@ -22,14 +24,16 @@ class NodeEnvironment {
   virtual ~NodeEnvironment() = default;
 
   // Appends to the connection's output. Ignored if the connection is closed.
-  virtual void SendToClient(ConnectionId client, ByteView bytes) = 0;
+  virtual void SendToClient(ConnectionId connection, ByteView bytes) = 0;
   // Closes the connection after its output is written. HandleClientClosed is not called.
-  virtual void CloseClient(ConnectionId client) = 0;
+  virtual void CloseClient(ConnectionId connection) = 0;
   // Closes the link's connection and starts to reconnect. HandleLinkDown is not called.
   virtual void ResetLink(Port port) = 0;
   // Makes one attempt, which ends in exactly one HandleStoreResponse within a few seconds. The node
   // repeats slow requests, so several may be outstanding; a repetition should try another member.
   virtual void SendStoreRequest(const StoreRequest& request) = 0;
+  // Returns the bytes that this process can still allocate and use.
+  [[nodiscard]] virtual std::uint64_t GetAvailableMemory() = 0;
   // Events of the whole cluster are logged at kInfo or above by the root only.
   virtual void Log(LogLevel level, std::string_view message) = 0;
 };
@@ -37,18 +41,21 @@ class NodeEnvironment {
 struct NodeOptions {
   MachineId machine = 0;
   std::uint64_t incarnation = 0;  // Random, nonzero, and new with each start of the process.
+  LogLimits log_limits;
 };
 
 struct NodeStatus {
   Epoch epoch = 0;
   MachineId root = kNoMachine;
   int member_count = 0;
-  bool is_serving = false;     // A member of its latest epoch that has all earlier outcomes.
+  bool is_serving = false;     // A member of its latest epoch whose log has reached it.
   bool has_all_links = false;  // Every connected port of the topology is in use in that epoch.
   std::uint64_t decided_step_count = 0;
   std::size_t open_token_count = 0;  // Tokens for which this machine waits for partial sums.
-  std::uint32_t under_replicated_count = 0;  // Stored results that a holder has not confirmed.
+  std::optional<ResultCounts> result_counts;  // On the root, once all members have counted.
 };
+
+struct NodeComponents;
 
 // The logic of one machine, as a state machine without sockets, clock or threads. The driver
 // repeats: deliver inputs, call Poll, drain the links with FillFrame, wait for input or for
@@ -79,24 +86,21 @@ class Node {
   // Says whether the link's next frames will be sent without a copy. Their bytes are then queued
   // outside this processor's cache. Affects only speed.
   void SetCacheBypass(Port port, bool bypasses_cache);
+  // Queues a record of `size` bytes that the neighbor ignores, to measure the link.
+  void SendPadding(Port port, std::size_t size);
   // Reports the interface's counters after a transmission. Not called for unlimited links.
   void HandleInterfaceCounters(Port port, const InterfaceCounters& counters);
 
-  // Like HandleLinkBytes. The first call with a new `client` opens the connection.
-  [[nodiscard]] std::size_t HandleClientBytes(ConnectionId client, ByteView bytes, Time now);
-  void HandleClientClosed(ConnectionId client, Time now);
+  // Like HandleLinkBytes. The first call with a new `connection` opens the connection.
+  [[nodiscard]] std::size_t HandleClientBytes(ConnectionId connection, ByteView bytes, Time now);
+  void HandleClientClosed(ConnectionId connection, Time now);
 
   void HandleStoreResponse(const StoreResponse& response, Time now);
 
-  // A heartbeat for the link with this session has arrived outside its connection.
-  void HandleHeartbeat(std::uint32_t session, Time now);
-  // Reports how late the driver sends such heartbeats. Neighbors on an overloaded host are as late,
-  // so the node waits longer before it suspects them.
-  void HandleSchedulingDelay(Duration delay);
   // Runs timers and deferred work. The driver must first deliver the input that is ready.
   void Poll(Time now);
   // Returns the latest time for the next Poll; it is at most `now` if work is pending.
-  [[nodiscard]] Time GetNextDeadline() const;
+  [[nodiscard]] Time GetNextDeadline() const { return poll_time_; }
   // Tells the driver how much delay the steps in flight can absorb.
   [[nodiscard]] StepProgress GetStepProgress() const;
   // Part of the status, but cheap enough to call after each Poll.
@@ -104,11 +108,19 @@ class Node {
 
   [[nodiscard]] NodeStatus GetStatus() const;
   [[nodiscard]] LinkByteCounts GetLinkByteCounts(Port port) const;
+  // The driver records heartbeats that bypass the links, and its own scheduling delays, in it.
+  [[nodiscard]] LinkMonitor& GetLinkMonitor();
   [[nodiscard]] const LinkMonitor& GetLinkMonitor() const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  void CloseLink(Port port);
+  void ResetLink(Port port, LogLevel level, std::string_view reason);
+  void PollLinks();
+  // Returns the router's next deadline.
+  Time PollRouter();
+
+  std::unique_ptr<NodeComponents> parts_;
+  Time poll_time_;
 };
 
 }  // namespace hulmesh

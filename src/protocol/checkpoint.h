@@ -12,7 +12,7 @@ struct Checkpoint {
   Epoch epoch = 0;
   std::uint64_t decided_step_count = 0;
   LogPosition position = 0;
-  std::uint64_t log_hash = 0;  // Chained over the entries up to `position`.
+  std::uint64_t log_hash = 0;  // Of the record of `epoch`, chained over all earlier ones.
   HULMESH_FIELDS(cluster, epoch, decided_step_count, position, log_hash)
 };
 

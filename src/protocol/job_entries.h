@@ -39,7 +39,9 @@ struct ClientAttached {
   MachineRanges connected_ranks;  // Become active, or joining. The client's new others are lost.
   bool is_joining = false;        // All ranks of the client wait for the next JobStarted.
   CallIndex next_index = 0;       // The client has not used this index or a later one.
-  HULMESH_FIELDS(job, client, attach_number, owned_ranks, connected_ranks, is_joining, next_index)
+  std::uint32_t placement_version = 0;
+  HULMESH_FIELDS(job, client, attach_number, owned_ranks, connected_ranks, is_joining, next_index,
+                 placement_version)
 };
 
 struct RanksLost {

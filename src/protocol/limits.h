@@ -14,7 +14,7 @@ inline constexpr std::size_t kMaxOpenCallCount = std::size_t{2} * kMaxWindow;
 static_assert(kMaxWindow >= kMaxLayerCount, "a window must be able to hold a whole pass");
 
 // Jobs that the log records at once. Above it, a new job ends the oldest one without a live client.
-inline constexpr std::size_t kMaxJobCount = 4096;
+inline constexpr std::size_t kMaxJobCount = 1024;
 
 // Of a failure's message, a model id and the description of a process.
 inline constexpr std::size_t kMaxTextBytes = 1024;

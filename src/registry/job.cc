@@ -12,6 +12,13 @@ auto* FindClientIn(Clients& clients, ClientId id) {
   return found == clients.end() ? nullptr : &*found;
 }
 
+template <typename Predicate>
+bool HasJoiner(const Job& job, Predicate predicate) {
+  return std::ranges::any_of(job.ranks, [&](const JobRank& rank) {
+    return rank.status == RankStatus::kJoining && predicate(*job.FindClient(rank.client));
+  });
+}
+
 void LoseRank(Job& job, JobRank& rank, CallIndex end_index) {
   const CallIndex new_end_index = std::min(rank.end_index, std::max(end_index, job.next_index));
   const bool was_in_calls = rank.end_index > std::max(new_end_index, rank.begin_index);
@@ -67,21 +74,49 @@ bool Job::IsInCall(MachineId rank, CallIndex index) const {
   return found != nullptr && found->IsInCall(index);
 }
 
+bool Job::IsLive(const JobRank& rank) const {
+  return rank.status == RankStatus::kActive ||
+         (rank.status == RankStatus::kJoining && !FindClient(rank.client)->is_newcomer);
+}
+
 bool Job::HasLiveClient() const {
-  return std::ranges::any_of(ranks, [&](const JobRank& rank) {
-    return rank.status == RankStatus::kActive ||
-           (rank.status == RankStatus::kJoining && !FindClient(rank.client)->is_newcomer);
-  });
+  return std::ranges::any_of(ranks, [&](const JobRank& rank) { return IsLive(rank); });
+}
+
+bool Job::IsIdle() const {
+  return next_index >= used_end_index && std::ranges::all_of(ranks, [&](const JobRank& rank) {
+           return rank.status == RankStatus::kLost && rank.end_index <= next_index;
+         });
+}
+
+bool Job::HasNewcomer() const {
+  return HasJoiner(*this,
+                   [](const JobClient& client) { return client.is_newcomer && !client.has_left; });
+}
+
+bool Job::HasAnnouncedJoin() const {
+  return HasJoiner(*this, [](const JobClient& client) { return client.join_failure.has_value(); });
 }
 
 bool Job::HasUnannouncedJoin() const {
-  return std::ranges::any_of(ranks, [&](const JobRank& rank) {
-    return rank.status == RankStatus::kJoining && !FindClient(rank.client)->join_failure;
-  });
+  return HasJoiner(*this, [](const JobClient& client) { return !client.join_failure; });
+}
+
+Failure Job::MakeJoinFailure() const {
+  const MachineSet joining_ranks = GetRanks(RankStatus::kJoining);
+  const JobClient& first = *FindClient(FindRank(joining_ranks.ToVector().at(0))->client);
+  return {FailureCode::kJoin,
+          fmt::format("ranks {} ({}) join the job; all ranks must continue from a common point",
+                      joining_ranks.ToString(), first.description.process)};
+}
+
+const Failure* Job::FindRejection(CallIndex index) const {
+  const auto found = std::ranges::find(rejections, index, &JobFailure::index);
+  return found == rejections.end() ? nullptr : &found->failure;
 }
 
 bool Job::IsNoticed(CallIndex error_end_index, CallIndex failed_end_index) const {
-  if (!failure) return true;
+  if (is_running || !failure) return true;
   // OutcomeUnknown would not tell a caller that its peers or its weights have changed.
   const bool needs_step_failed = failure->failure.code == FailureCode::kJoin ||
                                  failure->failure.code == FailureCode::kOwnerChange;
@@ -91,14 +126,16 @@ bool Job::IsNoticed(CallIndex error_end_index, CallIndex failed_end_index) const
 void Job::ApplyEntry(const ClientAttached& entry) {
   const ClientId client_id = entry.client.id;
   JobClient* client = FindClientIn(clients, client_id);
-  if (client == nullptr) client = &clients.emplace_back(JobClient{entry.client, 0, true});
+  if (client == nullptr)
+    client = &clients.emplace_back(JobClient{entry.client, 0, entry.placement_version, true});
   client->attach_number = entry.attach_number;
+  client->was_admitted_as_joiner = entry.is_joining;
   client->has_left = false;
   client->is_newcomer &= entry.is_joining;
   const bool was_joining = std::ranges::any_of(ranks, [&](const JobRank& rank) {
     return rank.client == client_id && rank.status == RankStatus::kJoining;
   });
-  if (!was_joining) client->join_failure.reset();
+  if (entry.is_joining && !was_joining) client->join_failure.reset();
   if (entry.is_joining) used_end_index = std::max(used_end_index, entry.next_index);
 
   for (JobRank& rank : ranks) {
@@ -159,7 +196,8 @@ void Job::ApplyEntry(const CallDecided& entry) {
                 "job={} has next_index={}, but index={} is decided", id, next_index,
                 outcome.call.index);
   ++next_index;
-  if (rejection && rejection->index < next_index) rejection.reset();
+  std::erase_if(rejections,
+                [&](const JobFailure& rejection) { return rejection.index < next_index; });
   if (!outcome.failure || entry.is_consequence) return;
   is_running = false;
   ++version;
@@ -172,7 +210,9 @@ void Job::ApplyEntry(const CallDecided& entry) {
   }
 }
 
-void Job::ApplyEntry(const CallRejected& entry) { rejection = {entry.call.index, entry.failure}; }
+void Job::ApplyEntry(const CallRejected& entry) {
+  rejections.push_back({entry.call.index, entry.failure});
+}
 
 void Job::EvictRanks(const MachineSet& members) {
   for (JobRank& rank : ranks) {

@@ -12,11 +12,14 @@ namespace hulmesh {
 // One client of a job.
 struct JobClient {
   ClientDescription description;
-  std::uint32_t attach_number = 0;  // Of its latest recorded request.
-  bool is_newcomer = false;         // It joins, and has made no call in this job.
+  std::uint32_t attach_number = 0;      // Of its latest recorded request.
+  std::uint32_t placement_version = 0;  // At its first one.
+  bool is_newcomer = false;             // It joins, and has made no call in this job.
+  bool was_admitted_as_joiner = false;  // By that request.
   bool has_left = false;
   std::optional<JoinFailure> join_failure;  // Set once the other ranks have been told of its join.
-  HULMESH_FIELDS(description, attach_number, is_newcomer, has_left, join_failure)
+  HULMESH_FIELDS(description, attach_number, placement_version, is_newcomer, was_admitted_as_joiner,
+                 has_left, join_failure)
 };
 
 // One rank of a job's world. It takes part in the calls [begin_index, end_index).
@@ -64,12 +67,12 @@ struct Job {
   CallIndex next_index = 0;      // The first undecided call.
   CallIndex used_end_index = 0;  // No lost or joining rank has used a call from this one on.
   std::optional<JobStart> start;
-  std::optional<JobFailure> failure;    // The latest that the callers must notice.
-  std::optional<JobFailure> rejection;  // The first undecided call that is certain to fail.
-  std::vector<JobRank> ranks;           // Ascending.
-  std::vector<JobClient> clients;       // The latest owners of `ranks`.
+  std::optional<JobFailure> failure;   // The latest that the callers must notice.
+  std::vector<JobFailure> rejections;  // Undecided calls that are certain to fail.
+  std::vector<JobRank> ranks;          // Ascending.
+  std::vector<JobClient> clients;      // The latest owners of `ranks`.
   HULMESH_FIELDS(id, group, is_superseded, is_running, version, next_index, used_end_index, start,
-                 failure, rejection, ranks, clients)
+                 failure, rejections, ranks, clients)
 
   // Both return nullptr if there is none.
   [[nodiscard]] const JobRank* FindRank(MachineId rank) const;
@@ -81,11 +84,18 @@ struct Job {
   [[nodiscard]] MachineSet GetCallRanks(CallIndex index) const;
   [[nodiscard]] bool IsInCall(MachineId rank, CallIndex index) const;
 
-  // True if a client that has been part of the job is active or returning.
+  // True if the rank's client has been part of the job, and is active or returning.
+  [[nodiscard]] bool IsLive(const JobRank& rank) const;
   [[nodiscard]] bool HasLiveClient() const;
-  // True if a client joins, and no failure has told the other ranks yet.
+  // True if all ranks are lost, and all calls that they have made are decided.
+  [[nodiscard]] bool IsIdle() const;
+  [[nodiscard]] bool HasNewcomer() const;
+  // A join is announced by a failure that tells the other ranks.
+  [[nodiscard]] bool HasAnnouncedJoin() const;
   [[nodiscard]] bool HasUnannouncedJoin() const;
-  // Returns whether the caller of `submit` had noticed the latest failure.
+  [[nodiscard]] Failure MakeJoinFailure() const;
+  [[nodiscard]] const Failure* FindRejection(CallIndex index) const;
+  // Returns whether the caller of a Submit with these fields had noticed the latest failure.
   [[nodiscard]] bool IsNoticed(CallIndex error_end_index, CallIndex failed_end_index) const;
 
   void ApplyEntry(const ClientAttached& entry);

@@ -12,7 +12,8 @@ void MoveNewcomers(Job& previous, Job& job) {
     const JobClient* client = previous.FindClient(rank.client);
     if (client == nullptr || !client->is_newcomer || client->has_left) continue;
     if (job.FindClient(rank.client) == nullptr) {
-      job.clients.push_back({client->description, client->attach_number});
+      job.clients.push_back(
+          {client->description, client->attach_number, client->placement_version});
     }
     const bool is_connected = rank.status == RankStatus::kJoining;
     job.ranks.at(index) = {rank.rank,
@@ -54,10 +55,10 @@ bool JobTable::IsDecided(const CallId& call) const {
 
 const ClientDescription* JobTable::FindFixedPlacementClient() const {
   for (const Job& job : jobs_) {
-    for (const JobClient& client : job.clients) {
-      if (client.description.has_fixed_placement && !client.has_left && !job.is_superseded) {
-        return &client.description;
-      }
+    for (const JobRank& rank : job.ranks) {
+      if (rank.status != RankStatus::kActive && rank.status != RankStatus::kJoining) continue;
+      const ClientDescription& client = job.FindClient(rank.client)->description;
+      if (client.has_fixed_placement) return &client;
     }
   }
   return nullptr;

@@ -30,6 +30,7 @@ void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet
       worker.attach_position = position;
     }
     worker.is_attached = true;
+    ++worker.attach_count;
   }
 }
 

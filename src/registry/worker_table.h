@@ -10,12 +10,14 @@ namespace hulmesh {
 struct WorkerRecord {
   ClientDescription client;  // Its id is 0 if there never was one.
   bool is_attached = false;
+  std::uint32_t attach_count = 0;   // Of all clients, repeated ones included.
   LogPosition attach_position = 0;  // Of this client's first attachment.
   // The position at which the last owner with other weights left: one with another model id or, if
   // there is none, another client. A job that started before it has not accepted this owner.
   LogPosition change_position = 0;
   LogPosition detach_position = 0;
-  HULMESH_FIELDS(client, is_attached, attach_position, change_position, detach_position)
+  HULMESH_FIELDS(client, is_attached, attach_count, attach_position, change_position,
+                 detach_position)
 };
 
 // The owners of all machines' experts, as a function of the log.

@@ -67,6 +67,10 @@ void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
   }
 }
 
+Duration LinkMonitor::GetSchedulingAllowance() const {
+  return kSchedulingDelayFactor * scheduling_delay_;
+}
+
 void LinkMonitor::RecordSchedulingDelay(Duration delay, Time now) {
   if (now >= delay_decay_time_) {
     scheduling_delay_ /= 2;
@@ -96,7 +100,7 @@ bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
 Time LinkMonitor::GetSilenceDeadline(Port port) const {
   const Link& link = links_[port];
   if (link.session == 0) return kNever;
-  Duration timeout = kBaseSilenceTimeout + kSchedulingDelayFactor * scheduling_delay_;
+  Duration timeout = kBaseSilenceTimeout + GetSchedulingAllowance();
   if (nominal_rate_ > 0) {
     const double seconds = kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity);
     timeout += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));

@@ -29,6 +29,8 @@ class LinkMonitor {
   void RecordCounters(Port port, const InterfaceCounters& counters);
   // Records how late this process sends heartbeats. Its neighbors are assumed to be as late.
   void RecordSchedulingDelay(Duration delay, Time now);
+  // Returns the time that a silence timeout adds for those delays.
+  [[nodiscard]] Duration GetSchedulingAllowance() const;
   // Takes the neighbor's measurement; a slow link needs longer for one record.
   void SetInboundCapacity(Port port, float capacity) { links_[port].inbound_capacity = capacity; }
 

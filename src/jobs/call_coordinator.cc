@@ -1,0 +1,251 @@
+#include "jobs/call_coordinator.h"
+
+#include "jobs/timeout_diagnosis.h"
+#include "protocol/limits.h"
+
+namespace hulmesh {
+namespace {
+
+// Returns one client for each model id: those of the job's own clients or else, if these name no
+// model and serve no experts, those of the attached workers.
+std::map<std::string, const ClientDescription*> ListModels(const Registry& state, const Job& job) {
+  std::map<std::string, const ClientDescription*> models;
+  for (const JobRank& rank : job.ranks) {
+    if (rank.status != RankStatus::kActive && rank.status != RankStatus::kJoining) continue;
+    const ClientDescription& description = job.FindClient(rank.client)->description;
+    if (description.serves_experts || !description.model_id.empty()) {
+      models.emplace(description.model_id, &description);
+    }
+  }
+  if (!models.empty()) return models;
+  for (const MachineId machine : state.workers.GetAttachedMachines().ToVector()) {
+    const ClientDescription& worker = state.workers.GetWorker(machine).client;
+    models.emplace(worker.model_id, &worker);
+  }
+  return models;
+}
+
+std::string DescribeModel(const ClientDescription& client) {
+  return client.model_id.empty()
+             ? fmt::format("{} has no model_id", client.process)
+             : fmt::format("{} has model_id='{}'", client.process, client.model_id);
+}
+
+}  // namespace
+
+CallCoordinator::CallCoordinator(const ClusterConfig& config, LogProposal& proposal,
+                                 JobOutbox& outbox, const Time& now)
+    : config_(config), proposal_(proposal), outbox_(outbox), now_(now) {
+  for (const Job& job : proposal.GetState().jobs.GetJobs()) changed_jobs_.insert(job.id);
+}
+
+CallCoordinator::JobReports& CallCoordinator::GetReports(const Job& job) {
+  JobReports& reports = reports_[job.id];
+  if (reports.version != job.version) reports = {job.version};
+  reports.calls.erase(reports.calls.begin(), reports.calls.lower_bound(job.next_index));
+  return reports;
+}
+
+CallCoordinator::PendingCall* CallCoordinator::FindCall(const CallId& call, std::uint32_t version) {
+  const Job* job = proposal_.GetState().jobs.FindJob(call.job);
+  if (job == nullptr || job->version != version || call.index < job->next_index) return nullptr;
+  changed_jobs_.insert(call.job);
+  return &GetReports(*job).calls[call.index];
+}
+
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const CallReport& report) {
+  PendingCall* call = FindCall(report.call, report.version);
+  if (call == nullptr) return;
+  if (report.shape) call->layer = report.shape->layer;
+  if (report.kind == ReportKind::kSubmitted) {
+    call->submitted = report;
+    call->submission_time = now_;
+  } else if (report.kind == ReportKind::kFinished) {
+    call->finished = report;
+  } else if (!call->failure) {
+    outbox_.to_members.emplace_back(DispatchBarrier{report.call});
+  }
+}
+
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const FailureRequest& request) {
+  PendingCall* call = FindCall(request.call, request.version);
+  if (call == nullptr) return;
+  call->follows_open_dispatch |= request.follows_open_dispatch;
+  if (call->failure) return;
+  call->layer = request.layer;
+  call->failure = request.failure;
+  call->failure->message.resize(std::min(request.failure.message.size(), kMaxTextBytes));
+}
+
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const UnnoticedCall& request) {
+  if (FindCall(request.call, request.version) == nullptr) return;
+  const Job& job = *proposal_.GetState().jobs.FindJob(request.call.job);
+  CallIndex& end_index = GetReports(job).unnoticed_end_index;
+  end_index =
+      std::max(end_index, std::min(request.call.index, job.next_index + kMaxOpenCallCount) + 1);
+}
+
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const InquiryRequest& request) {
+  PendingCall* call = FindCall(request.call, request.version);
+  if (call == nullptr) return;
+  if (!call->inquiry) {
+    call->inquiry.emplace();
+    outbox_.to_members.emplace_back(Inquiry{request.call, request.version});
+  }
+  call->inquiry->is_expired |= request.is_expired;
+  call->inquiry->deadline = std::min(call->inquiry->deadline,
+                                     now_ + std::chrono::microseconds(request.wait_microseconds));
+}
+
+void CallCoordinator::HandleMessage(MachineId sender, const CallProgress& progress) {
+  PendingCall* call = FindCall(progress.call, progress.version);
+  if (call == nullptr || !call->inquiry) return;
+  call->inquiry->answers[sender] = progress;
+  if (progress.shape) call->layer = progress.shape->layer;
+}
+
+void CallCoordinator::ProposeEntries(std::set<JobId> changed_jobs) {
+  changed_jobs.merge(changed_jobs_);
+  changed_jobs_.clear();
+  for (const auto& [job, deadline] : std::exchange(deadlines_, {})) changed_jobs.insert(job);
+  const JobTable& jobs = proposal_.GetState().jobs;
+  for (const JobId id : changed_jobs) {
+    while (jobs.FindJob(id) != nullptr && ProposeNextEntry(*jobs.FindJob(id))) continue;
+    if (jobs.FindJob(id) == nullptr) reports_.erase(id);
+  }
+}
+
+bool CallCoordinator::ProposeNextEntry(const Job& job) {
+  if (!job.is_superseded && !job.HasLiveClient() && job.HasNewcomer()) {
+    proposal_.AddEntry(JobCreated{proposal_.GetState().jobs.GetNextJobId(), job.group,
+                                  MachineRanges(job.GetWorld())});
+    return true;
+  }
+  JobReports& reports = GetReports(job);
+  PendingCall& call = reports.calls[job.next_index];
+  // A joiner starts after every call that it or its node has used.
+  const bool is_used_by_joiner = job.next_index < job.used_end_index && job.HasAnnouncedJoin();
+  if (!job.is_running && job.failure &&
+      (job.next_index < reports.unnoticed_end_index || is_used_by_joiner)) {
+    return ProposeFailure(job, call.layer, job.failure->failure, true);
+  }
+  if (const Failure* rejection = job.FindRejection(job.next_index)) {
+    return ProposeFailure(job, call.layer, *rejection, false);
+  }
+  if (call.failure) return ProposeFailure(job, call.layer, *call.failure, false);
+  if (call.finished && job.is_running) return ProposeCommit(job, *call.finished);
+  if (call.submitted && !job.is_running && ProposeStart(job, call)) return true;
+  if (call.inquiry && ProposeInquiryResult(job, call)) return true;
+  return ProposeEarlyRejection(job) || ProposeWithoutRanks(job);
+}
+
+bool CallCoordinator::ProposeWithoutRanks(const Job& job) {
+  const auto is_in_next_call = [&](const JobRank& rank) { return rank.IsInCall(job.next_index); };
+  if (std::ranges::any_of(job.ranks, is_in_next_call)) return false;
+  const bool has_active_rank = !job.GetRanks(RankStatus::kActive).IsEmpty();
+  if (!has_active_rank && job.HasLiveClient() && job.HasUnannouncedJoin()) {
+    return ProposeFailure(job, 0, job.MakeJoinFailure(), false);
+  }
+  if (has_active_rank || job.next_index < job.used_end_index) {
+    return ProposeFailure(job, 0, {FailureCode::kAbandoned, "no live machine has this step"},
+                          false);
+  }
+  if (!job.is_running && job.HasAnnouncedJoin()) return ProposeStart(job, {});
+  if (!job.IsIdle() ||
+      !(job.is_superseded || std::ranges::all_of(job.clients, &JobClient::has_left))) {
+    return false;
+  }
+  proposal_.AddEntry(JobEnded{job.id});
+  return true;
+}
+
+bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
+  const auto models = ListModels(proposal_.GetState(), job);
+  const bool needs_workers = config_.expert_mode == ExpertMode::kClient && call.submitted &&
+                             call.submitted->shape && !call.submitted->shape->is_two_call;
+  if (needs_workers && models.size() > 1) {
+    return ProposeFailure(job, call.layer,
+                          {FailureCode::kModelMismatch,
+                           fmt::format("{}, but {}", DescribeModel(*models.begin()->second),
+                                       DescribeModel(*models.rbegin()->second))},
+                          false);
+  }
+  const Time worker_deadline = call.submission_time + kWorkerStartTimeout;
+  if (needs_workers && models.empty() && !job.start && now_ < worker_deadline) {
+    ScheduleJob(job.id, worker_deadline);
+    return false;
+  }
+  proposal_.AddEntry(JobStarted{job.id, models.size() == 1 ? models.begin()->first : ""});
+  return true;
+}
+
+bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report) {
+  const Registry& state = proposal_.GetState();
+  const std::uint16_t layer = report.shape.value_or(CallShape{}).layer;
+  if (config_.copy_count > 1 && config_.GetMachineCount() > 1 && state.members.GetCount() < 2) {
+    return ProposeFailure(
+        job, layer,
+        {FailureCode::kTooFewMachines,
+         fmt::format(
+             "1 of {} machines is left, and --copies={} needs a second one to store the results",
+             config_.GetMachineCount(), config_.copy_count)},
+        false);
+  }
+  proposal_.AddEntry(
+      CallDecided{{state.decided_step_count, report.call, state.epoch, layer, std::nullopt,
+                   MachineRanges(report.ranks), report.totals, report.microseconds}});
+  return true;
+}
+
+bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
+  const PendingInquiry& inquiry = call.inquiry.value();
+  const MachineSet& members = proposal_.GetState().members;
+  if (std::ssize(inquiry.answers) < members.GetCount() && now_ < inquiry.deadline) {
+    ScheduleJob(job.id, inquiry.deadline);
+    return false;
+  }
+  if (inquiry.is_expired) {
+    return ProposeFailure(
+        job, call.layer,
+        DiagnoseTimeout(job.GetCallRanks(job.next_index), members, inquiry.answers), false);
+  }
+  if (std::ranges::none_of(inquiry.answers,
+                           [](const auto& entry) { return entry.second.shape.has_value(); })) {
+    return ProposeFailure(job, 0, {FailureCode::kAbandoned, "no live machine has this step"},
+                          false);
+  }
+  call.inquiry.reset();
+  return false;
+}
+
+bool CallCoordinator::ProposeEarlyRejection(const Job& job) {
+  for (const auto& [index, call] : GetReports(job).calls) {
+    if (!call.failure || !call.follows_open_dispatch || job.FindRejection(index) != nullptr)
+      continue;
+    proposal_.AddEntry(CallRejected{{job.id, index}, *call.failure});
+    return true;
+  }
+  return false;
+}
+
+bool CallCoordinator::ProposeFailure(const Job& job, std::uint16_t layer, Failure failure,
+                                     bool is_consequence) {
+  const Registry& state = proposal_.GetState();
+  proposal_.AddEntry(CallDecided{
+      {state.decided_step_count, {job.id, job.next_index}, state.epoch, layer, std::move(failure)},
+      is_consequence});
+  return true;
+}
+
+void CallCoordinator::ScheduleJob(JobId job, Time time) {
+  Time& deadline = deadlines_.try_emplace(job, time).first->second;
+  deadline = std::min(deadline, time);
+}
+
+Time CallCoordinator::GetNextDeadline() const {
+  Time deadline = kNever;
+  for (const auto& [job, time] : deadlines_) deadline = std::min(deadline, time);
+  return deadline;
+}
+
+}  // namespace hulmesh

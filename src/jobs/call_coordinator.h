@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "jobs/job_messages.h"
+#include "jobs/log_proposal.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// Decides, on the root and within one epoch, when jobs start and end and how their calls end. The
+// calls of one job are decided in order. Nothing in it outlives the epoch: the nodes report again.
+class CallCoordinator {
+ public:
+  // The references must outlive the coordinator. `now` is the node's clock.
+  CallCoordinator(const ClusterConfig& config, LogProposal& proposal, JobOutbox& outbox,
+                  const Time& now);
+
+  // Takes a report of all ranks.
+  void HandleMessage(MachineId sender, const CallReport& report);
+  void HandleMessage(MachineId sender, const FailureRequest& request);
+  void HandleMessage(MachineId sender, const UnnoticedCall& request);
+  void HandleMessage(MachineId sender, const InquiryRequest& request);
+  void HandleMessage(MachineId sender, const CallProgress& progress);
+
+  // Adds all entries that are ready. Others have changed `changed_jobs` since the last call.
+  void ProposeEntries(std::set<JobId> changed_jobs);
+  // Returns when ProposeEntries may have more to add without a message.
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  struct PendingInquiry {
+    bool is_expired = false;
+    Time deadline = kNever;
+    std::map<MachineId, CallProgress> answers;
+  };
+  struct PendingCall {
+    std::uint16_t layer = 0;
+    std::optional<CallReport> submitted;
+    Time submission_time{};
+    std::optional<CallReport> finished;
+    std::optional<Failure> failure;
+    bool follows_open_dispatch = false;
+    std::optional<PendingInquiry> inquiry;
+  };
+  // What the root has heard about one version of a job.
+  struct JobReports {
+    std::uint32_t version = 0;
+    CallIndex unnoticed_end_index = 0;
+    std::map<CallIndex, PendingCall> calls;
+  };
+
+  // Returns nullptr if the call is decided or `version` is obsolete.
+  [[nodiscard]] PendingCall* FindCall(const CallId& call, std::uint32_t version);
+  [[nodiscard]] JobReports& GetReports(const Job& job);
+  // Each of these adds at most one entry, which invalidates `job`, and returns whether it did.
+  bool ProposeNextEntry(const Job& job);
+  bool ProposeWithoutRanks(const Job& job);
+  bool ProposeStart(const Job& job, const PendingCall& call);
+  bool ProposeCommit(const Job& job, const CallReport& report);
+  bool ProposeInquiryResult(const Job& job, PendingCall& call);
+  bool ProposeEarlyRejection(const Job& job);
+  bool ProposeFailure(const Job& job, std::uint16_t layer, Failure failure, bool is_consequence);
+  void ScheduleJob(JobId job, Time time);
+
+  const ClusterConfig& config_;
+  LogProposal& proposal_;
+  JobOutbox& outbox_;
+  const Time& now_;
+  std::map<JobId, JobReports> reports_;
+  std::set<JobId> changed_jobs_;
+  std::map<JobId, Time> deadlines_;
+};
+
+}  // namespace hulmesh

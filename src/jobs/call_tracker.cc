@@ -1,0 +1,324 @@
+#include "jobs/call_tracker.h"
+
+#include "protocol/limits.h"
+
+namespace hulmesh {
+namespace {
+
+// The root's inquiry takes the last part of a call's timeout.
+constexpr int kTimeoutsPerInquiry = 10;
+constexpr Duration kMaxInquiryTimeout = std::chrono::seconds(1);
+
+std::uint32_t ConvertToMicroseconds(Duration duration) {
+  return std::min<std::int64_t>(duration / std::chrono::microseconds(1), UINT32_MAX);
+}
+
+}  // namespace
+
+CallTracker::CallTracker(MachineId machine, const JobTable& jobs, Exchange& exchange,
+                         ClientChannel& clients, JobOutbox& outbox, const Time& now)
+    : machine_(machine),
+      jobs_(jobs),
+      exchange_(exchange),
+      clients_(clients),
+      outbox_(outbox),
+      now_(now) {}
+
+CallTracker::JobCalls* CallTracker::OpenJob(const Caller& caller) {
+  const Job* job = jobs_.FindJob(caller.job);
+  const JobRank* rank = job == nullptr ? nullptr : job->FindRank(machine_);
+  if (rank == nullptr || rank->client != caller.client) return nullptr;
+  changed_jobs_.insert(caller.job);
+  JobCalls& job_calls = job_calls_[caller.job];
+  if (std::exchange(job_calls.client, caller.client) != caller.client) {
+    job_calls.worker_deadline = now_ + kWorkerStartTimeout;
+  }
+  return &job_calls;
+}
+
+CallTracker::OpenCall* CallTracker::FindCall(const Caller& caller, CallIndex index) {
+  const auto job_calls = job_calls_.find(caller.job);
+  if (job_calls == job_calls_.end()) return nullptr;
+  const auto call = job_calls->second.calls.find(index);
+  if (call == job_calls->second.calls.end() || call->second.connection != caller.connection)
+    return nullptr;
+  return &call->second;
+}
+
+void CallTracker::SetTimeout(OpenCall& call, std::uint32_t milliseconds) const {
+  const Duration timeout = std::chrono::milliseconds(milliseconds);
+  call.inquiry_timeout = std::min(timeout / kTimeoutsPerInquiry, kMaxInquiryTimeout);
+  call.deadline = now_ + timeout;
+}
+
+void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
+  const CallId id{caller.job, submit.index};
+  JobCalls* job_calls = OpenJob(caller);
+  if (job_calls == nullptr) return;
+  job_calls->skip_index.reset();
+  const Job& job = *jobs_.FindJob(caller.job);
+  if (id.index < job.next_index || job.FindRank(machine_)->status != RankStatus::kActive ||
+      !job.IsInCall(machine_, id.index)) {
+    return;
+  }
+  Require<CorruptData>(id.index < job.next_index + kMaxOpenCallCount,
+                       "call {} is more than {} ahead of the job's next call {}", id.index,
+                       kMaxOpenCallCount, job.next_index);
+  Require<CorruptData>(job_calls->calls.empty() || id.index > job_calls->calls.rbegin()->first,
+                       "call {} is submitted twice or out of order", id.index);
+  Require<CorruptData>(job_calls->skipped_call != id.index || job.is_running,
+                       "call {} is submitted after it was skipped", id.index);
+  OpenCall call{caller.connection,
+                {submit.layer, submit.is_two_call, submit.label, machine_},
+                submit.error_end_index,
+                submit.failed_end_index,
+                now_};
+  SetTimeout(call, submit.timeout_milliseconds);
+  exchange_.OpenSource(id, caller.connection, caller.client, std::move(submit));
+  job_calls->calls.emplace(id.index, std::move(call));
+  job_calls->used_end_index = std::max(job_calls->used_end_index, id.index + 1);
+}
+
+void CallTracker::HandleMessage(const Caller& caller, const TokenRows& rows) {
+  if (FindCall(caller, rows.index) != nullptr)
+    exchange_.AppendRows({caller.job, rows.index}, rows.rows);
+}
+
+void CallTracker::HandleMessage(const Caller& caller, const Combine& combine) {
+  OpenCall* call = FindCall(caller, combine.index);
+  if (call == nullptr) return;
+  call->is_combined = true;
+  SetTimeout(*call, combine.timeout_milliseconds);
+}
+
+void CallTracker::HandleMessage(const Caller& caller, const Cancel& cancel) {
+  OpenCall* call = FindCall(caller, cancel.index);
+  const CallId id{caller.job, cancel.index};
+  if (call == nullptr || exchange_.GetSourceState(id).are_tokens_finished) return;
+  FailCall(id, *call, {FailureCode::kRejected, cancel.reason.substr(0, kMaxTextBytes)});
+  changed_jobs_.insert(caller.job);
+}
+
+void CallTracker::HandleMessage(const Caller& caller, const Skip& skip) {
+  if (JobCalls* job_calls = OpenJob(caller)) job_calls->skip_index = skip.next_index;
+}
+
+void CallTracker::FailCall(const CallId& id, OpenCall& call, Failure failure) {
+  if (call.failure) return;
+  call.failure = std::move(failure);
+  exchange_.DropSource(id);
+}
+
+void CallTracker::HandleBarrier(const CallId& call) {
+  const auto job_calls = job_calls_.find(call.job);
+  if (job_calls == job_calls_.end()) return;
+  const auto found = job_calls->second.calls.find(call.index);
+  if (found == job_calls->second.calls.end() || found->second.stage != Stage::kStarted) return;
+  found->second.stage = Stage::kAfterBarrier;
+  if (!found->second.is_combined) found->second.deadline = kNever;
+  exchange_.HandleBarrier(call);
+  changed_jobs_.insert(call.job);
+}
+
+void CallTracker::HandleEpochEnd() {
+  for (auto& [job, job_calls] : job_calls_) {
+    job_calls.version.reset();
+    changed_jobs_.insert(job);
+  }
+}
+
+void CallTracker::HandleRegistryChanged() {
+  for (auto entry = job_calls_.begin(); entry != job_calls_.end();) {
+    const Job* job = jobs_.FindJob(entry->first);
+    if (job == nullptr) {
+      entry = job_calls_.erase(entry);
+      continue;
+    }
+    DropLostCalls(*job, entry->second);
+    changed_jobs_.insert(job->id);
+    ++entry;
+  }
+}
+
+void CallTracker::DropLostCalls(const Job& job, JobCalls& job_calls) {
+  job_calls.calls.erase(job_calls.calls.begin(), job_calls.calls.lower_bound(job.next_index));
+  const JobRank& rank = *job.FindRank(machine_);
+  if (rank.client != job_calls.client || rank.status != RankStatus::kActive)
+    job_calls.skip_index.reset();
+  std::erase_if(job_calls.calls, [&](const auto& entry) {
+    if (rank.client == job_calls.client && rank.IsInCall(entry.first)) return false;
+    exchange_.DropSource({job.id, entry.first});
+    return true;
+  });
+}
+
+void CallTracker::Poll() {
+  for (const CallId& call : exchange_.TakeChangedCalls()) changed_jobs_.insert(call.job);
+  for (auto& [id, job_calls] : job_calls_) {
+    if (changed_jobs_.contains(id)) UpdateJob(*jobs_.FindJob(id), job_calls);
+    if (now_ < GetInquiryTime(id, job_calls)) continue;
+    auto& [index, call] = *job_calls.calls.begin();
+    call.sent.has_inquiry_request = true;
+    outbox_.to_root.emplace_back(InquiryRequest{{id, index},
+                                                jobs_.FindJob(id)->version,
+                                                true,
+                                                ConvertToMicroseconds(call.inquiry_timeout)});
+  }
+  changed_jobs_.clear();
+}
+
+Time CallTracker::GetInquiryTime(JobId job, const JobCalls& job_calls) const {
+  if (job_calls.calls.empty()) return kNever;
+  const auto& [index, call] = *job_calls.calls.begin();
+  if (call.deadline == kNever || call.sent.has_inquiry_request ||
+      index != jobs_.FindJob(job)->next_index) {
+    return kNever;
+  }
+  return call.deadline - call.inquiry_timeout;
+}
+
+Time CallTracker::GetNextDeadline() const {
+  Time deadline = changed_jobs_.empty() ? kNever : now_;
+  for (const auto& [id, job_calls] : job_calls_)
+    deadline = std::min(deadline, GetInquiryTime(id, job_calls));
+  return deadline;
+}
+
+void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
+  if (std::exchange(job_calls.version, job.version) != job.version) {
+    job_calls.skipped_call.reset();
+    for (auto& [index, call] : job_calls.calls) call.sent = {};
+  }
+  SendSkipReport(job, job_calls);
+  bool follows_open_dispatch = false;
+  bool follows_join = false;
+  std::optional<CallIndex> unnoticed_index;
+  for (auto& [index, call] : job_calls.calls) {
+    const CallId id{job.id, index};
+    if (!job.IsNoticed(call.error_end_index, call.failed_end_index)) {
+      FailCall(id, call, job.failure.value().failure);
+      if (!std::exchange(call.sent.has_unnoticed_call, true)) unnoticed_index = index;
+    } else if (UpdateFailure(job, id, call, follows_open_dispatch)) {
+      follows_join |= call.failure.value().code == FailureCode::kJoin;
+    } else if (call.stage != Stage::kHeld || !job.HasUnannouncedJoin()) {
+      AdvanceCall(job, job_calls, id, call);
+    } else if (!std::exchange(follows_join, true)) {
+      // The first call that has not begun tells the callers. It runs if the joiner leaves first.
+      RequestFailure(job, id, call, job.MakeJoinFailure(), follows_open_dispatch);
+    }
+    follows_open_dispatch |= call.shape.is_two_call;
+  }
+  if (unnoticed_index)
+    outbox_.to_root.emplace_back(UnnoticedCall{{job.id, *unnoticed_index}, job.version});
+}
+
+bool CallTracker::UpdateFailure(const Job& job, const CallId& id, OpenCall& call,
+                                bool follows_open_dispatch) {
+  if (const Failure* rejection = job.FindRejection(id.index)) {
+    FailCall(id, call, *rejection);
+    if (!std::exchange(call.has_sent_rejection, true)) {
+      clients_.SendMessage(call.connection, RejectionNotice{id, *rejection});
+    }
+    return true;
+  }
+  if (!call.failure && !call.sent.has_report[static_cast<std::size_t>(ReportKind::kFinished)]) {
+    if (std::optional<Failure> failure = exchange_.GetSourceState(id).failure) {
+      FailCall(id, call, std::move(*failure));
+    }
+  }
+  if (call.failure) RequestFailure(job, id, call, *call.failure, follows_open_dispatch);
+  return call.failure.has_value();
+}
+
+void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const CallId& id,
+                              OpenCall& call) {
+  if (!job.is_running) {
+    if (id.index == job.next_index) SendReport(job, id, call, ReportKind::kSubmitted);
+    return;
+  }
+  if (call.stage == Stage::kHeld) {
+    // The caller may have restarted after an exception, and the job may be about to be suspended.
+    if (call.error_end_index > job.next_index) return;
+    call.stage = Stage::kStarted;
+    exchange_.StartSource(id, job_calls.worker_deadline);
+  }
+  if (call.sent.has_report[static_cast<std::size_t>(ReportKind::kFinished)]) return;
+  const SourceState source = exchange_.GetSourceState(id);
+  if (call.shape.is_two_call && (source.is_delivered || call.stage == Stage::kAfterBarrier)) {
+    SendReport(job, id, call, ReportKind::kDelivered);
+  }
+  if (source.confirmed) SendReport(job, id, call, ReportKind::kFinished, *source.confirmed);
+}
+
+void CallTracker::RequestFailure(const Job& job, const CallId& id, OpenCall& call,
+                                 const Failure& failure, bool follows_open_dispatch) {
+  if (std::exchange(call.sent.has_failure_request, true)) return;
+  outbox_.to_root.emplace_back(
+      FailureRequest{id, job.version, call.shape.layer, failure, follows_open_dispatch});
+}
+
+void CallTracker::SendReport(const Job& job, const CallId& id, OpenCall& call, ReportKind kind,
+                             const ResultSummary& summary) {
+  if (std::exchange(call.sent.has_report[static_cast<std::size_t>(kind)], true)) return;
+  outbox_.own_reports.push_back({id, job.version, kind, MachineSet(std::span(&machine_, 1)),
+                                 call.shape, summary,
+                                 ConvertToMicroseconds(now_ - call.submission_time)});
+}
+
+void CallTracker::SendSkipReport(const Job& job, JobCalls& job_calls) {
+  if (!job_calls.skip_index || job.is_running || !job_calls.calls.empty() ||
+      job.next_index < *job_calls.skip_index || !job.IsInCall(machine_, job.next_index) ||
+      (job.start && job.start->index >= *job_calls.skip_index) ||
+      std::exchange(job_calls.skipped_call, job.next_index) == job.next_index) {
+    return;
+  }
+  outbox_.own_reports.push_back({{job.id, job.next_index},
+                                 job.version,
+                                 ReportKind::kSubmitted,
+                                 MachineSet(std::span(&machine_, 1))});
+}
+
+CallProgress CallTracker::MakeProgress(const Inquiry& inquiry) const {
+  const CallWait wait = exchange_.DescribeWait(inquiry.call);
+  CallProgress progress{inquiry.call,      inquiry.version,        CallPhase::kNotSubmitted,
+                        std::nullopt,      wait.has_open_requests, wait.awaited_holders,
+                        wait.loading_hosts};
+  const auto job_calls = job_calls_.find(inquiry.call.job);
+  if (job_calls == job_calls_.end()) return progress;
+  if (job_calls->second.skipped_call == inquiry.call.index) progress.phase = CallPhase::kFinished;
+  const auto found = job_calls->second.calls.find(inquiry.call.index);
+  if (found == job_calls->second.calls.end()) return progress;
+  const OpenCall& call = found->second;
+  const SourceState source = exchange_.GetSourceState(inquiry.call);
+  progress.shape = call.shape;
+  if (!source.has_all_rows && !call.failure) {
+    progress.phase = CallPhase::kUploading;
+  } else if (call.stage == Stage::kAfterBarrier && !call.is_combined && wait.has_open_requests) {
+    progress.phase = CallPhase::kNotCombined;
+  } else {
+    progress.phase = source.are_tokens_finished ? CallPhase::kFinished : CallPhase::kRunning;
+  }
+  return progress;
+}
+
+CallIndex CallTracker::FindFirstIncompleteCall(const Job& job) const {
+  CallIndex index = job.next_index;
+  const auto job_calls = job_calls_.find(job.id);
+  if (job_calls == job_calls_.end() || job_calls->second.calls.empty()) return index;
+  index = std::max(index, job.FindRank(machine_)->begin_index);
+  for (const auto& [call_index, call] : job_calls->second.calls) {
+    const bool is_complete = call.shape.is_two_call
+                                 ? call.stage == Stage::kAfterBarrier && call.is_combined
+                                 : exchange_.GetSourceState({job.id, call_index}).has_all_rows;
+    if (call_index != index || !(is_complete || call.failure)) break;
+    ++index;
+  }
+  return index;
+}
+
+CallIndex CallTracker::GetUsedEndIndex(JobId job) const {
+  const auto job_calls = job_calls_.find(job);
+  return job_calls == job_calls_.end() ? 0 : job_calls->second.used_end_index;
+}
+
+}  // namespace hulmesh

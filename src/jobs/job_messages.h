@@ -1,0 +1,148 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/client_messages.h"
+
+// The messages between the job layers of machines. Each is valid in one epoch, and one that names a
+// Job::version is valid for that version. When either changes, its sender sends it again.
+namespace hulmesh {
+
+// What all ranks of a call must agree on.
+struct CallShape {
+  std::uint16_t layer = 0;
+  bool is_two_call = false;
+  std::uint64_t label = 0;
+  MachineId rank = 0;  // One rank that has this shape, for messages.
+  HULMESH_FIELDS(layer, is_two_call, label, rank)
+};
+
+// Returns a failure that names both shapes, unless they agree.
+[[nodiscard]] std::optional<Failure> FindMismatch(const CallShape& left, const CallShape& right);
+
+enum class ReportKind : std::uint8_t {
+  kSubmitted,  // For the next call of a suspended job: the rank has noticed the failure.
+  kDelivered,  // Two-call mode: all tokens of the rank have reached their experts.
+  kFinished,   // The rank's results are sealed, and all holders have confirmed them.
+};
+inline constexpr std::size_t kReportKindCount = 3;
+
+// The merged contributions of `ranks`, sent to the parent once a subtree is complete.
+struct CallReport {
+  CallId call;
+  std::uint32_t version = 0;
+  ReportKind kind = ReportKind::kSubmitted;
+  MachineSet ranks;
+  std::optional<CallShape> shape;  // Empty if all ranks skip the call.
+  ResultSummary totals;
+  std::uint32_t microseconds = 0;
+  HULMESH_FIELDS(call, version, kind, ranks, shape, totals, microseconds)
+};
+
+// To the root: the call must fail.
+struct FailureRequest {
+  CallId call;
+  std::uint32_t version = 0;
+  std::uint16_t layer = 0;
+  Failure failure;
+  // Other ranks may wait for this call before they combine an earlier one.
+  bool follows_open_dispatch = false;
+  HULMESH_FIELDS(call, version, layer, failure, follows_open_dispatch)
+};
+
+// To the root: a rank made this call, and so all earlier ones, before it noticed the job's failure.
+struct UnnoticedCall {
+  CallId call;
+  std::uint32_t version = 0;
+  HULMESH_FIELDS(call, version)
+};
+
+// To the root: find out what the job's next call waits for, and fail it.
+struct InquiryRequest {
+  CallId call;
+  std::uint32_t version = 0;
+  bool is_expired = false;              // Otherwise the call fails only if no machine has it.
+  std::uint32_t wait_microseconds = 0;  // For the machines' answers.
+  HULMESH_FIELDS(call, version, is_expired, wait_microseconds)
+};
+
+// From the root to all members, which each send a CallProgress.
+struct Inquiry {
+  CallId call;
+  std::uint32_t version = 0;
+  HULMESH_FIELDS(call, version)
+};
+
+enum class CallPhase : std::uint8_t {
+  kNotSubmitted,
+  kUploading,
+  kRunning,
+  kNotCombined,  // Two-call mode: the caller has its tokens.
+  kFinished,
+};
+
+struct CallProgress {
+  CallId call;
+  std::uint32_t version = 0;
+  CallPhase phase = CallPhase::kNotSubmitted;
+  std::optional<CallShape> shape;
+  bool has_open_requests = false;  // This machine's worker has not replied.
+  MachineSet awaited_holders;
+  MachineSet loading_hosts;  // This rank's tokens wait for their workers to connect or to load.
+  HULMESH_FIELDS(call, version, phase, shape, has_open_requests, awaited_holders, loading_hosts)
+};
+
+// From the root to all members.
+struct DispatchBarrier {
+  CallId call;
+  HULMESH_FIELDS(call)
+};
+
+struct AttachRequest {
+  ConnectionId connection = 0;
+  Attach attach;
+  HULMESH_FIELDS(connection, attach)
+};
+
+struct AttachResponse {
+  ConnectionId connection = 0;
+  AttachReply reply;
+  HULMESH_FIELDS(connection, reply)
+};
+
+// To the root: the sender's rank has lost this attachment of its client. The other fields are
+// those of RanksLost.
+struct RankDetachment {
+  JobId job = 0;
+  ClientId client = 0;
+  std::uint32_t attach_number = 0;
+  CallIndex end_index = 0;
+  CallIndex used_end_index = 0;
+  bool has_client_left = false;
+  HULMESH_FIELDS(job, client, attach_number, end_index, used_end_index, has_client_left)
+  bool operator==(const RankDetachment&) const = default;
+};
+
+// To the root: the sender's worker has disconnected.
+struct WorkerDetachment {
+  std::uint32_t attach_count = 0;  // Of its WorkerRecord.
+  HULMESH_FIELDS(attach_count)
+  bool operator==(const WorkerDetachment&) const = default;
+};
+
+using JobMessage =
+    std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest, Inquiry, CallProgress,
+                 DispatchBarrier, AttachRequest, AttachResponse, RankDetachment, WorkerDetachment>;
+
+// What the components of the job layer have to send. Each destination gets one batch per poll.
+struct JobOutbox {
+  std::vector<CallReport> own_reports;
+  std::vector<JobMessage> to_root;
+  std::vector<JobMessage> to_members;
+  std::vector<std::pair<MachineId, JobMessage>> to_machines;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+
+#include "control/cluster_state.h"
+#include "jobs/call_tracker.h"
+#include "jobs/client_sessions.h"
+#include "jobs/outcome_notifier.h"
+#include "jobs/report_aggregator.h"
+#include "jobs/root_role.h"
+#include "jobs/serving_clock.h"
+#include "transport/transport.h"
+
+namespace hulmesh {
+
+// The job layer of one machine: its clients' sessions and calls and, on the root, the decisions on
+// them. It carries the messages of these components between machines.
+class JobService {
+ public:
+  // The references must outlive the service. `now` is the node's clock.
+  JobService(const ClusterState& state, Transport& transport, Exchange& exchange,
+             OutcomeFinder& outcomes, ClientChannel& clients, const Time& now);
+
+  [[nodiscard]] ClientSessions& GetSessions() { return sessions_; }
+  [[nodiscard]] CallTracker& GetCalls() { return calls_; }
+  void HandleOutcomeQuery(ConnectionId connection, const OutcomeQuery& query);
+  void HandleConnectionClosed(ConnectionId connection);
+
+  // Takes a control message of type kJobs, without that byte. Throws CorruptData.
+  void HandleMessages(MachineId sender, ByteView messages);
+  void HandleOutcome(const Outcome& outcome) { notifier_.HandleOutcome(outcome); }
+  void HandleRegistryChanged();
+  void HandleEpochEnd();
+
+  // Has the contract of ControlHost::ProposeEntries. SendMessages must follow.
+  void ProposeEntries(std::vector<LogEntry>& entries);
+  void Poll(Duration scheduling_allowance);
+  void SendMessages();
+  [[nodiscard]] Time GetNextDeadline() const;
+  void AddStatus(ClusterStatus& status) const;
+
+ private:
+  void HandleMessage(MachineId sender, const JobMessage& message);
+  void AddReport(const CallReport& report);
+  // Returns nullptr unless this machine is the serving root.
+  [[nodiscard]] RootRole* FindRootRole();
+
+  const ClusterState& state_;
+  Transport& transport_;
+  const Time& now_;
+  JobOutbox outbox_;
+  CallTracker calls_;
+  ClientSessions sessions_;
+  OutcomeNotifier notifier_;
+  ReportAggregator aggregator_;
+  std::optional<RootRole> root_;
+  ServingClock serving_clock_;
+  // Those of this epoch that arrived before the registry had reached it.
+  std::vector<std::pair<MachineId, JobMessage>> early_messages_;
+  std::vector<JobMessage> to_parent_;
+  std::vector<JobMessage> to_children_;
+  bool are_waiters_outdated_ = false;
+};
+
+}  // namespace hulmesh

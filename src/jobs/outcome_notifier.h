@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "jobs/client_channel.h"
+#include "jobs/job_messages.h"
+#include "registry/job_table.h"
+
+namespace hulmesh {
+
+// Sends each call's outcome to the connections that wait for it.
+class OutcomeNotifier {
+ public:
+  // The references must outlive the notifier, and `clients` must outlive the requests to `finder`.
+  OutcomeNotifier(const JobTable& jobs, OutcomeFinder& finder, ClientChannel& clients,
+                  JobOutbox& outbox)
+      : jobs_(jobs), finder_(finder), clients_(clients), outbox_(outbox) {}
+
+  void AddWaiter(ConnectionId connection, const OutcomeQuery& query);
+  void HandleConnectionClosed(ConnectionId connection);
+  void HandleOutcome(const Outcome& outcome);
+  void HandleEpochEnd() { sent_inquiries_.clear(); }
+  // Looks up the outcomes that a snapshot has skipped, and asks the root for the forced ones.
+  // Requires that this machine is serving.
+  void UpdateWaiters();
+
+ private:
+  void LookUpOutcome(ConnectionId connection, const CallId& call);
+
+  const JobTable& jobs_;
+  OutcomeFinder& finder_;
+  ClientChannel& clients_;
+  JobOutbox& outbox_;
+  std::map<std::pair<CallId, ConnectionId>, bool> waiters_;    // To OutcomeQuery::forces_outcome.
+  std::set<std::pair<CallId, std::uint32_t>> sent_inquiries_;  // With the job's version.
+};
+
+}  // namespace hulmesh

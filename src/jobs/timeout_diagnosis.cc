@@ -1,0 +1,41 @@
+#include "jobs/timeout_diagnosis.h"
+
+namespace hulmesh {
+
+Failure DiagnoseTimeout(const MachineSet& call_ranks, const MachineSet& members,
+                        const std::map<MachineId, CallProgress>& answers) {
+  std::map<CallPhase, MachineSet> ranks_by_phase;
+  MachineSet silent_machines = members;
+  MachineSet late_workers;
+  MachineSet late_holders;
+  std::optional<CallShape> shape;
+  for (const auto& [machine, answer] : answers) {
+    silent_machines.Erase(machine);
+    if (call_ranks.Contains(machine)) ranks_by_phase[answer.phase].Insert(machine);
+    if (answer.has_open_requests) late_workers.Insert(machine);
+    late_workers = late_workers | answer.loading_hosts;
+    late_holders = late_holders | answer.awaited_holders;
+    if (!answer.shape) continue;
+    if (!shape) shape = answer.shape;
+    if (std::optional<Failure> mismatch = FindMismatch(*shape, *answer.shape)) return *mismatch;
+  }
+  // Each cause can lead to the later ones. In two-call mode all hosts have open requests.
+  const bool is_two_call = shape && shape->is_two_call;
+  const std::array<std::pair<MachineSet, const char*>, 7> causes = {{
+      {ranks_by_phase[CallPhase::kNotSubmitted], "ranks {} have not submitted"},
+      {ranks_by_phase[CallPhase::kUploading], "ranks {} have not sent all of their rows"},
+      {ranks_by_phase[CallPhase::kNotCombined], "ranks {} have not called combine"},
+      {is_two_call ? MachineSet() : late_workers, "the workers of ranks {} have not replied"},
+      {silent_machines, "machines {} do not answer"},
+      {ranks_by_phase[CallPhase::kRunning], "tokens of ranks {} are still on the links"},
+      {late_holders, "machines {} have not stored their copies"},
+  }};
+  for (const auto& [machines, format] : causes) {
+    if (machines.IsEmpty()) continue;
+    return {FailureCode::kTimeout,
+            "timeout: " + fmt::format(fmt::runtime(format), machines.ToString())};
+  }
+  return {FailureCode::kTimeout, "timeout: the step finished too late to be recorded"};
+}
+
+}  // namespace hulmesh

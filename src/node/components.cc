@@ -1,0 +1,159 @@
+#include "node/components.h"
+
+namespace hulmesh {
+namespace {
+
+void UpdateRoutedPlacement(NodeComponents& node) {
+  const VersionedPlacement& current = node.state.registry.placements.GetCurrent();
+  if (std::exchange(node.routed_placement_version, current.version) != current.version) {
+    node.router->SetPlacement(current.placement);
+  }
+}
+
+ControlMessageType GetControlMessageType(ByteView message) {
+  return Reader(message).Take<ControlMessageType>();
+}
+
+}  // namespace
+
+NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& options,
+                               NodeEnvironment& node_environment, Disk& disk, Time start_time)
+    : environment(node_environment),
+      now(start_time),
+      state(config, options.machine, options.incarnation),
+      monitor(config.link_bytes_per_second),
+      transport(config, options.machine, transport_adapter),
+      router(MakeRouter(config, options.machine)),
+      control(state, transport, monitor, control_adapter, now, options.log_limits),
+      store(OpenResultStore(config, options.machine, options.incarnation, disk, state.registry,
+                            control, storage_adapter)),
+      exchange(config, options.machine, state.registry, *router, transport, *store, clients, now),
+      jobs(state, transport, exchange, control, clients, now),
+      gateway(state, clients, control, jobs, exchange, *store) {
+  control.SetCheckpoint(store->LoadCheckpoint());
+  UpdateRoutedPlacement(*this);
+}
+
+void TransportAdapter::HandleNeighborMessage(Port port, ByteView message) {
+  const ControlMessageType type = GetControlMessageType(message);
+  if (type == ControlMessageType::kJobs) {
+    const LinkId link = MakeLinkId(node_.state.machine, port);
+    node_.jobs.HandleMessages(node_.state.config.topology.GetEndpoint(link).machine,
+                              message.subspan(1));
+  } else if (type == ControlMessageType::kRouting) {
+    if (node_.state.is_member) node_.router->HandleMessage(port, message.subspan(1), node_.now);
+  } else {
+    node_.control.HandleMessage(port, kNoMachine, message);
+  }
+}
+
+void TransportAdapter::HandleUnicast(Channel channel, MachineId sender, ByteView message) {
+  if (channel != Channel::kControl) {
+    node_.store->HandleMessage(sender, message);
+  } else if (GetControlMessageType(message) == ControlMessageType::kJobs) {
+    node_.jobs.HandleMessages(sender, message.subspan(1));
+  } else {
+    node_.control.HandleMessage(std::nullopt, sender, message);
+  }
+}
+
+void ControlAdapter::HandleEpochEnd() {
+  node_.exchange.EndEpoch();
+  node_.jobs.HandleEpochEnd();
+}
+
+void ControlAdapter::HandleEpochBegin() {
+  const ClusterState& state = node_.state;
+  if (!state.is_member) return node_.store->LeaveEpoch();
+  node_.router->BeginEpoch(state.view, {state.parent_port, state.child_ports});
+  node_.exchange.SetAvoidedHosts(state.absent_workers);
+  node_.store->BeginEpoch(state.cluster_id, state.record.epoch, state.record.root,
+                          state.view.members);
+}
+
+void ControlAdapter::HandleViewChanged() {
+  node_.router->SetView(node_.state.view);
+  node_.exchange.SetAvoidedHosts(node_.state.absent_workers);
+}
+
+void ControlAdapter::HandleOutcome(const Outcome& outcome) {
+  node_.store->HandleOutcome(outcome);
+  node_.jobs.HandleOutcome(outcome);
+}
+
+void ControlAdapter::HandleRegistryChanged() {
+  UpdateRoutedPlacement(node_);
+  node_.exchange.HandleRegistryChanged();
+  node_.jobs.HandleRegistryChanged();
+  node_.store->HandleRegistryChanged();
+}
+
+LocalFacts ControlAdapter::GetLocalFacts() const {
+  const Exchange& exchange = node_.exchange;
+  ExpertLoadState load_state = exchange.GetLoadState();
+  return {.has_available_worker = exchange.IsWorkerAvailable(),
+          .durable_position = node_.store->GetDurablePosition(),
+          .are_experts_loaded = load_state.is_loaded,
+          .load_error = std::move(load_state.error),
+          .oldest_placement_version = exchange.GetOldestPlacementVersion(),
+          .has_step_in_flight = exchange.HasStepInFlight()};
+}
+
+StepTelemetry ControlAdapter::GetTelemetry(const CallId& call) const {
+  return node_.exchange.GetTelemetry(call);
+}
+
+void ControlAdapter::AddStatus(ClusterStatus& status) const {
+  node_.jobs.AddStatus(status);
+  if (node_.state.IsRoot()) status.result_counts = node_.store->GetClusterCounts();
+  const std::vector<float> weights = node_.router->GetLinkWeights();
+  for (LinkStatus& link : status.links) link.weight = weights.at(link.link);
+}
+
+std::vector<LogEntry> ControlAdapter::ProposeEntries() {
+  std::vector<LogEntry> entries;
+  node_.store->ProposeEntries(entries);
+  node_.jobs.ProposeEntries(entries);
+  return entries;
+}
+
+void ControlAdapter::SaveCheckpoint(const Checkpoint& checkpoint) {
+  node_.store->SaveCheckpoint(checkpoint);
+}
+
+void ControlAdapter::SendToClient(ConnectionId connection, ByteView messages) {
+  node_.clients.SendToClient(connection, messages);
+}
+
+void ControlAdapter::SendStoreRequest(const StoreRequest& request) {
+  node_.environment.SendStoreRequest(request);
+}
+
+void ControlAdapter::Log(LogLevel level, std::string_view message) {
+  node_.environment.Log(level, message);
+}
+
+void StorageAdapter::SendStorageMessage(MachineId destination, StoragePriority priority,
+                                        std::span<const Port> path, ByteView message) {
+  constexpr std::array kChannels = {Channel::kStorageControl, Channel::kBackup, Channel::kBulk};
+  node_.transport.SendUnicast(kChannels.at(static_cast<std::size_t>(priority)), destination,
+                              message, path);
+}
+
+void StorageAdapter::SendToClient(ConnectionId connection, ByteView messages) {
+  node_.clients.SendToClient(connection, messages);
+}
+
+void StorageAdapter::SendStoreRequest(const StoreRequest& request) {
+  node_.environment.SendStoreRequest(request);
+}
+
+void StorageAdapter::SortBackupHolders(int layer, std::span<MachineId> candidates) {
+  node_.router->SortBackupHolders(layer, candidates);
+}
+
+void StorageAdapter::LogWarning(const std::string& message) {
+  node_.environment.Log(LogLevel::kWarning, message);
+}
+
+}  // namespace hulmesh

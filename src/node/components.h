@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+
+#include "node/client_gateway.h"
+#include "node/node.h"
+#include "routing/router.h"
+
+namespace hulmesh {
+
+struct NodeComponents;
+
+// Each adapter connects one component to the others and to the environment.
+class TransportAdapter final : public TransportListener {
+ public:
+  explicit TransportAdapter(NodeComponents& node) : node_(node) {}
+  void HandleNeighborMessage(Port port, ByteView message) override;
+  void HandleUnicast(Channel channel, MachineId sender, ByteView message) override;
+
+ private:
+  NodeComponents& node_;
+};
+
+class ControlAdapter final : public ControlHost {
+ public:
+  explicit ControlAdapter(NodeComponents& node) : node_(node) {}
+  void HandleEpochEnd() override;
+  void HandleEpochBegin() override;
+  void HandleViewChanged() override;
+  void HandleOutcome(const Outcome& outcome) override;
+  void HandleRegistryChanged() override;
+  [[nodiscard]] LocalFacts GetLocalFacts() const override;
+  [[nodiscard]] StepTelemetry GetTelemetry(const CallId& call) const override;
+  void AddStatus(ClusterStatus& status) const override;
+  [[nodiscard]] std::vector<LogEntry> ProposeEntries() override;
+  void SaveCheckpoint(const Checkpoint& checkpoint) override;
+  void SendToClient(ConnectionId connection, ByteView messages) override;
+  void SendStoreRequest(const StoreRequest& request) override;
+  void Log(LogLevel level, std::string_view message) override;
+
+ private:
+  NodeComponents& node_;
+};
+
+class StorageAdapter final : public StorageHost {
+ public:
+  explicit StorageAdapter(NodeComponents& node) : node_(node) {}
+  void SendStorageMessage(MachineId destination, StoragePriority priority,
+                          std::span<const Port> path, ByteView message) override;
+  void SendToClient(ConnectionId connection, ByteView messages) override;
+  void SendStoreRequest(const StoreRequest& request) override;
+  void SortBackupHolders(int layer, std::span<MachineId> candidates) override;
+  void LogWarning(const std::string& message) override;
+
+ private:
+  NodeComponents& node_;
+};
+
+class ClientAdapter final : public ClientChannel, public ExchangeHost {
+ public:
+  explicit ClientAdapter(NodeEnvironment& environment) : environment_(environment) {}
+  void SendToClient(ConnectionId connection, ByteView messages) override {
+    if (connection != 0) environment_.SendToClient(connection, messages);
+  }
+  void CloseClient(ConnectionId connection) override { environment_.CloseClient(connection); }
+  [[nodiscard]] std::uint64_t GetAvailableMemory() override {
+    return environment_.GetAvailableMemory();
+  }
+
+ private:
+  NodeEnvironment& environment_;
+};
+
+// The parts of a Node, in the order of their dependencies.
+struct NodeComponents {
+  NodeComponents(const ClusterConfig& config, const NodeOptions& options,
+                 NodeEnvironment& node_environment, Disk& disk, Time start_time);
+
+  NodeEnvironment& environment;
+  Time now;
+  TransportAdapter transport_adapter{*this};
+  ControlAdapter control_adapter{*this};
+  StorageAdapter storage_adapter{*this};
+  ClientAdapter clients{environment};
+  ClusterState state;
+  LinkMonitor monitor;
+  Transport transport;
+  std::unique_ptr<Router> router;
+  std::optional<PlacementVersion> routed_placement_version;
+  ControlPlane control;
+  std::unique_ptr<ResultStore> store;
+  Exchange exchange;
+  JobService jobs;
+  ClientGateway gateway;
+};
+
+}  // namespace hulmesh
