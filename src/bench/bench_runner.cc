@@ -58,6 +58,10 @@ ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const Mac
   return options;
 }
 
+std::size_t GetConcurrency(const ClusterConfig& config, const BenchOptions& options) {
+  return options.is_pipelined ? config.layer_count : config.window.value_or(1);
+}
+
 class BenchRun {
  public:
   BenchRun(const StateDirectory& state_directory, const Scenario& scenario, ExpertHost& experts,
@@ -67,10 +71,10 @@ class BenchRun {
         config_(scenario.config),
         experts_(experts),
         options_(options),
+        concurrency_(GetConcurrency(config_, options)),
         ranks_(ListLocalMachines(state_directory)),
-
         generator_(config_, scenario.spec.seed),
-        membership_(scenario, FindExistingFaults(state_directory, config_, ranks_)),
+        membership_(scenario, FindExistingFaults(state_directory, config_, ranks_), concurrency_),
         probe_(state_directory),
         link_meter_(config_.GetMachineCount(), config_.link_bytes_per_second),
         report_(scenario, "bench"),
@@ -95,7 +99,7 @@ class BenchRun {
   }
 
  private:
-  [[nodiscard]] bool IsBackToBack() const { return options_.is_back_to_back || config_.window > 1; }
+  [[nodiscard]] bool IsBackToBack() const { return options_.is_back_to_back || concurrency_ > 1; }
 
   [[nodiscard]] Timeout GetStepTimeout() const { return Timeout(options_.timeout_seconds); }
 
@@ -103,15 +107,22 @@ class BenchRun {
   std::size_t PrepareBatch(std::uint64_t first_step) {
     const std::size_t token_bytes =
         config_.GetDispatchRowBytes() + config_.GetResultRowBytes() + experts_.GetBytesPerToken();
+    const std::uint64_t remaining_count = scenario_.step_count - first_step;
+    const std::size_t max_count =
+        std::min<std::uint64_t>(std::max(kMaxBatchStepCount, concurrency_), remaining_count);
     std::size_t count = 0;
-    for (std::size_t bytes = 0;
-         count < kMaxBatchStepCount && first_step + count < scenario_.step_count; ++count) {
+    for (std::size_t bytes = 0; count < max_count; ++count) {
       StepTokens tokens = scenario_.workload->GenerateStep(first_step + count);
       bytes += tokens.GetTotalTokenCount() * token_bytes;
-      if (bytes > options_.buffer_bytes && count >= static_cast<std::size_t>(config_.window)) break;
+      if (bytes > options_.buffer_bytes && count >= concurrency_) break;
+      Require(
+          !options_.is_pipelined || count == 0 || bytes <= options_.buffer_bytes,
+          "--pipelined holds a pass of {} layers in memory, but {} of them exceed --buffer-mib {}",
+          concurrency_, count + 1, options_.buffer_bytes >> 20U);
       if (count == steps_.size()) steps_.emplace_back(config_, ranks_);
       steps_[count].Prepare(first_step + count, std::move(tokens), generator_);
     }
+    if (options_.is_pipelined && count < remaining_count) count -= count % concurrency_;
     while (steps_.size() > count) steps_.pop_back();
     return count;
   }
@@ -147,8 +158,12 @@ class BenchRun {
     const Time start_time = ReadClock();
     std::size_t submitted_count = 0;
     for (std::size_t index = 0; index < step_count_; ++index) {
-      while (submitted_count < std::min(step_count_, index + config_.window)) {
-        SubmitStep(steps_[submitted_count++]);
+      const std::size_t first_in_flight =
+          options_.is_pipelined ? index - index % concurrency_ : index;
+      while (submitted_count < std::min(step_count_, first_in_flight + concurrency_)) {
+        BenchStep& next_step = steps_[submitted_count++];
+        SubmitStep(next_step);
+        if (options_.is_pipelined) next_step.WaitForOutputs();
       }
       BenchStep& step = steps_[index];
       step.Wait();
@@ -158,6 +173,10 @@ class BenchRun {
       if (step.IsOutcomeUnknown()) {
         is_stopped_ = true;
         step_count_ = submitted_count;
+      }
+      if (options_.is_pipelined && index + 1 == first_in_flight + concurrency_) {
+        report_.AddPass(ConvertToSeconds(step.GetTimes().acknowledged -
+                                         steps_[first_in_flight].GetTimes().submitted));
       }
       const bool is_last = index + 1 == step_count_;
       if (is_last) timed_seconds_ += ConvertToSeconds(ReadClock() - start_time);
@@ -252,6 +271,7 @@ class BenchRun {
   const ClusterConfig& config_;
   ExpertHost& experts_;
   const BenchOptions& options_;
+  std::size_t concurrency_;  // The limit on steps in flight.
   std::vector<MachineId> ranks_;
   Placement placement_;
   TokenValueGenerator generator_;

@@ -10,11 +10,15 @@ namespace hulmesh {
 
 struct BenchOptions {
   // Limits the inputs and results that are held at once. A batch of steps that fits is generated,
-  // run back to back and then checked; it has at least as many steps as the window.
+  // run back to back and then checked; it has at least as many steps as are in flight together.
   std::size_t buffer_bytes = std::size_t{3} << 30U;
   // Reads the link counters once for a batch instead of after each step, which removes the only gap
-  // between its steps. A window above 1 implies it.
+  // between its steps. Several steps in flight imply it.
   bool is_back_to_back = false;
+  // Submits each layer of a pass when the previous one's outputs have arrived, and waits for the
+  // acknowledgements at the end of the pass. Otherwise one step is in flight, or as many as an
+  // explicit `--window` allows.
+  bool is_pipelined = false;
   double timeout_seconds = 600;  // For each step.
   // Called after each step of a batch, between two timed steps.
   std::function<void(std::uint64_t step)> on_step_completed;

@@ -64,6 +64,14 @@ void BenchStep::Submit(Client& client, const MachineSet& sources, Timeout timeou
   pending_step_ = client.Submit(batches, options);
 }
 
+void BenchStep::WaitForOutputs() {
+  try {
+    pending_step_->GetOutputs();
+  } catch (const Error&) {
+    // Having thrown lets the following steps succeed.
+  }
+}
+
 void BenchStep::Wait() {
   try {
     result_ = pending_step_->Wait();

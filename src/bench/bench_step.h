@@ -25,6 +25,8 @@ class BenchStep {
   // Submits the tokens of `sources`. `injector` is null if the step has no faults.
   void Submit(Client& client, const MachineSet& sources, Timeout timeout,
               std::unique_ptr<FaultInjector> injector);
+  // Waits for the outputs, or for an error that Wait then reports.
+  void WaitForOutputs();
   // Waits for the outcome and for the step's faults.
   void Wait();
   // Checks every submitted token, and then clears the refused and lost ones in GetTokens().
@@ -33,6 +35,7 @@ class BenchStep {
 
   [[nodiscard]] std::uint64_t GetStep() const { return step_; }
   [[nodiscard]] const StepTokens& GetTokens() const { return tokens_; }  // Of all hosts.
+  [[nodiscard]] const StepTimes& GetTimes() const { return times_; }
   [[nodiscard]] bool IsAcknowledged() const { return result_.has_value(); }
   [[nodiscard]] bool IsOutcomeUnknown() const { return is_outcome_unknown_; }
   [[nodiscard]] MachineSet GetLostRanks() const;

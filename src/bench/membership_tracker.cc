@@ -13,8 +13,8 @@ std::size_t CountFaultsBefore(const Scenario& scenario, std::uint64_t step) {
 }  // namespace
 
 MembershipTracker::MembershipTracker(const Scenario& scenario,
-                                     std::span<const Fault> initial_faults)
-    : scenario_(scenario) {
+                                     std::span<const Fault> initial_faults, std::size_t concurrency)
+    : scenario_(scenario), concurrency_(concurrency) {
   FaultState state(scenario.config.topology);
   for (const Fault& fault : initial_faults) state.ApplyFault(fault);
   views_.push_back(state.ComputeView());
@@ -43,10 +43,9 @@ MachineSet MembershipTracker::GetSources(std::uint64_t step) const {
 
 std::pair<std::uint64_t, std::uint64_t> MembershipTracker::GetOverlappingSteps(
     std::uint64_t step) const {
-  const std::uint64_t window = scenario_.config.window;
   // Another host may inject a step's fault after this host has submitted the next step.
-  const std::uint64_t lag = scenario_.config.host_indexes.empty() ? window - 1 : window;
-  return {step - std::min(step, lag), step + window};
+  const std::uint64_t lag = scenario_.config.host_indexes.empty() ? concurrency_ - 1 : concurrency_;
+  return {step - std::min(step, lag), step + concurrency_};
 }
 
 MemberBounds MembershipTracker::CompleteStep(std::uint64_t step,

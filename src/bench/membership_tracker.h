@@ -15,7 +15,9 @@ namespace hulmesh {
 class MembershipTracker {
  public:
   // `scenario` must outlive the tracker. `initial_faults` describe the state before the run.
-  MembershipTracker(const Scenario& scenario, std::span<const Fault> initial_faults);
+  // `concurrency` limits the steps in flight.
+  MembershipTracker(const Scenario& scenario, std::span<const Fault> initial_faults,
+                    std::size_t concurrency = 1);
 
   // Returns the view after the faults of all steps before `step`.
   [[nodiscard]] const NetworkView& GetViewBefore(std::uint64_t step) const;
@@ -36,6 +38,7 @@ class MembershipTracker {
       std::uint64_t step) const;
 
   const Scenario& scenario_;
+  std::uint64_t concurrency_;
   // Entry i is the view after the first i faults of the scenario.
   std::vector<NetworkView> views_;
   MachineSet lost_ranks_;           // In the latest outcome.

@@ -9,8 +9,8 @@ const MachineSet kAll = MachineSet::MakeFull(4);
 const MachineSet kSurvivors = MachineSet::MakeFull(3);
 const MachineSet kLast = kAll - kSurvivors;
 
-Scenario MakeScenario(std::initializer_list<const char*> faults, int window = 1) {
-  Scenario scenario{.config{.topology = MakeTorus({4, 1, 1}), .window = window}};
+Scenario MakeScenario(std::initializer_list<const char*> faults) {
+  Scenario scenario{.config{.topology = MakeTorus({4, 1, 1})}};
   for (const char* text : faults) scenario.faults.push_back(ParseScheduledFault(text));
   return scenario;
 }
@@ -50,8 +50,8 @@ TEST(MembershipTrackerTest, LossWithoutFaultDoesNotExplainLaterLosses) {
 }
 
 TEST(MembershipTrackerTest, FaultCanAffectTheOtherStepsOfTheWindow) {
-  const Scenario scenario = MakeScenario({"step=2,kind=kill,machine=3"}, 2);
-  MembershipTracker tracker(scenario, {});
+  const Scenario scenario = MakeScenario({"step=2,kind=kill,machine=3"});
+  MembershipTracker tracker(scenario, {}, 2);
   EXPECT_EQ(tracker.CompleteStep(0, MachineSet()).certain, kAll);
   EXPECT_EQ(tracker.CompleteStep(1, kLast).certain, kSurvivors);
   EXPECT_EQ(tracker.CompleteStep(2, kLast).possible, kAll);

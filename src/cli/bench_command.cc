@@ -26,6 +26,8 @@ class BenchCommand {
     command.add_option("--log", log_path_, "Copies the cluster's log to this file after the run");
     command.add_flag("--back-to-back", options_.is_back_to_back,
                      "Reads the link counters once for a batch of steps, not after each step");
+    command.add_flag("--pipelined", options_.is_pipelined,
+                     "Submits each layer of a pass when the previous one's outputs have arrived");
     command
         .add_option("--buffer-mib", buffer_mib_,
                     "Memory for a batch of steps, which is generated, run and then checked")

@@ -20,9 +20,9 @@ constexpr std::size_t kMaxFaultDetailCount = 24;
 // The defined values of one metric over the steps of a run.
 class Distribution {
  public:
-  template <typename Getter>
-  Distribution(const std::vector<StepRecord>& steps, Getter get_value) {
-    for (const StepRecord& record : steps) {
+  template <typename Record, typename Getter>
+  Distribution(const std::vector<Record>& records, Getter get_value) {
+    for (const Record& record : records) {
       const auto value = static_cast<double>(get_value(record));
       if (!std::isnan(value)) values_.push_back(value);
     }
@@ -183,6 +183,13 @@ Json RunReport::MakeSummaryJson() const {
   Json json = SummarizeCounts(steps_, CountTokens());
   json.update(SummarizeLoads(steps_));
   json.update(SummarizeTimes(scenario_.config, steps_));
+  if (!pass_seconds_.empty()) {
+    const Distribution seconds(pass_seconds_, std::identity());
+    json.update({{"pass_seconds_p50", seconds.GetPercentile(50)},
+                 {"pass_seconds_p99", seconds.GetPercentile(99)},
+                 {"pass_seconds_max", seconds.GetMax()},
+                 {"pass_seconds", pass_seconds_}});
+  }
   json.update(summary_fields_);
   json["errors"] = errors_;
   Json& fault_steps = json["fault_steps"] = Json::array();
@@ -241,6 +248,10 @@ std::string RunReport::FormatSummary() const {
                       {{"step_seconds_p50", "p50 {:.4f} s"},
                        {"step_seconds_p99", "p99 {:.4f} s"},
                        {"step_seconds_max", "max {:.4f} s"}});
+  text += FormatItems(summary, "pass time",
+                      {{"pass_seconds_p50", "p50 {:.4f} s"},
+                       {"pass_seconds_p99", "p99 {:.4f} s"},
+                       {"pass_seconds_max", "max {:.4f} s"}});
   text += FormatItems(summary, "time ratio",
                       {{"time_ratio_p50", "p50 {:.3f}"}, {"time_ratio_p99", "p99 {:.3f}"}});
   text += FormatItems(summary, "load ratio",

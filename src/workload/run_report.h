@@ -23,6 +23,8 @@ class RunReport {
   void AddStep(StepRecord record, const LinkTraffic& traffic, const NetworkView& view);
   // Records a wrong result, or a failure, loss or refusal that no injected fault explains.
   void AddError(std::string error) { errors_.push_back(std::move(error)); }
+  // Records the time of a pipelined pass over all layers.
+  void AddPass(double seconds) { pass_seconds_.push_back(seconds); }
   // Adds or replaces fields of the summary.
   void SetSummaryFields(const nlohmann::ordered_json& fields) { summary_fields_.update(fields); }
 
@@ -49,6 +51,7 @@ class RunReport {
   std::string source_;
   PlannerSample planner_sample_;
   std::vector<StepRecord> steps_;
+  std::vector<double> pass_seconds_;
   std::vector<std::string> errors_;
   nlohmann::ordered_json summary_fields_ = nlohmann::ordered_json::object();
   std::vector<LinkDetails> early_and_fault_details_;
