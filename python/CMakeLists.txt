@@ -14,9 +14,11 @@ set_target_properties(hulmesh_python PROPERTIES OUTPUT_NAME _native
 
 # The package in the build directory links to its sources and to the program.
 file(MAKE_DIRECTORY ${package_directory}/bin)
-file(GLOB package_files CONFIGURE_DEPENDS hulmesh/*.py hulmesh/*.pyi hulmesh/py.typed)
-foreach(package_file IN LISTS package_files)
-  cmake_path(GET package_file FILENAME name)
-  file(CREATE_LINK ${package_file} ${package_directory}/${name} SYMBOLIC)
+file(GLOB_RECURSE package_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/hulmesh
+     hulmesh/*.py hulmesh/*.pyi hulmesh/py.typed)
+foreach(name IN LISTS package_files)
+  cmake_path(GET name PARENT_PATH directory)
+  file(MAKE_DIRECTORY ${package_directory}/${directory})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/hulmesh/${name} ${package_directory}/${name} SYMBOLIC)
 endforeach()
 file(CREATE_LINK ../../../bin/hulmesh ${package_directory}/bin/hulmesh SYMBOLIC)

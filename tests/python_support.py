@@ -50,6 +50,11 @@ def run_scaling_expert(layer, expert, rows):
     return round_to_bf16(convert_bf16_to_float(rows) * np.float32(1 + expert + 0.25 * layer))
 
 
+def run_negating_expert(layer, expert, rows):
+    """The expert of another model than run_scaling_expert's."""
+    return rows ^ np.uint16(0x8000)
+
+
 def compute_slot_terms(received, layer=0):
     rows, slots = np.nonzero(received.topk_idx >= 0)
     outputs = run_scaling_expert(layer, received.topk_idx[rows, slots, None], received.x[rows])
@@ -59,6 +64,18 @@ def compute_slot_terms(received, layer=0):
 def combine_slot_terms(client, handle, layer=0):
     terms = {rank: compute_slot_terms(received, layer) for rank, received in handle.items()}
     return client.combine(terms, handle)
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not (value := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+    return value
+
+
+def wait_for_member_count(cluster, member_count):
+    wait_until(lambda: cluster.get_status()["member_count"] == member_count)
 
 
 def exchange_until_no_rank_is_lost(client, batches):

@@ -4,13 +4,16 @@ from hulmesh import reference
 from hulmesh._native import ClusterSettings
 from hulmesh.client import Client, connect
 from hulmesh.errors import (
+    ClientRejected,
     Error,
     ExpertFailed,
+    FailureReason,
     InvalidArgument,
     OutcomeUnknown,
     RankLost,
     ResultExpired,
     ResultLost,
+    ResultUnreachable,
     StepFailed,
     StepTicket,
     TokensRefused,
@@ -22,10 +25,12 @@ from hulmesh.steps import DispatchHandle, PendingStep
 
 __all__ = [
     "Client",
+    "ClientRejected",
     "ClusterSettings",
     "DispatchHandle",
     "Error",
     "ExpertFailed",
+    "FailureReason",
     "InvalidArgument",
     "LocalCluster",
     "OutcomeUnknown",
@@ -35,6 +40,7 @@ __all__ = [
     "ReceivedTokens",
     "ResultExpired",
     "ResultLost",
+    "ResultUnreachable",
     "StepFailed",
     "StepOutcome",
     "StepResult",

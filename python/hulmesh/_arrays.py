@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from hulmesh import _native
 from hulmesh.errors import InvalidArgument
+from hulmesh.reference import FP8_BLOCK_SIZE
 
 Array: TypeAlias = Any  # A NumPy array or a PyTorch CPU tensor.
 Rows: TypeAlias = Any  # A BF16 Array, or a pair of FP8 values and float32 scales.
@@ -16,6 +17,10 @@ _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.int32), np.dtype(np.int16))
 # By the names of the extension types of ml_dtypes, which JAX uses.
 _EXTENSION_BIT_DTYPES = {"bfloat16": np.uint16, "float8_e4m3fn": np.uint8}
 _MIN_POOLED_BYTES = 128 << 10
+
+
+def count_scales(hidden_size: int) -> int:
+    return -(-hidden_size // FP8_BLOCK_SIZE)
 
 
 def is_tensor(value: object) -> bool:
@@ -71,7 +76,7 @@ def _copy_array(array: NDArray[Any]) -> NDArray[Any]:
 
 
 def _check_matrix(
-    array: NDArray[Any], name: str, row_count: int | None, column_count: int, copy: bool
+    array: NDArray[Any], name: str, row_count: int | None, column_count: int
 ) -> NDArray[Any]:
     """Returns `array` contiguous and aligned. A `row_count` of None allows any."""
     shape = array.shape
@@ -81,18 +86,18 @@ def _check_matrix(
             f"{name} has shape {list(shape)}; expected [{expected_rows}, {column_count}]"
         )
     flags = array.flags
-    return array if flags.c_contiguous and flags.aligned and not copy else _copy_array(array)
+    return array if flags.c_contiguous and flags.aligned else _copy_array(array)
 
 
 def convert_bf16_rows(
-    rows: Array, name: str, row_count: int | None, hidden_size: int, copy: bool = False
+    rows: Array, name: str, row_count: int | None, hidden_size: int
 ) -> NDArray[np.uint16]:
     array = convert_to_numpy(rows, name)
     if array.dtype != np.uint16:
         raise InvalidArgument(
             f"{name} has dtype {array.dtype}; expected bfloat16, or its bits as uint16"
         )
-    return _check_matrix(array, name, row_count, hidden_size, copy)
+    return _check_matrix(array, name, row_count, hidden_size)
 
 
 def _convert_floats(value: Array, name: str) -> NDArray[np.float32]:
@@ -121,19 +126,13 @@ def _convert_ids(value: Array, name: str) -> NDArray[np.signedinteger[Any]]:
 
 
 def convert_batch(
-    rank: int, batch: tuple[Rows, Array, Array], settings: _native.ClusterSettings, copy: bool
+    rank: int, batch: tuple[Rows, Array, Array], settings: _native.ClusterSettings
 ) -> "_native.Batch":
     """Checks the dtypes and shapes of `(x, topk_idx, topk_weights)`. Raises InvalidArgument."""
     if not isinstance(batch, tuple | list) or len(batch) != 3:
         raise InvalidArgument("expected a tuple (x, topk_idx, topk_weights)")
     x, topk_idx, topk_weights = batch
     is_pair = isinstance(x, tuple | list) and len(x) == 2 and np.ndim(x[0]) != 1
-    if is_pair != settings.is_fp8:
-        raise InvalidArgument(
-            "x is a pair, but the cluster dispatches bf16"
-            if is_pair
-            else "the cluster dispatches fp8, so x must be a pair (values, scales)"
-        )
     rows: NDArray[Any]
     if is_pair:
         rows = convert_to_numpy(x[0], "x values")
@@ -141,25 +140,26 @@ def convert_batch(
             raise InvalidArgument(
                 f"x values has dtype {rows.dtype}; expected float8_e4m3fn, or its bits as uint8"
             )
-        rows = _check_matrix(rows, "x values", None, settings.hidden_size, copy)
+        rows = _check_matrix(rows, "x values", None, settings.hidden_size)
         scales = _convert_floats(x[1], "x scales")
-        scales = _check_matrix(scales, "x scales", len(rows), settings.scale_count, copy)
+        scales = _check_matrix(scales, "x scales", len(rows), count_scales(settings.hidden_size))
     else:
-        rows, scales = convert_bf16_rows(x, "x", None, settings.hidden_size, copy), None
+        rows, scales = convert_bf16_rows(x, "x", None, settings.hidden_size), None
     token_count, top_k = len(rows), settings.top_k
-    ids = _check_matrix(_convert_ids(topk_idx, "topk_idx"), "topk_idx", token_count, top_k, copy)
+    ids = _check_matrix(_convert_ids(topk_idx, "topk_idx"), "topk_idx", token_count, top_k)
     weights = _convert_floats(topk_weights, "topk_weights")
-    weights = _check_matrix(weights, "topk_weights", token_count, top_k, copy)
+    weights = _check_matrix(weights, "topk_weights", token_count, top_k)
     return rank, token_count, rows, scales, ids, ids.itemsize, weights
 
 
-def unpack_rows(packed: Any, settings: _native.ClusterSettings, as_tensor: bool) -> Rows:
+def unpack_rows(packed: Any, is_fp8: bool, hidden_size: int, as_tensor: bool) -> Rows:
     """Converts a buffer of dispatch rows to the form in which their source passed them."""
-    hidden_size = settings.hidden_size
-    if not settings.is_fp8:
+    if not is_fp8:
         rows = np.frombuffer(packed, np.uint16).reshape(-1, hidden_size)
         return convert_from_numpy(rows, as_tensor)
-    row_bytes = np.frombuffer(packed, np.uint8).reshape(-1, settings.row_bytes)
+    row_bytes = np.frombuffer(packed, np.uint8).reshape(
+        -1, hidden_size + 4 * count_scales(hidden_size)
+    )
     values = _copy_array(row_bytes[:, :hidden_size])
     scales = row_bytes[:, hidden_size:].copy().view(np.float32)
     return convert_from_numpy(values, as_tensor), convert_from_numpy(scales, as_tensor)

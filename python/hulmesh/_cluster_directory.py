@@ -2,6 +2,8 @@
 
 import contextlib
 import fcntl
+import json
+import os
 import subprocess
 import tempfile
 from collections.abc import Iterator
@@ -32,6 +34,42 @@ def run_program(*arguments: object, **options: object) -> str:
     if process.returncode != 0:
         raise Error(process.stderr.strip() or f"{command} exited with code {process.returncode}")
     return process.stdout
+
+
+def _factor_torus(machine_count: int) -> tuple[int, int, int]:
+    """Returns the most nearly cubic shape with `machine_count` machines."""
+
+    def list_divisors(value: int) -> Iterator[int]:
+        return (divisor for divisor in range(1, value + 1) if value % divisor == 0)
+
+    shapes = (
+        (x, y, machine_count // (x * y))
+        for x in list_divisors(machine_count)
+        for y in list_divisors(machine_count // x)
+    )
+    return min(shapes, key=sum)
+
+
+def start_shared_cluster(
+    state_dir: Path, machine_count: int, placement_row: list[int], **flags: object
+) -> None:
+    """Starts a cluster with client experts and unlimited links, unless another process has."""
+    with state_dir.with_suffix(".started").open("a") as marker:
+        fcntl.flock(marker, fcntl.LOCK_EX)
+        if os.fstat(marker.fileno()).st_size > 0:
+            return
+        placement = state_dir.with_suffix(".json")
+        placement.write_text(json.dumps({"physical_to_logical_map": [placement_row]}))
+        run_program(
+            "up",
+            state_dir=state_dir,
+            torus="x".join(map(str, _factor_torus(machine_count))),
+            placement=placement,
+            expert_mode="client",
+            link_rate="unlimited",
+            **flags,
+        )
+        marker.write("\n")
 
 
 @contextlib.contextmanager

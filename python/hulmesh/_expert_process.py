@@ -11,7 +11,6 @@ import signal
 import struct
 import sys
 import traceback
-import types
 from typing import Any, BinaryIO
 
 from hulmesh._arrays import convert_bf16_rows, unpack_rows
@@ -38,9 +37,7 @@ def _import_function(name: str) -> Any:
 def serve_batches(function_name: str, hidden_size: str, row_bytes: str, dtype: str) -> None:
     """Returns when the benchmark closes the socket. The arguments come from the command line."""
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    settings: Any = types.SimpleNamespace(
-        hidden_size=int(hidden_size), row_bytes=int(row_bytes), is_fp8=dtype == "fp8"
-    )
+    element_count, is_fp8 = int(hidden_size), dtype == "fp8"
     with open(os.dup(0), "rb") as requests, open(os.dup(0), "wb") as replies:
         try:
             function = _import_function(function_name)
@@ -51,10 +48,10 @@ def serve_batches(function_name: str, hidden_size: str, row_bytes: str, dtype: s
         has_printed_traceback = False
         while header := requests.read(_REQUEST_HEADER.size):
             layer, expert, row_count = _REQUEST_HEADER.unpack(header)
-            packed = bytearray(requests.read(row_count * settings.row_bytes))
+            packed = bytearray(requests.read(row_count * int(row_bytes)))
             try:
-                output = function(layer, expert, unpack_rows(packed, settings, False))
-                rows = convert_bf16_rows(output, "the output", row_count, settings.hidden_size)
+                output = function(layer, expert, unpack_rows(packed, is_fp8, element_count, False))
+                rows = convert_bf16_rows(output, "the output", row_count, element_count)
             except Exception as error:
                 if not has_printed_traceback:
                     traceback.print_exc()

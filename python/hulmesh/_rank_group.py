@@ -1,10 +1,14 @@
-"""The ranks of a DeepEP buffer."""
+"""The processes of a PyTorch or MPI job."""
 
+import contextlib
 import datetime
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import torch
 
+from hulmesh._cluster_directory import ClusterDirectory, hold_directory
 from hulmesh.errors import InvalidArgument, Unavailable
 
 
@@ -45,3 +49,22 @@ class RankGroup:
         except RuntimeError as error:
             raise Unavailable(f"the group did not add up num_tokens_per_expert: {error}") from None
         return totals
+
+    @contextlib.contextmanager
+    def share_directory(self) -> Iterator[Path]:
+        """Gives all ranks one ClusterDirectory, which lasts while any has it. Collective."""
+        with contextlib.ExitStack() as cleanup:
+            own_path = None
+            if self.rank == 0:
+                directory = ClusterDirectory()
+                cleanup.callback(directory.release)
+                own_path = directory.path
+            path: Path = self.gather_objects(own_path)[0]
+            if is_local := path.is_dir():
+                cleanup.enter_context(hold_directory(path))
+            if not all(local_flags := self.gather_objects(is_local)):
+                raise InvalidArgument(
+                    f"rank {local_flags.index(False)} is not on the host of rank 0; start a "
+                    "cluster on the hosts and pass its state_dir"
+                )
+            yield path

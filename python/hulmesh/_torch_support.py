@@ -5,9 +5,6 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any, TypeVar, cast
 
-from hulmesh._arrays import Array, is_tensor
-from hulmesh.errors import Error
-
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _eager_methods: list[Callable[..., Any]] = []
 
@@ -35,48 +32,16 @@ def _replace_methods(method: Any, arguments: tuple[Any, ...], options: dict[str,
     return method(*arguments, **options)
 
 
-def select_gradient_inputs(values: Iterable[Any]) -> list[Array]:
-    """Returns the tensors in the nested tuples `values` for which autograd is recording."""
+def is_recording_gradients() -> bool:
     torch = sys.modules.get("torch")
-    if torch is None or not torch.is_grad_enabled():
-        return []
-    inputs = []
-    for value in values:
-        if isinstance(value, tuple | list):
-            inputs += select_gradient_inputs(value)
-        elif is_tensor(value) and value.requires_grad:
-            inputs.append(value)
-    return inputs
+    return torch is not None and torch.is_grad_enabled()
 
 
-@functools.cache
-def _define_backward_error() -> Any:
-    import torch
-
-    class BackwardError(torch.autograd.Function):
-        @staticmethod
-        def forward(context: Any, outputs: list[Array], *inputs: Array) -> Array:
-            return outputs[0].detach()
-
-        @staticmethod
-        def backward(context: Any, gradient: Array) -> None:
-            raise Error(
-                "backward reached the output of a Hulmesh call, which has no gradient; detach "
-                "its inputs or call it under torch.no_grad()"
-            )
-
-    return BackwardError
-
-
-def attach_backward_error(output: Any, inputs: list[Array]) -> Any:
-    """Returns `output`, a tensor or a tuple of them, such that `backward` through it raises."""
-    if not inputs:
-        return output
-    if isinstance(output, tuple):
-        return tuple(attach_backward_error(part, inputs) for part in output)
-    if not is_tensor(output) or not output.is_floating_point():
-        return output
-    import torch
-
-    with torch.enable_grad():  # The mode at the call counts, not that at the use of its result.
-        return _define_backward_error().apply([output], *inputs)
+def needs_gradient(values: Iterable[Any]) -> bool:
+    """Returns whether autograd is recording for a tensor in the nested tuples `values`."""
+    return is_recording_gradients() and any(
+        needs_gradient(value)
+        if isinstance(value, tuple | list)
+        else getattr(value, "requires_grad", False)
+        for value in values
+    )

@@ -2,35 +2,26 @@
 
 import atexit
 import contextlib
-import logging
 import operator
 import os
+import sys
 import weakref
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any, Self, TypeAlias, TypeVar
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Self, TypeAlias
 
 import numpy as np
 
 from hulmesh import _native
-from hulmesh._arrays import (
-    Array,
-    Rows,
-    contains_tensor,
-    convert_batch,
-    convert_bf16_rows,
-    unpack_rows,
-)
-from hulmesh._torch_support import run_eagerly, select_gradient_inputs
-from hulmesh.errors import Error, InvalidArgument, OutcomeUnknown, StepTicket
-from hulmesh.results import OutputFormat, RankResult, StepOutcome, StepResult, convert_rank_output
+from hulmesh._arrays import Array, Rows, contains_tensor, convert_batch
+from hulmesh._torch_support import is_recording_gradients, needs_gradient, run_eagerly
+from hulmesh.errors import Error, FailureReason, InvalidArgument, OutcomeUnknown, StepTicket
+from hulmesh.experts import BatchedExpertFunction, ExpertFunction, PlacementFunction, Worker
+from hulmesh.results import OutputFormat, RankResult, StepOutcome, StepResult, wait_for_result
 from hulmesh.steps import DispatchHandle, PendingStep
 
 Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
-ExpertFunction: TypeAlias = Callable[[int, int, Rows], Array]
-PlacementFunction: TypeAlias = Callable[[int, list[list[int]]], None]
 
-_Step = TypeVar("_Step")
-_logger = logging.getLogger("hulmesh")
+_MAX_SLOT_COUNT = 8192
 
 
 def _convert_integer(value: Any, name: str, minimum: int = -(2**31), limit: int = 2**31) -> int:
@@ -40,34 +31,12 @@ def _convert_integer(value: Any, name: str, minimum: int = -(2**31), limit: int 
     raise InvalidArgument(f"{name}={value!r} is not an integer in [{minimum}, {limit})")
 
 
-def _convert_step(step: int) -> int:
-    return _convert_integer(step, "step", 0, 2**64)
+def _convert_unsigned(value: int, name: str) -> int:
+    return _convert_integer(value, name, 0, 2**64)
 
 
 def _convert_timeout(timeout: float | None) -> float | None:
     return None if timeout is None else float(timeout)
-
-
-def _wrap_expert_function(
-    expert_fn: ExpertFunction, settings: _native.ClusterSettings, as_tensor: bool
-) -> Callable[[int, int, Any], Any]:
-    if as_tensor:
-        import torch
-
-        # The gradient mode belongs to a thread, so the caller's does not reach the expert threads.
-        expert_fn = torch.no_grad()(expert_fn)
-
-    def run_expert(layer: int, expert: int, packed: Any) -> Any:
-        try:
-            output = expert_fn(layer, expert, unpack_rows(packed, settings, as_tensor))
-            row_count = memoryview(packed).nbytes // settings.row_bytes
-            name = "the output of expert_fn"
-            return convert_bf16_rows(output, name, row_count, settings.hidden_size)
-        except Exception:
-            _logger.exception("expert %d of layer %d failed; its tokens are refused", expert, layer)
-            raise
-
-    return run_expert
 
 
 class Client:
@@ -77,29 +46,39 @@ class Client:
     in seconds; None selects that of `connect`.
     """
 
-    def __init__(self, native: _native.Client, tensors: bool) -> None:
+    def __init__(
+        self, native: _native.Client, state_dir: str, worker: Worker, timeout: float
+    ) -> None:
         self.ranks = native.get_ranks()
         self.settings = native.get_settings()
-        self._native: _native.Client | None = native
-        self._tensors = tensors
+        self._native = native
+        self._state_dir = state_dir
+        self._worker = worker
+        self._timeout = timeout
         self._process_id = os.getpid()
-        self._open_steps: weakref.WeakSet[PendingStep | DispatchHandle] = weakref.WeakSet()
+        self._placement_pin: Client | None = None
+        _open_clients.add(self)
+        if worker.has_experts():
+            _serving_clients.add(self)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception: object) -> None:
-        self.close()
+    def __exit__(self, exception_type: object, *details: object) -> None:
+        self.close(wait=exception_type is None)
 
-    def close(self) -> None:
-        """Cancels the steps in flight, ends `serve` and disconnects. Not for `expert_fn`."""
-        native, self._native = self._native, None
-        if native is None or os.getpid() != self._process_id:
+    def close(self, *, wait: bool = True) -> None:
+        """Ends `serve` and disconnects. No function of the worker runs afterwards.
+
+        With `wait`, first waits for the steps in flight, and raises a failure that no call has
+        reported. Otherwise cancels them. Not for an expert function.
+        """
+        if os.getpid() != self._process_id:
             return
-        atexit.unregister(self.close)
-        native.stop_serving()
-        for step in list(self._open_steps):
-            step.cancel()
+        try:
+            self._native.close() if wait else self._native.abort()
+        finally:
+            self._release_resources()
 
     @run_eagerly
     def exchange(
@@ -109,20 +88,19 @@ class Client:
         *,
         allow_refused: bool = False,
         timeout: float | None = None,
+        label: int = 0,
     ) -> StepResult:
         """Sends each token to its experts and returns the weighted sums of their outputs.
 
         `batches` maps ranks to `(x, topk_idx, topk_weights)`; an omitted rank has no tokens. `x` is
         [tokens, hidden] BF16 or an FP8 pair `(values, scales)`, and the others are [tokens, top_k].
-        Results are tensors if `x` is one. Raises StepFailed, OutcomeUnknown, or, unless
-        `allow_refused`, TokensRefused. InvalidArgument also fails the step for the group's other
-        clients.
+        Results are tensors if `x` is one. The step fails unless all ranks pass the same `layer` and
+        `label`. Raises StepFailed, OutcomeUnknown, or, unless `allow_refused`, TokensRefused.
+        InvalidArgument also fails the step for the group's other clients.
         """
-        step = self.submit(batches, layer, allow_refused=allow_refused, timeout=timeout, copy=False)
-        try:
-            return step.result()
-        finally:
-            step.cancel()
+        arguments = self._convert_call(batches, layer, allow_refused, timeout, label)
+        output_format = self._make_exchange_format(batches, layer)
+        return wait_for_result(lambda: self._native.exchange(*arguments), output_format)
 
     @run_eagerly
     def submit(
@@ -132,18 +110,25 @@ class Client:
         *,
         allow_refused: bool = False,
         timeout: float | None = None,
+        label: int = 0,
         copy: bool = True,
     ) -> PendingStep:
         """Starts an `exchange` and returns at once. A step beyond the window waits its turn.
 
-        With `copy=False`, the inputs must stay unchanged until the step has completed.
+        With `copy=False`, the inputs must stay unchanged until the step has its outputs.
         """
-        native, output_format = self._start_step(
-            _native.Client.submit, batches, layer, allow_refused, timeout, copy
-        )
-        step = PendingStep(native, output_format)
-        self._open_steps.add(step)
-        return step
+        arguments = self._convert_call(batches, layer, allow_refused, timeout, label)
+        native = self._native.submit(*arguments, bool(copy))
+        return PendingStep(native, self._make_exchange_format(batches, layer))
+
+    @run_eagerly
+    def synchronize(self, *, timeout: float | None = None) -> list[int]:
+        """Waits until all earlier steps are acknowledged, and returns the ranks that they lost.
+
+        Raises the first failure that no call has reported. After a failure, the next call pairs
+        with the other ranks' next call after their `synchronize`.
+        """
+        return self._native.synchronize(_convert_timeout(timeout))
 
     @run_eagerly
     def dispatch(
@@ -153,17 +138,23 @@ class Client:
         *,
         allow_refused: bool = False,
         timeout: float | None = None,
+        label: int = 0,
     ) -> DispatchHandle:
         """Sends the tokens, and returns those that arrived for the experts of this client's ranks.
 
-        The arguments are those of `exchange`; `timeout` covers the step until `combine` returns.
-        Needs `--expert-mode client` and a group that includes the hosts of the chosen experts.
+        The arguments are those of `exchange`. Needs `--expert-mode client` and a group that
+        includes the hosts of the chosen experts.
         """
-        native, output_format = self._start_step(
-            _native.Client.dispatch, batches, layer, allow_refused, timeout, True
+        native = self._native.dispatch(
+            *self._convert_call(batches, layer, allow_refused, timeout, label)
         )
-        handle = DispatchHandle(native, output_format)
-        self._open_steps.add(handle)
+        has_gradient = needs_gradient(batches.values())
+        as_tensor = has_gradient or self._returns_tensors(batches)
+        handle = DispatchHandle(native, OutputFormat(self.settings, as_tensor))
+        if as_tensor and is_recording_gradients():
+            from hulmesh._client_gradients import TwoCallRecorder
+
+            handle._recorder = TwoCallRecorder(self, batches, layer, handle._received, has_gradient)
         return handle
 
     @run_eagerly
@@ -173,26 +164,35 @@ class Client:
         """Adds up `terms` at the tokens' sources. Returns and raises as `exchange` does.
 
         `terms` maps each rank that received rows to weighted BF16 rows: one per received row, or
-        one per entry of its `topk_idx` that is not -1, in row-major order.
+        one per entry of its `topk_idx` that is not -1, in row-major order. The default `timeout` is
+        that of `dispatch`. Discards the handles of this thread's earlier dispatches.
         """
-        if not isinstance(handle, DispatchHandle) or handle not in self._open_steps:
-            raise InvalidArgument("handle was not returned by this client's dispatch")
-        return handle._combine(terms, _convert_timeout(timeout))
+        return self.submit_combine(terms, handle, timeout=timeout).result()
 
-    def reject_step(self, reason: str, *, timeout: float | None = None) -> None:
+    @run_eagerly
+    def submit_combine(
+        self, terms: Mapping[int, Array], handle: DispatchHandle, *, timeout: float | None = None
+    ) -> PendingStep:
+        """Starts a `combine`. With `get_outputs`, handles can be combined in any shared order."""
+        if not isinstance(handle, DispatchHandle):
+            raise InvalidArgument(f"handle={handle!r} was not returned by dispatch")
+        return handle._submit_combine(self._native, terms, _convert_timeout(timeout))
+
+    def reject_step(self, reason: str, *, timeout: float | None = None, label: int = 0) -> None:
         """Fails the group's next step with `reason`, for a caller that cannot make its batches."""
-        self._get_native().reject_step(str(reason), _convert_timeout(timeout))
+        options = (0, _convert_timeout(timeout), False, None, _convert_unsigned(label, "label"))
+        self._native.reject_step(str(reason), options)
 
     def serve(self, timeout: float | None = None) -> None:
         """Blocks until `stop_serving`, `close` or `timeout` (None: forever). Raises ExpertFailed.
 
         Experts are served in the background with or without this call.
         """
-        self._get_native().serve(_convert_timeout(timeout))
+        self._native.serve(_convert_timeout(timeout))
 
     def stop_serving(self) -> None:
         """Makes all current and later calls of `serve` return."""
-        self._get_native().stop_serving()
+        self._native.stop_serving()
 
     def get_outcome(
         self, ticket: StepTicket | OutcomeUnknown | PendingStep, *, timeout: float | None = None
@@ -203,84 +203,134 @@ class Client:
         """
         if isinstance(ticket, OutcomeUnknown | PendingStep):
             ticket = ticket.ticket
-        if not isinstance(ticket, Sequence):
+        if not isinstance(ticket, Sequence) or len(ticket) != len(StepTicket._fields):
             raise InvalidArgument(
                 f"ticket={ticket!r} is not a StepTicket, an OutcomeUnknown or a PendingStep"
             )
-        return StepOutcome(*self._get_native().get_outcome(ticket, _convert_timeout(timeout)))
+        step, is_committed, message, ranks, reason = self._native.get_outcome(
+            ticket, _convert_timeout(timeout)
+        )
+        return StepOutcome(
+            step, is_committed, message, ranks, None if is_committed else FailureReason(reason)
+        )
 
     @run_eagerly
     def fetch(self, step: int, rank: int, *, timeout: float | None = None) -> RankResult:
         """Reads the stored results of any rank through any live node.
 
-        Raises StepFailed, RankLost, ResultExpired, ResultLost or Unavailable.
+        Raises StepFailed, RankLost, ResultExpired, ResultLost, ResultUnreachable or Unavailable.
         """
-        output = self._get_native().fetch(
-            _convert_step(step), _convert_integer(rank, "rank"), _convert_timeout(timeout)
+        output = self._native.fetch(
+            _convert_unsigned(step, "step"),
+            _convert_integer(rank, "rank"),
+            _convert_timeout(timeout),
         )
-        return convert_rank_output(output, OutputFormat(self.settings, self._tensors))
+        return RankResult(output, OutputFormat(self.settings, self._worker.as_tensor))
 
     def release(self, step: int, *, timeout: float | None = None) -> None:
         """Frees the stored results of all ranks of `step`."""
-        self._get_native().release(_convert_step(step), _convert_timeout(timeout))
+        self._native.release(_convert_unsigned(step, "step"), _convert_timeout(timeout))
 
     def get_placement(self, *, timeout: float | None = None) -> list[list[int]]:
         """Returns the `physical_to_logical_map` in use: one row, or one per layer."""
-        return self._get_native().get_placement(_convert_timeout(timeout))
+        return self._native.get_placement(_convert_timeout(timeout))
 
     def apply_placement(
         self, placement: Sequence[Sequence[int]], *, timeout: float | None = None
     ) -> None:
-        """Installs a `physical_to_logical_map` between two steps."""
+        """Has the workers load a `physical_to_logical_map`, and returns once it is in use.
+
+        Raises OutcomeUnknown if it may still be installed, and any other Error if it is not.
+        """
         limit = self.settings.expert_count
         rows = [
             [_convert_integer(expert, "placement expert", -1, limit) for expert in row]
             for row in np.atleast_2d(np.asarray(placement)).tolist()
         ]
-        self._get_native().apply_placement(rows, _convert_timeout(timeout))
+        self._native.apply_placement(rows, _convert_timeout(timeout))
 
-    def _get_native(self) -> _native.Client:
-        native = self._native
-        if native is None:
-            raise Error("the client is closed")
-        if os.getpid() != self._process_id:
-            raise Error(f"the client belongs to process {self._process_id}; connect after the fork")
-        return native
+    def _release_resources(self) -> None:
+        _open_clients.discard(self)
+        _serving_clients.discard(self)
+        self._worker.clear()
+        if self._placement_pin is not None:
+            self._placement_pin.close()
 
-    def _convert_batches(self, batches: Batches, copy: bool) -> list["_native.Batch"]:
-        if not isinstance(batches, Mapping):
-            raise InvalidArgument("batches must map ranks to (x, topk_idx, topk_weights)")
-        converted = []
-        for rank, batch in batches.items():
-            try:
-                index = _convert_integer(rank, "rank")
-                converted.append(convert_batch(index, batch, self.settings, copy))
-            except ValueError as error:
-                raise InvalidArgument(f"rank {rank}: {error}") from None
-        return converted
-
-    def _start_step(
-        self,
-        start: Callable[..., _Step],
-        batches: Batches,
-        layer: int,
-        allow_refused: bool,
-        timeout: float | None,
-        copy: bool,
-    ) -> tuple[_Step, OutputFormat]:
-        seconds = None
+    def _convert_call(
+        self, batches: Batches, layer: int, allow_refused: bool, timeout: float | None, label: int
+    ) -> tuple[list["_native.Batch"], "_native.StepOptions"]:
+        """An exception uses up the call's number, so that the group stays in step."""
+        seconds, checked_label = None, 0
         try:
             seconds = _convert_timeout(timeout)
+            checked_label = _convert_unsigned(label, "label")
             layer = _convert_integer(layer, "layer")
-            converted = self._convert_batches(batches, copy)
+            if not isinstance(batches, Mapping):
+                raise InvalidArgument("batches must map ranks to (x, topk_idx, topk_weights)")
+            converted = [self._convert_batch(rank, batch) for rank, batch in batches.items()]
+            # A batch without tokens decides the type only if no other does.
+            typed = [batch for batch in converted if batch[1] > 0] or converted[:1]
+            if len(fp8_flags := {batch[3] is not None for batch in typed}) > 1:
+                raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
         except Exception as error:
-            # The call uses up its sequence number, so that the group stays in step.
-            self._get_native().reject_step(str(error), seconds)
+            self.reject_step(str(error), timeout=seconds, label=checked_label)
             raise
-        as_tensor = self._tensors or any(contains_tensor(batch[0]) for batch in batches.values())
-        inputs = select_gradient_inputs(batches.values())
-        native = start(self._get_native(), converted, layer, seconds, bool(allow_refused))
-        return native, OutputFormat(self.settings, as_tensor or bool(inputs), inputs)
+        is_fp8 = fp8_flags.pop() if fp8_flags else None
+        return converted, (layer, seconds, bool(allow_refused), is_fp8, checked_label)
+
+    def _convert_batch(self, rank: int, batch: Any) -> "_native.Batch":
+        try:
+            return convert_batch(_convert_integer(rank, "rank"), batch, self.settings)
+        except ValueError as error:
+            raise InvalidArgument(f"rank {rank}: {error}") from None
+
+    def _returns_tensors(self, batches: Batches) -> bool:
+        return self._worker.as_tensor or any(contains_tensor(each[0]) for each in batches.values())
+
+    def _make_exchange_format(self, batches: Batches, layer: int) -> OutputFormat:
+        if not needs_gradient(batches.values()):
+            return OutputFormat(self.settings, self._returns_tensors(batches))
+        from hulmesh._client_gradients import prepare_exchange
+
+        function = self._worker.get_differentiable_function()
+        reason = "exchange needs this client to have an expert function and tensors=True"
+        return OutputFormat(
+            self.settings, True, prepare_exchange(self, function or reason, batches, layer)
+        )
+
+    def _prepare_training(self) -> None:
+        """Fixes the placement until `close`. Raises Error if it has replicas."""
+        if self._placement_pin is not None:
+            return
+        with contextlib.ExitStack() as cleanup:
+            pin = connect(self._state_dir, self.ranks, fixed_placement=True, timeout=self._timeout)
+            cleanup.enter_context(pin)
+            for row in self.get_placement():
+                counts = np.bincount([expert for expert in row if expert >= 0])
+                if counts.max() > 1:
+                    raise Error(
+                        f"expert {counts.argmax()} has {counts.max()} replicas, whose gradients "
+                        "would differ; train with a placement without replicas"
+                    )
+            cleanup.pop_all()
+        self._placement_pin = pin
+
+
+_open_clients: weakref.WeakSet[Client] = weakref.WeakSet()
+_serving_clients: set[Client] = set()  # A worker serves until `close`, with or without references.
+
+
+@atexit.register
+def _close_clients() -> None:
+    """Stops the clients' threads while Python still runs."""
+    has_blocked_thread = _native.begin_exit()
+    has_uncaught_exception = hasattr(sys, "last_value")
+    with contextlib.ExitStack() as cleanup:
+        # Workers are closed last, since the steps of the others may need them.
+        for client in [*_serving_clients, *(set(_open_clients) - _serving_clients)]:
+            cleanup.push(client)  # Cancels the steps if an earlier `close` has raised.
+            if has_blocked_thread or has_uncaught_exception:
+                client.close(wait=False)
 
 
 def connect(
@@ -290,12 +340,21 @@ def connect(
     world: Iterable[int] | None = None,
     group_name: str = "",
     expert_fn: ExpertFunction | None = None,
+    batched_expert_fn: BatchedExpertFunction | None = None,
+    model_id: str | None = None,
     placement_fn: PlacementFunction | None = None,
+    load_fn: PlacementFunction | None = None,
+    drop_fn: PlacementFunction | None = None,
+    expert_slot_count: int | None = None,
+    fixed_placement: bool = False,
     expert_concurrency: int = 1,
     tensors: bool = False,
     timeout: float = 60,
 ) -> Client:
-    """Connects to the cluster of `state_dir`. Raises Unavailable if all of `ranks` are dead.
+    """Connects to the cluster of `state_dir`.
+
+    Raises Unavailable if all of `ranks` are dead, and ClientRejected if another process owns one of
+    them in this group, or serves its experts.
 
     Args:
         ranks: The machines whose tokens the client submits and whose experts it serves. A client
@@ -305,29 +364,41 @@ def connect(
         expert_fn: `expert_fn(layer, expert, rows)` returns the unweighted BF16 outputs of `rows`.
             It runs on background threads, at most `expert_concurrency` calls at a time. Needs
             `--expert-mode client`.
+        batched_expert_fn: In place of `expert_fn`, `batched_expert_fn(layer, experts, row_counts,
+            rows)` gets the rows of a rank's `experts` at once, grouped in that order.
+        model_id: Names the weights. Workers with different ids never serve one step, and one with
+            the same id replaces another without a failed step.
         placement_fn: `placement_fn(rank, experts)` prepares `rank` for the experts (one list, or
             one per layer) of a new placement. An exception prevents the placement.
-        tensors: Gives `expert_fn` and the caller PyTorch tensors in place of NumPy arrays.
+        load_fn: In place of `placement_fn`, `load_fn(rank, experts)` loads further experts (one
+            list per layer) while serving goes on. The worker starts with none.
+        drop_fn: With `load_fn`: `drop_fn(rank, experts)` frees experts that nothing uses any more.
+        expert_slot_count: With `load_fn`: the experts that a rank can hold per layer; by default
+            any number.
+        fixed_placement: The cluster rejects placement changes while the client is connected.
+        tensors: Gives the expert function and the caller PyTorch tensors in place of NumPy arrays.
         timeout: Seconds for connecting, and the default of every call.
     """
-    directory = os.fsencode(state_dir)
-    expert_callback = None
-    if expert_fn is not None:
-        # Requests can arrive before the connection returns, so the settings are read first.
-        settings = connect(state_dir, timeout=timeout).settings
-        expert_callback = _wrap_expert_function(expert_fn, settings, tensors)
-    native = _native.connect(
-        directory,
-        [_convert_integer(rank, "rank") for rank in ranks],
-        [_convert_integer(rank, "world rank") for rank in (() if world is None else world)],
-        group_name,
-        expert_callback,
-        placement_fn,
-        _convert_integer(expert_concurrency, "expert_concurrency", 1, 1025),
-        float(timeout),
-    )
-    client = Client(native, tensors)
-    if expert_fn is not None:
-        # Keeps the worker alive until `close`, and stops its threads while Python still runs.
-        atexit.register(client.close)
-    return client
+    options = _native.ClientOptions()
+    options.ranks = [_convert_integer(rank, "rank") for rank in ranks]
+    options.world = [
+        _convert_integer(each, "world rank") for each in (() if world is None else world)
+    ]
+    for name, text in (
+        ("group_name", group_name),
+        ("model_id", "" if model_id is None else model_id),
+    ):
+        if not isinstance(text, str):
+            raise InvalidArgument(f"{name}={text!r} is not a string")
+        setattr(options, name, text)
+    options.has_fixed_placement = bool(fixed_placement)
+    options.expert_concurrency = _convert_integer(expert_concurrency, "expert_concurrency", 1, 1025)
+    if expert_slot_count is not None:
+        options.expert_slot_count = _convert_integer(expert_slot_count, "expert_slot_count", 1)
+    elif load_fn is not None:
+        options.expert_slot_count = _MAX_SLOT_COUNT
+    options.set_timeout(float(timeout))
+    worker = Worker(expert_fn, batched_expert_fn, [placement_fn, load_fn, drop_fn], tensors)
+    worker.set_callbacks(options)
+    native = _native.connect(os.fsencode(state_dir), options)
+    return Client(native, os.path.abspath(state_dir), worker, timeout)

@@ -1,5 +1,6 @@
 """The exceptions of Hulmesh. They can be pickled, so they may cross process boundaries."""
 
+import enum
 from typing import TYPE_CHECKING, NamedTuple
 
 if TYPE_CHECKING:
@@ -9,9 +10,23 @@ if TYPE_CHECKING:
 class StepTicket(NamedTuple):
     """Identifies a call before its step has a number. Valid in any client of the same cluster."""
 
-    group: int
-    sequence: int
-    earliest_step: int
+    job: int
+    call_index: int
+
+
+class FailureReason(enum.IntEnum):
+    """Why a step failed. The values are those of the C++ client's FailureKind."""
+
+    UNKNOWN = 0  # Only from `fetch`, and for a call that was never sent.
+    REJECTED = 1  # A rank's call was invalid or was cancelled.
+    MISMATCH = 2  # The ranks disagree on the layer, the label or the kind of call.
+    TIMEOUT = 3  # The message names the late ranks, workers or disks.
+    JOIN = 4  # A process has joined the job. All ranks restart at a common point.
+    OWNER_CHANGE = 5  # A worker was replaced by one that may have other weights.
+    MODEL_MISMATCH = 6  # A worker that the step needs has another model id.
+    NO_CAPACITY = 7  # The step does not fit a node's memory or the disks.
+    TOO_FEW_MACHINES = 8  # No second machine is left to store a copy.
+    ABANDONED = 9  # No live machine has the call.
 
 
 class Error(Exception):
@@ -26,23 +41,31 @@ class InvalidArgument(Error, ValueError):
 
 
 class StepFailed(Error):
-    """Step `step` is recorded as failed: no rank has a result. The next step may succeed."""
+    """The step has failed for `reason`: no rank has a result. Later calls may succeed.
 
-    def __init__(self, message: str, step: int) -> None:
-        super().__init__(message, step)
+    `step` is None if the step has no number yet. For FailureReason.MISMATCH, `minimum_label` is the
+    lowest label of the calls that were compared.
+    """
+
+    def __init__(
+        self, message: str, step: int | None, reason: int = 0, minimum_label: int = 0
+    ) -> None:
+        super().__init__(message, step, reason, minimum_label)
         self.step = step
+        self.reason = FailureReason(reason)
+        self.minimum_label = minimum_label
 
 
 class OutcomeUnknown(Error):
     """The timeout expired first. `Client.get_outcome(ticket)` tells whether the step committed."""
 
-    def __init__(self, message: str, ticket: tuple[int, int, int]) -> None:
+    def __init__(self, message: str, ticket: tuple[int, int]) -> None:
         super().__init__(message, ticket)
         self.ticket = StepTicket(*ticket)
 
 
 class TokensRefused(Error):
-    """The step was acknowledged, but some tokens needed an unavailable expert. See `result`."""
+    """Some tokens needed an unavailable expert. `result` has the others."""
 
     def __init__(self, message: str, result: "StepResult") -> None:
         super().__init__(message, result)
@@ -50,7 +73,7 @@ class TokensRefused(Error):
 
 
 class RankLost(Error):
-    """The rank's machine was not a member when the step committed, so it has no result."""
+    """The rank's machine or client was absent from the step, so it has no result."""
 
 
 class ResultExpired(Error):
@@ -58,12 +81,21 @@ class ResultExpired(Error):
 
 
 class ResultLost(Error):
-    """No live machine has a copy of the results."""
+    """No machine has a copy of the results."""
+
+
+class ResultUnreachable(ResultLost):
+    """No live machine has a copy of the results, but an absent one may."""
 
 
 class Unavailable(Error):
     """No node answered within the timeout."""
 
 
+class ClientRejected(Unavailable):
+    """The cluster refuses this client for good: another process owns its ranks or their experts,
+    or the state directory now holds another cluster."""
+
+
 class ExpertFailed(Error):
-    """The client's `expert_fn` raised an exception, so the tokens of that call were refused."""
+    """One of this worker's functions raised an exception."""

@@ -1,24 +1,51 @@
 """What the calls of a client return."""
 
-from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, field
-from typing import Any
+import functools
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
 from hulmesh import _native
 from hulmesh._arrays import Array, Rows, convert_from_numpy
-from hulmesh._torch_support import attach_backward_error, run_eagerly
-from hulmesh.errors import RankLost
+from hulmesh._torch_support import run_eagerly
+from hulmesh.errors import FailureReason, RankLost, TokensRefused
 
 
-@dataclass(frozen=True, eq=False)
+class OutputFormat(NamedTuple):
+    """How the results of a call are given to its caller."""
+
+    settings: _native.ClusterSettings
+    as_tensor: bool
+    # Makes the outputs of all ranks differentiable.
+    record_gradient: Callable[[dict[int, "RankResult"]], None] | None = None
+
+
 class RankResult:
-    """The combined results of one rank."""
+    """The combined results of one rank. `output` is [tokens, hidden] BF16; refused rows are NaN."""
 
-    output: Array  # [tokens, hidden] BF16. Refused rows are NaN.
-    refused: Array  # [tokens] bool
-    refused_experts: Array  # [tokens, top_k] bool: the slots whose expert was unavailable.
+    def __init__(self, native: _native.RankOutput, output_format: OutputFormat) -> None:
+        settings, self._as_tensor, _ = output_format
+        rows = np.frombuffer(native.get_output(), np.uint16).reshape(-1, settings.hidden_size)
+        self.output: Array = convert_from_numpy(rows, self._as_tensor)
+        self._masks = native.get_refused_slots()
+        self._top_k = settings.top_k
+
+    @functools.cached_property
+    def refused(self) -> Array:
+        """[tokens] bool"""
+        return convert_from_numpy(np.frombuffer(self._masks, np.uint32) != 0, self._as_tensor)
+
+    @functools.cached_property
+    def refused_experts(self) -> Array:
+        """[tokens, top_k] bool: the slots whose expert was unavailable."""
+        mask_bytes = np.frombuffer(self._masks, np.uint8).reshape(-1, 4)
+        slots = np.unpackbits(mask_bytes, axis=1, count=self._top_k, bitorder="little")
+        return convert_from_numpy(slots.view(bool), self._as_tensor)
+
+    def __repr__(self) -> str:
+        return f"RankResult(output={self.output!r}, refused={self.refused!r})"
 
 
 @dataclass(frozen=True, eq=False)
@@ -36,58 +63,46 @@ class ReceivedTokens:
 class StepOutcome:
     """The final, recorded decision on a step."""
 
-    step: int
+    step: int | None  # None for a call that was never sent.
     is_committed: bool
-    failure_reason: str
+    failure_reason: str  # The message of its StepFailed.
     ranks: list[int]  # The ranks whose results can be fetched.
-
-
-@dataclass(frozen=True, eq=False)
-class OutputFormat:
-    """How the results of a call are given to its caller."""
-
-    settings: _native.ClusterSettings
-    as_tensor: bool
-    gradient_inputs: list[Array] = field(default_factory=list)
-
-    def convert_array(self, array: Any) -> Array:
-        return attach_backward_error(
-            convert_from_numpy(array, self.as_tensor), self.gradient_inputs
-        )
-
-
-def convert_rank_output(native: _native.RankOutput, output_format: OutputFormat) -> RankResult:
-    settings = output_format.settings
-    output = np.frombuffer(native.get_output(), np.uint16).reshape(-1, settings.hidden_size)
-    mask_bytes = np.frombuffer(native.get_refused_slots(), np.uint8).reshape(-1, 4)
-    refused = mask_bytes.view(np.uint32)[:, 0] != 0
-    slots = np.unpackbits(mask_bytes, axis=1, count=settings.top_k, bitorder="little").view(bool)
-    return RankResult(*map(output_format.convert_array, (output, refused, slots)))
+    reason: FailureReason | None = None
 
 
 class StepResult(Mapping[int, RankResult]):
-    """An acknowledged step. Maps the client's ranks, except the lost ones, to their results.
+    """Maps the client's ranks, except the lost ones, to their results.
 
     `step` is the step number. `lost_ranks` lists the ranks of the group that the step excludes;
-    indexing with one of them raises RankLost.
+    indexing with one of them raises RankLost. For outputs before the acknowledgement, `step` is
+    None and `lost_ranks` has only ranks of this client.
     """
 
-    def __init__(self, native: _native.StepResult, output_format: OutputFormat) -> None:
+    def __init__(
+        self,
+        native: _native.StepResult,
+        output_format: OutputFormat,
+        early_outputs: "StepResult | None" = None,
+    ) -> None:
         self.step = native.step
         self.lost_ranks = native.lost_ranks
-        self._conversion = (native, output_format)
+        self._conversion = (native, OutputFormat(*output_format[:2]))
         # A process with many ranks pays for the conversion only when it reads a result.
         self._results: dict[int, RankResult | None] = dict.fromkeys(native.get_ranks())
+        if early_outputs is not None:
+            self._results = {rank: early_outputs._results.get(rank) for rank in self._results}
+        elif output_format.record_gradient is not None:
+            output_format.record_gradient(dict(self))
 
     @run_eagerly
     def __getitem__(self, rank: int) -> RankResult:
         if rank not in self._results and rank in self.lost_ranks:
-            raise RankLost(f"rank {rank} was lost in step {self.step}")
+            step = "this step" if self.step is None else f"step {self.step}"
+            raise RankLost(f"rank {rank} was lost in {step}")
         result = self._results[rank]
         if result is None:
             native, output_format = self._conversion
-            result = convert_rank_output(native.get_output(rank), output_format)
-            self._results[rank] = result
+            result = self._results[rank] = RankResult(native.get_output(rank), output_format)
         return result
 
     def __contains__(self, rank: object) -> bool:
@@ -104,3 +119,16 @@ class StepResult(Mapping[int, RankResult]):
 
     def __getstate__(self) -> dict[str, Any]:
         return {"step": self.step, "lost_ranks": self.lost_ranks, "_results": dict(self)}
+
+
+def wait_for_result(
+    wait: Callable[[], _native.StepResult],
+    output_format: OutputFormat,
+    early_outputs: StepResult | None = None,
+) -> StepResult:
+    """Converts the native result that `wait` returns, or that its TokensRefused carries."""
+    try:
+        return StepResult(wait(), output_format, early_outputs)
+    except TokensRefused as error:
+        message, native = str(error), cast(_native.StepResult, error.result)
+    raise TokensRefused(message, StepResult(native, output_format, early_outputs))

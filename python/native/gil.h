@@ -4,30 +4,52 @@
 #include <pybind11/pybind11.h>
 #include <unistd.h>
 
-// An exiting interpreter ends each other thread that asks for the GIL with pthread_exit. Its stack
-// unwinding would abort the process in a destructor, so these guards suspend the thread instead.
+#include <atomic>
+#include <thread>
+
 namespace hulmesh::python {
 
-template <typename Function>
-void AcquireGilOrSuspend(Function acquire) {
-  try {
-    acquire();
-  } catch (const abi::__forced_unwind&) {
-    while (true) pause();
-  }
-}
-
 // Releases the GIL, which the thread holds, for its scope.
+//
+// At the exit of the interpreter, a daemon thread never leaves the scope. It would find its client
+// closed and print an exception; or Python would end it with pthread_exit, whose stack unwinding
+// aborts the process in a destructor.
 class GilRelease {
  public:
-  GilRelease() : state_(PyEval_SaveThread()) {}
+  GilRelease() : state_(PyEval_SaveThread()) { blocked_thread_count += is_client_thread ? 0 : 1; }
   GilRelease(const GilRelease&) = delete;
   GilRelease& operator=(const GilRelease&) = delete;
   ~GilRelease() {
-    AcquireGilOrSuspend([this] { PyEval_RestoreThread(state_); });
+    if (!is_client_thread) {
+      --blocked_thread_count;
+      const std::thread::id thread = exiting_thread;
+      if (thread != std::thread::id() && thread != std::this_thread::get_id()) SuspendThread();
+    }
+    try {
+      PyEval_RestoreThread(state_);
+    } catch (const abi::__forced_unwind&) {
+      SuspendThread();
+    }
   }
 
+  // Returns whether a daemon thread is in a call.
+  static bool BeginExit() {
+    exiting_thread = std::this_thread::get_id();
+    return blocked_thread_count > 0;
+  }
+
+  // Exempts a thread of the C++ client, for which Client::Close waits.
+  static void MarkClientThread() { is_client_thread = true; }
+
  private:
+  [[noreturn]] static void SuspendThread() {
+    while (true) pause();
+  }
+
+  static inline std::atomic<std::thread::id> exiting_thread;
+  static inline std::atomic<int> blocked_thread_count;
+  static inline thread_local bool is_client_thread = false;
+
   PyThreadState* state_;
 };
 
@@ -36,5 +58,29 @@ auto CallWithoutGil(Function function) {
   const GilRelease release;
   return function();
 }
+
+using ReleaseGil = pybind11::call_guard<GilRelease>;
+
+// Calls `wait` and destroys the value, without the GIL, which the client's threads may need. If a
+// signal handler raises in `wait`, calls `cancel` and defers a KeyboardInterrupt. A forked child
+// does not have the client's threads, so it destroys nothing.
+template <typename Value, void (*Wait)(Value&), void (*Cancel)(Value&)>
+struct InterruptibleDeleter {
+  void operator()(Value* value) const {
+    if (getpid() != process_id) return;
+    const GilRelease release;
+    try {
+      Wait(*value);
+    } catch (const pybind11::error_already_set&) {
+      Cancel(*value);
+      PyErr_SetInterrupt();
+    } catch (const std::exception&) {
+      // No caller is left to get the failure.
+    }
+    delete value;
+  }
+
+  pid_t process_id = getpid();
+};
 
 }  // namespace hulmesh::python

@@ -2,16 +2,14 @@
 
 import contextlib
 import fcntl
-import json
 import os
 import secrets
 import struct
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from hulmesh._cluster_directory import ClusterDirectory, hold_directory, run_program
+from hulmesh._cluster_directory import start_shared_cluster
 from hulmesh._rank_group import RankGroup
 from hulmesh.client import Client, connect
 from hulmesh.errors import Error, InvalidArgument
@@ -23,29 +21,14 @@ class Shape(NamedTuple):
     expert_count: int
     top_k: int
     hidden_size: int
-    is_fp8: bool
 
 
 # A dispatch's number, the count of ranks that wait for its shape, whether that is decided, and the
 # shape. Record n has the offset of n % _RECORD_COUNT.
-_RECORD = struct.Struct("<QI?qqq?")
+_RECORD = struct.Struct("<QI?qqq")
 _RECORD_COUNT = 1 << 16
-_NO_SHAPE = Shape(0, 0, 0, False)
+_NO_SHAPE = Shape(0, 0, 0)
 _POLL_SECONDS = 0.0005
-
-
-def _factor_torus(machine_count: int) -> tuple[int, int, int]:
-    """Returns the most nearly cubic shape with `machine_count` machines."""
-
-    def list_divisors(value: int) -> Iterator[int]:
-        return (divisor for divisor in range(1, value + 1) if value % divisor == 0)
-
-    shapes = (
-        (x, y, machine_count // (x * y))
-        for x in list_divisors(machine_count)
-        for y in list_divisors(machine_count // x)
-    )
-    return min(shapes, key=sum)
 
 
 def _connect_rank(
@@ -57,6 +40,7 @@ def _connect_rank(
         [ranks.rank],
         world=range(ranks.size),
         group_name=group_name,
+        fixed_placement=True,
         tensors=True,
         timeout=timeout,
     )
@@ -104,22 +88,9 @@ class AutomaticClusters:
         self._clients: dict[Shape, Client] = {}
         self._previous_shape = _NO_SHAPE
         with contextlib.ExitStack() as cleanup:
-            path = None
-            if ranks.rank == 0:
-                directory = ClusterDirectory()
-                cleanup.callback(directory.release)
-                path = directory.path
-            self._path: Path = ranks.gather_objects(path)[0]
-            is_local = self._path.is_dir()
-            if is_local:
-                cleanup.enter_context(hold_directory(self._path))
-                self._records = os.open(self._path / "shapes", os.O_RDWR | os.O_CREAT, 0o600)
-                cleanup.callback(os.close, self._records)
-            if not all(local_flags := ranks.gather_objects(is_local)):
-                raise InvalidArgument(
-                    f"rank {local_flags.index(False)} is not on the host of rank 0; start a "
-                    "cluster on the hosts and pass its state_dir"
-                )
+            self._path = cleanup.enter_context(ranks.share_directory())
+            self._records = os.open(self._path / "shapes", os.O_RDWR | os.O_CREAT, 0o600)
+            cleanup.callback(os.close, self._records)
             self._cleanup = cleanup.pop_all()
 
     def close(self) -> None:
@@ -173,25 +144,13 @@ class AutomaticClusters:
         """Starts the cluster of `shape` unless another rank has, and returns its directory."""
         if shape == _NO_SHAPE:
             raise InvalidArgument("no rank passed valid arguments to the buffer's first dispatch")
-        state_dir = self._path / "-".join(str(int(value)) for value in shape)
-        with state_dir.with_suffix(".started").open("a") as marker:
-            fcntl.flock(marker, fcntl.LOCK_EX)
-            if os.fstat(marker.fileno()).st_size == 0:
-                placement = state_dir.with_suffix(".json")
-                experts = list(range(shape.expert_count))
-                placement.write_text(json.dumps({"physical_to_logical_map": [experts]}))
-                run_program(
-                    "up",
-                    state_dir=state_dir,
-                    torus="x".join(map(str, _factor_torus(self._ranks.size))),
-                    placement=placement,
-                    experts=shape.expert_count,
-                    top_k=shape.top_k,
-                    hidden=shape.hidden_size,
-                    dispatch_dtype="fp8" if shape.is_fp8 else "bf16",
-                    expert_mode="client",
-                    link_rate="unlimited",
-                    window=2,
-                )
-                marker.write("\n")
+        state_dir = self._path / "-".join(map(str, shape))
+        start_shared_cluster(
+            state_dir,
+            self._ranks.size,
+            list(range(shape.expert_count)),
+            experts=shape.expert_count,
+            top_k=shape.top_k,
+            hidden=shape.hidden_size,
+        )
         return state_dir

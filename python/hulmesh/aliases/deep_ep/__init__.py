@@ -1,0 +1,5 @@
+"""`hulmesh.deep_ep` under DeepEP's name."""
+
+from hulmesh.deep_ep import *  # noqa: F403
+
+from . import utils as utils

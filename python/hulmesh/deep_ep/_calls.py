@@ -1,0 +1,178 @@
+"""A differentiable dispatch and combine with DeepEP's conventions, which all its interfaces use."""
+
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from hulmesh import _gradients
+from hulmesh._arrays import Rows, convert_bf16_rows
+from hulmesh._row_keys import arrange_rows, make_row_keys
+from hulmesh._torch_support import needs_gradient
+from hulmesh.deep_ep._steps import BufferSteps, Route
+from hulmesh.errors import InvalidArgument, RankLost, TokensRefused
+
+# Only some ranks of a step get these, so they must not change the number of steps of a call.
+_RANK_ERRORS = (TokensRefused, RankLost)
+
+
+@dataclass(eq=False)
+class Handle:
+    """The route of a dispatch, and what this rank received in it."""
+
+    steps: BufferSteps
+    route: Route
+    local_ids: NDArray[np.int64]  # [rows, top_k]; -1 in the slots of other ranks.
+    gradient_link: torch.Tensor | None = None
+
+    def count_slots(self) -> NDArray[np.int64]:
+        """Returns the number of received slots of each local expert."""
+        local_expert_count = self.route.expert_count // self.steps.ranks.size
+        return np.bincount(self.local_ids[self.local_ids >= 0], minlength=local_expert_count)
+
+
+@dataclass
+class _RepeatedRoute:
+    steps: BufferSteps
+    route: Route
+
+    def dispatch_rows(self, rows: list[torch.Tensor]) -> list[torch.Tensor]:
+        received = self.steps.dispatch(rows[0], None, lambda: self.route)[1]
+        keys = make_row_keys(received)
+        if not np.array_equal(np.unique(keys), self.route.row_keys):
+            raise RankLost(
+                f"rank {self.steps.ranks.rank} received {len(keys)} gradients for "
+                f"{len(self.route.row_keys)} rows"
+            )
+        return [arrange_rows(received.x, keys, self.route.row_keys)]
+
+    def combine_rows(self, rows: list[torch.Tensor]) -> list[torch.Tensor]:
+        return [self.steps.combine(self.route, rows[0])]
+
+    def reject_step(self, reason: str) -> None:
+        self.steps.reject_step(self.route, reason)
+
+    def take_empty_step(self) -> list[int]:
+        return self.steps.take_empty_step(self.route)
+
+
+def check_handle(steps: BufferSteps, handle: object) -> Handle:
+    """Returns the Handle in the attribute `_handle` of an interface's `handle`."""
+    inner = getattr(handle, "_handle", None)
+    if not isinstance(inner, Handle) or inner.steps is not steps:
+        raise InvalidArgument("handle was not returned by this buffer's dispatch")
+    return inner
+
+
+def _restore_scales(rows: Rows, x: Rows) -> Rows:
+    """Returns received FP8 `rows` with scales of the width and type of this rank's `x`."""
+    if not isinstance(x, tuple) or x[0].shape[1:] != rows[0].shape[1:] or x[1].ndim != 2:
+        return rows
+    scales = rows[1][:, : x[1].shape[1]].contiguous()
+    return rows[0], scales.view(torch.int32) if x[1].dtype == torch.int32 else scales
+
+
+def dispatch(
+    steps: BufferSteps,
+    x: Rows,
+    topk_weights: torch.Tensor | None,
+    earlier_handle: object,
+    create_route: Callable[[], Route],
+) -> tuple[Handle, Rows, torch.Tensor]:
+    """Takes the route of `earlier_handle`, unless that is None. Returns the received rows and
+    weights, ordered by source rank and token."""
+    is_new = earlier_handle is None
+    route, received = steps.dispatch(
+        x,
+        topk_weights,
+        create_route if is_new else lambda: check_handle(steps, earlier_handle).route,
+    )
+    keys = (make_row_keys(received), route.row_keys)
+    if is_new:
+        # NumPy's operators take a tenth of the time of PyTorch's on a few rows.
+        ids = arrange_rows(received.topk_idx, *keys, -1).numpy().astype(np.int64)
+        ids -= (ids >= 0) * (steps.ranks.rank * route.expert_count // steps.ranks.size)
+        handle = Handle(steps, route, ids)
+    else:
+        handle = check_handle(steps, earlier_handle)
+    weights = arrange_rows(received.topk_weights, *keys)
+    handle.gradient_link = None
+    if isinstance(received.x, tuple):
+        rows = _restore_scales(tuple(arrange_rows(part, *keys) for part in received.x), x)
+        if needs_gradient((x, topk_weights)):
+            inputs = [*x, topk_weights] if isinstance(x, tuple) else [x, topk_weights]
+            values, weights = _gradients.record_missing_gradient(
+                inputs, [rows[0], weights], "its rows are FP8"
+            )
+            rows = (values, rows[1])
+        return handle, rows, weights
+    rows = arrange_rows(received.x, *keys)
+    if needs_gradient((x, topk_weights)):
+        (rows,), (weights,), handle.gradient_link = _gradients.record_dispatch(
+            _RepeatedRoute(steps, route),
+            ([x], [topk_weights]),
+            ([rows], [weights]),
+            [torch.from_numpy(handle.local_ids >= 0)],
+        )
+    return handle, rows, weights
+
+
+def _convert_terms(handle: Handle, rows: torch.Tensor, name: str) -> NDArray[np.uint16]:
+    row_count, hidden_size = len(handle.local_ids), handle.route.client.settings.hidden_size
+    if len(rows) != row_count:
+        raise InvalidArgument(f"{name} has {len(rows)} rows, but dispatch received {row_count}")
+    if row_count == 0:
+        return np.empty((0, hidden_size), np.uint16)
+    return convert_bf16_rows(rows, name, None, hidden_size)
+
+
+def _list_biases(bias: Any, shape: tuple[int, int]) -> list[torch.Tensor]:
+    biases = [bias] if bias is None or isinstance(bias, torch.Tensor) else bias
+    try:
+        return [each.expand(shape) for each in biases if each is not None]
+    except RuntimeError as error:
+        raise InvalidArgument(f"bias does not fit the shape {list(shape)}: {error}") from None
+
+
+def combine(
+    handle: Handle,
+    x: torch.Tensor,
+    topk_weights: torch.Tensor | None = None,
+    bias: Any = None,
+    dtype: torch.dtype = torch.bfloat16,
+) -> tuple[torch.Tensor, torch.Tensor | None]:
+    """Returns the sums of `x` plus `bias`, and of `topk_weights`, which have a row for each
+    received one."""
+    steps, route = handle.steps, handle.route
+    # A step that only some ranks take fails, so all checks come first.
+    token_count, top_k = route.topk_idx.shape
+    hidden_size = route.client.settings.hidden_size
+    rows = _convert_terms(handle, x, "x")
+    weight_rows = None
+    if topk_weights is not None:
+        parts = _gradients.split_weights(topk_weights, top_k, hidden_size)
+        weight_rows = _convert_terms(handle, parts, "topk_weights")
+    addends = _list_biases(bias, (token_count, hidden_size))
+
+    try:
+        combined = steps.combine(route, rows)
+    except _RANK_ERRORS:
+        if weight_rows is not None:
+            with contextlib.suppress(*_RANK_ERRORS):
+                steps.combine(route, weight_rows)
+        raise
+    weights = None
+    if weight_rows is not None:
+        weights = _gradients.join_weights(steps.combine(route, weight_rows), top_k)
+        if needs_gradient((topk_weights,)):
+            reason = "it is the sum of the topk_weights of combine"
+            (weights,) = _gradients.record_missing_gradient([topk_weights], [weights], reason)
+    if needs_gradient((x, handle.gradient_link)):
+        (combined,) = _gradients.record_combine(
+            _RepeatedRoute(steps, route), handle.gradient_link, [x], [combined], [None]
+        )
+    return (sum(addends, combined.float()) if addends else combined).to(dtype), weights

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "client/memory_pool.h"
+#include "hulmesh/client.h"
+
+// The parts of hulmesh._native: the C++ client with untyped buffers. The Python modules add dtypes
+// and shapes.
+namespace hulmesh::python {
+
+using Seconds = std::optional<double>;
+using TicketPair = std::pair<std::uint64_t, std::uint64_t>;
+using ClientClass = pybind11::class_<Client, std::shared_ptr<Client>>;
+
+[[nodiscard]] inline std::optional<Timeout> ConvertTimeout(Seconds seconds) {
+  return seconds ? std::optional(Timeout(*seconds)) : std::nullopt;
+}
+
+[[nodiscard]] inline std::optional<std::uint64_t> ConvertStep(std::uint64_t step) {
+  return step == kNoStep ? std::nullopt : std::optional(step);
+}
+
+// Returns the pool for copies of arrays, which lasts as long as any client. Needs the GIL.
+[[nodiscard]] std::shared_ptr<internal::MemoryPool> GetArrayPool();
+
+void BindResults(pybind11::module_& module);
+void BindSteps(pybind11::module_& module, ClientClass& client_class);
+void BindConnect(pybind11::module_& module);
+
+}  // namespace hulmesh::python

@@ -1,0 +1,109 @@
+// Creates a client, and calls a worker's Python functions from the client's threads.
+
+#include <pybind11/functional.h>
+
+#include <algorithm>
+
+#include "bindings.h"
+#include "buffers.h"
+#include "gil.h"
+
+namespace hulmesh::python {
+namespace {
+
+// Takes the layer, the expert or a pair of experts and row counts, the rows, whether they are FP8,
+// and the hidden size.
+using ExpertCallback = std::function<py::object(int, py::object, SharedBytes, bool, int)>;
+
+// Keeps a thread's Python state between calls, which is costly to create and holds the thread-local
+// variables of the worker's functions.
+void AdoptThread() {
+  struct PythonThreadState {
+    py::gil_scoped_acquire acquire;
+    py::gil_scoped_release release;
+  };
+  thread_local const PythonThreadState thread_state;
+  GilRelease::MarkClientThread();
+}
+
+py::object ConvertExperts(const ExpertBatch& batch) { return py::int_(batch.expert); }
+
+py::object ConvertExperts(const GroupedExpertBatch& batch) {
+  return py::make_tuple(std::vector(batch.experts.begin(), batch.experts.end()),
+                        std::vector(batch.row_counts.begin(), batch.row_counts.end()));
+}
+
+template <typename Batch>
+std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callback) {
+  if (!callback) return {};
+  return [callback](const Batch& batch) {
+    AdoptThread();
+    const py::gil_scoped_acquire acquire;
+    BorrowedBuffers buffers;
+    const auto output = buffers.Borrow<std::uint16_t>(
+        callback(batch.layer, ConvertExperts(batch), ShareBytes(batch.storage, batch.rows),
+                 batch.dtype == Dtype::kFp8, batch.hidden_size));
+    if (output.size() != batch.output.size())
+      throw InvalidArgument("the output has the wrong size");
+    const auto copy_output = [&] { std::ranges::copy(output, batch.output.begin()); };
+    // Getting the GIL back can take longer than a small copy.
+    constexpr std::size_t kMaxBytesWithGil = 256 << 10;
+    output.size_bytes() > kMaxBytesWithGil ? CallWithoutGil(copy_output) : copy_output();
+  };
+}
+
+WeightCallback WrapWeightCallback(const WeightCallback& callback) {
+  if (!callback) return {};
+  return [callback](int rank, const PlacementMap& experts) {
+    AdoptThread();
+    callback(rank, experts);
+  };
+}
+
+void CloseClient(Client& client) { client.Close(); }
+
+void AbortClient(Client& client) { client.Abort(); }
+
+std::shared_ptr<Client> Connect(const std::string& state_directory, ClientOptions options) {
+  // Only the main thread handles signals.
+  const py::module_ threading = py::module_::import("threading");
+  const auto main_thread = threading.attr("main_thread")().attr("ident").cast<std::uint64_t>();
+  options.check_interrupt = [main_thread] {
+    if (PyThread_get_thread_ident() != main_thread) return;
+    const py::gil_scoped_acquire acquire;
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+  };
+  const InterruptibleDeleter<Client, CloseClient, AbortClient> deleter;
+  return {CallWithoutGil([&] { return new Client(state_directory, options); }),
+          [deleter, pool = GetArrayPool()](Client* client) { deleter(client); }};
+}
+
+}  // namespace
+
+void BindConnect(py::module_& module) {
+  py::class_<ClientOptions>(module, "ClientOptions")
+      .def(py::init())
+      .def_readwrite("ranks", &ClientOptions::ranks)
+      .def_readwrite("world", &ClientOptions::world)
+      .def_readwrite("group_name", &ClientOptions::group_name)
+      .def_readwrite("model_id", &ClientOptions::model_id)
+      .def_readwrite("has_fixed_placement", &ClientOptions::has_fixed_placement)
+      .def_readwrite("expert_concurrency", &ClientOptions::expert_concurrency)
+      .def_readwrite("expert_slot_count", &ClientOptions::expert_slot_count)
+      .def("set_timeout",
+           [](ClientOptions& options, double seconds) { options.timeout = Timeout(seconds); })
+      .def("set_expert_callbacks",
+           [](ClientOptions& options, const ExpertCallback& single, const ExpertCallback& grouped) {
+             options.expert_function = WrapExpertCallback<ExpertBatch>(single);
+             options.grouped_expert_function = WrapExpertCallback<GroupedExpertBatch>(grouped);
+           })
+      .def("set_weight_callbacks", [](ClientOptions& options, const WeightCallback& prepare,
+                                      const WeightCallback& load, const WeightCallback& drop) {
+        options.placement_callback = WrapWeightCallback(prepare);
+        options.load_experts = WrapWeightCallback(load);
+        options.drop_experts = WrapWeightCallback(drop);
+      });
+  module.def("connect", Connect);
+}
+
+}  // namespace hulmesh::python

@@ -1,0 +1,228 @@
+// The calls that take a step, and the steps in flight.
+
+#include <cstring>
+#include <limits>
+#include <tuple>
+
+#include "bindings.h"
+#include "buffers.h"
+#include "gil.h"
+
+namespace hulmesh::python {
+namespace {
+
+// rank, token_count, rows, scales, expert ids, bytes per expert id, weights
+using BatchTuple =
+    std::tuple<int, std::size_t, py::object, py::object, py::object, int, py::object>;
+// layer, timeout, allow_refused, is_fp8, label
+using OptionsTuple = std::tuple<int, Seconds, bool, std::optional<bool>, std::uint64_t>;
+using TermsList = std::vector<std::pair<int, py::object>>;
+
+struct OwnedStep {
+  PendingStep step;
+  bool borrows_inputs = false;
+};
+
+void WaitForInputRelease(OwnedStep& owned) {
+  const Timeout forever(std::numeric_limits<double>::infinity());
+  if (owned.borrows_inputs) std::ignore = owned.step.WaitForOutputs(forever);
+}
+
+void CancelStep(OwnedStep& owned) { owned.step.Cancel(); }
+
+// The members are destroyed from last to first.
+struct Pending {
+  std::shared_ptr<Client> client;
+  BorrowedBuffers inputs;
+  std::unique_ptr<OwnedStep, InterruptibleDeleter<OwnedStep, WaitForInputRelease, CancelStep>>
+      owned;
+};
+
+struct Dispatched {
+  std::shared_ptr<Client> client;
+  DispatchHandle handle;
+};
+
+StepOptions ConvertOptions(const OptionsTuple& options) {
+  const auto& [layer, timeout, allow_refused, is_fp8, label] = options;
+  return {.layer = layer,
+          .timeout = ConvertTimeout(timeout),
+          .allow_refused = allow_refused,
+          .dtype = is_fp8 ? std::optional(*is_fp8 ? Dtype::kFp8 : Dtype::kBf16) : std::nullopt,
+          .label = label};
+}
+
+std::vector<TokenBatch> BorrowBatches(const std::vector<BatchTuple>& tuples,
+                                      BorrowedBuffers& buffers) {
+  std::vector<TokenBatch> batches;
+  batches.reserve(tuples.size());
+  for (const auto& [rank, token_count, rows, scales, ids, id_bytes, weights] : tuples) {
+    batches.push_back({.rank = rank,
+                       .token_count = token_count,
+                       .rows = buffers.Borrow<std::byte>(rows),
+                       .scales = buffers.Borrow<float>(scales),
+                       .expert_ids = id_bytes == 2   ? ExpertIdSpan(buffers.Borrow<int16_t>(ids))
+                                     : id_bytes == 4 ? ExpertIdSpan(buffers.Borrow<int32_t>(ids))
+                                                     : ExpertIdSpan(buffers.Borrow<int64_t>(ids)),
+                       .weights = buffers.Borrow<float>(weights)});
+  }
+  return batches;
+}
+
+// Redirects `batches` to a copy of their inputs, and returns its owner.
+std::shared_ptr<void> CopyBatches(std::vector<TokenBatch>& batches, internal::MemoryPool& pool) {
+  constexpr std::size_t kAlignment = alignof(std::int64_t);
+  const auto visit_inputs = [&](auto visit) {
+    for (TokenBatch& batch : batches) {
+      visit(batch.rows);
+      visit(batch.scales);
+      std::visit(visit, batch.expert_ids);
+      visit(batch.weights);
+    }
+  };
+  const auto get_size = [](auto input) {
+    return (input.size_bytes() + kAlignment - 1) / kAlignment * kAlignment;
+  };
+  std::size_t byte_count = 0;
+  visit_inputs([&](auto& input) { byte_count += get_size(input); });
+  std::shared_ptr<void> storage = pool.Allocate(byte_count);
+  auto* position = static_cast<std::byte*>(storage.get());
+  visit_inputs([&](auto& input) {
+    if (input.empty()) return;
+    std::memcpy(position, input.data(), input.size_bytes());
+    input = {reinterpret_cast<decltype(input.data())>(position), input.size()};
+    position += get_size(input);
+  });
+  return storage;
+}
+
+// Calls `start` without the GIL, on a copy of the inputs that the step owns.
+template <typename Start>
+auto StartOnCopy(const std::vector<BatchTuple>& tuples, const OptionsTuple& options, Start start) {
+  BorrowedBuffers buffers;
+  std::vector<TokenBatch> batches = BorrowBatches(tuples, buffers);
+  const auto pool = GetArrayPool();
+  return CallWithoutGil([&] {
+    StepOptions step_options = ConvertOptions(options);
+    step_options.storage = CopyBatches(batches, *pool);
+    return start(batches, step_options);
+  });
+}
+
+StepResult Exchange(Client& client, const std::vector<BatchTuple>& tuples,
+                    const OptionsTuple& options) {
+  BorrowedBuffers buffers;
+  const std::vector<TokenBatch> batches = BorrowBatches(tuples, buffers);
+  return CallWithoutGil([&] { return client.Exchange(batches, ConvertOptions(options)); });
+}
+
+std::unique_ptr<Pending> Submit(const std::shared_ptr<Client>& client,
+                                const std::vector<BatchTuple>& tuples, const OptionsTuple& options,
+                                bool copy) {
+  auto pending = std::make_unique<Pending>();
+  pending->client = client;
+  const auto start = [&](std::span<const TokenBatch> batches, const StepOptions& step_options) {
+    return new OwnedStep{client->Submit(batches, step_options), !copy};
+  };
+  if (copy) {
+    pending->owned.reset(StartOnCopy(tuples, options, start));
+  } else {
+    const std::vector<TokenBatch> batches = BorrowBatches(tuples, pending->inputs);
+    pending->owned.reset(CallWithoutGil([&] { return start(batches, ConvertOptions(options)); }));
+  }
+  return pending;
+}
+
+Dispatched Dispatch(const std::shared_ptr<Client>& client, const std::vector<BatchTuple>& tuples,
+                    const OptionsTuple& options) {
+  const auto start = [&](std::span<const TokenBatch> batches, const StepOptions& step_options) {
+    return client->Dispatch(batches, step_options);
+  };
+  return {client, StartOnCopy(tuples, options, start)};
+}
+
+py::list ListReceived(const Dispatched& dispatched) {
+  py::list ranks;
+  const auto owner = dispatched.handle.ShareReceived();
+  for (const ReceivedTokens& tokens : *owner) {
+    ranks.append(py::make_tuple(
+        tokens.rank, ShareBytes(owner, tokens.rows), tokens.dtype == Dtype::kFp8,
+        ShareBytes(owner, tokens.expert_ids), ShareBytes(owner, tokens.weights),
+        ShareBytes(owner, tokens.source_ranks), ShareBytes(owner, tokens.token_indexes)));
+  }
+  return ranks;
+}
+
+std::unique_ptr<Pending> SubmitCombine(Client& client, Dispatched& dispatched,
+                                       const TermsList& entries, Seconds timeout) {
+  BorrowedBuffers buffers;
+  std::vector<ExpertTerms> terms;
+  terms.reserve(entries.size());
+  for (const auto& [rank, rows] : entries) {
+    terms.push_back({rank, buffers.Borrow<std::uint16_t>(rows)});
+  }
+  auto pending = std::make_unique<Pending>();
+  pending->client = dispatched.client;
+  pending->owned.reset(CallWithoutGil([&] {
+    return new OwnedStep{client.SubmitCombine(dispatched.handle, terms, ConvertTimeout(timeout))};
+  }));
+  return pending;
+}
+
+void BindPendingStep(py::module_& module) {
+  py::class_<Pending>(module, "PendingStep")
+      .def(
+          "get_ticket",
+          [](Pending& pending) {
+            const StepTicket ticket = pending.owned->step.GetTicket();
+            return TicketPair(ticket.job, ticket.index);
+          },
+          ReleaseGil())
+      .def(
+          "wait_for",
+          [](Pending& pending, double seconds) {
+            return pending.owned->step.WaitFor(Timeout(seconds));
+          },
+          ReleaseGil())
+      .def(
+          "wait_for_outputs",
+          [](Pending& pending, double seconds) {
+            return pending.owned->step.WaitForOutputs(Timeout(seconds));
+          },
+          ReleaseGil())
+      .def(
+          "get_outputs", [](Pending& pending) { return pending.owned->step.GetOutputs(); },
+          ReleaseGil())
+      .def(
+          "wait", [](Pending& pending) { return pending.owned->step.Wait(); }, ReleaseGil())
+      .def(
+          "cancel", [](Pending& pending) { pending.owned->step.Cancel(); }, ReleaseGil());
+}
+
+}  // namespace
+
+void BindSteps(py::module_& module, ClientClass& client_class) {
+  BindPendingStep(module);
+  py::class_<Dispatched>(module, "DispatchHandle")
+      .def("get_received", ListReceived)
+      .def(
+          "discard", [](Dispatched& dispatched) { dispatched.handle.Discard(); }, ReleaseGil());
+  client_class.def("exchange", Exchange)
+      .def("submit", Submit)
+      .def("dispatch", Dispatch)
+      .def("submit_combine", SubmitCombine)
+      .def(
+          "reject_step",
+          [](Client& client, const std::string& reason, const OptionsTuple& options) {
+            client.RejectStep(reason, ConvertOptions(options));
+          },
+          ReleaseGil())
+      .def(
+          "synchronize",
+          [](Client& client, Seconds timeout) {
+            return client.Synchronize(ConvertTimeout(timeout));
+          },
+          ReleaseGil());
+}
+
+}  // namespace hulmesh::python
