@@ -5,7 +5,7 @@
 namespace hulmesh {
 
 Exchange::Exchange(const ClusterConfig& config, MachineId machine, const Registry& registry,
-                   Router& router, Transport& transport, ResultStore& store, ExchangeHost& host,
+                   Router& router, Transport& transport, ResultWriter& store, ExchangeHost& host,
                    const Time& now)
     : context_(std::make_unique<ExchangeContext>(
           ExchangeContext{config, machine, registry, router, transport, store, host, now})),

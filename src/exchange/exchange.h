@@ -14,7 +14,7 @@
 
 namespace hulmesh {
 
-class ResultStore;
+class ResultWriter;
 class ExpertHost;
 class Source;
 class Step;
@@ -28,7 +28,7 @@ class Exchange final : private StepRecordHandler {
   // The references must outlive the exchange. `now` is the node's clock. The exchange takes the
   // step records of `transport`.
   Exchange(const ClusterConfig& config, MachineId machine, const Registry& registry, Router& router,
-           Transport& transport, ResultStore& store, ExchangeHost& host, const Time& now);
+           Transport& transport, ResultWriter& store, ExchangeHost& host, const Time& now);
   ~Exchange() override;
 
   // Voids all trees and partial sums. Finished tokens stand. Precedes Transport::BeginEpoch.

@@ -5,7 +5,7 @@
 
 #include "exchange/memory_admission.h"
 #include "registry/registry.h"
-#include "replication/result_store.h"
+#include "replication/result_writer.h"
 #include "routing/router.h"
 #include "transport/transport.h"
 
@@ -20,7 +20,7 @@ struct ExchangeContext {
   const Registry& registry;
   Router& router;
   Transport& transport;
-  ResultStore& store;
+  ResultWriter& store;
   ExchangeHost& host;
   const Time& now;
 

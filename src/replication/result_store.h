@@ -9,35 +9,18 @@
 #include "protocol/client_messages.h"
 #include "protocol/outcome.h"
 #include "registry/registry.h"
+#include "replication/result_writer.h"
 #include "replication/storage_host.h"
 #include "store/disk.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh {
 
-// The results of this machine's rank in one call.
-struct ResultDescription {
-  CallId call;
-  ClientId client = 0;
-  std::uint16_t layer = 0;
-  std::uint32_t token_count = 0;  // With padding.
-  std::uint32_t row_count = 0;    // The tokens that are not padding.
-};
-
-struct BackupState {
-  std::optional<ResultSummary> summary;  // Set once all rows are appended.
-  bool is_confirmed = false;             // All holders have synced a seal of the current epoch.
-  std::optional<Failure> failure;        // Final; such as kNoCapacity.
-  MachineSet awaited_holders;            // Those that have not confirmed; this machine may be one.
-};
-
 // Stores this machine's results and its copies of other machines' results, and runs backup,
 // retention, repair and fetch. Throws IoError if the disk fails or belongs to another cluster, and
 // CorruptData for a malformed message. Not thread-safe.
-class ResultStore {
+class ResultStore : public ResultWriter {
  public:
-  virtual ~ResultStore() = default;
-
   // Starts an epoch in which this machine is a member. All messages in flight are lost and all
   // confirmations are void. Nothing is sealed or answered until the registry has reached `epoch`,
   // and nothing is written before the first call.
@@ -58,24 +41,6 @@ class ResultStore {
   // On the serving root: adds the entries that record releases to the next transaction.
   virtual void ProposeEntries(std::vector<LogEntry>& entries) = 0;
 
-  // Selects the holders of a call that starts to run. The results end with the call's outcome, or
-  // with AbandonResults.
-  virtual void BeginResults(const ResultDescription& description) = 0;
-  // Returns at most copy_count - 1 other machines, for which AppendResult expects paths. They may
-  // change in a new epoch, or if a disk is full or slow.
-  [[nodiscard]] virtual std::vector<MachineId> GetBackupHolders(const CallId& call) const = 0;
-  // Adds each token that is not padding once; the last one seals the results. The store keeps a
-  // copy in memory, and resends it by itself. `paths` consist of live links of the current epoch; a
-  // holder to which none leads gets the shortest path.
-  virtual void AppendResult(const CallId& call, const TokenResult& result,
-                            const BackupPaths& paths) = 0;
-  // Returns an empty state for a call that has ended.
-  [[nodiscard]] virtual BackupState GetBackupState(const CallId& call) const = 0;
-  // Returns and clears the calls that have been confirmed or have failed.
-  [[nodiscard]] virtual std::vector<CallId> TakeChangedCalls() = 0;
-  // Frees the call's results, except for sealed copies, which wait for the outcome. Does nothing
-  // for a call that is decided or has not begun. The call may be begun again.
-  virtual void AbandonResults(const CallId& call) = 0;
   // The local client has this rank's results of `step`.
   virtual void MarkReceived(StepId step) = 0;
 
