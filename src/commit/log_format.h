@@ -22,7 +22,7 @@ struct LogHead {
   LogPosition first_position = 0;     // The batches before it are deleted.
   LogPosition snapshot_position = 0;  // Of the complete snapshot, or 0.
   std::uint64_t snapshot_bytes = 0;
-  std::uint64_t bytes_since_snapshot = 0;  // Of the batches, since the latest snapshot was begun.
+  std::uint64_t bytes_since_snapshot = 0;  // Of the batches, since that snapshot was completed.
   HULMESH_FIELDS(cluster_id, epoch, cursor, writer_incarnation, first_position, snapshot_position,
                  snapshot_bytes, bytes_since_snapshot)
 };

@@ -1,41 +1,84 @@
 #pragma once
 
-#include "commit/log_limits.h"
-#include "control/cluster_state.h"
-#include "control/control_host.h"
-#include "transport/link_monitor.h"
-#include "transport/transport.h"
+#include "commit/outcome_lookup.h"
+#include "commit/placement_coordinator.h"
+#include "control/leadership.h"
+#include "control/link_state_flooder.h"
+#include "control/request_forwarder.h"
+#include "control/status_service.h"
+#include "control/subtree_aggregator.h"
 
 namespace hulmesh {
 
 // Spreads link states, epochs and the decision log, and on the root records them in etcd. Methods
 // that take messages or responses throw CorruptData for a malformed one, and Error if the machine
 // must stop, because etcd contradicts its checkpoint or belongs to another cluster.
-class ControlPlane : public OutcomeFinder {
+class ControlPlane : public OutcomeFinder, private LeadershipHost {
  public:
   // The references must outlive the control plane. `now` is the node's clock.
   ControlPlane(ClusterState& state, Transport& transport, LinkMonitor& monitor, ControlHost& host,
                const Time& now, const LogLimits& limits = {});
 
   // Takes what the machine's disk holds. Must precede any input.
-  void SetCheckpoint(const Checkpoint& checkpoint);
-  void HandleLinkUp(Port port);
+  void SetCheckpoint(const Checkpoint& checkpoint) { follower_.SetCheckpoint(checkpoint); }
+  void HandleLinkUp(Port port) { flooder_.HandleLinkUp(port); }
   // `port` is set for a message from a neighbor; otherwise `sender` sent it by unicast.
   void HandleMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleStoreResponse(const StoreResponse& response);
 
   // Takes an encoded StatusRequest or ApplyPlacementRequest, and answers it with SendToClient.
-  void ForwardToRoot(ConnectionId connection, Bytes client_message);
-  void HandleConnectionClosed(ConnectionId connection);
+  void ForwardToRoot(ConnectionId connection, Bytes client_message) {
+    forwarder_.AddRequest(connection, std::move(client_message));
+  }
+  void HandleConnectionClosed(ConnectionId connection) {
+    forwarder_.HandleConnectionClosed(connection);
+  }
 
   // A call or a step that the registry has not decided gets nullptr, as does one of format 1.
-  void FindOutcome(const CallId& call, Handler handler) override;
-  void FindOutcome(StepId step, Handler handler) override;
+  void FindOutcome(const CallId& call, Handler handler) override {
+    lookup_.FindOutcome(call, std::move(handler));
+  }
+  void FindOutcome(StepId step, Handler handler) override {
+    lookup_.FindOutcome(step, std::move(handler));
+  }
 
   void Poll();
   [[nodiscard]] Time GetNextDeadline() const;
   // True on the epoch's root while it waits for etcd, and after it has given up its role.
-  [[nodiscard]] bool IsDecisionInDoubt() const;
+  [[nodiscard]] bool IsDecisionInDoubt() const {
+    return state_.IsRoot() && !leadership_.CanPropose();
+  }
+
+ private:
+  void AdoptEpoch(const EpochRecord& record) override;
+  [[nodiscard]] std::vector<LogEntry> CollectEntries() override;
+  void Log(LogLevel level, std::string_view message) override { host_.Log(level, message); }
+
+  void HandleWholeMessage(std::optional<Port> port, MachineId sender, ByteView message);
+  void HandleNeighborMessage(Port port, ControlMessageType type, ByteView body);
+  void HandleRootRequest(MachineId sender, const RootRequest& request);
+  void InstallEpoch(const EpochRecord& record, const PathTree& tree);
+  void UpdateView();
+  void PublishReports(const LocalFacts& facts);
+  [[nodiscard]] const SubtreeReport* FindPlacementProgress() const;
+
+  ClusterState& state_;
+  Transport& transport_;
+  ControlHost& host_;
+  const Time& now_;
+  const LogLimits limits_;
+  LinkStateFlooder flooder_;
+  ControlChannel channel_;
+  LogFollower follower_;
+  OutcomeLookup lookup_;
+  Leadership leadership_;
+  SubtreeAggregator durability_reports_;
+  SubtreeAggregator placement_reports_;
+  PlacementCoordinator placement_coordinator_;
+  TelemetryCollector telemetry_;
+  StatusService status_;
+  RequestForwarder forwarder_;
+  std::uint64_t link_change_count_ = 0;  // Of the link states, when Leadership was last told.
 };
 
 }  // namespace hulmesh

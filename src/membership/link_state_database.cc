@@ -1,5 +1,7 @@
 #include "membership/link_state_database.h"
 
+#include <utility>
+
 namespace hulmesh {
 namespace {
 
@@ -23,8 +25,7 @@ bool LinkStateDatabase::SetLocalState(LinkState state) {
   state.version = current.version;
   if (state == current) return false;
   ++state.version;
-  states_[machine_] = state;
-  MarkUpdated(machine_, std::nullopt);
+  ReplaceState(state, std::nullopt);
   return true;
 }
 
@@ -44,10 +45,17 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
     current.version = state.version + 1;
     MarkUpdated(machine_, std::nullopt);
   } else {
-    current = state;
-    MarkUpdated(state.machine, port);
+    ReplaceState(state, port);
   }
   return true;
+}
+
+void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port> source_port) {
+  LinkState previous = std::exchange(states_[state.machine], state);
+  previous.version = state.version;
+  previous.has_available_worker = state.has_available_worker;
+  if (previous != state) ++link_change_count_;
+  MarkUpdated(state.machine, source_port);
 }
 
 void LinkStateDatabase::MarkUpdated(MachineId machine, std::optional<Port> source_port) {
@@ -70,6 +78,14 @@ LinkStates LinkStateDatabase::TakeUpdates(Port port) {
     if (states_[machine].version != 0) updates.states.push_back(states_[machine]);
   }
   return updates;
+}
+
+MachineSet LinkStateDatabase::FindAbsentWorkers(const MachineSet& machines) const {
+  MachineSet absent_workers;
+  for (const MachineId machine : machines.ToVector()) {
+    if (!states_[machine].has_available_worker) absent_workers.Insert(machine);
+  }
+  return absent_workers;
 }
 
 std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {

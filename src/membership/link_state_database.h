@@ -25,6 +25,10 @@ class LinkStateDatabase {
   // Returns and clears the states that the neighbor behind `port` has not been sent.
   [[nodiscard]] LinkStates TakeUpdates(Port port);
 
+  // Counts the changes of the states, without those that affect only `has_available_worker`.
+  [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
+  // Returns those of `machines` whose states name no available worker.
+  [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
   // Returns the session of `link` if both ends report the same one, and otherwise 0.
   [[nodiscard]] std::uint32_t GetLiveSession(LinkId link) const;
   // Returns the machines that live links connect to this one.
@@ -36,12 +40,14 @@ class LinkStateDatabase {
 
  private:
   [[nodiscard]] float GetCapacity(LinkId link) const;
+  void ReplaceState(const LinkState& state, std::optional<Port> source_port);
   void MarkUpdated(MachineId machine, std::optional<Port> source_port);
 
   const Topology& topology_;
   const MachineId machine_;
   std::vector<LinkState> states_;
   std::array<MachineSet, kPortCount> updated_machines_;
+  std::uint64_t link_change_count_ = 0;
 };
 
 }  // namespace hulmesh

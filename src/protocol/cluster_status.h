@@ -89,9 +89,9 @@ struct ClusterStatus {
   std::vector<StepStatus> recent_steps;      // Oldest first; at most 128.
   std::vector<LinkStatus> links;             // Ascending; without unconnected ports.
   std::vector<std::uint32_t> expert_counts;  // Token copies per expert in the latest step.
-  HULMESH_FIELDS(epoch, root, members, suspected, decided_step_count, pending_step_count, placement_version,
-                 result_counts, absent_workers, jobs, failed_step_count, token_count,
-                 refused_token_count, recent_steps, links, expert_counts)
+  HULMESH_FIELDS(epoch, root, members, suspected, decided_step_count, pending_step_count,
+                 placement_version, result_counts, absent_workers, jobs, failed_step_count,
+                 token_count, refused_token_count, recent_steps, links, expert_counts)
 };
 
 }  // namespace hulmesh

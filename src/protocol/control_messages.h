@@ -116,6 +116,12 @@ struct RootRequest {
   HULMESH_FIELDS(request_id, client_message)
 };
 
+// Says where the RootReply to a RootRequest goes.
+struct Requester {
+  MachineId machine = 0;
+  std::uint64_t request_id = 0;
+};
+
 struct RootReply {
   static constexpr auto kType = ControlMessageType::kRootReply;
   std::uint64_t request_id = 0;

@@ -16,7 +16,7 @@ struct KeyValue {
 
 struct KeyRange {
   std::string begin;
-  std::string end;  // Exclusive. If empty, the range is the single key `begin`.
+  std::string end;          // Exclusive. If empty, the range is the single key `begin`.
   std::uint32_t limit = 0;  // For a read: the most keys to return, if not 0.
 };
 

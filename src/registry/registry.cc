@@ -11,7 +11,8 @@ struct EntryApplier {
     registry.cluster_id = record.cluster_id;
     registry.epoch = record.epoch;
     registry.epochs.AppendEpoch(record);
-    registry.retention.PinOutcomes(previous_members - registry.members, registry.decided_step_count);
+    registry.retention.PinOutcomes(previous_members - registry.members,
+                                   registry.decided_step_count);
     registry.jobs.EvictRanks(registry.members);
     registry.results.AddEpoch(previous_members - registry.members, registry.decided_step_count);
     registry.results.RemoveInactiveJobs(registry.jobs);
@@ -60,7 +61,9 @@ struct EntryApplier {
   }
   void operator()(const ResultRetentionUpdated& entry) const { registry.results.ApplyEntry(entry); }
   void operator()(const RetentionAdvanced& entry) const {
-    registry.retention.ApplyEntry(entry, {registry.position, registry.decided_step_count, registry.serving_milliseconds}, registry.members);
+    registry.retention.ApplyEntry(
+        entry, {registry.position, registry.decided_step_count, registry.serving_milliseconds},
+        registry.members);
   }
   void operator()(const FormatUpgraded& entry) const {
     registry.cluster_id = entry.cluster_id;

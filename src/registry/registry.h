@@ -15,7 +15,9 @@ namespace hulmesh {
 // An entry of the decision log. The index of the alternative is stored, so new ones go last.
 using LogEntry =
     std::variant<EpochRecord, CallDecided, JobCreated, ClientAttached, RanksLost, JobStarted,
-                 CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced, PlacementStaged, PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired, RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated>;
+                 CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced, PlacementStaged,
+                 PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired,
+                 RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated>;
 
 // Sums over all outcomes of format version 2.
 struct StepTotals {
@@ -42,7 +44,8 @@ struct Registry {
   RetentionTable retention;
   ResultRetention results;
   StepTotals totals;
-  HULMESH_FIELDS(position, decided_step_count, format1_step_count, serving_milliseconds, cluster_id, epoch, members, epochs, jobs, workers, placements, retention, results, totals)
+  HULMESH_FIELDS(position, decided_step_count, format1_step_count, serving_milliseconds, cluster_id,
+                 epoch, members, epochs, jobs, workers, placements, retention, results, totals)
 
   void ApplyEntry(const LogEntry& entry);
 };

@@ -1,0 +1,152 @@
+#include "commit/placement_coordinator.h"
+
+#include "commit/placement_staging.h"
+
+namespace hulmesh {
+namespace {
+
+const ClientDescription* FindFixedPlacementClient(const Registry& registry,
+                                                  const std::vector<LogEntry>& entries) {
+  for (const LogEntry& entry : entries) {
+    const auto* attachment = std::get_if<ClientAttached>(&entry);
+    if (attachment != nullptr && attachment->client.has_fixed_placement) return &attachment->client;
+  }
+  return registry.jobs.FindFixedPlacementClient();
+}
+
+std::string DescribeFixedPlacement(const ClientDescription& client) {
+  return fmt::format("the placement cannot change while {} is connected: it assumes a fixed one",
+                     client.process);
+}
+
+}  // namespace
+
+void PlacementCoordinator::AddRequest(const Requester& requester, ApplyPlacementRequest request,
+                                      Time now) {
+  deadlines_.try_emplace(request.request_id,
+                         now + std::chrono::milliseconds(request.timeout_milliseconds));
+  requests_.push_back({requester, std::move(request)});
+}
+
+void PlacementCoordinator::AppendEntries(const SubtreeReport* progress, Time now,
+                                         std::vector<LogEntry>& entries) {
+  const PlacementTable& table = registry_.placements;
+  const bool is_preparing = table.FindPrepared() != nullptr;
+  const bool is_stable = !is_preparing && table.FindRetiring() == nullptr;
+  if (is_stable && deadlines_.empty()) return;
+  // A copy, since `entries` grows.
+  std::optional<ClientDescription> fixed_client;
+  if (const auto* client = FindFixedPlacementClient(registry_, entries)) fixed_client = *client;
+
+  std::erase_if(deadlines_, [&](const auto& entry) {
+    const auto& [request_id, deadline] = entry;
+    if (table.FindResult(request_id) != nullptr) return true;
+    if (now < deadline || (is_preparing && request_id == table.GetPreparation().request_id)) {
+      return false;
+    }
+    entries.emplace_back(PlacementAbandoned{
+        request_id, is_stable ? "timeout: the change of the placement has not begun"
+                              : "timeout: an earlier change of the placement has not ended"});
+    return true;
+  });
+
+  if (is_preparing) {
+    ContinuePreparation(progress, fixed_client ? &*fixed_client : nullptr, now, entries);
+  } else if (!is_stable) {
+    if (progress != nullptr && progress->pending_machines == MachineRanges()) {
+      entries.emplace_back(PlacementRetired{});
+    }
+  } else if (const auto next =
+                 std::ranges::find_if(requests_,
+                                      [&](const Request& request) {
+                                        return deadlines_.contains(request.message.request_id);
+                                      });
+             next != requests_.end()) {
+    BeginChange(next->message, fixed_client ? &*fixed_client : nullptr, entries);
+  }
+}
+
+void PlacementCoordinator::ContinuePreparation(const SubtreeReport* progress,
+                                               const ClientDescription* fixed_client, Time now,
+                                               std::vector<LogEntry>& entries) {
+  const auto& [request_id, timeout_milliseconds] = registry_.placements.GetPreparation();
+  const Time deadline =
+      deadlines_.try_emplace(request_id, now + std::chrono::milliseconds(timeout_milliseconds))
+          .first->second;
+  if (fixed_client != nullptr) {
+    entries.emplace_back(PlacementAbandoned{request_id, DescribeFixedPlacement(*fixed_client)});
+  } else if (progress != nullptr && !progress->error.empty()) {
+    entries.emplace_back(PlacementAbandoned{request_id, progress->error});
+  } else if (progress != nullptr && progress->pending_machines == MachineRanges()) {
+    entries.emplace_back(PlacementSwitched{});
+  } else if (now >= deadline) {
+    entries.emplace_back(PlacementAbandoned{
+        request_id,
+        progress == nullptr
+            ? "timeout: the new placement has not reached all machines"
+            : fmt::format("timeout: the workers of ranks {} have not prepared the placement",
+                          progress->pending_machines.ToSet().ToString())});
+  }
+}
+
+void PlacementCoordinator::BeginChange(const ApplyPlacementRequest& request,
+                                       const ClientDescription* fixed_client,
+                                       std::vector<LogEntry>& entries) const {
+  const VersionedPlacement& current = registry_.placements.GetCurrent();
+  if (request.rows == current.placement->GetRows()) {
+    entries.emplace_back(PlacementAbandoned{request.request_id});
+    return;
+  }
+  try {
+    const Placement placement(request.rows, config_.GetMachineCount(), config_.expert_count,
+                              config_.layer_count);
+    if (fixed_client != nullptr) throw InvalidArgument(DescribeFixedPlacement(*fixed_client));
+    CheckSpareSlots(placement);
+  } catch (const InvalidArgument& error) {
+    entries.emplace_back(PlacementAbandoned{request.request_id, error.what()});
+    return;
+  }
+  for (PlacementStaged& part : StagePlacement(current, request.rows, limits_.max_batch_bytes / 2)) {
+    entries.emplace_back(std::move(part));
+  }
+  entries.emplace_back(PlacementPrepared{request.request_id, request.timeout_milliseconds});
+}
+
+void PlacementCoordinator::CheckSpareSlots(const Placement& placement) const {
+  const std::array placements{registry_.placements.GetCurrent().placement.get(), &placement};
+  for (const MachineId machine : registry_.workers.GetAttachedMachines().ToVector()) {
+    const std::size_t slot_count = registry_.workers.GetWorker(machine).client.expert_slot_count;
+    if (slot_count == 0) continue;
+    const PlacementRows rows = ListHostedExperts(placements, machine, config_.GetMachineCount());
+    for (std::size_t layer = 0; layer < rows.size(); ++layer) {
+      Require(rows[layer].size() <= slot_count,
+              "the worker of rank={} has {} slots, but needs {} in layer={} to load its new "
+              "experts before it drops the old ones",
+              machine, slot_count, rows[layer].size(), layer);
+    }
+  }
+}
+
+std::vector<PlacementCoordinator::Reply> PlacementCoordinator::TakeReplies(
+    const SubtreeReport* progress) {
+  std::vector<Reply> replies;
+  // The caller's next step must find the new placement on every machine.
+  const bool is_switching = registry_.placements.FindRetiring() != nullptr && progress == nullptr;
+  std::erase_if(requests_, [&](const Request& request) {
+    const PlacementResult* result = registry_.placements.FindResult(request.message.request_id);
+    if (result == nullptr || (result->error.empty() && is_switching)) return false;
+    replies.push_back({request.requester, {result->request_id, result->error}});
+    return true;
+  });
+  return replies;
+}
+
+Time PlacementCoordinator::GetNextDeadline() const {
+  Time next_deadline = kNever;
+  for (const auto& [request_id, deadline] : deadlines_) {
+    next_deadline = std::min(next_deadline, deadline);
+  }
+  return next_deadline;
+}
+
+}  // namespace hulmesh

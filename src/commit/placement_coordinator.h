@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <vector>
+
+#include "commit/log_limits.h"
+#include "protocol/client_messages.h"
+#include "protocol/control_messages.h"
+#include "registry/registry.h"
+
+namespace hulmesh {
+
+// The root's decisions on the placement: it takes one request at a time through its phases, and
+// continues a change that an earlier root has begun. Every answer is a recorded one.
+class PlacementCoordinator {
+ public:
+  struct Reply {
+    Requester requester;
+    RequestReply message;
+  };
+
+  // The references must outlive the coordinator.
+  PlacementCoordinator(const ClusterConfig& config, const LogLimits& limits,
+                       const Registry& registry)
+      : config_(config), limits_(limits), registry_(registry) {}
+
+  void AddRequest(const Requester& requester, ApplyPlacementRequest request, Time now);
+  // The requesters repeat their requests in the next epoch.
+  void HandleEpochEnd() { requests_.clear(); }
+
+  // In both methods, `progress` is the report of all members on the placement's latest change, or
+  // nullptr if it has not reached all of them.
+  //
+  // Appends the entries that are due. The registry has applied all entries before `entries`.
+  void AppendEntries(const SubtreeReport* progress, Time now, std::vector<LogEntry>& entries);
+  // Removes the requests that have ended, and returns their replies.
+  [[nodiscard]] std::vector<Reply> TakeReplies(const SubtreeReport* progress);
+  // Returns the time at which AppendEntries has an entry without further input.
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  struct Request {
+    Requester requester;
+    ApplyPlacementRequest message;
+  };
+
+  void ContinuePreparation(const SubtreeReport* progress, const ClientDescription* fixed_client,
+                           Time now, std::vector<LogEntry>& entries);
+  void BeginChange(const ApplyPlacementRequest& request, const ClientDescription* fixed_client,
+                   std::vector<LogEntry>& entries) const;
+  // Throws InvalidArgument if a worker cannot hold the current and the new experts together.
+  void CheckSpareSlots(const Placement& placement) const;
+
+  const ClusterConfig& config_;
+  const LogLimits& limits_;
+  const Registry& registry_;
+  std::list<Request> requests_;
+  std::map<std::uint64_t, Time> deadlines_;  // By request id. A repeated request keeps its own.
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "protocol/store_messages.h"
+
+namespace hulmesh {
+
+using StoreSender = std::function<void(const StoreRequest&)>;
+
+// Repeats one etcd transaction until etcd gives a definite answer.
+class StoreCall {
+ public:
+  // The request ids ascend from `first_request_id`; each instance needs a range of its own.
+  StoreCall(StoreSender send_request, std::uint64_t first_request_id)
+      : send_request_(std::move(send_request)), next_request_id_(first_request_id) {}
+
+  void Start(StoreRequest request, Time now);
+  // Forgets the transaction, which may still apply.
+  void Abandon() { request_.reset(); }
+  // Returns true, and ends the call, if `response` is a definite answer to any of its attempts.
+  [[nodiscard]] bool AcceptResponse(const StoreResponse& response);
+  void Poll(Time now);
+
+  [[nodiscard]] bool IsBusy() const { return request_.has_value(); }
+  [[nodiscard]] Time GetStartTime() const { return start_time_; }
+  [[nodiscard]] Time GetNextDeadline() const { return request_ ? retry_time_ : kNever; }
+
+ private:
+  StoreSender send_request_;
+  std::optional<StoreRequest> request_;
+  std::uint64_t next_request_id_;
+  std::uint64_t first_attempt_id_ = 0;
+  Time start_time_{};
+  Time retry_time_{};
+};
+
+}  // namespace hulmesh

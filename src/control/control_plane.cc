@@ -1,0 +1,272 @@
+#include "control/control_plane.h"
+
+#include <utility>
+
+#include "commit/checkpoint_checks.h"
+#include "commit/outcome_archive.h"
+#include "protocol/limits.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::uint64_t kFirstLeadershipRequestId = 1;
+constexpr std::uint64_t kFirstLookupRequestId = std::uint64_t{1} << 62U;
+
+StoreCall MakeStoreCall(ControlHost& host, std::uint64_t first_request_id) {
+  return {[&host](const StoreRequest& request) { host.SendStoreRequest(request); },
+          first_request_id};
+}
+
+// Throws CorruptData unless the live links are symmetric and connect all members to the root.
+PathTree BuildSpanningTree(const Topology& topology, const EpochRecord& record) {
+  bool is_valid = std::cmp_equal(record.machines.size(), topology.GetMachineCount()) &&
+                  record.root < record.machines.size();
+  for (int link = 0; is_valid && link < topology.GetLinkIdCount(); ++link) {
+    is_valid = !record.IsLive(link) ||
+               (topology.HasLink(link) && record.IsLive(topology.GetReverseLink(link)));
+  }
+  Require<CorruptData>(is_valid, "epoch={} does not fit the topology", record.epoch);
+  PathTree tree(topology, GetControlLinkCosts(topology, record), record.root);
+  Require<CorruptData>(tree.GetSubtree(record.root) == record.GetMembers(),
+                       "the members of epoch={} are not connected", record.epoch);
+  return tree;
+}
+
+// Requires a prepared or a retiring placement.
+SubtreeReport MakePlacementReport(const PlacementTable& table, MachineId machine,
+                                  const LocalFacts& facts) {
+  SubtreeReport report{ReportTopic::kPlacement, table.GetChangePosition()};
+  const bool is_preparing = table.FindPrepared() != nullptr;
+  const PlacementVersion version = table.GetCurrent().version;
+  if (is_preparing ? !facts.are_experts_loaded
+                   : facts.oldest_placement_version.value_or(version) < version) {
+    report.pending_machines = MachineRanges(MachineSet(std::span(&machine, 1)));
+  }
+  if (is_preparing && !facts.load_error.empty()) {
+    report.error = fmt::format("the worker of rank={} has not loaded its experts: {}", machine,
+                               facts.load_error.substr(0, kMaxTextBytes));
+  }
+  return report;
+}
+
+}  // namespace
+
+ControlPlane::ControlPlane(ClusterState& state, Transport& transport, LinkMonitor& monitor,
+                           ControlHost& host, const Time& now, const LogLimits& limits)
+    : state_(state),
+      transport_(transport),
+      host_(host),
+      now_(now),
+      limits_(limits),
+      flooder_(state, transport, monitor, now),
+      channel_(state, limits_, transport),
+      follower_(state, limits_, channel_, host),
+      lookup_(limits_, follower_.GetReplica(), MakeStoreCall(host, kFirstLookupRequestId), now),
+      leadership_(state, limits_, follower_, MakeStoreCall(host, kFirstLeadershipRequestId), *this,
+                  now),
+      durability_reports_(state, channel_),
+      placement_reports_(state, channel_),
+      placement_coordinator_(state.config, limits_, state.registry),
+      telemetry_(state, channel_, follower_.GetLatestTelemetry()),
+      status_(state, follower_.GetReplica(), channel_, telemetry_, host),
+      forwarder_(state, channel_, host) {
+  HULMESH_CHECK(limits.recent_outcome_count >= limits.archive_chunk_length,
+                "recent_outcome_count={} is below archive_chunk_length={}",
+                limits.recent_outcome_count, limits.archive_chunk_length);
+}
+
+void ControlPlane::HandleMessage(std::optional<Port> port, MachineId sender, ByteView message) {
+  if (Reader(message).Take<ControlMessageType>() != Fragment::kType) {
+    HandleWholeMessage(port, sender, message);
+  } else if (const std::optional<Bytes> whole_message =
+                 channel_.AppendFragment(port, sender, Decode<Fragment>(message.subspan(1)))) {
+    HandleWholeMessage(port, sender, *whole_message);
+  }
+}
+
+void ControlPlane::HandleWholeMessage(std::optional<Port> port, MachineId sender,
+                                      ByteView message) {
+  const auto type = Reader(message).Take<ControlMessageType>();
+  const ByteView body = message.subspan(1);
+  if (port) return HandleNeighborMessage(*port, type, body);
+  if (type == RootReply::kType) return forwarder_.HandleReply(Decode<RootReply>(body));
+  Require<CorruptData>(type == RootRequest::kType, "unicast message has type={}",
+                       static_cast<int>(type));
+  HandleRootRequest(sender, Decode<RootRequest>(body));
+}
+
+void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, ByteView body) {
+  switch (type) {
+    case LinkStates::kType:
+      return flooder_.HandleLinkStates(port, Decode<LinkStates>(body));
+    case EpochAnnouncement::kType: {
+      const EpochRecord record = Decode<EpochAnnouncement>(body).record;
+      flooder_.RecordNeighborEpoch(port, record.epoch);
+      return AdoptEpoch(record);
+    }
+    case LogSubscription::kType:
+      return follower_.HandleSubscription(port, Decode<LogSubscription>(body));
+    case LogBatchMessage::kType:
+      return follower_.AdoptBatch(Decode<LogBatchMessage>(body).batch);
+    case LogSnapshotMessage::kType:
+      return follower_.AdoptSnapshot(Decode<LogSnapshotMessage>(body).snapshot);
+    case SubtreeReport::kType: {
+      auto report = Decode<SubtreeReport>(body);
+      SubtreeAggregator& aggregator =
+          report.topic == ReportTopic::kPlacement ? placement_reports_ : durability_reports_;
+      return aggregator.HandleReport(port, std::move(report));
+    }
+    case TelemetryRequest::kType:
+      return telemetry_.HandleRequest(Decode<TelemetryRequest>(body));
+    case TelemetryReport::kType:
+      return telemetry_.HandleReport(port, Decode<TelemetryReport>(body));
+    default:
+      throw CorruptData(fmt::format("control message has type={}", static_cast<int>(type)));
+  }
+}
+
+void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& request) {
+  const Requester requester{sender, request.request_id};
+  ByteView bytes = request.client_message;
+  const std::optional<ClientMessageView> message = TakeClientMessage(bytes);
+  if (!message) throw CorruptData("request for the root is truncated");
+  if (message->type == StatusRequest::kType) {
+    status_.AddRequest(requester, Decode<StatusRequest>(message->body), now_);
+  } else {
+    placement_coordinator_.AddRequest(requester, Decode<ApplyPlacementRequest>(message->body),
+                                      now_);
+  }
+}
+
+void ControlPlane::HandleStoreResponse(const StoreResponse& response) {
+  leadership_.HandleStoreResponse(response);
+  lookup_.HandleStoreResponse(response);
+}
+
+void ControlPlane::AdoptEpoch(const EpochRecord& record) {
+  if (record.epoch <= state_.record.epoch) return;
+  const Checkpoint& seen = follower_.GetCheckpoint();
+  CheckClusterId(seen, record.cluster_id);
+  if (record.epoch < seen.epoch) return leadership_.HandleObsoleteEpoch();
+  const bool is_member = record.machines.size() > state_.machine &&
+                         record.machines[state_.machine].incarnation == state_.incarnation;
+  // An epoch that admits this process is later than everything in its checkpoint at the start.
+  if (record.epoch > seen.epoch || (is_member && state_.registry.position == 0)) {
+    CheckNotBehind(seen, record.epoch - 1, record.base);
+  }
+  const PathTree tree = BuildSpanningTree(state_.config.topology, record);
+
+  host_.HandleEpochEnd();
+  channel_.HandleEpochEnd();
+  follower_.HandleEpochEnd();
+  durability_reports_.HandleEpochEnd();
+  placement_reports_.HandleEpochEnd();
+  placement_coordinator_.HandleEpochEnd();
+  status_.HandleEpochEnd();
+  telemetry_.HandleEpochEnd();
+
+  InstallEpoch(record, tree);
+  flooder_.Flood();
+  leadership_.HandleEpochBegin();
+  host_.HandleEpochBegin();
+  follower_.HandleEpochBegin();
+  forwarder_.HandleEpochBegin();
+}
+
+void ControlPlane::InstallEpoch(const EpochRecord& record, const PathTree& tree) {
+  state_.cluster_id = record.cluster_id;
+  state_.record = record;
+  state_.view = state_.link_states.MakeView(record);
+  state_.absent_workers = state_.link_states.FindAbsentWorkers(state_.view.members);
+  state_.is_member = record.machines[state_.machine].incarnation == state_.incarnation;
+  state_.parent_port.reset();
+  state_.child_ports.clear();
+  state_.child_subtrees = {};
+  transport_.BeginEpoch(record, state_.is_member);
+  if (!state_.is_member) return;
+  if (record.root != state_.machine) state_.parent_port = tree.GetParentPort(state_.machine);
+  state_.child_ports = tree.GetChildPorts(state_.machine);
+  for (const Port port : state_.child_ports) {
+    state_.child_subtrees[port] = tree.GetSubtree(
+        state_.config.topology.GetEndpoint(MakeLinkId(state_.machine, port)).machine);
+  }
+  state_.subtree = tree.GetSubtree(state_.machine);
+  transport_.SetView(state_.view);
+}
+
+void ControlPlane::UpdateView() {
+  if (!state_.is_member) return;
+  NetworkView view = state_.link_states.MakeView(state_.record);
+  MachineSet absent_workers = state_.link_states.FindAbsentWorkers(view.members);
+  const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
+  if (has_same_capacities && absent_workers == state_.absent_workers) return;
+  for (LinkId link = 0; state_.IsRoot() && link < view.link_capacities.size(); ++link) {
+    const float capacity = view.link_capacities[link];
+    if ((capacity == 1) == (state_.view.link_capacities[link] == 1)) continue;
+    Log(capacity == 1 ? LogLevel::kInfo : LogLevel::kWarning,
+        fmt::format("link {} of machine {} runs at {:.0f}% of its rate",
+                    FormatDirection(GetPort(link)), GetSender(link), 100 * capacity));
+  }
+  state_.view = std::move(view);
+  state_.absent_workers = std::move(absent_workers);
+  if (!has_same_capacities) transport_.SetView(state_.view);
+  host_.HandleViewChanged();
+}
+
+void ControlPlane::PublishReports(const LocalFacts& facts) {
+  const Registry& registry = state_.registry;
+  const PlacementTable& table = registry.placements;
+  if (table.FindPrepared() != nullptr || table.FindRetiring() != nullptr) {
+    placement_reports_.PublishReport(MakePlacementReport(table, state_.machine, facts));
+  }
+  const LogPosition marker_position = registry.retention.GetLatestMarker().position;
+  if (IsRetentionDue(limits_, registry) && facts.durable_position >= marker_position) {
+    durability_reports_.PublishReport({ReportTopic::kDurability, marker_position});
+  }
+}
+
+const SubtreeReport* ControlPlane::FindPlacementProgress() const {
+  return placement_reports_.FindReport(state_.registry.placements.GetChangePosition());
+}
+
+std::vector<LogEntry> ControlPlane::CollectEntries() {
+  const Registry& registry = state_.registry;
+  std::vector<LogEntry> entries = host_.ProposeEntries();
+  placement_coordinator_.AppendEntries(FindPlacementProgress(), now_, entries);
+  if (durability_reports_.FindReport(registry.retention.GetLatestMarker().position) != nullptr) {
+    entries.emplace_back(MakeRetentionEntry(limits_, registry));
+  }
+  return entries;
+}
+
+void ControlPlane::Poll() {
+  const LocalFacts facts = host_.GetLocalFacts();
+  if (state_.IsServing()) PublishReports(facts);
+  leadership_.Poll(facts.has_step_in_flight);
+  flooder_.PublishLocalState(leadership_.HasResigned(), facts.has_available_worker);
+  const std::uint64_t change_count = state_.link_states.GetLinkChangeCount();
+  if (std::exchange(link_change_count_, change_count) != change_count) {
+    leadership_.HandleLinkStatesChanged();
+    forwarder_.HandleLinkStatesChanged();
+  }
+  if (now_ >= flooder_.GetNextDeadline()) {
+    flooder_.Flood();
+    UpdateView();
+  }
+  for (const auto& [requester, reply] :
+       placement_coordinator_.TakeReplies(FindPlacementProgress())) {
+    channel_.SendToMachine(
+        requester.machine,
+        EncodeControlMessage(RootReply{requester.request_id, EncodeClientMessage(reply)}));
+  }
+  status_.Poll(now_);
+  lookup_.Poll();
+}
+
+Time ControlPlane::GetNextDeadline() const {
+  return std::min({flooder_.GetNextDeadline(), leadership_.GetNextDeadline(),
+                   leadership_.CanPropose() ? placement_coordinator_.GetNextDeadline() : kNever,
+                   status_.GetNextDeadline(), lookup_.GetNextDeadline()});
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,231 @@
+#include "control/leadership.h"
+
+#include "membership/root_election.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Collects the link states that the neighbors of a dead machine send at about the same time.
+constexpr Duration kEvaluationDelay = 10ms;
+// The link states that led to an epoch may take longer to arrive than its record in etcd.
+constexpr Duration kLinkStateDelay = 100ms;
+// A starting cluster with missing links forms its first epoch once they are stable.
+constexpr Duration kStartStableTime = 1s;
+// The time that a larger side gets to record its epoch; see IsHalfBehindBridge.
+constexpr Duration kBridgeTimeout = 2s;
+// A candidate without a quorum checks this often whether the membership has changed.
+constexpr Duration kReadInterval = 3s;
+constexpr Duration kStoreTimeout = 3s;
+constexpr Duration kResignationTime = 5s;
+
+bool HasAllLinks(const Topology& topology, const LinkStateDatabase& link_states) {
+  for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
+    if (topology.HasLink(link) && link_states.GetLiveSession(link) == 0) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Leadership::Leadership(const ClusterState& state, const LogLimits& limits, LogFollower& follower,
+                       StoreCall store_call, LeadershipHost& host, const Time& now)
+    : state_(state),
+      limits_(limits),
+      follower_(follower),
+      store_call_(std::move(store_call)),
+      host_(host),
+      now_(now),
+      evaluation_time_(now),
+      last_change_time_(now),
+      last_read_time_(now) {}
+
+void Leadership::HandleLinkStatesChanged() {
+  last_change_time_ = now_;
+  evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
+}
+
+void Leadership::HandleEpochBegin() {
+  must_check_store_ = false;
+  evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
+  // Another root may have recorded an epoch with the number of this machine's proposal.
+  const EpochRecord& record = state_.record;
+  if (record.epoch >= own_epoch_ && !state_.IsRoot()) scheduler_.reset();
+}
+
+void Leadership::HandleObsoleteEpoch() {
+  must_check_store_ = true;
+  evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
+}
+
+bool Leadership::IsCandidate(const MachineSet& component) const {
+  return SelectCandidate(state_.link_states, state_.record, component) == state_.machine;
+}
+
+bool Leadership::HasQuorum(const MachineSet& component) const {
+  const int machine_count = state_.config.GetMachineCount();
+  // Directly after an upgrade from format version 1, the registry has members but no record.
+  MachineSet members = state_.record.epoch != 0 ? state_.view.members : state_.registry.members;
+  if (members.IsEmpty()) members = MachineSet::MakeFull(machine_count);
+  return hulmesh::HasQuorum(component, members, machine_count);
+}
+
+Time Leadership::GetTakeoverTime(const MachineSet& component) const {
+  if (HasQuorum(component)) return candidacy_time_;
+  return IsHalfBehindBridge(state_.config.topology, state_.record, component)
+             ? std::max(candidacy_time_, last_change_time_ + kBridgeTimeout)
+             : kNever;
+}
+
+void Leadership::EvaluateLinkStates() {
+  evaluation_time_ = kNever;
+  if (IsLeading()) return scheduler_->EvaluateLinkStates(last_change_time_, now_);
+  const MachineSet component = state_.link_states.FindComponent();
+  const bool is_candidate = IsCandidate(component);
+  if (!is_candidate && !must_check_store_) return;
+  Time read_time = is_candidate ? GetTakeoverTime(component) : kNever;
+  if (!state_.is_member && !HasAllLinks(state_.config.topology, state_.link_states)) {
+    read_time = std::max(read_time, last_change_time_ + kStartStableTime);
+  }
+  read_time = std::min(read_time, last_read_time_ + kReadInterval);
+  if (now_ >= read_time) {
+    StartRead();
+  } else {
+    evaluation_time_ = read_time;
+  }
+}
+
+void Leadership::StartRead() {
+  StopLeading();
+  last_read_time_ = now_;
+  Checkpoint seen = follower_.GetCheckpoint();
+  seen.epoch = std::max(seen.epoch, state_.record.epoch);
+  const LogReader& reader =
+      reader_.emplace(state_.config, limits_, follower_.GetReplica(), follower_, seen);
+  store_call_.Start(reader.MakeRequest(), now_);
+}
+
+void Leadership::HandleStoreResponse(const StoreResponse& response) {
+  if (!store_call_.AcceptResponse(response)) return;
+  if (writer_) {
+    const std::optional<Bytes> encoded_batch = writer_->HandleResponse(response);
+    return encoded_batch ? HandleWrite(*encoded_batch) : StartRead();
+  }
+  if (!reader_) return;
+  if (!reader_->HandleResponse(response)) return store_call_.Start(reader_->MakeRequest(), now_);
+  HandleRead(*reader_);
+  reader_.reset();
+}
+
+void Leadership::HandleRead(const LogReader& reader) {
+  must_check_store_ = false;
+  evaluation_time_ = now_ + kEvaluationDelay;
+  const LogReplica& replica = follower_.GetReplica();
+  const Epoch known_epoch = state_.record.epoch;
+  host_.AdoptEpoch(EpochRecord(state_.registry.epochs.GetLatestRecord()));
+  if (state_.record.epoch != known_epoch && state_.is_member) {
+    candidacy_time_ = now_ + kLinkStateDelay;
+  }
+  const LogHead& head = reader.GetHead();
+  if (head.cursor != replica.GetCursor() || head.epoch < state_.record.epoch) return;
+  const MachineSet component = state_.link_states.FindComponent();
+  std::optional<FormatUpgraded> upgrade = reader.GetUpgrade();
+  if (!upgrade && (!IsCandidate(component) || now_ < GetTakeoverTime(component))) return;
+  const LogWriter& writer =
+      writer_.emplace(limits_, replica, state_.incarnation, head, reader.GetEncodedHead());
+  if (!upgrade) return ProposeEpoch(component);
+  upgrade->cluster_id = writer.GetClusterId();
+  unwritten_entries_ = {std::move(*upgrade)};
+  StartWrite();
+}
+
+void Leadership::HandleWrite(const Bytes& encoded_batch) {
+  const auto batch = Decode<LogBatch>(encoded_batch);
+  if (const auto* record = std::get_if<EpochRecord>(&batch.entries.front())) {
+    LogEpoch(*record);
+    host_.AdoptEpoch(*record);
+    evaluation_time_ = now_;
+    return;
+  }
+  follower_.AdoptBatch(encoded_batch);
+  if (std::holds_alternative<FormatUpgraded>(batch.entries.front())) {
+    host_.Log(LogLevel::kInfo, fmt::format("etcd now holds format version {}", kLogFormatVersion));
+    StartRead();
+  } else if (scheduler_ && state_.registry.decided_step_count > batch.base.decided_step_count) {
+    scheduler_->HandleCommit(now_);
+  }
+}
+
+void Leadership::ProposeNextBatch(bool has_step_in_flight) {
+  if (scheduler_->IsEpochDue(has_step_in_flight, now_)) {
+    const MachineSet component = state_.link_states.FindComponent();
+    if (HasQuorum(component)) return ProposeEpoch(component);
+    host_.Log(LogLevel::kWarning,
+              fmt::format("the root reaches only {} of {} members and stops", component.GetCount(),
+                          state_.view.members.GetCount()));
+    StopLeading();
+    evaluation_time_ = now_;
+    return;
+  }
+  if (unwritten_entries_.empty()) {
+    std::ranges::move(host_.CollectEntries(), std::back_inserter(unwritten_entries_));
+  }
+  if (!unwritten_entries_.empty()) StartWrite();
+}
+
+void Leadership::ProposeEpoch(const MachineSet& component) {
+  own_epoch_ = state_.registry.epoch + 1;
+  EpochRecord record{own_epoch_, state_.machine, writer_->GetClusterId(),
+                     follower_.GetReplica().GetCursor(),
+                     state_.link_states.MakeMemberRecords(component)};
+  scheduler_.emplace(state_.config.topology, state_.link_states, record.machines);
+  unwritten_entries_ = {std::move(record)};
+  StartWrite();
+}
+
+void Leadership::StartWrite() {
+  store_call_.Start(writer_->MakeTransaction(unwritten_entries_), now_);
+}
+
+void Leadership::LogEpoch(const EpochRecord& record) {
+  const MachineSet members = record.GetMembers();
+  std::string message =
+      fmt::format("epoch {}: {} members, root {}", record.epoch, members.GetCount(), record.root);
+  const MachineSet evicted = state_.view.members - members;
+  const MachineSet joined = members - state_.view.members;
+  if (!evicted.IsEmpty()) message += ", evicted " + evicted.ToString();
+  if (!joined.IsEmpty() && state_.record.epoch != 0) message += ", joined " + joined.ToString();
+  host_.Log(evicted.IsEmpty() ? LogLevel::kInfo : LogLevel::kWarning, message);
+}
+
+void Leadership::StopLeading() {
+  store_call_.Abandon();
+  reader_.reset();
+  writer_.reset();
+  scheduler_.reset();
+  unwritten_entries_.clear();
+}
+
+void Leadership::Poll(bool has_step_in_flight) {
+  if (now_ >= resignation_end_) resignation_end_ = kNever;
+  if (store_call_.IsBusy()) {
+    if (now_ < store_call_.GetStartTime() + kStoreTimeout) return store_call_.Poll(now_);
+    host_.Log(state_.IsRoot() && writer_ ? LogLevel::kWarning : LogLevel::kDebug,
+              fmt::format("etcd has not answered for {} s; machine {} resigns as the root",
+                          kStoreTimeout / 1s, state_.machine));
+    StopLeading();
+    resignation_end_ = now_ + kResignationTime;
+    evaluation_time_ = now_ + kEvaluationDelay;
+  }
+  if (now_ >= evaluation_time_) EvaluateLinkStates();
+  if (CanPropose()) ProposeNextBatch(has_step_in_flight);
+}
+
+Time Leadership::GetNextDeadline() const {
+  if (store_call_.IsBusy()) return std::min(resignation_end_, store_call_.GetNextDeadline());
+  return std::min({resignation_end_, evaluation_time_,
+                   IsLeading() ? scheduler_->GetNextDeadline(now_) : kNever});
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "commit/log_writer.h"
+#include "commit/store_call.h"
+#include "control/log_follower.h"
+#include "membership/epoch_scheduler.h"
+
+namespace hulmesh {
+
+// What Leadership needs from the control plane.
+class LeadershipHost {
+ public:
+  virtual ~LeadershipHost() = default;
+
+  // Takes an epoch that etcd has recorded, and passes it on.
+  virtual void AdoptEpoch(const EpochRecord& record) = 0;
+  // Returns the entries that are due. The registry has applied all earlier ones.
+  [[nodiscard]] virtual std::vector<LogEntry> CollectEntries() = 0;
+  virtual void Log(LogLevel level, std::string_view message) = 0;
+};
+
+// Decides whether this machine should be the root, and as the root extends the log in etcd. A
+// candidate reads the log up to the head, and leads from its own epoch until a write fails.
+class Leadership {
+ public:
+  // The references must outlive this object. `now` is the node's clock.
+  Leadership(const ClusterState& state, const LogLimits& limits, LogFollower& follower,
+             StoreCall store_call, LeadershipHost& host, const Time& now);
+
+  // True if this machine has written the current epoch and still holds the head.
+  [[nodiscard]] bool IsLeading() const { return scheduler_ && state_.record.epoch == own_epoch_; }
+  // True while it leads and no transaction is in flight.
+  [[nodiscard]] bool CanPropose() const { return IsLeading() && !store_call_.IsBusy(); }
+  [[nodiscard]] bool HasResigned() const { return resignation_end_ != kNever; }
+
+  void HandleLinkStatesChanged();
+  void HandleEpochBegin();
+  // An announced epoch is older than this machine's checkpoint, so etcd must be checked.
+  void HandleObsoleteEpoch();
+  // Ignores the responses to other requests. Throws Error if etcd contradicts this machine.
+  void HandleStoreResponse(const StoreResponse& response);
+  void Poll(bool has_step_in_flight);
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  [[nodiscard]] bool IsCandidate(const MachineSet& component) const;
+  [[nodiscard]] bool HasQuorum(const MachineSet& component) const;
+  // Returns the earliest time at which the candidate of `component` may record an epoch.
+  [[nodiscard]] Time GetTakeoverTime(const MachineSet& component) const;
+  void EvaluateLinkStates();
+  void StartRead();
+  void HandleRead(const LogReader& reader);
+  void HandleWrite(const Bytes& encoded_batch);
+  void ProposeNextBatch(bool has_step_in_flight);
+  void ProposeEpoch(const MachineSet& component);
+  void StartWrite();
+  void LogEpoch(const EpochRecord& record);
+  void StopLeading();
+
+  const ClusterState& state_;
+  const LogLimits& limits_;
+  LogFollower& follower_;
+  StoreCall store_call_;
+  LeadershipHost& host_;
+  const Time& now_;
+  std::optional<LogReader> reader_;
+  std::optional<LogWriter> writer_;
+  std::optional<EpochScheduler> scheduler_;  // Of `own_epoch_`.
+  Epoch own_epoch_ = 0;                      // The latest that this machine has proposed.
+  std::deque<LogEntry> unwritten_entries_;
+  bool must_check_store_ = false;
+  Time evaluation_time_;
+  Time last_change_time_;  // Of the link states.
+  Time last_read_time_;
+  Time candidacy_time_{};  // The earliest at which this machine may try to become the root.
+  Time resignation_end_ = kNever;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+
+#include "control/cluster_state.h"
+#include "transport/link_monitor.h"
+#include "transport/transport.h"
+
+namespace hulmesh {
+
+// Floods link states and epochs to all connected machines, members or not.
+class LinkStateFlooder {
+ public:
+  // The references must outlive the flooder. `now` is the node's clock.
+  LinkStateFlooder(ClusterState& state, Transport& transport, LinkMonitor& monitor, const Time& now)
+      : state_(state), transport_(transport), monitor_(monitor), now_(now) {}
+
+  void HandleLinkUp(Port port);
+  // Throws CorruptData.
+  void HandleLinkStates(Port port, const LinkStates& message);
+  // The neighbor behind `port` has announced `epoch`.
+  void RecordNeighborEpoch(Port port, Epoch epoch);
+  // Takes the flags of this machine's link state; the monitor has the rest.
+  void PublishLocalState(bool has_resigned, bool has_available_worker);
+
+  // Sends the link states that the neighbors lack, and then the epoch.
+  void Flood();
+  // Returns the time at which Flood should be called.
+  [[nodiscard]] Time GetNextDeadline() const { return flood_time_; }
+
+ private:
+  void ScheduleFlood();
+
+  ClusterState& state_;
+  Transport& transport_;
+  LinkMonitor& monitor_;
+  const Time& now_;
+  std::array<Epoch, kPortCount> neighbor_epochs_{};  // The latest that each is known to have.
+  Time flood_time_ = kNever;
+  Time last_flood_time_{};
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "control/control_channel.h"
+#include "control/control_host.h"
+
+namespace hulmesh {
+
+// Sends its clients' status and placement requests to the root, in each epoch until they are
+// answered. While the root or the path to it may be dead, a status request goes to this machine.
+class RequestForwarder {
+ public:
+  // The references must outlive the forwarder.
+  RequestForwarder(const ClusterState& state, ControlChannel& channel, ControlHost& host)
+      : state_(state), channel_(channel), host_(host) {}
+
+  void AddRequest(ConnectionId connection, Bytes client_message);
+  void HandleReply(const RootReply& reply);
+  void HandleConnectionClosed(ConnectionId connection);
+  void HandleEpochBegin();
+  // Redirects the status requests if members have become suspected.
+  void HandleLinkStatesChanged();
+
+ private:
+  struct Request {
+    ConnectionId connection = 0;
+    Bytes client_message;
+    MachineId destination = kNoMachine;  // In this epoch.
+  };
+
+  void SendRequest(std::uint64_t request_id, Request& request);
+
+  const ClusterState& state_;
+  ControlChannel& channel_;
+  ControlHost& host_;
+  std::map<std::uint64_t, Request> requests_;
+  std::uint64_t next_request_id_ = 0;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,81 @@
+#include "control/status_builder.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::ptrdiff_t kMaxRecentStepCount = 128;
+
+MachineSet FindAbsentWorkers(const ClusterState& state) {
+  MachineSet machines;
+  const std::vector<MachineId> absent_machines = state.absent_workers.ToVector();
+  for (const std::span<const ExpertId> row :
+       state.registry.placements.GetCurrent().placement->GetRows()) {
+    const std::size_t slot_count = row.size() / state.config.GetMachineCount();
+    for (const MachineId machine : absent_machines) {
+      if (std::ranges::max(row.subspan(machine * slot_count, slot_count)) != kNoExpert) {
+        machines.Insert(machine);
+      }
+    }
+  }
+  return machines;
+}
+
+std::vector<StepStatus> ListRecentSteps(const std::deque<Outcome>& outcomes) {
+  std::vector<StepStatus> steps;
+  for (auto outcome = outcomes.end() - std::min(std::ssize(outcomes), kMaxRecentStepCount);
+       outcome != outcomes.end(); ++outcome) {
+    steps.push_back({outcome->step, outcome->epoch, outcome->layer, outcome->IsCommitted(),
+                     outcome->totals.token_count, outcome->totals.refused_count,
+                     ConvertToSeconds(std::chrono::microseconds(outcome->microseconds))});
+  }
+  return steps;
+}
+
+void AddLoads(const ClusterState& state, std::span<const MachineTelemetry> telemetry,
+              ClusterStatus& status) {
+  std::vector<LinkLoad> link_loads(state.view.link_capacities.size());
+  for (const auto& [machine, step] : telemetry) {
+    std::ranges::copy(step.links, &link_loads[MakeLinkId(machine, 0)]);
+    if (!step.experts.empty()) status.expert_counts.resize(state.config.expert_count);
+    for (const ExpertLoad& load : step.experts)
+      status.expert_counts[load.expert] += load.token_count;
+  }
+  for (LinkId link = 0; link < link_loads.size(); ++link) {
+    if (!state.config.topology.HasLink(link)) continue;
+    const float capacity = state.view.link_capacities[link];
+    status.links.push_back({.link = link,
+                            .is_live = capacity > 0,
+                            .measured_fraction = capacity > 0 ? capacity : 1,
+                            .step_bytes = link_loads[link].step_bytes,
+                            .peak_queue_bytes = link_loads[link].peak_queue_bytes});
+  }
+}
+
+}  // namespace
+
+MachineSet FindSuspectedMembers(const ClusterState& state) {
+  return state.view.members - state.link_states.FindComponent();
+}
+
+ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
+                          std::span<const MachineTelemetry> telemetry, const ControlHost& host) {
+  const Registry& registry = state.registry;
+  ClusterStatus status{.epoch = state.record.epoch,
+                       .root = state.record.root,
+                       .members = state.view.members,
+                       .suspected = FindSuspectedMembers(state),
+                       .decided_step_count = registry.decided_step_count,
+                       .placement_version = registry.placements.GetCurrent().version,
+                       .absent_workers = FindAbsentWorkers(state),
+                       .failed_step_count = registry.totals.failed_step_count,
+                       .token_count = registry.totals.token_count,
+                       .refused_token_count = registry.totals.refused_token_count,
+                       .recent_steps = ListRecentSteps(replica.GetRecentOutcomes())};
+  AddLoads(state, telemetry, status);
+  host.AddStatus(status);
+  // The counts include the copies on the suspected machines.
+  if (!status.suspected.IsEmpty()) status.result_counts.reset();
+  return status;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "commit/log_replica.h"
+#include "control/cluster_state.h"
+#include "control/control_host.h"
+
+namespace hulmesh {
+
+// Returns the members that this machine's link states do not reach.
+[[nodiscard]] MachineSet FindSuspectedMembers(const ClusterState& state);
+
+// Returns the cluster's status as this machine knows it. Requires ClusterState::IsServing.
+[[nodiscard]] ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
+                                        std::span<const MachineTelemetry> telemetry,
+                                        const ControlHost& host);
+
+}  // namespace hulmesh

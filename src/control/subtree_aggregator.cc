@@ -1,0 +1,25 @@
+#include "control/subtree_aggregator.h"
+
+namespace hulmesh {
+
+void SubtreeAggregator::HandleEpochEnd() {
+  child_reports_ = {};
+  merged_report_.reset();
+}
+
+void SubtreeAggregator::PublishReport(SubtreeReport report) {
+  MachineSet pending_machines = report.pending_machines.ToSet();
+  for (const Port port : state_.child_ports) {
+    const std::optional<SubtreeReport>& child = child_reports_[port];
+    if (!child || child->position != report.position) return;
+    pending_machines = pending_machines | child->pending_machines.ToSet();
+    if (report.error.empty()) report.error = child->error;
+  }
+  report.pending_machines = MachineRanges(pending_machines);
+  if (report == merged_report_) return;
+  if (state_.parent_port)
+    channel_.SendToNeighbor(*state_.parent_port, EncodeControlMessage(report));
+  merged_report_ = std::move(report);
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,38 @@
+#include "control/telemetry_collector.h"
+
+namespace hulmesh {
+
+void TelemetryCollector::HandleRequest(const TelemetryRequest& request) {
+  channel_.SendToChildren(EncodeControlMessage(request));
+  report_ = {request.round, {{state_.machine, local_telemetry_}}};
+  for (const Port port : state_.child_ports) awaited_ports_.set(port);
+  FinishRoundIfComplete();
+}
+
+void TelemetryCollector::HandleReport(Port port, TelemetryReport report) {
+  if (report.round != report_.round || !awaited_ports_[port]) return;
+  const ClusterConfig& config = state_.config;
+  for (MachineTelemetry& telemetry : report.machines) {
+    const bool has_valid_experts =
+        std::ranges::all_of(telemetry.step.experts, [&](const ExpertLoad& load) {
+          return load.expert >= 0 && load.expert < config.expert_count;
+        });
+    Require<CorruptData>(telemetry.machine < config.GetMachineCount() && has_valid_experts,
+                         "the telemetry of machine={} is malformed", telemetry.machine);
+    report_.machines.push_back(std::move(telemetry));
+  }
+  awaited_ports_.reset(port);
+  FinishRoundIfComplete();
+}
+
+void TelemetryCollector::FinishRoundIfComplete() {
+  if (IsRoundOpen()) return;
+  if (state_.parent_port) {
+    channel_.SendToNeighbor(*state_.parent_port, EncodeControlMessage(report_));
+  } else {
+    result_ = std::move(report_.machines);
+  }
+  report_.machines = {};
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "control/control_channel.h"
+
+namespace hulmesh {
+
+// Collects all members' loads in the latest committed step, in rounds that the root starts. A round
+// follows the log down the spanning tree, so all members describe the same step.
+class TelemetryCollector {
+ public:
+  // The references must outlive the collector. `local_telemetry` is that of the latest step.
+  TelemetryCollector(const ClusterState& state, ControlChannel& channel,
+                     const StepTelemetry& local_telemetry)
+      : state_(state), channel_(channel), local_telemetry_(local_telemetry) {}
+
+  // On the root. Supersedes an incomplete round.
+  void StartRound() { HandleRequest({report_.round + 1}); }
+  [[nodiscard]] bool IsRoundOpen() const { return awaited_ports_.any(); }
+  // Returns the result of the latest round that this machine has completed as the root.
+  [[nodiscard]] const std::vector<MachineTelemetry>& GetResult() const { return result_; }
+
+  void HandleEpochEnd() { awaited_ports_.reset(); }
+  void HandleRequest(const TelemetryRequest& request);
+  void HandleReport(Port port, TelemetryReport report);
+
+ private:
+  void FinishRoundIfComplete();
+
+  const ClusterState& state_;
+  ControlChannel& channel_;
+  const StepTelemetry& local_telemetry_;
+  TelemetryReport report_;
+  std::bitset<kPortCount> awaited_ports_;
+  std::vector<MachineTelemetry> result_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "membership/link_state_database.h"
+
+namespace hulmesh {
+
+// Tells the root of one epoch when to record the next.
+class EpochScheduler {
+ public:
+  // `link_states` must outlive the scheduler. `machines` are those of the epoch, which was made
+  // from the present link states.
+  EpochScheduler(const Topology& topology, const LinkStateDatabase& link_states,
+                 std::vector<MemberRecord> machines);
+
+  // Compares the link states with the epoch. `last_change_time` is that of their latest change.
+  void EvaluateLinkStates(Time last_change_time, Time now);
+  // A step has been committed, so the next one has only just begun.
+  void HandleCommit(Time now);
+  [[nodiscard]] bool IsEpochDue(bool has_step_in_flight, Time now) const {
+    return now >= (has_step_in_flight ? busy_time_ : idle_time_);
+  }
+  [[nodiscard]] Time GetNextDeadline(Time now) const {
+    return now < idle_time_ ? idle_time_ : busy_time_;
+  }
+
+ private:
+  [[nodiscard]] bool HasLostLink() const;
+
+  const LinkStateDatabase& link_states_;
+  std::vector<MemberRecord> machines_;
+  std::vector<std::uint32_t> sessions_;  // Per LinkId; 0 for a link that the epoch lacks.
+  Time first_difference_time_ = kNever;  // Since then the link states differ from the epoch.
+  // When the next epoch is due, without and with a step in flight.
+  Time idle_time_ = kNever;
+  Time busy_time_ = kNever;
+};
+
+}  // namespace hulmesh
