@@ -28,8 +28,8 @@ enum CompareTarget : std::uint8_t { kTargetCreateRevision = 1, kTargetValue = 3 
 // Of RequestOp and ResponseOp.
 enum OperationField : std::uint8_t { kOperationRange = 1, kOperationPut = 2, kOperationDelete = 3 };
 enum PutField : std::uint8_t { kPutKey = 1, kPutValue = 2 };
-// Of RangeRequest and DeleteRangeRequest.
-enum RangeField : std::uint8_t { kRangeKey = 1, kRangeEnd = 2 };
+// Of RangeRequest and, without the limit, of DeleteRangeRequest.
+enum RangeField : std::uint8_t { kRangeKey = 1, kRangeEnd = 2, kRangeLimit = 3 };
 enum ResponseField : std::uint8_t {
   kResponseHeader = 1,
   kTxnSucceeded = 2,
@@ -54,6 +54,7 @@ void WriteRange(pbf_writer& transaction, TxnRequestField branch, OperationField 
   pbf_writer request(operation, kind);
   WriteKey(request, kRangeKey, range.begin);
   if (!range.end.empty()) WriteKey(request, kRangeEnd, range.end);
+  if (kind == kOperationRange && range.limit != 0) request.add_int64(kRangeLimit, range.limit);
 }
 
 // The comparison is for equality by default.
