@@ -1,0 +1,301 @@
+#include "jobs/root_role.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "jobs/report_aggregator.h"
+#include "topology/topology_builders.h"
+
+namespace hulmesh {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr std::uint64_t kGroup = 77;
+constexpr int kMachineCount = 4;
+
+MachineSet MakeSet(const std::vector<MachineId>& machines) { return MachineSet(machines); }
+
+// Drives the root's decisions with the messages that nodes would send, and applies its entries.
+class RootRoleTest : public ::testing::Test {
+ protected:
+  RootRoleTest() {
+    config_.topology = MakeTorus({kMachineCount, 1, 1});
+    config_.expert_mode = ExpertMode::kClient;
+    config_.placement = MakeDefaultPlacement(config_.topology, config_.expert_count, 1);
+    registry_.placements.BindConfig(config_);
+    BeginEpoch({0, 1, 2, 3});
+  }
+
+  void BeginEpoch(const std::vector<MachineId>& members) {
+    EpochRecord record{.epoch = registry_.epoch + 1};
+    record.machines.resize(kMachineCount);
+    for (const MachineId machine : members) record.machines[machine].incarnation = 1;
+    registry_.ApplyEntry(record);
+    root_.emplace(config_, registry_, outbox_, now_);
+  }
+
+  // Records entries until the root has no more, and returns the outcomes among them.
+  std::vector<Outcome> RecordEntries() {
+    std::vector<Outcome> outcomes;
+    for (auto entries = root_->ProposeEntries(); !entries.empty();
+         entries = root_->ProposeEntries()) {
+      for (const LogEntry& entry : entries) {
+        registry_.ApplyEntry(Decode<LogEntry>(Encode(entry)));
+        if (const auto* decided = std::get_if<CallDecided>(&entry))
+          outcomes.push_back(decided->outcome);
+      }
+    }
+    return outcomes;
+  }
+
+  static Attach MakeAttach(ClientId client, MachineId rank) {
+    const MachineRanges ranks(MakeSet({rank}));
+    return {
+        .attach_number = 1,
+        .client{.id = client, .process = fmt::format("process {}", client), .serves_experts = true},
+        .group = kGroup,
+        .world = MachineRanges(MakeSet({0, 1})),
+        .owned_ranks = ranks,
+        .connected_ranks = ranks};
+  }
+
+  static Attach MakeReturn(ClientId client, MachineId rank, JobId job, CallIndex next_index) {
+    Attach attach = MakeAttach(client, rank);
+    attach.attach_number = 2;
+    attach.job = job;
+    attach.next_index = next_index;
+    attach.connect_position = UINT64_MAX;
+    return attach;
+  }
+
+  AttachReply SendAttach(const Attach& attach) {
+    root_->HandleMessage(0, AttachRequest{1, attach});
+    RecordEntries();
+    return std::get<AttachResponse>(std::exchange(outbox_.to_machines, {}).at(0).second).reply;
+  }
+
+  // Returns the job of clients 10 and 11 on ranks 0 and 1, after its first commit.
+  JobId StartJob() {
+    const JobId job = SendAttach(MakeAttach(10, 0)).job;
+    EXPECT_EQ(SendAttach(MakeAttach(11, 1)).job, job);
+    SendReport(job, ReportKind::kSubmitted);
+    EXPECT_TRUE(SendReport(job, ReportKind::kFinished).at(0).IsCommitted());
+    return job;
+  }
+
+  [[nodiscard]] const Job& GetJob(JobId job) { return registry_.jobs.GetJob(job); }
+
+  CallReport MakeReport(JobId job, CallIndex index, ReportKind kind) {
+    return {{job, index}, GetJob(job).version, kind, GetJob(job).GetCallRanks(index), CallShape{}};
+  }
+
+  std::vector<Outcome> SendReport(JobId job, ReportKind kind) {
+    root_->HandleMessage(0, MakeReport(job, GetJob(job).next_index, kind));
+    return RecordEntries();
+  }
+
+  std::vector<Outcome> RequestFailure(JobId job, CallIndex index, Failure failure,
+                                      bool follows_open_dispatch = false) {
+    root_->HandleMessage(
+        0, FailureRequest{
+               {job, index}, GetJob(job).version, 0, std::move(failure), follows_open_dispatch});
+    return RecordEntries();
+  }
+
+  std::vector<Outcome> DetachRank(JobId job, MachineId rank, CallIndex end_index,
+                                  CallIndex used_end_index) {
+    const JobRank& record = *GetJob(job).FindRank(rank);
+    root_->HandleMessage(rank, RankDetachment{job, record.client, record.attach_number, end_index,
+                                              used_end_index, true});
+    return RecordEntries();
+  }
+
+  ClusterConfig config_;
+  Registry registry_;
+  JobOutbox outbox_;
+  Time now_{};
+  std::optional<RootRole> root_;
+};
+
+TEST_F(RootRoleTest, AwaitsARankThatHasNotConnected) {
+  const JobId job = SendAttach(MakeAttach(10, 0)).job;
+  EXPECT_EQ(GetJob(job).GetCallRanks(0), MakeSet({0, 1}));
+  EXPECT_FALSE(GetJob(job).is_running);
+}
+
+TEST_F(RootRoleTest, CommitsAllReadyCallsInOneBatchAndInOrder) {
+  const JobId job = StartJob();
+  for (const CallIndex index : {3, 2})
+    root_->HandleMessage(0, MakeReport(job, index, ReportKind::kFinished));
+  EXPECT_TRUE(root_->ProposeEntries().empty());
+  root_->HandleMessage(0, MakeReport(job, 1, ReportKind::kFinished));
+  const std::vector<LogEntry> entries = root_->ProposeEntries();
+  ASSERT_EQ(entries.size(), 3);
+  EXPECT_EQ(std::get<CallDecided>(entries[2]).outcome.call.index, 3);
+  EXPECT_EQ(std::get<CallDecided>(entries[2]).outcome.step, 3);
+}
+
+TEST_F(RootRoleTest, GivesARestartedGroupANewJobWhileAnOldCallIsOpen) {
+  const JobId old_job = StartJob();
+  DetachRank(old_job, 0, 2, 2);
+  DetachRank(old_job, 1, 1, 1);
+  const AttachReply reply = SendAttach(MakeAttach(20, 0));
+  EXPECT_EQ(reply.status, AttachStatus::kActive);
+  EXPECT_NE(reply.job, old_job);
+  EXPECT_EQ(SendReport(old_job, ReportKind::kFinished).at(0).ranks.ToSet(), MakeSet({0}));
+  EXPECT_EQ(registry_.jobs.FindJob(old_job), nullptr);
+  EXPECT_EQ(GetJob(reply.job).next_index, 0);
+}
+
+TEST_F(RootRoleTest, MovesAJoinerToANewJobWhenTheLastOldClientLeaves) {
+  const JobId old_job = StartJob();
+  DetachRank(old_job, 0, 1, 1);
+  EXPECT_EQ(SendAttach(MakeAttach(20, 0)).status, AttachStatus::kJoining);
+  EXPECT_TRUE(DetachRank(old_job, 1, 1, 1).empty());
+  const Job& job = *registry_.jobs.FindCurrentJob(kGroup);
+  EXPECT_NE(job.id, old_job);
+  EXPECT_EQ(job.GetRanks(RankStatus::kActive), MakeSet({0}));
+  EXPECT_EQ(job.GetRanks(RankStatus::kAwaited), MakeSet({1}));
+}
+
+TEST_F(RootRoleTest, StartsAJoinerAfterOneFailureThatOnlyStepFailedNotices) {
+  const JobId job = StartJob();
+  DetachRank(job, 1, 1, 1);
+  SendAttach(MakeAttach(21, 1));
+  EXPECT_EQ(RequestFailure(job, 1, GetJob(job).MakeJoinFailure()).size(), 1);
+  EXPECT_FALSE(GetJob(job).IsNoticed(2, 0));
+  EXPECT_TRUE(GetJob(job).IsNoticed(2, 2));
+  EXPECT_TRUE(SendReport(job, ReportKind::kSubmitted).empty());
+  EXPECT_EQ(GetJob(job).FindRank(1)->begin_index, 2);
+  EXPECT_EQ(GetJob(job).GetCallRanks(2), MakeSet({0, 1}));
+}
+
+TEST_F(RootRoleTest, StartsAJoinerAfterEveryCallThatItsNodeHasUsed) {
+  const JobId job = StartJob();
+  DetachRank(job, 1, 1, 4);
+  SendAttach(MakeAttach(21, 1));
+  EXPECT_EQ(RequestFailure(job, 1, GetJob(job).MakeJoinFailure()).size(), 3);
+  EXPECT_EQ(GetJob(job).failure.value().index, 1);
+}
+
+TEST_F(RootRoleTest, FailsUnnoticedCallsWithTheFirstFailure) {
+  const JobId job = StartJob();
+  RequestFailure(job, 1, {FailureCode::kRejected, "bad layer"});
+  root_->HandleMessage(1, UnnoticedCall{{job, 4}, GetJob(job).version});
+  const std::vector<Outcome> outcomes = RecordEntries();
+  ASSERT_EQ(outcomes.size(), 3);
+  EXPECT_EQ(outcomes[2].failure.value().message, "bad layer");
+  EXPECT_TRUE(GetJob(job).IsNoticed(2, 0));
+}
+
+TEST_F(RootRoleTest, RecordsARejectionBehindAnOpenDispatchAtOnce) {
+  const JobId job = StartJob();
+  EXPECT_TRUE(RequestFailure(job, 2, {FailureCode::kRejected, "bad id"}, true).empty());
+  EXPECT_NE(GetJob(job).FindRejection(2), nullptr);
+  BeginEpoch({0, 1, 2});
+  const std::vector<Outcome> outcomes = SendReport(job, ReportKind::kFinished);
+  ASSERT_EQ(outcomes.size(), 2);
+  EXPECT_TRUE(outcomes[0].IsCommitted());
+  EXPECT_EQ(outcomes[1].failure.value().message, "bad id");
+}
+
+TEST_F(RootRoleTest, IgnoresAReportFromBeforeTheLossOfARank) {
+  const JobId job = StartJob();
+  const CallReport report = MakeReport(job, 1, ReportKind::kFinished);
+  DetachRank(job, 1, 1, 1);
+  root_->HandleMessage(0, report);
+  EXPECT_TRUE(RecordEntries().empty());
+}
+
+TEST_F(RootRoleTest, ReadmitsAnEvictedClientSilentlyOnlyIfItMissedNothing) {
+  const JobId job = StartJob();
+  BeginEpoch({0, 2, 3});
+  BeginEpoch({0, 1, 2, 3});
+  EXPECT_EQ(SendAttach(MakeReturn(11, 1, job, 1)).status, AttachStatus::kActive);
+  BeginEpoch({0, 2, 3});
+  SendReport(job, ReportKind::kFinished);
+  BeginEpoch({0, 1, 2, 3});
+  Attach attach = MakeReturn(11, 1, job, 2);
+  attach.attach_number = 3;
+  EXPECT_EQ(SendAttach(attach).status, AttachStatus::kJoining);
+  EXPECT_EQ(SendAttach(attach).status, AttachStatus::kJoining);
+}
+
+TEST_F(RootRoleTest, RejectsAReplacedClientAndNamesItsSuccessor) {
+  const JobId job = StartJob();
+  SendAttach(MakeAttach(21, 1));
+  Attach attach = MakeReturn(11, 1, job, 1);
+  EXPECT_EQ(SendAttach(attach).status, AttachStatus::kRejected);
+  attach.connect_position = 0;
+  EXPECT_THAT(SendAttach(attach).error, HasSubstr("process 21"));
+}
+
+TEST_F(RootRoleTest, FailsTheFirstCallIfTheClientsHaveDifferentModels) {
+  Attach first = MakeAttach(10, 0);
+  Attach second = MakeAttach(11, 1);
+  first.client.model_id = "alpha";
+  second.client.model_id = "beta";
+  const JobId job = SendAttach(first).job;
+  SendAttach(second);
+  EXPECT_THAT(SendReport(job, ReportKind::kSubmitted).at(0).failure.value().message,
+              ::testing::AllOf(HasSubstr("'alpha'"), HasSubstr("'beta'")));
+}
+
+TEST_F(RootRoleTest, RecordsAnOwnerChangeOnlyForOtherWeights) {
+  Attach attach = MakeAttach(10, 0);
+  attach.client.model_id = "alpha";
+  SendAttach(attach);
+  attach.client.id = 20;
+  SendAttach(attach);
+  EXPECT_EQ(registry_.workers.GetWorker(0).change_position, 0);
+  SendAttach(MakeAttach(30, 0));
+  EXPECT_GT(registry_.workers.GetWorker(0).change_position, 0);
+}
+
+TEST_F(RootRoleTest, FailsAStepThatHasOnlyOneMachineLeft) {
+  const JobId job = StartJob();
+  BeginEpoch({0});
+  EXPECT_EQ(SendReport(job, ReportKind::kFinished).at(0).failure.value().code,
+            FailureCode::kTooFewMachines);
+}
+
+TEST_F(RootRoleTest, NamesTheLateWorkerAndNotTheRanksThatWaitForIt) {
+  const JobId job = StartJob();
+  const std::uint32_t version = GetJob(job).version;
+  root_->HandleMessage(0, InquiryRequest{{job, 1}, version, true, 1000});
+  for (MachineId machine = 0; machine < kMachineCount; ++machine) {
+    EXPECT_TRUE(RecordEntries().empty());
+    root_->HandleMessage(machine,
+                         CallProgress{{job, 1},
+                                      version,
+                                      machine < 2 ? CallPhase::kRunning : CallPhase::kNotSubmitted,
+                                      std::nullopt,
+                                      machine == 3});
+  }
+  EXPECT_EQ(RecordEntries().at(0).failure.value().message,
+            "timeout: the workers of ranks [3] have not replied");
+}
+
+TEST_F(RootRoleTest, AggregatorMergesASubtreeAndReportsAMismatchInsteadOfACommit) {
+  const JobId job = StartJob();
+  const MachineSet subtree = MachineSet::MakeFull(kMachineCount);
+  ReportAggregator aggregator(registry_.jobs, subtree, outbox_);
+  const auto add_report = [&](CallIndex index, MachineId rank, std::uint16_t layer) {
+    return aggregator.AddReport({{job, index},
+                                 GetJob(job).version,
+                                 ReportKind::kFinished,
+                                 MakeSet({rank}),
+                                 CallShape{.layer = layer, .rank = rank},
+                                 {5, 1, 100}});
+  };
+  EXPECT_FALSE(add_report(1, 0, 7));
+  EXPECT_THROW(std::ignore = add_report(1, 0, 7), CorruptData);
+  EXPECT_EQ(add_report(1, 1, 7).value().totals, (ResultSummary{10, 2, 200}));
+  EXPECT_FALSE(add_report(2, 0, 7));
+  EXPECT_FALSE(add_report(2, 1, 8));
+  EXPECT_EQ(std::get<FailureRequest>(outbox_.to_root.at(0)).failure.code, FailureCode::kMismatch);
+}
+
+}  // namespace
+}  // namespace hulmesh
