@@ -1,6 +1,6 @@
 #include "jobs/call_coordinator.h"
 
-#include "jobs/timeout_diagnosis.h"
+#include "jobs/wait_diagnosis.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -88,11 +88,17 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const UnnoticedCall& r
 void CallCoordinator::HandleMessage(MachineId /*sender*/, const InquiryRequest& request) {
   PendingCall* call = FindCall(request.call, request.version);
   if (call == nullptr) return;
-  if (!call->inquiry) {
-    call->inquiry.emplace();
+  call->first_submission_time = std::min(
+      call->first_submission_time, now_ - std::chrono::milliseconds(request.age_milliseconds));
+  if (request.reason == InquiryReason::kSlow) {
+    if (now_ < call->next_slow_inquiry_time) return;
+    call->next_slow_inquiry_time = now_ + kSlowCallInterval / 2;
+  }
+  if (!call->inquiry || request.reason > call->inquiry->reason) {
+    call->inquiry = {request.reason};
     outbox_.to_members.emplace_back(Inquiry{request.call, request.version});
   }
-  call->inquiry->is_expired |= request.is_expired;
+
   call->inquiry->deadline = std::min(call->inquiry->deadline,
                                      now_ + std::chrono::microseconds(request.wait_microseconds));
 }
@@ -204,12 +210,14 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
     ScheduleJob(job.id, inquiry.deadline);
     return false;
   }
-  if (inquiry.is_expired) {
-    return ProposeFailure(
-        job, call.layer,
-        DiagnoseTimeout(job.GetCallRanks(job.next_index), members, inquiry.answers), false);
+  Failure diagnosis = DiagnoseWait(job.GetCallRanks(job.next_index), members, inquiry.answers);
+  call.awaited = diagnosis.message;
+  if (inquiry.reason == InquiryReason::kExpired) {
+    if (diagnosis.code == FailureCode::kTimeout) diagnosis.message.insert(0, "timeout: ");
+    return ProposeFailure(job, call.layer, std::move(diagnosis), false);
   }
-  if (std::ranges::none_of(inquiry.answers,
+  if (inquiry.reason == InquiryReason::kQueried &&
+      std::ranges::none_of(inquiry.answers,
                            [](const auto& entry) { return entry.second.shape.has_value(); })) {
     return ProposeFailure(job, 0, {FailureCode::kAbandoned, "no live machine has this step"},
                           false);
@@ -235,6 +243,15 @@ bool CallCoordinator::ProposeFailure(const Job& job, std::uint16_t layer, Failur
       {state.decided_step_count, {job.id, job.next_index}, state.epoch, layer, std::move(failure)},
       is_consequence});
   return true;
+}
+
+void CallCoordinator::DescribeSlowCall(JobStatus& status) const {
+  const auto reports = reports_.find(status.job);
+  if (reports == reports_.end()) return;
+  const auto call = reports->second.calls.find(status.next_index);
+  if (call == reports->second.calls.end() || call->second.awaited.empty()) return;
+  status.pending_seconds = ConvertToSeconds(now_ - call->second.first_submission_time);
+  status.awaited = call->second.awaited;
 }
 
 void CallCoordinator::ScheduleJob(JobId job, Time time) {

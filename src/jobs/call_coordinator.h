@@ -28,10 +28,12 @@ class CallCoordinator {
   void ProposeEntries(std::set<JobId> changed_jobs);
   // Returns when ProposeEntries may have more to add without a message.
   [[nodiscard]] Time GetNextDeadline() const;
+  // Adds the age of the job's next call and what it waits for, if it is slow.
+  void DescribeSlowCall(JobStatus& status) const;
 
  private:
   struct PendingInquiry {
-    bool is_expired = false;
+    InquiryReason reason = InquiryReason::kSlow;
     Time deadline = kNever;
     std::map<MachineId, CallProgress> answers;
   };
@@ -43,6 +45,9 @@ class CallCoordinator {
     std::optional<Failure> failure;
     bool follows_open_dispatch = false;
     std::optional<PendingInquiry> inquiry;
+    Time first_submission_time = kNever;  // Known once the call is slow.
+    Time next_slow_inquiry_time{};
+    std::string awaited;
   };
   // What the root has heard about one version of a job.
   struct JobReports {

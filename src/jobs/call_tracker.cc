@@ -49,6 +49,7 @@ void CallTracker::SetTimeout(OpenCall& call, std::uint32_t milliseconds) const {
   const Duration timeout = std::chrono::milliseconds(milliseconds);
   call.inquiry_timeout = std::min(timeout / kTimeoutsPerInquiry, kMaxInquiryTimeout);
   call.deadline = now_ + timeout;
+  call.slow_time = now_ + kSlowCallInterval;
 }
 
 void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
@@ -158,11 +159,15 @@ void CallTracker::Poll() {
     if (changed_jobs_.contains(id)) UpdateJob(*jobs_.FindJob(id), job_calls);
     if (now_ < GetInquiryTime(id, job_calls)) continue;
     auto& [index, call] = *job_calls.calls.begin();
-    call.sent.has_inquiry_request = true;
-    outbox_.to_root.emplace_back(InquiryRequest{{id, index},
-                                                jobs_.FindJob(id)->version,
-                                                true,
-                                                ConvertToMicroseconds(call.inquiry_timeout)});
+    const bool is_expired = now_ >= call.deadline - call.inquiry_timeout;
+    call.sent.has_inquiry_request = is_expired;
+    call.slow_time = now_ + kSlowCallInterval;
+    outbox_.to_root.emplace_back(InquiryRequest{
+        {id, index},
+        jobs_.FindJob(id)->version,
+        is_expired ? InquiryReason::kExpired : InquiryReason::kSlow,
+        ConvertToMicroseconds(call.inquiry_timeout),
+        static_cast<std::uint32_t>((now_ - call.submission_time) / std::chrono::milliseconds(1))});
   }
   changed_jobs_.clear();
 }
@@ -174,7 +179,7 @@ Time CallTracker::GetInquiryTime(JobId job, const JobCalls& job_calls) const {
       index != jobs_.FindJob(job)->next_index) {
     return kNever;
   }
-  return call.deadline - call.inquiry_timeout;
+  return std::min(call.slow_time, call.deadline - call.inquiry_timeout);
 }
 
 Time CallTracker::GetNextDeadline() const {
@@ -314,6 +319,11 @@ CallIndex CallTracker::FindFirstIncompleteCall(const Job& job) const {
     ++index;
   }
   return index;
+}
+
+std::size_t CallTracker::GetOpenCallCount(JobId job) const {
+  const auto job_calls = job_calls_.find(job);
+  return job_calls == job_calls_.end() ? 0 : job_calls->second.calls.size();
 }
 
 CallIndex CallTracker::GetUsedEndIndex(JobId job) const {

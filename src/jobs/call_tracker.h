@@ -41,6 +41,7 @@ class CallTracker {
   [[nodiscard]] Time GetNextDeadline() const;
 
   [[nodiscard]] CallProgress MakeProgress(const Inquiry& inquiry) const;
+  [[nodiscard]] std::size_t GetOpenCallCount(JobId job) const;
   // Returns the first call of `job` that this node cannot finish without its client.
   [[nodiscard]] CallIndex FindFirstIncompleteCall(const Job& job) const;
   // Returns one more than the latest call of `job` that this process has accepted, or 0.
@@ -63,6 +64,7 @@ class CallTracker {
     Time submission_time{};
     Time deadline = kNever;
     Duration inquiry_timeout{};
+    Time slow_time = kNever;  // When the root is next told that the call is slow.
     Stage stage = Stage::kHeld;
     bool is_combined = false;
     bool has_sent_rejection = false;
@@ -94,7 +96,7 @@ class CallTracker {
   void SendReport(const Job& job, const CallId& id, OpenCall& call, ReportKind kind,
                   const ResultSummary& summary = {});
   void SendSkipReport(const Job& job, JobCalls& job_calls);
-  // Returns when the root must be told that the job's next call is late, or kNever.
+  // Returns when the root must be told that the job's next call is slow or late, or kNever.
   [[nodiscard]] Time GetInquiryTime(JobId job, const JobCalls& job_calls) const;
 
   const MachineId machine_;

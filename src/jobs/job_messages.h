@@ -60,13 +60,23 @@ struct UnnoticedCall {
   HULMESH_FIELDS(call, version)
 };
 
-// To the root: find out what the job's next call waits for, and fail it.
+// A node reports a job's next call as slow at multiples of this age.
+inline constexpr Duration kSlowCallInterval = std::chrono::seconds(3);
+
+enum class InquiryReason : std::uint8_t {
+  kSlow,     // The status should say what the call waits for.
+  kQueried,  // The call fails if no machine has it.
+  kExpired,  // The call fails.
+};
+
+// To the root: find out what the job's next call waits for.
 struct InquiryRequest {
   CallId call;
   std::uint32_t version = 0;
-  bool is_expired = false;              // Otherwise the call fails only if no machine has it.
+  InquiryReason reason = InquiryReason::kSlow;
   std::uint32_t wait_microseconds = 0;  // For the machines' answers.
-  HULMESH_FIELDS(call, version, is_expired, wait_microseconds)
+  std::uint32_t age_milliseconds = 0;
+  HULMESH_FIELDS(call, version, reason, wait_microseconds, age_milliseconds)
 };
 
 // From the root to all members, which each send a CallProgress.

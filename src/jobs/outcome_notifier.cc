@@ -55,8 +55,8 @@ void OutcomeNotifier::UpdateWaiters() {
     // Calls are decided in order, so the earlier ones need an outcome first.
     const CallId next_call{job->id, job->next_index};
     if (sent_inquiries_.emplace(next_call, job->version).second) {
-      outbox_.to_root.emplace_back(
-          InquiryRequest{next_call, job->version, false, kInquiryTimeout.count()});
+      outbox_.to_root.emplace_back(InquiryRequest{next_call, job->version, InquiryReason::kQueried,
+                                                  kInquiryTimeout.count()});
     }
   }
 }

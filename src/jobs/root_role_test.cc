@@ -263,7 +263,7 @@ TEST_F(RootRoleTest, FailsAStepThatHasOnlyOneMachineLeft) {
 TEST_F(RootRoleTest, NamesTheLateWorkerAndNotTheRanksThatWaitForIt) {
   const JobId job = StartJob();
   const std::uint32_t version = GetJob(job).version;
-  root_->HandleMessage(0, InquiryRequest{{job, 1}, version, true, 1000});
+  root_->HandleMessage(0, InquiryRequest{{job, 1}, version, InquiryReason::kExpired, 1000});
   for (MachineId machine = 0; machine < kMachineCount; ++machine) {
     EXPECT_TRUE(RecordEntries().empty());
     root_->HandleMessage(machine,

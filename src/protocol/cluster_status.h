@@ -59,7 +59,10 @@ struct JobStatus {
   MachineSet awaited_ranks;
   MachineSet joining_ranks;
   MachineSet lost_ranks;
-  HULMESH_FIELDS(job, next_index, is_running, world, awaited_ranks, joining_ranks, lost_ranks)
+  double pending_seconds = 0;  // The age of the next call once it is a few seconds old; else 0.
+  std::string awaited;         // What that call waits for.
+  HULMESH_FIELDS(job, next_index, is_running, world, awaited_ranks, joining_ranks, lost_ranks,
+                 pending_seconds, awaited)
 };
 
 // Counts of results, each of one rank in one step. They are those of the current epoch.

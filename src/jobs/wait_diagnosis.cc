@@ -1,9 +1,9 @@
-#include "jobs/timeout_diagnosis.h"
+#include "jobs/wait_diagnosis.h"
 
 namespace hulmesh {
 
-Failure DiagnoseTimeout(const MachineSet& call_ranks, const MachineSet& members,
-                        const std::map<MachineId, CallProgress>& answers) {
+Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
+                     const std::map<MachineId, CallProgress>& answers) {
   std::map<CallPhase, MachineSet> ranks_by_phase;
   MachineSet silent_machines = members;
   MachineSet late_workers;
@@ -32,10 +32,9 @@ Failure DiagnoseTimeout(const MachineSet& call_ranks, const MachineSet& members,
   }};
   for (const auto& [machines, format] : causes) {
     if (machines.IsEmpty()) continue;
-    return {FailureCode::kTimeout,
-            "timeout: " + fmt::format(fmt::runtime(format), machines.ToString())};
+    return {FailureCode::kTimeout, fmt::format(fmt::runtime(format), machines.ToString())};
   }
-  return {FailureCode::kTimeout, "timeout: the step finished too late to be recorded"};
+  return {FailureCode::kTimeout, "the finished step is not recorded yet"};
 }
 
 }  // namespace hulmesh
