@@ -41,7 +41,8 @@ class Exchange final : private StepRecordHandler {
 
   // Validates and admits this rank's part of a call; an invalid or rejected `submit`, or one that
   // does not fit the memory, gives a source with a failure. Nothing is sent before StartSource.
-  // Throws CorruptData if the call already has a source.
+  // Throws CorruptData if the call has a source that was not dropped. After one that was started,
+  // the new one must run under a later start of the job.
   void OpenSource(const CallId& call, ConnectionId connection, ClientId client, Submit submit);
   // Throws CorruptData if `rows` are not whole rows within the token count.
   void AppendRows(const CallId& call, ByteView rows);

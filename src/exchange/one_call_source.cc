@@ -27,7 +27,6 @@ void OneCallSource::HandleTokenComplete(std::uint32_t handle,
                                         std::span<const PartialSumView> sums) {
   const Attempt attempt = attempts_.Remove(handle);
   --attempt_count_;
-  if (!IsRunning()) return;
   if (unavailable.empty()) {
     if (!failed_hosts_.empty()) failed_hosts_.erase(attempt.token_index);
     FinishToken(attempt.token_index, 0, sums, attempt.backup_paths);

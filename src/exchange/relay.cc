@@ -166,7 +166,7 @@ void Relay::AddDelivery(std::uint32_t handle, SlotMask accepted_slots) {
   entry.accepted_slots |= accepted_slots;
   if (--entry.undelivered_count > 0) return;
   if (entry.parent_port == kLocalPort) {
-    listener_.HandleTokenDelivered(entry.parent_handle, entry.accepted_slots == entry.slots);
+    listener_.HandleTokenDelivered(*this, entry.parent_handle, entry.accepted_slots == entry.slots);
   } else {
     SendToParent(entry, RecordType::kDelivered, entry.accepted_slots, {});
   }
@@ -214,7 +214,7 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
     const std::vector<UnavailableSlots> all =
         std::move(unavailable_slots_.extract(handle).mapped());
     if (entry.parent_port == kLocalPort) {
-      listener_.HandleTokenComplete(entry.parent_handle, all, {});
+      listener_.HandleTokenComplete(*this, entry.parent_handle, all, {});
     } else {
       SendToParent(entry, RecordType::kUnavailable, entry.slots,
                    {ViewAsBytes(all[0]).data(), all.size() * sizeof(UnavailableSlots)});
@@ -224,7 +224,7 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
     inputs.assign(sums.begin(), sums.end());
     entry.held_sums.AppendTo(inputs);
     if (entry.parent_port == kLocalPort) {
-      listener_.HandleTokenComplete(entry.parent_handle, {}, inputs);
+      listener_.HandleTokenComplete(*this, entry.parent_handle, {}, inputs);
     } else {
       SendSum(entry, inputs);
     }

@@ -40,11 +40,12 @@ class RelayListener {
   virtual bool RunExperts(const ExpertWork& work) = 0;
   // All slots of a token that StartToken sent are answered. `sums` cover them if `unavailable` is
   // empty.
-  virtual void HandleTokenComplete(std::uint32_t source_handle,
+  virtual void HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
                                    std::span<const UnavailableSlots> unavailable,
                                    std::span<const PartialSumView> sums) = 0;
   // Two-call mode: such a token has reached all its hosts, and `is_accepted` if they all took it.
-  virtual void HandleTokenDelivered(std::uint32_t source_handle, bool is_accepted) = 0;
+  virtual void HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle,
+                                    bool is_accepted) = 0;
 };
 
 // One machine's part in the trees of one step in one epoch. It copies each token to its children,

@@ -32,12 +32,17 @@ class Source {
   // Keeps the first failure. The source stops in the next Poll.
   void Fail(Failure failure);
 
-  // These have the contracts of the RelayListener methods.
+  // True if the source takes the answers for the tokens that were started on `relay`.
+  [[nodiscard]] bool IsSendingThrough(const Relay& relay) const {
+    return IsRunning() && round_->relay == &relay;
+  }
+  // These have the contracts of the RelayListener methods, for such a relay.
   virtual void HandleTokenComplete(std::uint32_t handle,
                                    std::span<const UnavailableSlots> unavailable,
                                    std::span<const PartialSumView> sums) = 0;
   virtual void HandleTokenDelivered(std::uint32_t /*handle*/, bool /*is_accepted*/) {}
 
+  [[nodiscard]] bool IsDropped() const { return is_dropped_; }
   [[nodiscard]] ConnectionId GetConnection() const { return connection_; }
   [[nodiscard]] const StepTag& GetTag() const { return tag_; }
   // True if the source has tokens to send, and has not had a relay in this epoch.

@@ -12,8 +12,9 @@ Step::Step(ExchangeContext& context, ExpertHost& expert_host, const CallId& call
       traffic_(context.router.OpenStep({call.job, call.index})) {}
 
 void Step::OpenSource(ConnectionId connection, ClientId client, Submit submit) {
-  Require<CorruptData>(source_ == nullptr, "rank={} has already submitted index={} of job={}",
-                       context_.machine, call_.index, call_.job);
+  Require<CorruptData>(source_ == nullptr || source_->IsDropped(),
+                       "rank={} has already submitted index={} of job={}", context_.machine,
+                       call_.index, call_.job);
   if (!submit.is_two_call) {
     source_ =
         std::make_unique<OneCallSource>(context_, call_, connection, client, std::move(submit));
@@ -120,14 +121,15 @@ bool Step::RunExperts(const ExpertWork& work) {
   return is_accepted;
 }
 
-void Step::HandleTokenComplete(std::uint32_t source_handle,
+void Step::HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
                                std::span<const UnavailableSlots> unavailable,
                                std::span<const PartialSumView> sums) {
-  source_->HandleTokenComplete(source_handle, unavailable, sums);
+  if (source_->IsSendingThrough(relay))
+    source_->HandleTokenComplete(source_handle, unavailable, sums);
 }
 
-void Step::HandleTokenDelivered(std::uint32_t source_handle, bool is_accepted) {
-  source_->HandleTokenDelivered(source_handle, is_accepted);
+void Step::HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle, bool is_accepted) {
+  if (source_->IsSendingThrough(relay)) source_->HandleTokenDelivered(source_handle, is_accepted);
 }
 
 TwoCallHost& Step::OpenTwoCallHost() {

@@ -37,10 +37,11 @@ class Step final : private RelayListener {
 
  private:
   bool RunExperts(const ExpertWork& work) override;
-  void HandleTokenComplete(std::uint32_t source_handle,
+  void HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
                            std::span<const UnavailableSlots> unavailable,
                            std::span<const PartialSumView> sums) override;
-  void HandleTokenDelivered(std::uint32_t source_handle, bool is_accepted) override;
+  void HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle,
+                            bool is_accepted) override;
 
   [[nodiscard]] TwoCallHost& OpenTwoCallHost();
   void CloseRelays();

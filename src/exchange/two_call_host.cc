@@ -14,7 +14,7 @@ bool TwoCallHost::HasOpenRequests() const {
 }
 
 void TwoCallHost::SetCaller(ConnectionId connection) {
-  if (state_ != State::kAwaitingCaller) return;
+  if (state_ != State::kAwaitingCaller) ForgetTokens();
   state_ = State::kDispatching;
   connection_ = connection;
   if (!held_messages_.empty())
@@ -34,20 +34,18 @@ void TwoCallHost::HandleBarrier() {
 }
 
 void TwoCallHost::HandleRegistryChanged() {
-  if (requests_.empty() || !IsOutsideCall()) return;
-  FailOpenRequests();
-  requests_.clear();
-  first_indexes_.clear();
+  if (!first_indexes_.empty() && !TakesTokens(start_position_)) ForgetTokens();
 }
 
 bool TwoCallHost::AddToken(const ExpertWork& work) {
-  start_position_ = std::max(start_position_, LogPosition{work.relay->GetTag().start_position});
+  const LogPosition start_position = work.relay->GetTag().start_position;
   SlotMask new_slots = GetSlotMask(work.slots);
-  if (IsOutsideCall()) {
+  if (!TakesTokens(start_position)) {
     // If the source's log is ahead and has this rank back in the call, it sends the token again.
     work.relay->AddUnavailableSlots(work.handle, new_slots, new_slots, UnavailableReason::kFailed);
     return false;
   }
+  if (std::exchange(start_position_, start_position) != start_position) ForgetTokens();
   const std::uint64_t key = (std::uint64_t{work.source} << 32U) | work.token_index;
   std::uint32_t& first_index = first_indexes_.try_emplace(key, kNoRequest).first->second;
   for (std::uint32_t index = first_index; index != kNoRequest;
@@ -65,12 +63,12 @@ bool TwoCallHost::AddToken(const ExpertWork& work) {
   }
   if (new_slots == 0) return true;
 
-  const bool takes_tokens = state_ == State::kAwaitingCaller || state_ == State::kDispatching;
-  if (takes_tokens && !failure_) {
+  const bool is_before_barrier = state_ == State::kAwaitingCaller || state_ == State::kDispatching;
+  if (is_before_barrier && !failure_) {
     failure_ = context_.memory.AdmitBytes(work.row.size() + context_.config.GetResultRowBytes(),
                                           "the tokens that are dispatched to it");
   }
-  if (!takes_tokens || failure_) {
+  if (!is_before_barrier || failure_) {
     work.relay->AddUnavailableSlots(work.handle, new_slots, new_slots, UnavailableReason::kFailed);
     return true;
   }
@@ -128,11 +126,20 @@ void TwoCallHost::ForwardReply(Request& request) {
                    *std::exchange(request.relay, nullptr), request.handle, request.slots);
 }
 
-bool TwoCallHost::IsOutsideCall() const {
+void TwoCallHost::ForgetTokens() {
+  FailOpenRequests();
+  first_indexes_.clear();
+}
+
+bool TwoCallHost::TakesTokens(LogPosition start_position) const {
   const Registry& registry = context_.registry;
-  if (state_ != State::kAwaitingCaller || registry.position < start_position_) return false;
+  if (start_position < start_position_) return false;
+  if (registry.position < start_position) return true;
   const Job* job = registry.jobs.FindJob(call_.job);
-  return job == nullptr || !job->IsInCall(context_.machine, call_.index);
+  if (job == nullptr || !job->is_running || !job->start || job->start->position != start_position) {
+    return false;
+  }
+  return state_ != State::kAwaitingCaller || job->IsInCall(context_.machine, call_.index);
 }
 
 }  // namespace hulmesh

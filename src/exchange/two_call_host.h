@@ -61,14 +61,17 @@ class TwoCallHost {
   void FailOpenRequests();
   // Passes the reply to the entry that waits for it, if both exist.
   static void ForwardReply(Request& request);
-  [[nodiscard]] bool IsOutsideCall() const;
+  // Later tokens get new requests.
+  void ForgetTokens();
+  // False if the tokens of this start are stale, or if no caller will come for them.
+  [[nodiscard]] bool TakesTokens(LogPosition start_position) const;
 
   ExchangeContext& context_;
   const CallId call_;
   const std::uint32_t number_;
   State state_ = State::kAwaitingCaller;
   ConnectionId connection_ = 0;
-  LogPosition start_position_ = 0;  // The highest of the tokens' tags.
+  LogPosition start_position_ = 0;  // Of the tokens in `first_indexes_`.
   Bytes held_messages_;             // For the caller that is awaited.
   std::vector<Request> requests_;
   std::unordered_map<std::uint64_t, std::uint32_t> first_indexes_;  // By source and token index.

@@ -148,7 +148,6 @@ bool TwoCallSource::UsesLostHost(std::uint32_t token_index) {
 }
 
 TwoCallSource::Token* TwoCallSource::FindToken(std::uint32_t handle) {
-  if (!IsRunning()) return nullptr;
   Token& token = tokens_[attempt_tokens_[handle]];
   const bool is_in_flight = token.stage == Stage::kSent || token.stage == Stage::kDelivered;
   return is_in_flight && token.handle == handle ? &token : nullptr;

@@ -1,0 +1,121 @@
+#include <gmock/gmock.h>
+
+#include "exchange/test_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::SizeIs;
+using Result = TestMachine::Result;
+
+constexpr CallId kCall{TestCluster::kJob, 0};
+
+// Rank 0 has one token for both experts.
+class TwoCallSourceTest : public testing::Test, public TestCluster {
+ public:
+  TwoCallSourceTest() {
+    StartWorkers({1, 3});
+    StartCall(0, MakeSubmit({0, 1}, /*is_two_call=*/true));
+  }
+
+  void SubmitAtHosts() {
+    for (MachineId host = 1; host <= 4; ++host)
+      StartCall(host, MakeSubmit({}, /*is_two_call=*/true));
+  }
+  void PassBarrier() {
+    EXPECT_TRUE(GetExchange(0).GetSourceState(kCall).is_delivered);
+    for (TestMachine& machine : machines) machine.exchange.HandleBarrier(kCall);
+    RunUntilIdle();
+  }
+  void LoseRank(MachineId rank) {
+    ApplyEntry(RanksLost{kJob, MakeRanges(rank)});
+    GetExchange(rank).DropSource(kCall);
+  }
+  void ExpectResult(const Result& result) {
+    EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, result)));
+    EXPECT_TRUE(GetExchange(0).GetSourceState(kCall).confirmed);
+  }
+};
+
+TEST_F(TwoCallSourceTest, HoldsTokenThatOvertakesTheHostsSubmitAndNeverGivesItToTheWorker) {
+  EXPECT_THAT(machines[1].requests, IsEmpty());
+  SubmitAtHosts();
+  EXPECT_EQ(machines[1].requests.at(0).connection, kCaller);
+  EXPECT_FALSE(GetExchange(1).GetSourceState(kCall).confirmed);
+  PassBarrier();
+  PassBarrier();
+  EXPECT_EQ(machines[1].dispatch_complete_count, 1);
+  EXPECT_TRUE(GetExchange(1).DescribeWait(kCall).has_open_requests);
+  AnswerRequests({1, 3});
+  ExpectResult({0, 31});
+}
+
+TEST_F(TwoCallSourceTest, MovesOnlyTheSlotOfARankThatIsLostBeforeTheBarrier) {
+  SubmitAtHosts();
+  LoseRank(3);
+  EXPECT_FALSE(GetExchange(0).GetSourceState(kCall).is_delivered);
+  RunUntilIdle();
+  PassBarrier();
+  EXPECT_THAT(machines[1].requests, SizeIs(1));
+  AnswerRequests({1, 3, 4});
+  ExpectResult({0, 41});
+  for (const TestMachine& machine : machines) EXPECT_EQ(machine.exchange.GetOpenTokenCount(), 0);
+}
+
+TEST_F(TwoCallSourceTest, RefusesSlotWhoseHostsAreAllLost) {
+  LoseRank(3);
+  LoseRank(4);
+  RunUntilIdle();
+  PassBarrier();
+  ExpectResult({2, 0});
+}
+
+TEST_F(TwoCallSourceTest, RefusesSlotOfACallerThatExitsAfterTheBarrier) {
+  SubmitAtHosts();
+  PassBarrier();
+  GetExchange(3).HandleConnectionClosed(kCaller);
+  LoseRank(3);
+  AnswerRequests({1});
+  ExpectResult({2, 0});
+  EXPECT_THAT(machines[4].requests, IsEmpty());
+}
+
+TEST_F(TwoCallSourceTest, RefusesSlotOfADiscardedHandle) {
+  SubmitAtHosts();
+  PassBarrier();
+  SendReply(1, machines[1].requests.at(0), /*failed_slots=*/1);
+  AnswerRequests({3});
+  ExpectResult({1, 0});
+}
+
+TEST_F(TwoCallSourceTest, DiscardsHeldTokensOfAnEarlierStart) {
+  GetExchange(0).DropSource(kCall);
+  ApplyEntry(JobStarted{kJob});
+  StartCall(0, MakeSubmit({1, 0}, /*is_two_call=*/true));
+  SubmitAtHosts();
+  PassBarrier();
+  EXPECT_THAT(machines[1].requests, SizeIs(1));
+  AnswerRequests({1, 3});
+  ExpectResult({0, 13});
+}
+
+TEST_F(TwoCallSourceTest, KeepsRequestsAndRepliesAcrossEpochs) {
+  SubmitAtHosts();
+  BeginEpoch();
+  EXPECT_FALSE(GetExchange(0).GetSourceState(kCall).is_delivered);
+  RunUntilIdle();
+  PassBarrier();
+  EXPECT_THAT(machines[1].requests, SizeIs(1));
+  AnswerRequests({1});
+  BeginEpoch();
+  RunUntilIdle();
+  EXPECT_THAT(machines[1].requests, IsEmpty());
+  AnswerRequests({3});
+  ExpectResult({0, 31});
+}
+
+}  // namespace
+}  // namespace hulmesh
