@@ -198,7 +198,7 @@ TEST_F(OneCallSourceTest, ClosesDecidedCallAndIgnoresItsReplies) {
 TEST_F(OneCallSourceTest, DropsMovedExpertOnlyAfterItsOpenRequests) {
   StartWorkers({1, 5});
   StartCall(0, MakeSubmit({0, -1}));
-  ApplyEntry(PlacementStaged{1, 8, true, {{0, 1, {-1, -1}}, {0, 5, {0}}}});
+  ApplyEntry(PlacementStaged{1, 8, false, {{0, 3, {1, 1, 0}}}});
   ApplyEntry(PlacementPrepared{1});
   RunUntilIdle();
   EXPECT_FALSE(GetExchange(5).GetLoadState().is_loaded);
