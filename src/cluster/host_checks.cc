@@ -1,10 +1,8 @@
 #include "cluster/host_checks.h"
 
-#include <fstream>
-
 #include "base/check.h"
 #include "cluster/etcd_member.h"
-#include "cluster/process.h"
+#include "io/memory_usage.h"
 #include "runtime/credentials.h"
 #include "runtime/daemon.h"
 
@@ -16,17 +14,10 @@ constexpr std::uint64_t kEtcdMemoryBytes = 64 << 20;
 constexpr std::uint64_t kNodeDiskBytes = 256 << 10;
 constexpr std::uint64_t kEtcdDiskBytes = 160 << 20;  // It preallocates two log files of 64 MB.
 
-std::uint64_t GetAvailableMemoryBytes() {
-  const std::uint64_t host_bytes = ReadMemoryField("/proc/meminfo", "MemAvailable:");
-  std::uint64_t container_bytes = 0;  // Stays 0 if the file is absent or holds "max".
-  std::ifstream("/sys/fs/cgroup/memory.max") >> container_bytes;
-  return container_bytes == 0 ? host_bytes : std::min(host_bytes, container_bytes);
-}
-
 }  // namespace
 
 FreeResources MeasureFreeResources(const StateDirectory& state_directory) {
-  return {GetAvailableMemoryBytes(), std::filesystem::space(state_directory.GetRoot()).available};
+  return {MeasureAvailableMemory(), std::filesystem::space(state_directory.GetRoot()).available};
 }
 
 void CheckHostResources(const StateDirectory& state_directory, const ProcessList& processes,

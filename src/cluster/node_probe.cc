@@ -4,6 +4,7 @@
 
 #include "cluster/process.h"
 #include "io/clock.h"
+#include "io/memory_usage.h"
 #include "io/poll_set.h"
 #include "io/unix_socket.h"
 

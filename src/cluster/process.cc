@@ -9,7 +9,6 @@
 #include <array>
 #include <climits>
 #include <csignal>
-#include <fstream>
 #include <iterator>
 #include <sstream>
 #include <thread>
@@ -202,14 +201,6 @@ std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path) {
   return ProcessInfo{.pid = current->pid,
                      .is_paused = current->state == 'T',
                      .cpu_seconds = current->cpu_ticks / static_cast<double>(sysconf(_SC_CLK_TCK))};
-}
-
-std::uint64_t ReadMemoryField(const std::filesystem::path& path, std::string_view label) {
-  std::ifstream file(path);
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(label)) return std::stoull(line.substr(label.size())) * 1024;
-  }
-  return 0;
 }
 
 void ClaimPidFile(const std::filesystem::path& pid_path) {

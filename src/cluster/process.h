@@ -24,10 +24,6 @@ struct ProcessInfo {
 // Returns std::nullopt if the file is absent, is a copy, or its process has ended.
 [[nodiscard]] std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path);
 
-// Returns the bytes of a line such as "Pss: 1200 kB" in a file of /proc, or 0 if there is none.
-[[nodiscard]] std::uint64_t ReadMemoryField(const std::filesystem::path& path,
-                                            std::string_view label);
-
 // Makes `pid_path` name the calling process. Throws Error if it names another live process.
 void ClaimPidFile(const std::filesystem::path& pid_path);
 

@@ -53,6 +53,9 @@ void QueryRoot(const StateDirectory& state_directory, Timeout timeout, Snapshot&
   }
   try {
     ClusterStatus status = QueryClusterStatus(state_directory.GetRoot(), timeout);
+    // Nothing reaches a suspected machine, so every view counts it as dead.
+    status.members = status.members - status.suspected;
+    if (!status.suspected.IsEmpty()) status.result_counts.reset();
     if (status.placement_version != 0) {
       snapshot.config.placement =
           Client(state_directory.GetRoot(), {.timeout = timeout}).GetPlacement();

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "io/clock.h"
+#include "io/memory_usage.h"
 #include "node/node.h"
 #include "runtime/admin_server.h"
 #include "runtime/batching_policy.h"
@@ -59,7 +60,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         admin_(state_directory.GetAdminSocketPath(machine),
                [this](AdminCommand command) { return HandleAdminCommand(command); }),
         etcd_(deployment_, state_directory),
-        disk_(state_directory.GetDataDirectory(machine)),
+        disk_(state_directory.GetDataDirectory(machine), config_.fsync),
         heartbeats_(deployment_.GetNodeAddress(config_, machine), ListNeighbors()),
         sleep_(deployment_.GetNodeAddress(config_, machine)),
         batching_(config_.link_bytes_per_second),
@@ -75,7 +76,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     const Time start = ReadClock();
     std::size_t link_bytes = DeliverInput();
     poll_time_ = ReadClock();
-    node_.HandleSchedulingDelay(heartbeats_.TakeSchedulingDelay(poll_time_));
+    node_.GetLinkMonitor().RecordSchedulingDelay(heartbeats_.TakeSchedulingDelay(poll_time_),
+                                                 poll_time_);
     node_.Poll(poll_time_);
     // The root's own client can return while the outcome goes down the spanning tree.
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) clients_.Flush(poll_set_);
@@ -96,6 +98,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   void CloseClient(ConnectionId client) override { clients_.CloseClient(client); }
   void ResetLink(Port port) override { links_[port].RequestReset(); }
   void SendStoreRequest(const StoreRequest& request) override { etcd_.SendRequest(request); }
+  std::uint64_t GetAvailableMemory() override { return MeasureAvailableMemory(); }
   void Log(LogLevel level, std::string_view message) override {
     constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
     spdlog::log(kLevels[static_cast<std::size_t>(level)], "{}", message);
@@ -169,6 +172,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     admin_.AddTo(poll_set_);
     heartbeats_.AddTo(poll_set_);
     poll_set_.Add(etcd_.GetEventDescriptor());
+    poll_set_.Add(disk_.GetCompletionDescriptor());
     const Time now = ReadClock();
     const Time sleep_end = node_deadline <= poll_time_ ? now : std::max(now, next_round_time_);
     sleep_.SleepFor(sleep_end - now);
@@ -196,14 +200,16 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
       Link& link = links_[connection.port];
       link.Attach(std::move(connection), node_, ReadClock());
     }
-    heartbeats_.Receive(
-        poll_set_, [this](std::uint32_t session) { node_.HandleHeartbeat(session, ReadClock()); });
+    heartbeats_.Receive(poll_set_, [this](std::uint32_t session) {
+      node_.GetLinkMonitor().RecordHeartbeat(session, ReadClock());
+    });
     has_client_backlog_ = clients_.Receive(poll_set_, *this);
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) {
       for (const StoreResponse& response : etcd_.TakeResponses()) {
         node_.HandleStoreResponse(response, ReadClock());
       }
     }
+    if (poll_set_.IsReadable(disk_.GetCompletionDescriptor())) disk_.ClearCompletionDescriptor();
     admin_.HandleEvents(poll_set_);
     return link_bytes;
   }

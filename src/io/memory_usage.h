@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+
+namespace hulmesh {
+
+// Returns the bytes of a line such as "Pss: 1200 kB" in a file of /proc, or 0 if there is none.
+[[nodiscard]] std::uint64_t ReadMemoryField(const std::filesystem::path& path,
+                                            std::string_view label);
+
+// Returns the bytes that this process can still allocate and use: the least that the host, its
+// control groups and its resource limits leave. Reads several files, which takes about 0.1 ms.
+[[nodiscard]] std::uint64_t MeasureAvailableMemory();
+
+}  // namespace hulmesh
