@@ -149,6 +149,7 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
     return;
   }
   follower_.AdoptBatch(encoded_batch);
+  LogFailures(batch);
   if (std::holds_alternative<FormatUpgraded>(batch.entries.front())) {
     host_.Log(LogLevel::kInfo, fmt::format("etcd now holds format version {}", kLogFormatVersion));
     StartRead();
@@ -197,6 +198,15 @@ void Leadership::LogEpoch(const EpochRecord& record) {
   if (!evicted.IsEmpty()) message += ", evicted " + evicted.ToString();
   if (!joined.IsEmpty() && state_.record.epoch != 0) message += ", joined " + joined.ToString();
   host_.Log(evicted.IsEmpty() ? LogLevel::kInfo : LogLevel::kWarning, message);
+}
+
+void Leadership::LogFailures(const LogBatch& batch) {
+  for (const LogEntry& entry : batch.entries) {
+    const auto* decision = std::get_if<CallDecided>(&entry);
+    if (decision == nullptr || decision->is_consequence || !decision->outcome.failure) continue;
+    host_.Log(LogLevel::kWarning, fmt::format("step {} failed: {}", decision->outcome.step,
+                                              decision->outcome.failure->message));
+  }
 }
 
 void Leadership::StopLeading() {

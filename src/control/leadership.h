@@ -58,6 +58,7 @@ class Leadership {
   void ProposeEpoch(const MachineSet& component);
   void StartWrite();
   void LogEpoch(const EpochRecord& record);
+  void LogFailures(const LogBatch& batch);
   void StopLeading();
 
   const ClusterState& state_;

@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+
+#include "control/testing/test_cluster.h"
+#include "topology/topology_builders.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+// A line of 7 machines, whose machine 3 is a bridge between two halves.
+class MembershipTest : public testing::Test, public TestCluster {
+ protected:
+  MembershipTest() : TestCluster(MakeMesh({7, 1, 1})) {
+    StartAllMachines();
+    EXPECT_TRUE(RunUntilSettled());
+  }
+
+  [[nodiscard]] std::vector<MachineId> GetMembers(MachineId machine) const {
+    return machines[machine]->state.view.members.ToVector();
+  }
+  std::optional<ClusterStatus> QueryStatus(MachineId machine) {
+    machines[machine]->control.ForwardToRoot(1, EncodeClientMessage(StatusRequest{}));
+    RunFor(100ms);
+    const std::vector<Bytes> replies = std::exchange(machines[machine]->replies, {});
+    if (replies.empty()) return std::nullopt;
+    return Decode<StatusReply>(ByteView(replies.front()).subspan(5)).status;
+  }
+};
+
+TEST_F(MembershipTest, ExactlyOneHalfContinuesWhenBridgeCrashes) {
+  StopMachine(3);
+  RunFor(20s);
+  EXPECT_EQ(ReadHead().epoch, 2);
+  EXPECT_NE(machines[0]->state.IsServing(), machines[6]->state.IsServing());
+}
+
+TEST_F(MembershipTest, LargerSideContinuesWhenLinkToBridgeIsCut) {
+  CutLink(MakeLinkId(2, 0));
+  RunFor(20s);
+  EXPECT_EQ(ReadHead().epoch, 2);
+  EXPECT_THAT(GetMembers(6), ElementsAre(3, 4, 5, 6));
+}
+
+TEST_F(MembershipTest, SmallerPartNeverContinues) {
+  for (const MachineId id : {2, 3, 4, 5, 6}) StopMachine(id);
+  RunFor(20s);
+  EXPECT_EQ(ReadHead().epoch, 1);
+  EXPECT_FALSE(QueryStatus(0));
+}
+
+TEST_F(MembershipTest, OpenStepDelaysJoinUntilNextCommitOrTimeout) {
+  machines[0]->facts.has_step_in_flight = true;
+  for (const bool commits_step : {true, false}) {
+    StopMachine(6);
+    ASSERT_TRUE(RunUntilSettled());
+    StartMachine(6);
+    RunFor(1s);
+    EXPECT_FALSE(machines[6]->state.IsServing());
+    due_step_count = commits_step ? 1 : 0;
+    RunFor(commits_step ? 100ms : 1200ms);
+    EXPECT_TRUE(machines[6]->state.IsServing());
+  }
+}
+
+TEST_F(MembershipTest, AbsentWorkerIsFloodedWithoutEpoch) {
+  const MachineId host =
+      machines[0]->state.registry.placements.GetCurrent().placement->GetHosts(0, 0)[0];
+  machines[host]->facts.has_available_worker = false;
+  RunFor(1s);
+  EXPECT_THAT(machines[6]->state.absent_workers.ToVector(), ElementsAre(host));
+  EXPECT_THAT(QueryStatus(6).value_or(ClusterStatus{}).absent_workers.ToVector(),
+              ElementsAre(host));
+  EXPECT_EQ(ReadHead().epoch, 1);
+}
+
+TEST_F(MembershipTest, StatusNamesSuspectedRootWhileEtcdIsUnreachable) {
+  is_store_reachable = false;
+  StopMachine(0);
+  RunFor(100ms);
+  const ClusterStatus status = QueryStatus(4).value_or(ClusterStatus{});
+  EXPECT_EQ(status.members.GetCount(), 7);
+  EXPECT_THAT(status.suspected.ToVector(), ElementsAre(0));
+  EXPECT_FALSE(status.result_counts);
+}
+
+TEST_F(MembershipTest, StatusOfNewRootHasEarlierStepsAndLatestLoads) {
+  due_step_count = 11;
+  ASSERT_TRUE(RunUntilSettled());
+  StopMachine(0);
+  ASSERT_TRUE(RunUntilSettled());
+  const ClusterStatus status = QueryStatus(4).value_or(ClusterStatus{});
+  EXPECT_EQ(status.token_count, 33);
+  ASSERT_FALSE(status.recent_steps.empty());
+  EXPECT_EQ(status.recent_steps.back().step, 10);
+  EXPECT_THAT(status.expert_counts, ElementsAre(6, 0, 0, 0));
+  const auto link = std::ranges::find(status.links, MakeLinkId(5, 0), &LinkStatus::link);
+  EXPECT_EQ(link->step_bytes, 505);
+}
+
+}  // namespace
+}  // namespace hulmesh

@@ -1,0 +1,142 @@
+#include <gmock/gmock.h>
+
+#include "control/testing/test_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class PlacementChangeTest : public testing::Test, public TestCluster {
+ protected:
+  static constexpr MachineId kRequester = 2;
+
+  PlacementChangeTest() : TestCluster(MakeTorus({4, 1, 1})) {
+    config.placement = {{0, 1, 2, 3}};
+    StartAllMachines();
+    EXPECT_TRUE(RunUntilSettled());
+  }
+
+  void SendRequest(const PlacementRows& rows, std::uint32_t timeout_milliseconds = 30000) {
+    machines[kRequester]->control.ForwardToRoot(
+        1, EncodeClientMessage(ApplyPlacementRequest{++last_id, timeout_milliseconds, rows}));
+  }
+  // Returns the reply's error.
+  std::string WaitForReply() {
+    std::vector<Bytes>& replies = machines[kRequester]->replies;
+    if (!RunUntil([&] { return !replies.empty(); })) return "no reply";
+    const std::vector<Bytes> taken = std::exchange(replies, {});
+    return Decode<RequestReply>(ByteView(taken.front()).subspan(5)).error;
+  }
+  [[nodiscard]] const PlacementTable& GetTable(MachineId machine = 3) const {
+    return machines[machine]->state.registry.placements;
+  }
+  void AttachClient(const ClientDescription& client) {
+    const MachineRanges world(MachineSet::MakeFull(4));
+    due_entries = {JobCreated{1, 1, world}, ClientAttached{1, client, 1, world, world}};
+  }
+
+  const PlacementRows reversed_rows_{{3, 2, 1, 0}};
+};
+
+TEST_F(PlacementChangeTest, SwitchesAfterLoadsAndRetiresAfterOldCalls) {
+  machines[3]->facts.are_experts_loaded = false;
+  machines[1]->facts.oldest_placement_version = 0;
+  SendRequest(reversed_rows_);
+  RunFor(1s);
+  EXPECT_EQ(GetTable().GetCurrent().version, 0);
+  EXPECT_THAT(GetTable().GetRequiredExperts(3), ElementsAre(ElementsAre(0, 3)));
+
+  machines[3]->facts.are_experts_loaded = true;
+  EXPECT_EQ(WaitForReply(), "");
+  for (const MachineId id : {0, 1, 2, 3}) EXPECT_EQ(GetTable(id).GetCurrent().version, 1);
+  RunFor(1s);
+  EXPECT_THAT(GetTable().GetRequiredExperts(3), ElementsAre(ElementsAre(0, 3)));
+
+  machines[1]->facts.oldest_placement_version = 1;
+  RunFor(1s);
+  EXPECT_THAT(GetTable().GetRequiredExperts(3), ElementsAre(ElementsAre(0)));
+  EXPECT_EQ(ReadHead().epoch, 1);
+}
+
+TEST_F(PlacementChangeTest, TimeoutNamesLateWorkerAndIsFinal) {
+  machines[3]->facts.are_experts_loaded = false;
+  SendRequest(reversed_rows_, 500);
+  EXPECT_THAT(WaitForReply(), HasSubstr("ranks [3]"));
+  machines[3]->facts.are_experts_loaded = true;
+  RunFor(1s);
+  EXPECT_EQ(GetTable().GetCurrent().version, 0);
+  EXPECT_THAT(GetTable().GetRequiredExperts(3), ElementsAre(ElementsAre(3)));
+}
+
+TEST_F(PlacementChangeTest, FailedLoadAbandonsChange) {
+  machines[1]->facts = {.are_experts_loaded = false, .load_error = "out of memory"};
+  SendRequest(reversed_rows_);
+  EXPECT_THAT(WaitForReply(), testing::AllOf(HasSubstr("rank=1"), HasSubstr("out of memory")));
+}
+
+TEST_F(PlacementChangeTest, NewRootContinuesChange) {
+  machines[3]->facts.are_experts_loaded = false;
+  SendRequest(reversed_rows_);
+  RunFor(1s);
+  StopMachine(0);
+  RunFor(1s);
+  machines[3]->facts.are_experts_loaded = true;
+  EXPECT_EQ(WaitForReply(), "");
+  EXPECT_EQ(GetTable().GetCurrent().version, 1);
+}
+
+TEST_F(PlacementChangeTest, RejectsChangeWhenFixedPlacementClientAttachesBeforeSwitch) {
+  machines[3]->facts.are_experts_loaded = false;
+  SendRequest(reversed_rows_);
+  RunFor(1s);
+  AttachClient({.id = 1, .process = "process 7", .has_fixed_placement = true});
+  machines[3]->facts.are_experts_loaded = true;
+  EXPECT_THAT(WaitForReply(), HasSubstr("process 7"));
+  SendRequest(reversed_rows_);
+  EXPECT_THAT(WaitForReply(), HasSubstr("process 7"));
+  SendRequest(config.placement);
+  EXPECT_EQ(WaitForReply(), "");
+}
+
+TEST_F(PlacementChangeTest, RejectsChangeWithoutSpareSlot) {
+  AttachClient({.id = 1, .serves_experts = true, .expert_slot_count = 1});
+  ASSERT_TRUE(RunUntilSettled());
+  SendRequest(reversed_rows_);
+  EXPECT_THAT(WaitForReply(), HasSubstr("has 1 slots, but needs 2"));
+}
+
+TEST_F(PlacementChangeTest, RejectsInvalidRows) {
+  SendRequest({{0, 1, 2, 2}});
+  EXPECT_THAT(WaitForReply(), HasSubstr("3"));
+  SendRequest({});
+  EXPECT_NE(WaitForReply(), "");
+  EXPECT_TRUE(GetTable().IsInitial());
+}
+
+TEST_F(PlacementChangeTest, AppliesPlacementLargerThanBatchAndThenOnlyItsChanges) {
+  PlacementRows rows(2, std::vector<ExpertId>(4000));
+  for (std::size_t slot = 0; slot < 4000; ++slot) {
+    rows[0][slot] = rows[1][slot] = static_cast<ExpertId>(slot / 1000);
+  }
+  SendRequest(rows);
+  EXPECT_EQ(WaitForReply(), "");
+  EXPECT_LE(largest_put_bytes, limits.max_batch_bytes + 100);
+  RunFor(1s);
+
+  rows[1][17] = 2;
+  rows[1][3999] = kNoExpert;
+  const LogPosition position = ReadHead().cursor.position;
+  SendRequest(rows);
+  EXPECT_EQ(WaitForReply(), "");
+  EXPECT_LE(ReadHead().cursor.position, position + 4);
+
+  StartAllMachines();
+  ASSERT_TRUE(RunUntilSettled());
+  EXPECT_EQ(GetTable().GetCurrent().placement->GetRows(), rows);
+}
+
+}  // namespace
+}  // namespace hulmesh
