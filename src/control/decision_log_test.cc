@@ -104,7 +104,8 @@ TEST_F(DecisionLogTest, NewRootAppliesBatchThatDeadRootHasNotAnnounced) {
 TEST_F(DecisionLogTest, TruncatesBatchesAndRestartsFromSnapshotOfSeveralParts) {
   StartCluster();
   RunSteps(150);
-  EXPECT_LT(CountKeys(KeySpace::kLog), 50);
+  EXPECT_GT(ReadHead().first_position, 0);
+  EXPECT_EQ(CountKeys(KeySpace::kLog), ReadHead().cursor.position - ReadHead().first_position);
   EXPECT_GT(ReadHead().snapshot_bytes, limits.snapshot_part_bytes);
   const ClusterId cluster_id = machines[0]->state.cluster_id;
   StopCluster();
