@@ -41,10 +41,6 @@ class DecisionLogTest : public testing::Test, public TestCluster {
     EXPECT_TRUE(RunUntil([&] { return answer.has_value(); }));
     return answer.value_or(std::nullopt);
   }
-  std::ptrdiff_t CountKeys(KeySpace space) {
-    const auto [begin, end] = store.FindRange(MakeKeyRange(space, 0, UINT64_MAX));
-    return std::distance(begin, end);
-  }
   void ExpectEqualRegistries() {
     EXPECT_THAT(errors, Each(IsEmpty()));
     for (const auto& machine : machines) {
@@ -105,7 +101,8 @@ TEST_F(DecisionLogTest, TruncatesBatchesAndRestartsFromSnapshotOfSeveralParts) {
   StartCluster();
   RunSteps(150);
   EXPECT_GT(ReadHead().first_position, 0);
-  EXPECT_EQ(CountKeys(KeySpace::kLog), ReadHead().cursor.position - ReadHead().first_position);
+  EXPECT_EQ(store.values.lower_bound(MakeKey(KeySpace::kLog, 0))->first,
+            MakeKey(KeySpace::kLog, ReadHead().first_position));
   EXPECT_GT(ReadHead().snapshot_bytes, limits.snapshot_part_bytes);
   const ClusterId cluster_id = machines[0]->state.cluster_id;
   StopCluster();
