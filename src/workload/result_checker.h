@@ -29,7 +29,7 @@ struct RankExchange {
 };
 
 struct CheckResult {
-  ResultCounts counts;
+  TokenCounts counts;
   std::uint64_t unexplained_refusal_count = 0;  // Part of `counts.refused_count`.
   std::string first_error;                      // Describes one mismatch or unexplained refusal.
 

@@ -122,22 +122,22 @@ class ResultCheckerTest : public testing::TestWithParam<DispatchDtype> {
 
 TEST_P(ResultCheckerTest, AcceptsContributionsInAnyOrder) {
   SetOutput({{2}, {0}, {1}});
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.verified_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.verified_count = 1});
 }
 
 TEST_P(ResultCheckerTest, CatchesDroppedContribution) {
   SetOutput({{0}, {2}});
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.mismatch_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.mismatch_count = 1});
 }
 
 TEST_P(ResultCheckerTest, CatchesDoubledContribution) {
   SetOutput({{0}, {1}, {1}, {2}});
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.mismatch_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.mismatch_count = 1});
 }
 
 TEST_P(ResultCheckerTest, CatchesContributionOfPreviousStep) {
   SetOutput({{0}, {.slot = 1, .step = 0}, {2}});
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.mismatch_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.mismatch_count = 1});
 }
 
 TEST_P(ResultCheckerTest, CatchesOneWrongBit) {
@@ -155,22 +155,22 @@ TEST_P(ResultCheckerTest, ReportsRefusalOfExpertWithLiveHost) {
 TEST_P(ResultCheckerTest, AcceptsResultOrRefusalWhileHostDies) {
   members_.certain.Erase(2);
   SetOutput({{0}, {1}, {2}});
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.verified_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.verified_count = 1});
   SetRefusal(0b010);
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.refused_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.refused_count = 1});
   EXPECT_EQ(CheckResults().first_error, "");
   output_[5] = 0;
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.mismatch_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.mismatch_count = 1});
 }
 
 TEST_P(ResultCheckerTest, RequiresRefusalOfEveryExpertWithoutHost) {
   members_.certain = members_.possible = MachineSet::MakeFull(2);
   SetOutput({{0}, {1}, {2}});
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.mismatch_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.mismatch_count = 1});
   SetRefusal(0b010);
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.mismatch_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.mismatch_count = 1});
   SetRefusal(0b110);
-  EXPECT_EQ(CheckResults().counts, ResultCounts{.refused_count = 1});
+  EXPECT_EQ(CheckResults().counts, TokenCounts{.refused_count = 1});
 }
 
 INSTANTIATE_TEST_SUITE_P(Dtypes, ResultCheckerTest,

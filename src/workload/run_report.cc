@@ -47,10 +47,10 @@ class Distribution {
 
 Json SummarizeCounts(const std::vector<StepRecord>& steps, std::uint64_t token_count) {
   std::uint64_t failed_step_count = 0;
-  std::optional<ResultCounts> results;
+  std::optional<TokenCounts> results;
   for (const StepRecord& record : steps) {
     failed_step_count += record.is_acknowledged ? 0 : 1;
-    if (record.results) results = results.value_or(ResultCounts{}) += *record.results;
+    if (record.results) results = results.value_or(TokenCounts{}) += *record.results;
   }
   Json json{{"step_count", steps.size()},
             {"failed_step_count", failed_step_count},

@@ -16,7 +16,7 @@ std::string DescribePromiseMiss(const StepMetrics& metrics) {
 
 std::string FormatResults(const StepRecord& record) {
   if (!record.results) return fmt::format("{} tokens", record.token_count);
-  const ResultCounts& results = *record.results;
+  const TokenCounts& results = *record.results;
   std::string text = fmt::format("{}/{} verified", results.verified_count, record.token_count);
   if (results.refused_count > 0) text += fmt::format(", {} refused", results.refused_count);
   if (results.lost_count > 0) text += fmt::format(", {} lost", results.lost_count);

@@ -10,20 +10,20 @@
 namespace hulmesh {
 
 // What became of submitted tokens. Each token is in exactly one count.
-struct ResultCounts {
+struct TokenCounts {
   std::uint64_t verified_count = 0;  // Bit-equal to the reference.
   std::uint64_t refused_count = 0;
   std::uint64_t lost_count = 0;  // On a rank that died, or in a step that failed.
   std::uint64_t mismatch_count = 0;
 
-  ResultCounts& operator+=(const ResultCounts& other) {
+  TokenCounts& operator+=(const TokenCounts& other) {
     verified_count += other.verified_count;
     refused_count += other.refused_count;
     lost_count += other.lost_count;
     mismatch_count += other.mismatch_count;
     return *this;
   }
-  bool operator==(const ResultCounts&) const = default;
+  bool operator==(const TokenCounts&) const = default;
 };
 
 // One step of a run.
@@ -33,7 +33,7 @@ struct StepRecord {
   bool is_acknowledged = true;
   std::string failure_reason;
   std::uint64_t token_count = 0;
-  std::optional<ResultCounts> results;  // Empty for the planner, as is `step_seconds`.
+  std::optional<TokenCounts> results;  // Empty for the planner, as is `step_seconds`.
   std::optional<double> step_seconds;
   StepMetrics metrics;
   // Fields that only one command reports.
