@@ -5,7 +5,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .episodes import EPISODES
+from .episodes import UNPRIVILEGED_KINDS
 
 MACHINE_FAULTS = "crash crash_wiped crash_old crash_corrupt second_crash pause isolation storm"
 LARGE_FLAGS = (
@@ -14,7 +14,7 @@ LARGE_FLAGS = (
 )
 # Up to 8 tokens a rank, a step of built-in experts needs no guidance. It has too little traffic for
 # the episode `drain`.
-SMALL_STEP_KINDS = " ".join(kind for kind in EPISODES if kind != "drain")
+SMALL_STEP_KINDS = " ".join(kind for kind in UNPRIVILEGED_KINDS if kind != "drain")
 STREAMING_FLAGS = "--expert-api streaming --replicas 2"
 
 # The runs of a stage are concurrent. Stages follow each other.

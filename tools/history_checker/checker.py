@@ -11,9 +11,11 @@ from .history import (
     ACKNOWLEDGED,
     FAILED,
     FETCHED,
+    RANK_LOST,
     UNKNOWN,
     Call,
     Command,
+    CompetingWorker,
     DrainSample,
     Episode,
     Fetch,
@@ -23,16 +25,18 @@ from .history import (
     RankResult,
     Resolution,
     Status,
+    Submission,
     decode_array,
 )
 from .timeline import Timeline
-from .workload import StepInputs, compute_expected_rows_of_ranks, generate_inputs, list_expert_hosts
+from .workload import StepInputs, compute_expected_rows, generate_inputs, list_expert_hosts
 
 DEADLINE_SLACK_SECONDS = 5.0
 # A link at 10% that carries this part of the busiest link's bytes takes 2.5 times as long.
 MAX_DRAINED_BYTE_FRACTION = 0.25
 
-CallKey = tuple[int, int]  # Group and sequence number.
+CallKey = tuple[int, int]  # Client and sequence number.
+Outcome = Call | Resolution
 
 
 @dataclass
@@ -42,8 +46,12 @@ class Violation:
     description: str
 
 
-def describe_call(call: Call | Resolution) -> str:
+def describe_call(call: Outcome) -> str:
     return f"client={call.client} sequence={call.sequence} step={call.step}"
+
+
+def get_key(call: Submission | Resolution) -> CallKey:
+    return call.client, call.sequence
 
 
 def describe_fetch(fetch: Fetch) -> str:
@@ -57,21 +65,24 @@ class HistoryChecker:
         self._history = history
         self._header = history.header
         self._calls = history.get_events(Call)
-        self._hosts = [
-            list_expert_hosts(self._header, layer) for layer in range(self._header.layer_count)
-        ]
-        self._outcomes: dict[CallKey, list[Call | Resolution]] = defaultdict(list)
-        outcomes: list[Call | Resolution] = [*self._calls, *history.get_events(Resolution)]
+        self._submissions = {get_key(item): item for item in history.get_events(Submission)}
+        self._outcomes: dict[int, list[Outcome]] = defaultdict(list)  # By step.
+        self._steps: dict[CallKey, int] = {}
+        outcomes: list[Outcome] = [*self._calls, *history.get_events(Resolution)]
         for outcome in outcomes:
-            if outcome.status in (ACKNOWLEDGED, FAILED):
-                self._outcomes[outcome.group, outcome.sequence].append(outcome)
-        self._fetches: dict[int | None, list[Fetch]] = defaultdict(list)
+            if outcome.status in (ACKNOWLEDGED, FAILED) and outcome.step is not None:
+                self._outcomes[outcome.step].append(outcome)
+                self._steps[get_key(outcome)] = outcome.step
+        self._fetches: dict[int, list[Fetch]] = defaultdict(list)
         for fetch in history.get_events(Fetch):
             self._fetches[fetch.step].append(fetch)
+        self._ended_keys = {get_key(call) for call in self._calls}
+        self._client_ranks = {item.client: set(item.ranks) for item in self._submissions.values()}
 
     def find_violations(self) -> list[Violation]:
         self.counts["faults"] = sum(item.fault_count for item in self._history.get_events(Episode))
         violations = [*self._check_order(), *self._check_progress(), *self._check_drains()]
+        violations += [*self._check_announcements(), *self._check_ownership()]
         for command in self._history.get_events(Command):
             if command.error:
                 violations.append(
@@ -82,29 +93,22 @@ class HistoryChecker:
             violations.append(Violation("link", reset.time, reset.line))
         for call in self._calls:
             violations += self._check_status(call)
-        for key, outcomes in self._outcomes.items():
-            violations += self._check_step(key, outcomes)
+            violations += self._check_results(call)
+        for step, outcomes in self._outcomes.items():
+            violations += self._check_step(outcomes)
+            violations += self._check_fetches(step, outcomes)
         return sorted(violations, key=lambda violation: violation.time)
 
     def _check_order(self) -> Iterator[Violation]:
-        """Step numbers are unique, and follow both the sequence of a group and real time."""
-        keys_by_step: dict[int | None, CallKey] = {}
+        """The steps of a client ascend with its calls, and all steps follow real time."""
         latest_steps: dict[int, int] = {}
-        for key, (first, *others) in sorted(self._outcomes.items()):
-            for other in others:
-                if (other.status, other.step) != (first.status, first.step):
-                    yield Violation(
-                        "P2",
-                        other.end,
-                        f"{describe_call(first)} is {first.status}, "
-                        f"but {describe_call(other)} is {other.status}",
-                    )
-            if keys_by_step.setdefault(first.step, key) != key:
-                yield Violation("P2", first.end, f"{describe_call(first)} reuses a step number")
-            if first.status == ACKNOWLEDGED and first.step is not None:
-                if first.step < latest_steps.get(first.group, -1):
-                    yield Violation("P2", first.end, f"{describe_call(first)} is out of order")
-                latest_steps[first.group] = first.step
+        for (client, sequence), step in sorted(self._steps.items()):
+            first = self._outcomes[step][0]
+            if first.status != ACKNOWLEDGED:
+                continue
+            if step <= latest_steps.get(client, -1):
+                yield Violation("P2", first.end, f"{client=} {sequence=} {step=} is out of order")
+            latest_steps[client] = step
         acknowledged = [call for call in self._calls if call.status == ACKNOWLEDGED]
         steps = np.array([call.step for call in acknowledged])
         ends = np.array([call.end for call in acknowledged])
@@ -113,6 +117,36 @@ class HistoryChecker:
             if call.results and ((ends < call.start) & (steps > call.step)).any():
                 yield Violation(
                     "P2", call.end, f"{describe_call(call)} began after a later step completed"
+                )
+
+    def _check_announcements(self) -> Iterator[Violation]:
+        """A join or a change of owner fails a step, and no more than the calls in flight."""
+        for episode in self._history.get_events(Episode):
+            if episode.announcement_count == 0 or episode.permits_failed_steps:
+                continue
+            failure_counts = Counter(
+                call.client
+                for call in self._calls
+                if call.status == FAILED and episode.start <= call.end <= episode.end
+            )
+            count = max(failure_counts.values(), default=0)
+            if not 1 <= count <= episode.announcement_count * self._header.window:
+                yield Violation(
+                    "announcement",
+                    episode.end,
+                    f"a client has {count} failed calls for {episode.announcement_count} joins or "
+                    f"changes of owner, with window={self._header.window}",
+                )
+
+    def _check_ownership(self) -> Iterator[Violation]:
+        for attempt in self._history.get_events(CompetingWorker):
+            self.counts["competing workers"] += 1
+            if str(attempt.owner_process_id) not in attempt.error:
+                yield Violation(
+                    "ownership",
+                    attempt.time,
+                    f"a second worker got error={attempt.error!r}, which must name the owner's "
+                    f"process {attempt.owner_process_id}",
                 )
 
     def _check_progress(self) -> Iterator[Violation]:
@@ -160,15 +194,18 @@ class HistoryChecker:
         """A call ends by its deadline, and fails only during a fault that permits it."""
         self.counts[f"calls {call.status}"] += 1
         episodes = self.timeline.find_episodes(call.start, call.end)
+        affected_machines = self.timeline.find_affected_machines(call.start, call.end)
+        # A client that has lost all of its ranks joins again, which fails a step.
+        has_join = any(ranks <= affected_machines for ranks in self._client_ranks.values())
         is_permitted = {
             ACKNOWLEDGED: True,
-            FAILED: any(episode.permits_failed_steps for episode in episodes),
+            FAILED: has_join
+            or any(item.permits_failed_steps or item.announcement_count for item in episodes),
             UNKNOWN: any(episode.permits_unknown_outcomes for episode in episodes),
+            RANK_LOST: set(call.ranks) <= self.timeline.find_affected_ranks(call.start, call.end),
         }
         # Without a live rank, a client has no node that could tell it the outcome.
-        has_survivor = not set(call.ranks) <= self.timeline.find_affected_machines(
-            call.start, call.end
-        )
+        has_survivor = not set(call.ranks) <= affected_machines
         if not is_permitted.get(call.status, False) and (has_survivor or episodes == []):
             yield Violation(
                 "availability", call.end, f"{describe_call(call)}: {call.status}: {call.message}"
@@ -177,48 +214,83 @@ class HistoryChecker:
         duration = call.end - call.start
         if duration > self._header.call_timeout + DEADLINE_SLACK_SECONDS and not is_stalled:
             yield Violation("deadline", call.end, f"{describe_call(call)} took {duration:.1f} s")
-        outcomes = self._outcomes.get((call.group, call.sequence), [])
-        if call.status == UNKNOWN and all(outcome.client != call.client for outcome in outcomes):
+        if call.status == UNKNOWN and get_key(call) not in self._steps:
             yield Violation("outcome", call.end, f"{describe_call(call)} was never resolved")
 
-    def _check_step(self, key: CallKey, outcomes: list[Call | Resolution]) -> Iterator[Violation]:
-        fetches = self._fetches[outcomes[0].step]
-        if outcomes[0].status == FAILED:
-            for fetch in fetches:
-                if fetch.status == FETCHED:
-                    yield Violation("P1", fetch.end, f"{describe_fetch(fetch)}: the step failed")
-                elif fetch.status in ("ResultLost", "ResultExpired", "RankLost"):
-                    yield Violation(
-                        "P4", fetch.end, f"{describe_fetch(fetch)}: {fetch.status}, not StepFailed"
-                    )
+    def _check_results(self, call: Call) -> Iterator[Violation]:
+        """Checks the rows that a call returned, also the early outputs of one that failed."""
+        self.counts["calls with early outputs"] += call.has_early_outputs
+        if not call.results and not call.early_results:
             return
-        inputs = generate_inputs(self._header, *key)
-        calls = [call for call in outcomes if isinstance(call, Call) and call.status != FAILED]
-        if any(call.skips_experts for call in calls):
-            inputs.expert_ids[:] = -1
-        ranks = {result.rank for call in calls for result in call.results}
-        ranks |= {result.rank for fetch in fetches for result in fetch.results}
-        expected_rows = compute_expected_rows_of_ranks(self._header, inputs, ranks)
+        inputs = generate_inputs(self._header, call)
+        expected_rows = compute_expected_rows(self._header, inputs)
+        yield from self._check_refusals(call, inputs)
+        for result in [*call.results, *call.early_results]:
+            if error := self._compare_rows(result, inputs, expected_rows):
+                yield Violation("P1", call.end, f"{describe_call(call)} {error}")
+        served_ranks = {result.rank for result in call.results}
+        if changed_ranks := served_ranks & {result.rank for result in call.early_results}:
+            description = f"{describe_call(call)} changed the outputs of ranks={changed_ranks}"
+            yield Violation("early", call.end, description)
+
+    def _check_step(self, outcomes: list[Outcome]) -> Iterator[Violation]:
+        """The clients of a step agree on it, and made their calls at the same position."""
+        first, *others = outcomes
+        for other in others:
+            if other.status != first.status:
+                yield Violation(
+                    "P2",
+                    other.end,
+                    f"{describe_call(first)} is {first.status}, "
+                    f"but {describe_call(other)} is {other.status}",
+                )
+        calls = [item for item in outcomes if isinstance(item, Call) and item.status != FAILED]
         for call in calls:
             yield from self._check_ranks(call, calls[0])
-            yield from self._check_refusals(call, inputs)
-            for result in call.results:
-                if error := self._compare_rows(result, inputs, expected_rows):
-                    yield Violation("P1", call.end, f"{describe_call(call)} {error}")
+        served = [call for call in calls if call.results]
+        for call in served[1:]:
+            if (call.group, call.position) != (served[0].group, served[0].position):
+                yield Violation(
+                    "pairing",
+                    call.end,
+                    f"{describe_call(call)} at position={call.position} is paired with "
+                    f"{describe_call(served[0])} at position={served[0].position}",
+                )
+        ranks = Counter(result.rank for call in served for result in call.results)
+        if max(ranks.values(), default=0) > 1:
+            yield Violation("P2", first.end, f"step={first.step} has two results for one rank")
+
+    def _check_fetches(self, step: int, outcomes: list[Outcome]) -> Iterator[Violation]:
+        calls = [item for item in outcomes if isinstance(item, Call)]
         known_results = {result.rank: result for call in calls for result in call.results}
-        for fetch in fetches:
+        for fetch in self._fetches[step]:
             self.counts[f"fetches {fetch.status}"] += 1
-            if fetch.status != FETCHED:
+            name = describe_fetch(fetch)
+            if outcomes[0].status == FAILED:
+                if fetch.status == FETCHED:
+                    yield Violation("P1", fetch.end, f"{name}: the step failed")
+                elif fetch.status in ("ResultLost", "ResultExpired", RANK_LOST):
+                    yield Violation("P4", fetch.end, f"{name}: {fetch.status}, not StepFailed")
+            elif fetch.status != FETCHED:
                 if not self._is_fetch_error_permitted(fetch, outcomes):
-                    yield Violation(
-                        "P4", fetch.end, f"{describe_fetch(fetch)}: {fetch.status}: {fetch.message}"
-                    )
+                    yield Violation("P4", fetch.end, f"{name}: {fetch.status}: {fetch.message}")
             elif any(fetch.rank in call.lost_ranks for call in calls):
-                yield Violation("P4", fetch.end, f"{describe_fetch(fetch)}: the rank was lost")
-            elif error := self._compare_rows(fetch.results[0], inputs, expected_rows):
-                yield Violation("P4", fetch.end, f"{describe_fetch(fetch)}: {error}")
+                yield Violation("P4", fetch.end, f"{name}: the rank was lost")
+            elif fetch.rank not in known_results and not self._has_submission(fetch):
+                yield Violation("P4", fetch.end, f"{name}: no submission has these rows")
             elif known_results.setdefault(fetch.rank, fetch.results[0]) != fetch.results[0]:
-                yield Violation("P4", fetch.end, f"{describe_fetch(fetch)}: the refusals changed")
+                yield Violation("P4", fetch.end, f"{name}: the rows or refusals differ")
+
+    def _has_submission(self, fetch: Fetch) -> bool:
+        """Returns whether rows that no call returned are those of a call that may have the step."""
+        for key, submission in self._submissions.items():
+            is_in_step = self._steps.get(key) == fetch.step
+            if fetch.rank in submission.ranks and (is_in_step or key not in self._ended_keys):
+                inputs = generate_inputs(self._header, submission)
+                expected_rows = compute_expected_rows(self._header, inputs)
+                if not self._compare_rows(fetch.results[0], inputs, expected_rows):
+                    return True
+        return False
 
     def _check_ranks(self, call: Call, first_call: Call) -> Iterator[Violation]:
         """Each rank has a result or is lost, and the lost ranks are those that a fault explains."""
@@ -233,7 +305,7 @@ class HistoryChecker:
                 f"{name} has lost_ranks={call.lost_ranks}, "
                 f"client={first_call.client} has {first_call.lost_ranks}",
             )
-        if unexplained := lost_ranks - self.timeline.find_affected_machines(call.start, call.end):
+        if unexplained := lost_ranks - self.timeline.find_affected_ranks(call.start, call.end):
             yield Violation(
                 "eviction", call.end, f"{name} lost healthy ranks={sorted(unexplained)}"
             )
@@ -244,22 +316,24 @@ class HistoryChecker:
 
     def _check_refusals(self, call: Call, inputs: StepInputs) -> Iterator[Violation]:
         """The refused slots include those of dead hosts, and none of healthy hosts."""
-        affected = self.timeline.find_affected_machines(call.start, call.end)
+        affected = self.timeline.find_affected_hosts(call.start, call.end)
         dead = self.timeline.find_dead_machines(call.start, call.end)
-        hosts = self._hosts[inputs.layer]
-        if self._header.expert_api == "two_call":
-            # After the dispatch barrier, another replica cannot run the expert for a dead host.
-            is_refusable = [bool(machines & affected) for machines in hosts]
-        else:
-            is_refusable = [machines <= affected for machines in hosts]
-        # The appended entries are those of expert id -1.
-        may_refuse = np.array([*is_refusable, False])[inputs.expert_ids]
-        must_refuse = np.array([*(machines <= dead for machines in hosts), False])[
-            inputs.expert_ids
-        ]
+        placements = [None, *self.timeline.find_other_placements(call.start, call.end)]
+        # The last entries are those of expert id -1.
+        is_refusable = np.zeros(self._header.expert_count + 1, bool)
+        is_dead = np.arange(self._header.expert_count + 1) < self._header.expert_count
+        for placement in placements:
+            hosts = list_expert_hosts(self._header, inputs.layer, placement)
+            if self._header.expert_api == "two_call":
+                # After the dispatch barrier, another replica cannot run the expert for a dead host.
+                is_refusable[:-1] |= [bool(machines & affected) for machines in hosts]
+            else:
+                is_refusable[:-1] |= [machines <= affected for machines in hosts]
+            is_dead[:-1] &= [machines <= dead for machines in hosts]
+        may_refuse, must_refuse = is_refusable[inputs.expert_ids], is_dead[inputs.expert_ids]
         unexplained: set[int] = set()
         missing: set[int] = set()
-        for result in call.results:
+        for result in [*call.results, *call.early_results]:
             tokens = inputs.get_token_slice(result.rank)
             refused = decode_array(result.refused_experts, bool).reshape(-1, self._header.top_k)
             if refused.shape == may_refuse[tokens].shape:  # _compare_rows reports other shapes.
@@ -294,13 +368,13 @@ class HistoryChecker:
         self.counts["rows refused"] += int(refused.sum())
         return ""
 
-    def _is_fetch_error_permitted(self, fetch: Fetch, outcomes: list[Call | Resolution]) -> bool:
+    def _is_fetch_error_permitted(self, fetch: Fetch, outcomes: list[Outcome]) -> bool:
         is_served = any(
             fetch.rank in outcome.ranks
             and (isinstance(outcome, Resolution) or fetch.rank not in outcome.lost_ranks)
             for outcome in outcomes
         )
-        if fetch.status == "RankLost":
+        if fetch.status == RANK_LOST:
             return not is_served
         is_lost = any(isinstance(item, Call) and fetch.rank in item.lost_ranks for item in outcomes)
         if is_lost and fetch.status in ("ResultLost", "ResultExpired"):
@@ -319,13 +393,10 @@ class HistoryChecker:
             statuses = [item for item in self._history.get_events(Status) if item.time > fetch.end]
             counts = (status.document.get("decided_step_count") for status in statuses)
             return next(filter(None, counts), 0) - 1 - fetch.step
-        started_keys = {
-            (call.group, call.sequence) for call in self._calls if call.start < fetch.end
-        }
         statuses_by_step = {
-            first.step or 0: first.status
-            for key, (first, *_) in self._outcomes.items()
-            if key in started_keys or first.end < fetch.end
+            step: outcomes[0].status
+            for step, outcomes in self._outcomes.items()
+            if any(self._submissions[get_key(item)].start < fetch.end for item in outcomes)
         }
         # A step that is missing from the record is that of a killed client, and may have committed.
         newer_steps = range(fetch.step + 1, max(statuses_by_step, default=0) + 1)

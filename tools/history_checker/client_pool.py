@@ -1,17 +1,18 @@
-"""Starts, observes and stops the client processes of a run."""
+"""Starts, observes and stops the client and worker processes of a run."""
 
 import multiprocessing
-import sys
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from typing import Any
 
 from .client_process import RESOLUTION_TIMEOUT_SECONDS, ClientProgress, ClientSpec, run_client
-from .history import Command, Header, HistoryWriter
+from .history import Command, Episode, Header, HistoryWriter
+from .worker_process import run_worker
 
-# The clients of a group may start this many more steps before they all see the stop request.
-STOP_MARGIN = 3
+CONTEXT = multiprocessing.get_context("spawn")
 
 
 @dataclass
@@ -19,6 +20,18 @@ class RunningClient:
     spec: ClientSpec
     progress: ClientProgress
     process: BaseProcess
+
+
+@dataclass
+class RunningWorker:
+    ranks: list[int]
+    process: BaseProcess
+
+
+def start_process(target: Callable[..., None], *arguments: Any) -> BaseProcess:
+    process = CONTEXT.Process(target=target, args=arguments, daemon=True)
+    process.start()
+    return process
 
 
 @dataclass
@@ -30,60 +43,94 @@ class ClientPool:
     ranks: list[int]
     client_count: int
     shares_group: bool  # Otherwise each client is a group by itself.
+    worker_count: int  # If 0, streaming clients are the workers of their ranks.
 
     def __post_init__(self) -> None:
         self.clients: list[RunningClient] = []
+        self.workers: list[RunningWorker] = []
         self._started_count = 0
 
-    def allocate_group(self) -> int:
+    @property
+    def are_clients_hosts(self) -> bool:
+        return self.header.expert_api != "builtin" and self.worker_count == 0
+
+    def allocate_client_number(self) -> int:
         self._started_count += 1
         return self._started_count - 1
 
-    def start_clients(self, absent_count: int = 0) -> None:
-        """Starts new groups, in which the last `absent_count` clients do not exist."""
-        context = multiprocessing.get_context("spawn")
-        first_group = self._started_count
-        for index in range(self.client_count - absent_count):
-            ranks = self.ranks[index :: self.client_count]
-            own_group = self.allocate_group()
-            spec = ClientSpec(
-                name=f"client{own_group}",
-                group=first_group if self.shares_group else own_group,
-                ranks=ranks,
-                world=self.ranks if self.shares_group else ranks,
-            )
-            progress = context.RawValue(ClientProgress, 0, sys.maxsize, 0, 0, -1, -1)
-            arguments = (self.header, spec, progress, self.state_directory, self.record_directory)
-            process = context.Process(target=run_client, args=arguments, daemon=True)
-            process.start()
-            self.clients.append(RunningClient(spec, progress, process))
+    def start_client(self, ranks: list[int]) -> None:
+        """Starts a process for `ranks`, always under the same group."""
+        spec = ClientSpec(
+            number=self.allocate_client_number(),
+            group=0 if self.shares_group else ranks[0],
+            ranks=ranks,
+            world=self.ranks if self.shares_group else ranks,
+            serves_experts=self.header.expert_api == "streaming" and self.worker_count == 0,
+        )
+        progress = CONTEXT.RawValue(ClientProgress, 0, 0, 0, -1, -1)
+        process = start_process(
+            run_client, self.header, spec, progress, self.state_directory, self.record_directory
+        )
+        self.clients.append(RunningClient(spec, progress, process))
+
+    def list_client_ranks(self) -> list[list[int]]:
+        return [self.ranks[index :: self.client_count] for index in range(self.client_count)]
+
+    def start_clients(self) -> None:
+        for ranks in self.list_client_ranks():
+            self.start_client(ranks)
+
+    def start_worker(self, ranks: list[int]) -> None:
+        process = start_process(run_worker, self.header, ranks, self.state_directory)
+        self.workers.append(RunningWorker(ranks, process))
+
+    def start_workers(self) -> None:
+        for index in range(self.worker_count):
+            self.start_worker(self.ranks[index :: self.worker_count])
+
+    def _kill_process(self, name: str, process: BaseProcess) -> None:
+        start = time.monotonic()
+        error = f"it had already ended with exit code {process.exitcode}"
+        has_ended = process.exitcode is not None
+        process.kill()
+        process.join()
+        command = Command(f"kill {name}", start, time.monotonic(), error if has_ended else "")
+        self.writer.append_event(command)
 
     def kill_client(self, client: RunningClient) -> None:
-        start = time.monotonic()
-        exit_code = client.process.exitcode
-        error = f"it had already ended with exit code {exit_code}" if exit_code else ""
-        client.process.kill()
-        client.process.join()
+        self._kill_process(f"client={client.spec.number}", client.process)
         self.clients.remove(client)
-        text = f"kill {client.spec.name}"
-        self.writer.append_event(Command(text, start, time.monotonic(), error))
+
+    def kill_worker(self, worker: RunningWorker) -> None:
+        self._kill_process(f"the worker of rank={worker.ranks[0]}", worker.process)
+        self.workers.remove(worker)
 
     def kill_clients(self) -> None:
         for client in list(self.clients):
             self.kill_client(client)
 
-    def stop_clients(self, margin: int = STOP_MARGIN) -> None:
-        """Lets the clients finish `margin` more steps, and records those that exit abnormally."""
-        start = time.monotonic()
-        group_count = max((client.progress.started_count for client in self.clients), default=0)
+    def kill_workers(self) -> None:
+        for worker in list(self.workers):
+            self.kill_worker(worker)
+
+    def mark_ranks_affected(self, episode: Episode, ranks: list[int]) -> None:
+        """Declares that the clients of `ranks` are absent for a part of the episode."""
+        episode.affected_ranks += ranks
+        episode.affected_hosts += ranks if self.are_clients_hosts else []
+
+    def stop_clients(self) -> None:
+        """Lets each client finish its calls and close, and records abnormal exits."""
+        episode = Episode("job end", time.monotonic())
+        self.mark_ranks_affected(episode, self.ranks)
         for client in self.clients:
-            count = group_count if self.shares_group else client.progress.started_count
-            client.progress.stop_sequence = count + margin
+            client.progress.is_stopping = True
         for client in self.clients:
             client.process.join(RESOLUTION_TIMEOUT_SECONDS)
             exit_code = client.process.exitcode
             error = "" if exit_code == 0 else f"exit code {exit_code}"
             client.process.kill()
-            text = f"stop {client.spec.name}"
-            self.writer.append_event(Command(text, start, time.monotonic(), error))
+            text = f"stop client={client.spec.number}"
+            self.writer.append_event(Command(text, episode.start, time.monotonic(), error))
         self.clients.clear()
+        episode.end = time.monotonic()
+        self.writer.append_event(episode)

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .history import Command, HistoryWriter, LinkReset
+from .loop_volume import LoopVolume
 
 COMMAND_TIMEOUT_SECONDS = 120
 PARALLEL_COMMAND_COUNT = 6
@@ -61,6 +62,7 @@ class Cluster:
         self.state_directory = state_directory
         self._program = program
         self.writer = writer
+        self.volume: LoopVolume | None = None  # Set if the state directory is on one.
 
     def _run_program(self, command: str, *arguments: object) -> subprocess.CompletedProcess[str]:
         words = [self._program, command, "--state-dir", self.state_directory, *arguments]

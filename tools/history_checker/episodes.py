@@ -1,20 +1,20 @@
 """The fault episodes. Each injects faults into a healthy cluster and removes them again."""
 
-import os
 import shutil
-import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
 import hulmesh
 
-from .client_process import complete_call, resolve_call
+from .client_episodes import CLIENT_EPISODES
+from .client_process import begin_call, complete_call, resolve_call
 from .cluster import Link, limit_file_size
 from .etcd_gateway import is_etcd_healthy
-from .history import Call, DrainSample, Episode
-from .recorder import Recorder, wait_until
+from .history import DrainSample, Episode, PlacementChange, Submission
+from .recorder import Recorder
 from .workload import generate_inputs, list_expert_hosts, select_hot_experts
 
 ETCD_MEMBER_COUNT = 3
@@ -22,6 +22,7 @@ FLIPPED_BYTE_COUNT = 16
 FULL_DISK_FILE_BYTES = 170
 STORM_MACHINE_COUNT = 3
 UPLOAD_SECONDS = 0.3
+MAX_CRASH_DELAY_SECONDS = 0.1
 ABANDONED_STEP_AGE = 12  # More than the default of --retain-steps.
 
 
@@ -128,20 +129,22 @@ def run_second_crash(recorder: Recorder, episode: Episode) -> None:
 def run_blocked_backup(recorder: Recorder, episode: Episode) -> None:
     """Cuts half of a machine's links, takes a step there, and kills it at the acknowledgement.
 
-    Backups overtake tokens, so a crash alone rarely finds one missing. This step has no tokens on
-    the links, so it can reach the root while its backup is being dropped.
+    Backups overtake tokens, so a crash alone rarely finds one missing. This step uses only an
+    expert of the machine itself, so it can reach the root while its backup is being dropped.
     """
-    cluster, target = recorder.cluster, select_target(recorder, episode)
+    cluster, expert = recorder.cluster, recorder.random.randrange(recorder.header.expert_count)
+    target = min(list_expert_hosts(recorder.header, 0)[expert])
+    episode.affected_machines.append(target)
     links = recorder.torus.list_boundary_links([target])
     links = recorder.random.sample(links, len(links) // 2)
-    group = recorder.pool.allocate_group()
-    inputs = generate_inputs(recorder.header, group, 0)
-    inputs.expert_ids[:] = -1
+    number = recorder.pool.allocate_client_number()
     with hulmesh.connect(cluster.state_directory, ranks=[target]) as client:
         cluster.inject_link_faults("cut_link", links, "--one-way")
-        call = Call(f"client{group}", group, 0, [target], time.monotonic(), skips_experts=True)
-        batches, timeout = {target: inputs.get_batch(target)}, recorder.header.call_timeout
-        complete_call(call, partial(client.exchange, batches, inputs.layer, timeout=timeout))
+        submission = Submission(number, -1, 0, 0, [target], time.monotonic(), only_expert=expert)
+        call = begin_call(recorder.writer, submission)
+        batches = {target: generate_inputs(recorder.header, call).get_batch(target)}
+        timeout = recorder.header.call_timeout
+        complete_call(call, partial(client.exchange, batches, allow_refused=True, timeout=timeout))
         cluster.inject_machine_fault("kill", target)
     recorder.writer.append_event(call)
     if call.step is not None:
@@ -279,61 +282,15 @@ def run_etcd_loss(recorder: Recorder, episode: Episode, member_count: int) -> No
         )
 
 
-def permit_group_failure(recorder: Recorder, episode: Episode) -> None:
-    """A faulty client may fail the steps of its own group, and its experts may be refused."""
-    is_dependent = recorder.pool.shares_group or recorder.header.expert_api != "builtin"
-    episode.permits_failed_steps = episode.permits_unknown_outcomes = is_dependent
-    if recorder.header.expert_api != "builtin":
-        episode.affected_machines = recorder.torus.machines
-
-
-def run_client_death(recorder: Recorder, episode: Episode) -> None:
-    pool = recorder.pool
-    permit_group_failure(recorder, episode)
-    recorder.wait_for_random_phase()
-    target = recorder.random.choice(pool.clients)
-    pool.kill_client(target)
-    if not pool.shares_group:
-        recorder.wait_for_steps(2)
-    pool.stop_clients(margin=0)
-    pool.start_clients()
-
-
-def run_client_absence(recorder: Recorder, episode: Episode) -> None:
-    """Starts a group in which one client never submits."""
-    pool = recorder.pool
-    permit_group_failure(recorder, episode)
-    pool.stop_clients()
-    pool.start_clients(absent_count=1)
-    wait_until(lambda: all(client.progress.started_count > 0 for client in pool.clients))
-    pool.stop_clients(margin=0)
-    pool.start_clients()
-
-
-def run_client_stall(recorder: Recorder, episode: Episode) -> None:
-    permit_group_failure(recorder, episode)
-    recorder.wait_for_random_phase()
-    target = recorder.random.choice(recorder.pool.clients)
-    episode.stalled_clients.append(target.spec.name)
-    episode.permits_failed_steps = episode.permits_unknown_outcomes = True
-    assert target.process.pid is not None
-    os.kill(target.process.pid, signal.SIGSTOP)
-    time.sleep(recorder.random.choice([0.5, recorder.header.call_timeout + 1]))
-    os.kill(target.process.pid, signal.SIGCONT)
-
-
 def run_abandoned_step(recorder: Recorder, episode: Episode) -> None:
     """Disconnects a client while etcd delays its step. The results must outlast the retention."""
     if recorder.header.expert_api != "builtin":
         episode.fault_count = 0
         return
-    cluster, rank, group = (
-        recorder.cluster,
-        recorder.select_machine(),
-        recorder.pool.allocate_group(),
-    )
-    inputs = generate_inputs(recorder.header, group, 0)
-    call = Call(f"client{group}", group, 0, [rank], time.monotonic())
+    cluster, rank = recorder.cluster, recorder.select_machine()
+    number = recorder.pool.allocate_client_number()
+    call = begin_call(recorder.writer, Submission(number, -1, 0, 0, [rank], time.monotonic()))
+    inputs = generate_inputs(recorder.header, call)
     with hulmesh.connect(cluster.state_directory, ranks=[rank]) as client:
         for member in range(ETCD_MEMBER_COUNT):
             cluster.inject_etcd_fault("pause", member)
@@ -359,19 +316,49 @@ def run_cluster_restart(recorder: Recorder, episode: Episode) -> None:
     recorder.cluster.run_command("up")
 
 
-def run_placement_change(recorder: Recorder, episode: Episode) -> None:
-    """Moves all experts under load, and moves them back. It permits no effect on any step."""
-    episode.fault_count = 0
+def run_power_loss(recorder: Recorder, episode: Episode) -> None:
+    """Kills all processes at an acknowledgement, and drops what they have not synced."""
+    cluster, pool = recorder.cluster, recorder.pool
+    assert cluster.volume is not None
+    episode.permits_failed_steps = episode.permits_unknown_outcomes = True
+    episode.affected_machines = recorder.torus.machines
+    step = recorder.wait_for_acknowledgement()
+    cluster.kill_processes()
+    pool.kill_clients()
+    pool.kill_workers()
+    cluster.volume.drop_unsynced_writes()
+    cluster.run_command("up")
+    recorder.wait_for_status("all members", lambda status: not status["dead_machines"])
+    steps = range(max(step - recorder.header.window, 0), step + 1)
+    recorder.fetch_results(steps, pool.ranks, recorder.select_machine())
+    recorder.start_job()
+
+
+def run_placement_change(recorder: Recorder, episode: Episode, has_crash: bool) -> None:
+    """Moves all experts under load, and moves them back. The moves may affect no step."""
+    episode.fault_count = int(has_crash)
     original = recorder.header.placement
     shift = recorder.random.randrange(1, recorder.header.expert_count)
     shifted = [
         [(expert + shift) % recorder.header.expert_count if expert >= 0 else -1 for expert in row]
         for row in original
     ]
-    for placement in (shifted, original):
+    change = PlacementChange(shifted, time.monotonic(), 0)
+    try:
+        target = select_target(recorder, episode) if has_crash else None
         recorder.wait_for_random_phase()
-        recorder.apply_placement(placement)
+        with ThreadPoolExecutor(1) as executor:
+            installation = executor.submit(recorder.apply_placement, shifted)
+            if target is not None:
+                time.sleep(recorder.random.uniform(0, MAX_CRASH_DELAY_SECONDS))
+                recorder.cluster.inject_machine_fault("restart", target)
+            installation.result()
+        recorder.wait_for_recovery()
+        recorder.apply_placement(original)
         recorder.wait_for_steps(requires_all_machines=True)
+    finally:
+        change.end = time.monotonic()
+        recorder.writer.append_event(change)
 
 
 EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
@@ -393,13 +380,14 @@ EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     "storm": run_storm,
     "etcd_member": partial(run_etcd_loss, member_count=1),
     "etcd_majority": partial(run_etcd_loss, member_count=2),
-    "client_death": run_client_death,
-    "client_absence": run_client_absence,
-    "client_stall": run_client_stall,
+    **CLIENT_EPISODES,
     "abandoned_step": run_abandoned_step,
     "cluster_restart": run_cluster_restart,
-    "placement_change": run_placement_change,
+    "placement_change": partial(run_placement_change, has_crash=False),
+    "placement_crash": partial(run_placement_change, has_crash=True),
+    "power_loss": run_power_loss,
 }
+UNPRIVILEGED_KINDS = [kind for kind in EPISODES if kind != "power_loss"]
 
 
 def run_episode(recorder: Recorder, kind: str) -> None:

@@ -12,6 +12,7 @@ import numpy as np
 ACKNOWLEDGED = "acknowledged"
 FAILED = "StepFailed"
 UNKNOWN = "OutcomeUnknown"
+RANK_LOST = "RankLost"
 FETCHED = "fetched"
 
 
@@ -28,10 +29,12 @@ class Header:
     is_fp8: bool
     expert_api: str  # "builtin", "streaming" or "two_call".
     token_count: int  # The largest batch of a rank.
-    window: int
+    window: int  # The most calls that a client has in flight.
     retained_step_count: int
     call_timeout: float
     placement: list[list[int]]
+    is_pipelined: bool = False  # A client makes its next call when it has the early outputs.
+    model_id: str = ""
     has_external_faults: bool = False  # Status events then stand in for Episode events.
 
 
@@ -46,21 +49,31 @@ class RankResult:
 
 
 @dataclass
-class Call:
-    """One step as one client saw it. Its inputs are a function of seed, group and sequence."""
+class Submission:
+    """A call that has begun. Its inputs are a function of the seed and of these fields."""
 
-    client: str
+    client: int
     group: int
-    sequence: int
+    sequence: int  # Counts the calls of this client.
+    position: int  # Counts its calls since it last restarted its pass. The cluster never sees it.
     ranks: list[int]
     start: float
+    only_expert: int | None = None  # If set, each token uses one slot, for this expert.
+
+
+@dataclass
+class Call(Submission):
+    """A call that has ended, as its client saw it."""
+
     end: float = 0
     status: str = ACKNOWLEDGED  # Or the name of an exception.
     message: str = ""
     step: int | None = None
     lost_ranks: list[int] = field(default_factory=list)
     results: list[RankResult] = field(default_factory=list)
-    skips_experts: bool = False  # All expert ids are -1, so only backups and control use links.
+    has_early_outputs: bool = False
+    # The early outputs as they were at that time, except those that equal an entry of `results`.
+    early_results: list[RankResult] = field(default_factory=list)
 
     def is_complete(self) -> bool:
         """Returns whether the call was acknowledged with no lost rank and no refusal."""
@@ -72,8 +85,7 @@ class Call:
 class Resolution:
     """The answer of `get_outcome` for a call that did not return its outcome."""
 
-    client: str
-    group: int
+    client: int
     sequence: int
     end: float
     status: str
@@ -126,7 +138,7 @@ class Outage:
 class ProgressWindow:
     """An interval within which each of `clients` must start a step and have it acknowledged."""
 
-    clients: list[str]
+    clients: list[int]
     requires_all_machines: bool  # The step must have no lost rank and no refusal.
     start: float
     end: float
@@ -151,6 +163,24 @@ class LinkReset:
 
 
 @dataclass
+class CompetingWorker:
+    """A `connect` with other experts to machines that have a live worker."""
+
+    owner_process_id: int
+    time: float
+    error: str  # Empty if it succeeded.
+
+
+@dataclass
+class PlacementChange:
+    """An interval in which steps may use `placement` instead of that of the header."""
+
+    placement: list[list[int]]
+    start: float
+    end: float
+
+
+@dataclass
 class Episode:
     """Faults, their removal and the recovery, with the effects that the promises permit."""
 
@@ -159,14 +189,18 @@ class Episode:
     end: float = 0
     fault_count: int = 0
     affected_machines: list[int] = field(default_factory=list)  # May be evicted.
+    affected_ranks: list[int] = field(default_factory=list)  # May be lost with their client.
+    affected_hosts: list[int] = field(default_factory=list)  # May have no worker.
     permits_failed_steps: bool = False
+    # Joins and changes of a worker's owner. Each must fail a step, and no more than a window.
+    announcement_count: int = 0
     permits_unknown_outcomes: bool = False
-    stalled_clients: list[str] = field(default_factory=list)
+    stalled_clients: list[int] = field(default_factory=list)
 
 
 Event = (
-    Header | Call | Resolution | Fetch | Command | Status | Outage | ProgressWindow | DrainSample
-) | (LinkReset | Episode)
+    Header | Submission | Call | Resolution | Fetch | Command | Status | Outage | ProgressWindow
+) | (DrainSample | LinkReset | CompetingWorker | PlacementChange | Episode)
 EventType = TypeVar("EventType", bound=Event)
 EVENT_TYPES = {event_type.__name__: event_type for event_type in Event.__args__}  # type: ignore[attr-defined]
 
@@ -205,7 +239,7 @@ class History:
         self.header = headers[0]
 
     def get_events(self, event_type: type[EventType]) -> list[EventType]:
-        return [event for event in self.events if isinstance(event, event_type)]
+        return [event for event in self.events if type(event) is event_type]
 
 
 def load_history(record_directory: Path) -> History:
@@ -214,7 +248,7 @@ def load_history(record_directory: Path) -> History:
         # The text after the last newline is empty, or the partial event of a killed client.
         for line in path.read_text().split("\n")[:-1]:
             type_name, fields = json.loads(line)
-            if "results" in fields:
-                fields["results"] = [RankResult(**result) for result in fields["results"]]
+            for name in fields.keys() & {"results", "early_results"}:
+                fields[name] = [RankResult(**result) for result in fields[name]]
             events.append(EVENT_TYPES[type_name](**fields))
     return History(events)

@@ -74,15 +74,30 @@ class Recorder:
                 for client, target in zip(clients, targets, strict=True)
             )
         )
-        names = [client.spec.name for client in clients]
-        window = ProgressWindow(names, requires_all_machines, start, time.monotonic())
+        numbers = [client.spec.number for client in clients]
+        window = ProgressWindow(numbers, requires_all_machines, start, time.monotonic())
         self.writer.append_event(window)
         if not has_progress:
             self.record_status()
             raise RunAborted
 
+    def start_job(self) -> None:
+        """Starts the workers and the clients. A job waits only briefly for absent workers."""
+        self.pool.start_workers()
+        if self.pool.workers:
+            self.wait_for_status("the workers", lambda status: not status.get("absent_workers"))
+        episode = Episode("job start", time.monotonic())
+        self.pool.start_clients()
+        if self.pool.are_clients_hosts and not self.pool.shares_group:
+            episode.affected_hosts = self.pool.ranks
+            self.wait_for_steps(requires_all_machines=True)
+        episode.end = time.monotonic()
+        self.writer.append_event(episode)
+
     def wait_for_recovery(self) -> None:
         self.wait_for_status("all members", lambda status: not status["dead_machines"])
+        if self.header.expert_api == "streaming":
+            self.wait_for_status("all workers", lambda status: not status.get("absent_workers"))
         self.wait_for_steps(requires_all_machines=True)
         self.wait_for_repair()
 

@@ -13,8 +13,9 @@ import hulmesh
 
 from .client_pool import ClientPool
 from .cluster import Cluster, RunAborted
-from .episodes import EPISODES, run_episode
+from .episodes import EPISODES, UNPRIVILEGED_KINDS, run_episode
 from .history import Header, HistoryWriter
+from .loop_volume import LoopVolume
 from .recorder import Recorder
 
 # The root's links carry a status reply, which grows with the cluster, to the checker of each host.
@@ -29,6 +30,10 @@ class ClientSettings:
     clients: int = 1
     separate_groups: bool = False
     expert_api: str = "builtin"
+    workers: int = 0
+    model_id: str = ""
+    window: int = 1
+    pipelined: bool = False
     call_timeout: float = 8
     retain_steps: int = 512
     seconds: float = 60
@@ -44,12 +49,11 @@ class Scenario(ClientSettings):
     dispatch_dtype: str = "bf16"
     link_rate: str = "5Mbit"
     replicas: int = 1
-    window: int = 1
     episodes: int = 1000
-    kinds: list[str] = field(default_factory=lambda: list(EPISODES))
+    kinds: list[str] = field(default_factory=lambda: list(UNPRIVILEGED_KINDS))
 
     def list_up_flags(self) -> list[str]:
-        names = "torus experts top_k hidden layers dispatch_dtype link_rate replicas window"
+        names = "torus experts top_k hidden layers dispatch_dtype link_rate replicas"
         flags = [
             f"--{name.replace('_', '-')}={getattr(self, name)}"
             for name in [*names.split(), "retain_steps"]
@@ -74,10 +78,12 @@ def open_recorder(
         is_fp8=settings.is_fp8,
         expert_api=options.expert_api,
         token_count=options.tokens,
-        window=1 if options.expert_api == "two_call" else settings.window,
+        window=1 if options.expert_api == "two_call" else options.window,
         retained_step_count=options.retain_steps,
         call_timeout=options.call_timeout,
         placement=placement,
+        is_pipelined=options.pipelined,
+        model_id=options.model_id,
         has_external_faults=has_external_faults,
     )
     cluster.writer.append_event(header)
@@ -89,6 +95,7 @@ def open_recorder(
         cluster.list_local_machines(),
         options.clients,
         shares_group=not options.separate_groups,
+        worker_count=options.workers if options.expert_api == "streaming" else 0,
     )
     try:
         with (
@@ -98,12 +105,13 @@ def open_recorder(
             yield Recorder(cluster, pool, Path(scratch_directory))
     finally:
         pool.kill_clients()
+        pool.kill_workers()
 
 
 def run_schedule(scenario: Scenario, recorder: Recorder) -> None:
     """Runs the episode kinds in shuffled rounds, so that each occurs equally often."""
     deadline = time.monotonic() + scenario.seconds
-    recorder.pool.start_clients()
+    recorder.start_job()
     recorder.wait_for_recovery()
     kinds: list[str] = []
     for _ in range(scenario.episodes):
@@ -119,6 +127,9 @@ def record_scenario(scenario: Scenario, program: Path, record_directory: Path) -
     with contextlib.ExitStack() as cleanup:
         parent = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="hulmesh-")))
         cluster = Cluster(program, parent / "state", HistoryWriter(record_directory, "recorder"))
+        if "power_loss" in scenario.kinds:
+            cluster.volume = cleanup.enter_context(LoopVolume(parent))
+            cluster.state_directory = cluster.volume.mount_point / "state"
         cluster.run_command("up", *scenario.list_up_flags())
         cleanup.callback(cluster.run_command, "down")
         cleanup.callback(cluster.save_log, record_directory)
@@ -135,7 +146,7 @@ def record_attached(
     cluster = Cluster(program, state_directory, HistoryWriter(record_directory, "recorder"))
     with open_recorder(options, cluster, record_directory, has_external_faults=True) as recorder:
         recorder.record_status()
-        recorder.pool.start_clients()
+        recorder.start_job()
         deadline = time.monotonic() + options.seconds
         sample_seconds = max(
             MIN_SAMPLE_SECONDS, SAMPLE_SECONDS_PER_MACHINE * recorder.header.machine_count

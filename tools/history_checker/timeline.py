@@ -2,7 +2,7 @@
 
 import itertools
 
-from .history import Episode, History, Outage, Status
+from .history import Episode, History, Outage, PlacementChange, Status
 
 # A peer's silence just before a fault is removed can still cause an eviction this much later.
 EVICTION_DELAY_SECONDS = 1.5
@@ -25,6 +25,7 @@ def infer_episodes(statuses: list[Status]) -> list[Episode]:
                 start=previous.time - EXTERNAL_FAULT_MARGIN_SECONDS,
                 end=current.time + EXTERNAL_FAULT_MARGIN_SECONDS,
                 affected_machines=dead_machines,
+                affected_hosts=document.get("absent_workers", []),
                 permits_failed_steps=not is_serving,
                 permits_unknown_outcomes=not is_serving,
             )
@@ -36,6 +37,7 @@ class Timeline:
     def __init__(self, history: History) -> None:
         self._outages = history.get_events(Outage)
         self._episodes = history.get_events(Episode)
+        self._placement_changes = history.get_events(PlacementChange)
         if history.header.has_external_faults:
             self._episodes += infer_episodes(history.get_events(Status))
 
@@ -46,6 +48,20 @@ class Timeline:
         """Returns the machines that may be unavailable at some time of the interval."""
         episodes = self.find_episodes(start - EVICTION_DELAY_SECONDS, end)
         return {machine for episode in episodes for machine in episode.affected_machines}
+
+    def find_affected_ranks(self, start: float, end: float) -> set[int]:
+        """Returns the ranks that may be lost at some time of the interval."""
+        episodes = self.find_episodes(start - EVICTION_DELAY_SECONDS, end)
+        return {rank for item in episodes for rank in item.affected_machines + item.affected_ranks}
+
+    def find_affected_hosts(self, start: float, end: float) -> set[int]:
+        """Returns the machines whose experts may be unavailable at some time of the interval."""
+        episodes = self.find_episodes(start - EVICTION_DELAY_SECONDS, end)
+        return {host for item in episodes for host in item.affected_machines + item.affected_hosts}
+
+    def find_other_placements(self, start: float, end: float) -> list[list[list[int]]]:
+        changes = self._placement_changes
+        return [item.placement for item in changes if item.start <= end and start <= item.end]
 
     def find_covering_outages(self, start: float, end: float) -> list[Outage]:
         return [item for item in self._outages if item.start <= start and end <= item.end]

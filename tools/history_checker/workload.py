@@ -8,11 +8,12 @@ import numpy as np
 from hulmesh.reference import run_builtin_expert
 
 from .exact_sum import compute_terms, round_to_bf16, sum_terms
-from .history import Header
+from .history import Header, Submission
 
 HOT_EXPERT_WEIGHT = 4
 EXPERTS_PER_HOT_EXPERT = 32
 UNUSED_SLOT_PROBABILITY = 0.02
+PADDING_PROBABILITY = 0.02
 WIDE_WEIGHT_PROBABILITY = 0.002  # Of a weight scaled by up to 2^60 either way.
 FP8_SCALE_BLOCK = 128
 SUM_BLOCK_TOKEN_COUNT = 16  # Keeps the temporary arrays in the cache.
@@ -20,7 +21,7 @@ SUM_BLOCK_TOKEN_COUNT = 16  # Keeps the temporary arrays in the cache.
 
 @dataclass
 class StepInputs:
-    """The tokens of all machines; those of rank r are rows offsets[r] to offsets[r + 1]."""
+    """The tokens of one call; those of rank r are rows offsets[r] to offsets[r + 1]."""
 
     layer: int
     offsets: np.ndarray
@@ -47,8 +48,11 @@ def select_hot_experts(header: Header) -> np.ndarray:
     return np.random.default_rng(header.seed).permutation(header.expert_count)[:hot_count]
 
 
-def list_expert_hosts(header: Header, layer: int) -> list[set[int]]:
-    row = header.placement[layer % len(header.placement)]
+def list_expert_hosts(
+    header: Header, layer: int, placement: list[list[int]] | None = None
+) -> list[set[int]]:
+    rows = placement or header.placement
+    row = rows[layer % len(rows)]
     hosts: list[set[int]] = [set() for _ in range(header.expert_count)]
     for slot, expert in enumerate(row):
         if expert >= 0:
@@ -56,10 +60,11 @@ def list_expert_hosts(header: Header, layer: int) -> list[set[int]]:
     return hosts
 
 
-def generate_inputs(header: Header, group: int, sequence: int) -> StepInputs:
-    generator = np.random.default_rng([header.seed, group, sequence])
-    counts = generator.integers(
-        header.token_count // 2, header.token_count + 1, header.machine_count
+def generate_inputs(header: Header, call: Submission) -> StepInputs:
+    generator = np.random.default_rng([header.seed, call.client, call.sequence])
+    counts = np.zeros(header.machine_count, np.int64)
+    counts[call.ranks] = generator.integers(
+        header.token_count // 2, header.token_count + 1, len(call.ranks)
     )
     counts[generator.random(header.machine_count) < 0.03] = 0
     offsets = np.concatenate([[0], np.cumsum(counts)])
@@ -70,6 +75,9 @@ def generate_inputs(header: Header, group: int, sequence: int) -> StepInputs:
     keys[:, select_hot_experts(header)] /= HOT_EXPERT_WEIGHT
     expert_ids = np.argpartition(keys, header.top_k - 1)[:, : header.top_k].astype(np.int32)
     expert_ids[generator.random(slot_shape) < UNUSED_SLOT_PROBABILITY] = -1
+    expert_ids[generator.random(offsets[-1]) < PADDING_PROBABILITY] = -1
+    if call.only_expert is not None:
+        expert_ids[:] = [call.only_expert] + [-1] * (header.top_k - 1)
 
     is_wide = generator.random(slot_shape) < WIDE_WEIGHT_PROBABILITY
     exponents = generator.integers(-60, 61, slot_shape) * is_wide
@@ -82,7 +90,8 @@ def generate_inputs(header: Header, group: int, sequence: int) -> StepInputs:
         scales = generator.uniform(0.001, 0.01, (offsets[-1], scale_count)).astype(np.float32)
     else:
         values = round_to_bf16(generator.standard_normal(row_shape, np.float32))
-    return StepInputs(sequence % header.layer_count, offsets, values, scales, expert_ids, weights)
+    layer = call.position % header.layer_count
+    return StepInputs(layer, offsets, values, scales, expert_ids, weights)
 
 
 def run_client_expert(layer: int, expert: int | np.ndarray, rows: Any) -> np.ndarray:
@@ -90,6 +99,11 @@ def run_client_expert(layer: int, expert: int | np.ndarray, rows: Any) -> np.nda
     bits = rows[0].astype(np.uint16) | 0x3C00 if isinstance(rows, tuple) else rows
     key = (np.asarray(expert, np.int64) * 40503 + layer * 9973 + 1) & 0x81FF
     return bits ^ key.astype(np.uint16)
+
+
+def run_other_model(layer: int, expert: int, rows: Any) -> np.ndarray:
+    """The experts of another job, which no result may contain."""
+    return run_client_expert(layer, expert, rows) ^ np.uint16(0x8000)
 
 
 def compute_expected_rows(header: Header, inputs: StepInputs) -> np.ndarray:
@@ -103,20 +117,4 @@ def compute_expected_rows(header: Header, inputs: StepInputs) -> np.ndarray:
     for start in range(0, len(rows), SUM_BLOCK_TOKEN_COUNT):
         block = slice(start, start + SUM_BLOCK_TOKEN_COUNT)
         rows[block] = sum_terms(compute_terms(inputs.weights[block], outputs[block]))
-    return rows
-
-
-def compute_expected_rows_of_ranks(
-    header: Header, inputs: StepInputs, ranks: set[int]
-) -> np.ndarray:
-    """Leaves the rows of other ranks zero: one host of many has only a share of the ranks."""
-    token_ranks = np.repeat(np.arange(header.machine_count), np.diff(inputs.offsets))
-    tokens = np.isin(token_ranks, list(ranks))
-    rows = np.zeros(inputs.values.shape, np.uint16)
-    if tokens.any():
-        scales = None if inputs.scales is None else inputs.scales[tokens]
-        arrays = inputs.values[tokens], scales, inputs.expert_ids[tokens], inputs.weights[tokens]
-        rows[tokens] = compute_expected_rows(
-            header, StepInputs(inputs.layer, inputs.offsets, *arrays)
-        )
     return rows
