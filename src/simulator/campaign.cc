@@ -30,6 +30,9 @@ void AddRun(const RandomRunResult& run, CampaignResult& result) {
   totals.event_count += run.event_count;
   totals.fault_count += run.fault_count;
   totals.epoch_count += run.epoch_count;
+  totals.process_count += run.process_count;
+  totals.placement_count += run.placement_count;
+  totals.early_output_count += run.early_output_count;
   totals.committed_step_count += run.committed_step_count;
   totals.failed_step_count += run.failed_step_count;
   totals.tokens += run.tokens;
@@ -41,11 +44,13 @@ void AddRun(const RandomRunResult& run, CampaignResult& result) {
 std::string CampaignResult::FormatSummary() const {
   return fmt::format(
       "{} seeds, {} violations\n"
-      "{} faults, {} epochs, {} steps committed, {} failed, {} tokens verified, {} refused\n"
+      "{} faults, {} epochs, {} client processes, {} placement changes\n"
+      "{} steps committed, {} failed, {} early outputs, {} tokens verified, {} refused\n"
       "{} events in {:.0f} virtual seconds",
-      seed_count, violation_count, totals.fault_count, totals.epoch_count,
-      totals.committed_step_count, totals.failed_step_count, totals.tokens.verified_count,
-      totals.tokens.refused_count, totals.event_count, totals.virtual_seconds);
+      seed_count, violation_count, totals.fault_count, totals.epoch_count, totals.process_count,
+      totals.placement_count, totals.committed_step_count, totals.failed_step_count,
+      totals.early_output_count, totals.tokens.verified_count, totals.tokens.refused_count,
+      totals.event_count, totals.virtual_seconds);
 }
 
 void ParseSeedRange(std::string_view text, CampaignOptions& options) {

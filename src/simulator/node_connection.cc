@@ -12,17 +12,14 @@ constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(300);
 
 }  // namespace
 
-NodeConnection::NodeConnection(SimulatedCluster& cluster, MachineId machine, std::uint64_t group,
-                               bool serves_experts, MessageHandler handle_message)
-    : cluster_(cluster),
-      machine_(machine),
-      hello_{kProtocolVersion, group, serves_experts},
-      handle_message_(std::move(handle_message)) {
+NodeConnection::NodeConnection(SimulatedCluster& cluster, MachineId machine,
+                               MessageHandler handle_message)
+    : cluster_(cluster), machine_(machine), handle_message_(std::move(handle_message)) {
   Connect();
 }
 
 void NodeConnection::SendBytes(Bytes messages) {
-  if (IsReady()) cluster_.SendToNode(*socket_, std::move(messages));
+  cluster_.SendToNode(*socket_, std::move(messages));
 }
 
 void NodeConnection::Reconnect() {
@@ -44,20 +41,15 @@ void NodeConnection::Connect() {
     Reconnect();
     return;
   }
-  socket_->group = hello_.group;
-  socket_->to_node = closed_channel_;
   socket_->on_bytes = [this](ByteView bytes) { HandleBytes(bytes); };
   socket_->on_close = [this] { Reconnect(); };
-  cluster_.SendToNode(*socket_, EncodeClientMessage(hello_));
+  SendBytes(EncodeClientMessage(
+      Hello{.protocol_version = kProtocolVersion, .client = {.id = 2 * socket_->id}}));
 }
 
 void NodeConnection::DropSocket() {
-  if (socket_) {
-    cluster_.CloseSocket(*socket_);
-    closed_channel_ = socket_->to_node;
-  }
+  if (socket_) cluster_.CloseSocket(*socket_);
   socket_.reset();
-  ready_time_ = kNever;
 }
 
 void NodeConnection::HandleBytes(ByteView bytes) {
@@ -65,10 +57,11 @@ void NodeConnection::HandleBytes(ByteView bytes) {
     const std::optional<ClientMessageView> message = TakeClientMessage(bytes);
     if (!message) return;
     if (message->type == FatalError::kType) {
-      throw Error(fmt::format("machine {} rejected a valid client: {}", machine_,
-                              Decode<FatalError>(message->body).reason));
+      const auto error = Decode<FatalError>(message->body);
+      Require<Error>(!error.is_permanent, "machine {} rejected a valid client: {}", machine_,
+                     error.reason);
+      return;
     }
-    if (message->type == Welcome::kType) ready_time_ = cluster_.GetScheduler().GetTime();
     handle_message_(*message);
   }
 }

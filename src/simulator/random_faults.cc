@@ -4,7 +4,6 @@
 #include <limits>
 #include <utility>
 
-#include "control/outcome_history.h"
 #include "topology/copy_holders.h"
 
 namespace hulmesh {
@@ -21,16 +20,17 @@ void RepairDisk(MemoryDisk& disk) {
 
 }  // namespace
 
-RandomFaults::RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup,
-                           PromiseChecker& checker)
+RandomFaults::RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup, RunHistory& history,
+                           JobLauncher& launcher)
     : cluster_(cluster),
       scheduler_(cluster.GetScheduler()),
       setup_(setup),
-      checker_(checker),
+      history_(history),
+      client_faults_(scheduler_, setup, launcher),
       machine_count_(setup.config.GetMachineCount()) {
   cluster_.on_protocol_point = std::bind_front(&RandomFaults::HandlePoint, this);
   cluster_.on_process_error = [this](MachineId machine, const Error& error) {
-    const bool has_disk_fault = (failing_disks_ | checker_.GetCorruptDisks()).Contains(machine);
+    const bool has_disk_fault = failing_disks_.Contains(machine);
     Require<Error>(has_disk_fault && dynamic_cast<const IoError*>(&error) != nullptr,
                    "a node stopped without a cause: {} (machine {})", error.what(), machine);
     ScheduleFault(scheduler_.DrawLogUniform(1ms, 3s),
@@ -41,7 +41,6 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup,
 
 void RandomFaults::Start() {
   is_starting_ = true;
-  const Duration traffic_time = setup_.call_count * (setup_.max_think_time / 2 + 10ms);
   const std::size_t count = setup_.has_single_fault ? 1 : 1 + scheduler_.DrawIndex(10);
   for (std::size_t index = 0; index < count; ++index) {
     // A single fault is the cause of all epochs and repairs, and so cannot wait for one.
@@ -49,22 +48,25 @@ void RandomFaults::Start() {
         setup_.has_single_fault ? ProtocolPoint::kOutcomeAdopted : ProtocolPoint::kRepairing;
     const auto point = ProtocolPoint(scheduler_.DrawIndex(static_cast<int>(last_point) + 1));
     if (scheduler_.DrawBool(0.25)) {
-      scheduler_.ScheduleAfter(scheduler_.DrawDuration(traffic_time),
+      scheduler_.ScheduleAfter(scheduler_.DrawDuration(setup_.fault_time),
                                [this] { InjectFault(scheduler_.DrawIndex(machine_count_)); });
-    } else if (point == ProtocolPoint::kEpochProposed || point == ProtocolPoint::kOutcomeProposed) {
-      triggers_.push_back({point, scheduler_.DrawIndex(std::min(setup_.call_count, 4U))});
+    } else if (point >= ProtocolPoint::kJobEntryProposed) {
+      triggers_.push_back(
+          {point, scheduler_.DrawIndex(point == ProtocolPoint::kEpochProposed ? 4 : 12)});
+    } else if (point == ProtocolPoint::kOutcomeProposed) {
+      triggers_.push_back({point, scheduler_.DrawIndex(setup_.call_count / 2)});
     } else {
       const std::size_t machine_count = scheduler_.DrawBool(0.5) ? 1 : machine_count_;
-      triggers_.push_back({point, scheduler_.DrawIndex(setup_.call_count * machine_count)});
+      triggers_.push_back({point, scheduler_.DrawIndex(setup_.call_count * machine_count / 2)});
     }
   }
-  if (!setup_.has_single_fault && setup_.call_count > OutcomeHistory::kLength &&
-      scheduler_.DrawBool(0.5)) {
-    holder_kill_countdown_ = scheduler_.DrawIndex(kArchiveChunkLength);
+  if (!setup_.has_single_fault && scheduler_.DrawBool(0.05)) {
+    holder_kill_countdown_ = scheduler_.DrawIndex(setup_.call_count / 2);
   }
-  scheduler_.ScheduleAfter(scheduler_.DrawDuration(traffic_time / 2), [this] {
+  scheduler_.ScheduleAfter(scheduler_.DrawDuration(setup_.fault_time / 2), [this] {
     for (int machine = 0; machine < machine_count_; ++machine) {
       old_disks_[machine] = cluster_.GetDisk(machine);
+      old_disks_[machine].EndProcess();
     }
   });
 }
@@ -74,6 +76,7 @@ void RandomFaults::StopStarting() { is_starting_ = false; }
 void RandomFaults::EndFaults() {
   scheduler_.Trace("all faults end");
   has_ended_ = true;
+  client_faults_.EndFaults();
   cluster_.GetEtcd().unknown_probability = 0;
   cluster_.GetEtcd().disconnected_machines = {};
   const Topology& topology = setup_.config.topology;
@@ -85,6 +88,16 @@ void RandomFaults::EndFaults() {
     cluster_.StartMachine(machine);
     cluster_.SetPaused(machine, false);
   }
+}
+
+bool RandomFaults::CanCause(FailureCode code) const {
+  if (code == FailureCode::kAbandoned || code == FailureCode::kNoCapacity) return true;
+  // A client whose only rank was lost joins again.
+  const bool has_join =
+      faulted_machine_ && std::ranges::any_of(setup_.processes, [&](const ProcessSetup& process) {
+        return process.group && process.ranks == std::vector{*faulted_machine_};
+      });
+  return (code == FailureCode::kJoin && has_join) || client_faults_.CanCause(code);
 }
 
 void RandomFaults::HandlePoint(ProtocolPoint point, MachineId machine) {
@@ -111,13 +124,16 @@ void RandomFaults::InjectFault(MachineId nearby_machine) {
   const MachineId machine = DrawTarget(nearby_machine);
   Duration duration =
       scheduler_.DrawLogUniform(scheduler_.DrawBool(0.5) ? Duration(1ms) : 500ms, 6s);
-  if (setup_.has_single_fault && kind <= Kind::kSlowLink && scheduler_.DrawBool(0.4)) {
+  if (scheduler_.DrawBool(0.4)) return client_faults_.InjectFault(machine, duration);
+  if (setup_.has_single_fault && kind <= Kind::kSlowLink && kind != Kind::kFullDisk &&
+      scheduler_.DrawBool(0.4)) {
     duration = kUntilEnd;
   }
   static constexpr std::array kNames{"kill",
                                      "pause",
                                      "isolate",
                                      "failing disk",
+                                     "full disk",
                                      "cut link",
                                      "reset link",
                                      "slow link",
@@ -137,21 +153,22 @@ void RandomFaults::InjectFault(MachineId nearby_machine) {
   } else if (kind >= Kind::kEtcdErrors && kind <= Kind::kEtcdUnreachable) {
     InjectEtcdFault(kind, machine, duration);
   } else {
-    faulted_machine_ = machine;
+    if (kind != Kind::kFullDisk) faulted_machine_ = machine;
     InjectMachineFault(kind, machine, duration);
   }
 }
 
 MachineId RandomFaults::DrawTarget(MachineId nearby_machine) {
-  if (checker_.GetEpochs().empty()) return nearby_machine;
-  const EpochRecord& record = checker_.GetEpochs().back();
+  if (history_.GetEpochs().empty()) return nearby_machine;
+  const EpochRecord& record = history_.GetEpochs().back();
   switch (scheduler_.DrawIndex(6)) {
     case 0:
       return record.root;
     case 1:
       return SelectCopyHolders(setup_.config, record.GetMembers(), nearby_machine).back();
     case 2:
-      return checker_.GetPlacement().GetHosts(0, 0).front();  // Expert 0 is the hot one.
+      return history_.GetPlacements().back().placement->GetHosts(0, 0).front();  // Expert 0 is the
+                                                                                 // hot one.
     case 3:
       return scheduler_.DrawIndex(machine_count_);
     default:
@@ -168,17 +185,17 @@ void RandomFaults::InjectMachineFault(Kind kind, MachineId machine, Duration dur
     ScheduleFault(duration, [this, machine] { cluster_.SetPaused(machine, false); });
   } else if (kind == Kind::kFailingDisk) {
     failing_disks_.Insert(machine);
-    if (setup_.config.fsync && scheduler_.DrawBool(0.5)) {
-      disk.SetSyncFailure(true);
-    } else {
-      disk.SetCapacity(disk.GetUsedBytes() + scheduler_.DrawIndex(1000));
-    }
+    disk.SetSyncFailure(true);
+    ScheduleFault(duration, [&disk] { RepairDisk(disk); });
+  } else if (kind == Kind::kFullDisk) {
+    history_.disk_faults.has_full_disk = true;
+    disk.SetCapacity(disk.GetUsedBytes() + scheduler_.DrawIndex(10000));
     ScheduleFault(duration, [&disk] { RepairDisk(disk); });
   } else if (kind == Kind::kRestartCluster) {
     RestartCluster();
   } else if (kind == Kind::kCorruptLiveDisk) {
     if (!TakeDiskLoss()) return;
-    checker_.RecordDiskCorruption(machine);
+    has_corrupt_disk_ = true;
     disk.CorruptFiles(0.5, scheduler_.GetRandom());
   } else {
     MachineSet machines(std::span(&machine, 1));
@@ -248,7 +265,7 @@ void RandomFaults::KillMachine(MachineId machine, Duration duration) {
     if (choice == 2) {
       disk.CorruptFiles(0.5, scheduler_.GetRandom());
     } else {
-      disk = choice == 0 ? MemoryDisk() : old_disks_[machine];
+      cluster_.SetDisk(machine, choice == 0 ? MemoryDisk() : old_disks_[machine]);
       RepairDisk(disk);
     }
   }
@@ -258,7 +275,7 @@ void RandomFaults::KillMachine(MachineId machine, Duration duration) {
 // The holders of one rank miss an outcome, keep their disks, and stay away until the faults end.
 void RandomFaults::KillAllHolders() {
   ++fault_count_;
-  const MachineSet members = checker_.GetEpochs().back().GetMembers();
+  const MachineSet members = history_.GetEpochs().back().GetMembers();
   const MachineId rank = scheduler_.DrawChoice(members.ToVector());
   scheduler_.Trace("FAULT kill all holders of rank {}", rank);
   for (const MachineId holder : SelectCopyHolders(setup_.config, members, rank)) {
@@ -299,19 +316,21 @@ void RandomFaults::DegradeLink(LinkId link, double fraction, Duration duration) 
 }
 
 bool RandomFaults::TakeDiskLoss() {
-  const std::vector<EpochRecord>& epochs = checker_.GetEpochs();
-  // A running node finds a corrupt file only when it reads it, so such a loss stays unrepaired.
-  if (cluster_.IsHealthy() && checker_.GetCorruptDisks().IsEmpty() &&
+  const std::vector<EpochRecord>& epochs = history_.GetEpochs();
+  if (cluster_.IsHealthy() && !has_corrupt_disk_ &&
       cluster_.FindProcess(0)->GetNode().GetStatus().epoch == epochs.size()) {
     lost_disk_count_ = 0;
     repaired_epoch_count_ = epochs.size() - 1;
   }
-  int copy_count = std::min(setup_.config.copy_count, machine_count_);
+  // A step may commit with two copies when disks are full.
+  int copy_count = std::min({setup_.config.copy_count, machine_count_,
+                             history_.disk_faults.has_full_disk ? 2 : kMaxCopyCount});
   for (std::size_t index = repaired_epoch_count_; index < epochs.size(); ++index) {
     copy_count = std::min(copy_count, epochs[index].GetMembers().GetCount());
   }
   if (lost_disk_count_ + 1 >= copy_count) return false;
   ++lost_disk_count_;
+  history_.disk_faults.has_lost_data = true;
   return true;
 }
 

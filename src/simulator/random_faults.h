@@ -5,8 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "simulator/promise_checker.h"
-#include "simulator/random_setup.h"
+#include "simulator/client_faults.h"
 
 namespace hulmesh {
 
@@ -15,7 +14,8 @@ namespace hulmesh {
 class RandomFaults {
  public:
   // The references must outlive this object.
-  RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup, PromiseChecker& checker);
+  RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup, RunHistory& history,
+               JobLauncher& launcher);
 
   void Start();
   // Cancels the faults that have not started.
@@ -26,6 +26,9 @@ class RandomFaults {
   // The machine on which the single fault has acted, unless that was a fault of a link or etcd.
   [[nodiscard]] std::optional<MachineId> GetFaultedMachine() const { return faulted_machine_; }
 
+  // Returns whether the single fault can cause such a failure.
+  [[nodiscard]] bool CanCause(FailureCode code) const;
+
   [[nodiscard]] std::size_t GetFaultCount() const { return fault_count_; }
 
  private:
@@ -34,6 +37,7 @@ class RandomFaults {
     kPause,
     kIsolate,
     kFailingDisk,
+    kFullDisk,
     kCutLink,
     kResetLink,
     kSlowLink,
@@ -71,7 +75,8 @@ class RandomFaults {
   SimulatedCluster& cluster_;
   Scheduler& scheduler_;
   const RandomSetup& setup_;
-  PromiseChecker& checker_;
+  RunHistory& history_;
+  ClientFaults client_faults_;
   const int machine_count_;
   std::vector<Trigger> triggers_;
   // The number of outcomes to be proposed before KillAllHolders.
@@ -82,6 +87,7 @@ class RandomFaults {
   std::optional<MachineId> faulted_machine_;
   std::map<MachineId, MemoryDisk> old_disks_;
   MachineSet failing_disks_;
+  bool has_corrupt_disk_ = false;  // A node finds that only when it reads the file.
 
   // Since all results were last known to have all their copies.
   int lost_disk_count_ = 0;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "simulator/random_faults.h"
-#include "simulator/random_traffic.h"
+#include "simulator/random_requests.h"
 
 namespace hulmesh {
 namespace {
@@ -12,92 +12,111 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRecoveryTimeout = 60s;
 constexpr Duration kCheckInterval = 20ms;
-constexpr std::uint32_t kFinalCallCount = 2;
 
 class RandomRun {
  public:
   RandomRun(Scheduler& scheduler, const RandomSetup& setup)
       : scheduler_(scheduler),
         setup_(setup),
-        cluster_(scheduler, setup.config, setup.timing),
-        checker_(cluster_),
-        traffic_(cluster_, setup, checker_),
-        faults_(cluster_, setup, checker_) {
-    cluster_.GetEtcd().on_epoch = std::bind_front(&RandomRun::HandleEpoch, this);
-    cluster_.GetEtcd().on_outcome = std::bind_front(&RandomRun::HandleOutcome, this);
+        cluster_(scheduler, setup.config, setup.options),
+        requester_(cluster_),
+        checker_(cluster_, requester_),
+        history_(checker_.history),
+        launcher_(cluster_, requester_, setup, checker_),
+        requests_(cluster_, requester_, checker_),
+        faults_(cluster_, setup, checker_.history, launcher_) {
+    checker_.on_entry = std::bind_front(&RandomRun::CheckEntry, this);
   }
 
   // Throws Error at the first violation.
   void Run() {
     if (setup_.has_single_fault || scheduler_.DrawBool(0.9)) AwaitHealthyCluster();
+    launcher_.StartMissingProcesses();
+    if (setup_.has_single_fault || scheduler_.DrawBool(0.5)) AwaitProcesses();
     faults_.Start();
-    traffic_.AddCalls(setup_.call_count, /*is_final=*/false);
+    requests_.ScheduleRequests(setup_.fault_time);
+    scheduler_.RunFor(setup_.fault_time);
     if (setup_.has_single_fault) {
       RunWithSingleFault();
     } else {
-      RunUntil([&] { return traffic_.AreCallsFinished(); }, 20s);
-      scheduler_.RunFor(scheduler_.DrawLogUniform(1ms, 3s));
+      scheduler_.RunFor(scheduler_.DrawLogUniform(10ms, setup_.fault_time));
     }
 
     faults_.StopStarting();
     faults_.EndFaults();
-    traffic_.StopClientFaults();
-    AwaitTraffic();
     AwaitHealthyCluster();
+    AwaitProcesses();
+    AwaitCompleteSteps();
     scheduler_.Trace("the final calls start");
-    final_sequence_ = setup_.call_count;
-    traffic_.AddCalls(kFinalCallCount, /*is_final=*/true);
-    AwaitTraffic();
-    AwaitHealthyCluster();
-    traffic_.AuditResults(/*allows_loss=*/false);
-    AwaitTraffic();
+    phase_ = Phase::kFinalCalls;
+    AwaitCompleteSteps();
+    AwaitAnswers("requests get no answer after all faults have ended");
+    if (scheduler_.DrawBool(0.5)) AuditResults();
+    phase_ = Phase::kStopped;
+    launcher_.StopProcesses();
+    AwaitCondition("a client cannot leave", [&] { return !launcher_.HasLiveProcess(); });
     AwaitCondition("relays keep tokens after all steps", [&] { return CountOpenTokens() == 0; });
+    AwaitHealthyCluster();
+    AuditResults();
+    CheckLostCount();
   }
 
   void FillResult(RandomRunResult& result) const {
     result.fault_count = faults_.GetFaultCount();
-    result.epoch_count = checker_.GetEpochs().size();
-    result.committed_step_count =
-        std::ranges::count_if(checker_.GetOutcomes(), &Outcome::is_committed);
-    result.failed_step_count = checker_.GetOutcomes().size() - result.committed_step_count;
-    result.tokens = checker_.GetResultCounts();
+    result.epoch_count = history_.GetEpochs().size();
+    result.process_count = history_.GetClients().size();
+    result.placement_count = history_.GetPlacements().size() - 1;
+    result.committed_step_count = std::ranges::count_if(
+        history_.GetSteps(), [](const RecordedStep& step) { return step.outcome.IsCommitted(); });
+    result.failed_step_count = history_.GetSteps().size() - result.committed_step_count;
+    result.early_output_count = checker_.outputs.GetEarlyOutputCount();
+    result.tokens = checker_.outputs.GetCounts();
   }
 
  private:
-  // The other clients finish, and all results can be fetched, while the fault may still last.
+  enum class Phase : std::uint8_t { kFaults, kFinalCalls, kStopped };
+
+  // The other callers go on, and all results can be fetched, while the fault may still last.
   void RunWithSingleFault() {
-    const Duration traffic_time = setup_.call_count * (setup_.max_think_time + 1s);
-    Require<Error>(RunUntil([&] { return traffic_.AreCallsFinished(faults_.GetFaultedMachine()); },
-                            traffic_time + kRecoveryTimeout),
-                   "progress: the survivors of a single fault do not finish their calls");
-    if (setup_.config.copy_count == 1) return;
-    traffic_.AuditResults(/*allows_loss=*/false);
+    faults_.StopStarting();
+    const Time time = scheduler_.GetTime();
+    AwaitCondition("the survivors of a single fault complete no step",
+                   [&] { return launcher_.HasProgress(time, faults_.GetFaultedMachine()); });
+    requests_.AuditResults();
     AwaitAnswers("requests get no answer during a single fault");
   }
 
-  void HandleEpoch(const EpochAnnouncement& announcement) {
-    checker_.RecordEpoch(announcement);
-    if (!setup_.has_single_fault || checker_.GetEpochs().size() == 1) return;
-    MachineSet expected = checker_.GetEpochs().end()[-2].GetMembers();
-    if (const auto machine = faults_.GetFaultedMachine()) expected.Erase(*machine);
-    const MachineSet evicted = expected - announcement.record.GetMembers();
-    Require<Error>(evicted.IsEmpty(), "P3: machines without a fault are evicted: {}",
-                   evicted.ToString());
+  void CheckEntry(const LogEntry& entry) const {
+    if (const auto* record = std::get_if<EpochRecord>(&entry); record && setup_.has_single_fault) {
+      MachineSet evicted = history_.GetRegistry().members - record->GetMembers();
+      if (const auto machine = faults_.GetFaultedMachine()) evicted.Erase(*machine);
+      Require<Error>(evicted.IsEmpty(), "P3: machines without a fault are evicted: {}",
+                     evicted.ToString());
+    }
+    const auto* decision = std::get_if<CallDecided>(&entry);
+    if (decision == nullptr || !decision->outcome.failure || decision->is_consequence) return;
+    const Failure& failure = *decision->outcome.failure;
+    // A job notices another worker only when one of its tokens reaches that machine.
+    const bool is_late_effect =
+        failure.code == FailureCode::kOwnerChange || failure.code == FailureCode::kAbandoned;
+    Require<Error>(phase_ != Phase::kFinalCalls || is_late_effect ||
+                       failure.code == FailureCode::kModelMismatch,
+                   "progress: a step fails after all faults have ended: {}", failure.message);
+    Require<Error>(
+        !setup_.has_single_fault || phase_ == Phase::kStopped || faults_.CanCause(failure.code),
+        "availability: a single fault fails a step: {}", failure.message);
   }
 
-  void HandleOutcome(const Outcome& outcome) {
-    checker_.RecordOutcome(outcome, traffic_.FindUnreliableHosts(outcome.key));
-    checker_.CheckStoredCopies(outcome);
-    if (outcome.is_committed) return;
-    Require<Error>(outcome.key.sequence < final_sequence_,
-                   "progress: a step fails after all faults have ended: {}",
-                   outcome.failure_reason);
-    Require<Error>(!setup_.has_unbounded_timeouts, "progress: a step fails before its deadline: {}",
-                   outcome.failure_reason);
-    MachineSet survivors = setup_.groups[outcome.key.group - 1].world;
-    if (const auto machine = faults_.GetFaultedMachine()) survivors.Erase(*machine);
-    Require<Error>(!setup_.has_single_fault || survivors.IsEmpty(),
-                   "P3: a single fault fails a step for the survivors: {}", outcome.failure_reason);
+  void AuditResults() {
+    requests_.AuditResults();
+    AwaitAnswers("fetches get no answer after all faults have ended");
+  }
+
+  void CheckLostCount() const {
+    const MachineId root = history_.GetEpochs().back().root;
+    const auto counts = cluster_.FindProcess(root)->GetNode().GetStatus().result_counts;
+    Require<Error>(!counts || counts->lost_count == 0, "P4: the status counts {} lost results",
+                   counts ? counts->lost_count : 0);
   }
 
   [[nodiscard]] std::size_t CountOpenTokens() const {
@@ -124,31 +143,35 @@ class RandomRun {
 
   // Waits for all requests that exist now.
   void AwaitAnswers(std::string_view failure) {
-    const SimulatedRequester& requester = traffic_.GetRequester();
-    const std::size_t request_count = requester.GetRequestCount();
-    AwaitCondition(failure, [&] { return requester.GetAnsweredCount() >= request_count; });
+    const std::size_t request_count = requester_.GetRequestCount();
+    AwaitCondition(failure, [&] { return requester_.GetAnsweredCount() >= request_count; });
   }
 
   void AwaitHealthyCluster() {
-    AwaitCondition("the cluster does not become healthy",
-                   [&] { return cluster_.IsHealthy() && traffic_.AreClientsConnected(); });
+    AwaitCondition("the cluster does not become healthy", [&] { return cluster_.IsHealthy(); });
   }
 
-  void AwaitTraffic() {
-    // Each call may take until its deadline if another client of its group has given it up.
-    Require<Error>(RunUntil([&] { return traffic_.AreCallsFinished(); },
-                            kRecoveryTimeout + setup_.call_count * 5s),
-                   "progress: calls do not finish after all faults have ended");
-    AwaitAnswers("requests get no answer after all faults have ended");
+  void AwaitProcesses() {
+    AwaitCondition("clients or workers do not connect",
+                   [&] { return launcher_.AreProcessesConnected(); });
+  }
+
+  void AwaitCompleteSteps() {
+    const Time time = scheduler_.GetTime();
+    AwaitCondition("a job completes no step with all its ranks after all faults have ended",
+                   [&] { return launcher_.HasCompleteProgress(time); });
   }
 
   Scheduler& scheduler_;
   const RandomSetup& setup_;
   SimulatedCluster cluster_;
+  SimulatedRequester requester_;
   PromiseChecker checker_;
-  RandomTraffic traffic_;
+  const RunHistory& history_;
+  JobLauncher launcher_;
+  RandomRequests requests_;
   RandomFaults faults_;
-  std::uint32_t final_sequence_ = UINT32_MAX;
+  Phase phase_ = Phase::kFaults;
 };
 
 }  // namespace
@@ -156,7 +179,7 @@ class RandomRun {
 RandomRunResult RunRandomSeed(std::uint64_t seed, std::optional<std::array<int, 3>> shape,
                               std::ostream* trace) {
   Scheduler scheduler(seed, trace);
-  const RandomSetup setup = DrawSetup(scheduler, seed, shape);
+  const RandomSetup setup = DrawSetup(scheduler, shape);
   RandomRunResult result{.setup = setup.Describe()};
   scheduler.Trace("seed {}: {}", seed, result.setup);
   RandomRun run(scheduler, setup);

@@ -15,6 +15,9 @@ struct RandomRunResult {
   std::uint64_t event_count = 0;
   std::uint64_t fault_count = 0;
   std::uint64_t epoch_count = 0;
+  std::uint64_t process_count = 0;    // Clients and workers.
+  std::uint64_t placement_count = 0;  // Changes that took effect.
+  std::uint64_t early_output_count = 0;
   std::uint64_t committed_step_count = 0;
   std::uint64_t failed_step_count = 0;
   ResultCounts tokens;

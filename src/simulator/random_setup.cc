@@ -17,19 +17,20 @@ ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape) {
   config.top_k = scheduler.DrawChoice<int>({1, 2, 4, 8});
   config.expert_count = config.top_k + static_cast<int>(scheduler.DrawIndex(2UL * machine_count));
   config.hidden_size = scheduler.DrawChoice<int>({1, 8, 16, 33, 160});
-  config.layer_count = scheduler.DrawChoice<int>({1, 1, 3});
+  config.layer_count = scheduler.DrawChoice<int>({1, 1, 1, 3});
   config.dispatch_dtype = scheduler.DrawBool(0.5) ? DispatchDtype::kBf16 : DispatchDtype::kFp8;
   config.link_bytes_per_second = scheduler.DrawChoice<double>({0, 10e6 / 8, 100e6 / 8});
   if (scheduler.DrawBool(0.25)) {
     config.policy =
         scheduler.DrawChoice<Policy>({Policy::kStaticTree, Policy::kEcmp, Policy::kDimensionOrder});
   }
-  if (scheduler.DrawBool(0.35)) config.expert_mode = ExpertMode::kClient;
+  if (scheduler.DrawBool(0.6)) config.expert_mode = ExpertMode::kClient;
   config.allow_faults = true;
-  config.window = scheduler.DrawChoice<int>({1, 2});
+  if (scheduler.DrawBool(0.2)) config.window = scheduler.DrawChoice<int>({2, 3});
   config.copy_count = scheduler.DrawChoice<int>({2, 2, 2, 2, 1, 3, 4});
-  config.retained_step_count = scheduler.DrawChoice<int>({1, 2, 8});
-  config.fsync = scheduler.DrawBool(0.3);
+  if (scheduler.DrawBool(0.6)) config.retained_step_count = scheduler.DrawChoice<int>({1, 2, 32});
+  if (scheduler.DrawBool(0.15)) config.unclaimed_retention = 2s;
+  config.fsync = scheduler.DrawBool(0.8);
   if (scheduler.DrawBool(0.2)) {
     for (int machine = 0; machine < machine_count; ++machine) {
       config.host_indexes.push_back(2 * machine / machine_count);
@@ -40,83 +41,145 @@ ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape) {
   return config;
 }
 
-GroupSetup DrawGroup(Scheduler& scheduler, const ClusterConfig& config) {
-  GroupSetup group;
-  const int machine_count = config.GetMachineCount();
+SimulationOptions DrawOptions(Scheduler& scheduler) {
+  SimulationOptions options{.link_latency = scheduler.DrawLogUniform(5us, 1ms),
+                            .link_jitter = scheduler.DrawLogUniform(1us, 2ms),
+                            .max_client_latency = scheduler.DrawLogUniform(5us, 2ms),
+                            .max_scheduling_delay = scheduler.DrawLogUniform(5us, 4ms),
+                            .split_probability = scheduler.DrawChoice<double>({0, 0.05}),
+                            .commit_latency = scheduler.DrawLogUniform(500us, 20ms),
+                            .max_sync_delay = scheduler.DrawLogUniform(10us, 30ms)};
+  if (scheduler.DrawBool(0.5)) {
+    // Short runs then reach snapshots, the archive and the truncation of the log.
+    options.log_limits = {.fragment_bytes = 200,
+                          .tail_bytes = 500,
+                          .snapshot_interval_bytes = 500,
+                          .snapshot_part_bytes = 400,
+                          .archive_chunk_length = 4,
+                          .recent_outcome_count = 4,
+                          .retention_interval_steps = 8};
+  }
+  return options;
+}
+
+// Divides `machines` among at most `count` processes.
+std::vector<std::vector<MachineId>> DrawRankLists(Scheduler& scheduler, const MachineSet& machines,
+                                                  int count) {
+  std::vector<std::vector<MachineId>> lists(count);
+  for (const MachineId rank : machines.ToVector()) {
+    lists[scheduler.DrawIndex(lists.size())].push_back(rank);
+  }
+  std::erase(lists, std::vector<MachineId>());
+  return lists;
+}
+
+// Draws what all callers of a group have in common.
+CallerOptions DrawCallerOptions(Scheduler& scheduler, const RandomSetup& setup) {
+  CallerOptions options{
+      .kind = scheduler.DrawChoice<CallerKind>({CallerKind::kContinue, CallerKind::kSynchronize}),
+      .pass_length = scheduler.DrawChoice<std::uint64_t>({2, 2, 4, 6, 12})};
+  options.max_think_time = 2 * setup.fault_time * options.pass_length / setup.call_count;
+  options.is_two_call = setup.config.expert_mode == ExpertMode::kClient && scheduler.DrawBool(0.35);
+  options.overlaps_dispatches = options.is_two_call && scheduler.DrawBool(0.4);
+  options.combines_in_reverse = options.overlaps_dispatches && scheduler.DrawBool(0.5);
+  return options;
+}
+
+void AddGroup(Scheduler& scheduler, RandomSetup& setup) {
+  const int machine_count = setup.config.GetMachineCount();
+  MachineSet& world = setup.groups.emplace_back().world;
   const auto rank_probability = scheduler.DrawChoice<double>({1, 1, 0.5, 0.1});
-  group.world.Insert(scheduler.DrawIndex(machine_count));
+  world.Insert(scheduler.DrawIndex(machine_count));
   for (int machine = 0; machine < machine_count; ++machine) {
-    if (scheduler.DrawBool(rank_probability)) group.world.Insert(machine);
+    if (scheduler.DrawBool(rank_probability)) world.Insert(machine);
   }
-  group.client_ranks.resize(scheduler.DrawChoice<int>({1, 2, 3, machine_count}));
-  for (const MachineId rank : group.world.ToVector()) {
-    group.client_ranks[scheduler.DrawIndex(group.client_ranks.size())].push_back(rank);
+  const CallerOptions shared_options = DrawCallerOptions(scheduler, setup);
+  const bool may_restart =
+      shared_options.kind == CallerKind::kSynchronize && !shared_options.overlaps_dispatches;
+  const bool serves_experts = setup.config.expert_mode == ExpertMode::kClient &&
+                              setup.groups.size() == 1 && scheduler.DrawBool(0.5);
+  const int process_count = scheduler.DrawChoice<int>({1, 2, 2, 3, std::min(machine_count, 8)});
+  for (std::vector<MachineId>& ranks : DrawRankLists(scheduler, world, process_count)) {
+    CallerOptions caller = shared_options;
+    caller.wait = CallerWait(scheduler.DrawIndex(3));
+    caller.max_open_call_count = scheduler.DrawChoice<std::size_t>({2, 4, 128});
+    if (may_restart && caller.wait != CallerWait::kNothing && scheduler.DrawBool(0.6)) {
+      caller.kind = CallerKind::kRestart;
+    }
+    setup.processes.push_back({std::move(ranks), setup.groups.size() - 1, serves_experts, caller});
   }
-  std::erase(group.client_ranks, std::vector<MachineId>());
-  group.is_two_call = config.expert_mode == ExpertMode::kClient && scheduler.DrawBool(0.5);
-  return group;
+}
+
+void AddWorkers(Scheduler& scheduler, RandomSetup& setup) {
+  const int machine_count = setup.config.GetMachineCount();
+  MachineSet machines = MachineSet::MakeFull(machine_count);
+  if (setup.processes.front().serves_experts) machines = machines - setup.groups.front().world;
+  const int process_count = scheduler.DrawChoice<int>({1, 3, std::min(machine_count, 8)});
+  for (std::vector<MachineId>& ranks : DrawRankLists(scheduler, machines, process_count)) {
+    setup.processes.push_back({std::move(ranks), std::nullopt, /*serves_experts=*/true});
+  }
 }
 
 }  // namespace
 
 std::string RandomSetup::Describe() const {
   std::string text = fmt::format(
-      "{}, torus={} policy={} rate={} experts={} ({}) top_k={} hidden={} window={} copies={} "
-      "retain={} fsync={} calls={} max_tokens={} unbounded_timeouts={}",
+      "{}, torus={} policy={} rate={} experts={} ({}) top_k={} hidden={} layers={} window={} "
+      "copies={} retain={} fsync={} max_tokens={} model_ids={} unbounded_timeouts={} "
+      "caller_faults={}",
       has_single_fault ? "single fault" : "overlapping faults", config.topology.GetName(),
       FormatPolicy(config.policy), FormatLinkRate(config.link_bytes_per_second),
-      config.expert_count, config.expert_mode == ExpertMode::kClient ? "client" : "builtin",
-      config.top_k, config.hidden_size, config.window, config.copy_count,
-      config.retained_step_count, config.fsync, call_count, max_token_count,
-      has_unbounded_timeouts);
-  for (const GroupSetup& group : groups) {
-    text += fmt::format(", {}group {} in {} clients", group.is_two_call ? "two-call " : "",
-                        group.world.ToString(), group.client_ranks.size());
+      config.expert_count, FormatExpertMode(config.expert_mode), config.top_k, config.hidden_size,
+      config.layer_count, config.GetWindow(), config.copy_count,
+      config.GetRetainedStepCount(/*is_job_live=*/true), config.fsync, max_token_count,
+      has_model_ids, has_unbounded_timeouts, caller_fault_probability);
+  for (std::size_t group = 0; group < groups.size(); ++group) {
+    text += ", group";
+    for (const ProcessSetup& process : processes) {
+      if (process.group != group) continue;
+      const CallerOptions& caller = process.caller;
+      text += fmt::format(
+          " {}:{}/{}{}{}", MachineSet(process.ranks).ToString(),
+          std::array{"continue", "restart", "synchronize"}[static_cast<int>(caller.kind)],
+          std::array{"acknowledgement", "outputs", "nothing"}[static_cast<int>(caller.wait)],
+          caller.is_two_call ? "/two-call" : "", caller.overlaps_dispatches ? "/overlap" : "");
+    }
   }
   return text;
 }
 
-RandomSetup DrawSetup(Scheduler& scheduler, std::uint64_t seed,
-                      std::optional<std::array<int, 3>> shape) {
+RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> shape) {
   const std::vector<std::array<int, 3>> small_shapes = {
-      {1, 1, 1}, {2, 1, 1}, {3, 1, 1}, {1, 4, 1}, {1, 1, 5}, {2, 2, 1}, {2, 2, 1}, {3, 2, 1},
-      {3, 2, 1}, {2, 2, 2}, {2, 2, 2}, {2, 2, 2}, {3, 3, 1}, {3, 2, 2}, {2, 4, 2}, {3, 3, 3}};
-  RandomSetup setup{DrawConfig(scheduler, shape ? *shape : scheduler.DrawChoice(small_shapes))};
+      {1, 1, 1}, {2, 1, 1}, {2, 1, 1}, {3, 1, 1}, {3, 1, 1}, {3, 1, 1}, {1, 4, 1},
+      {1, 1, 5}, {2, 2, 1}, {2, 2, 1}, {2, 2, 1}, {3, 2, 1}, {3, 2, 1}, {2, 2, 2},
+      {2, 2, 2}, {3, 3, 1}, {3, 2, 2}, {2, 4, 2}, {3, 3, 3}};
+  RandomSetup setup{DrawConfig(scheduler, shape ? *shape : scheduler.DrawChoice(small_shapes)),
+                    DrawOptions(scheduler)};
   const int machine_count = setup.config.GetMachineCount();
   const bool is_small = machine_count <= kSmallMachineCount;
-  setup.timing = {.link_latency = scheduler.DrawLogUniform(5us, 1ms),
-                  .link_jitter = scheduler.DrawLogUniform(1us, 2ms),
-                  .max_client_latency = scheduler.DrawLogUniform(5us, 2ms),
-                  .max_scheduling_delay = scheduler.DrawLogUniform(5us, 4ms),
-                  .split_probability = scheduler.DrawChoice<double>({0, 0.05})};
   // Of two machines, the one without the fault can be the one that is evicted.
-  setup.has_single_fault = machine_count >= 3 && scheduler.DrawBool(0.4);
-  setup.groups.resize(scheduler.DrawChoice<int>({1, 1, 2, 3}));
-  for (GroupSetup& group : setup.groups) group = DrawGroup(scheduler, setup.config);
-  setup.call_count = 2 + scheduler.DrawIndex(is_small ? 10 : 3);
-  setup.max_token_count = is_small ? scheduler.DrawChoice<int>({1, 3, 3, 8, 40}) : 3;
-  setup.max_think_time = scheduler.DrawChoice<Duration>({0ms, 10ms, 200ms, 1s});
-  if (machine_count <= 6 && scheduler.DrawBool(0.08)) {
-    // Runs past the outcome history while a machine is away.
-    setup.call_count = 150 + scheduler.DrawIndex(150);
-    setup.max_token_count = 2;
-    setup.max_think_time = scheduler.DrawChoice<Duration>({0ms, 10ms});
-  }
+  setup.has_single_fault = machine_count >= 3 && scheduler.DrawBool(0.35);
+  setup.has_unbounded_timeouts = !setup.has_single_fault && scheduler.DrawBool(0.4);
+  setup.fault_time = scheduler.DrawChoice<Duration>({1s, 2s, 4s});
+  setup.call_count = machine_count <= 6 ? scheduler.DrawChoice<int>({12, 24, 60}) : 10;
+  setup.max_token_count = is_small ? scheduler.DrawChoice<int>({1, 2, 3, 3, 12}) : 3;
+  setup.call_timeout = scheduler.DrawChoice<Duration>({1500ms, 4s});
   setup.max_expert_time = scheduler.DrawLogUniform(10us, 20ms);
-  if (!setup.has_single_fault && setup.call_count < 100) {
-    setup.client_fault_probability = scheduler.DrawChoice<double>({0, 0, 0.2});
+  setup.max_load_time = scheduler.DrawLogUniform(100us, 300ms);
+  setup.has_model_ids = scheduler.DrawBool(0.5);
+  setup.are_experts_deterministic = scheduler.DrawBool(0.5);
+  if (!setup.has_single_fault) {
+    setup.caller_fault_probability = scheduler.DrawChoice<double>({0, 0, 0.02, 0.1});
   }
-  setup.receipt_probability = scheduler.DrawChoice<double>({1, 1, 0.9, 0.3});
-
-  // A second generator adds variants without changing the other draws of a seed.
-  Scheduler variants(MixBits(seed), nullptr);
-  setup.has_unbounded_timeouts =
-      variants.DrawBool(0.6) && !setup.has_single_fault && setup.client_fault_probability == 0;
-  if (variants.DrawBool(0.02) && machine_count <= 4 && setup.call_count < 100) {
+  for (int count = scheduler.DrawChoice<int>({1, 1, 1, 2, 3}); count > 0; --count) {
+    AddGroup(scheduler, setup);
+  }
+  if (setup.config.expert_mode == ExpertMode::kClient) AddWorkers(scheduler, setup);
+  if (machine_count <= 4 && setup.call_count < 20 && scheduler.DrawBool(0.03)) {
     // Fills the source's window and needs several file writes and transfer windows.
     setup.config.hidden_size = 4096;
     setup.config.link_bytes_per_second *= 100;
-    setup.max_token_count = 200;
+    setup.max_token_count = 150;
   }
   return setup;
 }

@@ -4,39 +4,49 @@
 #include <string>
 #include <vector>
 
-#include "simulator/simulated_cluster.h"
+#include "simulator/simulated_caller.h"
 
 namespace hulmesh {
 
 struct GroupSetup {
   MachineSet world;
-  std::vector<std::vector<MachineId>> client_ranks;  // Per client process.
-  bool is_two_call = false;
+};
+
+// One client or worker, which a new process replaces when it has ended.
+struct ProcessSetup {
+  std::vector<MachineId> ranks;
+  std::optional<std::size_t> group;  // Empty for a dedicated worker.
+  bool serves_experts = false;
+  CallerOptions caller;
 };
 
 // The cluster and the traffic of one randomized run.
 struct RandomSetup {
   ClusterConfig config;
-  SimulationTiming timing;
-  // With a single fault and correct clients, no step may fail for the survivors and no other
-  // machine may be evicted. Otherwise faults overlap, and progress is required once they end.
+  SimulationOptions options;
+  // With a single fault and correct callers, a step may fail only as the manual says for that
+  // fault, and no other machine may be evicted. Otherwise faults overlap, and progress is required
+  // once they end.
   bool has_single_fault = false;
-  // The clients are correct and their timeouts exceed all faults, so no step may fail.
+  // The timeouts exceed all faults, so that no timeout can hide a lost message.
   bool has_unbounded_timeouts = false;
   std::vector<GroupSetup> groups;
-  std::uint32_t call_count = 0;  // Per group.
+  std::vector<ProcessSetup> processes;
+  bool has_model_ids = false;
+  bool are_experts_deterministic = true;
+  Duration fault_time{};         // Within which the faults start.
+  std::uint32_t call_count = 0;  // That a caller makes in this time, roughly.
   std::uint32_t max_token_count = 0;
-  Duration max_think_time{};  // Between two calls of a client.
+  Duration call_timeout{};
   Duration max_expert_time{};
-  double client_fault_probability = 0;
-  double receipt_probability = 1;
+  Duration max_load_time{};
+  double caller_fault_probability = 0;  // Per call.
 
   [[nodiscard]] std::string Describe() const;
 };
 
 // Draws a torus of at most 27 machines unless `shape` is given.
-[[nodiscard]] RandomSetup DrawSetup(Scheduler& scheduler, std::uint64_t seed,
-                                    std::optional<std::array<int, 3>> shape);
+[[nodiscard]] RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> shape);
 [[nodiscard]] PlacementRows DrawPlacement(Scheduler& scheduler, const ClusterConfig& config);
 
 }  // namespace hulmesh

@@ -42,6 +42,7 @@ class Scheduler {
     return values[DrawIndex(values.size())];
   }
 
+  [[nodiscard]] bool IsTracing() const { return trace_ != nullptr; }
   template <typename... Arguments>
   void Trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (trace_ == nullptr) return;

@@ -3,198 +3,327 @@
 #include <algorithm>
 #include <utility>
 
-#include "simulator/simulated_worker.h"
+#include "hulmesh/types.h"
 
 namespace hulmesh {
 namespace {
 
-using namespace std::chrono_literals;
-
-// How long after the first notice of an outcome the client waits for its other nodes' rows.
-constexpr Duration kNoticeGracePeriod = 100ms;
-constexpr Duration kWatchInterval = 300ms;
-// The client's own deadline follows the one that it gives to the cluster.
-constexpr Duration kQueryDelay = 500ms;
 constexpr std::size_t kRowsMessageBytes = 64 << 10;
+constexpr Duration kMinRoundInterval = std::chrono::microseconds(5);
+
+SessionOptions CompleteOptions(SessionOptions options, const ClusterConfig& config) {
+  options.local_machines = MachineSet::MakeFull(config.GetMachineCount()).ToVector();
+  options.window = config.GetWindow();
+  return options;
+}
 
 }  // namespace
 
 SimulatedClient::SimulatedClient(SimulatedCluster& cluster, SimulatedRequester& requester,
-                                 ClientDelegate& delegate, std::uint64_t group, MachineSet world,
-                                 const std::vector<MachineId>& ranks)
+                                 SessionOptions options, ExpertOptions expert_options)
     : cluster_(cluster),
       scheduler_(cluster.GetScheduler()),
       requester_(requester),
-      delegate_(delegate),
-      group_(group),
-      world_(std::move(world)) {
-  for (const MachineId rank : ranks) {
-    connections_.try_emplace(rank, cluster, rank, group, /*serves_experts=*/false,
-                             std::bind_front(&SimulatedClient::HandleMessage, this, rank));
+      options_(CompleteOptions(std::move(options), cluster.GetConfig())),
+      expert_options_(std::move(expert_options)),
+      connections_(options_.ranks.size() + 1),
+      session_(options_, *this) {
+  for (std::size_t index = 0; index < options_.ranks.size(); ++index) {
+    experts_.emplace_back(scheduler_, cluster.GetConfig(), expert_options_, options_.client,
+                          options_.ranks[index],
+                          std::bind_front(&SimulatedClient::StartConnectionTimer, this, index),
+                          std::bind_front(&SimulatedClient::SendMessage, this, index));
   }
+  WakeAt(scheduler_.GetTime());
 }
 
-void SimulatedClient::StartCall(Duration timeout) {
-  const std::uint32_t sequence = next_sequence_++;
-  Call& call = calls_[sequence];
-  call.deadline = scheduler_.GetTime() + timeout;
-  call.earliest_step = next_earliest_step_;
-  call.result.key = {group_, sequence};
-  for (auto& [rank, connection] : connections_) SendSubmission(call, connection);
-  scheduler_.ScheduleAfter(delegate_.IsDecided(call.result.key) ? 10ms : kWatchInterval,
-                           [this, sequence] { WatchCall(sequence); });
+std::optional<std::size_t> SimulatedClient::FindRankIndex(MachineId rank) const {
+  const auto found = std::ranges::lower_bound(options_.ranks, rank);
+  if (found == options_.ranks.end() || *found != rank) return std::nullopt;
+  return found - options_.ranks.begin();
 }
 
-void SimulatedClient::SendReceipt(MachineId rank, StepId step) {
-  connections_.at(rank).SendMessage(ResultsReceived{step});
+ClientSession& SimulatedClient::EditSession() {
+  needs_poll_ = true;
+  WakeAt(scheduler_.GetTime());
+  return session_;
 }
 
-SimulatedClient::Call* SimulatedClient::FindCall(std::uint32_t sequence) {
-  const auto found = calls_.find(sequence);
-  return found == calls_.end() ? nullptr : &found->second;
+void SimulatedClient::StartCall(const SimulatedCallPointer& call) {
+  const ClusterConfig& config = cluster_.GetConfig();
+  call->client = this;
+  call->start_time = scheduler_.GetTime();
+  for (RankData& data : call->rank_data) {
+    data.output.Resize(config, data.input.token_count);
+    data.expected_row_count = data.input.CountRows(config.top_k);
+    call->description.byte_count += data.input.rows.size();
+  }
+  EditSession().AddCall(call, scheduler_.GetTime());
 }
 
-void SimulatedClient::SendSubmission(Call& call, NodeConnection& connection) {
-  if (!connection.IsReady() || call.is_decided) return;
-  const MachineId rank = connection.GetMachine();
-  const CallId key = call.result.key;
-  const RankInput& input = delegate_.GetInput(key, rank);
-  if (input.is_absent) return;
-  Submit submit = input.submit;
-  submit.sequence = key.sequence;
-  submit.world = world_;
-  submit.timeout_milliseconds = std::max(call.deadline - scheduler_.GetTime(), Duration{}) / 1ms;
-  scheduler_.Trace("client submits group={} sequence={} to machine {}", group_, key.sequence, rank);
-  call.held_replies.erase(rank);
-  connection.SendMessage(submit);
+void SimulatedClient::CombineCall(SimulatedCall& call) {
+  for (std::size_t index = 0; index < call.rank_data.size(); ++index) {
+    for (const Bytes& body : std::exchange(call.rank_data[index].held_requests, {})) {
+      experts_[index].Combine(body, call.description.layer, call.position);
+    }
+  }
+  EditSession().CombineCall(call, call.description.timeout, scheduler_.GetTime());
+}
+
+void SimulatedClient::DiscardCall(SimulatedCall& call) {
+  RefuseHeldRequests(call);
+  EditSession().DiscardCall(call);
+}
+
+void SimulatedClient::StartTimer(Duration delay, Scheduler::Action action) {
+  scheduler_.ScheduleAfter(
+      delay, [this, action = std::move(action)]() mutable { AddInput(std::move(action)); });
+}
+
+void SimulatedClient::SetPaused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused || is_paused) return;
+  resumption_time_ = scheduler_.GetTime();
+  for (SimulatedExperts& experts : experts_) experts.HandleResumption();
+  WakeAt(scheduler_.GetTime());
+}
+
+void SimulatedClient::Kill() {
+  if (!IsAlive()) return;
+  scheduler_.Trace("{} ends", GetName());
+  end_time_ = scheduler_.GetTime();
+  for (std::size_t index = 0; index < connections_.size(); ++index) CloseConnection(index);
+}
+
+void SimulatedClient::Leave() {
+  on_poll = nullptr;
+  AddInput([this] {
+    is_leaving_ = true;
+    session_.Leave();
+  });
+}
+
+void SimulatedClient::BreakConnection(std::size_t rank_index) {
+  StartConnectionTimer(rank_index, {}, [this, rank_index] {
+    CloseConnection(rank_index);
+    session_.HandleConnectionClosed(rank_index, "the connection broke", scheduler_.GetTime());
+  });
+}
+
+Time SimulatedClient::GetConnectedTime(std::size_t rank_index) const {
+  const Connection& connection = connections_[rank_index];
+  if (is_paused_ || is_leaving_ || !connection.socket || connection.socket->is_closed_by_node) {
+    return kNever;
+  }
+  return std::max(connection.open_time, resumption_time_);
+}
+
+Time SimulatedClient::GetServingTime(std::size_t rank_index) const {
+  return std::max(GetConnectedTime(rank_index), experts_[rank_index].GetAvailableTime());
+}
+
+bool SimulatedClient::OpenConnection(std::size_t connection, MachineId machine) {
+  const std::shared_ptr<ClientSocket> socket = cluster_.ConnectClient(machine);
+  if (!socket) return false;
+  connections_[connection].socket = socket;
+  connections_[connection].open_time = scheduler_.GetTime();
+  socket->client_name = GetName();
+  socket->to_node = connections_[connection].closed_channel;
+  const auto is_open = [this, connection, id = socket->id] {
+    return connections_[connection].socket && connections_[connection].socket->id == id;
+  };
+  socket->on_bytes = [=, this](ByteView bytes) {
+    AddInput([=, this, messages = Bytes(bytes.begin(), bytes.end())] {
+      for (ByteView rest = messages; !rest.empty() && is_open();) {
+        const std::optional<ClientMessageView> message = TakeClientMessage(rest);
+        Require<Error>(message.has_value(), "machine {} sends a partial message", machine);
+        HandleMessage(connection, *message);
+      }
+    });
+  };
+  socket->on_close = [=, this] {
+    AddInput([=, this] {
+      if (!is_open()) return;
+      CloseConnection(connection);
+      session_.HandleConnectionClosed(connection, "", scheduler_.GetTime());
+    });
+  };
+  return true;
+}
+
+void SimulatedClient::CloseConnection(std::size_t connection) {
+  Connection& state = connections_[connection];
+  if (!state.socket) return;
+  cluster_.CloseSocket(*state.socket);
+  if (connection < experts_.size()) {
+    experts_[connection].HandleDetachment(/*is_connection_closed=*/true);
+    for (auto& [index, call] : state.calls) call->rank_data[connection].held_requests.clear();
+  }
+  state = {.closed_channel = state.socket->to_node};
+}
+
+void SimulatedClient::SendMessage(std::size_t connection, Bytes message) {
+  Connection& state = connections_[connection];
+  if (!state.socket) return;
+  state.has_sent = true;
+  cluster_.SendToNode(*state.socket, std::move(message));
+}
+
+void SimulatedClient::SendHeartbeat(std::size_t connection) {
+  if (!connections_[connection].has_sent) SendMessage(connection, EncodeClientMessage(Heartbeat{}));
+  connections_[connection].has_sent = false;
+}
+
+void SimulatedClient::SendSubmit(const CallPointer& client_call, std::size_t rank_index,
+                                 Submit submit) {
+  const auto call = std::static_pointer_cast<SimulatedCall>(client_call);
+  RankData& data = call->rank_data[rank_index];
+  Require<Error>(!std::exchange(data.is_sent, true), "P2: {} sends index={} twice to rank={}",
+                 GetName(), submit.index, options_.ranks[rank_index]);
+  cluster_.ReachPoint(ProtocolPoint::kSubmitted, options_.ranks[rank_index]);
+  if (!submit.rejection.empty()) return SendMessage(rank_index, EncodeClientMessage(submit));
+  connections_[rank_index].calls[submit.index] = call;
+  submit.token_count = data.input.token_count;
+  submit.expert_ids = data.input.expert_ids;
+  submit.weights = data.input.weights;
+  SendMessage(rank_index, EncodeClientMessage(submit));
   const std::size_t row_bytes = cluster_.GetConfig().GetDispatchRowBytes();
   const std::size_t message_bytes = std::max(kRowsMessageBytes / row_bytes, 1UL) * row_bytes;
-  for (ByteView rows = input.rows; !rows.empty();) {
-    if (scheduler_.DrawBool(upload_failure_probability)) {
-      connection.Reconnect();
-      return;
-    }
+  for (ByteView rows = data.input.rows; !rows.empty();) {
     const std::size_t size = std::min(rows.size(), message_bytes);
-    connection.SendMessage(TokenRows{key.sequence, rows.first(size)});
+    SendMessage(rank_index, EncodeClientMessage(TokenRows{submit.index, rows.first(size)}));
     rows = rows.subspan(size);
   }
-  cluster_.ReachPoint(ProtocolPoint::kSubmitted, rank);
+  if (data.expected_row_count > 0) return;
+  AddInput([this, call, rank_index] {
+    session_.HandleRowsComplete(*call, rank_index, 0, /*has_tokens=*/false);
+  });
 }
 
-void SimulatedClient::HandleMessage(MachineId rank, const ClientMessageView& message) {
-  if (message.type == Welcome::kType) {
-    for (auto& [sequence, call] : calls_) SendSubmission(call, connections_.at(rank));
-  } else if (message.type == ResultRow::kType) {
-    const auto row = Decode<ResultRow>(message.body);
-    Call* call = FindCall(row.sequence);
-    if (call == nullptr || call->is_collected) return;
-    const std::uint32_t token_count = delegate_.GetInput(call->result.key, rank).submit.token_count;
-    // A restarted node computes the tokens again, and may refuse others.
-    call->result.outputs[rank].AddResult(cluster_.GetConfig(), token_count, row.result, true);
-    delegate_.HandleResultRow(call->result.key);
-    cluster_.ReachPoint(ProtocolPoint::kResultReturned, rank);
-    if (call->is_decided) CollectResultsIfDelivered(*call);
-  } else if (message.type == OutcomeNotice::kType) {
-    const Outcome outcome = Decode<OutcomeNotice>(message.body).outcome;
-    Require<Error>(outcome.key.group == group_, "group={} got the outcome of group={}", group_,
-                   outcome.key.group);
-    if (Call* call = FindCall(outcome.key.sequence)) call->notified_ranks.Insert(rank);
-    DecideCall(outcome.key.sequence, outcome);
-  } else if (message.type == OutcomeExpired::kType) {
-    DecideCall(Decode<OutcomeExpired>(message.body).key.sequence, std::nullopt);
-  } else {
-    HandleTwoCallMessage(rank, message);
+void SimulatedClient::FetchResults(const CallPointer& client_call, std::size_t rank_index) {
+  const auto call = std::static_pointer_cast<SimulatedCall>(client_call);
+  requester_.Fetch(
+      call->outcome.value().step, options_.ranks[rank_index], [=, this](const FetchRecord& fetch) {
+        AddInput([=, this] { HandleFetchReply(call, rank_index, fetch.reply, fetch.rows); });
+      });
+}
+
+void SimulatedClient::HandleCallChanged(const CallPointer& call) {
+  changed_calls_.push_back(std::static_pointer_cast<SimulatedCall>(call));
+}
+
+void SimulatedClient::HandleCallRetired(const CallPointer& client_call) {
+  const auto call = std::static_pointer_cast<SimulatedCall>(client_call);
+  call->is_retired = true;
+  if (!call->id) return;
+  for (Connection& connection : connections_) {
+    const auto found = connection.calls.find(call->id->index);
+    if (found != connection.calls.end() && found->second == call) connection.calls.erase(found);
   }
 }
 
-void SimulatedClient::HandleTwoCallMessage(MachineId rank, const ClientMessageView& message) {
-  if (message.type == ExpertRequest::kType) {
-    const auto request = Decode<ExpertRequest>(message.body);
-    if (Call* call = FindCall(request.key.sequence)) {
-      const Bytes reply = MakeExpertReply(cluster_.GetConfig(), request);
-      Bytes& replies = call->held_replies[rank];
-      replies.insert(replies.end(), reply.begin(), reply.end());
+void SimulatedClient::AddInput(Scheduler::Action input) {
+  if (!IsAlive()) return;
+  inputs_.push_back(std::move(input));
+  WakeAt(scheduler_.GetTime());
+}
+
+void SimulatedClient::StartConnectionTimer(std::size_t connection, Duration delay,
+                                           Scheduler::Action action) {
+  if (!connections_[connection].socket) return;
+  StartTimer(delay, [=, this, id = connections_[connection].socket->id] {
+    if (connections_[connection].socket && connections_[connection].socket->id == id) action();
+  });
+}
+
+void SimulatedClient::WakeAt(Time time) {
+  if (time >= wake_time_ || is_paused_ || !IsAlive()) return;
+  wake_time_ = time;
+  scheduler_.ScheduleAt(time + cluster_.DrawSchedulingDelay(), [this, time] {
+    if (wake_time_ == time) RunRound();
+  });
+}
+
+void SimulatedClient::RunRound() {
+  wake_time_ = kNever;
+  if (is_paused_ || !IsAlive()) return;
+  const Time now = scheduler_.GetTime();
+  wake_time_ = Time::min();  // The round itself handles what its handlers add.
+  Time deadline = kNever;
+  do {
+    for (const Scheduler::Action& input : std::exchange(inputs_, {})) input();
+    needs_poll_ = false;
+    deadline = session_.Poll(now);
+    for (const SimulatedCallPointer& call : std::exchange(changed_calls_, {})) {
+      if (call->error) RefuseHeldRequests(*call);
+      if (on_call_changed) on_call_changed(call);
     }
-    return;
-  }
-  Require<Error>(message.type == DispatchComplete::kType, "rank={} got message type={}", rank,
-                 static_cast<int>(message.type));
-  Call* call = FindCall(Decode<DispatchComplete>(message.body).sequence);
-  if (call == nullptr) return;
-  const auto replies = call->held_replies.extract(rank);
-  if (!replies.empty()) connections_.at(rank).SendBytes(std::move(replies.mapped()));
+    if (on_poll) on_poll();
+  } while (IsAlive() && (needs_poll_ || !inputs_.empty()));
+  wake_time_ = kNever;
+  if (is_leaving_ && !session_.HasOpenConnection()) Kill();
+  if (deadline != kNever) WakeAt(std::max(deadline, now + kMinRoundInterval));
 }
 
-void SimulatedClient::WatchCall(std::uint32_t sequence) {
-  Call* call = FindCall(sequence);
-  if (call == nullptr || call->is_decided) return;
-  const bool has_ready_connection =
-      std::ranges::any_of(connections_, [](const auto& entry) { return entry.second.IsReady(); });
-  if (scheduler_.GetTime() >= call->deadline + kQueryDelay ||
-      (!has_ready_connection && delegate_.IsDecided(call->result.key))) {
-    requester_.QueryOutcome({call->result.key, call->earliest_step},
-                            std::bind_front(&SimulatedClient::DecideCall, this, sequence));
+void SimulatedClient::HandleMessage(std::size_t connection, const ClientMessageView& message) {
+  if (message.type == ResultRow::kType) {
+    HandleResultRow(connection, Decode<ResultRow>(message.body));
+  } else if (message.type == ExpertRequest::kType) {
+    HandleExpertRequest(connection, message.body);
+  } else if (message.type == LoadExperts::kType) {
+    experts_.at(connection).HandleLoad(Decode<LoadExperts>(message.body));
   } else {
-    scheduler_.ScheduleAfter(kWatchInterval, [this, sequence] { WatchCall(sequence); });
+    session_.HandleMessage(connection, message, scheduler_.GetTime());
   }
 }
 
-void SimulatedClient::DecideCall(std::uint32_t sequence, const std::optional<Outcome>& outcome) {
-  if (outcome) delegate_.HandleNotice(*outcome);
-  Call* call = FindCall(sequence);
-  if (call == nullptr) return;
-  if (!std::exchange(call->is_decided, true)) {
-    call->result.outcome = outcome;
-    if (outcome && outcome->is_committed) {
-      next_earliest_step_ = std::max(next_earliest_step_, outcome->step + 1);
+void SimulatedClient::HandleResultRow(std::size_t rank_index, const ResultRow& row) {
+  const auto found = connections_[rank_index].calls.find(row.index);
+  if (found == connections_[rank_index].calls.end()) return;
+  SimulatedCall& call = *found->second;
+  RankData& data = call.rank_data[rank_index];
+  session_.RecordActivity(scheduler_.GetTime());
+  if (!data.output.AddResult(row.result)) return;
+  cluster_.ReachPoint(ProtocolPoint::kResultReturned, options_.ranks[rank_index]);
+  if (on_result_row) on_result_row(call);
+  if (data.output.GetRowCount() == data.expected_row_count) {
+    session_.HandleRowsComplete(call, rank_index, data.output.GetDigest(), /*has_tokens=*/true);
+  }
+}
+
+void SimulatedClient::HandleExpertRequest(std::size_t rank_index, ByteView body) {
+  const auto request = Decode<ExpertRequest>(body);
+  SimulatedExperts& experts = experts_.at(rank_index);
+  if (!request.is_two_call) {
+    Require<Error>(options_.client.serves_experts, "P1: {} is no worker, but gets a token",
+                   GetName());
+    return experts.HandleRequest(body);
+  }
+  const auto found = connections_[rank_index].calls.find(request.call.index);
+  SimulatedCall* call = found == connections_[rank_index].calls.end() ? nullptr : &*found->second;
+  if (call == nullptr || call->error || call->is_discarded ||
+      call->ranks[rank_index].is_dispatched) {
+    return experts.RefuseRequest(request);
+  }
+  Require<Error>(call->id == request.call, "P2: {} gets a token of job={} in another job",
+                 GetName(), request.call.job);
+  call->rank_data[rank_index].held_requests.emplace_back(body.begin(), body.end());
+}
+
+void SimulatedClient::HandleFetchReply(const SimulatedCallPointer& call, std::size_t rank_index,
+                                       const FetchReply& reply, const ReceivedRows& rows) {
+  if (reply.status != FetchStatus::kOk) {
+    return session_.HandleFetchError(call, std::make_exception_ptr(ResultLost("no copy")));
+  }
+  ReceivedRows& output = call->rank_data[rank_index].output;
+  if (reply.client == options_.client.id) output.AddResults(rows);
+  session_.HandleFetchReply(*call, rank_index, reply, output.GetDigest());
+}
+
+void SimulatedClient::RefuseHeldRequests(SimulatedCall& call) {
+  for (std::size_t index = 0; index < call.rank_data.size(); ++index) {
+    for (const Bytes& body : std::exchange(call.rank_data[index].held_requests, {})) {
+      experts_[index].RefuseRequest(Decode<ExpertRequest>(body));
     }
-    scheduler_.ScheduleAfter(kNoticeGracePeriod, [this, sequence] { CollectResults(sequence); });
-  }
-  if (!call->is_collected) CollectResultsIfDelivered(*call);
-}
-
-// One notice proves the commit, so a rank whose rows match it does not wait for its own node's.
-// That node can then get the receipt and the next submission before it has the outcome.
-void SimulatedClient::CollectResultsIfDelivered(Call& call) {
-  const std::optional<Outcome>& outcome = call.result.outcome;
-  const bool awaits_rows = outcome && std::ranges::any_of(connections_, [&](const auto& entry) {
-                             const RankResult* result = outcome->FindResult(entry.first);
-                             return result != nullptr && entry.second.IsReady() &&
-                                    !call.notified_ranks.Contains(entry.first) &&
-                                    !call.result.outputs[entry.first].Matches(*result);
-                           });
-  if (!awaits_rows) CollectResults(call.result.key.sequence);
-}
-
-void SimulatedClient::CollectResults(std::uint32_t sequence) {
-  Call* call = FindCall(sequence);
-  if (call == nullptr || std::exchange(call->is_collected, true)) return;
-  const std::optional<Outcome>& outcome = call->result.outcome;
-  std::map<MachineId, ReceivedRows>& outputs = call->result.outputs;
-  for (const auto& entry : connections_) {
-    const MachineId rank = entry.first;
-    const RankResult* result = outcome ? outcome->FindResult(rank) : nullptr;
-    if (result != nullptr && outputs[rank].Matches(*result)) continue;
-    outputs.erase(rank);
-    if (result == nullptr) continue;
-    ++call->fetch_count;
-    requester_.Fetch(outcome->step, rank,
-                     [this, call, rank](const FetchReply& reply, ReceivedRows output) {
-                       if (reply.status == FetchStatus::kOk) {
-                         call->result.outputs[rank] = std::move(output);
-                       }
-                       --call->fetch_count;
-                       EndCalls();
-                     });
-  }
-  EndCalls();
-}
-
-void SimulatedClient::EndCalls() {
-  while (!calls_.empty()) {
-    const Call& oldest = calls_.begin()->second;
-    if (!oldest.is_collected || oldest.fetch_count > 0) return;
-    delegate_.HandleCallEnd(std::move(calls_.extract(calls_.begin()).mapped().result));
   }
 }
 

@@ -2,88 +2,106 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 
+#include "client_protocol/client_session.h"
+#include "simulator/simulated_experts.h"
 #include "simulator/simulated_requester.h"
 
 namespace hulmesh {
 
-// The end of one call, as its client sees it.
-struct CallResult {
-  CallId key;
-  std::optional<Outcome> outcome;  // Empty if it was older than the cluster's history.
-  // For the client's ranks that the outcome includes, unless their fetch failed.
-  std::map<MachineId, ReceivedRows> outputs;
-};
-
-// Supplies the inputs of simulated clients and observes what they get.
-class ClientDelegate {
+// One client process: the production ClientSession, with simulated sockets, rows and experts. It
+// must exist for as long as the scheduler runs.
+class SimulatedClient final : private SessionHost {
  public:
-  virtual ~ClientDelegate() = default;
+  // Sets `local_machines` and `window` of `options`. The references must outlive the client.
+  SimulatedClient(SimulatedCluster& cluster, SimulatedRequester& requester, SessionOptions options,
+                  ExpertOptions expert_options);
 
-  // Called for each transmission. The result must not change while the call is open.
-  virtual const RankInput& GetInput(const CallId& key, MachineId rank) = 0;
-  virtual void HandleResultRow(const CallId& /*key*/) {}
-  virtual void HandleNotice(const Outcome& /*outcome*/) {}
-  // Stands for the client's knowledge that the other processes of its group have moved on.
-  [[nodiscard]] virtual bool IsDecided(const CallId& key) const = 0;
-  // Calls end in order.
-  virtual void HandleCallEnd(CallResult result) = 0;
-};
+  [[nodiscard]] const SessionOptions& GetOptions() const { return options_; }
+  [[nodiscard]] const std::string& GetName() const { return options_.client.process; }
+  // Returns the index of `rank` among the client's ranks.
+  [[nodiscard]] std::optional<std::size_t> FindRankIndex(MachineId rank) const;
+  [[nodiscard]] SimulatedExperts& GetExperts(std::size_t rank_index) {
+    return experts_[rank_index];
+  }
+  [[nodiscard]] const ClientSession& GetSession() const { return session_; }
+  // The session is polled afterwards.
+  [[nodiscard]] ClientSession& EditSession();
 
-// One process of a client group. Like the client library, it submits again after a reconnection,
-// fetches rows that it has missed, and queries an outcome that does not arrive.
-class SimulatedClient {
- public:
-  // The references must outlive the client.
-  SimulatedClient(SimulatedCluster& cluster, SimulatedRequester& requester,
-                  ClientDelegate& delegate, std::uint64_t group, MachineSet world,
-                  const std::vector<MachineId>& ranks);
+  // `call` has its description and its inputs.
+  void StartCall(const SimulatedCallPointer& call);
+  // Runs the experts for a dispatched two-call step.
+  void CombineCall(SimulatedCall& call);
+  void DiscardCall(SimulatedCall& call);
+  // Runs `action` after `delay`, once the process is not paused.
+  void StartTimer(Duration delay, Scheduler::Action action);
 
-  void StartCall(Duration timeout);
-  // Tells the node of `rank` that its results may expire.
-  void SendReceipt(MachineId rank, StepId step);
+  // Faults.
+  void SetPaused(bool is_paused);
+  void Kill();
+  void Leave();  // The process ends when its connections have closed.
+  void BreakConnection(std::size_t rank_index);
 
-  [[nodiscard]] std::uint32_t GetNextSequence() const { return next_sequence_; }
-  [[nodiscard]] std::size_t GetOpenCallCount() const { return calls_.size(); }
-  [[nodiscard]] std::map<MachineId, NodeConnection>& GetConnections() { return connections_; }
+  [[nodiscard]] bool IsPaused() const { return is_paused_; }
+  [[nodiscard]] bool IsLeaving() const { return is_leaving_; }
+  [[nodiscard]] bool IsAlive() const { return end_time_ == kNever; }
+  [[nodiscard]] Time GetEndTime() const { return end_time_; }
+  // Returns the time since which the process has run with one connection to the rank, or kNever.
+  [[nodiscard]] Time GetConnectedTime(std::size_t rank_index) const;
+  // Returns the time since which its worker on the rank has been able to serve, or kNever.
+  [[nodiscard]] Time GetServingTime(std::size_t rank_index) const;
 
-  // The probability that a connection breaks in the middle of a submission.
-  double upload_failure_probability = 0;
+  // The handlers run in the client's process, outside the session.
+  std::function<void()> on_poll;
+  std::function<void(const SimulatedCallPointer&)> on_call_changed;
+  std::function<void(const SimulatedCall&)> on_result_row;
 
  private:
-  struct Call {
-    Time deadline{};
-    StepId earliest_step = 0;
-    bool is_decided = false;
-    bool is_collected = false;  // No more rows are awaited from the ranks' own nodes.
-    std::size_t fetch_count = 0;
-    MachineSet notified_ranks;
-    std::map<MachineId, Bytes> held_replies;  // Two-call mode, until the barrier.
-    CallResult result;
+  struct Connection {
+    std::shared_ptr<ClientSocket> socket;
+    OrderedChannel closed_channel;  // A local socket's close is visible before the next connection.
+    Time open_time = kNever;
+    bool has_sent = false;
+    std::map<CallIndex, SimulatedCallPointer> calls;
   };
 
-  [[nodiscard]] Call* FindCall(std::uint32_t sequence);
-  void SendSubmission(Call& call, NodeConnection& connection);
-  void HandleMessage(MachineId rank, const ClientMessageView& message);
-  void HandleTwoCallMessage(MachineId rank, const ClientMessageView& message);
-  void WatchCall(std::uint32_t sequence);
-  void DecideCall(std::uint32_t sequence, const std::optional<Outcome>& outcome);
-  void CollectResultsIfDelivered(Call& call);
-  void CollectResults(std::uint32_t sequence);
-  void EndCalls();
+  bool OpenConnection(std::size_t connection, MachineId machine) override;
+  void CloseConnection(std::size_t connection) override;
+  void SendMessage(std::size_t connection, Bytes message) override;
+  void SendHeartbeat(std::size_t connection) override;
+  void SendSubmit(const CallPointer& call, std::size_t rank_index, Submit submit) override;
+  void FetchResults(const CallPointer& call, std::size_t rank_index) override;
+  void HandleCallChanged(const CallPointer& call) override;
+  void HandleCallRetired(const CallPointer& call) override;
+
+  void AddInput(Scheduler::Action input);
+  // Like StartTimer, but only if the connection's present socket is still open then.
+  void StartConnectionTimer(std::size_t connection, Duration delay, Scheduler::Action action);
+  void WakeAt(Time time);
+  void RunRound();
+  void HandleMessage(std::size_t connection, const ClientMessageView& message);
+  void HandleResultRow(std::size_t rank_index, const ResultRow& row);
+  void HandleExpertRequest(std::size_t rank_index, ByteView body);
+  void HandleFetchReply(const SimulatedCallPointer& call, std::size_t rank_index,
+                        const FetchReply& reply, const ReceivedRows& rows);
+  void RefuseHeldRequests(SimulatedCall& call);
 
   SimulatedCluster& cluster_;
   Scheduler& scheduler_;
   SimulatedRequester& requester_;
-  ClientDelegate& delegate_;
-  const std::uint64_t group_;
-  const MachineSet world_;
-  std::map<MachineId, NodeConnection> connections_;
-  std::map<std::uint32_t, Call> calls_;
-  std::uint32_t next_sequence_ = 0;
-  // Peers may have decided later calls of this group before this client has started them.
-  StepId next_earliest_step_ = 0;
+  const SessionOptions options_;
+  const ExpertOptions expert_options_;
+  std::vector<Connection> connections_;
+  std::deque<SimulatedExperts> experts_;
+  std::vector<Scheduler::Action> inputs_;
+  std::vector<SimulatedCallPointer> changed_calls_;
+  bool needs_poll_ = false;
+  bool is_paused_ = false;
+  bool is_leaving_ = false;
+  Time resumption_time_{};
+  Time end_time_ = kNever;
+  Time wake_time_ = kNever;
+  ClientSession session_;
 };
 
 }  // namespace hulmesh

@@ -3,19 +3,24 @@
 #include <algorithm>
 #include <utility>
 
+#include "simulator/event_text.h"
+
 namespace hulmesh {
 
 SimulatedCluster::SimulatedCluster(Scheduler& scheduler, ClusterConfig config,
-                                   const SimulationTiming& timing)
+                                   const SimulationOptions& options)
     : scheduler_(scheduler),
       config_(std::move(config)),
-      timing_(timing),
-      etcd_(scheduler),
+      options_(options),
+      etcd_(scheduler, options.commit_latency),
       network_(*this),
       disks_(config_.GetMachineCount()),
       processes_(config_.GetMachineCount()),
       ended_process_counts_(config_.topology.GetLinkIdCount()) {
-  for (int machine = 0; machine < config_.GetMachineCount(); ++machine) StartMachine(machine);
+  for (int machine = 0; machine < config_.GetMachineCount(); ++machine) {
+    SetDisk(machine, MemoryDisk());
+    StartMachine(machine);
+  }
 }
 
 LinkByteCounts SimulatedCluster::GetLinkByteCounts(LinkId link) const {
@@ -38,7 +43,8 @@ bool SimulatedCluster::IsHealthy() const {
     if (!process || process->IsPaused()) return false;
     const NodeStatus status = process->GetNode().GetStatus();
     return status.epoch == epoch && status.is_serving && status.has_all_links &&
-           status.under_replicated_count == 0;
+           (status.root != process->GetMachine() ||
+            (status.result_counts && status.result_counts->under_replicated_count == 0));
   });
 }
 
@@ -61,6 +67,7 @@ void SimulatedCluster::KillMachine(MachineId machine, bool is_silent) {
   }
   const std::shared_ptr<SimulatedProcess> process = std::move(processes_[machine]);
   if (!process) return;
+  disks_[machine].EndProcess();
   process->CloseAllClients();
   network_.HandleProcessEnded(machine, is_silent);
 }
@@ -69,6 +76,11 @@ void SimulatedCluster::SetPaused(MachineId machine, bool is_paused) {
   if (!processes_[machine]) return;
   processes_[machine]->SetPaused(is_paused);
   if (!is_paused) network_.HandleProcessReady(machine);
+}
+
+void SimulatedCluster::SetDisk(MachineId machine, MemoryDisk disk) {
+  disks_[machine] = std::move(disk);
+  disks_[machine].SetSyncsDurable(config_.fsync);
 }
 
 std::shared_ptr<ClientSocket> SimulatedCluster::ConnectClient(MachineId machine) {
@@ -83,8 +95,9 @@ std::shared_ptr<ClientSocket> SimulatedCluster::ConnectClient(MachineId machine)
 void SimulatedCluster::SendToNode(ClientSocket& socket, Bytes bytes) {
   SimulatedProcess* process = FindProcess(socket.machine);
   if (process == nullptr) return;
+  TraceMessages(socket, bytes, /*is_from_node=*/false);
   if (edit_client_bytes) edit_client_bytes(bytes);
-  if (scheduler_.DrawBool(timing_.split_probability)) {
+  if (scheduler_.DrawBool(options_.split_probability)) {
     const auto middle = bytes.begin() + static_cast<int>(scheduler_.DrawIndex(bytes.size()));
     process->DeliverClientBytes(DrawClientArrivalTime(socket.to_node), socket.id,
                                 {bytes.begin(), middle});
@@ -101,12 +114,23 @@ void SimulatedCluster::CloseSocket(ClientSocket& socket) {
 }
 
 Duration SimulatedCluster::DrawSchedulingDelay() {
-  return scheduler_.DrawDuration(timing_.max_scheduling_delay);
+  return scheduler_.DrawDuration(options_.max_scheduling_delay);
 }
 
 Time SimulatedCluster::DrawClientArrivalTime(OrderedChannel& channel) {
   return channel.ReserveArrivalTime(scheduler_.GetTime() +
-                                    scheduler_.DrawDuration(timing_.max_client_latency));
+                                    scheduler_.DrawDuration(options_.max_client_latency));
+}
+
+void SimulatedCluster::TraceMessages(const ClientSocket& socket, ByteView bytes,
+                                     bool is_from_node) {
+  if (!scheduler_.IsTracing()) return;
+  while (const std::optional<ClientMessageView> message = TakeClientMessage(bytes)) {
+    const std::string text = DescribeMessage(*message);
+    if (text.empty() || socket.client_name.empty()) continue;
+    scheduler_.Trace("  {} {} machine {}: {}", socket.client_name, is_from_node ? "<-" : "->",
+                     socket.machine, text);
+  }
 }
 
 void SimulatedCluster::HandleProcessError(MachineId machine, const Error& error) {

@@ -8,17 +8,20 @@
 #include "simulator/simulated_etcd.h"
 #include "simulator/simulated_network.h"
 #include "simulator/simulated_process.h"
-#include "storage/memory_disk.h"
+#include "store/memory_disk.h"
 
 namespace hulmesh {
 
-// Computation takes no virtual time; only these delays, the link rate and etcd do.
-struct SimulationTiming {
-  Duration link_latency = std::chrono::microseconds(20);
+// Computation takes no virtual time; only these delays and the links do.
+struct SimulationOptions {
+  Duration link_latency = std::chrono::microseconds(20);  // In addition to that of the config.
   Duration link_jitter = std::chrono::microseconds(10);
   Duration max_client_latency = std::chrono::microseconds(20);
   Duration max_scheduling_delay = std::chrono::microseconds(50);
   double split_probability = 0;  // That a frame or a client's write arrives in two parts.
+  Duration commit_latency = std::chrono::microseconds(2500);  // Of a request to etcd.
+  Duration max_sync_delay{};
+  LogLimits log_limits;
 };
 
 // A moment in the work of one machine at which a fault can be injected.
@@ -26,9 +29,10 @@ enum class ProtocolPoint : std::uint8_t {
   kSubmitted,        // A client has sent a step to the machine.
   kRelaying,         // It waits for partial sums.
   kResultReturned,   // Its client has received a finished token.
-  kDiskWritten,      // It has written results or metadata.
+  kSyncStarted,      // It has written results or metadata, which are not yet durable.
   kOutcomeProposed,  // It is the root and has sent an outcome to etcd.
   kOutcomeAdopted,
+  kJobEntryProposed,  // Any other entry about a job, a worker or the placement.
   kEpochProposed,
   kEpochAdopted,
   kRepairing,
@@ -38,11 +42,11 @@ enum class ProtocolPoint : std::uint8_t {
 class SimulatedCluster {
  public:
   // `scheduler` must outlive the cluster, and must run no event afterwards.
-  SimulatedCluster(Scheduler& scheduler, ClusterConfig config, const SimulationTiming& timing);
+  SimulatedCluster(Scheduler& scheduler, ClusterConfig config, const SimulationOptions& options);
 
   [[nodiscard]] Scheduler& GetScheduler() { return scheduler_; }
   [[nodiscard]] const ClusterConfig& GetConfig() const { return config_; }
-  [[nodiscard]] const SimulationTiming& GetTiming() const { return timing_; }
+  [[nodiscard]] const SimulationOptions& GetOptions() const { return options_; }
   [[nodiscard]] SimulatedNetwork& GetNetwork() { return network_; }
   [[nodiscard]] SimulatedEtcd& GetEtcd() { return etcd_; }
   [[nodiscard]] MemoryDisk& GetDisk(MachineId machine) { return disks_[machine]; }
@@ -60,6 +64,8 @@ class SimulatedCluster {
   // If `is_silent`, as after a power loss, the neighbors see no connection close.
   void KillMachine(MachineId machine, bool is_silent = false);
   void SetPaused(MachineId machine, bool is_paused);
+  // Replaces the disk of a machine that is down.
+  void SetDisk(MachineId machine, MemoryDisk disk);
 
   // Returns nullptr if the machine is down.
   [[nodiscard]] std::shared_ptr<ClientSocket> ConnectClient(MachineId machine);
@@ -69,6 +75,7 @@ class SimulatedCluster {
   // For the parts of the simulation.
   [[nodiscard]] Duration DrawSchedulingDelay();
   [[nodiscard]] Time DrawClientArrivalTime(OrderedChannel& channel);
+  void TraceMessages(const ClientSocket& socket, ByteView bytes, bool is_from_node);
   void HandleProcessError(MachineId machine, const Error& error);
   void ReachPoint(ProtocolPoint point, MachineId machine) const {
     if (on_protocol_point) on_protocol_point(point, machine);
@@ -78,8 +85,6 @@ class SimulatedCluster {
   std::function<void(ProtocolPoint, MachineId)> on_protocol_point;
   // Called after a process has stopped because its node threw. By default the error is rethrown.
   std::function<void(MachineId, const Error&)> on_process_error;
-  // Called for each message that a node sends to a client, with the node's epoch.
-  std::function<void(const ClientSocket&, const ClientMessageView&, Epoch)> on_client_message;
   // For fuzzing: may change each frame, and each write of a client, but not to 0 bytes.
   std::function<void(Bytes&)> edit_frame;
   std::function<void(Bytes&)> edit_client_bytes;
@@ -87,7 +92,7 @@ class SimulatedCluster {
  private:
   Scheduler& scheduler_;
   const ClusterConfig config_;
-  const SimulationTiming timing_;
+  const SimulationOptions options_;
   SimulatedEtcd etcd_;
   SimulatedNetwork network_;
   std::vector<MemoryDisk> disks_;

@@ -2,24 +2,16 @@
 
 #include <utility>
 
+#include "simulator/event_text.h"
+
 namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Two of these add up to the 2.5 ms that a transaction takes on three real members.
-constexpr Duration kMinOneWayLatency = 1ms;
-constexpr Duration kLatencyJitter = 500us;
+constexpr Duration kMinFailureDelay = 1ms;
 constexpr Duration kMaxAttemptTime = 2s;
 constexpr Duration kMaxLateApplyDelay = 8s;
-
-template <typename Value>
-std::optional<Value> FindPut(const StoreRequest& request, std::string_view key_prefix) {
-  for (const KeyValue& put : request.puts) {
-    if (put.key.starts_with(key_prefix)) return Decode<Value>(put.value);
-  }
-  return std::nullopt;
-}
 
 template <typename Map>
 auto FindRange(Map& values, const KeyRange& range) {
@@ -33,7 +25,7 @@ auto FindRange(Map& values, const KeyRange& range) {
 void SimulatedEtcd::SendRequest(MachineId machine, const StoreRequest& request,
                                 ResponseHandler handle_response) {
   const auto draw_latency = [this] {
-    return kMinOneWayLatency + scheduler_.DrawDuration(kLatencyJitter);
+    return latency_ * 2 / 5 + scheduler_.DrawDuration(latency_ / 5);
   };
   if (!disconnected_machines.Contains(machine) && !scheduler_.DrawBool(unknown_probability)) {
     scheduler_.ScheduleAfter(draw_latency(), [=, this] {
@@ -43,10 +35,10 @@ void SimulatedEtcd::SendRequest(MachineId machine, const StoreRequest& request,
     return;
   }
   scheduler_.ScheduleAfter(
-      scheduler_.DrawLogUniform(kMinOneWayLatency, kMaxAttemptTime),
+      scheduler_.DrawLogUniform(kMinFailureDelay, kMaxAttemptTime),
       std::bind_front(std::move(handle_response), StoreResponse{.request_id = request.request_id}));
   if (scheduler_.DrawBool(disconnected_machines.Contains(machine) ? 0.1 : 0.6)) {
-    scheduler_.ScheduleAfter(scheduler_.DrawLogUniform(kMinOneWayLatency, kMaxLateApplyDelay),
+    scheduler_.ScheduleAfter(scheduler_.DrawLogUniform(kMinFailureDelay, kMaxLateApplyDelay),
                              [this, request] { ApplyRequest(request); });
   }
 }
@@ -65,27 +57,20 @@ StoreResponse SimulatedEtcd::ApplyRequest(const StoreRequest& request) {
       const auto [begin, end] = FindRange(values_, range);
       values_.erase(begin, end);
     }
-    if (const auto epoch = FindProposedEpoch(request); epoch && on_epoch) on_epoch(*epoch);
-    if (const auto outcome = FindProposedOutcome(request); outcome && on_outcome) {
-      on_outcome(*outcome);
+    const LogBatch batch = FindProposedBatch(request).value_or(LogBatch());
+    for (const LogEntry& entry : batch.entries) {
+      if (scheduler_.IsTracing()) scheduler_.Trace("etcd records {}", DescribeEntry(entry));
+      if (on_entry) on_entry(entry);
     }
   }
   for (const KeyRange& range : request.reads) {
-    for (auto [entry, end] = FindRange(values_, range); entry != end; ++entry) {
+    std::uint32_t remaining_count = range.limit == 0 ? UINT32_MAX : range.limit;
+    for (auto [entry, end] = FindRange(values_, range); entry != end && remaining_count-- > 0;
+         ++entry) {
       response.values.push_back({entry->first, entry->second});
     }
   }
   return response;
-}
-
-std::optional<Outcome> FindProposedOutcome(const StoreRequest& request) {
-  return FindPut<Outcome>(request, "outcome/");
-}
-
-std::optional<EpochAnnouncement> FindProposedEpoch(const StoreRequest& request) {
-  std::optional<EpochRecord> record = FindPut<EpochRecord>(request, "epoch");
-  if (!record) return std::nullopt;
-  return EpochAnnouncement{std::move(*record), FindPut<PlacementRows>(request, "placement")};
 }
 
 }  // namespace hulmesh

@@ -5,8 +5,7 @@
 #include <string>
 
 #include "base/machine_set.h"
-#include "protocol/control_messages.h"
-#include "protocol/store_messages.h"
+#include "commit/log_format.h"
 #include "simulator/scheduler.h"
 
 namespace hulmesh {
@@ -17,7 +16,8 @@ class SimulatedEtcd {
  public:
   using ResponseHandler = std::function<void(const StoreResponse&)>;
 
-  explicit SimulatedEtcd(Scheduler& scheduler) : scheduler_(scheduler) {}
+  SimulatedEtcd(Scheduler& scheduler, Duration latency)
+      : scheduler_(scheduler), latency_(latency) {}
 
   // Calls `handle_response` exactly once, later.
   void SendRequest(MachineId machine, const StoreRequest& request, ResponseHandler handle_response);
@@ -26,19 +26,15 @@ class SimulatedEtcd {
   double unknown_probability = 0;
   MachineSet disconnected_machines;
 
-  // Called at the moment at which a decision is recorded.
-  std::function<void(const Outcome&)> on_outcome;
-  std::function<void(const EpochAnnouncement&)> on_epoch;
+  // Called at the moment at which an entry of the decision log is recorded.
+  std::function<void(const LogEntry&)> on_entry;
 
  private:
   StoreResponse ApplyRequest(const StoreRequest& request);
 
   Scheduler& scheduler_;
+  const Duration latency_;  // The mean time of a request.
   std::map<std::string, Bytes> values_;
 };
-
-// Each returns the decision that `request` would record, if any.
-[[nodiscard]] std::optional<Outcome> FindProposedOutcome(const StoreRequest& request);
-[[nodiscard]] std::optional<EpochAnnouncement> FindProposedEpoch(const StoreRequest& request);
 
 }  // namespace hulmesh

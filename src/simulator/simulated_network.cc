@@ -34,7 +34,7 @@ void SimulatedNetwork::SendFrame(LinkId link, std::uint32_t session, ByteView fr
     const std::size_t size = scheduler_.DrawBool(0.5) ? kFrameHeaderBytes : bytes.size();
     bytes[scheduler_.DrawIndex(size)] ^= 1U << scheduler_.DrawIndex(8);
   }
-  if (scheduler_.DrawBool(cluster_.GetTiming().split_probability)) {
+  if (scheduler_.DrawBool(cluster_.GetOptions().split_probability)) {
     const auto middle = bytes.begin() + static_cast<int>(scheduler_.DrawIndex(bytes.size()));
     receiver->DeliverLinkBytes(DrawArrivalTime(link), end.port, session, {bytes.begin(), middle});
     bytes.erase(bytes.begin(), middle);
@@ -89,9 +89,10 @@ void SimulatedNetwork::StallLink(LinkId link, Duration duration) {
 }
 
 Time SimulatedNetwork::DrawArrivalTime(LinkId link) {
-  const SimulationTiming& timing = cluster_.GetTiming();
-  return wires_[link].channel.ReserveArrivalTime(scheduler_.GetTime() + timing.link_latency +
-                                                 scheduler_.DrawDuration(timing.link_jitter));
+  const SimulationOptions& options = cluster_.GetOptions();
+  return wires_[link].channel.ReserveArrivalTime(scheduler_.GetTime() + options.link_latency +
+                                                 cluster_.GetConfig().link_latency +
+                                                 scheduler_.DrawDuration(options.link_jitter));
 }
 
 void SimulatedNetwork::SendClose(LinkId link) {

@@ -11,6 +11,7 @@ namespace {
 
 // Lets virtual time advance while a node has ready work.
 constexpr Duration kMinRoundInterval = std::chrono::microseconds(5);
+constexpr std::uint64_t kAvailableMemoryBytes = std::uint64_t{64} << 30U;
 
 // Passes `unconsumed` followed by `bytes` to `consume`, and returns what that leaves.
 template <typename Consumer>
@@ -31,8 +32,11 @@ SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine,
       machine_(machine),
       links_(kPortCount,
              Link{RateLimiter(cluster.GetConfig().link_bytes_per_second, scheduler_.GetTime())}),
-      node_(cluster.GetConfig(), {machine, scheduler_.GetRandom()() | 1U}, *this, disk,
-            scheduler_.GetTime()) {}
+      node_(cluster.GetConfig(),
+            {.machine = machine,
+             .incarnation = scheduler_.GetRandom()() | 1U,
+             .log_limits = cluster.GetOptions().log_limits},
+            *this, disk, scheduler_.GetTime()) {}
 
 void SimulatedProcess::SetPaused(bool is_paused) {
   is_paused_ = is_paused;
@@ -108,11 +112,7 @@ void SimulatedProcess::SendToClient(ConnectionId client, ByteView bytes) {
   const auto found = clients_.find(client);
   if (found == clients_.end()) return;
   const std::shared_ptr<ClientSocket>& socket = found->second.socket;
-  for (ByteView remaining_bytes = bytes; cluster_.on_client_message;) {
-    const std::optional<ClientMessageView> message = TakeClientMessage(remaining_bytes);
-    if (!message) break;
-    cluster_.on_client_message(*socket, *message, node_.GetStatus().epoch);
-  }
+  cluster_.TraceMessages(*socket, bytes, /*is_from_node=*/true);
   scheduler_.ScheduleAt(cluster_.DrawClientArrivalTime(socket->to_client),
                         [socket, messages = Bytes(bytes.begin(), bytes.end())] {
                           if (!socket->is_closed_by_client) socket->on_bytes(messages);
@@ -123,6 +123,7 @@ void SimulatedProcess::CloseClient(ConnectionId client) {
   const auto entry = clients_.extract(client);
   if (entry.empty()) return;
   const std::shared_ptr<ClientSocket>& socket = entry.mapped().socket;
+  socket->is_closed_by_node = true;
   scheduler_.ScheduleAt(cluster_.DrawClientArrivalTime(socket->to_client), [socket] {
     if (!socket->is_closed_by_client) socket->on_close();
   });
@@ -141,13 +142,23 @@ void SimulatedProcess::SendStoreRequest(const StoreRequest& request) {
                                      node_.HandleStoreResponse(response, scheduler_.GetTime());
                                    });
                                  });
-  if (FindProposedOutcome(request)) cluster_.ReachPoint(ProtocolPoint::kOutcomeProposed, machine_);
-  if (FindProposedEpoch(request)) cluster_.ReachPoint(ProtocolPoint::kEpochProposed, machine_);
+  const LogBatch batch = FindProposedBatch(request).value_or(LogBatch());
+  for (const LogEntry& entry : batch.entries) {
+    if (std::holds_alternative<CallDecided>(entry)) {
+      cluster_.ReachPoint(ProtocolPoint::kOutcomeProposed, machine_);
+    } else if (std::holds_alternative<EpochRecord>(entry)) {
+      cluster_.ReachPoint(ProtocolPoint::kEpochProposed, machine_);
+    } else if (!std::holds_alternative<ServingTimeAdvanced>(entry)) {
+      cluster_.ReachPoint(ProtocolPoint::kJobEntryProposed, machine_);
+    }
+  }
 }
 
 void SimulatedProcess::Log(LogLevel /*level*/, std::string_view message) {
   scheduler_.Trace("machine {}: {}", machine_, message);
 }
+
+std::uint64_t SimulatedProcess::GetAvailableMemory() { return kAvailableMemoryBytes; }
 
 void SimulatedProcess::DeliverInput(Time time, Scheduler::Action input) {
   scheduler_.ScheduleAt(time, [weak = weak_from_this(), input = std::move(input)]() mutable {
@@ -163,7 +174,9 @@ void SimulatedProcess::RunRound() {
   if (is_paused_) return;
   const Time now = scheduler_.GetTime();
   const NodeStatus previous_status = node_.GetStatus();
-  const std::uint64_t previous_write_count = cluster_.GetDisk(machine_).GetWriteCount();
+  MemoryDisk& disk = cluster_.GetDisk(machine_);
+  const std::uint64_t previous_sync_count = disk.GetSyncCount();
+  disk.SetSyncDelay(scheduler_.DrawDuration(cluster_.GetOptions().max_sync_delay));
   Time next_time = kNever;
   try {
     for (const Scheduler::Action& input : std::exchange(inputs_, {})) input();
@@ -181,7 +194,8 @@ void SimulatedProcess::RunRound() {
       next_time = now;
     }
   }
-  WakeAt(std::max(now + kMinRoundInterval, std::min(next_time, node_.GetNextDeadline())));
+  next_time = std::min({next_time, node_.GetNextDeadline(), disk.GetNextCompletionTime()});
+  WakeAt(std::max(now + kMinRoundInterval, next_time));
 
   const NodeStatus status = node_.GetStatus();
   if (status.epoch != previous_status.epoch) {
@@ -191,9 +205,12 @@ void SimulatedProcess::RunRound() {
     cluster_.ReachPoint(ProtocolPoint::kOutcomeAdopted, machine_);
   }
   if (status.open_token_count > 0) cluster_.ReachPoint(ProtocolPoint::kRelaying, machine_);
-  if (status.under_replicated_count > 0) cluster_.ReachPoint(ProtocolPoint::kRepairing, machine_);
-  if (cluster_.GetDisk(machine_).GetWriteCount() != previous_write_count) {
-    cluster_.ReachPoint(ProtocolPoint::kDiskWritten, machine_);
+  if (status.root == machine_ &&
+      (!status.result_counts || status.result_counts->under_replicated_count > 0)) {
+    cluster_.ReachPoint(ProtocolPoint::kRepairing, machine_);
+  }
+  if (disk.GetSyncCount() != previous_sync_count) {
+    cluster_.ReachPoint(ProtocolPoint::kSyncStarted, machine_);
   }
 }
 

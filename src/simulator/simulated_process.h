@@ -18,11 +18,12 @@ class SimulatedCluster;
 struct ClientSocket {
   ConnectionId id = 0;
   MachineId machine = 0;
-  std::uint64_t group = 0;
+  std::string client_name;
   // The client's handlers. The bytes are whole messages. Neither is called after a local close.
   std::function<void(ByteView)> on_bytes;
   std::function<void()> on_close;
   bool is_closed_by_client = false;
+  bool is_closed_by_node = false;
   OrderedChannel to_node;
   OrderedChannel to_client;
 };
@@ -36,6 +37,7 @@ class SimulatedProcess final : public NodeEnvironment,
   SimulatedProcess(SimulatedCluster& cluster, MachineId machine, Disk& disk);
 
   [[nodiscard]] const Node& GetNode() const { return node_; }
+  [[nodiscard]] MachineId GetMachine() const { return machine_; }
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
   void SetPaused(bool is_paused);
   // Schedules a round of the event loop.
@@ -68,6 +70,7 @@ class SimulatedProcess final : public NodeEnvironment,
   void ResetLink(Port port) override;
   void SendStoreRequest(const StoreRequest& request) override;
   void Log(LogLevel level, std::string_view message) override;
+  std::uint64_t GetAvailableMemory() override;
 
   void DeliverInput(Time time, Scheduler::Action input);
   void RunRound();

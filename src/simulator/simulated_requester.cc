@@ -11,16 +11,22 @@ constexpr Duration kTimeoutIncrement = std::chrono::seconds(1);
 }  // namespace
 
 void SimulatedRequester::Fetch(StepId step, MachineId rank,
-                               std::function<void(const FetchReply&, ReceivedRows)> handle_reply) {
+                               std::function<void(const FetchRecord&)> handle_reply) {
+  FetchRecord fetch{step, rank};
+  if (on_fetch_start) on_fetch_start(fetch);
   AddRequest(EncodeClientMessage(FetchRequest{.step = step, .rank = rank}),
              [this, handle_reply = std::move(handle_reply),
-              output = ReceivedRows()](const ClientMessageView& message) mutable {
+              fetch](const ClientMessageView& message) mutable {
                if (message.type == FetchRow::kType) {
                  const auto row = Decode<FetchRow>(message.body);
-                 output.AddResult(cluster_.GetConfig(), row.token_count, row.result, false);
+                 fetch.rows.Resize(cluster_.GetConfig(), row.token_count);
+                 fetch.rows.AddResult(row.result);
                  return false;
                }
-               handle_reply(Decode<FetchReply>(message.body), std::move(output));
+               fetch.reply = Decode<FetchReply>(message.body);
+               fetch.rows.Resize(cluster_.GetConfig(), fetch.reply.token_count);
+               if (on_fetch_end) on_fetch_end(fetch);
+               if (handle_reply) handle_reply(fetch);
                return true;
              });
 }
@@ -71,7 +77,7 @@ void SimulatedRequester::StartAttempt(Request& request) {
     if (request.connection != nullptr) request.connection->Close();
     scheduler.Trace("request type={} goes to machine {}", request.message[4], machine);
     request.connection = &connections_.emplace_back(
-        cluster_, machine, /*group=*/0, /*serves_experts=*/false,
+        cluster_, machine,
         [this, &request](const ClientMessageView& message) { HandleMessage(request, message); });
   }
   request.timeout += kTimeoutIncrement;

@@ -4,10 +4,20 @@
 #include <functional>
 #include <optional>
 
+#include "simulator/call_data.h"
 #include "simulator/node_connection.h"
-#include "simulator/rank_data.h"
 
 namespace hulmesh {
+
+struct FetchRecord {
+  StepId step = 0;
+  MachineId rank = 0;
+  // At the time of the request: the steps whose outcomes were known, and the oldest epoch in use.
+  std::uint64_t announced_step_count = 0;
+  Epoch first_epoch = 0;
+  FetchReply reply;
+  ReceivedRows rows;
+};
 
 // Sends requests through random nodes. A request that gets no answer is repeated through another
 // node, so each handler is called exactly once if the cluster recovers.
@@ -15,8 +25,8 @@ class SimulatedRequester {
  public:
   explicit SimulatedRequester(SimulatedCluster& cluster) : cluster_(cluster) {}
 
-  void Fetch(StepId step, MachineId rank,
-             std::function<void(const FetchReply&, ReceivedRows)> handle_reply);
+  // `handle_reply` may be empty.
+  void Fetch(StepId step, MachineId rank, std::function<void(const FetchRecord&)> handle_reply);
   // The argument is std::nullopt if the outcome has expired.
   void QueryOutcome(const OutcomeQuery& query,
                     std::function<void(const std::optional<Outcome>&)> handle_reply);
@@ -27,6 +37,9 @@ class SimulatedRequester {
   [[nodiscard]] std::size_t GetRequestCount() const { return requests_.size(); }
   // Returns the number of requests before the oldest one that has no answer.
   [[nodiscard]] std::size_t GetAnsweredCount() const { return answered_count_; }
+
+  std::function<void(FetchRecord&)> on_fetch_start;
+  std::function<void(const FetchRecord&)> on_fetch_end;
 
  private:
   // Returns true for the last message of the answer.

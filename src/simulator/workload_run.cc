@@ -5,7 +5,6 @@
 
 #include "base/parallel.h"
 #include "simulator/simulated_client.h"
-#include "simulator/simulated_worker.h"
 #include "workload/token_values.h"
 
 namespace hulmesh {
@@ -28,12 +27,23 @@ void InjectSimulatedFault(SimulatedCluster& cluster, const Fault& fault) {
     cluster.SetPaused(fault.machine, fault.kind == FaultKind::kPause);
   } else {
     cluster.KillMachine(fault.machine);
-    if (fault.wipes_disk) cluster.GetDisk(fault.machine) = MemoryDisk();
+    if (fault.wipes_disk) cluster.SetDisk(fault.machine, MemoryDisk());
     if (fault.kind == FaultKind::kRestart) cluster.StartMachine(fault.machine);
   }
 }
 
-class WorkloadRun final : public ClientDelegate {
+// One client has all ranks, and is also their worker if the cluster needs one.
+SessionOptions MakeSessionOptions(const ClusterConfig& config) {
+  const MachineSet machines = MachineSet::MakeFull(config.GetMachineCount());
+  return {.client = {.id = 1,
+                     .process = "the client",
+                     .serves_experts = config.expert_mode == ExpertMode::kClient},
+          .group = kGroup,
+          .ranks = machines.ToVector(),
+          .world = machines};
+}
+
+class WorkloadRun {
  public:
   WorkloadRun(const Scenario& scenario, const StepObserver& on_step, std::ostream* trace)
       : scenario_(scenario),
@@ -45,17 +55,16 @@ class WorkloadRun final : public ClientDelegate {
         machines_(MachineSet::MakeFull(config_.GetMachineCount())),
         report_(scenario, "simulate"),
         scheduler_(scenario.spec.seed, trace),
-        cluster_(scheduler_, config_, SimulationTiming()),
+        cluster_(scheduler_, config_, SimulationOptions()),
         requester_(cluster_),
-        client_(cluster_, requester_, *this, kGroup, machines_, machines_.ToVector()),
+        client_(cluster_, requester_, MakeSessionOptions(config_), ExpertOptions()),
         link_counts_(config_.topology.GetLinkIdCount()) {
-    if (config_.expert_mode == ExpertMode::kClient) {
-      for (const MachineId machine : machines_.ToVector()) {
-        workers_.emplace_back(cluster_, machine, 0ms);
-      }
-    }
-    cluster_.GetEtcd().on_epoch = [this](const EpochAnnouncement& announcement) {
-      members_ = announcement.record.GetMembers();
+    client_.on_result_row = [this](const SimulatedCall& call) { HandleResultRow(call.position); };
+    client_.on_poll = [this] { EndSteps(); };
+    cluster_.GetEtcd().on_entry = [this](const LogEntry& entry) {
+      const auto* record = std::get_if<EpochRecord>(&entry);
+      if (record == nullptr) return;
+      members_ = record->GetMembers();
       for (auto& [sequence, step] : steps_) {
         step.bounds = {step.bounds.certain & members_, step.bounds.possible | members_};
       }
@@ -63,13 +72,13 @@ class WorkloadRun final : public ClientDelegate {
     cluster_.on_protocol_point = [this](ProtocolPoint point, MachineId) {
       if (point != ProtocolPoint::kOutcomeProposed) return;
       for (auto& [sequence, step] : steps_) {
-        if (!step.is_announced) return ScheduleFaults(step, FaultMoment::kCommit);
+        if (!step.call->outcome) return ScheduleFaults(step, FaultMoment::kCommit);
       }
     };
   }
 
   RunReport Run() {
-    while (!cluster_.IsHealthy() || !AreConnectionsReady()) {
+    while (!cluster_.IsHealthy() || !client_.GetSession().IsConnected()) {
       Require<Error>(scheduler_.GetTime() < kStartTimeout, "the simulated cluster does not start");
       scheduler_.RunFor(100ms);
     }
@@ -95,47 +104,46 @@ class WorkloadRun final : public ClientDelegate {
  private:
   struct Step {
     StepTokens tokens;
-    std::vector<RankInput> inputs;
-    Time start_time{};
+    SimulatedCallPointer call;
     MemberBounds bounds;
     std::size_t token_count = 0;
     std::size_t result_count = 0;
-    bool is_announced = false;
     std::deque<ScheduledFault> faults;  // Those not yet injected.
   };
 
-  const RankInput& GetInput(const CallId& key, MachineId rank) override {
-    return steps_.at(key.sequence).inputs[rank];
-  }
-  void HandleResultRow(const CallId& key) override {
-    Step& step = steps_.at(key.sequence);
+  void HandleResultRow(std::uint64_t sequence) {
+    const auto found = steps_.find(sequence);
+    if (found == steps_.end()) return;
+    Step& step = found->second;
     ScheduleFaults(step, FaultMoment::kDispatch);
     if (++step.result_count == (step.token_count + 1) / 2) {
       ScheduleFaults(step, FaultMoment::kCombine);
     }
   }
-  void HandleNotice(const Outcome& outcome) override {
-    const auto found = steps_.find(outcome.key.sequence);
-    if (found != steps_.end()) found->second.is_announced = true;
-  }
-  [[nodiscard]] bool IsDecided(const CallId&) const override { return false; }
 
-  void HandleCallEnd(CallResult call) override {
-    const auto entry = steps_.extract(call.key.sequence);
-    Step& step = entry.mapped();
+  void EndSteps() {
+    while (!steps_.empty() && steps_.begin()->second.call->is_complete) {
+      const auto entry = steps_.extract(steps_.begin());
+      EndStep(entry.mapped());
+    }
+  }
+
+  void EndStep(Step& step) {
+    const SimulatedCall& call = *step.call;
     ScheduleFaults(step, FaultMoment::kCommit);
-    const Outcome outcome = call.outcome.value_or(Outcome{.failure_reason = "outcome expired"});
-    StepRecord record{.step = call.key.sequence,
+    const std::optional<Error> error = call.FindError<Error>();
+    if (error) client_.EditSession().RecordErrorDelivery(step.call);
+    StepRecord record{.step = call.position,
                       .layer = step.tokens.layer,
-                      .is_acknowledged = outcome.is_committed,
-                      .failure_reason = outcome.failure_reason,
+                      .is_acknowledged = !error,
+                      .failure_reason = error ? error->what() : "",
                       .token_count = step.token_count,
-                      .results = CheckResults(step, call, outcome),
-                      .step_seconds = ConvertToSeconds(scheduler_.GetTime() - step.start_time)};
-    for (const auto& [rank, output] : call.outputs) {
-      client_.SendReceipt(rank, outcome.step);
-      for (std::size_t token = 0; token < output.GetRefusedSlots().size(); ++token) {
-        if (output.GetRefusedSlots()[token] != 0) step.tokens.ClearToken(rank, token);
+                      .results = CheckResults(step),
+                      .step_seconds = ConvertToSeconds(scheduler_.GetTime() - call.start_time)};
+    for (std::size_t rank = 0; rank < call.rank_data.size(); ++rank) {
+      const auto refused_slots = call.rank_data[rank].output.GetRefusedSlots();
+      for (std::size_t token = 0; token < refused_slots.size(); ++token) {
+        if (refused_slots[token] != 0) step.tokens.ClearToken(rank, token);
       }
     }
     const NetworkView view = fault_state_.ComputeView();
@@ -147,27 +155,26 @@ class WorkloadRun final : public ClientDelegate {
     scheduler_.ScheduleAfter(0ms, [this] { StartSteps(); });
   }
 
-  ResultCounts CheckResults(const Step& step, const CallResult& call, const Outcome& outcome) {
+  ResultCounts CheckResults(const Step& step) {
+    const SimulatedCall& call = *step.call;
     const auto add_error = [&](const std::string& error) {
-      report_.AddError(fmt::format("step {}: {}", call.key.sequence, error));
+      report_.AddError(fmt::format("step {}: {}", call.position, error));
     };
-    if (!outcome.is_committed) add_error(outcome.failure_reason);
+    if (const std::optional<Error> error = call.FindError<Error>()) add_error(error->what());
+    const bool has_workers = config_.expert_mode == ExpertMode::kClient;
     const MemberBounds bounds{
-        step.bounds.certain - (workers_.empty() ? MachineSet() : faulted_machines_),
+        step.bounds.certain - (has_workers ? faulted_machines_ : MachineSet()),
         step.bounds.possible};
-    std::vector<CheckResult> checks(step.inputs.size());
+    std::vector<CheckResult> checks(call.rank_data.size());
     RunInParallel(checks.size(), [&](std::size_t rank) {
-      const auto output = call.outputs.find(rank);
-      if (output != call.outputs.end()) {
-        checks[rank] = CheckRankResults(config_, placement_, bounds,
-                                        output->second.MakeExchange(rank, step.inputs[rank]),
-                                        MakeBuiltinOracle(config_));
+      const RankData& data = call.rank_data[rank];
+      if (call.error || !call.HasRows(rank)) {
+        checks[rank].counts.lost_count = data.input.token_count;
         return;
       }
-      checks[rank].counts.lost_count = step.inputs[rank].submit.token_count;
-      if (outcome.FindResult(rank) != nullptr) {
-        checks[rank].first_error = fmt::format("the results of rank {} cannot be fetched", rank);
-      }
+      checks[rank] = CheckRankResults(config_, placement_, bounds,
+                                      data.output.MakeExchange(rank, step.tokens.layer, data.input),
+                                      MakeBuiltinOracle(config_));
     });
     CheckResult total;
     for (const CheckResult& check : checks) total += check;
@@ -178,35 +185,43 @@ class WorkloadRun final : public ClientDelegate {
   }
 
   void StartSteps() {
-    while (client_.GetNextSequence() < scenario_.step_count &&
-           std::cmp_less(client_.GetOpenCallCount(), config_.window)) {
-      const std::uint32_t sequence = client_.GetNextSequence();
+    // As in `bench`, steps overlap only with an explicit window.
+    while (started_step_count_ < scenario_.step_count &&
+           std::cmp_less(steps_.size(), config_.window.value_or(1))) {
+      const std::uint64_t sequence = started_step_count_++;
       Step& step = steps_[sequence];
       step.tokens = scenario_.workload->GenerateStep(sequence);
       RemoveTokensOfDeadMachines(fault_state_.ComputeView().members, step.tokens);
       step.token_count = step.tokens.GetTotalTokenCount();
-      step.inputs.resize(config_.GetMachineCount());
-      RunInParallel(step.inputs.size(), [&](std::size_t rank) {
-        const auto token_count = static_cast<std::uint32_t>(step.tokens.GetTokenCount(rank));
-        TokenValues values;
-        value_generator_.GenerateValues(sequence, rank, token_count, values);
-        step.inputs[rank] = {{.layer = static_cast<std::uint16_t>(step.tokens.layer),
-                              .token_count = token_count,
-                              .expert_ids = step.tokens.expert_ids[rank],
-                              .weights = std::move(values.weights)},
-                             std::move(values.rows)};
-      });
-      step.start_time = scheduler_.GetTime();
+      step.call = MakeCall(sequence, step.tokens);
       // Machines may still act on the membership of the previous step.
       step.bounds = {members_ & previous_members_, members_ | previous_members_};
       previous_members_ = members_;
       const std::vector<ScheduledFault> faults = scenario_.GetFaultsOfStep(sequence);
       step.faults.assign(faults.begin(), faults.end());
-      client_.StartCall(kStepTimeout);
+      client_.StartCall(step.call);
       scheduler_.ScheduleAfter(kDispatchFaultDelay, [this, sequence] {
         if (steps_.contains(sequence)) ScheduleFaults(steps_.at(sequence), FaultMoment::kDispatch);
       });
     }
+  }
+
+  [[nodiscard]] SimulatedCallPointer MakeCall(std::uint64_t sequence,
+                                              const StepTokens& tokens) const {
+    auto call = std::make_shared<SimulatedCall>();
+    call->position = sequence;
+    call->description = {.layer = static_cast<std::uint16_t>(tokens.layer),
+                         .dtype = config_.dispatch_dtype,
+                         .timeout = kStepTimeout};
+    call->rank_data.resize(config_.GetMachineCount());
+    RunInParallel(call->rank_data.size(), [&](std::size_t rank) {
+      const auto token_count = static_cast<std::uint32_t>(tokens.GetTokenCount(rank));
+      TokenValues values;
+      value_generator_.GenerateValues(sequence, rank, token_count, values);
+      call->rank_data[rank].input = {token_count, tokens.expert_ids[rank],
+                                     std::move(values.weights), std::move(values.rows)};
+    });
+    return call;
   }
 
   // Injects the step's faults up to `moment`.
@@ -214,6 +229,7 @@ class WorkloadRun final : public ClientDelegate {
     for (; !step.faults.empty() && step.faults.front().moment <= moment; step.faults.pop_front()) {
       const ScheduledFault& scheduled = step.faults.front();
       scheduler_.ScheduleAfter(scheduled.delay, [this, fault = scheduled.fault] {
+        RecordCapacityChanges(fault);
         InjectSimulatedFault(cluster_, fault);
         fault_state_.ApplyFault(fault);
         faulted_machines_ = faulted_machines_ | (machines_ - fault_state_.ComputeView().members);
@@ -222,14 +238,25 @@ class WorkloadRun final : public ClientDelegate {
     }
   }
 
-  [[nodiscard]] bool AreConnectionsReady() {
-    return std::ranges::all_of(client_.GetConnections(),
-                               [](const auto& entry) { return entry.second.IsReady(); });
+  void RecordCapacityChanges(const Fault& fault) {
+    if (!fault.IsLinkFault()) return;
+    const NetworkView view = fault_state_.ComputeView();
+    const double seconds = ConvertToSeconds(scheduler_.GetTime() - traffic_start_time_);
+    for (const LinkId link : fault.ListLinks(config_.topology)) {
+      // TakeTraffic divides the seconds by those of the whole step.
+      capacity_changes_.push_back(MakeCapacityChange(link, view.capacities[link], seconds,
+                                                     link_counts_[link],
+                                                     cluster_.GetLinkByteCounts(link)));
+    }
   }
 
   // Returns the bytes that the links have carried since the last call.
   LinkTraffic TakeTraffic() {
-    LinkTraffic traffic;
+    LinkTraffic traffic{.capacity_changes = std::exchange(capacity_changes_, {})};
+    const Time start_time = std::exchange(traffic_start_time_, scheduler_.GetTime());
+    for (CapacityChange& change : traffic.capacity_changes) {
+      change.step_fraction /= ConvertToSeconds(traffic_start_time_ - start_time);
+    }
     for (LinkId link = 0; link < link_counts_.size(); ++link) {
       const LinkByteCounts counts = cluster_.GetLinkByteCounts(link);
       traffic.AppendLink(std::exchange(link_counts_[link], counts), counts);
@@ -249,8 +276,10 @@ class WorkloadRun final : public ClientDelegate {
   SimulatedCluster cluster_;
   SimulatedRequester requester_;
   SimulatedClient client_;
-  std::deque<SimulatedWorker> workers_;
-  std::map<std::uint32_t, Step> steps_;
+  std::map<std::uint64_t, Step> steps_;
+  std::uint64_t started_step_count_ = 0;
+  Time traffic_start_time_{};
+  std::vector<CapacityChange> capacity_changes_;
   std::vector<LinkByteCounts> link_counts_;
   MachineSet members_;
   MachineSet previous_members_ = machines_;

@@ -1,0 +1,168 @@
+#include "simulator/log_checker.h"
+
+#include <algorithm>
+
+#include "hulmesh/types.h"
+#include "simulator/event_text.h"
+
+namespace hulmesh {
+
+void LogChecker::CheckEntry(const LogEntry& entry) {
+  const Registry& registry = history_.GetRegistry();
+  if (const auto* record = std::get_if<EpochRecord>(&entry)) {
+    Require<Error>(
+        record->epoch == registry.epoch + 1 && record->base.position == registry.position,
+        "P2: epoch={} at position={} follows epoch={} and position={}", record->epoch,
+        record->base.position, registry.epoch, registry.position);
+  } else if (const auto* decision = std::get_if<CallDecided>(&entry)) {
+    CheckDecision(*decision);
+  } else if (const auto* attachment = std::get_if<ClientAttached>(&entry)) {
+    if (attachment->is_joining) ++unannounced_join_counts_[attachment->job];
+  } else if (const auto* start = std::get_if<JobStarted>(&entry)) {
+    const Job* job = registry.jobs.FindJob(start->job);
+    Require<Error>(job != nullptr, "P2: job={} starts after its end", start->job);
+    for (const MachineId rank : job->GetRanks(RankStatus::kActive).ToVector()) {
+      const ClientDescription& client = job->FindClient(job->FindRank(rank)->client)->description;
+      Require<Error>(client.model_id.empty() || client.model_id == start->model_id,
+                     "P1: job={} starts with model_id={}, but {} has model_id={}", job->id,
+                     start->model_id, client.process, client.model_id);
+    }
+  }
+}
+
+void LogChecker::CheckDecision(const CallDecided& entry) {
+  const Registry& registry = history_.GetRegistry();
+  const Outcome& outcome = entry.outcome;
+  const Job* job = registry.jobs.FindJob(outcome.call.job);
+  Require<Error>(outcome.step == history_.GetSteps().size() && outcome.epoch == registry.epoch,
+                 "P2: step={} in epoch={} follows {} steps and {} epochs", outcome.step,
+                 outcome.epoch, history_.GetSteps().size(), registry.epoch);
+  Require<Error>(job != nullptr && job->next_index == outcome.call.index,
+                 "P2: a call is decided twice or out of order: {}", DescribeEntry(entry));
+  if (!outcome.failure) return CheckCommit(outcome);
+  if (entry.is_consequence) {
+    Require<Error>(!job->is_running && latest_failures_.contains(job->id),
+                   "availability: a step fails as the consequence of no failure: {}",
+                   DescribeEntry(entry));
+    return;
+  }
+  latest_failures_[job->id] = *outcome.failure;
+  Require<Error>(IsFailureExplained(outcome), "availability: nothing explains {}",
+                 DescribeEntry(entry));
+}
+
+void LogChecker::CheckCommit(const Outcome& outcome) {
+  const Registry& registry = history_.GetRegistry();
+  const ClusterConfig& config = history_.GetCluster().GetConfig();
+  const MachineSet ranks = outcome.ranks.ToSet();
+  const MachineSet world = registry.jobs.FindJob(outcome.call.job)->GetWorld();
+  Require<Error>(!ranks.IsEmpty() && ranks.IsSubsetOf(world & registry.members),
+                 "P1: step={} commits with ranks={}", outcome.step, ranks.ToString());
+  Require<Error>(
+      registry.members.GetCount() >= std::min({2, config.copy_count, config.GetMachineCount()}),
+      "P4: step={} commits on one machine", outcome.step);
+  SimulatedCallPointer first_call;
+  std::uint32_t token_count = 0;
+  for (const MachineId rank : ranks.ToVector()) {
+    const SimulatedCallPointer call = history_.FindRankCall(outcome.call, rank);
+    CheckRankCall(outcome, rank, call);
+    token_count += call->rank_data[call->client->FindRankIndex(rank).value()].input.token_count;
+    if (!first_call) first_call = call;
+    Require<Error>(call->position == first_call->position,
+                   "pairing: step={} pairs position={} of {} with position={} of {}", outcome.step,
+                   call->position, call->client->GetName(), first_call->position,
+                   first_call->client->GetName());
+  }
+  Require<Error>(token_count == outcome.totals.token_count,
+                 "P1: step={} has token_count={}, but its ranks submitted {}", outcome.step,
+                 outcome.totals.token_count, token_count);
+  for (const MachineId rank : (world - ranks).ToVector()) CheckLostRank(outcome, rank);
+}
+
+void LogChecker::CheckRankCall(const Outcome& outcome, MachineId rank,
+                               const SimulatedCallPointer& call) {
+  Require<Error>(
+      call && call->description.rejection.empty() && call->description.layer == outcome.layer,
+      "P1: a commit does not match the submission: step={} rank={}", outcome.step, rank);
+  Require<Error>(!call->FindError<StepFailed>() && !call->FindError<RankLost>(),
+                 "P2: step={} commits with rank={}, whose caller was told otherwise", outcome.step,
+                 rank);
+  const JobRun* run = history_.FindRun(outcome.call);
+  Require<Error>(run != nullptr, "P2: step={} commits before its job has started", outcome.step);
+  LatestCommit& latest = latest_commits_[{outcome.call.job, rank}];
+  // Its peers or its weights may have changed between two runs.
+  Require<Error>(!latest.call || latest.call->client != call->client ||
+                     latest.run_index == run->first_index ||
+                     latest.call->previous_error_count < call->previous_error_count,
+                 "pairing: {} continues in step={} without an exception for a failed step",
+                 call->client->GetName(), outcome.step);
+  latest = {call, run->first_index};
+}
+
+// A rank may be missing only if its client or machine has failed since its latest committed call.
+void LogChecker::CheckLostRank(const Outcome& outcome, MachineId rank) const {
+  const auto latest = latest_commits_.find({outcome.call.job, rank});
+  SimulatedCallPointer call;
+  if (latest != latest_commits_.end()) {
+    call = latest->second.call;
+  } else if (history_.GetRegistry().epoch == 1) {
+    call = history_.FindRankCall(outcome.call, rank);
+  }
+  if (!call) return;
+  const Time connected_time =
+      call->client->GetConnectedTime(call->client->FindRankIndex(rank).value());
+  Require<Error>(connected_time >= call->start_time ||
+                     !history_.GetMemberBounds(call->first_epoch).certain.Contains(rank),
+                 "P1: step={} omits the live rank={} of {}", outcome.step, rank,
+                 call->client->GetName());
+}
+
+bool LogChecker::IsFailureExplained(const Outcome& outcome) {
+  const std::span<const SimulatedCallPointer> calls = history_.GetCalls(outcome.call);
+  const Registry& registry = history_.GetRegistry();
+  const JobRun* run = history_.FindRun(outcome.call);
+  switch (outcome.failure.value().code) {
+    case FailureCode::kRejected:
+      return std::ranges::any_of(calls, [](const SimulatedCallPointer& call) {
+        return !call->description.rejection.empty() || call->error;
+      });
+    case FailureCode::kMismatch:
+      return std::ranges::any_of(calls, [&](const SimulatedCallPointer& call) {
+        return call->description.layer != calls[0]->description.layer &&
+               call->position == calls[0]->position;
+      });
+    case FailureCode::kTimeout:
+      // The cluster's deadline precedes the caller's.
+      return std::ranges::any_of(calls, [&](const SimulatedCallPointer& call) {
+        return history_.GetTime() >= call->start_time + call->description.timeout / 2;
+      });
+    case FailureCode::kJoin:
+      return unannounced_join_counts_[outcome.call.job]-- > 0;
+    case FailureCode::kOwnerChange:
+      return run != nullptr && run->has_other_worker;
+    case FailureCode::kModelMismatch:
+      return (run != nullptr && run->has_other_worker) ||
+             std::ranges::any_of(history_.GetClients(), [&](const SimulatedClient* client) {
+               return client->GetOptions().client.model_id == kOtherModelId;
+             });
+    case FailureCode::kNoCapacity:
+      return history_.disk_faults.has_full_disk;
+    case FailureCode::kTooFewMachines:
+      return registry.members.GetCount() == 1;
+    case FailureCode::kAbandoned:
+      return std::ranges::none_of(calls, [&](const SimulatedCallPointer& call) {
+        const MachineSet members = history_.GetMemberBounds(call->first_epoch).certain;
+        for (std::size_t index = 0; index < call->rank_data.size(); ++index) {
+          if (call->rank_data[index].is_sent && !call->error &&
+              call->client->GetConnectedTime(index) < call->start_time &&
+              members.Contains(call->client->GetOptions().ranks[index])) {
+            return true;
+          }
+        }
+        return false;
+      });
+  }
+  return false;
+}
+
+}  // namespace hulmesh

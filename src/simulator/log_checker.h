@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "simulator/run_history.h"
+
+namespace hulmesh {
+
+// Judges each entry of the decision log, before the history records it: the order of steps, which
+// calls a commit pairs, and whether something that really happened explains each failed step and
+// each lost rank. Throws Error, naming the promise, at the first violation.
+class LogChecker {
+ public:
+  explicit LogChecker(const RunHistory& history) : history_(history) {}
+
+  void CheckEntry(const LogEntry& entry);
+
+ private:
+  struct LatestCommit {
+    SimulatedCallPointer call;
+    CallIndex run_index = 0;
+  };
+
+  void CheckDecision(const CallDecided& entry);
+  void CheckCommit(const Outcome& outcome);
+  void CheckRankCall(const Outcome& outcome, MachineId rank, const SimulatedCallPointer& call);
+  void CheckLostRank(const Outcome& outcome, MachineId rank) const;
+  [[nodiscard]] bool IsFailureExplained(const Outcome& outcome);
+
+  const RunHistory& history_;
+  std::map<std::pair<JobId, MachineId>, LatestCommit> latest_commits_;
+  std::map<JobId, int> unannounced_join_counts_;
+  std::map<JobId, Failure> latest_failures_;
+};
+
+}  // namespace hulmesh

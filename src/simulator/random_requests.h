@@ -1,0 +1,31 @@
+#pragma once
+
+#include "simulator/promise_checker.h"
+#include "simulator/random_setup.h"
+
+namespace hulmesh {
+
+// What operators and other clients ask of the cluster in one randomized run: fetches, releases,
+// outcomes, the status and changes of the placement.
+class RandomRequests {
+ public:
+  // The references must outlive this object.
+  RandomRequests(SimulatedCluster& cluster, SimulatedRequester& requester, PromiseChecker& checker);
+
+  // Sends requests at random times within `duration`.
+  void ScheduleRequests(Duration duration);
+  // Fetches a sample of all results, and all those of small runs.
+  void AuditResults();
+
+ private:
+  void SendRequest();
+  void QueryOutcome(StepId step);
+  void ApplyPlacement();
+
+  Scheduler& scheduler_;
+  const ClusterConfig& config_;
+  SimulatedRequester& requester_;
+  PromiseChecker& checker_;
+};
+
+}  // namespace hulmesh

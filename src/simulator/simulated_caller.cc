@@ -1,0 +1,164 @@
+#include "simulator/simulated_caller.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "hulmesh/types.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinThinkTime = 2ms;
+
+}  // namespace
+
+SimulatedCaller::SimulatedCaller(Scheduler& scheduler, SimulatedClient& client,
+                                 const CallerOptions& options, const double& fault_probability,
+                                 CallFactory make_call)
+    : scheduler_(scheduler),
+      client_(client),
+      options_(options),
+      fault_probability_(fault_probability),
+      make_call_(std::move(make_call)) {}
+
+void SimulatedCaller::Advance() {
+  while (client_.GetSession().IsConnected() && !is_sleeping_ && TakeStep()) {
+  }
+}
+
+bool SimulatedCaller::TakeStep() {
+  if (unresolved_call_) return ResolveOutcome();
+  if (is_synchronizing_) return Synchronize();
+  if (!handles_.empty()) return AdvanceHandles();
+  return WaitForOpenCalls();
+}
+
+bool SimulatedCaller::ResolveOutcome() {
+  if (!unresolved_call_->outcome && !unresolved_call_->is_retired) return false;
+  const std::optional<Outcome> outcome = std::exchange(unresolved_call_, nullptr)->outcome;
+  if (!outcome || !outcome->IsCommitted()) RestartPass(options_.kind == CallerKind::kSynchronize);
+  return true;
+}
+
+bool SimulatedCaller::Synchronize() {
+  const ClientSession& session = client_.GetSession();
+  if (session.GetOldestCall() || !session.CanSynchronize()) return false;
+  scheduler_.Trace("{} has synchronized", client_.GetName());
+  if (client_.EditSession().Synchronize()) ++error_count_;
+  is_synchronizing_ = false;
+  return true;
+}
+
+bool SimulatedCaller::AdvanceHandles() {
+  const SimulatedCallPointer newest = handles_.back();
+  if (!newest->is_dispatched) return false;
+  if (newest->error) {
+    handles_.pop_back();
+    HandleError(newest);
+    return true;
+  }
+  if (options_.overlaps_dispatches && position_ % 2 == 1) {
+    MakeCall();
+    return true;
+  }
+  if (options_.combines_in_reverse) std::ranges::reverse(handles_);
+  for (const SimulatedCallPointer& call : std::exchange(handles_, {})) {
+    // A caller that restarts without synchronizing must wait for the outputs of each call.
+    if (options_.kind != CallerKind::kRestart && scheduler_.DrawBool(fault_probability_)) {
+      scheduler_.Trace("FAULT {} discards position={}", client_.GetName(), call->position);
+      client_.DiscardCall(*call);
+      continue;
+    }
+    if (!call->error) client_.CombineCall(*call);
+    open_calls_.push_back(call);
+  }
+  return true;
+}
+
+bool SimulatedCaller::WaitForOpenCalls() {
+  if (!open_calls_.empty()) {
+    const SimulatedCallPointer oldest = open_calls_.front();
+    const SimulatedCallPointer newest = open_calls_.back();
+    if (options_.wait == CallerWait::kOutputs) {
+      if (!newest->has_outputs) return false;
+      if (newest->error) {
+        open_calls_.pop_back();
+        HandleError(newest);
+        return true;
+      }
+    }
+    if (options_.wait == CallerWait::kAcknowledgement || position_ % options_.pass_length == 0 ||
+        open_calls_.size() >= options_.max_open_call_count) {
+      if (!oldest->is_complete) return false;
+      open_calls_.pop_front();
+      if (oldest->error) HandleError(oldest);
+      return true;
+    }
+  }
+  if (position_ % options_.pass_length == 0 && !std::exchange(has_slept_, true)) {
+    Sleep(kMinThinkTime + scheduler_.DrawDuration(options_.max_think_time));
+    return false;
+  }
+  MakeCall();
+  return true;
+}
+
+void SimulatedCaller::MakeCall() {
+  has_slept_ = false;
+  const SimulatedCallPointer call = make_call_(position_);
+  call->position = position_++;
+  call->previous_error_count = error_count_;
+  call->description.is_two_call = options_.is_two_call;
+  scheduler_.Trace("{} makes the call at position={} {}", client_.GetName(), call->position,
+                   call->description.rejection);
+  client_.StartCall(call);
+  if (!call->description.rejection.empty()) {
+    ++error_count_;
+    if (options_.kind != CallerKind::kContinue) {
+      RestartPass(options_.kind == CallerKind::kSynchronize);
+    }
+    return;
+  }
+  (options_.is_two_call ? handles_ : open_calls_).push_back(call);
+  if (!scheduler_.DrawBool(fault_probability_ / 2)) return;
+  client_.StartTimer(scheduler_.DrawLogUniform(10us, 20ms), [this, call] {
+    if (call->is_complete) return;
+    scheduler_.Trace("FAULT {} cancels position={}", client_.GetName(), call->position);
+    call->is_cancelled = true;
+    client_.EditSession().CancelCall(call, "was cancelled");
+  });
+}
+
+void SimulatedCaller::HandleError(const SimulatedCallPointer& call) {
+  scheduler_.Trace("{} gets the exception of position={}", client_.GetName(), call->position);
+  client_.EditSession().RecordErrorDelivery(call);
+  ++error_count_;
+  const std::optional<StepFailed> failure = call->FindError<StepFailed>();
+  if (options_.kind == CallerKind::kContinue) {
+    if (failure && failure->GetKind() == FailureKind::kJoin) RestartPass(/*synchronizes=*/true);
+  } else if (failure) {
+    RestartPass(options_.kind == CallerKind::kSynchronize);
+  } else if (call->FindError<OutcomeUnknown>()) {
+    // The outcome follows those of the earlier calls, which an open handle would block.
+    for (const SimulatedCallPointer& handle : std::exchange(handles_, {})) {
+      client_.DiscardCall(*handle);
+    }
+    unresolved_call_ = call;
+  }
+}
+
+void SimulatedCaller::RestartPass(bool synchronizes) {
+  for (const SimulatedCallPointer& call : std::exchange(handles_, {})) client_.DiscardCall(*call);
+  open_calls_.clear();
+  position_ = 0;
+  is_synchronizing_ = synchronizes;
+}
+
+void SimulatedCaller::Sleep(Duration duration) {
+  is_sleeping_ = true;
+  client_.StartTimer(duration, [this] { is_sleeping_ = false; });
+}
+
+}  // namespace hulmesh

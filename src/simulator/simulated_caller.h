@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+
+#include "simulator/simulated_client.h"
+
+namespace hulmesh {
+
+// The three ways in which the manual lets callers go on after a failed step.
+enum class CallerKind : std::uint8_t {
+  kContinue,     // Keeps its sequence of calls, but synchronizes and restarts after a join.
+  kRestart,      // Restarts its pass at once. It must wait at least for each call's outputs.
+  kSynchronize,  // Synchronizes, and restarts its pass.
+};
+
+// What a caller waits for before its next call.
+enum class CallerWait : std::uint8_t { kAcknowledgement, kOutputs, kNothing };
+
+struct CallerOptions {
+  CallerKind kind = CallerKind::kContinue;
+  CallerWait wait = CallerWait::kAcknowledgement;
+  std::size_t max_open_call_count = 1;
+  std::uint64_t pass_length = 1;
+  Duration max_think_time{};  // Before each pass.
+  bool is_two_call = false;
+  bool overlaps_dispatches = false;  // It dispatches two calls before it combines them.
+  bool combines_in_reverse = false;
+};
+
+// The application of a client process. It makes calls until its process ends.
+class SimulatedCaller {
+ public:
+  // Returns a call with its description and its inputs.
+  using CallFactory = std::function<SimulatedCallPointer(std::uint64_t position)>;
+
+  // The references must outlive the caller. `fault_probability` is that of a cancelled call and of
+  // a discarded handle.
+  SimulatedCaller(Scheduler& scheduler, SimulatedClient& client, const CallerOptions& options,
+                  const double& fault_probability, CallFactory make_call);
+
+  // Must be called after each poll of the session.
+  void Advance();
+
+ private:
+  // Each returns false if the caller is blocked.
+  bool TakeStep();
+  bool ResolveOutcome();
+  bool Synchronize();
+  bool AdvanceHandles();
+  bool WaitForOpenCalls();
+  void MakeCall();
+  void HandleError(const SimulatedCallPointer& call);
+  void RestartPass(bool synchronizes);
+  void Sleep(Duration duration);
+
+  Scheduler& scheduler_;
+  SimulatedClient& client_;
+  const CallerOptions options_;
+  const double& fault_probability_;
+  CallFactory make_call_;
+  std::uint64_t position_ = 0;
+  std::uint64_t error_count_ = 0;
+  std::deque<SimulatedCallPointer> open_calls_;
+  std::deque<SimulatedCallPointer> handles_;  // Dispatches that are not combined.
+  SimulatedCallPointer unresolved_call_;
+  bool is_synchronizing_ = false;
+  bool is_sleeping_ = false;
+  bool has_slept_ = false;  // Before the next call.
+};
+
+}  // namespace hulmesh
