@@ -19,7 +19,7 @@ class OutputChecker {
 
   // Returns the number of steps for which some client has seen an outcome, or a later one.
   [[nodiscard]] std::uint64_t GetAnnouncedStepCount() const { return announced_step_count_; }
-  [[nodiscard]] const ResultCounts& GetCounts() const { return counts_; }
+  [[nodiscard]] const TokenCounts& GetCounts() const { return counts_; }
   [[nodiscard]] std::uint64_t GetEarlyOutputCount() const { return early_output_count_; }
 
  private:
@@ -54,7 +54,7 @@ class OutputChecker {
   std::map<const SimulatedClient*, const SimulatedCall*> latest_acknowledgements_;
   std::uint64_t announced_step_count_ = 0;
   std::uint64_t early_output_count_ = 0;
-  ResultCounts counts_;
+  TokenCounts counts_;
 };
 
 }  // namespace hulmesh

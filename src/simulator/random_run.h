@@ -20,7 +20,7 @@ struct RandomRunResult {
   std::uint64_t early_output_count = 0;
   std::uint64_t committed_step_count = 0;
   std::uint64_t failed_step_count = 0;
-  ResultCounts tokens;
+  TokenCounts tokens;
   double virtual_seconds = 0;
 
   bool operator==(const RandomRunResult&) const = default;

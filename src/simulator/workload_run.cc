@@ -155,7 +155,7 @@ class WorkloadRun {
     scheduler_.ScheduleAfter(0ms, [this] { StartSteps(); });
   }
 
-  ResultCounts CheckResults(const Step& step) {
+  TokenCounts CheckResults(const Step& step) {
     const SimulatedCall& call = *step.call;
     const auto add_error = [&](const std::string& error) {
       report_.AddError(fmt::format("step {}: {}", call.position, error));
@@ -244,7 +244,7 @@ class WorkloadRun {
     const double seconds = ConvertToSeconds(scheduler_.GetTime() - traffic_start_time_);
     for (const LinkId link : fault.ListLinks(config_.topology)) {
       // TakeTraffic divides the seconds by those of the whole step.
-      capacity_changes_.push_back(MakeCapacityChange(link, view.capacities[link], seconds,
+      capacity_changes_.push_back(MakeCapacityChange(link, view.link_capacities[link], seconds,
                                                      link_counts_[link],
                                                      cluster_.GetLinkByteCounts(link)));
     }

@@ -37,7 +37,7 @@ TEST(WorkloadRunTest, KeepsLoadPromiseAndDrainsAroundSlowLink) {
   }
   EXPECT_LE(steps[1].GetTimeRatio(scenario.config), 1.5 * steps[0].GetTimeRatio(scenario.config));
   for (const StepRecord& record : steps) {
-    EXPECT_EQ(record.results, ResultCounts{.verified_count = record.token_count});
+    EXPECT_EQ(record.results, TokenCounts{.verified_count = record.token_count});
   }
 }
 
@@ -58,7 +58,7 @@ TEST_P(RootFaultTest, FailsNoStepAndRefusesOnlyTokensOfDeadHost) {
   const std::vector<StepRecord> steps =
       Simulate(MakeScenario(8, 3, {fmt::format("step=1,machine=0,{}", GetParam())}));
   for (const StepRecord& record : steps) EXPECT_TRUE(record.is_acknowledged);
-  const ResultCounts counts = steps[2].results.value_or(ResultCounts());
+  const TokenCounts counts = steps[2].results.value_or(TokenCounts());
   EXPECT_GT(counts.refused_count, 0);
   EXPECT_EQ(counts.verified_count + counts.refused_count, 63 * 8);
 }
@@ -71,7 +71,7 @@ TEST(WorkloadRunTest, WipedMachineServesItsExpertsAgainWithTwoStepsInFlight) {
   Scenario scenario = MakeScenario(8, 8, {"step=1,kind=restart,machine=0,wipe"});
   scenario.config.window = 2;
   scenario.config.expert_mode = ExpertMode::kClient;
-  EXPECT_EQ(Simulate(scenario).back().results, ResultCounts{.verified_count = 512});
+  EXPECT_EQ(Simulate(scenario).back().results, TokenCounts{.verified_count = 512});
 }
 
 }  // namespace
