@@ -3,7 +3,8 @@
 #include "base/hash.h"
 #include "fuzz/fuzz_input.h"
 #include "protocol/link_records.h"
-#include "simulator/random_traffic.h"
+#include "simulator/job_launcher.h"
+#include "simulator/random_requests.h"
 
 namespace hulmesh {
 namespace {
@@ -89,40 +90,40 @@ void ForgeClientMessages(FuzzedDataProvider& input, EditSchedule& schedule, Byte
 }
 
 RandomSetup MakeSetup(Scheduler& scheduler) {
-  RandomSetup setup = DrawSetup(scheduler, /*seed=*/1, std::array{4, 1, 1});
-  setup.groups.resize(1);
-  setup.call_count = 3;
+  RandomSetup setup = DrawSetup(scheduler, std::array{4, 1, 1});
+  for (ProcessSetup& process : setup.processes) {
+    process.caller.pass_length = 2;
+    process.caller.max_think_time = 50ms;
+  }
+  setup.config.hidden_size = std::min(setup.config.hidden_size, 160);
   setup.max_token_count = 3;
-  setup.max_think_time = 0ms;
-  setup.client_fault_probability = 0;
+  setup.max_load_time = 1ms;
+  setup.caller_fault_probability = 0;
   return setup;
 }
 
-void RunSteps(SimulatedCluster& cluster, const RandomSetup& setup, RandomTraffic& traffic) {
+void RunSteps(SimulatedCluster& cluster, SimulatedRequester& requester, const RandomSetup& setup,
+              PromiseChecker& checker) {
   Scheduler& scheduler = cluster.GetScheduler();
-  scheduler.RunUntil([&] { return traffic.AreClientsConnected(); }, kStageTimeout);
-  traffic.AddCalls(setup.call_count, /*is_final=*/false);
-  scheduler.RunUntil([&] { return traffic.AreCallsFinished(); }, kStageTimeout);
-  traffic.AuditResults(/*allows_loss=*/true);
-  const SimulatedRequester& requester = traffic.GetRequester();
+  JobLauncher launcher(cluster, requester, setup, checker);
+  RandomRequests requests(cluster, requester, checker);
+  for (std::size_t slot = 0; slot < setup.processes.size(); ++slot) launcher.StartProcess(slot);
+  scheduler.RunUntil([&] { return launcher.HasProgress({}); }, 2 * kStageTimeout);
+  requests.AuditResults();
   scheduler.RunUntil([&] { return requester.GetAnsweredCount() == requester.GetRequestCount(); },
                      kStageTimeout);
   // A new epoch and the repair of copies consume the state that the edits have left.
   cluster.KillMachine(0);
-  scheduler.RunFor(300ms);
+  scheduler.RunFor(200ms);
 }
 
 void FuzzNodes(FuzzedDataProvider& input) {
   const auto target = input.ConsumeEnum<Target>();
   Scheduler scheduler(input.ConsumeIntegralInRange<std::uint64_t>(1, kSetupCount), nullptr);
   const RandomSetup setup = MakeSetup(scheduler);
-  SimulatedCluster cluster(scheduler, setup.config, setup.timing);
-  PromiseChecker checker(cluster);
-  RandomTraffic traffic(cluster, setup, checker);
-  cluster.GetEtcd().on_epoch = std::bind_front(&PromiseChecker::RecordEpoch, &checker);
-  cluster.GetEtcd().on_outcome = [&](const Outcome& outcome) {
-    checker.RecordOutcome(outcome, traffic.FindUnreliableHosts(outcome.key));
-  };
+  SimulatedCluster cluster(scheduler, setup.config, setup.options);
+  SimulatedRequester requester(cluster);
+  PromiseChecker checker(cluster, requester);
   cluster.on_process_error = [&](MachineId machine, const Error& error) {
     HULMESH_CHECK(target == Target::kForgedFrame, "machine {} stopped: {}", machine, error.what());
   };
@@ -140,7 +141,7 @@ void FuzzNodes(FuzzedDataProvider& input) {
   }
 
   try {
-    RunSteps(cluster, setup, traffic);
+    RunSteps(cluster, requester, setup, checker);
   } catch (const Error& error) {
     // The simulated clients and the checker throw when they see the effect of an edit.
     HULMESH_CHECK(target != Target::kDamagedFrame, "a damaged frame had an effect: {}",

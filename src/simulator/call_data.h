@@ -87,10 +87,8 @@ struct SimulatedCall final : ClientCall {
   [[nodiscard]] std::optional<Exception> FindError() const {
     try {
       if (error) std::rethrow_exception(error);
-    } catch (const Exception& exception) {
-      return exception;
-    } catch (const Error&) {
-      return std::nullopt;
+    } catch (const std::exception& exception) {
+      if (const auto* found = dynamic_cast<const Exception*>(&exception)) return *found;
     }
     return std::nullopt;
   }

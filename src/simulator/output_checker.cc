@@ -87,6 +87,9 @@ void OutputChecker::CheckError(const SimulatedCall& call) const {
     Require<Error>(call.is_cancelled || call.client->IsLeaving() ||
                        history_.GetTime() >= call.start_time + call.description.timeout,
                    "availability: {} ends before its timeout: {}", DescribeCall(call), message);
+  } else if (call.FindError<ResultExpired>()) {
+    Require<Error>(step != nullptr && history_.IsOutcomeExpired(step->outcome.step),
+                   "P2: the outcome of {} expires too early: {}", DescribeCall(call), message);
   } else {
     // The storage checker judges the fetch behind a ResultLost.
     Require<Error>(call.FindError<ResultLost>() || call.client->GetSession().GetFatalError() ||

@@ -58,6 +58,10 @@ SimulationOptions DrawOptions(Scheduler& scheduler) {
                           .archive_chunk_length = 4,
                           .recent_outcome_count = 4,
                           .retention_interval_steps = 8};
+    if (scheduler.DrawBool(0.3)) {
+      options.log_limits.retained_step_count = 32;
+      options.log_limits.retention_time = 2s;
+    }
   }
   return options;
 }

@@ -1,11 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <map>
-#include <string>
 
 #include "base/machine_set.h"
 #include "commit/log_format.h"
+#include "commit/testing/key_value_store.h"
 #include "simulator/scheduler.h"
 
 namespace hulmesh {
@@ -34,7 +33,7 @@ class SimulatedEtcd {
 
   Scheduler& scheduler_;
   const Duration latency_;  // The mean time of a request.
-  std::map<std::string, Bytes> values_;
+  KeyValueStore store_;
 };
 
 }  // namespace hulmesh

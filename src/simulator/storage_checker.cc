@@ -30,7 +30,8 @@ void StorageChecker::CheckStoredCopies(const RecordedStep& step) const {
     disk.EndProcess();
     if (config_.fsync) disk.LoseAllUnsyncedData();
     count += std::ranges::any_of(
-        ListStoredCopies(disk, config_.GetResultRowBytes()), [&](const SealRecord& record) { const Seal& seal = record.seal;
+        ListStoredCopies(disk, config_.GetResultRowBytes()), [&](const SealRecord& record) {
+          const Seal& seal = record.seal;
           return seal.call == outcome.call && seal.rank == rank && seal.epoch == outcome.epoch;
         });
     if (count == expected_count) return;

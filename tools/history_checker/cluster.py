@@ -2,9 +2,12 @@
 
 import json
 import math
+import os
 import re
 import resource
+import select
 import shutil
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -27,10 +30,14 @@ class RunAborted(Exception):
     """The run cannot continue. The record holds the reason."""
 
 
+def read_process_id(pid_path: Path) -> int:
+    return int(pid_path.read_text().splitlines()[0])
+
+
 def limit_file_size(state_directory: Path, machine: int, byte_count: int) -> None:
-    """Makes each write of the machine's current process fail past `byte_count`, as a full disk."""
-    pid_lines = (state_directory / "machines" / str(machine) / "pid").read_text().splitlines()
-    resource.prlimit(int(pid_lines[0]), resource.RLIMIT_FSIZE, (byte_count, byte_count))
+    """Makes each write of the machine's current process fail past `byte_count`."""
+    process_id = read_process_id(state_directory / "machines" / str(machine) / "pid")
+    resource.prlimit(process_id, resource.RLIMIT_FSIZE, (byte_count, byte_count))
 
 
 class Torus:
@@ -92,6 +99,19 @@ class Cluster:
 
     def inject_etcd_fault(self, kind: str, member: int, *flags: object) -> None:
         self.run_command("fault", kind, "--etcd-member", member, *flags)
+
+    def kill_processes(self) -> None:
+        """Stops all nodes and etcd members at once, and then kills them. They must be running."""
+        paths = [*self.state_directory.glob("machines/*/pid"), *self.state_directory.glob("etcd/*/pid")]
+        descriptors = [os.pidfd_open(read_process_id(path)) for path in paths]
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for descriptor in descriptors:
+                signal.pidfd_send_signal(descriptor, signal_number)
+        for descriptor in descriptors:
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            poller.poll()
+            os.close(descriptor)
 
     def get_status(self) -> dict[str, Any]:
         document: dict[str, Any] = json.loads(self._run_program("status", "--json").stdout)
