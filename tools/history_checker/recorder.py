@@ -11,7 +11,7 @@ import hulmesh
 
 from .client_pool import ClientPool
 from .cluster import Cluster, RunAborted, Torus
-from .history import Command, Fetch, Outage, ProgressWindow, Status, encode_result
+from .history import Command, Episode, Fetch, Outage, ProgressWindow, Status, encode_result
 
 # Bounds every wait for progress. It detects a hang and is not a speed target.
 PROGRESS_TIMEOUT_SECONDS = 40
