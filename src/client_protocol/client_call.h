@@ -10,6 +10,9 @@
 
 namespace hulmesh {
 
+// Bounds the sum of CallDescription::byte_count over the calls in flight, unless there is only one.
+inline constexpr std::size_t kWindowBytes = 64 << 20;
+
 // What a ClientSession needs to know about a call. The rows stay with the SessionHost.
 struct CallDescription {
   std::uint16_t layer = 0;
@@ -70,28 +73,56 @@ class ClientCall {
   bool is_discarded = false;
 
  private:
-  friend class ClientSession;
-  friend class CallProgress;
   friend class CallNumbering;
+  friend class CallTracker;
+  friend class ClientSession;
 
+  // How many ranks are in each condition, so that no message costs a pass over the ranks.
+  struct RankCounts {
+    int unsent = 0;
+    int sent = 0;
+    int dispatched = 0;
+    int undispatched = 0;  // Unsent, or sent and still without its DispatchComplete.
+    int without_rows = 0;  // Not excluded, and without a `digest`.
+  };
+
+  void CountRank(const CallRank& rank, int sign) {
+    const int is_unsent = rank.state == CallRank::State::kUnsent ? sign : 0;
+    const int is_sent = rank.state == CallRank::State::kSent ? sign : 0;
+    counts_.unsent += is_unsent;
+    counts_.sent += is_sent;
+    counts_.dispatched += rank.is_dispatched ? sign : 0;
+    counts_.undispatched += rank.is_dispatched ? 0 : is_unsent + is_sent;
+    counts_.without_rows += rank.state != CallRank::State::kExcluded && !rank.digest ? sign : 0;
+  }
+  template <typename Update>
+  void UpdateRank(std::size_t rank_index, Update update) {
+    CountRank(ranks[rank_index], -1);
+    update(ranks[rank_index]);
+    CountRank(ranks[rank_index], 1);
+  }
+  void SetRankState(std::size_t rank_index, CallRank::State state) {
+    UpdateRank(rank_index, [&](CallRank& rank) { rank.state = state; });
+  }
+
+  RankCounts counts_;
   Time deadline_ = kNever;
   Time cluster_deadline_ = kNever;  // At which the root fails the step; before `deadline_`.
-  Time wait_start_{};               // Of the latest evidence that the call makes progress.
+  Time wait_start_{};               // Of its latest advance.
   std::string cancellation_;        // Sent as the rejection to the ranks that do not have the call.
-  std::optional<Failure> certain_failure_;
-  bool is_step_failed_ = false;  // `error` is a StepFailed.
-  bool is_started_ = false;      // The window has admitted it.
-  bool is_decided_ = false;      // It has an outcome, or never gets one.
-  bool is_stale_ = false;        // The client has had to join again since it made the call.
-  bool is_running_ = false;      // A row or a seal shows that the job has started it.
-  std::size_t awaited_row_rank_count_ = 0;  // Ranks that are not excluded and have no `digest`.
-  std::uint64_t query_generation_ = 0;      // Of the connection on which its outcome was asked for.
+  std::optional<Failure> failure_;  // From the outcome, a RejectionNotice or the client's join.
+  std::optional<StepId> failed_step_;   // Set if `error` is a StepFailed.
+  bool is_admitted_ = false;            // By the window.
+  bool is_sent_ = false;                // To at least one node.
+  bool is_decided_ = false;             // It has an outcome, or never gets one.
+  bool is_stale_ = false;               // The client has had to join again since it made the call.
+  bool is_running_ = false;             // A row or a seal shows that the job has started it.
+  std::uint64_t query_generation_ = 0;  // Of the connection on which its outcome was asked for.
   bool is_query_forcing_ = false;
 
   // The latest calls whose exception, and StepFailed, had reached the caller before this call.
   std::shared_ptr<const ClientCall> error_call_;
   std::shared_ptr<const ClientCall> failed_call_;
-  std::uint64_t numbering_run_ = 0;
   CallIndex error_end_index_ = 0;
   CallIndex failed_end_index_ = 0;
 };

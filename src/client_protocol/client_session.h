@@ -1,48 +1,11 @@
 #pragma once
 
-#include <memory>
-
-#include "client_protocol/client_call.h"
-#include "protocol/client_messages.h"
+#include "client_protocol/call_numbering.h"
+#include "client_protocol/call_tracker.h"
+#include "client_protocol/rank_attachments.h"
+#include "client_protocol/spare_connection.h"
 
 namespace hulmesh {
-
-struct SessionOptions {
-  ClientDescription client;
-  std::uint64_t group = 0;       // Random if `ranks` is the whole `world`.
-  std::vector<MachineId> ranks;  // Ascending, and not empty.
-  MachineSet world;
-  std::vector<MachineId> local_machines;  // Those that the host can connect to; ascending.
-  int window = 1;
-};
-
-// The sockets and the rows of a ClientSession. Connection i < ranks.size() is that of rank i.
-// Connection ranks.size() is the spare one, to any node, for outcomes while the others are silent.
-// No function may call the session.
-class SessionHost {
- public:
-  virtual ~SessionHost() = default;
-  // Returns false if the node does not accept connections.
-  virtual bool OpenConnection(std::size_t connection, MachineId machine) = 0;
-  // The host then delivers nothing more of that connection, not even HandleConnectionClosed.
-  virtual void CloseConnection(std::size_t connection) = 0;
-  virtual void SendMessage(std::size_t connection, Bytes message) = 0;
-  // Sends a Heartbeat, unless anything was sent on `connection` since just before the previous
-  // call.
-  virtual void SendHeartbeat(std::size_t connection) = 0;
-  // Sends `submit`, in order with SendMessage. Unless it has a rejection, adds the rank's tokens,
-  // then sends their TokenRows, stores the ResultRows, and calls HandleRowsComplete when it has
-  // them all, also if there are none.
-  virtual void SendSubmit(const CallPointer& call, std::size_t rank_index, Submit submit) = 0;
-  // Fetches the rank's results of `call->outcome->step` through any node, adds the rows that it
-  // lacks, and calls HandleFetchReply for FetchStatus::kOk, or else HandleFetchError.
-  virtual void FetchResults(const CallPointer& call, std::size_t rank_index) = 0;
-  // `call` got its id, or one of `is_dispatched`, `has_outputs` and `is_complete` has become true.
-  // With an error, the host sends no more of its TokenRows.
-  virtual void HandleCallChanged(const CallPointer& call) = 0;
-  // The session has forgotten `call`: it is complete, and decided or never sent.
-  virtual void HandleCallRetired(const CallPointer& call) = 0;
-};
 
 // The protocol state of one client, without threads, sockets or a clock: it connects and attaches
 // the ranks, numbers the calls, and takes each one to its acknowledgement or its exception. The
@@ -53,7 +16,6 @@ class ClientSession {
  public:
   // `host` must outlive the session. The first Poll connects.
   ClientSession(SessionOptions options, SessionHost& host);
-  ~ClientSession();
 
   [[nodiscard]] Time Poll(Time now);
   // Throws CorruptData; the host then closes the connection.
@@ -64,7 +26,7 @@ class ClientSession {
   void HandleRowsComplete(ClientCall& call, std::size_t rank_index, std::uint64_t digest,
                           bool has_tokens);
   // Rows were still arriving or leaving at `time`, so the nodes are not paused.
-  void RecordActivity(Time time);
+  void RecordActivity(Time time) { activity_time_ = std::max(activity_time_, time); }
   // `digest` is that of the rows which the host now has.
   void HandleFetchReply(ClientCall& call, std::size_t rank_index, const FetchReply& reply,
                         std::uint64_t digest);
@@ -81,29 +43,58 @@ class ClientSession {
   // Must be called whenever `call->error` reaches the caller, and only then.
   void RecordErrorDelivery(const CallPointer& call);
 
-  // Returns the oldest call that is not retired, or nullptr.
-  [[nodiscard]] CallPointer GetOldestCall() const;
-  // Synchronization: once no call that the caller has made is left and CanSynchronize holds, this
-  // counts their failures as delivered, and skips to the job's next start if the latest call has
-  // failed. Returns the StepFailed that the caller must get unless it gets another call's, or null.
-  [[nodiscard]] bool CanSynchronize() const;
+  // The calls that are not retired, oldest first.
+  [[nodiscard]] const std::deque<CallPointer>& GetCalls() const { return calls_.GetCalls(); }
+  // To be called when the caller's calls are retired. Counts their failures as delivered, and skips
+  // to the job's next start if the latest call has failed. Returns the exception that the caller
+  // must get, or null.
   [[nodiscard]] std::exception_ptr Synchronize();
+  // Returns the first error that has reached the caller through no call, or null.
+  [[nodiscard]] std::exception_ptr FindUnreportedFailure() const {
+    return calls_.FindUndeliveredError(/*skips_known_failure=*/true);
+  }
 
   // Cancels all calls and sends Leave. The session no longer connects.
   void Leave();
-  [[nodiscard]] bool HasOpenConnection() const;
+  [[nodiscard]] bool HasOpenConnection() const { return ranks_.HasOpenConnection(); }
 
   // True once the first Attach is answered and the nodes that answer have confirmed it.
-  [[nodiscard]] bool IsConnected() const;
+  [[nodiscard]] bool IsConnected() const { return ranks_.IsConnected(); }
   // Returns ClientRejected, or Unavailable if no node accepted the first connections; or null.
-  [[nodiscard]] std::exception_ptr GetFatalError() const;
-  [[nodiscard]] ClusterId GetClusterId() const;  // 0 before the first Welcome.
+  [[nodiscard]] std::exception_ptr GetFatalError() const { return ranks_.GetFatalError(); }
+  // Returns 0 before the first Welcome.
+  [[nodiscard]] ClusterId GetClusterId() const { return ranks_.GetClusterId(); }
   // Says which ranks are not connected and why, for error messages.
-  [[nodiscard]] std::string DescribeConnections() const;
+  [[nodiscard]] std::string DescribeConnections() const { return ranks_.Describe(); }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  void HandleAttachReply(const AttachReply& reply);
+  void HandleOutcome(std::size_t connection, const Outcome& outcome, Time now);
+  void HandleStatus(const StatusReply& reply);
+  void ReleaseLostRanks();
+  void FailAllCalls();
+  void FollowRankStates();
+  void NumberCalls();
+  void SendCalls(Time now);
+  void SendCall(const CallPointer& call, Time now);
+  // Asks other nodes about the calls whose own nodes are gone or silent.
+  [[nodiscard]] Time QueryOutcomes(Time now);
+  [[nodiscard]] Time QueryMembers(std::size_t connection, Duration interval, Time now);
+  [[nodiscard]] Time CheckPartialDispatches(Time now);
+
+  const SessionOptions options_;
+  SessionHost& host_;
+  const bool has_peers_;
+  RankAttachments ranks_;
+  SpareConnection spare_;
+  CallNumbering numbering_;
+  CallTracker calls_;
+
+  bool has_input_ = true;  // Something has changed since the previous Poll.
+  bool has_left_ = false;
+  Time next_poll_time_{};
+  Time activity_time_{};  // Of the latest input on a rank's connection.
+  Time status_request_time_{};
 };
 
 }  // namespace hulmesh

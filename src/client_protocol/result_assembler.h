@@ -16,7 +16,7 @@ class ResultAssembler {
   ResultAssembler(int rank, int hidden_size, std::span<std::uint16_t> output,
                   std::shared_ptr<void> storage);
 
-  // Expects no row for the tokens whose `top_k` entries of `expert_ids` are all kNoExpert.
+  // Stores zeros for the tokens whose `top_k` entries of `expert_ids` are all kNoExpert.
   void MarkPadding(std::span<const ExpertId> expert_ids, int top_k);
   // Returns false, and ignores `result`, if the token has a row. Throws CorruptData.
   bool AddRow(const TokenResult& result);
@@ -32,9 +32,9 @@ class ResultAssembler {
   [[nodiscard]] const RankOutput& GetOutput() const { return output_; }
 
  private:
-  enum class RowState : std::uint8_t { kMissing, kPadding, kStored };
+  enum class RowState : std::uint8_t { kMissing, kStored };
 
-  void ZeroPaddingRows();
+  void StoreZeros(std::size_t token);
 
   RankOutput output_;
   std::size_t hidden_size_ = 0;

@@ -1,0 +1,91 @@
+#include "client_protocol/call_numbering.h"
+
+#include "hulmesh/types.h"
+
+namespace hulmesh {
+
+void CallNumbering::BeginCall(ClientCall& call) const {
+  call.error_call_ = error_call_;
+  call.failed_call_ = failed_call_;
+}
+
+void CallNumbering::AssignId(ClientCall& call) {
+  const auto get_end_index = [&](const std::shared_ptr<const ClientCall>& noticed) {
+    const bool is_in_job = noticed && noticed->id && noticed->id->job == job_;
+    return std::max(noticed_end_index_, is_in_job ? noticed->id->index + 1 : 0);
+  };
+  call.error_end_index_ = get_end_index(std::exchange(call.error_call_, nullptr));
+  call.failed_end_index_ = get_end_index(std::exchange(call.failed_call_, nullptr));
+  call.id = {job_, next_index_++};
+}
+
+void CallNumbering::RecordErrorDelivery(const CallPointer& call) {
+  if (!call->id && call->failed_step_) {
+    // The exception of an earlier join says nothing about the present one.
+    if (join_failure_ && call->failed_step_ == join_failure_->step) NoticeJoin();
+    return;
+  }
+  const auto keep_latest = [&](std::shared_ptr<const ClientCall>& latest) {
+    if (!latest || latest->serial < call->serial) latest = call;
+  };
+  keep_latest(error_call_);
+  if (call->failed_step_) keep_latest(failed_call_);
+}
+
+bool CallNumbering::HandleAttachReply(const AttachReply& reply) {
+  if (reply.status == AttachStatus::kJobEnded) {
+    mode_ = Mode::kWithoutJob;
+    is_newcomer_ = true;
+    next_index_ = 0;
+    return true;
+  }
+  if (reply.status == AttachStatus::kJoining) {
+    if (mode_ != Mode::kJoining) {
+      is_join_unnoticed_ = true;
+      join_failure_.reset();
+    }
+    mode_ = Mode::kJoining;
+    job_ = reply.job;
+    return true;
+  }
+  if (mode_ == Mode::kWithoutJob) {
+    job_ = reply.job;
+    ContinueAt(0);
+  }
+  return false;
+}
+
+void CallNumbering::HandleRankState(const RankState& state) {
+  const bool is_active = state.status == RankStatus::kActive;
+  if (mode_ == Mode::kSkipping && is_active && state.start_index >= next_index_) {
+    ContinueAt(state.start_index.value());
+  }
+  if (mode_ != Mode::kJoining) return;
+  if (state.join_failure && (!join_failure_ || state.join_failure->step > join_failure_->step)) {
+    join_failure_ = state.join_failure;
+    is_join_unnoticed_ = true;
+  }
+  if (!is_active) return;
+  if (!join_failure_ && is_newcomer_ && state.begin_index == 0) {
+    is_join_unnoticed_ = false;  // A new job has taken the client over, and nobody has to restart.
+  } else if (!join_failure_) {
+    // The rank was away between the join's failure and the start.
+    join_failure_ = {kNoStep, "this client has joined its group again"};
+  }
+  job_ = state.job;
+  ContinueAt(state.begin_index);
+}
+
+void CallNumbering::NoticeAllFailures(bool skips) {
+  if (mode_ != Mode::kNumbered) return;
+  noticed_end_index_ = next_index_;
+  if (skips) mode_ = Mode::kSkipping;
+}
+
+void CallNumbering::ContinueAt(CallIndex index) {
+  mode_ = Mode::kNumbered;
+  is_newcomer_ = false;
+  next_index_ = noticed_end_index_ = index;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "client_protocol/rank_attachments.h"
+#include "hulmesh/types.h"
+
+namespace hulmesh {
+
+[[nodiscard]] FailureKind ConvertFailureCode(FailureCode code);
+[[nodiscard]] StepFailed MakeStepFailed(const Failure& failure, StepId step);
+[[nodiscard]] ResultExpired MakeExpiredError(const CallId& call);
+
+// Holds the calls of a client in their order, and takes each one from what its nodes have sent to
+// its outputs, and then to its acknowledgement or its exception.
+class CallTracker {
+ public:
+  // The references must outlive the object.
+  CallTracker(const SessionOptions& options, SessionHost& host, RankAttachments& ranks)
+      : options_(options), host_(host), ranks_(ranks) {}
+
+  void AddCall(const CallPointer& call, Time now);
+  // Sets the deadlines of `call` to `timeout` after `now`.
+  static void StartTimeout(ClientCall& call, Duration timeout, Time now);
+  [[nodiscard]] static std::uint32_t GetClusterTimeout(const ClientCall& call, Time now);
+  // Advances and retires calls, and returns the time of the next call. `activity_time` is that of
+  // the latest input from the ranks' nodes.
+  [[nodiscard]] Time Poll(Time activity_time, Time now);
+  // Sends the receipts of acknowledged steps, which otherwise wait a moment to share a write.
+  void SendReceipts();
+
+  void CancelCall(const CallPointer& call, const std::string& cause);
+  void FailCall(const CallPointer& call, const Failure& failure, StepId step);
+  // Does nothing if `call` is complete. A null `error` acknowledges it.
+  void CompleteCall(const CallPointer& call, std::exception_ptr error);
+
+  void RecordErrorDelivery(const ClientCall& call);
+  // With `skips_known_failure`, ignores the steps that failed for the same reason as the one whose
+  // StepFailed reached the caller last.
+  [[nodiscard]] std::exception_ptr FindUndeliveredError(bool skips_known_failure) const;
+  void ClearUndeliveredErrors() { undelivered_calls_.clear(); }
+  struct LatestFailure {
+    StepFailed error;
+    std::uint64_t serial = 0;
+    bool is_delivered = false;
+  };
+  // Returns the failure of the latest retired call, if it has failed.
+  [[nodiscard]] std::optional<LatestFailure> TakeLatestFailure() {
+    return std::exchange(latest_failure_, std::nullopt);
+  }
+
+  [[nodiscard]] const std::deque<CallPointer>& GetCalls() const { return calls_; }
+  // Returns nullptr if no call that is not retired has `id`.
+  [[nodiscard]] const CallPointer* FindCall(const CallId& id) const;
+
+ private:
+  void AdvanceCall(const CallPointer& call);
+  // For the oldest call that is not complete, once it is decided. Returns when to call again.
+  [[nodiscard]] Time ResolveCall(const CallPointer& call, Time activity_time, Time now);
+  [[nodiscard]] Time VerifyRanks(const CallPointer& call, Time activity_time, Time now);
+  void RetireCall(const CallPointer& call, Time now);
+  [[nodiscard]] std::string DescribeWait(const ClientCall& call) const;
+
+  const SessionOptions& options_;
+  SessionHost& host_;
+  RankAttachments& ranks_;
+  std::deque<CallPointer> calls_;
+  std::uint64_t serial_ = 0;
+  std::map<std::uint64_t, CallPointer> undelivered_calls_;  // By serial.
+  std::optional<Failure> delivered_failure_;
+  std::optional<LatestFailure> latest_failure_;
+  std::vector<Bytes> receipts_;  // Per rank.
+  Time receipt_time_ = kNever;
+};
+
+}  // namespace hulmesh

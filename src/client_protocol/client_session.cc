@@ -1,0 +1,456 @@
+#include "client_protocol/client_session.h"
+
+#include "protocol/limits.h"
+
+namespace hulmesh {
+namespace {
+
+using std::chrono::milliseconds;
+using Availability = RankAttachments::Availability;
+
+// After this long without input from its nodes, a waiting client asks another one.
+constexpr milliseconds kStallPeriod{1000};
+// After this long with only some ranks' DispatchComplete, it checks that the others are members.
+constexpr milliseconds kPartialDispatchPeriod{200};
+
+bool IsOpenDispatch(const ClientCall& call) {
+  return call.description.is_two_call && !call.is_combined && !call.is_discarded &&
+         !call.is_complete;
+}
+
+}  // namespace
+
+ClientSession::ClientSession(SessionOptions options, SessionHost& host)
+    : options_(std::move(options)),
+      host_(host),
+      has_peers_(options_.HasPeers()),
+      ranks_(options_, host),
+      spare_(options_, host),
+      calls_(options_, host, ranks_) {}
+
+Time ClientSession::Poll(Time now) {
+  if (!std::exchange(has_input_, false) && now < next_poll_time_) return next_poll_time_;
+  ReleaseLostRanks();
+  FollowRankStates();
+  if (ranks_.NeedsAttach(numbering_.IsJoining(), now)) {
+    const auto unsent = std::ranges::find_if(calls_.GetCalls(), [](const CallPointer& call) {
+      return call->id && !call->is_sent_ && !call->is_decided_;
+    });
+    const CallIndex end_index = numbering_.GetNextIndex();
+    const bool has_unsent_call = unsent != calls_.GetCalls().end();
+    ranks_.SendAttach(numbering_.GetAttachJob(),
+                      has_unsent_call ? (*unsent)->id.value().index : end_index, end_index, now);
+  }
+  Time next_time = ranks_.Poll(now);
+  if (ranks_.GetFatalError() || has_left_) FailAllCalls();
+  NumberCalls();
+  next_time = std::min(next_time, calls_.Poll(activity_time_, now));
+  SendCalls(now);
+  next_poll_time_ = std::min({next_time, QueryOutcomes(now), CheckPartialDispatches(now)});
+  return next_poll_time_;
+}
+
+void ClientSession::ReleaseLostRanks() {
+  for (const std::size_t index : ranks_.TakeLostRanks()) {
+    for (const CallPointer& call : calls_.GetCalls()) {
+      if (call->ranks[index].state != CallRank::State::kSent) continue;
+      call->SetRankState(index, CallRank::State::kOrphaned);
+    }
+  }
+}
+
+void ClientSession::FailAllCalls() {
+  for (const CallPointer& call : calls_.GetCalls()) {
+    if (has_left_) calls_.CancelCall(call, "was cancelled by closing");
+    calls_.CompleteCall(call, ranks_.GetFatalError());
+    call->is_decided_ = true;
+  }
+}
+
+void ClientSession::FollowRankStates() {
+  for (const std::size_t index : ranks_.TakeChangedRanks()) {
+    const RankState* state = ranks_.FindState(index);
+    if (state == nullptr) continue;
+    numbering_.HandleRankState(*state);
+    if (numbering_.IsSkipping() && state->status == RankStatus::kActive) {
+      host_.SendMessage(index, EncodeClientMessage(Skip{numbering_.GetNextIndex()}));
+    }
+  }
+}
+
+void ClientSession::NumberCalls() {
+  const JoinFailure* join = numbering_.FindUnnoticedJoin();
+  // The reply may make every call with an id stale, and the job must start after all of them.
+  if (join == nullptr && (!numbering_.CanAssignId() || ranks_.IsAttaching())) return;
+  for (const CallPointer& call : calls_.GetCalls()) {
+    if (call->id || call->is_decided_) continue;
+    if (join != nullptr) {
+      calls_.FailCall(call, {FailureCode::kJoin, join->message}, join->step);
+      call->is_decided_ = true;
+    } else {
+      numbering_.AssignId(*call);
+      host_.HandleCallChanged(call);
+    }
+  }
+}
+
+void ClientSession::SendCalls(Time now) {
+  int call_count = 0;
+  std::size_t byte_count = 0;
+  // The caller may combine an open dispatch only after its next call.
+  bool follows_open_dispatch = false;
+  const std::deque<CallPointer>& calls = calls_.GetCalls();
+  for (std::size_t position = 0; position < std::min(calls.size(), kMaxOpenCallCount); ++position) {
+    const CallPointer& call = calls[position];
+    if (!call->id) return;
+    if (call->is_decided_) continue;
+    if (!call->is_complete) {
+      byte_count += call->description.byte_count;
+      const bool has_space =
+          call_count < options_.window &&
+          (call_count == 0 || follows_open_dispatch || byte_count <= kWindowBytes);
+      if (!call->is_admitted_ && !has_space) return;
+      ++call_count;
+      follows_open_dispatch |= IsOpenDispatch(*call);
+    }
+    if (!std::exchange(call->is_admitted_, true)) call->wait_start_ = now;
+    if (call->counts_.unsent > 0) SendCall(call, now);
+  }
+}
+
+void ClientSession::SendCall(const CallPointer& call, Time now) {
+  const CallDescription& description = call->description;
+  const CallIndex call_index = call->id.value().index;
+  const auto can_send = [&](std::size_t index) {
+    return ranks_.GetAvailability(index) == Availability::kActive &&
+           call_index >= ranks_.FindState(index)->begin_index;
+  };
+  if (!call->is_sent_) {
+    if (ranks_.IsAttaching()) return;
+    for (std::size_t index = 0; index < call->ranks.size() && !call->is_sent_; ++index) {
+      call->is_sent_ = can_send(index);
+    }
+    if (!call->is_sent_) return;
+    calls_.SendReceipts();
+  }
+  const Submit submit{.index = call_index,
+                      .layer = description.layer,
+                      .is_two_call = description.is_two_call,
+                      .dtype = description.dtype,
+                      .label = description.label,
+                      .error_end_index = call->error_end_index_,
+                      .failed_end_index = call->failed_end_index_,
+                      .timeout_milliseconds = CallTracker::GetClusterTimeout(*call, now),
+                      .rejection = call->cancellation_};
+  for (std::size_t index = 0; index < call->ranks.size(); ++index) {
+    if (call->ranks[index].state != CallRank::State::kUnsent) continue;
+    if (can_send(index)) {
+      call->SetRankState(index, CallRank::State::kSent);
+      host_.SendSubmit(call, index, submit);
+    } else if (call->is_stale_ || ranks_.GetAvailability(index) != Availability::kStarting) {
+      call->SetRankState(index, CallRank::State::kExcluded);
+      has_input_ = true;
+    }
+  }
+}
+
+Time ClientSession::QueryOutcomes(Time now) {
+  const std::optional<std::size_t> serving_rank = ranks_.FindServingRank();
+  Time next_time = has_input_ ? now : kNever;
+  // Returns whether none of the client's nodes has `call` or is about to get it.
+  const auto is_orphaned = [&](const ClientCall& call) {
+    return call.is_sent_ ? call.counts_.sent + call.counts_.unsent == 0 : !serving_rank;
+  };
+  std::vector<ClientCall*> awaited_calls;
+  bool is_stalled = false;
+  for (const CallPointer& call : calls_.GetCalls()) {
+    if (!call->is_admitted_ || call->is_decided_) continue;
+    if (!is_orphaned(*call) && !is_stalled) {
+      if (call->is_dispatched && IsOpenDispatch(*call)) continue;
+      const Time stall_time = std::max(call->wait_start_, activity_time_) + kStallPeriod;
+      is_stalled = now >= stall_time;
+      if (!is_stalled) {
+        next_time = std::min(next_time, stall_time);
+        continue;
+      }
+    }
+    awaited_calls.push_back(call.get());
+  }
+  const bool uses_spare = !awaited_calls.empty() && (is_stalled || !serving_rank);
+  next_time = std::min(next_time, spare_.Poll(uses_spare, ranks_.GetClusterId(), now));
+  if (awaited_calls.empty() || (uses_spare && !spare_.IsWelcomed())) return next_time;
+
+  const std::size_t connection = uses_spare ? spare_.GetIndex() : *serving_rank;
+  const std::uint64_t generation =
+      uses_spare ? spare_.GetGeneration() : ranks_.GetGeneration(connection);
+  // Without peers, nobody decides a call whose nodes are dead, or paused and evicted.
+  if (is_stalled && !has_peers_) {
+    next_time = std::min(next_time, QueryMembers(connection, kStallPeriod, now));
+  }
+  // The client's own nodes may only be slower to restart than the others.
+  const Time forcing_time = uses_spare ? spare_.GetServingTime() + kReconnectTimeout : kNever;
+  if (!has_peers_ && now < forcing_time) next_time = std::min(next_time, forcing_time);
+  for (ClientCall* call : awaited_calls) {
+    const bool forces =
+        !has_peers_ && is_orphaned(*call) && (call->is_sent_ || now >= forcing_time);
+    if (call->query_generation_ == generation && call->is_query_forcing_ == forces) continue;
+    call->query_generation_ = generation;
+    call->is_query_forcing_ = forces;
+    host_.SendMessage(connection, EncodeClientMessage(OutcomeQuery{call->id.value(), forces}));
+  }
+  return next_time;
+}
+
+Time ClientSession::QueryMembers(std::size_t connection, Duration interval, Time now) {
+  if (now >= status_request_time_ + interval) {
+    status_request_time_ = now;
+    host_.SendMessage(connection, EncodeClientMessage(StatusRequest{ranks_.GetAnsweredNumber()}));
+  }
+  return status_request_time_ + interval;
+}
+
+Time ClientSession::CheckPartialDispatches(Time now) {
+  for (const CallPointer& call : calls_.GetCalls()) {
+    if (call->is_dispatched || call->counts_.dispatched == 0) continue;
+    const Time check_time = call->wait_start_ + kPartialDispatchPeriod;
+    if (now < check_time) return check_time;
+    for (std::size_t index = 0; index < call->ranks.size(); ++index) {
+      const CallRank& rank = call->ranks[index];
+      if (!rank.is_dispatched || rank.state != CallRank::State::kSent) continue;
+      return QueryMembers(index, kPartialDispatchPeriod, now);
+    }
+  }
+  return kNever;
+}
+
+void ClientSession::HandleMessage(std::size_t connection, const ClientMessageView& message,
+                                  Time now) {
+  const bool is_spare = connection == spare_.GetIndex();
+  if (!is_spare) RecordActivity(now);
+  // Returns the call that a message of a rank's connection refers to, or nullptr.
+  const auto find_own_call = [&](CallIndex index) {
+    const CallPointer* call = calls_.FindCall({numbering_.GetJob(), index});
+    return call == nullptr || is_spare ? nullptr : call->get();
+  };
+  switch (message.type) {
+    case ClientMessageType::kSealed: {
+      const auto sealed = Decode<Sealed>(message.body);
+      ClientCall* call = find_own_call(sealed.index);
+      if (call == nullptr) return;
+      call->ranks[connection].seal_epoch = sealed.epoch;
+      call->ranks[connection].seal_digest = sealed.digest;
+      has_input_ |= !std::exchange(call->is_running_, true) || call->is_decided_;
+      return;
+    }
+    case ClientMessageType::kDispatchComplete: {
+      ClientCall* call = find_own_call(Decode<DispatchComplete>(message.body).index);
+      if (call == nullptr) return;
+      if (call->counts_.dispatched == 0) call->wait_start_ = now;
+      call->UpdateRank(connection, [](CallRank& rank) { rank.is_dispatched = true; });
+      has_input_ |= call->counts_.dispatched == 1 || call->counts_.undispatched == 0;
+      return;
+    }
+    case ClientMessageType::kOutcomeNotice:
+      return HandleOutcome(connection, Decode<OutcomeNotice>(message.body).outcome, now);
+    case ClientMessageType::kOutcomeExpired:
+      if (const auto* call = calls_.FindCall(Decode<OutcomeExpired>(message.body).call)) {
+        (*call)->is_decided_ = true;
+      }
+      break;
+    case ClientMessageType::kRejectionNotice: {
+      auto notice = Decode<RejectionNotice>(message.body);
+      const CallPointer* call = calls_.FindCall(notice.call);
+      if (call != nullptr && !(*call)->failure_) (*call)->failure_ = std::move(notice.failure);
+      break;
+    }
+    case ClientMessageType::kWelcome:
+      if (is_spare) {
+        spare_.HandleWelcome(now);
+      } else {
+        ranks_.HandleWelcome(connection, Decode<Welcome>(message.body), now);
+      }
+      break;
+    case ClientMessageType::kAttachReply:
+      HandleAttachReply(Decode<AttachReply>(message.body));
+      break;
+    case ClientMessageType::kRankState:
+      if (!is_spare) ranks_.HandleRankState(connection, Decode<RankState>(message.body));
+      break;
+    case ClientMessageType::kStatusReply:
+      HandleStatus(Decode<StatusReply>(message.body));
+      break;
+    case ClientMessageType::kFatalError: {
+      const auto error = Decode<FatalError>(message.body);
+      host_.CloseConnection(connection);
+      HandleConnectionClosed(connection, error.reason, now);
+      if (error.is_permanent && !has_left_) ranks_.Reject(error.reason);
+      break;
+    }
+    default:
+      throw CorruptData(fmt::format("unexpected message type={}", static_cast<int>(message.type)));
+  }
+  has_input_ = true;
+}
+
+void ClientSession::HandleAttachReply(const AttachReply& reply) {
+  if (!ranks_.HandleAttachReply(reply) || !numbering_.HandleAttachReply(reply)) return;
+  std::ignore = calls_.TakeLatestFailure();
+  for (const CallPointer& call : calls_.GetCalls()) {
+    if (!call->id) break;
+    // One that was sent may have been committed before the ranks were lost.
+    call->is_stale_ = true;
+    call->is_decided_ |= !call->is_sent_;
+    for (std::size_t index = 0; index < call->ranks.size(); ++index) {
+      const CallRank::State state = call->ranks[index].state;
+      if (state == CallRank::State::kSent) call->SetRankState(index, CallRank::State::kOrphaned);
+      if (state == CallRank::State::kUnsent) call->SetRankState(index, CallRank::State::kExcluded);
+    }
+  }
+}
+
+void ClientSession::HandleOutcome(std::size_t connection, const Outcome& outcome, Time now) {
+  const CallPointer* found = calls_.FindCall(outcome.call);
+  if (found == nullptr) return;
+  ClientCall& call = **found;
+  const bool is_own =
+      connection < call.ranks.size() && call.ranks[connection].state == CallRank::State::kSent;
+  if (is_own) {
+    // The notice is the node's last message about the call.
+    call.SetRankState(connection, CallRank::State::kOrphaned);
+    has_input_ |= !call.ranks[connection].is_verified;
+  }
+  if (call.is_decided_) return;
+  has_input_ = true;
+  call.is_decided_ = true;
+  call.outcome = outcome;
+  call.wait_start_ = now;
+  if (outcome.failure) call.failure_ = outcome.failure;
+  if (outcome.failure || call.is_stale_) return;
+  for (std::size_t index = 0; index < call.ranks.size(); ++index) {
+    if (outcome.ranks.Contains(options_.ranks[index])) continue;
+    ranks_.HandleExclusion(index, outcome.call.index);
+  }
+}
+
+void ClientSession::HandleStatus(const StatusReply& reply) {
+  for (std::size_t index = 0; index < options_.ranks.size(); ++index) {
+    if (reply.status.members.Contains(options_.ranks[index])) continue;
+    ranks_.HandleEviction(index, reply.request_id);
+  }
+}
+
+void ClientSession::HandleConnectionClosed(std::size_t connection, const std::string& error,
+                                           Time now) {
+  has_input_ = true;
+  if (connection == spare_.GetIndex()) return spare_.HandleConnectionClosed(now);
+  ranks_.HandleConnectionClosed(connection, error, now);
+}
+
+void ClientSession::HandleRowsComplete(ClientCall& call, std::size_t rank_index,
+                                       std::uint64_t digest, bool has_tokens) {
+  call.UpdateRank(rank_index, [&](CallRank& rank) { rank.digest = digest; });
+  call.is_running_ |= has_tokens;
+  has_input_ |= call.counts_.without_rows == 0 || call.is_decided_;
+}
+
+void ClientSession::HandleFetchReply(ClientCall& call, std::size_t rank_index,
+                                     const FetchReply& reply, std::uint64_t digest) {
+  if (call.is_complete) return;
+  has_input_ = true;
+  const StepId step = call.outcome.value().step;
+  const MachineId rank = options_.ranks[rank_index];
+  if (reply.client != options_.client.id) {
+    ranks_.Reject(fmt::format(
+        "this client was replaced: step {} has tokens that another client submitted for rank {}",
+        step, rank));
+  } else if (reply.digest != digest) {
+    calls_.CompleteCall(
+        *calls_.FindCall(call.id.value()),
+        std::make_exception_ptr(CorruptData(fmt::format(
+            "the rows that rank {} received differ from those stored for step {}", rank, step))));
+  } else {
+    call.ranks[rank_index].is_verified = true;
+  }
+}
+
+void ClientSession::HandleFetchError(const CallPointer& call, std::exception_ptr error) {
+  has_input_ = true;
+  calls_.CompleteCall(call, std::move(error));
+}
+
+void ClientSession::AddCall(const CallPointer& call, Time now) {
+  has_input_ = true;
+  const bool is_rejection = !call->description.rejection.empty();
+  if (is_rejection && !has_peers_) {
+    // Nobody else waits for it, so it takes no number.
+    call->is_dispatched = call->has_outputs = call->is_complete = true;
+    call->error = std::make_exception_ptr(InvalidArgument(call->description.rejection));
+    return host_.HandleCallRetired(call);
+  }
+  numbering_.BeginCall(*call);
+  calls_.AddCall(call, now);
+  if (is_rejection) RecordErrorDelivery(call);
+  NumberCalls();
+}
+
+void ClientSession::CancelCall(const CallPointer& call, const std::string& cause) {
+  has_input_ = true;
+  calls_.CancelCall(call, cause);
+}
+
+void ClientSession::CombineCall(ClientCall& call, Duration timeout, Time now) {
+  has_input_ = true;
+  call.is_combined = true;
+  if (call.is_complete) return;
+  CallTracker::StartTimeout(call, timeout, now);
+  const Bytes message = EncodeClientMessage(
+      Combine{call.id.value().index, CallTracker::GetClusterTimeout(call, now)});
+  for (std::size_t index = 0; index < call.ranks.size(); ++index) {
+    if (call.ranks[index].state == CallRank::State::kSent) host_.SendMessage(index, message);
+  }
+}
+
+void ClientSession::DiscardCall(ClientCall& call) {
+  has_input_ = true;
+  call.is_discarded = true;
+}
+
+void ClientSession::RecordErrorDelivery(const CallPointer& call) {
+  if (call->serial == 0) return;
+  has_input_ = true;
+  calls_.RecordErrorDelivery(*call);
+  numbering_.RecordErrorDelivery(call);
+}
+
+std::exception_ptr ClientSession::Synchronize() {
+  has_input_ = true;
+  std::exception_ptr error = calls_.FindUndeliveredError(/*skips_known_failure=*/false);
+  calls_.ClearUndeliveredErrors();
+  if (ranks_.GetFatalError()) return ranks_.GetFatalError();
+  if (const JoinFailure* join = numbering_.FindUnnoticedJoin()) {
+    error =
+        std::make_exception_ptr(MakeStepFailed({FailureCode::kJoin, join->message}, join->step));
+    numbering_.NoticeJoin();
+    return error;
+  }
+  // Another thread has made a call meanwhile, which has its position in the sequence.
+  if (!calls_.GetCalls().empty()) return error;
+  const auto failure = calls_.TakeLatestFailure();
+  if (!failure) return error;
+  numbering_.NoticeAllFailures(/*skips=*/has_peers_);
+  for (std::size_t index = 0; index < options_.ranks.size() && numbering_.IsSkipping(); ++index) {
+    if (ranks_.GetAvailability(index) != Availability::kActive) continue;
+    host_.SendMessage(index, EncodeClientMessage(Skip{numbering_.GetNextIndex()}));
+  }
+  return error || failure->is_delivered ? error : std::make_exception_ptr(failure->error);
+}
+
+void ClientSession::Leave() {
+  has_input_ = true;
+  if (std::exchange(has_left_, true)) return;
+  FailAllCalls();
+  calls_.SendReceipts();
+  ranks_.Leave();
+}
+
+}  // namespace hulmesh
