@@ -1,1 +1,1 @@
-hulmesh_add_module(client DEPENDS hulmesh_protocol hulmesh_numeric hulmesh_io Threads::Threads)
+hulmesh_add_module(client DEPENDS hulmesh_client_protocol hulmesh_io Threads::Threads)

@@ -12,7 +12,7 @@ namespace hulmesh::internal {
 
 // Returns one batch per entry of `ranks`, without tokens for a rank that `batches` omits. Throws
 // InvalidArgument, naming the rank, the token and the value.
-[[nodiscard]] std::vector<TokenBatch> ValidateBatches(const ClusterSettings& settings,
+[[nodiscard]] std::vector<TokenBatch> ValidateBatches(const ClusterSettings& settings, Dtype dtype,
                                                       std::span<const int> ranks,
                                                       std::span<const TokenBatch> batches);
 

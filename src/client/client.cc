@@ -1,53 +1,61 @@
 #include "hulmesh/client.h"
 
 #include <algorithm>
-#include <bit>
 
-#include "client/batch_validation.h"
 #include "client/client_core.h"
 #include "client/two_call.h"
 
 namespace hulmesh {
 namespace {
 
+using internal::ClientCore;
 using internal::ClientStep;
 using internal::MakeDeadline;
+using internal::StepPointer;
 using internal::TimePoint;
 
-// Returns an empty string if `step`, which was acknowledged, has no refusal.
-std::string DescribeRefusals(const ClientStep& step, const internal::GroupDescription& group) {
-  std::size_t refused_count = 0;
-  const RankOutput* first = nullptr;
-  for (const RankOutput& output : step.result.outputs) {
-    refused_count += output.refused_count;
-    if (first == nullptr && output.refused_count > 0) first = &output;
-  }
-  if (first == nullptr) return {};
-  const auto& masks = first->refused_slots;
-  const auto mask = std::find_if(masks.begin(), masks.end(), [](auto bits) { return bits != 0; });
-  const std::size_t token = mask - masks.begin();
-  const std::size_t slot = token * group.settings.top_k + std::countr_zero(*mask);
-  const auto& batch = step.ranks[internal::FindRankIndex(group.ranks, first->rank)].batch;
-  return fmt::format(
-      "step {} refused {} tokens; the first is token {} of rank {}, whose expert {} is unavailable",
-      step.result.step, refused_count, token, first->rank,
-      std::visit([&](auto ids) -> std::int64_t { return ids[slot]; }, batch.expert_ids));
+// Returns whether a destructor has anything to do. In a forked child it leaks `step` instead, whose
+// memory pool may have been locked by another thread.
+bool IsOwnStep(const std::shared_ptr<ClientCore>& core, StepPointer& step) {
+  if (!step) return false;
+  if (!core->IsInherited()) return true;
+  static auto* const leaked_steps = new std::vector<StepPointer>;
+  leaked_steps->push_back(std::move(step));
+  return false;
+}
+
+// Sends `terms`, which the connections then borrow, and starts the timeout of the combine.
+void StartCombine(ClientCore& core, const DispatchHandle& handle, ClientStep& step,
+                  std::span<const ExpertTerms> terms, std::optional<Timeout> timeout) {
+  const Duration duration = timeout ? internal::ConvertTimeout(*timeout) : step.description.timeout;
+  const auto require_open_handle = [&] {
+    core.GetDriver().Inspect([&](const ClientSession&) {
+      Require(!step.is_combined, "the dispatch handle has already been combined");
+      Require(!step.is_discarded,
+              "the dispatch handle was discarded, possibly by a later call that waited for its "
+              "acknowledgement");
+    });
+  };
+  require_open_handle();
+  std::ignore = handle.ShareReceived();
+  const std::lock_guard lock(step.dispatch_mutex);
+  require_open_handle();
+  internal::SendTerms(core.GetGroup(), core.GetConnections(), step, terms);
+  core.GetDriver().Update(
+      [&](ClientSession& session, Time now) { session.CombineCall(step, duration, now); });
 }
 
 }  // namespace
 
 const RankOutput& StepResult::operator[](int rank) const {
-  const auto found =
-      std::lower_bound(outputs.begin(), outputs.end(), rank,
-                       [](const RankOutput& output, int value) { return output.rank < value; });
+  const auto found = std::ranges::lower_bound(outputs, rank, {}, &RankOutput::rank);
   if (found != outputs.end() && found->rank == rank) return *found;
-  Require<RankLost>(!std::binary_search(lost_ranks.begin(), lost_ranks.end(), rank),
-                    "rank {} was lost in step {}", rank, step);
+  Require<RankLost>(!std::ranges::binary_search(lost_ranks, rank), "rank {} was lost in {}", rank,
+                    step == kNoStep ? "this step" : fmt::format("step {}", step));
   throw InvalidArgument(fmt::format("rank {} is not one of this client's ranks", rank));
 }
 
-PendingStep::PendingStep(std::shared_ptr<internal::ClientCore> core,
-                         std::shared_ptr<ClientStep> step)
+PendingStep::PendingStep(std::shared_ptr<ClientCore> core, StepPointer step)
     : core_(std::move(core)), step_(std::move(step)) {}
 
 PendingStep::PendingStep(PendingStep&& other) noexcept = default;
@@ -60,129 +68,210 @@ PendingStep& PendingStep::operator=(PendingStep&& other) noexcept {
 }
 
 PendingStep::~PendingStep() {
-  if (step_) core_->GetStepQueue().WaitForCompletion(*step_, TimePoint::max());
+  if (!IsOwnStep(core_, step_) || step_->has_storage) return;
+  core_->GetDriver().WaitUntil(TimePoint::max(),
+                               [&](const ClientSession&) { return step_->has_outputs; });
 }
 
-StepTicket PendingStep::GetTicket() const { return step_->ticket; }
+StepTicket PendingStep::GetTicket() const {
+  core_->RequireOwnProcess();
+  core_->WaitInterruptibly(TimePoint::max(), [&](TimePoint end) {
+    return core_->GetDriver().WaitUntil(
+        end, [&](const ClientSession&) { return step_->id || step_->is_complete; });
+  });
+  const CallId id = core_->GetDriver().Inspect(
+      [&](const ClientSession&) { return step_->id.value_or(CallId{}); });
+  return {id.job, id.index};
+}
 
 bool PendingStep::WaitFor(Timeout timeout) const {
-  return core_->WaitInterruptibly(MakeDeadline(timeout), [&](TimePoint deadline) {
-    return core_->GetStepQueue().WaitForCompletion(*step_, deadline);
-  });
+  core_->RequireOwnProcess();
+  if (timeout > Timeout::zero()) core_->DiscardEarlierSteps(step_->serial);
+  return core_->WaitForStep(*step_, &ClientCall::is_complete, MakeDeadline(timeout));
 }
 
-StepResult PendingStep::Wait() {
-  core_->FinishStep(*step_, TimePoint::max());
-  if (step_->error) std::rethrow_exception(step_->error);
-  Require(!step_->is_result_taken.exchange(true), "the result of call {} has already been taken",
-          step_->ticket.sequence);
-  if (step_->allow_refused) return std::move(step_->result);
-  std::string refusals = DescribeRefusals(*step_, core_->GetGroup());
-  if (refusals.empty()) return std::move(step_->result);
-  if (const auto failure = core_->GetExperts().TakeFailure(); !failure.empty()) {
-    refusals += "; " + failure;
-  }
-  throw TokensRefused(refusals, std::move(step_->result));
+bool PendingStep::WaitForOutputs(Timeout timeout) const {
+  return core_->WaitForStep(*step_, &ClientCall::has_outputs, MakeDeadline(timeout));
 }
 
-void PendingStep::Cancel() { core_->GetStepQueue().Cancel(*step_, "was cancelled"); }
+StepResult PendingStep::GetOutputs() { return core_->TakeResult(step_, /*is_early=*/true); }
 
-DispatchHandle::DispatchHandle(PendingStep step) : step_(std::move(step)) {}
+StepResult PendingStep::Wait() { return core_->TakeResult(step_, /*is_early=*/false); }
+
+void PendingStep::Cancel() {
+  core_->RequireOwnProcess();
+  core_->CancelStep(step_, "was cancelled");
+}
+
+DispatchHandle::DispatchHandle(std::shared_ptr<ClientCore> core, StepPointer step)
+    : core_(std::move(core)), step_(std::move(step)) {}
 
 DispatchHandle::DispatchHandle(DispatchHandle&& other) noexcept = default;
 
 DispatchHandle& DispatchHandle::operator=(DispatchHandle&& other) noexcept {
   const DispatchHandle replaced(std::move(*this));
+  core_ = std::move(other.core_);
   step_ = std::move(other.step_);
-  received_ = std::move(other.received_);
   return *this;
 }
 
 DispatchHandle::~DispatchHandle() {
-  if (!step_.step_) return;
-  internal::RefuseRequests(*step_.core_, *step_.step_);
-  step_.Cancel();
+  if (IsOwnStep(core_, step_)) core_->DiscardStep(*step_);
+}
+
+bool DispatchHandle::WaitFor(Timeout timeout) const {
+  return core_->WaitForStep(*step_, &ClientCall::is_dispatched, MakeDeadline(timeout));
+}
+
+std::shared_ptr<const std::vector<ReceivedTokens>> DispatchHandle::ShareReceived() const {
+  core_->RequireOwnProcess();
+  if (const std::lock_guard lock(step_->dispatch_mutex); step_->received) return step_->received;
+  Require(IsOpen(), "the dispatch handle was discarded before its tokens were read");
+  core_->FinishStep(step_, &ClientCall::is_dispatched);
+  const std::lock_guard lock(step_->dispatch_mutex);
+  if (step_->received) return step_->received;
+  const std::vector<bool> is_dispatched = core_->GetDriver().Inspect([&](const ClientSession&) {
+    std::vector<bool> flags;
+    for (const CallRank& rank : step_->ranks) flags.push_back(rank.is_dispatched);
+    return flags;
+  });
+  internal::CollectRequests(core_->GetGroup(), core_->GetConnections(), *step_, is_dispatched);
+  return step_->received;
+}
+
+bool DispatchHandle::IsOpen() const {
+  core_->RequireOwnProcess();
+  return core_->GetDriver().Inspect([&](const ClientSession&) { return step_->IsOpenDispatch(); });
+}
+
+void DispatchHandle::Discard() {
+  core_->RequireOwnProcess();
+  core_->DiscardStep(*step_);
 }
 
 Client::Client(const std::filesystem::path& state_directory, const ClientOptions& options)
-    : core_(std::make_shared<internal::ClientCore>(state_directory, options)) {}
+    : core_(ClientCore::Connect(state_directory, options)),
+      uncaught_exception_count_(std::uncaught_exceptions()) {}
 
-Client::~Client() = default;
+Client::~Client() {
+  if (core_->IsInherited()) return;
+  const bool waits_for_steps = std::uncaught_exceptions() <= uncaught_exception_count_;
+  const auto close = [core = core_, waits_for_steps] {
+    core->Close(waits_for_steps, /*is_interruptible=*/false);
+  };
+  // A garbage collector can run in a function of the worker, whose thread cannot wait for itself.
+  if (core_->GetWorkerCalls().IsInCall()) {
+    std::thread(close).detach();
+  } else {
+    close();
+  }
+}
+
+void Client::Close() {
+  const std::exception_ptr error =
+      core_->Close(/*waits_for_steps=*/true, /*is_interruptible=*/true);
+  if (error) std::rethrow_exception(error);
+}
+
+void Client::Abort() { core_->Close(/*waits_for_steps=*/false, /*is_interruptible=*/true); }
 
 const ClusterSettings& Client::GetSettings() const { return core_->GetGroup().settings; }
 
 const std::vector<int>& Client::GetRanks() const { return core_->GetGroup().ranks; }
 
 StepResult Client::Exchange(std::span<const TokenBatch> batches, const StepOptions& options) {
-  return Submit(batches, options).Wait();
+  return core_->TakeResult(core_->SubmitStep(batches, options, /*is_two_call=*/false,
+                                             /*waits_for_acknowledgement=*/true),
+                           /*is_early=*/false);
 }
 
 PendingStep Client::Submit(std::span<const TokenBatch> batches, const StepOptions& options) {
-  return {core_, core_->SubmitStep(batches, options, /*is_two_call=*/false)};
+  return {core_, core_->SubmitStep(batches, options, /*is_two_call=*/false,
+                                   /*waits_for_acknowledgement=*/false)};
 }
 
 void Client::RejectStep(const std::string& reason, const StepOptions& options) {
   core_->RejectStep(reason, options);
 }
 
+std::vector<int> Client::Synchronize(std::optional<Timeout> timeout) {
+  return core_->Synchronize(timeout);
+}
+
 DispatchHandle Client::Dispatch(std::span<const TokenBatch> batches, const StepOptions& options) {
-  const auto step = core_->SubmitStep(batches, options, /*is_two_call=*/true);
-  DispatchHandle handle(PendingStep(core_, step));
-  handle.received_ =
-      std::make_shared<std::vector<ReceivedTokens>>(internal::ReceiveDispatch(*core_, *step));
-  if (handle.step_.WaitFor(Timeout::zero()) && step->error) std::rethrow_exception(step->error);
+  DispatchHandle handle = SubmitDispatch(batches, options);
+  std::ignore = handle.ShareReceived();
   return handle;
+}
+
+DispatchHandle Client::SubmitDispatch(std::span<const TokenBatch> batches,
+                                      const StepOptions& options) {
+  return {core_, core_->SubmitStep(batches, options, /*is_two_call=*/true,
+                                   /*waits_for_acknowledgement=*/false)};
 }
 
 StepResult Client::Combine(DispatchHandle& handle, std::span<const ExpertTerms> terms,
                            std::optional<Timeout> timeout) {
-  PendingStep& pending = handle.step_;
-  Require(pending.core_ == core_, "the dispatch handle belongs to another client");
-  Require(!pending.step_->is_combined, "the dispatch handle has already been combined");
-  const TimePoint deadline = MakeDeadline(timeout.value_or(internal::kMaxTimeout));
-  try {
-    internal::SendTerms(*core_, *pending.step_, handle.GetReceived(), terms);
-    core_->FinishStep(*pending.step_, deadline);
-  } catch (...) {
-    core_->GetConnections().CopyBorrowedBytes();
-    throw;
-  }
+  core_->RequireOpen();
+  Require(handle.core_ == core_, "the dispatch handle belongs to another client");
+  const std::shared_ptr<void> release_terms(
+      nullptr, [&](void*) { core_->GetConnections().CopyBorrowedBytes(); });
+  StartCombine(*core_, handle, *handle.step_, terms, timeout);
+  return core_->TakeResult(handle.step_, /*is_early=*/false);
+}
+
+PendingStep Client::SubmitCombine(DispatchHandle& handle, std::span<const ExpertTerms> terms,
+                                  std::optional<Timeout> timeout) {
+  core_->RequireOpen();
+  Require(handle.core_ == core_, "the dispatch handle belongs to another client");
+  StartCombine(*core_, handle, *handle.step_, terms, timeout);
   core_->GetConnections().CopyBorrowedBytes();
-  return pending.Wait();
+  return {core_, handle.step_};
 }
 
 bool Client::Serve(std::optional<Timeout> duration) {
-  Require(core_->GetGroup().hello.serves_experts, "serving needs an expert function");
+  core_->RequireOpen();
+  Require(core_->GetGroup().session.client.serves_experts, "serving needs an expert function");
   return core_->WaitInterruptibly(
       duration ? MakeDeadline(*duration) : TimePoint::max(),
-      [&](TimePoint deadline) { return core_->GetExperts().WaitForFailure(deadline); });
+      [&](TimePoint deadline) { return core_->GetWorkerCalls().WaitForFailure(deadline); });
 }
 
-void Client::StopServing() { core_->GetExperts().StopWaiting(); }
+void Client::StopServing() {
+  core_->RequireOwnProcess();
+  core_->GetWorkerCalls().StopWaiting();
+}
 
 StepOutcome Client::GetOutcome(const StepTicket& ticket, std::optional<Timeout> timeout) {
+  const internal::RequestLimits limits = core_->MakeLimits(timeout);
+  if (ticket.job == 0) return {kNoStep, false, "the call ended before the client could send it"};
   Outcome outcome;
   try {
-    outcome = core_->GetRequests().QueryOutcome(ticket, core_->MakeLimits(timeout));
+    outcome = core_->GetRequests().QueryOutcome({ticket.job, ticket.index}, limits);
+  } catch (const ClientRejected&) {
+    throw;
   } catch (const Unavailable& error) {
     throw OutcomeUnknown(error.what(), ticket);
-  } catch (const ResultExpired&) {
-    std::optional<Outcome> received = core_->GetStepQueue().FindLateOutcome(ticket);
-    if (!received) throw;
-    outcome = std::move(*received);
   }
-  StepOutcome result{outcome.step, outcome.is_committed, outcome.failure_reason, {}};
-  for (const RankResult& included : outcome.results) result.ranks.push_back(included.rank);
-  return result;
+  if (outcome.failure) {
+    return {outcome.step,
+            false,
+            outcome.failure->message,
+            {},
+            ConvertFailureCode(outcome.failure->code)};
+  }
+  const std::vector<MachineId> ranks = outcome.ranks.ToSet().ToVector();
+  return {outcome.step, true, {}, {ranks.begin(), ranks.end()}};
 }
 
 RankOutput Client::Fetch(std::uint64_t step, int rank, std::optional<Timeout> timeout) {
   const ClusterSettings& settings = GetSettings();
   Require(rank >= 0 && rank < settings.machine_count, "rank={} is outside [0, machine_count={})",
           rank, settings.machine_count);
-  return core_->GetRequests().Fetch(step, static_cast<MachineId>(rank), nullptr,
-                                    settings.hidden_size, *core_->GetGroup().memory_pool,
-                                    core_->MakeLimits(timeout));
+  return core_->GetRequests()
+      .Fetch(step, static_cast<MachineId>(rank), /*is_committed=*/false, settings.hidden_size,
+             *core_->GetGroup().memory_pool, core_->MakeLimits(timeout))
+      .output;
 }
 
 void Client::Release(std::uint64_t step, std::optional<Timeout> timeout) {

@@ -2,104 +2,112 @@
 
 #include <algorithm>
 
-#include "client/batch_validation.h"
-#include "protocol/wire_sizes.h"
+#include "client/two_call.h"
 
 namespace hulmesh::internal {
 namespace {
 
-// The root's timeout is shorter than the client's, so that a StepFailed that names the cause
-// arrives before the client gives up.
-constexpr double kTimeoutMarginFraction = 0.2;
-constexpr Timeout kMaxTimeoutMargin{2};
 constexpr Timeout kInterruptCheckInterval{0.1};
+// Bounds each wait for a node that may be paused: to learn the cluster's id, to be asked for the
+// first experts, for the outcomes of rejected calls, and for the nodes to record that the client
+// left.
+constexpr Timeout kNodeTimeout{1};
+constexpr Timeout kFlushPollInterval{0.001};
 
-ClusterSettings GetSettings(const ClusterConfig& config) {
-  const bool is_fp8 = config.dispatch_dtype == DispatchDtype::kFp8;
-  return {.machine_count = config.GetMachineCount(),
-          .expert_count = config.expert_count,
-          .top_k = config.top_k,
-          .hidden_size = config.hidden_size,
-          .layer_count = config.layer_count,
-          .window = config.window,
-          .is_fp8 = is_fp8,
-          .has_client_experts = config.expert_mode == ExpertMode::kClient,
-          .row_bytes = config.GetDispatchRowBytes(),
-          .scale_count = is_fp8 ? (config.hidden_size + kFp8BlockSize - 1) / kFp8BlockSize : 0,
-          .max_token_count = kMaxBatchTokenCount};
-}
-
-MachineSet ConvertRanks(const std::vector<int>& ranks, const char* name, int machine_count) {
-  MachineSet machines;
-  for (const int rank : ranks) {
-    Require(rank >= 0 && rank < machine_count, "{} has rank {}, outside [0, machine_count={})",
-            name, rank, machine_count);
-    Require(!machines.Contains(static_cast<MachineId>(rank)), "{} has rank {} twice", name, rank);
-    machines.Insert(static_cast<MachineId>(rank));
-  }
-  return machines;
-}
-
-GroupDescription DescribeGroup(const StateDirectory& state_directory,
-                               const ClientOptions& options) {
-  const ClusterSettings settings = GetSettings(LoadClusterConfig(state_directory));
-  Require(!options.expert_function || settings.has_client_experts,
-          "an expert function needs a cluster with --expert-mode client; this one is builtin");
-  Require(!options.expert_function || !options.ranks.empty(), "an expert function needs ranks");
-  Require(!options.placement_callback || options.expert_function,
-          "a placement callback needs an expert function");
-  Require(options.group_name.empty() || !options.world.empty(), "group_name={} needs a world",
-          options.group_name);
-
-  const MachineSet ranks = ConvertRanks(options.ranks, "ranks", settings.machine_count);
-  const MachineSet remote_ranks = ranks - MachineSet(ListLocalMachines(state_directory));
-  Require(remote_ranks.IsEmpty(), "ranks {} do not run on the host of state_dir={}",
-          remote_ranks.ToString(), state_directory.GetRoot().string());
-  const MachineSet world =
-      options.world.empty() ? ranks : ConvertRanks(options.world, "world", settings.machine_count);
-  Require(ranks.IsSubsetOf(world), "ranks {} are not in world={}", (ranks - world).ToString(),
-          world.ToString());
-
-  // A client that owns its whole world has nobody to agree with, and must not collide with another.
-  const std::uint64_t group =
-      ranks == world ? GenerateGroupId() : HashBytes(Encode(world.ToVector(), options.group_name));
-  const std::vector<MachineId> sorted_ranks = ranks.ToVector();
-  return {.settings = settings,
-          .ranks{sorted_ranks.begin(), sorted_ranks.end()},
-          .world = world,
-          .hello{.protocol_version = kProtocolVersion,
-                 .group = group,
-                 .serves_experts = static_cast<bool>(options.expert_function)}};
-}
+const ClientStep& GetStep(const CallPointer& call) { return static_cast<const ClientStep&>(*call); }
 
 }  // namespace
 
+std::shared_ptr<ClientCore> ClientCore::Connect(const StateDirectory& state_directory,
+                                                const ClientOptions& options) {
+  std::shared_ptr<ClientCore> core(new ClientCore(state_directory, options),
+                                   [](ClientCore* pointer) {
+                                     // Its threads do not exist there, and may have held its locks.
+                                     if (!pointer->IsInherited()) delete pointer;
+                                   });
+  core->Start();
+  return core;
+}
+
 ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOptions& options)
-    : default_timeout_(options.timeout),
+    : default_timeout_(ConvertTimeout(options.timeout)),
       check_interrupt_(options.check_interrupt),
       group_(DescribeGroup(state_directory, options)),
       requests_(state_directory),
-      connections_(group_, state_directory, options.io_thread_count, *this),
-      experts_(group_, options, connections_),
-      step_queue_(group_, connections_, requests_) {
-  const TimePoint deadline = MakeDeadline(default_timeout_);
-  try {
-    connections_.Start();
-    step_queue_.Start(deadline);
-  } catch (...) {
-    connections_.Stop();
-    throw;
-  }
+      connections_(group_, options.io_thread_count,
+                   std::bind_front(&ClientCore::HandleEvents, this)),
+      experts_(group_, options, connections_, worker_calls_),
+      loader_(group_, options, connections_, experts_, worker_calls_) {
+  if (group_.ranks.empty()) return;
+  driver_.emplace(
+      group_, state_directory, connections_, requests_,
+      [this](std::exception_ptr error) { worker_calls_.StopWaiting(std::move(error)); });
 }
 
-ClientCore::~ClientCore() {
-  step_queue_.Drain();
-  connections_.Stop();  // The I/O threads call the members that are destroyed before them.
+void ClientCore::Start() {
+  const TimePoint deadline = MakeDeadline(default_timeout_);
+  if (!driver_) {
+    try {
+      std::ignore = requests_.OpenSession(MakeLimits(std::min(default_timeout_, kNodeTimeout)));
+    } catch (const Unavailable&) {
+      // The first request learns the cluster's id instead.
+    }
+    return;
+  }
+  driver_->Start();
+  connections_.Start();
+  WaitInterruptibly(deadline, [&](TimePoint end) {
+    const auto has_answer = [](const ClientSession& session) {
+      return session.IsConnected() || session.GetFatalError();
+    };
+    return driver_->WaitUntil(end, has_answer, /*follows_connections=*/true);
+  });
+  const bool has_all_ranks = driver_->Inspect([&](const ClientSession& session) {
+    if (session.GetFatalError()) std::rethrow_exception(session.GetFatalError());
+    Require<Unavailable>(
+        session.IsConnected(), "no node of ranks={} was serving within the timeout ({})",
+        MachineSet(group_.session.ranks).ToString(), session.DescribeConnections());
+    requests_.SetClusterId(session.GetClusterId());
+    return session.AreAllRanksConnected();
+  });
+  if (!group_.session.client.serves_experts) return;
+  // A step right after this call finds the worker ready. A slow load goes on in the background.
+  const TimePoint quiet_time = MakeDeadline(has_all_ranks ? kNodeTimeout : kInterruptCheckInterval);
+  WaitInterruptibly(deadline,
+                    [&](TimePoint end) { return loader_.WaitForFirstLoads(quiet_time, end); });
+}
+
+void ClientCore::HandleEvents(std::size_t connection, ConnectionEvents& events) {
+  if (events.expert_requests.messages.GetByteCount() > 0) {
+    experts_.AddRequests(connection, std::move(events.expert_requests));
+  }
+  for (LoadExperts& request : events.load_requests) {
+    loader_.AddRequest(connection, events.generation, std::move(request));
+  }
+  driver_.value().HandleEvents(connection, events);
+}
+
+void ClientCore::RequireOwnProcess() const {
+  Require(!IsInherited(),
+          "the client belongs to the parent process; a forked child must connect again");
+}
+
+void ClientCore::RequireOpen() const {
+  RequireOwnProcess();
+  Require(!is_closed_, "the client is closed");
+}
+
+RequestLimits ClientCore::MakeLimits(std::optional<Timeout> timeout) const {
+  RequireOpen();
+  return {MakeDeadline(timeout.value_or(default_timeout_)), {}, [this] {
+            RequireOpen();
+            if (check_interrupt_) check_interrupt_();
+          }};
 }
 
 bool ClientCore::WaitInterruptibly(TimePoint deadline,
                                    const std::function<bool(TimePoint)>& wait) const {
-  if (!check_interrupt_) return wait(deadline);
+  if (!check_interrupt_ || !is_interruptible_) return wait(deadline);
   while (!wait(std::min(deadline, MakeDeadline(kInterruptCheckInterval)))) {
     if (Clock::now() >= deadline) return false;
     check_interrupt_();
@@ -107,88 +115,258 @@ bool ClientCore::WaitInterruptibly(TimePoint deadline,
   return true;
 }
 
-void ClientCore::FinishStep(ClientStep& step, TimePoint deadline) {
-  try {
-    const auto wait = [&](TimePoint end) { return step_queue_.WaitForCompletion(step, end); };
-    if (!WaitInterruptibly(deadline, wait)) step_queue_.Cancel(step, "timed out");
-  } catch (...) {
-    step_queue_.Cancel(step, "was interrupted");
-    throw;
-  }
-}
-
-std::shared_ptr<ClientStep> ClientCore::CreateStep(Timeout timeout) const {
+StepPointer ClientCore::CreateStep(const StepOptions& options, Timeout timeout) const {
   auto step = std::make_shared<ClientStep>();
-  step->result.times.submitted = Clock::now();
-  step->deadline = MakeDeadline(timeout);
-  step->cluster_deadline =
-      step->deadline - std::chrono::duration_cast<Clock::duration>(
-                           std::min(kTimeoutMarginFraction * timeout, kMaxTimeoutMargin));
-  step->ranks.resize(group_.ranks.size());
+  const bool has_valid_layer = options.layer >= 0 && options.layer < group_.settings.layer_count;
+  step->description = {
+      .layer = static_cast<std::uint16_t>(has_valid_layer ? options.layer : 0),
+      .dtype = ConvertDtype(options.dtype.value_or(group_.settings.GetDefaultDtype())),
+      .label = options.label,
+      .timeout = ConvertTimeout(timeout)};
   return step;
 }
 
-std::shared_ptr<ClientStep> ClientCore::SubmitStep(std::span<const TokenBatch> batches,
-                                                   const StepOptions& options, bool is_two_call) {
+StepPointer ClientCore::SubmitStep(std::span<const TokenBatch> batches, const StepOptions& options,
+                                   bool is_two_call, bool waits_for_acknowledgement) {
+  RequireOpen();
+  Require(driver_.has_value(), "a client without ranks cannot submit a step");
+  if (waits_for_acknowledgement) DiscardEarlierSteps(UINT64_MAX);
   const ClusterSettings& settings = group_.settings;
-  std::shared_ptr<ClientStep> step;
+  StepPointer step;
   try {
-    step = CreateStep(options.timeout.value_or(default_timeout_));
-    Require(!group_.ranks.empty(), "a client without ranks cannot submit a step");
-    Require(options.layer >= 0 && options.layer < settings.layer_count,
-            "layer={} is outside [0, layer_count={})", options.layer, settings.layer_count);
+    step = CreateStep(options, options.timeout.value_or(default_timeout_));
+    step->description.is_two_call = is_two_call;
+    Require(options.layer == step->description.layer, "layer={} is outside [0, layer_count={})",
+            options.layer, settings.layer_count);
     Require(!is_two_call || settings.has_client_experts,
             "dispatch needs a cluster with --expert-mode client; this one is builtin");
-    Require(!step_queue_.IsWindowHeldByCaller(),
-            "window={} is full with a dispatch that has not been combined", settings.window);
-    AssignBatches(ValidateBatches(settings, group_.ranks, batches), *step);
+    RequireWindowSpace();
+    step->AssignBatches(group_, batches, options);
   } catch (const std::exception& error) {
     RejectStep(error.what(), options);
     throw;
   }
-  step->layer = static_cast<std::uint16_t>(options.layer);
-  step->is_two_call = is_two_call;
-  step->allow_refused = options.allow_refused;
-  std::size_t token_count = 0;
-  for (const TokenBatch& batch : batches) token_count += batch.token_count;
-  step->progress.Start(options.on_progress, token_count);
-  step_queue_.AddStep(step);
+  GetDriver().Update([&](ClientSession& session, Time now) {
+    RequireOpen();
+    session.AddCall(step, now);
+  });
   return step;
 }
 
-void ClientCore::AssignBatches(const std::vector<TokenBatch>& batches, ClientStep& step) {
-  const int hidden_size = group_.settings.hidden_size;
-  std::size_t element_count = 0;
-  for (const TokenBatch& batch : batches) {
-    if (batch.output.empty()) element_count += batch.token_count * hidden_size;
+void ClientCore::RequireWindowSpace() {
+  if (!group_.settings.has_client_experts) return;
+  const auto held_count = GetDriver().Inspect([&](const ClientSession& session) {
+    const std::deque<CallPointer>& calls = session.GetCalls();
+    const auto first = std::ranges::find_if(calls, [](const CallPointer& call) {
+      return GetStep(call).IsOpenDispatch() && !call->is_complete &&
+             GetStep(call).calling_thread == std::this_thread::get_id();
+    });
+    return std::count_if(first, calls.end(),
+                         [](const CallPointer& call) { return !call->is_complete; });
+  });
+  Require(held_count < group_.settings.window,
+          "window={} is full with a dispatch that has not been combined", group_.settings.window);
+}
+
+void ClientCore::RejectStep(const std::string& reason, const StepOptions& options) {
+  RequireOpen();
+  if (!driver_) return;
+  const bool has_valid_timeout = options.timeout && options.timeout->count() >= 0;
+  const auto step = CreateStep(options, has_valid_timeout ? *options.timeout : default_timeout_);
+  step->description.rejection = reason.empty() ? "no reason given" : reason;
+  driver_->Update([&](ClientSession& session, Time now) { session.AddCall(step, now); });
+}
+
+bool ClientCore::WaitForStep(const ClientStep& step, bool ClientCall::*flag, TimePoint deadline) {
+  RequireOwnProcess();
+  return WaitInterruptibly(deadline, [&](TimePoint end) {
+    return GetDriver().WaitUntil(end, [&](const ClientSession&) { return step.*flag; });
+  });
+}
+
+void ClientCore::FinishStep(const StepPointer& step, bool ClientCall::*flag) {
+  RequireOwnProcess();
+  try {
+    WaitForStep(*step, flag, TimePoint::max());
+  } catch (const abi::__forced_unwind&) {
+    throw;
+  } catch (...) {
+    CancelStep(step, "was interrupted");
+    throw;
   }
-  const std::shared_ptr<void> storage = group_.memory_pool->Allocate(2 * element_count);
-  std::span unassigned(static_cast<std::uint16_t*>(storage.get()), element_count);
-  for (std::size_t index = 0; index < batches.size(); ++index) {
-    const TokenBatch& batch = batches[index];
-    RankStep& rank = step.ranks[index];
-    rank.batch = batch;
-    if (batch.output.empty()) {
-      const auto output = unassigned.first(batch.token_count * hidden_size);
-      unassigned = unassigned.subspan(output.size());
-      rank.results = ResultAssembler(group_.ranks[index], hidden_size, output, storage);
-    } else {
-      rank.results = ResultAssembler(group_.ranks[index], hidden_size, batch.output, nullptr);
+  const auto error = GetDriver().Inspect([&](const ClientSession&) { return step->error; });
+  if (!error) return;
+  GetDriver().Update([&](ClientSession& session, Time) { session.RecordErrorDelivery(step); });
+  std::rethrow_exception(error);
+}
+
+StepResult ClientCore::TakeResult(const StepPointer& step, bool is_early) {
+  RequireOwnProcess();
+  if (!is_early) DiscardEarlierSteps(step->serial);
+  std::optional<StepResult> result;
+  std::string refusals;
+  // A step that has outputs can still fail before they are read.
+  while (!result) {
+    FinishStep(step, is_early ? &ClientCall::has_outputs : &ClientCall::is_complete);
+    GetDriver().Update([&](ClientSession&, Time) {
+      if (step->error) return;
+      Require(is_early || !std::exchange(step->is_result_taken, true),
+              "the result of call {} has already been taken", step->id.value().index);
+      result = step->MakeResult(group_);
+      if (!step->allow_refused && step->HasRefusals()) refusals = step->DescribeRefusals(group_);
+      step->are_refusals_reported = true;
+      GetDriver().ForgetStep(*step);
+    });
+  }
+  if (!refusals.empty()) ThrowRefusals(std::move(refusals), std::move(*result));
+  return std::move(*result);
+}
+
+void ClientCore::ThrowRefusals(std::string message, StepResult result) {
+  if (const auto failure = worker_calls_.TakeFailure(); !failure.empty()) message += "; " + failure;
+  throw TokensRefused(message, std::move(result));
+}
+
+void ClientCore::CancelStep(const StepPointer& step, const std::string& cause) {
+  GetDriver().Update([&](ClientSession& session, Time) { session.CancelCall(step, cause); });
+}
+
+void ClientCore::DiscardStep(ClientStep& step) {
+  const std::lock_guard lock(step.dispatch_mutex);
+  GetDriver().Update([&](ClientSession&, Time) {
+    if (step.IsOpenDispatch()) GetDriver().DiscardStep(step);
+  });
+  RefuseRequests(connections_, step);
+}
+
+std::vector<StepPointer> ClientCore::ListOpenDispatches(std::uint64_t end_serial,
+                                                        bool of_all_threads) {
+  if (!group_.settings.has_client_experts) return {};
+  return GetDriver().Inspect([&](const ClientSession& session) {
+    std::vector<StepPointer> steps;
+    for (const CallPointer& call : session.GetCalls()) {
+      const ClientStep& step = GetStep(call);
+      if (step.serial < end_serial && step.IsOpenDispatch() &&
+          (of_all_threads || step.calling_thread == std::this_thread::get_id())) {
+        steps.push_back(std::static_pointer_cast<ClientStep>(call));
+      }
+    }
+    return steps;
+  });
+}
+
+void ClientCore::DiscardEarlierSteps(std::uint64_t end_serial) {
+  for (const StepPointer& step : ListOpenDispatches(end_serial, /*of_all_threads=*/false)) {
+    DiscardStep(*step);
+  }
+}
+
+std::vector<int> ClientCore::Synchronize(std::optional<Timeout> timeout) {
+  const TimePoint deadline = MakeLimits(timeout).deadline;
+  if (!driver_) return {};
+  DiscardEarlierSteps(UINT64_MAX);
+  const std::uint64_t last_serial = driver_->Inspect([](const ClientSession& session) {
+    return session.GetCalls().empty() ? 0 : session.GetCalls().back()->serial;
+  });
+  const auto is_finished = [&](const ClientSession& session) {
+    return session.GetCalls().empty() || session.GetCalls().front()->serial > last_serial;
+  };
+  WaitInterruptibly(deadline, [&](TimePoint end) { return driver_->WaitUntil(end, is_finished); });
+  std::exception_ptr error;
+  StepPointer step;
+  MachineSet lost_ranks;
+  driver_->Update([&](ClientSession& session, Time) {
+    if (!is_finished(session)) {
+      const CallId id = session.GetCalls().front()->id.value_or(CallId{});
+      throw OutcomeUnknown(
+          fmt::format("synchronize timed out while waiting for the outcome of call {} ({})",
+                      id.index, session.DescribeConnections()),
+          {id.job, id.index});
+    }
+    error = session.Synchronize();
+    std::tie(step, lost_ranks) = driver_->TakeReport();
+  });
+  if (error) std::rethrow_exception(error);
+  if (step) {
+    Require<RankLost>(step->HasRefusals(), "ranks {} were lost in step {}",
+                      MachineSet(group_.session.ranks).ToString(), step->outcome.value().step);
+    ThrowRefusals(step->DescribeRefusals(group_), step->MakeResult(group_));
+  }
+  const std::vector<MachineId> ranks = lost_ranks.ToVector();
+  return {ranks.begin(), ranks.end()};
+}
+
+std::exception_ptr ClientCore::Close(bool waits_for_steps, bool is_interruptible) {
+  RequireOwnProcess();
+  Require(!worker_calls_.IsInCall(), "a function of the worker cannot close its client");
+  const bool was_closed = is_closed_.exchange(true);
+  is_interruptible_ = is_interruptible;
+  worker_calls_.StopWaiting();
+  if (!driver_) return nullptr;
+  std::exception_ptr error;
+  try {
+    if (waits_for_steps) WaitForAllSteps();
+    if (waits_for_steps && !was_closed) {
+      error = driver_->Inspect(
+          [](const ClientSession& session) { return session.FindUnreportedFailure(); });
+    }
+    LeaveJob();
+    experts_.Stop();
+    WaitInterruptibly(TimePoint::max(), [&](TimePoint end) { return worker_calls_.Close(end); });
+  } catch (...) {
+    driver_->Update([](ClientSession& session, Time) { session.Leave(); });
+    throw;
+  }
+  Stop();
+  return error;
+}
+
+void ClientCore::WaitForAllSteps() {
+  for (const StepPointer& step : ListOpenDispatches(UINT64_MAX, /*of_all_threads=*/true)) {
+    DiscardStep(*step);
+  }
+  WaitInterruptibly(TimePoint::max(), [&](TimePoint end) {
+    return GetDriver().WaitUntil(end, [](const ClientSession& session) {
+      return std::ranges::all_of(session.GetCalls(), [](const CallPointer& call) {
+        return call->is_complete || call->is_discarded;
+      });
+    });
+  });
+  WaitInterruptibly(MakeDeadline(kNodeTimeout), [&](TimePoint end) {
+    return GetDriver().WaitUntil(
+        end, [](const ClientSession& session) { return session.GetCalls().empty(); });
+  });
+}
+
+void ClientCore::LeaveJob() {
+  GetDriver().Update([](ClientSession& session, Time) { session.Leave(); });
+  const TimePoint deadline = MakeDeadline(kNodeTimeout);
+  const auto is_disconnected = [](const ClientSession& session) {
+    return !session.HasOpenConnection();
+  };
+  if (group_.session.HasPeers() || group_.session.client.serves_experts) {
+    // The next client of the group, or the next worker, then finds the ranks free.
+    WaitInterruptibly(deadline, [&](TimePoint end) {
+      return GetDriver().WaitUntil(end, is_disconnected, /*follows_connections=*/true);
+    });
+    return;
+  }
+  for (std::size_t index = 0; index < group_.ranks.size(); ++index) {
+    connections_[index].StartWriting();
+    while (connections_[index].HasUnsentMessages() && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kFlushPollInterval);
     }
   }
 }
 
-void ClientCore::RejectStep(const std::string& reason, const StepOptions& options) {
-  // Nobody else waits for a client that owns its whole world.
-  if (!group_.HasPeers()) return;
-  const bool has_valid_timeout = options.timeout && options.timeout->count() >= 0;
-  const auto step = CreateStep(has_valid_timeout ? *options.timeout : default_timeout_);
-  if (options.layer >= 0 && options.layer < group_.settings.layer_count) {
-    step->layer = static_cast<std::uint16_t>(options.layer);
-  }
-  for (RankStep& rank : step->ranks) rank.rejection = reason.empty() ? "no reason given" : reason;
-  step->is_complete = true;
-  step_queue_.AddStep(step);
+void ClientCore::Stop() {
+  std::call_once(stop_flag_, [&] {
+    experts_.Stop();
+    worker_calls_.Close(TimePoint::max());
+    if (driver_) driver_->Stop();
+    connections_.Stop();
+    loader_.Stop();
+  });
 }
 
 }  // namespace hulmesh::internal

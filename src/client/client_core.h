@@ -1,58 +1,83 @@
 #pragma once
 
-#include "client/cluster_requests.h"
-#include "client/connection_pool.h"
-#include "client/expert_service.h"
-#include "client/step_queue.h"
+#include "client/session_driver.h"
+#include "client/weight_loader.h"
 
 namespace hulmesh::internal {
 
-// Creates the parts of a Client, connects them, and stops them in a safe order.
-class ClientCore final : private ConnectionListener {
+// Creates the parts of a Client, implements the calls that wait for them, and stops them in a safe
+// order. Thread-safe.
+class ClientCore {
  public:
+  // The result is never destroyed in a forked child.
+  [[nodiscard]] static std::shared_ptr<ClientCore> Connect(const StateDirectory& state_directory,
+                                                           const ClientOptions& options);
   ClientCore(const StateDirectory& state_directory, const ClientOptions& options);
-  ~ClientCore() override;
+  ~ClientCore() { Stop(); }
 
-  // Validates and queues a step. After a validation error it queues a rejection and throws.
-  [[nodiscard]] std::shared_ptr<ClientStep> SubmitStep(std::span<const TokenBatch> batches,
-                                                       const StepOptions& options,
-                                                       bool is_two_call);
+  [[nodiscard]] bool IsInherited() const { return fork_count_ != GetForkCount(); }
+  // Both throw InvalidArgument in a forked child, and the second also after Close.
+  void RequireOwnProcess() const;
+  void RequireOpen() const;
+
+  // Validates and queues a step. After a validation error it queues a rejection and throws. With
+  // `waits_for_acknowledgement`, it first discards the thread's open handles.
+  [[nodiscard]] StepPointer SubmitStep(std::span<const TokenBatch> batches,
+                                       const StepOptions& options, bool is_two_call,
+                                       bool waits_for_acknowledgement);
   void RejectStep(const std::string& reason, const StepOptions& options);
-  [[nodiscard]] RequestLimits MakeLimits(std::optional<Timeout> timeout) const {
-    return {MakeDeadline(timeout.value_or(default_timeout_)), {}, check_interrupt_};
-  }
+  // Returns whether `flag` of `step` is set by `deadline`.
+  bool WaitForStep(const ClientStep& step, bool ClientCall::*flag, TimePoint deadline);
+  // Waits without a deadline, cancels the step on an interrupt, and throws its error.
+  void FinishStep(const StepPointer& step, bool ClientCall::*flag);
+  // Finishes `step` up to its outputs or its acknowledgement, and throws for refusals.
+  [[nodiscard]] StepResult TakeResult(const StepPointer& step, bool is_early);
+  void CancelStep(const StepPointer& step, const std::string& cause);
+  // Does nothing unless `step` is an open dispatch.
+  void DiscardStep(ClientStep& step);
+  // Discards the open handles of this thread that precede the call `end_serial`.
+  void DiscardEarlierSteps(std::uint64_t end_serial);
+  [[nodiscard]] std::vector<int> Synchronize(std::optional<Timeout> timeout);
+  // With `waits_for_steps`, returns the failure that no call has reported, or null.
+  std::exception_ptr Close(bool waits_for_steps, bool is_interruptible);
+
+  [[nodiscard]] RequestLimits MakeLimits(std::optional<Timeout> timeout) const;
   // Calls `wait` with deadlines up to `deadline` until it returns true, and returns whether it did.
   // Checks for an interrupt in between.
   bool WaitInterruptibly(TimePoint deadline, const std::function<bool(TimePoint)>& wait) const;
-  // Waits for `step`, and cancels it at `deadline` or on an interrupt.
-  void FinishStep(ClientStep& step, TimePoint deadline);
 
   [[nodiscard]] const GroupDescription& GetGroup() const { return group_; }
   [[nodiscard]] ConnectionPool& GetConnections() { return connections_; }
   [[nodiscard]] ClusterRequests& GetRequests() { return requests_; }
-  [[nodiscard]] ExpertService& GetExperts() { return experts_; }
-  [[nodiscard]] StepQueue& GetStepQueue() { return step_queue_; }
+  [[nodiscard]] WorkerCalls& GetWorkerCalls() { return worker_calls_; }
+  [[nodiscard]] SessionDriver& GetDriver() { return driver_.value(); }
 
  private:
-  void HandleStateChange() override { step_queue_.HandleStateChange(); }
-  void HandleOutcomeNotice(std::size_t rank_index, ByteView body) override {
-    step_queue_.HandleOutcomeNotice(rank_index, body);
-  }
-  void HandleOutcomeExpired(const CallId& key) override { step_queue_.HandleOutcomeExpired(key); }
-  void HandleExpertRequests(std::size_t rank_index, RequestBuffer requests) override {
-    experts_.AddRequests(rank_index, std::move(requests));
-  }
+  void Start();
+  void Stop();
+  void HandleEvents(std::size_t connection, ConnectionEvents& events);
+  [[nodiscard]] StepPointer CreateStep(const StepOptions& options, Timeout timeout) const;
+  void RequireWindowSpace();
+  // Returns the open handles before the call `end_serial`, of this thread or of all.
+  [[nodiscard]] std::vector<StepPointer> ListOpenDispatches(std::uint64_t end_serial,
+                                                            bool of_all_threads);
+  [[noreturn]] void ThrowRefusals(std::string message, StepResult result);
+  void WaitForAllSteps();
+  void LeaveJob();
 
-  [[nodiscard]] std::shared_ptr<ClientStep> CreateStep(Timeout timeout) const;
-  void AssignBatches(const std::vector<TokenBatch>& batches, ClientStep& step);
-
+  const std::uint64_t fork_count_ = GetForkCount();
   const Timeout default_timeout_;
   const std::function<void()> check_interrupt_;
   const GroupDescription group_;
   ClusterRequests requests_;
+  WorkerCalls worker_calls_;
   ConnectionPool connections_;
   ExpertService experts_;
-  StepQueue step_queue_;
+  WeightLoader loader_;
+  std::optional<SessionDriver> driver_;  // Empty for a client without ranks.
+  std::atomic<bool> is_closed_ = false;
+  std::atomic<bool> is_interruptible_ = true;
+  std::once_flag stop_flag_;
 };
 
 }  // namespace hulmesh::internal

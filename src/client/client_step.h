@@ -1,18 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <exception>
 #include <mutex>
-#include <optional>
-#include <stop_token>
 #include <thread>
 #include <vector>
 
 #include "client/deadline.h"
-#include "client/memory_pool.h"
-#include "client/result_assembler.h"
-#include "hulmesh/client.h"
-#include "protocol/outcome.h"
+#include "client/group_description.h"
+#include "client_protocol/result_assembler.h"
 
 namespace hulmesh::internal {
 
@@ -25,21 +20,17 @@ struct RequestBuffer {
 // The two-call requests of one rank that still need a reply, in the order of ReceivedTokens.
 struct OpenRequests {
   std::uint64_t connection_generation = 0;
-  std::vector<std::uint64_t> request_ids;
+  std::vector<ExpertReply> refusals;
 };
 
-// One rank's part of a step. Guarded by the rank's connection while the step is attached to it.
+// One rank's rows in a step. Guarded by the rank's connection while the step is attached to it.
 struct RankStep {
-  TokenBatch batch;
+  ByteView rows;  // Those that are not yet sent; with `scales`, without theirs.
+  ByteView scales;
+  Bytes row_copy;  // Holds both once the caller's memory is released.
+  std::vector<ExpertId> expert_ids;
+  std::vector<float> weights;
   ResultAssembler results;
-  std::string rejection;  // If not empty, it is submitted in place of the batch.
-
-  bool is_submit_sent = false;  // On the current connection, like the next field.
-  std::size_t sent_token_count = 0;
-
-  RequestBuffer dispatch_requests;
-  bool is_dispatch_complete = false;
-  bool is_dispatch_collected = false;
 
   // The epoch of the clock means that the event has not occurred.
   TimePoint upload_end;
@@ -50,20 +41,12 @@ struct RankStep {
 // Adds up the result rows that the I/O threads receive for one step. Thread-safe.
 class ProgressReporter {
  public:
-  // Must precede all other calls.
-  void Start(decltype(StepOptions::on_progress) callback, std::size_t total_row_count) {
-    callback_ = std::move(callback);
-    total_row_count_ = total_row_count;
-  }
-  void AddRows(std::size_t row_count, TimePoint now) {
+  ProgressReporter(decltype(StepOptions::on_progress) callback, std::size_t total_row_count)
+      : callback_(std::move(callback)), total_row_count_(total_row_count) {}
+  void AddRows(std::size_t row_count) {
     const std::lock_guard lock(mutex_);
     received_row_count_ += row_count;
-    last_row_time_ = now;
     if (callback_) callback_(received_row_count_, total_row_count_);
-  }
-  [[nodiscard]] TimePoint GetLastRowTime() {
-    const std::lock_guard lock(mutex_);
-    return last_row_time_;
   }
   // Ends the callbacks.
   void Stop() {
@@ -75,40 +58,46 @@ class ProgressReporter {
   std::mutex mutex_;
   decltype(StepOptions::on_progress) callback_;
   std::size_t received_row_count_ = 0;
-  std::size_t total_row_count_ = 0;
-  TimePoint last_row_time_;
+  const std::size_t total_row_count_;
 };
 
-// One call of the client group, from its submission until its outcome is known.
-class ClientStep {
+// A call with its rows and the caller's options.
+class ClientStep final : public ClientCall {
  public:
+  ClientStep() = default;
+  // Validates `batches`, and allocates the outputs that they lack. Throws InvalidArgument.
+  void AssignBatches(const GroupDescription& group, std::span<const TokenBatch> batches,
+                     const StepOptions& options);
+  // Requires `has_outputs` and no `error`. The result is the early one unless `is_complete`.
+  [[nodiscard]] StepResult MakeResult(const GroupDescription& group) const;
+  [[nodiscard]] bool HasRefusals() const;
+  // Requires HasRefusals.
+  [[nodiscard]] std::string DescribeRefusals(const GroupDescription& group) const;
+  [[nodiscard]] bool IsOpenDispatch() const {
+    return description.is_two_call && !is_combined && !is_discarded;
+  }
+
   // Constant after the step has been queued.
-  StepTicket ticket;
-  std::uint16_t layer = 0;
-  bool is_two_call = false;
   bool allow_refused = false;
-  TimePoint deadline;
-  TimePoint cluster_deadline;  // At which the root fails the step; before `deadline`.
+  bool has_storage = false;
   std::thread::id calling_thread = std::this_thread::get_id();
+  std::optional<ProgressReporter> progress;
+  std::vector<RankStep> rank_steps;  // In the order of the client's ranks.
 
-  std::vector<RankStep> ranks;  // In the order of the client's ranks.
-  ProgressReporter progress;
-  std::vector<OpenRequests> open_requests;  // Used by the owner of the DispatchHandle only.
-  std::atomic<bool> is_combined = false;
-  std::atomic<bool> is_result_taken = false;
+  // Guarded like the session.
+  std::shared_ptr<void> storage;
+  std::function<void(StepEvent)> on_event;
+  int reported_event_count = 0;
+  TimePoint acknowledgement_time;
+  bool is_result_taken = false;
+  bool are_refusals_reported = false;
 
-  // Guarded by the StepQueue.
-  bool is_started = false;   // It has been attached to the connections.
-  bool is_detached = false;  // It has been removed from them again.
-  bool is_querying_outcome = false;
-  bool is_fetching = false;
-  std::stop_source background_task_stop;
-  std::optional<Outcome> outcome;
-  std::vector<bool> awaits_notice;  // Per rank; valid if `outcome` is.
-  std::size_t awaited_notice_count = 0;
-  bool is_complete = false;  // The caller can have `error` or `result`.
-  std::exception_ptr error;
-  StepResult result;
+  // Taken before the session's lock.
+  std::mutex dispatch_mutex;
+  std::shared_ptr<const std::vector<ReceivedTokens>> received;
+  std::vector<OpenRequests> open_requests;
 };
+
+using StepPointer = std::shared_ptr<ClientStep>;
 
 }  // namespace hulmesh::internal

@@ -4,21 +4,24 @@
 #include <random>
 #include <thread>
 
-#include "client/result_assembler.h"
 #include "client/status_query.h"
+#include "client_protocol/call_tracker.h"
+#include "client_protocol/result_assembler.h"
 
 namespace hulmesh::internal {
 namespace {
 
 constexpr auto kRetryInterval = std::chrono::milliseconds(20);
 constexpr Timeout kIdleTimeout{1};
+// Workers may take long to load their experts. The root recognizes a repeated request.
+constexpr Timeout kPlacementIdleTimeout{5};
 // A fetch crosses links that may be slow and busy with steps. The timeout doubles with each node.
 constexpr Timeout kFirstFetchIdleTimeout{2};
 // A node may lag behind the one that announced an outcome, or be between two epochs.
 constexpr Timeout kFetchRetryPeriod{0.5};
 
-[[noreturn]] void ThrowFetchError(FetchStatus status, StepId step, MachineId rank) {
-  switch (status) {
+[[noreturn]] void ThrowFetchError(const FetchReply& reply, StepId step, MachineId rank) {
+  switch (reply.status) {
     case FetchStatus::kUndecided:
       throw InvalidArgument(fmt::format("step {} has no outcome yet", step));
     case FetchStatus::kStepFailed:
@@ -29,38 +32,47 @@ constexpr Timeout kFetchRetryPeriod{0.5};
       throw ResultExpired(
           fmt::format("the results of rank {} in step {} have expired", rank, step));
     case FetchStatus::kLost:
-      throw ResultLost(
-          fmt::format("no live machine has the results of rank {} in step {}", rank, step));
+      throw ResultLost(fmt::format("no machine has the results of rank {} in step {}", rank, step));
+    case FetchStatus::kUnreachable:
+      throw ResultUnreachable(
+          fmt::format("no live machine has the results of rank {} in step {}; the absent machines "
+                      "{} may have them",
+                      rank, step, reply.absent_machines.ToString()));
     default:
-      throw CorruptData(fmt::format("unexpected fetch status={}", static_cast<int>(status)));
+      throw CorruptData(fmt::format("unexpected fetch status={}", static_cast<int>(reply.status)));
   }
 }
 
-}  // namespace
-
-std::uint64_t GenerateGroupId() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>()(device);
-}
-
-ResultExpired MakeExpiredError(const CallId& key) {
-  return ResultExpired(
-      fmt::format("the outcome of call {} is older than the cluster's history", key.sequence));
+template <typename Request, typename Reply>
+bool ReceiveReply(NodeSession& session, const Request& request, Timeout idle_timeout,
+                  Reply& reply) {
+  return session.SendRequest(EncodeClientMessage(request), idle_timeout, [&](const auto& message) {
+    if (message.type == Reply::kType) reply = Decode<Reply>(message.body);
+    return message.type == Reply::kType;
+  });
 }
 
 void SleepBeforeRetry(const RequestLimits& limits) {
   std::this_thread::sleep_for(std::min(GetRemainingTime(limits.deadline), kRetryInterval));
 }
 
+}  // namespace
+
+std::uint64_t GenerateId() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+}
+
 ClusterRequests::ClusterRequests(StateDirectory state_directory)
     : state_directory_(std::move(state_directory)),
       machines_(ListLocalMachines(state_directory_)) {}
 
-NodeSession ClusterRequests::OpenSession(std::uint64_t group, const RequestLimits& limits) {
+NodeSession ClusterRequests::OpenSession(const RequestLimits& limits) {
   std::vector<MachineId> machines = machines_;
   const auto first = std::lower_bound(machines.begin(), machines.end(), first_machine_.load());
   std::rotate(machines.begin(), first, machines.end());
-  NodeSession session(state_directory_, machines, group, limits);
+  NodeSession session(state_directory_, machines, cluster_, limits);
+  cluster_ = session.GetWelcome().cluster;
   first_machine_ = session.GetMachine();
   return session;
 }
@@ -68,7 +80,7 @@ NodeSession ClusterRequests::OpenSession(std::uint64_t group, const RequestLimit
 void ClusterRequests::RepeatAttempts(const char* description, const RequestLimits& limits,
                                      const std::function<bool(NodeSession&)>& attempt) {
   while (true) {
-    NodeSession session = OpenSession(kNoGroup, limits);
+    NodeSession session = OpenSession(limits);
     if (attempt(session)) return;
     first_machine_ = session.GetMachine() + 1;
     SleepBeforeRetry(limits);
@@ -83,10 +95,7 @@ Reply ClusterRequests::SendRequest(const Request& request, const char* descripti
   Reply reply;
   RepeatAttempts(description, limits, [&](NodeSession& session) {
     const Timeout timeout = std::exchange(idle_timeout, 2 * idle_timeout);
-    return session.SendRequest(EncodeClientMessage(request), timeout, [&](const auto& message) {
-      if (message.type == Reply::kType) reply = Decode<Reply>(message.body);
-      return message.type == Reply::kType;
-    });
+    return ReceiveReply(session, request, timeout, reply);
   });
   return reply;
 }
@@ -101,9 +110,20 @@ PlacementRows ClusterRequests::GetPlacement(const RequestLimits& limits) {
 }
 
 void ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits) {
-  // Workers may take long to load their experts, so silence is no reason to ask again.
-  const auto reply = SendRequest<RequestReply>(ApplyPlacementRequest{.rows = rows},
-                                               "the new placement", kMaxTimeout, limits);
+  ApplyPlacementRequest request{.request_id = GenerateId(), .rows = rows};
+  RequestReply reply;
+  bool is_sent = false;
+  try {
+    RepeatAttempts("the new placement", limits, [&](NodeSession& session) {
+      const Duration timeout = GetRootTimeout(GetRemainingTime(limits.deadline));
+      request.timeout_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+      is_sent = true;
+      return ReceiveReply(session, request, kPlacementIdleTimeout, reply);
+    });
+  } catch (const Unavailable& error) {
+    if (!is_sent) throw;
+    throw OutcomeUnknown(fmt::format("the placement may still be installed: {}", error.what()), {});
+  }
   Require<Error>(reply.error.empty(), "the placement was not installed: {}", reply.error);
 }
 
@@ -113,29 +133,14 @@ void ClusterRequests::Release(StepId step, const RequestLimits& limits) {
   Require<Error>(reply.error.empty(), "step {} was not released: {}", step, reply.error);
 }
 
-bool ClusterRequests::IsAnyNodeServing(std::span<const MachineId> machines,
-                                       const RequestLimits& limits) const {
-  try {
-    const NodeSession session(state_directory_, machines, kNoGroup, limits);
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
-}
-
-std::uint32_t ClusterRequests::GetNextSequence(std::uint64_t group, const RequestLimits& limits) {
-  return OpenSession(group, limits).GetWelcome().next_sequence;
-}
-
-Outcome ClusterRequests::QueryOutcome(const StepTicket& ticket, const RequestLimits& limits) {
-  const CallId key{.group = ticket.group, .sequence = ticket.sequence};
-  const Bytes query = EncodeClientMessage(OutcomeQuery{key, ticket.earliest_step});
+Outcome ClusterRequests::QueryOutcome(const CallId& call, const RequestLimits& limits) {
+  const Bytes query = EncodeClientMessage(OutcomeQuery{call, /*forces_outcome=*/true});
   Outcome outcome;
   const auto handle_message = [&](const ClientMessageView& message) {
-    if (message.type == ClientMessageType::kOutcomeExpired) throw MakeExpiredError(key);
+    if (message.type == ClientMessageType::kOutcomeExpired) throw MakeExpiredError(call);
     if (message.type != ClientMessageType::kOutcomeNotice) return false;
     outcome = Decode<OutcomeNotice>(message.body).outcome;
-    return outcome.key == key;
+    return outcome.call == call;
   };
   while (true) {
     try {
@@ -143,6 +148,8 @@ Outcome ClusterRequests::QueryOutcome(const StepTicket& ticket, const RequestLim
         return session.SendRequest(query, kIdleTimeout, handle_message);
       });
       return outcome;
+    } catch (const ClientRejected&) {
+      throw;
     } catch (const Unavailable&) {
       if (limits.IsExpired()) throw;
       SleepBeforeRetry(limits);
@@ -150,12 +157,13 @@ Outcome ClusterRequests::QueryOutcome(const StepTicket& ticket, const RequestLim
   }
 }
 
-RankOutput ClusterRequests::Fetch(StepId step, MachineId rank, const RankResult* expected,
-                                  int hidden_size, MemoryPool& pool, const RequestLimits& limits) {
+FetchedResults ClusterRequests::Fetch(StepId step, MachineId rank, bool is_committed,
+                                      int hidden_size, MemoryPool& pool,
+                                      const RequestLimits& limits) {
   const Bytes request = EncodeClientMessage(FetchRequest{.step = step, .rank = rank});
   const TimePoint retry_deadline = std::min(MakeDeadline(kFetchRetryPeriod), limits.deadline);
   Timeout idle_timeout = kFirstFetchIdleTimeout;
-  RankOutput output;
+  FetchedResults results;
   first_machine_ = rank;  // Its own machine answers without using a link.
   RepeatAttempts("the stored results", limits, [&](NodeSession& session) {
     std::optional<ResultAssembler> rows;
@@ -168,7 +176,7 @@ RankOutput ClusterRequests::Fetch(StepId step, MachineId rank, const RankResult*
       const std::span elements(static_cast<std::uint16_t*>(storage.get()), element_count);
       return rows.emplace(rank, hidden_size, elements, storage);
     };
-    FetchReply reply;
+    FetchReply& reply = results.reply;
     const bool has_reply = session.SendRequest(request, idle_timeout, [&](const auto& message) {
       if (message.type == ClientMessageType::kFetchRow) {
         const auto row = Decode<FetchRow>(message.body);
@@ -184,20 +192,18 @@ RankOutput ClusterRequests::Fetch(StepId step, MachineId rank, const RankResult*
     }
     if (reply.status != FetchStatus::kOk) {
       const bool is_undecided = reply.status == FetchStatus::kUndecided;
-      if (is_undecided && expected != nullptr) return false;
-      const bool may_be_transient = is_undecided || reply.status == FetchStatus::kLost;
+      if (is_undecided && is_committed) return false;
+      const bool may_be_transient = is_undecided || reply.status == FetchStatus::kLost ||
+                                    reply.status == FetchStatus::kUnreachable;
       if (may_be_transient && Clock::now() + 2 * kRetryInterval < retry_deadline) return false;
-      ThrowFetchError(reply.status, step, rank);
+      ThrowFetchError(reply, step, rank);
     }
     ResultAssembler& fetched = get_rows(reply.token_count);
-    if (!fetched.Matches(reply.token_count,
-                         expected != nullptr ? expected->digest : reply.digest)) {
-      return false;
-    }
-    output = fetched.TakeOutput();
-    return true;
+    fetched.FillMissingRows();
+    results.output = fetched.GetOutput();
+    return results.output.token_count == reply.token_count && fetched.GetDigest() == reply.digest;
   });
-  return output;
+  return results;
 }
 
 }  // namespace hulmesh::internal

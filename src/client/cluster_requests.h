@@ -8,8 +8,13 @@
 
 namespace hulmesh::internal {
 
-[[nodiscard]] std::uint64_t GenerateGroupId();
-[[nodiscard]] ResultExpired MakeExpiredError(const CallId& key);
+// Returns a random number that is not 0.
+[[nodiscard]] std::uint64_t GenerateId();
+
+struct FetchedResults {
+  RankOutput output;
+  FetchReply reply;
+};
 
 // The requests that any node of this host can answer. Each one moves on to another node if its node
 // dies or stalls, and throws Unavailable when its limits expire. Thread-safe.
@@ -21,19 +26,20 @@ class ClusterRequests {
   [[nodiscard]] PlacementRows GetPlacement(const RequestLimits& limits);
   void ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits);
   void Release(StepId step, const RequestLimits& limits);
-  [[nodiscard]] bool IsAnyNodeServing(std::span<const MachineId> machines,
-                                      const RequestLimits& limits) const;
-  // Returns the sequence after the latest step of `group` that a node knows. Has no side effect.
-  [[nodiscard]] std::uint32_t GetNextSequence(std::uint64_t group, const RequestLimits& limits);
-  // Waits for the outcome, also while no node is running. Throws ResultExpired.
-  [[nodiscard]] Outcome QueryOutcome(const StepTicket& ticket, const RequestLimits& limits);
-  // Throws as Client::Fetch does. If `expected` is not null, the step is known to be committed with
-  // that result.
-  [[nodiscard]] RankOutput Fetch(StepId step, MachineId rank, const RankResult* expected,
-                                 int hidden_size, MemoryPool& pool, const RequestLimits& limits);
+  // Waits for the outcome, also while no node is running, and has a call that no machine has in
+  // flight recorded as failed. Throws ResultExpired.
+  [[nodiscard]] Outcome QueryOutcome(const CallId& call, const RequestLimits& limits);
+  // Throws as Client::Fetch does. With `is_committed`, it waits for a node that knows the outcome.
+  [[nodiscard]] FetchedResults Fetch(StepId step, MachineId rank, bool is_committed,
+                                     int hidden_size, MemoryPool& pool,
+                                     const RequestLimits& limits);
+  // From now on, the nodes of any other cluster reject the requests. The first Welcome does the
+  // same.
+  void SetClusterId(ClusterId cluster) { cluster_ = cluster; }
+  [[nodiscard]] NodeSession OpenSession(const RequestLimits& limits);
+  [[nodiscard]] const std::vector<MachineId>& GetLocalMachines() const { return machines_; }
 
  private:
-  [[nodiscard]] NodeSession OpenSession(std::uint64_t group, const RequestLimits& limits);
   // Calls `attempt` with one node after another until it returns true.
   void RepeatAttempts(const char* description, const RequestLimits& limits,
                       const std::function<bool(NodeSession& session)>& attempt);
@@ -44,10 +50,8 @@ class ClusterRequests {
   const StateDirectory state_directory_;
   const std::vector<MachineId> machines_;
 
+  std::atomic<ClusterId> cluster_ = 0;
   std::atomic<MachineId> first_machine_ = 0;  // Where the search for a node starts.
 };
-
-// Sleeps for the interval between two attempts, unless `limits` expire earlier.
-void SleepBeforeRetry(const RequestLimits& limits);
 
 }  // namespace hulmesh::internal

@@ -2,7 +2,6 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <array>
@@ -12,11 +11,12 @@
 namespace hulmesh::internal {
 namespace {
 
-constexpr std::chrono::nanoseconds kReconnectInterval = std::chrono::milliseconds(50);
+// Up to this many writes take less time than waking the threads of their connections.
+constexpr std::size_t kMaxDirectWriteCount = 4;
 constexpr std::size_t kRanksPerThread = 4;
 constexpr std::size_t kMaxThreadCount = 16;
 constexpr int kOtherDescriptorCount = 192;
-// The counter of an edge-triggered eventfd or timerfd never has to be read.
+// The counter of an edge-triggered eventfd never has to be read.
 constexpr std::uint32_t kEdgeEvents = EPOLLIN | EPOLLET;
 constexpr std::uint32_t kOneShotEvents = EPOLLIN | EPOLLONESHOT;
 
@@ -41,39 +41,21 @@ std::size_t SelectThreadCount(std::size_t rank_count, int requested_count) {
                                 (GetAvailableCpuCount() + 1U) / 2, kMaxThreadCount});
 }
 
-// Returns whether all of `connections` are connected.
-bool Reconnect(const std::vector<RankConnection*>& connections) {
-  bool are_all_connected = true;
-  for (RankConnection* connection : connections) {
-    try {
-      are_all_connected &= connection->Connect();
-    } catch (const IoError&) {
-      are_all_connected = false;  // For example, no descriptor is free. The next attempt follows.
-    }
-  }
-  return are_all_connected;
-}
-
 }  // namespace
 
-ConnectionPool::ConnectionPool(const GroupDescription& group, const StateDirectory& state_directory,
-                               int thread_count, ConnectionListener& listener)
-    : loops_(SelectThreadCount(group.ranks.size(), thread_count)) {
+ConnectionPool::ConnectionPool(const GroupDescription& group, int thread_count,
+                               EventHandler handler)
+    : handler_(std::move(handler)), loops_(SelectThreadCount(group.ranks.size(), thread_count)) {
+  if (group.ranks.empty()) return;
   RaiseDescriptorLimit(static_cast<int>(group.ranks.size()) + kOtherDescriptorCount);
   for (EventLoop& loop : loops_) {
     loop.epoll = CreateEpoll();
     loop.wakeup = CreateEvent();
-    loop.reconnect_timer = FileDescriptor(
-        CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "create a timerfd"));
-    for (FileDescriptor* descriptor : {&loop.wakeup, &loop.reconnect_timer}) {
-      WatchDescriptor(loop.epoll, EPOLL_CTL_ADD, *descriptor, kEdgeEvents, descriptor);
-    }
+    WatchDescriptor(loop.epoll, EPOLL_CTL_ADD, loop.wakeup, kEdgeEvents, &loop.wakeup);
   }
-  for (std::size_t index = 0; index < group.ranks.size(); ++index) {
+  for (std::size_t index = 0; index <= group.ranks.size(); ++index) {
     EventLoop& loop = loops_[index % loops_.size()];
-    const auto machine = static_cast<MachineId>(group.ranks[index]);
-    connections_.push_back(std::make_unique<RankConnection>(
-        group, index, state_directory.GetClientSocketPath(machine), loop.epoll.Get(), listener));
+    connections_.push_back(std::make_unique<RankConnection>(group, index, loop.epoll.Get()));
     loop.connections.push_back(connections_.back().get());
   }
 }
@@ -95,11 +77,10 @@ void ConnectionPool::RequestTaskCall() {
 }
 
 void ConnectionPool::Start() {
-  for (const auto& connection : connections_) connection->Connect();
   for (EventLoop& loop : loops_) {
-    ScheduleReconnect(loop);
     if (!task_) {
-      threads_.emplace_back(RunDedicatedThread, std::ref(loop));
+      threads_.emplace_back(
+          [this, &loop](const std::stop_token& stop) { RunDedicatedThread(stop, loop); });
       continue;
     }
     const auto run_thread = [this, &loop](const std::stop_token& stop) {
@@ -115,26 +96,27 @@ void ConnectionPool::Start() {
 
 void ConnectionPool::Stop() {
   for (std::jthread& thread : threads_) thread.request_stop();
-  StartWriting();
+  WakeLoops();
   if (task_) {
     eventfd_write(stop_event_.Get(), 1);
     ++task_request_count_;
     task_request_count_.notify_all();
   }
   threads_.clear();
+  for (const auto& connection : connections_) connection->Close();
 }
 
-void ConnectionPool::StartWriting() {
+void ConnectionPool::StartWriting(std::span<const std::size_t> indexes) {
+  if (indexes.size() > kMaxDirectWriteCount) return WakeLoops();
+  for (const std::size_t index : indexes) connections_[index]->StartWriting();
+}
+
+void ConnectionPool::WakeLoops() {
   for (const EventLoop& loop : loops_) eventfd_write(loop.wakeup.Get(), 1);
 }
 
 void ConnectionPool::CopyBorrowedBytes() {
   for (const auto& connection : connections_) connection->CopyBorrowedBytes();
-}
-
-bool ConnectionPool::HasReadyConnection() const {
-  return std::any_of(connections_.begin(), connections_.end(),
-                     [](const auto& connection) { return connection->IsReady(); });
 }
 
 void ConnectionPool::HandleEvents(EventLoop& loop, int timeout_milliseconds, Bytes& buffer) {
@@ -145,19 +127,12 @@ void ConnectionPool::HandleEvents(EventLoop& loop, int timeout_milliseconds, Byt
     void* const tag = events[index].data.ptr;
     if (tag == &loop.wakeup) {
       for (RankConnection* connection : loop.connections) connection->StartWriting();
-    } else if (tag == &loop.reconnect_timer) {
-      loop.is_reconnect_scheduled = false;
-      if (!Reconnect(loop.connections)) ScheduleReconnect(loop);
-    } else if (!static_cast<RankConnection*>(tag)->HandleEvents(events[index].events, buffer)) {
-      ScheduleReconnect(loop);
+    } else {
+      auto* const connection = static_cast<RankConnection*>(tag);
+      ConnectionEvents received = connection->HandleEvents(events[index].events, buffer);
+      handler_(connection->GetIndex(), received);
     }
   }
-}
-
-void ConnectionPool::ScheduleReconnect(EventLoop& loop) {
-  if (std::exchange(loop.is_reconnect_scheduled, true)) return;
-  const itimerspec time{.it_value = {.tv_nsec = kReconnectInterval.count()}};
-  timerfd_settime(loop.reconnect_timer.Get(), 0, &time, nullptr);
 }
 
 void ConnectionPool::RunDedicatedThread(const std::stop_token& stop, EventLoop& loop) {

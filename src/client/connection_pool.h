@@ -9,18 +9,19 @@
 #include <vector>
 
 #include "client/rank_connection.h"
-#include "io/state_directory.h"
 
 namespace hulmesh::internal {
 
-// The connections of a client's ranks, and the I/O threads that serve and restore them.
+// The connections of a client, one per rank and the spare one, and the threads that serve them.
 class ConnectionPool {
  public:
   using Task = std::function<void(const std::stop_token& stop)>;
 
-  // The references must outlive the pool. A `thread_count` of 0 selects one automatically.
-  ConnectionPool(const GroupDescription& group, const StateDirectory& state_directory,
-                 int thread_count, ConnectionListener& listener);
+  // Runs on I/O threads, without the lock of the connection.
+  using EventHandler = std::function<void(std::size_t connection, ConnectionEvents& events)>;
+
+  // `group` must outlive the pool. A `thread_count` of 0 selects one automatically.
+  ConnectionPool(const GroupDescription& group, int thread_count, EventHandler handler);
   ~ConnectionPool() { Stop(); }
 
   // Makes the threads call `task` after they have handled events, so that their work is usually
@@ -30,27 +31,23 @@ class ConnectionPool {
   void SetTask(Task task, std::size_t concurrency);
   // Makes one more thread call the task.
   void RequestTaskCall();
-  // Makes the first attempt to connect, and starts the threads. Throws IoError.
   void Start();
   void Stop();
-  // Makes the threads call StartWriting on all connections.
-  void StartWriting();
+  // Calls StartWriting on the connections in `indexes`, or has their threads do so if they are
+  // many.
+  void StartWriting(std::span<const std::size_t> indexes);
   // Makes the connections copy what they have not yet written of the caller's memory.
   void CopyBorrowedBytes();
 
-  [[nodiscard]] std::size_t GetSize() const { return connections_.size(); }
   [[nodiscard]] RankConnection& operator[](std::size_t rank_index) {
     return *connections_[rank_index];
   }
-  [[nodiscard]] bool HasReadyConnection() const;
 
  private:
   // Some of the connections. One thread at a time handles their events.
   struct EventLoop {
     FileDescriptor epoll;
     FileDescriptor wakeup;
-    FileDescriptor reconnect_timer;
-    bool is_reconnect_scheduled = false;
     std::vector<RankConnection*> connections;
 
     // With a task, two threads take turns: `turn_epoll` reports `epoll` to one of them, and at most
@@ -60,12 +57,13 @@ class ConnectionPool {
     std::atomic<bool> is_calling_task = false;
   };
 
-  static void HandleEvents(EventLoop& loop, int timeout_milliseconds, Bytes& buffer);
-  static void ScheduleReconnect(EventLoop& loop);
-  static void RunDedicatedThread(const std::stop_token& stop, EventLoop& loop);
+  void HandleEvents(EventLoop& loop, int timeout_milliseconds, Bytes& buffer);
+  void WakeLoops();
+  void RunDedicatedThread(const std::stop_token& stop, EventLoop& loop);
   void RunAlternatingThread(const std::stop_token& stop, EventLoop& loop);
   void RunTaskThread(const std::stop_token& stop);
 
+  const EventHandler handler_;
   std::vector<EventLoop> loops_;
   Task task_;
   std::size_t task_concurrency_ = 0;

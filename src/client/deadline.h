@@ -15,9 +15,13 @@ using TimePoint = Clock::time_point;
 inline constexpr Timeout kMaxTimeout = std::chrono::hours(24 * 40);
 
 // Throws InvalidArgument if `timeout` is negative or NaN.
-[[nodiscard]] inline TimePoint MakeDeadline(Timeout timeout) {
+[[nodiscard]] inline Clock::duration ConvertTimeout(Timeout timeout) {
   Require(timeout.count() >= 0, "timeout={} must be at least 0 seconds", timeout.count());
-  return Clock::now() + std::chrono::duration_cast<Clock::duration>(std::min(timeout, kMaxTimeout));
+  return std::chrono::duration_cast<Clock::duration>(std::min(timeout, kMaxTimeout));
+}
+
+[[nodiscard]] inline TimePoint MakeDeadline(Timeout timeout) {
+  return Clock::now() + ConvertTimeout(timeout);
 }
 
 // Returns the time until `deadline`, rounded up, or 0 if it has passed.

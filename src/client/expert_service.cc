@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "base/parallel.h"
 #include "numeric/partial_sum.h"
 
 namespace hulmesh::internal {
@@ -15,20 +14,11 @@ constexpr std::size_t kReplyBatchBytes = 64 << 10;  // Written while it is still
 
 struct SlotTask {
   std::uint16_t layer;
+  DispatchDtype dtype;
   ExpertId expert;
   const std::uint8_t* row;
   std::size_t slot_index;  // Counts the slots of all requests, in order.
 };
-
-std::string DescribeCurrentException() {
-  try {
-    throw;
-  } catch (const std::exception& error) {
-    return error.what();
-  } catch (...) {
-    return "an exception that is no std::exception";
-  }
-}
 
 }  // namespace
 
@@ -40,29 +30,47 @@ struct ExpertService::Workspace {
   std::vector<ExpertRequest> requests;  // Never shrinks, so that their slots are not reallocated.
   std::size_t request_count = 0;
   std::vector<SlotTask> tasks;
+  std::vector<std::int32_t> experts;
+  std::vector<std::int32_t> row_counts;
   std::vector<std::uint16_t> outputs;
   std::vector<const std::uint8_t*> slot_outputs;  // By slot_index; null if the expert failed.
   Bytes replies;
 };
 
 ExpertService::ExpertService(const GroupDescription& group, const ClientOptions& options,
-                             ConnectionPool& connections)
+                             ConnectionPool& connections, WorkerCalls& calls)
     : group_(group),
       expert_function_(options.expert_function),
-      placement_callback_(options.placement_callback),
-      connections_(connections) {
-  if (!expert_function_) return;
-  requests_.resize(group.ranks.size());
-  free_call_count_ = options.expert_concurrency > 0
-                         ? options.expert_concurrency
-                         : std::min<std::size_t>(group.ranks.size(), GetAvailableCpuCount());
+      grouped_function_(options.grouped_expert_function),
+      connections_(connections),
+      calls_(calls),
+      requests_(group.ranks.size()),
+      leases_(group.ranks.size()),
+      free_call_count_(SelectConcurrency(group, options)) {
+  if (!group.session.client.serves_experts) return;
   connections.SetTask(std::bind_front(&ExpertService::ServeRequests, this), free_call_count_);
 }
 
 void ExpertService::AddRequests(std::size_t rank_index, RequestBuffer requests) {
   const std::lock_guard lock(mutex_);
-  requests_[rank_index].push_back(std::move(requests));
+  if (is_stopped_) return;
+  Lease& lease = leases_[rank_index];
+  if (!lease) lease = std::make_shared<std::promise<void>>();
+  requests_[rank_index].push_back({std::move(requests), lease});
   if (requests_[rank_index].size() == 1) waiting_ranks_.push_back(rank_index);
+}
+
+std::future<void> ExpertService::AddBarrier(std::size_t rank_index) {
+  const std::lock_guard lock(mutex_);
+  const Lease lease = std::exchange(leases_[rank_index], nullptr);
+  return lease ? lease->get_future() : std::promise<void>().get_future();
+}
+
+void ExpertService::Stop() {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+  waiting_ranks_.clear();
+  for (auto& queue : requests_) queue.clear();
 }
 
 void ExpertService::ServeRequests(const std::stop_token& stop) {
@@ -74,9 +82,9 @@ void ExpertService::ServeRequests(const std::stop_token& stop) {
     --free_call_count_;
     const std::size_t rank_index = waiting_ranks_.front();
     waiting_ranks_.pop_front();
-    std::deque<RequestBuffer>& queue = requests_[rank_index];
+    std::deque<QueuedRequests>& queue = requests_[rank_index];
     const std::uint64_t generation = queue.front().connection_generation;
-    std::vector<RequestBuffer> buffers;
+    std::vector<QueuedRequests> buffers;
     for (std::size_t byte_count = 0; !queue.empty() && byte_count < kMaxBatchBytes &&
                                      queue.front().connection_generation == generation;
          queue.pop_front()) {
@@ -92,21 +100,17 @@ void ExpertService::ServeRequests(const std::stop_token& stop) {
 }
 
 void ExpertService::ProcessRequests(std::size_t rank_index,
-                                    const std::vector<RequestBuffer>& buffers,
+                                    const std::vector<QueuedRequests>& buffers,
                                     Workspace& workspace) {
   const int rank = group_.ranks[rank_index];
   RankConnection& connection = connections_[rank_index];
   const std::uint64_t generation = buffers.front().connection_generation;
   workspace.request_count = 0;
   for (const RequestBuffer& buffer : buffers) {
+    if (generation != connection.GetGeneration()) break;  // Nobody waits for the replies.
     buffer.messages.ForEach([&](const ClientMessageView& message) {
-      if (message.type == ClientMessageType::kExpertRequest) {
-        if (workspace.request_count == workspace.requests.size()) workspace.requests.emplace_back();
-        DecodeInto(message.body, workspace.requests[workspace.request_count++]);
-      } else {
-        const auto request = Decode<PreparePlacement>(message.body);
-        connection.SendReplies(generation, EncodeClientMessage(PrepareExperts(rank, request)));
-      }
+      if (workspace.request_count == workspace.requests.size()) workspace.requests.emplace_back();
+      DecodeInto(message.body, workspace.requests[workspace.request_count++]);
     });
   }
   RunExperts(rank, workspace);
@@ -119,39 +123,83 @@ void ExpertService::ProcessRequests(std::size_t rank_index,
 }
 
 void ExpertService::RunExperts(int rank, Workspace& workspace) {
-  const ClusterSettings& settings = group_.settings;
-  const std::size_t hidden_size = settings.hidden_size;
   std::vector<SlotTask>& tasks = workspace.tasks;
   tasks.clear();
   for (const ExpertRequest& request : workspace.GetRequests()) {
     for (const SlotAssignment& slot : request.slots) {
-      tasks.push_back({request.layer, slot.expert, request.row.data(), tasks.size()});
+      tasks.push_back(
+          {request.layer, request.dtype, slot.expert, request.row.data(), tasks.size()});
     }
   }
-  const auto precedes = [](const SlotTask& left, const SlotTask& right) {
-    return std::tie(left.layer, left.expert) < std::tie(right.layer, right.expert);
-  };
-  std::stable_sort(tasks.begin(), tasks.end(), precedes);
-
-  workspace.outputs.resize(std::max(workspace.outputs.size(), tasks.size() * hidden_size));
+  std::ranges::sort(tasks, {}, [](const SlotTask& task) {
+    return std::tuple(task.layer, task.dtype, task.expert, task.slot_index);
+  });
+  const std::size_t element_count = tasks.size() * group_.settings.hidden_size;
+  workspace.outputs.resize(std::max(workspace.outputs.size(), element_count));
   workspace.slot_outputs.assign(tasks.size(), nullptr);
-  for (auto begin = tasks.begin(); begin != tasks.end();) {
-    const std::span<const SlotTask> batch(begin,
-                                          std::upper_bound(begin, tasks.end(), *begin, precedes));
-    const auto storage = group_.memory_pool->Allocate(batch.size() * settings.row_bytes);
-    const std::span rows(static_cast<std::byte*>(storage.get()), batch.size() * settings.row_bytes);
-    const std::span output(&workspace.outputs[(begin - tasks.begin()) * hidden_size],
-                           batch.size() * hidden_size);
-    for (std::size_t row = 0; row < batch.size(); ++row) {
-      std::memcpy(&rows[row * settings.row_bytes], batch[row].row, settings.row_bytes);
+  for (std::size_t begin = 0, end = 0; begin < tasks.size(); begin = end) {
+    while (end < tasks.size() && tasks[end].layer == tasks[begin].layer &&
+           tasks[end].dtype == tasks[begin].dtype) {
+      ++end;
     }
-    if (RunExpert({rank, begin->layer, begin->expert, batch.size(), rows, output, storage})) {
-      for (std::size_t row = 0; row < batch.size(); ++row) {
-        workspace.slot_outputs[batch[row].slot_index] =
-            reinterpret_cast<const std::uint8_t*>(&output[row * hidden_size]);
-      }
+    RunLayer(rank, begin, end, workspace);
+  }
+}
+
+void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Workspace& workspace) {
+  const auto tasks = std::span(workspace.tasks).subspan(begin, end - begin);
+  const int layer = tasks.front().layer;
+  const Dtype dtype = ConvertDtype(tasks.front().dtype);
+  const int hidden_size = group_.settings.hidden_size;
+  const std::size_t row_bytes = group_.settings.GetRowBytes(dtype);
+  const auto storage = group_.memory_pool->Allocate(tasks.size() * row_bytes);
+  const std::span rows(static_cast<std::byte*>(storage.get()), tasks.size() * row_bytes);
+  const std::span output(&workspace.outputs[begin * hidden_size], tasks.size() * hidden_size);
+  workspace.experts.clear();
+  workspace.row_counts.clear();
+  for (std::size_t row = 0; row < tasks.size(); ++row) {
+    std::memcpy(&rows[row * row_bytes], tasks[row].row, row_bytes);
+    if (row == 0 || tasks[row].expert != workspace.experts.back()) {
+      workspace.experts.push_back(tasks[row].expert);
+      workspace.row_counts.push_back(0);
     }
-    begin += std::ssize(batch);
+    ++workspace.row_counts.back();
+  }
+  const auto accept_rows = [&](std::size_t first_row, std::size_t row_count) {
+    for (std::size_t row = first_row; row < first_row + row_count; ++row) {
+      workspace.slot_outputs[tasks[row].slot_index] =
+          reinterpret_cast<const std::uint8_t*>(&output[row * hidden_size]);
+    }
+  };
+  if (grouped_function_) {
+    const GroupedExpertBatch batch{
+        rank,    layer, workspace.experts, workspace.row_counts, tasks.size(), rows, output,
+        storage, dtype, hidden_size};
+    const auto describe = [&] {
+      return fmt::format("the experts of layer {} failed on rank {}", layer, rank);
+    };
+    if (calls_.Run([&] { grouped_function_(batch); }, describe).empty())
+      accept_rows(0, tasks.size());
+    return;
+  }
+  std::size_t first_row = 0;
+  for (std::size_t index = 0; index < workspace.experts.size(); ++index) {
+    const std::size_t row_count = workspace.row_counts[index];
+    const ExpertBatch batch{rank,
+                            layer,
+                            workspace.experts[index],
+                            row_count,
+                            rows.subspan(first_row * row_bytes, row_count * row_bytes),
+                            output.subspan(first_row * hidden_size, row_count * hidden_size),
+                            storage,
+                            dtype,
+                            hidden_size};
+    const auto describe = [&] {
+      return fmt::format("expert {} of layer {} failed on rank {}", batch.expert, layer, rank);
+    };
+    if (calls_.Run([&] { expert_function_(batch); }, describe).empty())
+      accept_rows(first_row, row_count);
+    first_row += row_count;
   }
 }
 
@@ -169,10 +217,13 @@ void ExpertService::SendTerms(RankConnection& connection, std::uint64_t generati
     if (replies.size() >= kReplyBatchBytes) send_replies();
     const auto slot_outputs = outputs.first(request.slots.size());
     outputs = outputs.subspan(slot_outputs.size());
-    const bool is_refused = std::count(slot_outputs.begin(), slot_outputs.end(), nullptr) > 0;
-    const std::size_t term_count = is_refused ? 0 : slot_outputs.size();
-    AppendMessageHeader(ExpertReply{.request_id = request.request_id}, term_count * term_bytes,
-                        replies);
+    ExpertReply reply{.request_id = request.request_id};
+    for (std::size_t slot = 0; slot < slot_outputs.size(); ++slot) {
+      if (slot_outputs[slot] == nullptr)
+        reply.failed_slots |= SlotMask{1} << request.slots[slot].slot;
+    }
+    const std::size_t term_count = reply.failed_slots != 0 ? 0 : slot_outputs.size();
+    AppendMessageHeader(reply, term_count * term_bytes, replies);
     for (std::size_t slot = 0; slot < term_count; ++slot) {
       replies.resize(replies.size() + term_bytes);
       ComputeTerm(request.slots[slot].weight, slot_outputs[slot], hidden_size,
@@ -180,49 +231,6 @@ void ExpertService::SendTerms(RankConnection& connection, std::uint64_t generati
     }
   }
   send_replies();
-}
-
-bool ExpertService::RunExpert(const ExpertBatch& batch) {
-  try {
-    expert_function_(batch);
-    return true;
-  } catch (...) {
-    std::string failure = fmt::format("expert {} of layer {} failed on rank {}: {}", batch.expert,
-                                      batch.layer, batch.rank, DescribeCurrentException());
-    const std::lock_guard lock(mutex_);
-    if (failure_.empty()) failure_ = std::move(failure);
-    has_failure_.notify_all();
-    return false;
-  }
-}
-
-PlacementPrepared ExpertService::PrepareExperts(int rank, const PreparePlacement& request) const {
-  PlacementPrepared reply{.request_id = request.request_id};
-  try {
-    if (placement_callback_) placement_callback_(rank, request.hosted_experts);
-  } catch (...) {
-    reply.error = fmt::format("the placement callback of rank {} failed: {}", rank,
-                              DescribeCurrentException());
-  }
-  return reply;
-}
-
-bool ExpertService::WaitForFailure(TimePoint deadline) {
-  std::unique_lock lock(mutex_);
-  has_failure_.wait_until(lock, deadline, [&] { return is_waiting_stopped_ || !failure_.empty(); });
-  if (!failure_.empty()) throw ExpertFailed(std::exchange(failure_, {}));
-  return is_waiting_stopped_;
-}
-
-void ExpertService::StopWaiting() {
-  const std::lock_guard lock(mutex_);
-  is_waiting_stopped_ = true;
-  has_failure_.notify_all();
-}
-
-std::string ExpertService::TakeFailure() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(failure_, {});
 }
 
 }  // namespace hulmesh::internal

@@ -9,6 +9,7 @@ namespace hulmesh::internal {
 namespace {
 
 constexpr std::size_t kReadBytes = 256 << 10;
+constexpr std::size_t kMaxMergedBytes = 4 << 10;
 constexpr std::size_t kMaxSegmentsPerWrite = 256;
 
 bool IsTransient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
@@ -16,6 +17,7 @@ bool IsTransient(int error_number) { return error_number == EAGAIN || error_numb
 }  // namespace
 
 void MessageStream::Enqueue(Bytes bytes, ByteView borrowed) {
+  if (HasOutput() && output_.back().TryAppend(bytes)) bytes.clear();
   if (!bytes.empty()) {
     Segment& segment = output_.emplace_back();
     segment.owned = std::move(bytes);
@@ -33,6 +35,14 @@ void MessageStream::Send(ByteView bytes) {
   Enqueue({}, bytes);
   Flush();
   if (HasOutput()) output_.back().CopyIfBorrowed();
+}
+
+bool MessageStream::Segment::TryAppend(ByteView bytes) {
+  if (owned.empty() || owned.size() + bytes.size() > kMaxMergedBytes) return false;
+  const std::size_t written_bytes = owned.size() - unwritten.size();
+  owned.insert(owned.end(), bytes.begin(), bytes.end());
+  unwritten = ByteView(owned).subspan(written_bytes);
+  return true;
 }
 
 void MessageStream::Segment::CopyIfBorrowed() {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "io/file_descriptor.h"
+#include "client/fork_guard.h"
 #include "protocol/client_messages.h"
 
 namespace hulmesh::internal {
@@ -42,6 +42,8 @@ class MessageStream {
 
  private:
   struct Segment {
+    // Returns false unless the segment is owned and stays small.
+    bool TryAppend(ByteView bytes);
     void CopyIfBorrowed();
 
     Bytes owned;
@@ -50,7 +52,7 @@ class MessageStream {
 
   void DiscardWrittenBytes(std::size_t byte_count);
 
-  FileDescriptor socket_;
+  PrivateSocket socket_;
   std::deque<Segment> output_;
   Bytes partial_message_;
 };

@@ -18,18 +18,19 @@ void WaitForEvents(std::span<pollfd> descriptors, TimePoint deadline) {
 }
 
 void ThrowIfFatalError(const ClientMessageView& message) {
-  if (message.type == ClientMessageType::kFatalError) {
-    throw Error(Decode<FatalError>(message.body).reason);
-  }
+  if (message.type != ClientMessageType::kFatalError) return;
+  const auto error = Decode<FatalError>(message.body);
+  Require<ClientRejected>(!error.is_permanent, "{}", error.reason);
+  throw Error(error.reason);
 }
 
 }  // namespace
 
 NodeSession::NodeSession(const StateDirectory& state_directory, std::span<const MachineId> machines,
-                         std::uint64_t group, RequestLimits limits)
+                         ClusterId cluster, RequestLimits limits)
     : limits_(std::move(limits)) {
   const Bytes hello =
-      EncodeClientMessage(Hello{.protocol_version = kProtocolVersion, .group = group});
+      EncodeClientMessage(Hello{.protocol_version = kProtocolVersion, .cluster = cluster});
   std::vector<Candidate> candidates;
   std::string fatal_error;
   do {
@@ -71,6 +72,8 @@ bool NodeSession::ReceiveWelcome(std::vector<Candidate>& candidates, std::string
       welcome_ = Decode<Welcome>(message->body);
       candidate_ = std::move(candidate);
       return true;
+    } catch (const ClientRejected&) {
+      throw;
     } catch (const Error& error) {
       fatal_error = fmt::format(" (machine {}: {})", candidate.machine, error.what());
       candidate.stream.reset();

@@ -26,10 +26,11 @@ class NodeSession {
   // Returns true for the last message of a reply.
   using ReplyHandler = std::function<bool(const ClientMessageView& message)>;
 
-  // Connects to the first node that sends a Welcome for `group`. It tries `machines` in order,
-  // without waiting long for any one. Throws Unavailable when none is running or `limits` expire.
+  // Connects to the first node that sends a Welcome. It tries `machines` in order, without waiting
+  // long for any one. Throws Unavailable when none is running or `limits` expire, and
+  // ClientRejected if a node belongs to another cluster than a nonzero `cluster`.
   NodeSession(const StateDirectory& state_directory, std::span<const MachineId> machines,
-              std::uint64_t group, RequestLimits limits);
+              ClusterId cluster, RequestLimits limits);
 
   [[nodiscard]] MachineId GetMachine() const { return candidate_.machine; }
   [[nodiscard]] const Welcome& GetWelcome() const { return welcome_; }

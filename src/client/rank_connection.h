@@ -1,113 +1,108 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
-#include <memory>
+#include <map>
 #include <mutex>
 #include <optional>
-#include <vector>
 
 #include "client/client_step.h"
 #include "client/message_stream.h"
 
 namespace hulmesh::internal {
 
-// Receives the events of the connections, on I/O threads and without their locks.
-class ConnectionListener {
- public:
-  virtual ~ConnectionListener() = default;
-  // A connection was welcomed or closed, or one of its dispatches completed.
-  virtual void HandleStateChange() = 0;
-  virtual void HandleOutcomeNotice(std::size_t rank_index, ByteView body) = 0;
-  virtual void HandleOutcomeExpired(const CallId& key) = 0;
-  // `requests` holds ExpertRequest and PreparePlacement messages.
-  virtual void HandleExpertRequests(std::size_t rank_index, RequestBuffer requests) = 0;
+// What one read has to tell others. The views point into the buffer of the reading thread.
+struct ConnectionEvents {
+  std::uint64_t generation = 0;
+  TimePoint time;
+  std::vector<StepPointer> completed_steps;  // The rank now has all their result rows.
+  std::vector<ClientMessageView> messages;   // For the session.
+  RequestBuffer expert_requests;
+  std::vector<LoadExperts> load_requests;
+  std::optional<std::string> close_error;  // Set if the connection has closed; may be empty.
 };
 
-// What all connections of a client share.
-struct GroupDescription {
-  ClusterSettings settings;
-  std::vector<int> ranks;
-  MachineSet world;
-  Hello hello;
-  std::shared_ptr<MemoryPool> memory_pool = std::make_shared<MemoryPool>();
-
-  // Returns whether other clients take part in the steps.
-  [[nodiscard]] bool HasPeers() const {
-    return !ranks.empty() && world.GetCount() > std::ssize(ranks);
-  }
-};
-
-// The connection to the node of one rank. It uploads the attached steps in order, again after each
-// reconnection, and stores their result rows. It never blocks. Thread-safe.
+// The socket to one node. It uploads the rows of the attached steps in order, and stores their
+// result rows and two-call requests. It never blocks. Thread-safe.
 class RankConnection {
  public:
-  enum class State : std::uint8_t { kClosed, kAwaitingWelcome, kReady };
-  struct Status {
-    State state = State::kClosed;
-    Welcome welcome;          // The latest one.
-    std::string fatal_error;  // The latest reason for which the node or the client closed it.
-  };
+  // `group` and `epoll_descriptor` must outlive the connection.
+  RankConnection(const GroupDescription& group, std::size_t index, int epoll_descriptor)
+      : group_(group), index_(index), epoll_descriptor_(epoll_descriptor) {}
 
-  // The references and `epoll_descriptor` must outlive the connection.
-  RankConnection(const GroupDescription& group, std::size_t rank_index,
-                 std::filesystem::path socket_path, int epoll_descriptor,
-                 ConnectionListener& listener);
-
-  // Connects unless it is connected, and returns whether it is now. Throws IoError.
-  bool Connect();
-  // Handles epoll `events`, using `buffer` for input. Returns false if the connection has closed.
-  bool HandleEvents(std::uint32_t events, Bytes& buffer);
-  // Writes queued messages and at most the first rows of a step; epoll then reports the rest.
-  void StartWriting();
+  // Returns false if nothing listens at `socket_path`. Throws IoError.
+  bool Open(const std::filesystem::path& socket_path);
+  void Close();
+  // Changes with each Open and Close.
+  [[nodiscard]] std::uint64_t GetGeneration() const { return generation_; }
+  [[nodiscard]] std::size_t GetIndex() const { return index_; }
+  // Handles `epoll_events`, using `buffer` for input.
+  [[nodiscard]] ConnectionEvents HandleEvents(std::uint32_t epoll_events, Bytes& buffer);
 
   // The calls that queue output leave the writing to StartWriting.
-  void Attach(std::shared_ptr<ClientStep> step);
-  // Stops using the caller's memory for an attached `step`, and rejects it if it is not uploaded.
-  void Abandon(ClientStep& step, const std::string& reason);
-  void Detach(const ClientStep& step);
-  void QueueReceipt(StepId step);
-  // Writes `messages`, unless the connection has been replaced since `connection_generation`.
-  void SendReplies(std::uint64_t connection_generation, ByteView messages);
+  void QueueMessage(Bytes message);
+  // Returns false, and queues nothing, if anything was queued since the previous call began.
+  bool QueueHeartbeat();
+  // Returns whether the rank expects no result row.
+  bool QueueSubmit(const StepPointer& step, Submit submit);
+  // Writes queued messages and the first rows of a step; epoll then reports the rest.
+  void StartWriting();
+  [[nodiscard]] bool HasUnsentMessages();
+
+  // Stops using the caller's memory for `step`. With `continues`, its rows are still exchanged.
+  void ReleaseStep(ClientStep& step, bool continues);
+  // Returns the two-call requests of the call `index`. Later ones are refused.
+  [[nodiscard]] RequestBuffer CollectDispatch(CallIndex index);
+  // Refuses them instead, when they are complete.
+  void RefuseDispatch(CallIndex index);
+
+  // Writes `messages`, unless the connection has been replaced since `generation`.
+  void SendReplies(std::uint64_t generation, ByteView messages);
   // The same without a copy: the terms must stay valid until CopyBorrowedBytes.
-  void SendBorrowedReplies(std::uint64_t connection_generation,
-                           std::span<const ExpertReply> replies);
+  void SendBorrowedReplies(std::uint64_t generation, std::span<const ExpertReply> replies);
   void CopyBorrowedBytes();
 
-  [[nodiscard]] Status GetStatus();
-  [[nodiscard]] bool IsReady() const { return state_ == State::kReady; }
-  [[nodiscard]] bool HasUnsentMessages();
-  [[nodiscard]] bool HasResults(const ClientStep& step, const RankResult& expected);
-  [[nodiscard]] bool IsDispatchComplete(const ClientStep& step);
-  // Returns the two-call requests that have arrived. Later ones are refused.
-  [[nodiscard]] RequestBuffer CollectDispatch(ClientStep& step);
-
  private:
-  struct ReceivedEvents;
+  struct AttachedStep {
+    CallIndex index = 0;
+    StepPointer step;
+  };
+  struct Dispatch {
+    MessageLog requests;
+    bool is_complete = false;
+    bool is_refused = false;
+  };
+  struct RowCount {
+    StepPointer step;
+    std::size_t count = 0;
+  };
 
-  void HandleMessage(const ClientMessageView& message, ByteView encoded, ReceivedEvents& events);
-  void HandleResultRow(const ResultRow& row, ReceivedEvents& events);
-  void HandleTwoCallRequest(const ExpertRequest& request, ByteView encoded);
-  void Close();
+  void HandleMessage(const ClientMessageView& message, ByteView encoded, ConnectionEvents& events,
+                     std::vector<RowCount>& row_counts);
+  void HandleResultRow(const ResultRow& row, ConnectionEvents& events,
+                       std::vector<RowCount>& row_counts);
+  void HandleExpertRequest(ByteView body, ByteView encoded, ConnectionEvents& events);
+  void RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch);
+  void CopyUnsentRows(RankStep& rank);
+  void CloseSocket();
   void Write(std::size_t message_bytes, int max_message_count);
-  void QueueUpload(ClientStep& step, std::size_t message_bytes);
-  [[nodiscard]] ClientStep* FindUnsentStep() const;
-  [[nodiscard]] const std::shared_ptr<ClientStep>* FindStep(std::uint32_t sequence) const;
+  void QueueRows(const AttachedStep& upload, std::size_t message_bytes);
   void SetEpollEvents(int operation, std::uint32_t events);
 
   const GroupDescription& group_;
-  const std::size_t rank_index_;
-  const std::filesystem::path socket_path_;
+  const std::size_t index_;
   const int epoll_descriptor_;
-  ConnectionListener& listener_;
 
   std::mutex mutex_;
   std::optional<MessageStream> stream_;
-  std::atomic<State> state_ = State::kClosed;
-  std::uint64_t generation_ = 0;
+  std::atomic<std::uint64_t> generation_ = 0;
   std::uint32_t epoll_events_ = 0;
-  Welcome welcome_;
-  std::string fatal_error_;
-  std::vector<std::shared_ptr<ClientStep>> steps_;  // Ascending by sequence.
+  bool has_recent_output_ = false;
+  std::deque<AttachedStep> uploads_;    // Those with unsent rows.
+  std::deque<AttachedStep> downloads_;  // Those with missing result rows.
+  std::map<CallIndex, Dispatch> dispatches_;
 };
+
+[[nodiscard]] ExpertReply MakeRefusal(const ExpertRequest& request);
 
 }  // namespace hulmesh::internal

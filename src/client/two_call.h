@@ -1,20 +1,22 @@
 #pragma once
 
-#include "client/client_core.h"
+#include "client/connection_pool.h"
 
-// The client's side of a step in which the caller runs the experts between Dispatch and Combine.
+// The rows of a step in which the caller runs the experts between Dispatch and Combine. The caller
+// of each function holds `step.dispatch_mutex`.
 namespace hulmesh::internal {
 
-// Waits until every live rank has all of its requests or the step is decided, and returns the
-// requests. Stores what is needed to answer them in `step`.
-[[nodiscard]] std::vector<ReceivedTokens> ReceiveDispatch(ClientCore& core, ClientStep& step);
+// Stores the requests of the ranks in `is_dispatched` in `step.received`, and what is needed to
+// answer them in `step.open_requests`. Refuses those of the other ranks.
+void CollectRequests(const GroupDescription& group, ConnectionPool& connections, ClientStep& step,
+                     const std::vector<bool>& is_dispatched);
 
 // Answers the requests of `step`. Throws InvalidArgument before it sends anything. The
 // connections borrow `terms` until ConnectionPool::CopyBorrowedBytes.
-void SendTerms(ClientCore& core, ClientStep& step, const std::vector<ReceivedTokens>& received,
+void SendTerms(const GroupDescription& group, ConnectionPool& connections, ClientStep& step,
                std::span<const ExpertTerms> terms);
 
-// Refuses the requests of `step` that have no answer.
-void RefuseRequests(ClientCore& core, ClientStep& step);
+// Refuses the collected requests of `step` that have no answer.
+void RefuseRequests(ConnectionPool& connections, ClientStep& step);
 
 }  // namespace hulmesh::internal

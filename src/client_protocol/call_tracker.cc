@@ -7,8 +7,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// The root's timeout is shorter than the client's, so that a StepFailed that names the cause
-// arrives before the client gives up.
 constexpr int kTimeoutMarginDivisor = 5;
 constexpr Duration kMaxTimeoutMargin = std::chrono::seconds(2);
 // How long a connected node may be silent while it owes the rows of a committed step.
@@ -25,6 +23,10 @@ std::string DescribeCall(const ClientCall& call) {
 }
 
 }  // namespace
+
+Duration GetRootTimeout(Duration timeout) {
+  return timeout - std::min(timeout / kTimeoutMarginDivisor, kMaxTimeoutMargin);
+}
 
 FailureKind ConvertFailureCode(FailureCode code) {
   static_assert(static_cast<int>(FailureKind::kRejected) ==
@@ -52,6 +54,7 @@ void CallTracker::AddCall(const CallPointer& call, Time now) {
   StartTimeout(*call, call->description.timeout, now);
   calls_.push_back(call);
   if (call->description.rejection.empty()) return;
+  call->is_withdrawn_ = true;
   call->cancellation_ = call->description.rejection.substr(0, kMaxTextBytes);
   CompleteCall(call, std::make_exception_ptr(InvalidArgument(call->description.rejection)));
 }
@@ -59,8 +62,7 @@ void CallTracker::AddCall(const CallPointer& call, Time now) {
 void CallTracker::StartTimeout(ClientCall& call, Duration timeout, Time now) {
   call.wait_start_ = now;
   call.deadline_ = now + timeout;
-  call.cluster_deadline_ =
-      call.deadline_ - std::min(timeout / kTimeoutMarginDivisor, kMaxTimeoutMargin);
+  call.cluster_deadline_ = now + GetRootTimeout(timeout);
 }
 
 std::uint32_t CallTracker::GetClusterTimeout(const ClientCall& call, Time now) {
@@ -172,8 +174,7 @@ void CallTracker::RetireCall(const CallPointer& call, Time now) {
     latest_failure_.reset();
     if (const std::optional<Failure>& failure = call->outcome->failure) {
       const bool was_thrown = call->failed_step_ && !undelivered_calls_.contains(call->serial);
-      const bool is_own_rejection =
-          !call->description.rejection.empty() && failure->code == FailureCode::kRejected;
+      const bool is_own_rejection = call->is_withdrawn_ && failure->code == FailureCode::kRejected;
       latest_failure_ = {MakeStepFailed(*failure, call->outcome->step), call->serial,
                          was_thrown || is_own_rejection};
     }

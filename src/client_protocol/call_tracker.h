@@ -8,6 +8,9 @@
 
 namespace hulmesh {
 
+// The root's timeout is shorter than the caller's, so that a definite error that names the cause
+// arrives before the client gives up.
+[[nodiscard]] Duration GetRootTimeout(Duration timeout);
 [[nodiscard]] FailureKind ConvertFailureCode(FailureCode code);
 [[nodiscard]] StepFailed MakeStepFailed(const Failure& failure, StepId step);
 [[nodiscard]] ResultExpired MakeExpiredError(const CallId& call);

@@ -69,6 +69,9 @@ class ClientCall {
   bool is_complete = false;
   std::exception_ptr error;  // One of the exceptions of hulmesh/types.h.
 
+  Time admission_time{};  // At which the window let it pass.
+  Time first_notice_time{};
+  Time last_notice_time{};
   bool is_combined = false;
   bool is_discarded = false;
 
@@ -112,6 +115,7 @@ class ClientCall {
   std::string cancellation_;        // Sent as the rejection to the ranks that do not have the call.
   std::optional<Failure> failure_;  // From the outcome, a RejectionNotice or the client's join.
   std::optional<StepId> failed_step_;   // Set if `error` is a StepFailed.
+  bool is_withdrawn_ = false;           // The caller has rejected or cancelled it.
   bool is_admitted_ = false;            // By the window.
   bool is_sent_ = false;                // To at least one node.
   bool is_decided_ = false;             // It has an outcome, or never gets one.

@@ -113,7 +113,7 @@ void ClientSession::SendCalls(Time now) {
       ++call_count;
       follows_open_dispatch |= IsOpenDispatch(*call);
     }
-    if (!std::exchange(call->is_admitted_, true)) call->wait_start_ = now;
+    if (!std::exchange(call->is_admitted_, true)) call->admission_time = call->wait_start_ = now;
     if (call->counts_.unsent > 0) SendCall(call, now);
   }
 }
@@ -319,11 +319,12 @@ void ClientSession::HandleOutcome(std::size_t connection, const Outcome& outcome
     call.SetRankState(connection, CallRank::State::kOrphaned);
     has_input_ |= !call.ranks[connection].is_verified;
   }
+  call.last_notice_time = now;
   if (call.is_decided_) return;
   has_input_ = true;
   call.is_decided_ = true;
   call.outcome = outcome;
-  call.wait_start_ = now;
+  call.first_notice_time = call.wait_start_ = now;
   if (outcome.failure) call.failure_ = outcome.failure;
   if (outcome.failure || call.is_stale_) return;
   for (std::size_t index = 0; index < call.ranks.size(); ++index) {
@@ -394,8 +395,10 @@ void ClientSession::AddCall(const CallPointer& call, Time now) {
 }
 
 void ClientSession::CancelCall(const CallPointer& call, const std::string& cause) {
-  has_input_ = true;
+  if (call->is_complete) return;
+  call->is_withdrawn_ = true;
   calls_.CancelCall(call, cause);
+  RecordErrorDelivery(call);
 }
 
 void ClientSession::CombineCall(ClientCall& call, Duration timeout, Time now) {

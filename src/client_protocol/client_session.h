@@ -34,7 +34,8 @@ class ClientSession {
 
   // Queues a call whose `description` is set.
   void AddCall(const CallPointer& call, Time now);
-  // Completes `call` with OutcomeUnknown. `cause` is a predicate, such as "was cancelled".
+  // Completes `call` with OutcomeUnknown, which counts as delivered. `cause` is a predicate, such
+  // as "was cancelled".
   void CancelCall(const CallPointer& call, const std::string& cause);
   // For a dispatched two-call step, after the host has sent its ExpertReplies.
   void CombineCall(ClientCall& call, Duration timeout, Time now);
@@ -60,6 +61,7 @@ class ClientSession {
 
   // True once the first Attach is answered and the nodes that answer have confirmed it.
   [[nodiscard]] bool IsConnected() const { return ranks_.IsConnected(); }
+  [[nodiscard]] bool AreAllRanksConnected() const { return ranks_.AreAllWelcomed(); }
   // Returns ClientRejected, or Unavailable if no node accepted the first connections; or null.
   [[nodiscard]] std::exception_ptr GetFatalError() const { return ranks_.GetFatalError(); }
   // Returns 0 before the first Welcome.

@@ -61,6 +61,7 @@ class RankAttachments {
     return attach_number_ - (request_ ? 1 : 0);
   }
   [[nodiscard]] bool IsConnected() const { return is_connected_; }
+  [[nodiscard]] bool AreAllWelcomed() const { return closed_count_ + awaited_welcome_count_ == 0; }
   [[nodiscard]] bool HasOpenConnection() const { return closed_count_ < ranks_.size(); }
   [[nodiscard]] std::exception_ptr GetFatalError() const { return fatal_error_; }
   [[nodiscard]] ClusterId GetClusterId() const { return cluster_; }
