@@ -32,6 +32,7 @@ class Disk {
   // file and 0 if it is absent.
   [[nodiscard]] virtual std::size_t ReadFile(const std::string& name, std::uint64_t offset,
                                              std::span<std::uint8_t> output) = 0;
+  // Returns the space that results may still take; AllocateFile may succeed beyond it.
   [[nodiscard]] virtual std::uint64_t GetFreeBytes() = 0;
   // Creates a file of `size` zeros, so that no write within it needs further space. Returns false,
   // and leaves no file, if the disk is full.
@@ -45,11 +46,21 @@ class Disk {
   // Starts to move the written bytes to the device, so that the next sync has less to do.
   virtual void StartWriteBack() = 0;
   // Once the sync is complete, all earlier writes survive a power loss; on a disk that was opened
-  // without syncs, only a crash of the process.
+  // without syncs, only a crash of the process. The next Write needs a new position.
   virtual SyncId StartSync(Time now) = 0;
   // Returns the latest complete sync, or 0. Syncs complete in order. Throws if a write or a sync
   // has failed, or if the directory was removed.
   [[nodiscard]] virtual SyncId PollSyncs(Time now) = 0;
 };
+
+[[nodiscard]] inline Bytes ReadFileContent(Disk& disk, const FileDescription& file) {
+  Bytes content(file.size);
+  content.resize(disk.ReadFile(file.name, 0, content));
+  return content;
+}
+
+[[nodiscard]] constexpr std::uint64_t RoundUpToBlock(std::uint64_t offset) {
+  return (offset + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
+}
 
 }  // namespace hulmesh

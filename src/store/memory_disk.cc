@@ -124,12 +124,13 @@ void MemoryDisk::LoseUnsyncedData(std::mt19937_64& random) {
     }
   }
   unsynced_writes_.clear();
-  for (const FileDescription& description : ListFiles()) {
-    if (std::exchange(files_.at(description.name).creation_sync, 0) > durable_sync_ &&
-        random() % 2 == 0) {
-      RemoveFile(description.name);
-    }
-  }
+  RemoveUnsyncedFiles([&] { return random() % 2 == 0; });
+  EndProcess();
+}
+
+void MemoryDisk::LoseAllUnsyncedData() {
+  UndoWritesAfter(durable_sync_);
+  RemoveUnsyncedFiles([] { return true; });
   EndProcess();
 }
 
@@ -154,6 +155,14 @@ void MemoryDisk::UndoWrite(const UnsyncedWrite& write, std::size_t begin_offset,
   for (std::size_t offset = begin_offset; offset < end_offset; ++offset) {
     const std::size_t index = offset - write.offset;
     content[offset] = index < write.previous_content.size() ? write.previous_content[index] : 0;
+  }
+}
+
+void MemoryDisk::RemoveUnsyncedFiles(const std::function<bool()>& should_remove) {
+  for (const FileDescription& file : ListFiles()) {
+    if (std::exchange(files_.at(file.name).creation_sync, 0) > durable_sync_ && should_remove()) {
+      RemoveFile(file.name);
+    }
   }
 }
 

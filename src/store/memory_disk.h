@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <limits>
+#include <functional>
 #include <map>
 #include <random>
 #include <string>
@@ -43,6 +43,8 @@ class MemoryDisk final : public Disk {
   // Models a power loss: each sector that no complete sync covers keeps or loses its new content at
   // random, and a file that was never synced may disappear.
   void LoseUnsyncedData(std::mt19937_64& random);
+  // Models the worst power loss.
+  void LoseAllUnsyncedData();
   // Inverts one random bit in the written part of each file, with the given probability.
   void CorruptFiles(double probability, std::mt19937_64& random);
   // Creates or replaces a durable file.
@@ -67,6 +69,7 @@ class MemoryDisk final : public Disk {
 
   void UndoWrite(const UnsyncedWrite& write, std::size_t begin_offset, std::size_t end_offset);
   void UndoWritesAfter(SyncId sync);
+  void RemoveUnsyncedFiles(const std::function<bool()>& should_remove);
 
   std::map<std::string, File> files_;
   std::string write_name_;
@@ -79,7 +82,7 @@ class MemoryDisk final : public Disk {
   Duration sync_delay_{};
   bool are_syncs_durable_ = true;
   bool fails_syncs_ = false;
-  std::size_t capacity_bytes_ = std::numeric_limits<std::size_t>::max();
+  std::size_t capacity_bytes_ = std::size_t{1} << 60U;
   std::size_t used_bytes_ = 0;
 };
 

@@ -1,0 +1,307 @@
+#include "store/copy_store.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hulmesh {
+namespace {
+
+constexpr CopyNumber kStateOwner = 0;
+constexpr std::size_t kMaxReceiptRangeCount = 1024;
+constexpr std::size_t kCompactionBatchBytes = 1 << 20;
+constexpr std::size_t kSealRecordBytes = 80;
+// Metadata shares the sync of the next copy. It gets its own after the first delay, or after the
+// second while a copy is being written.
+constexpr Duration kMetadataDelay = std::chrono::milliseconds(50);
+constexpr Duration kBusyMetadataDelay = std::chrono::seconds(2);
+
+}  // namespace
+
+CopyStore::CopyStore(Disk& disk, std::size_t row_bytes, std::uint64_t seed)
+    : row_bytes_(row_bytes), log_(disk, kRowRecordHeadBytes + row_bytes, seed) {
+  RecoverCopies();
+}
+
+void CopyStore::RecoverCopies() {
+  struct RecoveredRow {
+    RecordLocation location;
+    std::uint64_t hash = 0;
+  };
+  // Compaction leaves a row in two places, of which the later one counts.
+  std::map<CopyNumber, std::map<std::uint32_t, RecoveredRow>> rows;
+  StateRecord state;
+  log_.Recover([&](const LogRecordView& record, const RecordLocation& location) {
+    if (record.type == LogRecordType::kState) {
+      state = Decode<StateRecord>(record.fields);
+      state_location_ = location;
+    } else if (record.type == LogRecordType::kSeal) {
+      const auto seal = Decode<SealRecord>(record.fields);
+      copies_[seal.copy] = {.seal = seal, .seal_location = location};
+      next_copy_ = std::max(next_copy_, seal.copy + 1);
+    } else {
+      const auto [number, row] = Decode<RowRecord>(record.fields);
+      next_copy_ = std::max(next_copy_, number + 1);
+      if (DecodeStoredRow(row, row_bytes_, row_buffer_)) {
+        rows[number][row.token_index] = {location, row.hash};
+      }
+    }
+  });
+  next_copy_ = std::max(next_copy_, state.next_copy);
+  for (Receipt& receipt : state.receipts) receipts_[receipt.rank] = std::move(receipt.steps);
+  if (state_location_) {
+    checkpoint_ = state.checkpoint;
+    log_.RetainRecord(kStateOwner, *state_location_);
+  }
+
+  for (auto entry = copies_.begin(); entry != copies_.end();) {
+    auto& [number, copy] = *entry;
+    for (const auto& [token_index, row] : rows[number]) {
+      copy.rows.push_back(row.location);
+      copy.digest += row.hash;
+    }
+    const bool is_listed = state.live_copies.Contains(number);
+    const SealRecord& seal = copy.seal.value();
+    if (number == kStateOwner || (number < state.next_copy && !is_listed) ||
+        !HasRowsOf(number, seal.seal)) {
+      corrupt_copy_count_ += is_listed && seal.step ? 1 : 0;
+      entry = copies_.erase(entry);
+      continue;
+    }
+    std::ranges::sort(copy.rows, {}, [](const RecordLocation& location) {
+      return std::pair(location.segment, location.offset);
+    });
+    for (const RecordLocation& location : copy.rows) log_.RetainRecord(number, location);
+    log_.RetainRecord(number, copy.seal_location.value());
+    live_copies_.Insert(number);
+    ++entry;
+  }
+}
+
+std::vector<SealRecord> CopyStore::ListSealedCopies() const {
+  std::vector<SealRecord> seals;
+  for (const auto& [number, copy] : copies_) {
+    if (copy.seal) seals.push_back(*copy.seal);
+  }
+  return seals;
+}
+
+std::uint64_t CopyStore::GetRequiredBytes(std::uint32_t row_count) const {
+  return row_count * (kRowRecordHeadBytes + row_bytes_) + kSealRecordBytes;
+}
+
+std::optional<CopyNumber> CopyStore::BeginCopy(std::uint32_t row_count) {
+  if (!log_.ReserveSpace(GetRequiredBytes(row_count))) return std::nullopt;
+  const CopyNumber number = BeginUnreservedCopy();
+  Copy& copy = copies_.at(number);
+  copy.reserved_bytes = GetRequiredBytes(row_count);
+  copy.rows.reserve(row_count);
+  return number;
+}
+
+CopyNumber CopyStore::BeginUnreservedCopy() {
+  copies_[next_copy_];
+  live_copies_.Insert(next_copy_);
+  return next_copy_++;
+}
+
+bool CopyStore::AppendRow(CopyNumber number, const StoredRow& row) {
+  Require<CorruptData>(row.bytes.size() <= row_bytes_, "a stored row has {} bytes, above {}",
+                       row.bytes.size(), row_bytes_);
+  Copy& copy = copies_.at(number);
+  const std::uint64_t used_bytes = std::min(copy.reserved_bytes, kRowRecordHeadBytes + row_bytes_);
+  copy.reserved_bytes -= used_bytes;
+  log_.ReturnSpace(used_bytes);
+  EncodeRecord(RowRecord{number, row}, record_);
+  const std::optional<RecordLocation> location = log_.AppendRecord(number, record_);
+  if (!location) return false;
+  copy.rows.push_back(*location);
+  copy.digest += row.hash;
+  return true;
+}
+
+bool CopyStore::SealCopy(CopyNumber number, const Seal& seal, std::optional<StepId> step) {
+  HULMESH_CHECK(HasRowsOf(number, seal), "copy={} does not match its seal", number);
+  Copy& copy = copies_.at(number);
+  log_.ReturnSpace(std::exchange(copy.reserved_bytes, 0));
+  copy.seal = {number, seal, step};
+  return WriteSeal(copy);
+}
+
+void CopyStore::CommitCopy(CopyNumber number, StepId step) {
+  Copy& copy = copies_.at(number);
+  copy.seal.value().step = step;
+  if (!WriteSeal(copy)) unwritten_commits_.insert(number);
+  is_state_changed_ = true;
+}
+
+void CopyStore::DropCopy(CopyNumber number) {
+  const auto entry = copies_.extract(number);
+  const Copy& copy = entry.mapped();
+  log_.ReturnSpace(copy.reserved_bytes);
+  for (const RecordLocation& location : copy.rows) log_.ReleaseRecord(number, location);
+  if (copy.seal_location) log_.ReleaseRecord(number, *copy.seal_location);
+  live_copies_.Erase(number);
+  unwritten_commits_.erase(number);
+  corrupt_copies_.erase(number);
+  is_state_changed_ = true;
+}
+
+bool CopyStore::HasRowsOf(CopyNumber number, const Seal& seal) const {
+  const Copy& copy = copies_.at(number);
+  return copy.rows.size() == seal.row_count && copy.digest == seal.summary.digest;
+}
+
+std::size_t CopyStore::GetRowCount(CopyNumber number) const {
+  return copies_.at(number).rows.size();
+}
+
+const Seal* CopyStore::FindSeal(CopyNumber number) const {
+  const std::optional<SealRecord>& record = copies_.at(number).seal;
+  return record ? &record->seal : nullptr;
+}
+
+std::optional<std::size_t> CopyStore::ReadRows(CopyNumber number, std::size_t first_index,
+                                               std::size_t budget_bytes, const RowVisitor& visit) {
+  const std::vector<RecordLocation>& rows = copies_.at(number).rows;
+  first_index = std::min(first_index, rows.size());
+  std::size_t end_index = first_index;
+  for (std::size_t size = 0; end_index < rows.size() && size < budget_bytes; ++end_index) {
+    size += rows[end_index].size;
+  }
+  const bool is_intact = log_.ReadRecords(
+      std::span(rows).subspan(first_index, end_index - first_index),
+      [&](const LogRecordView& record) {
+        if (record.type != LogRecordType::kRow) return false;
+        const StoredRow row = Decode<RowRecord>(record.fields).row;
+        const std::optional<TokenResult> result = DecodeStoredRow(row, row_bytes_, row_buffer_);
+        if (result) visit(row, *result);
+        return result.has_value();
+      });
+  return is_intact ? std::optional(end_index) : std::nullopt;
+}
+
+std::set<CopyNumber> CopyStore::TakeCorruptCopies() { return std::exchange(corrupt_copies_, {}); }
+
+const RangeSet& CopyStore::GetReceivedSteps(MachineId rank) const {
+  static const RangeSet kNoSteps;
+  const auto found = receipts_.find(rank);
+  return found == receipts_.end() ? kNoSteps : found->second;
+}
+
+bool CopyStore::AddReceipt(const Receipt& receipt) {
+  if (receipt.steps.IsEmpty()) return false;
+  RangeSet& steps = receipts_[receipt.rank];
+  steps.LimitRangeCount(kMaxReceiptRangeCount);
+  const bool has_changed = steps.Merge(receipt.steps);
+  is_state_changed_ |= has_changed;
+  return has_changed;
+}
+
+void CopyStore::SetCheckpoint(const Checkpoint& checkpoint) {
+  checkpoint_ = checkpoint;
+  is_state_changed_ = true;
+}
+
+bool CopyStore::WriteState() {
+  StateRecord state{checkpoint_.value_or(Checkpoint()), next_copy_, live_copies_};
+  for (const auto& [rank, steps] : receipts_) state.receipts.push_back({rank, steps});
+  EncodeRecord(state, record_);
+  if (!ReplaceRecord(kStateOwner, state_location_)) return false;
+  is_state_changed_ = HasUnwrittenCommits();
+  metadata_change_time_ = kNever;
+  log_.RequestSync();
+  return true;
+}
+
+void CopyStore::Poll(Time now) {
+  if (!log_.IsOpen()) return;
+  if (now >= log_.GetMaintenanceTime()) {
+    const std::optional<ResultLog::SparseSegment> sparse = log_.ReclaimSpace(now);
+    if (sparse && !CompactSegment(*sparse)) log_.PostponeCompaction();
+  }
+  FlushMetadata(now);
+}
+
+Time CopyStore::GetNextDeadline() const {
+  if (!log_.IsOpen()) return kNever;
+  if (log_.IsAboutToSync()) return {};
+  if (metadata_change_time_ == kNever) return is_state_changed_ ? Time{} : log_.GetMaintenanceTime();
+  return std::min(log_.GetMaintenanceTime(), GetMetadataDeadline());
+}
+
+Time CopyStore::GetMetadataDeadline() const {
+  return metadata_change_time_ + (log_.HasReservations() ? kBusyMetadataDelay : kMetadataDelay);
+}
+
+// The state's size depends on what is retained, so it is written by time and not by step.
+void CopyStore::FlushMetadata(Time now) {
+  if (!is_state_changed_) return;
+  if (metadata_change_time_ == kNever) metadata_change_time_ = now;
+  const bool shares_sync = log_.IsAboutToSync() && now >= state_write_time_ + kMetadataDelay / 2;
+  if (!shares_sync && now < GetMetadataDeadline()) return;
+  std::erase_if(unwritten_commits_,
+                [&](CopyNumber number) { return WriteSeal(copies_.at(number)); });
+  state_write_time_ = now;
+  WriteState();
+  if (is_state_changed_) metadata_change_time_ = now + kBusyMetadataDelay;  // The disk is full.
+}
+
+bool CopyStore::ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location) {
+  const std::optional<RecordLocation> new_location = log_.AppendRecord(owner, record_);
+  if (!new_location) return false;
+  if (location) log_.ReleaseRecord(owner, *location);
+  location = new_location;
+  return true;
+}
+
+bool CopyStore::WriteSeal(Copy& copy) {
+  const SealRecord& seal = copy.seal.value();
+  EncodeRecord(seal, record_);
+  return ReplaceRecord(seal.copy, copy.seal_location);
+}
+
+bool CopyStore::CompactSegment(const ResultLog::SparseSegment& sparse) {
+  const auto is_in_segment = [&](const std::optional<RecordLocation>& location) {
+    return location && location->segment == sparse.segment;
+  };
+  std::size_t budget_bytes = kCompactionBatchBytes;
+  for (const CopyNumber number : sparse.owners) {
+    if (number == kStateOwner) {
+      if (!WriteState()) return false;
+      continue;
+    }
+    if (!MoveRows(number, sparse.segment, budget_bytes)) return false;
+    if (budget_bytes == 0) break;
+    Copy& copy = copies_.at(number);
+    if (is_in_segment(copy.seal_location) && !WriteSeal(copy)) return false;
+  }
+  return true;
+}
+
+bool CopyStore::MoveRows(CopyNumber number, SegmentId segment, std::size_t& budget_bytes) {
+  std::vector<RecordLocation*> rows;
+  std::vector<RecordLocation> locations;
+  for (RecordLocation& location : copies_.at(number).rows) {
+    if (location.segment != segment || budget_bytes == 0) continue;
+    budget_bytes -= std::min<std::size_t>(budget_bytes, location.size);
+    rows.push_back(&location);
+    locations.push_back(location);
+  }
+  bool has_space = true;
+  auto row = rows.begin();
+  const bool are_moved = log_.ReadRecords(locations, [&](const LogRecordView& record) {
+    EncodeRecord(Decode<RowRecord>(record.fields), record_);
+    std::optional<RecordLocation> location = **row;
+    has_space = ReplaceRecord(number, location);
+    **row++ = location.value();
+    return has_space;
+  });
+  if (!are_moved && has_space) corrupt_copies_.insert(number);
+  return has_space;
+}
+
+std::vector<SealRecord> ListStoredCopies(Disk& disk, std::size_t row_bytes) {
+  return CopyStore(disk, row_bytes, 0).ListSealedCopies();
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "store/result_log.h"
+
+namespace hulmesh {
+
+// The copies, receipts and checkpoint of one data directory. A copy is the results of one rank in
+// one call: rows in any order, and then a seal. Writes are durable after the next sync of `GetLog()`.
+class CopyStore {
+ public:
+  // Takes a row in both forms, which are valid during the call.
+  using RowVisitor = std::function<void(const StoredRow&, const TokenResult&)>;
+
+  // Recovers the complete and intact copies, and changes no file. `row_bytes` is the size of a
+  // decoded row, and `seed` must be new in each process.
+  CopyStore(Disk& disk, std::size_t row_bytes, std::uint64_t seed);
+
+  [[nodiscard]] ResultLog& GetLog() { return log_; }
+  [[nodiscard]] const ResultLog& GetLog() const { return log_; }
+  [[nodiscard]] std::vector<SealRecord> ListSealedCopies() const;
+  // Returns the number of committed copies that recovery has found corrupt.
+  [[nodiscard]] std::size_t GetCorruptCopyCount() const { return corrupt_copy_count_; }
+
+  [[nodiscard]] std::uint64_t GetRequiredBytes(std::uint32_t row_count) const;
+  // Reserves the space of `row_count` rows. Returns std::nullopt if the disk lacks it.
+  [[nodiscard]] std::optional<CopyNumber> BeginCopy(std::uint32_t row_count);
+  // Starts a copy that may use the space that reservations leave free.
+  [[nodiscard]] CopyNumber BeginUnreservedCopy();
+  // Both return false if the disk is full. AppendRow throws CorruptData if the row is too long.
+  [[nodiscard]] bool AppendRow(CopyNumber number, const StoredRow& row);
+  // Requires HasRowsOf. A copy may be sealed again.
+  [[nodiscard]] bool SealCopy(CopyNumber number, const Seal& seal, std::optional<StepId> step);
+  // Records the step of a sealed copy. On a full disk that happens later; see HasUnwrittenCommits.
+  void CommitCopy(CopyNumber number, StepId step);
+  [[nodiscard]] bool HasUnwrittenCommits() const { return !unwritten_commits_.empty(); }
+  void DropCopy(CopyNumber number);
+
+  // Returns whether the copy has exactly the rows that `seal` describes.
+  [[nodiscard]] bool HasRowsOf(CopyNumber number, const Seal& seal) const;
+  [[nodiscard]] std::size_t GetRowCount(CopyNumber number) const;
+  // Returns nullptr if the copy is not sealed.
+  [[nodiscard]] const Seal* FindSeal(CopyNumber number) const;
+  // Visits the rows from `first_index` on, until about `budget_bytes` are read. Returns the next
+  // index, or std::nullopt at the first corrupt row, which is not visited.
+  [[nodiscard]] std::optional<std::size_t> ReadRows(CopyNumber number, std::size_t first_index,
+                                                    std::size_t budget_bytes,
+                                                    const RowVisitor& visit);
+  // Returns and clears the copies whose rows were found corrupt when they were to be moved.
+  [[nodiscard]] std::set<CopyNumber> TakeCorruptCopies();
+
+  // Receipts only accumulate, and a missing one only retains a result for longer.
+  [[nodiscard]] const std::map<MachineId, RangeSet>& GetReceipts() const { return receipts_; }
+  [[nodiscard]] const RangeSet& GetReceivedSteps(MachineId rank) const;
+  // Returns true if it has added a step.
+  bool AddReceipt(const Receipt& receipt);
+  [[nodiscard]] const std::optional<Checkpoint>& GetCheckpoint() const { return checkpoint_; }
+  void SetCheckpoint(const Checkpoint& checkpoint);
+  // Appends the receipts, the checkpoint and the drops, which otherwise happens within about 50 ms.
+  // Returns false if the disk is full.
+  bool WriteState();
+
+  // Writes what is due and moves the live records out of sparse segments.
+  void Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  struct Copy {
+    std::vector<RecordLocation> rows;
+    std::uint64_t digest = 0;
+    std::uint64_t reserved_bytes = 0;
+    std::optional<SealRecord> seal;
+    std::optional<RecordLocation> seal_location;
+  };
+
+  void RecoverCopies();
+  [[nodiscard]] bool ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location);
+  [[nodiscard]] bool WriteSeal(Copy& copy);
+  [[nodiscard]] Time GetMetadataDeadline() const;
+  void FlushMetadata(Time now);
+  // Both return false if the disk is full.
+  [[nodiscard]] bool CompactSegment(const ResultLog::SparseSegment& sparse);
+  [[nodiscard]] bool MoveRows(CopyNumber number, SegmentId segment, std::size_t& budget_bytes);
+
+  const std::size_t row_bytes_;
+  ResultLog log_;
+  std::map<CopyNumber, Copy> copies_;
+  RangeSet live_copies_;
+  CopyNumber next_copy_ = 1;
+  std::set<CopyNumber> unwritten_commits_;
+  std::set<CopyNumber> corrupt_copies_;
+  std::size_t corrupt_copy_count_ = 0;
+  std::map<MachineId, RangeSet> receipts_;
+  std::optional<Checkpoint> checkpoint_;
+  std::optional<RecordLocation> state_location_;
+  bool is_state_changed_ = false;
+  Time state_write_time_{};
+  Time metadata_change_time_ = kNever;
+  EncodedRecord record_;
+  Bytes row_buffer_;
+};
+
+// Returns the seals of the complete and intact copies on `disk`, whose decoded rows have
+// `row_bytes`. Changes no file.
+[[nodiscard]] std::vector<SealRecord> ListStoredCopies(Disk& disk, std::size_t row_bytes);
+
+}  // namespace hulmesh

@@ -1,0 +1,358 @@
+#include "store/result_log.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "format/file_block.h"
+
+namespace hulmesh {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr std::uint64_t kMinSegmentBytes = 32 << 10;
+constexpr std::uint64_t kMaxBusySegmentBytes = 1 << 20;
+constexpr std::uint64_t kMaxSegmentBytes = 16 << 20;
+constexpr std::size_t kSegmentHeaderBytes = kBlockOverheadBytes + 26;
+constexpr std::uint64_t kWriteBackBytes = 128 << 10;
+constexpr std::uint64_t kMaxReadBytes = 512 << 10;
+
+constexpr Duration kMaintenanceInterval = milliseconds(250);
+constexpr Duration kCompactionInterval = milliseconds(5);
+// After this time without a reservation, all spare space returns to the file system.
+constexpr Duration kIdleTimeout = seconds(1);
+// While steps run, a sparse segment gets this long for its records to expire by themselves.
+constexpr Duration kCompactionDelay = seconds(5);
+
+}  // namespace
+
+ResultLog::ResultLog(Disk& disk, std::size_t row_record_bytes, std::uint64_t seed)
+    : disk_(disk),
+      min_segment_bytes_(std::max(kMinSegmentBytes, std::bit_ceil(8 * row_record_bytes))),
+      nonce_counter_(MixBits(seed)) {}
+
+void ResultLog::Recover(const RecordVisitor& visit) {
+  std::map<std::uint64_t, SegmentId> segments_by_sequence;
+  for (const FileDescription& file : disk_.ListFiles()) {
+    const std::optional<SegmentId> id = ParseSegmentName(file.name);
+    if (!id) continue;
+    next_segment_ = std::max(next_segment_, *id + 1);
+    Segment& segment = segments_[*id];
+    segment.size = file.size / kDiskBlockBytes * kDiskBlockBytes;
+    const Bytes first_block = ReadFileContent(disk_, {file.name, kDiskBlockBytes});
+    const auto payload = DecodeBlock(kStorageFormatVersion, first_block, file.name);
+    if (!payload) continue;
+    const auto header = Decode<SegmentHeader>(*payload);
+    Require<IoError>(
+        !header_ || (header.cluster == header_->cluster && header.machine == header_->machine),
+        "the data directory {} mixes the files of several clusters or machines; {} is one of them",
+        disk_.GetName(), file.name);
+    if (!header_ || header.sequence > header_->sequence) header_ = header;
+    segment.nonce = header.nonce;
+    segments_by_sequence[header.sequence] = *id;
+  }
+
+  for (const auto& [sequence, id] : segments_by_sequence) {
+    const Segment& segment = segments_.at(id);
+    const Bytes content = ReadFileContent(disk_, {MakeSegmentName(id), segment.size});
+    active_segment_ = id;
+    write_offset_ = kSegmentHeaderBytes;
+    // Records resume after padding, after a corrupt record, and after a write that was lost.
+    for (std::uint32_t offset = kSegmentHeaderBytes; offset < content.size();) {
+      const auto record = ParseRecord(segment.nonce, offset, ByteView(content).subspan(offset));
+      if (!record) {
+        ++offset;
+        continue;
+      }
+      const auto size = static_cast<std::uint32_t>(record->GetSize());
+      visit(*record, {id, offset, size});
+      offset += size;
+      write_offset_ = offset;
+    }
+    write_offset_ = std::min(RoundUpToBlock(write_offset_), segment.size);
+  }
+}
+
+void ResultLog::Open(ClusterId cluster, MachineId machine) {
+  is_open_ = true;
+  if (!header_) header_ = SegmentHeader{cluster, machine};
+  for (const auto& [id, segment] : segments_) RetireSegmentIfEmpty(id);
+  ScheduleMaintenance();
+}
+
+bool ResultLog::ReserveSpace(std::uint64_t byte_count) {
+  reservation_time_ = now_;
+  ScheduleMaintenance();
+  reserved_bytes_ += byte_count;
+  // The margin is for seals, state records, padding and the ends of segments.
+  const std::uint64_t required_bytes = reserved_bytes_ + reserved_bytes_ / 32 + min_segment_bytes_;
+  if (GetUnusedBytes() >= required_bytes) return true;
+
+  const std::size_t spare_count = spare_segments_.size();
+  for (std::uint64_t free_bytes = disk_.GetFreeBytes(); GetUnusedBytes() < required_bytes;) {
+    const std::uint64_t missing_bytes = required_bytes - GetUnusedBytes();
+    // A nearly full disk may be shared with other machines, so it gets no larger file than needed.
+    const std::uint64_t size =
+        free_bytes >= missing_bytes + 16 * SelectSegmentSize()
+            ? SelectSegmentSize()
+            : std::clamp(RoundUpToBlock(missing_bytes), min_segment_bytes_, kMaxSegmentBytes);
+    if (std::max(size, missing_bytes) > free_bytes || !AllocateSegment(size)) {
+      while (spare_segments_.size() > spare_count) RemoveSpareSegment(spare_segments_.size() - 1);
+      reserved_bytes_ -= byte_count;
+      return false;
+    }
+    free_bytes -= size;
+  }
+  return true;
+}
+
+void ResultLog::ReturnSpace(std::uint64_t byte_count) {
+  reserved_bytes_ -= byte_count;
+  if (byte_count > 0) reservation_time_ = now_;
+}
+
+std::uint64_t ResultLog::GetAvailableBytes() {
+  const std::uint64_t total_bytes = GetUnusedBytes() + disk_.GetFreeBytes();
+  const std::uint64_t taken_bytes = total_bytes / 33 + reserved_bytes_ + 2 * min_segment_bytes_;
+  return total_bytes - std::min(total_bytes, taken_bytes);
+}
+
+std::optional<RecordLocation> ResultLog::AppendRecord(CopyNumber owner, EncodedRecord& record) {
+  HULMESH_CHECK(is_open_, "the log of {} is not open", disk_.GetName());
+  const std::size_t size = record.GetSize();
+  if (!active_segment_ || write_offset_ + size > segments_.at(*active_segment_).size) {
+    if (!BeginSegment(size)) return std::nullopt;
+  }
+  const RecordLocation location{active_segment_.value(), static_cast<std::uint32_t>(write_offset_),
+                                static_cast<std::uint32_t>(size)};
+  if (!std::exchange(is_position_set_, true)) {
+    disk_.SetWritePosition(MakeSegmentName(location.segment), write_offset_);
+  }
+  SetRecordChecksum(header_.value().nonce, write_offset_, record);
+  disk_.Write(record.head, record.tail);
+  write_offset_ += size;
+  buffered_bytes_ += size;
+  if (buffered_bytes_ >= kWriteBackBytes) {
+    disk_.StartWriteBack();
+    buffered_bytes_ = 0;
+  }
+  RetainRecord(owner, location);
+  return location;
+}
+
+void ResultLog::RetainRecord(CopyNumber owner, const RecordLocation& location) {
+  Segment& segment = segments_.at(location.segment);
+  ++segment.record_counts[owner];
+  segment.live_bytes += location.size;
+  live_bytes_ += location.size;
+}
+
+void ResultLog::ReleaseRecord(CopyNumber owner, const RecordLocation& location) {
+  Segment& segment = segments_.at(location.segment);
+  segment.live_bytes -= location.size;
+  live_bytes_ -= location.size;
+  if (--segment.record_counts.at(owner) > 0) return;
+  segment.record_counts.erase(owner);
+  segment.change_time = now_;
+  RetireSegmentIfEmpty(location.segment);
+  ScheduleMaintenance();
+}
+
+bool ResultLog::ReadRecords(std::span<const RecordLocation> locations,
+                            const std::function<bool(const LogRecordView&)>& visit) {
+  Bytes buffer;
+  while (!locations.empty()) {
+    const RecordLocation first = locations.front();
+    std::uint64_t end_offset = first.offset + first.size;
+    std::size_t count = 1;
+    for (; count < locations.size(); ++count) {
+      const RecordLocation& next = locations[count];
+      if (next.segment != first.segment || next.offset < end_offset ||
+          next.offset + next.size - first.offset > kMaxReadBytes) {
+        break;
+      }
+      end_offset = next.offset + next.size;
+    }
+    buffer.resize(end_offset - first.offset);
+    if (disk_.ReadFile(MakeSegmentName(first.segment), first.offset, buffer) != buffer.size()) {
+      return false;
+    }
+    const std::uint64_t nonce = segments_.at(first.segment).nonce;
+    for (const RecordLocation& location : locations.first(count)) {
+      const auto record = ParseRecord(
+          nonce, location.offset,
+          ByteView(buffer).subspan(location.offset - first.offset, location.size));
+      if (!record || !visit(*record)) return false;
+    }
+    locations = locations.subspan(count);
+  }
+  return true;
+}
+
+SyncTicket ResultLog::RequestSync() {
+  needs_sync_ = true;
+  return GetNextSync();
+}
+
+void ResultLog::CompleteSyncs(Time now) {
+  now_ = now;
+  if (!is_open_) return;
+  if (disk_.PollSyncs(now) >= disk_sync_) completed_sync_ = started_sync_;
+  for (; !empty_segments_.empty() && IsSynced(empty_segments_.front().ticket);
+       empty_segments_.pop_front()) {
+    const SegmentId id = empty_segments_.front().id;
+    spare_segments_.push_back(id);
+    spare_bytes_ += segments_.at(id).size;
+    segments_.at(id).change_time = now;
+    if (segments_.at(id).size < std::max(min_segment_bytes_, busy_segment_bytes_ / 2) &&
+        GetUnusedBytes() >= reserved_bytes_ + busy_segment_bytes_ + segments_.at(id).size) {
+      RemoveSpareSegment(spare_segments_.size() - 1);
+    }
+    ScheduleMaintenance();
+  }
+}
+
+// Writing resumes at the next block, so that a torn write cannot damage a record that is synced.
+void ResultLog::StartRequestedSync(Time now) {
+  if (!IsAboutToSync()) return;
+  needs_sync_ = false;
+  ++started_sync_;
+  sync_start_time_ = now;
+  disk_sync_ = disk_.StartSync(now);
+  write_offset_ = RoundUpToBlock(write_offset_);
+  is_position_set_ = false;
+  buffered_bytes_ = 0;
+}
+
+std::optional<ResultLog::SparseSegment> ResultLog::ReclaimSpace(Time now) {
+  now_ = now;
+  const bool is_idle = IsIdle();
+  if (is_idle) {
+    busy_segment_bytes_ = 0;
+    if (active_segment_) {
+      const Segment& segment = segments_.at(*active_segment_);
+      const std::uint64_t size = SelectSegmentSize();
+      if (segment.size > 2 * size && segment.live_bytes < segment.size / 2 &&
+          AllocateSegment(size)) {
+        EndSegment();
+      }
+    }
+  }
+  RemoveSpareSegments();
+  if (!empty_segments_.empty() && now >= sync_start_time_ + kMaintenanceInterval) RequestSync();
+
+  const auto sparse = std::ranges::find_if(segments_, [&](const auto& entry) {
+    const auto& [id, segment] = entry;
+    return id != active_segment_ && segment.live_bytes > 0 &&
+           segment.live_bytes < segment.size / 2 &&
+           (is_idle || now >= segment.change_time + kCompactionDelay ||
+            id == compacted_segment_);
+  });
+  if (sparse == segments_.end()) {
+    maintenance_time_ = is_idle && empty_segments_.empty() ? kNever : now + kMaintenanceInterval;
+    return std::nullopt;
+  }
+  maintenance_time_ = now + kCompactionInterval;
+  compacted_segment_ = sparse->first;
+  SparseSegment result{sparse->first};
+  for (const auto& [owner, count] : sparse->second.record_counts) result.owners.push_back(owner);
+  return result;
+}
+
+void ResultLog::PostponeCompaction() { maintenance_time_ = now_ + kIdleTimeout; }
+
+std::uint64_t ResultLog::GetUnusedBytes() const {
+  return spare_bytes_ + (active_segment_ ? segments_.at(*active_segment_).size - write_offset_ : 0);
+}
+
+std::uint64_t ResultLog::SelectSegmentSize() const {
+  const std::uint64_t size = std::max({2 * reserved_bytes_, live_bytes_ / 16, busy_segment_bytes_});
+  return std::clamp(RoundUpToBlock(size), min_segment_bytes_, kMaxSegmentBytes);
+}
+
+bool ResultLog::IsIdle() const {
+  return !HasReservations() && now_ >= reservation_time_ + kIdleTimeout;
+}
+
+bool ResultLog::AllocateSegment(std::uint64_t size) {
+  const SegmentId id = next_segment_++;
+  if (!disk_.AllocateFile(MakeSegmentName(id), size)) return false;
+  segments_[id] = {.size = size, .change_time = now_};
+  spare_segments_.push_back(id);
+  spare_bytes_ += size;
+  return true;
+}
+
+void ResultLog::RemoveSpareSegment(std::size_t index) {
+  const SegmentId id = spare_segments_[index];
+  spare_segments_.erase(spare_segments_.begin() + static_cast<std::ptrdiff_t>(index));
+  spare_bytes_ -= segments_.at(id).size;
+  segments_.erase(id);
+  disk_.RemoveFile(MakeSegmentName(id));
+}
+
+// One spare segment stays, so that the log can go on when another program fills the disk.
+void ResultLog::RemoveSpareSegments() {
+  if (IsIdle() && !spare_segments_.empty() &&
+      segments_.at(spare_segments_.back()).size > 2 * SelectSegmentSize()) {
+    std::ignore = AllocateSegment(SelectSegmentSize());
+  }
+  while (spare_segments_.size() > 1) {
+    const Segment& oldest = segments_.at(spare_segments_.front());
+    if (!IsIdle() && (now_ < oldest.change_time + kIdleTimeout ||
+                      GetUnusedBytes() < oldest.size + 2 * reserved_bytes_ + min_segment_bytes_)) {
+      return;
+    }
+    RemoveSpareSegment(0);
+  }
+}
+
+bool ResultLog::BeginSegment(std::size_t record_size) {
+  if (!IsIdle() && active_segment_ && now_ < segment_begin_time_ + kIdleTimeout) {
+    busy_segment_bytes_ = std::min(kMaxBusySegmentBytes, 2 * segments_.at(*active_segment_).size);
+  }
+  const std::uint64_t required_size = RoundUpToBlock(kSegmentHeaderBytes + record_size);
+  if ((spare_segments_.empty() || segments_.at(spare_segments_.back()).size < required_size) &&
+      !AllocateSegment(std::max(2 * required_size, SelectSegmentSize())) &&
+      !AllocateSegment(std::max(required_size, min_segment_bytes_))) {
+    return false;
+  }
+  EndSegment();
+  const SegmentId id = spare_segments_.back();
+  spare_segments_.pop_back();
+  Segment& segment = segments_.at(id);
+  spare_bytes_ -= segment.size;
+  SegmentHeader& header = header_.value();
+  ++header.sequence;
+  header.nonce = segment.nonce = MixBits(++nonce_counter_);
+  active_segment_ = id;
+  segment_begin_time_ = now_;
+  disk_.SetWritePosition(MakeSegmentName(id), 0);
+  disk_.Write(EncodeBlock(kStorageFormatVersion, Encode(header)), {});
+  write_offset_ = kSegmentHeaderBytes;
+  is_position_set_ = true;
+  buffered_bytes_ = 0;
+  return true;
+}
+
+void ResultLog::EndSegment() {
+  const std::optional<SegmentId> id = std::exchange(active_segment_, std::nullopt);
+  if (!id) return;
+  segments_.at(*id).change_time = now_;
+  RetireSegmentIfEmpty(*id);
+  ScheduleMaintenance();
+}
+
+void ResultLog::RetireSegmentIfEmpty(SegmentId id) {
+  if (is_open_ && id != active_segment_ && segments_.at(id).record_counts.empty()) {
+    empty_segments_.push_back({id, GetNextSync()});
+  }
+}
+
+void ResultLog::ScheduleMaintenance() {
+  if (is_open_) maintenance_time_ = std::min(maintenance_time_, now_ + kMaintenanceInterval);
+}
+
+}  // namespace hulmesh
