@@ -45,6 +45,31 @@ std::vector<MachineId> SortMachinesByDistance(const Topology& topology, MachineI
 
 }  // namespace
 
+std::vector<MachineId> ListNearbyHolders(const ClusterConfig& config, MachineId rank) {
+  std::array<Candidate, kPortCount> candidates;
+  for (int port = 0; port < kPortCount; ++port) {
+    candidates[port] = FindMirrorImage(config, rank, port);
+  }
+  std::ranges::stable_sort(candidates, {}, &Candidate::boundary_distance);
+  std::vector<MachineId> machines;
+  for (const auto& [distance, machine] : candidates) {
+    if (machine != kNoMachine && machine != rank && std::ranges::count(machines, machine) == 0) {
+      machines.push_back(machine);
+    }
+  }
+  return machines;
+}
+
+std::vector<MachineId> ListHolderCandidates(const ClusterConfig& config, MachineId rank) {
+  std::vector<MachineId> machines = ListNearbyHolders(config, rank);
+  machines.insert(machines.begin(), rank);
+  const MachineSet listed_machines(machines);
+  for (const MachineId machine : SortMachinesByDistance(config.topology, rank)) {
+    if (!listed_machines.Contains(machine)) machines.push_back(machine);
+  }
+  return machines;
+}
+
 // The order of the candidates does not depend on `members`, which keeps the lists stable.
 std::vector<MachineId> SelectCopyHolders(const ClusterConfig& config, const MachineSet& members,
                                          MachineId rank) {
@@ -61,16 +86,10 @@ std::vector<MachineId> SelectCopyHolders(const ClusterConfig& config, const Mach
     }
   };
   try_add_holder(rank, true);
-
-  std::array<Candidate, kPortCount> candidates;
-  for (int port = 0; port < kPortCount; ++port) {
-    candidates[port] = FindMirrorImage(config, rank, port);
-  }
-  std::ranges::stable_sort(candidates, {}, &Candidate::boundary_distance);
-  for (const Candidate& candidate : candidates) try_add_holder(candidate.machine, true);
+  for (const MachineId machine : ListNearbyHolders(config, rank)) try_add_holder(machine, true);
   if (holders.size() == holder_count) return holders;
 
-  const std::vector<MachineId> machines = SortMachinesByDistance(config.topology, rank);
+  const std::vector<MachineId> machines = ListHolderCandidates(config, rank);
   for (const MachineId machine : machines) try_add_holder(machine, true);
   for (const MachineId machine : machines) try_add_holder(machine, false);
   return holders;

@@ -14,4 +14,11 @@ namespace hulmesh {
 [[nodiscard]] std::vector<MachineId> SelectCopyHolders(const ClusterConfig& config,
                                                        const MachineSet& members, MachineId rank);
 
+// Returns the distinct other machines that are best suited for the backups of `rank`: in each
+// direction the neighbor or, with several hosts, a nearby machine on another host.
+[[nodiscard]] std::vector<MachineId> ListNearbyHolders(const ClusterConfig& config, MachineId rank);
+// Returns all machines: `rank`, its nearby holders, and then the others by distance.
+[[nodiscard]] std::vector<MachineId> ListHolderCandidates(const ClusterConfig& config,
+                                                          MachineId rank);
+
 }  // namespace hulmesh

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "replication/copy_catalog.h"
+#include "replication/store_peers.h"
+
+namespace hulmesh {
+
+// Writes the copies of undecided calls, this machine's own included, and confirms their seals.
+class BackupHolder {
+ public:
+  BackupHolder(const Registry& registry, StorePeers& peers, CopyStore& store, CopyCatalog& catalog)
+      : registry_(registry), peers_(peers), store_(store), catalog_(catalog) {}
+
+  // Takes a sealed copy of an earlier process. It is never confirmed.
+  void AddRecoveredCopy(const SealRecord& record);
+  // Voids the seals that are waiting for rows or for a sync.
+  void EndEpoch();
+  // Drops the copies that cannot be sealed again. Requires that the registry has reached the epoch,
+  // and that HandleRegistryChanged has followed.
+  void BeginEpoch();
+  void HandleOutcome(const Outcome& outcome);
+  void HandleRegistryChanged();
+
+  void HandleRow(MachineId rank, const BackupRow& message);
+  void HandleSeal(MachineId rank, const BackupSeal& message);
+  void HandleInquiry(MachineId rank, const BackupInquiry& message);
+  void HandleCancellation(MachineId rank, const BackupCancellation& message);
+  void ConfirmSyncedCopies();
+
+ private:
+  struct PendingCopy {
+    MachineId rank = 0;
+    std::optional<std::uint32_t> attempt;  // Empty for a recovered copy.
+    std::optional<CopyNumber> number;      // Empty once it is refused or cancelled.
+    std::uint32_t row_count = 0;
+    Bytes token_bitmap;
+    std::optional<Seal> awaited_seal;  // Has arrived, but is not written.
+  };
+  struct Confirmation {
+    SyncTicket ticket = 0;
+    MachineId rank = 0;
+    BackupId id;
+  };
+
+  // Returns nullptr if the call is decided.
+  [[nodiscard]] PendingCopy* FindOrAddCopy(MachineId rank, const BackupId& id, bool& is_new);
+  // Returns nullptr if the copy takes no rows.
+  [[nodiscard]] PendingCopy* OpenCopy(MachineId rank, const BackupId& id, std::uint32_t row_count);
+  void SealIfComplete(PendingCopy& copy, const BackupId& id);
+  void RefuseCopy(PendingCopy& copy, const BackupId& id);
+  void DropRows(PendingCopy& copy);
+  // Returns the call's sealed copies, and drops its other ones.
+  [[nodiscard]] std::vector<CopyNumber> TakeSealedCopies(const CallId& call);
+
+  const Registry& registry_;
+  StorePeers& peers_;
+  CopyStore& store_;
+  CopyCatalog& catalog_;
+  std::map<CallId, std::vector<PendingCopy>> copies_;
+  std::deque<Confirmation> confirmations_;
+};
+
+}  // namespace hulmesh

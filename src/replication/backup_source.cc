@@ -1,0 +1,300 @@
+#include "replication/backup_source.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "replication/decided_calls.h"
+#include "topology/copy_holders.h"
+
+namespace hulmesh {
+namespace {
+
+// Below the size at which malloc maps new pages for each block.
+constexpr std::size_t kMessageBlockBytes = 96 << 10;
+constexpr std::size_t kRowMessageHeadBytes = 46;
+// Machines often share a disk, so a longer search would mostly delay the refusal.
+constexpr int kMaxFullDiskCount = 8;
+
+}  // namespace
+
+bool BackupSource::Backup::IsConfirmed() const {
+  return !holders.empty() && std::ranges::all_of(holders, [](const Holder& holder) {
+    return holder.state == HolderState::kConfirmed;
+  });
+}
+
+std::vector<MachineId> BackupSource::Backup::ListHolders() const {
+  std::vector<MachineId> machines(holders.size());
+  std::ranges::transform(holders, machines.begin(), &Holder::machine);
+  return machines;
+}
+
+BackupSource::BackupSource(const Dependencies& dependencies, std::uint64_t incarnation)
+    : config_(dependencies.config),
+      registry_(dependencies.registry),
+      outcome_finder_(dependencies.outcome_finder),
+      host_(dependencies.host),
+      peers_(dependencies.peers),
+      policy_(dependencies.policy),
+      store_(dependencies.store),
+      local_holder_(dependencies.local_holder),
+      tracker_(dependencies.tracker),
+      nearby_holders_(ListNearbyHolders(config_, peers_.GetMachine())),
+      all_candidates_(ListHolderCandidates(config_, peers_.GetMachine())),
+      next_attempt_(static_cast<std::uint32_t>(MixBits(incarnation))) {}
+
+void BackupSource::EndEpoch() {
+  is_active_ = false;
+  std::erase_if(backups_, [](const auto& entry) { return entry.second.is_abandoned; });
+  for (auto& [call, backup] : backups_) {
+    backup.full_disks = {};
+    for (Holder& holder : backup.holders) holder.state = HolderState::kAwaitingInventory;
+  }
+}
+
+// The calls were undecided when the epoch began, so no new seal supersedes a committed one.
+void BackupSource::BeginEpoch() {
+  is_active_ = true;
+  for (auto& [call, backup] : backups_) {
+    if (backup.failure) continue;
+    const std::vector<MachineId> previous_holders = backup.ListHolders();
+    backup.holders.clear();
+    const bool has_holders = AddHolders(backup, HolderState::kAwaitingInventory, previous_holders);
+    HULMESH_CHECK(has_holders, "epoch={} has no holders", peers_.GetEpoch());
+  }
+}
+
+void BackupSource::HandleOutcome(const Outcome& outcome) { EndBackup(outcome.call, &outcome); }
+
+void BackupSource::HandleRegistryChanged() {
+  for (const CallId& call : FindDecidedCalls(backups_, registry_.jobs)) EndBackup(call, nullptr);
+}
+
+void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
+  const auto found = backups_.find(reply.id.call);
+  if (found == backups_.end() || found->second.id.attempt != reply.id.attempt) return;
+  Backup& backup = found->second;
+  const auto holder = std::ranges::find(backup.holders, sender, &Holder::machine);
+  if (holder == backup.holders.end() || holder->state == HolderState::kConfirmed) return;
+
+  if (reply.status == BackupStatus::kDiskFull) {
+    backup.holders.erase(holder);
+    ReplaceFullHolder(backup, sender, reply.free_bytes);
+  } else if (reply.status == BackupStatus::kAccepted &&
+             holder->state == HolderState::kAwaitingInventory) {
+    holder->state = HolderState::kStreaming;
+    SendMissingRows(backup, sender, reply.token_bitmap);
+  } else if (reply.status == BackupStatus::kConfirmed && holder->state == HolderState::kStreaming &&
+             backup.HasAllRows()) {
+    holder->state = HolderState::kConfirmed;
+    if (backup.IsConfirmed()) changed_calls_.push_back(reply.id.call);
+  }
+}
+
+void BackupSource::BeginResults(const ResultDescription& description) {
+  AbandonResults(description.call);
+  const auto [entry, is_new] = backups_.try_emplace(description.call);
+  Backup& backup = entry->second;
+  if (!is_new) {
+    // An outcome could not tell two contents apart that one rank has sealed in one epoch.
+    backup.is_abandoned = false;
+    backup.failure = {FailureCode::kAbandoned,
+                      fmt::format("rank {} has already run this call", peers_.GetMachine())};
+    changed_calls_.push_back(description.call);
+    return;
+  }
+  backup.description = description;
+  backup.id = {description.call, next_attempt_++};
+  backup.summary.token_count = description.token_count;
+  if (peers_.GetEpoch() == 0) return;
+  const bool has_holders =
+      AddHolders(backup, is_active_ ? HolderState::kStreaming : HolderState::kAwaitingInventory);
+  HULMESH_CHECK(has_holders, "epoch={} has no holders", peers_.GetEpoch());
+  if (!is_active_ || !backup.HasAllRows()) return;
+  for (const Holder& holder : backup.holders) SendToHolder(backup, holder.machine, {}, true);
+}
+
+std::vector<MachineId> BackupSource::GetBackupHolders(const CallId& call) const {
+  const auto found = backups_.find(call);
+  if (found == backups_.end()) return {};
+  std::vector<MachineId> holders = found->second.ListHolders();
+  std::erase_if(holders, [&](MachineId holder) {
+    return holder == peers_.GetMachine() || !peers_.IsMember(holder);
+  });
+  holders.resize(std::min<std::size_t>(holders.size(), config_.copy_count - 1));
+  return holders;
+}
+
+void BackupSource::AppendResult(const CallId& call, const TokenResult& result,
+                                const BackupPaths& paths) {
+  const auto found = backups_.find(call);
+  if (found == backups_.end() || found->second.failure || found->second.is_abandoned) return;
+  Backup& backup = found->second;
+  HULMESH_CHECK(!backup.HasAllRows(), "the call has more than row_count={} rows", backup.row_count);
+  const StoredRow row = EncodeStoredRow(result, row_buffer_);
+  ++backup.row_count;
+  backup.summary.refused_count += row.refused_slots == 0 ? 0 : 1;
+  backup.summary.digest += row.hash;
+  const ByteView message = StoreMessage(backup, {backup.id, backup.description.row_count, row});
+  for (const auto& [machine, state] : backup.holders) {
+    if (state != HolderState::kStreaming) continue;
+    SendToHolder(backup, machine, message, backup.HasAllRows(), FindPath(paths, machine));
+  }
+}
+
+BackupState BackupSource::GetBackupState(const CallId& call) const {
+  const auto found = backups_.find(call);
+  if (found == backups_.end() || found->second.is_abandoned) return {};
+  const Backup& backup = found->second;
+  if (backup.failure) return {.failure = backup.failure};
+  BackupState state{.is_confirmed = backup.IsConfirmed()};
+  if (backup.HasAllRows()) state.summary = backup.summary;
+  for (const Holder& holder : backup.holders) {
+    if (holder.state != HolderState::kConfirmed) state.awaited_holders.Insert(holder.machine);
+  }
+  return state;
+}
+
+std::vector<CallId> BackupSource::TakeChangedCalls() { return std::exchange(changed_calls_, {}); }
+
+void BackupSource::AbandonResults(const CallId& call) {
+  const auto found = backups_.find(call);
+  if (found == backups_.end() || registry_.jobs.IsDecided(call)) return;
+  Backup& backup = found->second;
+  // The root may still commit a confirmed backup, even in an epoch that has ended here.
+  if (is_active_ && !backup.IsConfirmed()) CancelHolders(backup);
+  if (is_active_ && backup.seal_epoch == peers_.GetEpoch()) {
+    backup.is_abandoned = true;
+    backup.messages.clear();
+  } else {
+    backups_.erase(found);
+  }
+}
+
+bool BackupSource::AddHolders(Backup& backup, HolderState state,
+                              std::span<const MachineId> preferred_holders) {
+  std::vector<MachineId> nearby_holders = nearby_holders_;
+  std::erase_if(nearby_holders, [&](MachineId machine) { return !peers_.IsMember(machine); });
+  host_.SortBackupHolders(backup.description.layer, nearby_holders);
+  nearby_holders.insert(nearby_holders.begin(), peers_.GetMachine());
+  nearby_holders.insert(nearby_holders.begin(), preferred_holders.begin(), preferred_holders.end());
+
+  const auto has_space = [&](MachineId machine) { return !backup.full_disks.Contains(machine); };
+  for (std::vector<MachineId> holders = backup.ListHolders(); !policy_.IsSufficient(holders);) {
+    std::optional<MachineId> holder = policy_.SelectHolder(holders, nearby_holders, has_space);
+    if (!holder) holder = policy_.SelectHolder(holders, all_candidates_, has_space);
+    if (!holder) return false;
+    holders.push_back(*holder);
+    backup.holders.push_back({*holder, state});
+    if (is_active_ && state == HolderState::kAwaitingInventory) {
+      peers_.SendBackupMessage(*holder, BackupInquiry{backup.id, backup.description.row_count});
+    }
+  }
+  return true;
+}
+
+void BackupSource::ReplaceFullHolder(Backup& backup, MachineId machine, std::uint64_t free_bytes) {
+  backup.full_disks.Insert(machine);
+  if (backup.full_disks.GetCount() < kMaxFullDiskCount &&
+      AddHolders(backup, HolderState::kAwaitingInventory)) {
+    return;
+  }
+  CancelHolders(backup);
+  backup.messages.clear();
+  backup.failure = {
+      FailureCode::kNoCapacity,
+      fmt::format("the results of rank {} need {} bytes on each holder's disk, but machine {} has "
+                  "only {} bytes free, and machines {} all lack the space; free some with "
+                  "`hulmesh results release`, or submit fewer tokens",
+                  peers_.GetMachine(), store_.GetRequiredBytes(backup.description.row_count),
+                  machine, free_bytes, backup.full_disks.ToString())};
+  changed_calls_.push_back(backup.id.call);
+}
+
+void BackupSource::CancelHolders(Backup& backup) {
+  for (const Holder& holder : std::exchange(backup.holders, {})) {
+    peers_.SendBackupMessage(holder.machine, BackupCancellation{backup.id});
+  }
+}
+
+ByteView BackupSource::StoreMessage(Backup& backup, const BackupRow& message) {
+  const std::size_t size = kRowMessageHeadBytes + message.row.bytes.size();
+  if (backup.messages.empty() ||
+      backup.messages.back().size() + size > backup.messages.back().capacity()) {
+    const std::size_t later_bytes = (backup.description.row_count - backup.row_count) *
+                                    (kRowMessageHeadBytes + config_.GetResultRowBytes());
+    backup.messages.emplace_back().reserve(std::min(size + later_bytes, kMessageBlockBytes));
+  }
+  Bytes& block = backup.messages.back();
+  const std::size_t offset = block.size();
+  Writer writer(block);
+  writer.Write(BackupRow::kType);
+  writer.Write(message);
+  return ByteView(block).subspan(offset);
+}
+
+std::span<const Port> BackupSource::FindPath(const BackupPaths& paths, MachineId holder) const {
+  for (const std::vector<Port>& path : paths) {
+    MachineId machine = peers_.GetMachine();
+    for (const Port port : path) {
+      machine = config_.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
+    }
+    if (machine == holder) return path;
+  }
+  return {};
+}
+
+void BackupSource::SendToHolder(Backup& backup, MachineId holder, ByteView row_message, bool seals,
+                                std::span<const Port> path) {
+  const MachineId machine = peers_.GetMachine();
+  if (holder == machine && !row_message.empty()) {
+    local_holder_.HandleRow(machine, Decode<BackupRow>(row_message.subspan(1)));
+  }
+  if (!seals) {
+    if (holder != machine) peers_.SendBytes(holder, StoragePriority::kBackup, path, row_message);
+    return;
+  }
+  const ResultDescription& description = backup.description;
+  backup.seal_epoch = peers_.GetEpoch();
+  const BackupSeal seal{backup.id.attempt,
+                        {description.call, machine, description.client, peers_.GetEpoch(),
+                         description.row_count, backup.summary},
+                        tracker_.TakeUnsentReceipt(holder)};
+  if (holder == machine) return local_holder_.HandleSeal(machine, seal);
+  message_buffer_.assign(row_message.begin(), row_message.end());
+  Writer writer(message_buffer_);
+  writer.Write(BackupSeal::kType);
+  writer.Write(seal);
+  peers_.SendBytes(holder, StoragePriority::kBackup, path, message_buffer_);
+}
+
+void BackupSource::SendMissingRows(Backup& backup, MachineId holder, ByteView token_bitmap) {
+  for (const Bytes& block : backup.messages) {
+    for (Reader reader(block); !reader.GetRemainingBytes().empty();) {
+      const ByteView rest = reader.GetRemainingBytes();
+      reader.Take<StorageMessageType>();
+      if (ContainsToken(token_bitmap, reader.Take<BackupRow>().row.token_index)) continue;
+      SendToHolder(backup, holder, rest.first(rest.size() - reader.GetRemainingBytes().size()),
+                   false);
+    }
+  }
+  if (backup.HasAllRows()) SendToHolder(backup, holder, {}, true);
+}
+
+// The copies of an earlier epoch reach the tracker with their holders' inventories.
+void BackupSource::EndBackup(const CallId& call, const Outcome* known_outcome) {
+  const auto entry = backups_.extract(call);
+  if (entry.empty() || !entry.mapped().IsConfirmed()) return;
+  const auto track_result = [this, epoch = peers_.GetEpoch(),
+                             holders = entry.mapped().ListHolders(),
+                             token_count = entry.mapped().summary.token_count](
+                                const Outcome* outcome) {
+    const MachineId rank = peers_.GetMachine();
+    if (outcome == nullptr || epoch != peers_.GetEpoch() || !outcome->Includes(rank, epoch)) return;
+    tracker_.AddCopies({{outcome->step, rank}, outcome->call.job, token_count}, holders);
+  };
+  if (known_outcome != nullptr) return track_result(known_outcome);
+  outcome_finder_.FindOutcome(call, track_result);
+}
+
+}  // namespace hulmesh

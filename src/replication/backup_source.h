@@ -1,0 +1,102 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "replication/backup_holder.h"
+#include "replication/holder_policy.h"
+#include "replication/result_tracker.h"
+#include "replication/result_writer.h"
+
+namespace hulmesh {
+
+// Selects the holders of this rank's results, streams the rows to them and collects their
+// confirmations. The methods that ResultWriter also has have its contracts.
+class BackupSource {
+ public:
+  struct Dependencies {
+    const ClusterConfig& config;
+    const Registry& registry;
+    OutcomeFinder& outcome_finder;
+    StorageHost& host;
+    StorePeers& peers;
+    const HolderPolicy& policy;
+    const CopyStore& store;
+    BackupHolder& local_holder;
+    ResultTracker& tracker;
+  };
+
+  BackupSource(const Dependencies& dependencies, std::uint64_t incarnation);
+
+  // Voids all confirmations.
+  void EndEpoch();
+  // Has the requirements of BackupHolder::BeginEpoch. Nothing is sent before it.
+  void BeginEpoch();
+  void HandleOutcome(const Outcome& outcome);
+  void HandleRegistryChanged();
+  void HandleReply(MachineId sender, const BackupReply& reply);
+
+  void BeginResults(const ResultDescription& description);
+  [[nodiscard]] std::vector<MachineId> GetBackupHolders(const CallId& call) const;
+  void AppendResult(const CallId& call, const TokenResult& result, const BackupPaths& paths);
+  [[nodiscard]] BackupState GetBackupState(const CallId& call) const;
+  [[nodiscard]] std::vector<CallId> TakeChangedCalls();
+  void AbandonResults(const CallId& call);
+
+ private:
+  enum class HolderState : std::uint8_t { kAwaitingInventory, kStreaming, kConfirmed };
+  struct Holder {
+    MachineId machine = 0;
+    HolderState state = HolderState::kAwaitingInventory;
+  };
+  struct Backup {
+    ResultDescription description;
+    BackupId id;
+    std::vector<Bytes> messages;  // Whole BackupRow messages, in blocks.
+    std::uint32_t row_count = 0;
+    ResultSummary summary;
+    std::vector<Holder> holders;
+    MachineSet full_disks;
+    std::optional<Epoch> seal_epoch;
+    std::optional<Failure> failure;
+    bool is_abandoned = false;
+
+    [[nodiscard]] bool HasAllRows() const { return row_count == description.row_count; }
+    [[nodiscard]] bool IsConfirmed() const;
+    [[nodiscard]] std::vector<MachineId> ListHolders() const;
+  };
+
+  // Adds holders in `state` until they suffice, first from `preferred_holders`. Returns false if
+  // there are not enough usable machines.
+  [[nodiscard]] bool AddHolders(Backup& backup, HolderState state,
+                                std::span<const MachineId> preferred_holders = {});
+  void ReplaceFullHolder(Backup& backup, MachineId machine, std::uint64_t free_bytes);
+  void CancelHolders(Backup& backup);
+  [[nodiscard]] ByteView StoreMessage(Backup& backup, const BackupRow& message);
+  [[nodiscard]] std::span<const Port> FindPath(const BackupPaths& paths, MachineId holder) const;
+  // Sends the row, if it is not empty, and with `seals` the seal.
+  void SendToHolder(Backup& backup, MachineId holder, ByteView row_message, bool seals,
+                    std::span<const Port> path = {});
+  void SendMissingRows(Backup& backup, MachineId holder, ByteView token_bitmap);
+  void EndBackup(const CallId& call, const Outcome* known_outcome);
+
+  const ClusterConfig& config_;
+  const Registry& registry_;
+  OutcomeFinder& outcome_finder_;
+  StorageHost& host_;
+  StorePeers& peers_;
+  const HolderPolicy& policy_;
+  const CopyStore& store_;
+  BackupHolder& local_holder_;
+  ResultTracker& tracker_;
+  const std::vector<MachineId> nearby_holders_;
+  const std::vector<MachineId> all_candidates_;
+  bool is_active_ = false;
+  std::uint32_t next_attempt_;
+  std::map<CallId, Backup> backups_;
+  std::vector<CallId> changed_calls_;
+  Bytes row_buffer_;
+  Bytes message_buffer_;
+};
+
+}  // namespace hulmesh

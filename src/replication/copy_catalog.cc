@@ -1,0 +1,61 @@
+#include "replication/copy_catalog.h"
+
+namespace hulmesh {
+
+CopyCatalog::CopyCatalog(const Registry& registry, OutcomeFinder& outcome_finder, CopyStore& store)
+    : registry_(registry),
+      outcome_finder_(outcome_finder),
+      store_(store),
+      copies_(registry.results, store, [&store](ResultId, CopyNumber number) {
+        store.DropCopy(number);
+      }) {}
+
+std::optional<CopyNumber> CopyCatalog::FindCopy(ResultId id) {
+  const CopyNumber* number = copies_.Find(id);
+  return number != nullptr ? std::optional(*number) : std::nullopt;
+}
+
+void CopyCatalog::AddCopy(ResultId id, JobId job, CopyNumber number) {
+  if (copies_.Find(id) != nullptr || copies_.IsExpired(id, job)) {
+    store_.DropCopy(number);
+  } else {
+    copies_.Insert(id, job, number);
+  }
+}
+
+void CopyCatalog::ApplyOutcome(CopyNumber number, const Outcome* outcome) {
+  const Seal seal = *store_.FindSeal(number);
+  if (outcome == nullptr || !outcome->Includes(seal.rank, seal.epoch)) {
+    store_.DropCopy(number);
+    return;
+  }
+  store_.CommitCopy(number, outcome->step);
+  commit_ticket_ = store_.GetLog().GetNextSync();
+  AddCopy({outcome->step, seal.rank}, seal.call.job, number);
+}
+
+void CopyCatalog::IdentifyCopy(CopyNumber number) {
+  ++unidentified_count_;
+  outcome_finder_.FindOutcome(store_.FindSeal(number)->call,
+                              [this, number](const Outcome* outcome) {
+                                --unidentified_count_;
+                                ApplyOutcome(number, outcome);
+                              });
+}
+
+void CopyCatalog::UpdateDurablePosition() {
+  if (store_.HasUnwrittenCommits()) {
+    commit_ticket_ = store_.GetLog().GetNextSync();
+  } else if (!HasUnidentifiedCopies()) {
+    if (position_marks_.empty() || position_marks_.back().ticket != commit_ticket_) {
+      position_marks_.push_back({commit_ticket_});
+    }
+    position_marks_.back().position = registry_.position;
+  }
+  for (; !position_marks_.empty() && store_.GetLog().IsSynced(position_marks_.front().ticket);
+       position_marks_.pop_front()) {
+    durable_position_ = position_marks_.front().position;
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,82 @@
+#include "replication/root_storage_service.h"
+
+#include <algorithm>
+
+namespace hulmesh {
+
+RootStorageService::RootStorageService(const ClusterConfig& config, const Registry& registry,
+                                       StorePeers& peers)
+    : registry_(registry),
+      peers_(peers),
+      limits_{static_cast<std::uint32_t>(config.GetRetainedStepCount(false)),
+              static_cast<std::uint32_t>(config.GetRetainedStepCount(true))} {
+  if (config.unclaimed_retention) {
+    limits_.unclaimed_milliseconds =
+        std::chrono::ceil<std::chrono::milliseconds>(*config.unclaimed_retention).count();
+  }
+}
+
+void RootStorageService::EndEpoch() {
+  inventoried_members_ = {};
+  reports_.clear();
+  releases_.clear();
+}
+
+void RootStorageService::HandleInventoryComplete(MachineId sender) {
+  inventoried_members_.Insert(sender);
+  if (inventoried_members_ != peers_.GetMemberSet()) return;
+  for (const MachineId member : peers_.GetMembers()) peers_.SendNotice(member, RepairStart{});
+}
+
+void RootStorageService::HandleReleaseRequest(const ReplyAddress& address,
+                                              const LogReleaseRequest& request) {
+  Require<CorruptData>(request.steps.end <= registry_.decided_step_count,
+                       "a release ends at step={}, but only {} steps are decided",
+                       request.steps.end, registry_.decided_step_count);
+  releases_.push_back({address, request.steps});
+}
+
+void RootStorageService::HandleRegistryChanged() {
+  // In a later epoch, the count may come from the entries of another root.
+  if (registry_.epoch != peers_.GetEpoch()) return;
+  std::erase_if(releases_, [&](const Release& release) {
+    if (!release.update_count || registry_.results.GetUpdateCount() < *release.update_count) {
+      return false;
+    }
+    peers_.SendReply(release.address, EmptyReply{});
+    return true;
+  });
+}
+
+void RootStorageService::ProposeEntries(std::vector<LogEntry>& entries) {
+  ResultRetentionUpdated entry{limits_};
+  bool is_needed = registry_.results.GetLimits() != limits_;
+  for (Release& release : releases_) {
+    if (release.update_count) continue;
+    release.update_count = registry_.results.GetUpdateCount() + 1;
+    entry.released_steps.InsertRange(release.steps);
+    is_needed = true;
+  }
+  if (is_needed) entries.emplace_back(std::move(entry));
+}
+
+std::optional<ResultCounts> RootStorageService::GetClusterCounts() const {
+  if (reports_.empty() || reports_.size() < peers_.GetMembers().size()) return std::nullopt;
+  ResultCounts totals;
+  for (const auto& [machine, report] : reports_) {
+    totals.under_replicated_count += report.counts.under_replicated_count;
+    totals.lost_count += report.counts.lost_count;
+    totals.unclaimed_count += report.counts.unclaimed_count;
+  }
+  return totals;
+}
+
+MachineSet RootStorageService::GetSlowDisks() const {
+  MachineSet machines;
+  for (const auto& [machine, report] : reports_) {
+    if (report.is_disk_slow) machines.Insert(machine);
+  }
+  return machines;
+}
+
+}  // namespace hulmesh

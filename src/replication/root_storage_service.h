@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "replication/store_peers.h"
+#include "topology/cluster_config.h"
+
+namespace hulmesh {
+
+// The part of a result store that runs on the root: it starts an epoch's repair, adds up the counts,
+// and writes releases and the retention limits to the log.
+class RootStorageService {
+ public:
+  RootStorageService(const ClusterConfig& config, const Registry& registry, StorePeers& peers);
+
+  void EndEpoch();
+  void HandleInventoryComplete(MachineId sender);
+  void HandleCountReport(MachineId sender, const CountReport& report) { reports_[sender] = report; }
+  void HandleReleaseRequest(const ReplyAddress& address, const LogReleaseRequest& request);
+  void HandleRegistryChanged();
+
+  // These have the contracts of the ResultStore methods with the same names.
+  void ProposeEntries(std::vector<LogEntry>& entries);
+  [[nodiscard]] std::optional<ResultCounts> GetClusterCounts() const;
+  [[nodiscard]] MachineSet GetSlowDisks() const;
+
+ private:
+  struct Release {
+    ReplyAddress address;
+    RangeSet::Range steps;
+    std::optional<std::uint64_t> update_count;  // Of ResultRetention, once its entry is applied.
+  };
+
+  const Registry& registry_;
+  StorePeers& peers_;
+  RetentionLimits limits_;
+  MachineSet inventoried_members_;
+  std::map<MachineId, CountReport> reports_;
+  std::vector<Release> releases_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,224 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "format/result_log_format.h"
+#include "protocol/client_messages.h"
+
+// The protocol between result stores. A transmission is a StorageMessageType byte and then:
+// - for a backup message, its fields; further backup messages may follow;
+// - for any other, a MessageHeader and its fields.
+namespace hulmesh {
+
+enum class StorageMessageType : std::uint8_t {
+  // Backup messages.
+  kBackupRow = 1,
+  kBackupSeal,
+  kBackupInquiry,
+  kBackupCancellation,
+  kBackupReply,
+  // All others.
+  kReply = 32,
+  kReceiptNotice,
+  kInventory,
+  kInventoryComplete,
+  kRepairStart,
+  kCountReport,
+  kCopyMissing,
+  kRepairRequest,
+  kReadRequest,
+  kRowChunk,
+  kLocateRequest,
+  kListRequest,
+  kLogReleaseRequest,
+  kPing,
+};
+
+// The results of the sender's rank in one call.
+struct BackupId {
+  CallId call;
+  std::uint32_t attempt = 0;  // Differs for each BeginResults, also across processes.
+  HULMESH_FIELDS(call, attempt)
+};
+
+// The first row, seal or inquiry that reaches a holder makes it reserve space.
+struct BackupRow {
+  static constexpr auto kType = StorageMessageType::kBackupRow;
+  BackupId id;
+  std::uint32_t row_count = 0;
+  StoredRow row;
+  HULMESH_FIELDS(id, row_count, row)
+};
+
+// May overtake rows. Answered with kConfirmed.
+struct BackupSeal {
+  static constexpr auto kType = StorageMessageType::kBackupSeal;
+  std::uint32_t attempt = 0;
+  Seal seal;
+  RangeSet received_steps;  // As in ReceiptNotice.
+  HULMESH_FIELDS(attempt, seal, received_steps)
+};
+
+// Asks a holder that joins a backup late, or in a new epoch, for its rows. Answered with kAccepted.
+struct BackupInquiry {
+  static constexpr auto kType = StorageMessageType::kBackupInquiry;
+  BackupId id;
+  std::uint32_t row_count = 0;
+  HULMESH_FIELDS(id, row_count)
+};
+
+// No outcome is going to count the receiver's copy.
+struct BackupCancellation {
+  static constexpr auto kType = StorageMessageType::kBackupCancellation;
+  BackupId id;
+  HULMESH_FIELDS(id)
+};
+
+enum class BackupStatus : std::uint8_t { kAccepted, kConfirmed, kDiskFull };
+
+struct BackupReply {
+  static constexpr auto kType = StorageMessageType::kBackupReply;
+  BackupId id;
+  BackupStatus status = BackupStatus::kAccepted;
+  ByteView token_bitmap;         // kAccepted: bit i % 8 of byte i / 8 is set if it has token i.
+  std::uint64_t free_bytes = 0;  // kDiskFull.
+  HULMESH_FIELDS(id, status, token_bitmap, free_bytes)
+};
+
+[[nodiscard]] inline bool ContainsToken(ByteView token_bitmap, std::uint32_t token_index) {
+  return token_index / 8 < token_bitmap.size() &&
+         ((token_bitmap[token_index / 8] >> (token_index % 8)) & 1U) != 0;
+}
+
+// The receiver handles the message once it has applied the log up to `position`, and has identified
+// its copies. A request gets one kReply with its `request_id` and the fields of its Reply type.
+struct MessageHeader {
+  LogPosition position = 0;
+  std::uint64_t request_id = 0;
+  HULMESH_FIELDS(position, request_id)
+};
+
+struct EmptyReply {
+  HULMESH_FIELDS()
+};
+
+struct ReceiptNotice {
+  static constexpr auto kType = StorageMessageType::kReceiptNotice;
+  Receipt receipt;
+  HULMESH_FIELDS(receipt)
+};
+
+struct CopyDescription {
+  ResultId id;
+  JobId job = 0;
+  std::uint32_t token_count = 0;
+  HULMESH_FIELDS(id, job, token_count)
+};
+
+// Starts an epoch: some of what the sender has of one rank, for the machine that tracks that rank.
+struct Inventory {
+  static constexpr auto kType = StorageMessageType::kInventory;
+  using Reply = EmptyReply;
+  Receipt receipt;
+  std::vector<CopyDescription> copies;
+  HULMESH_FIELDS(receipt, copies)
+};
+
+// To the root: all inventories of the sender are answered.
+struct InventoryComplete {
+  static constexpr auto kType = StorageMessageType::kInventoryComplete;
+  HULMESH_FIELDS()
+};
+
+// From the root: the inventories of all members are complete.
+struct RepairStart {
+  static constexpr auto kType = StorageMessageType::kRepairStart;
+  HULMESH_FIELDS()
+};
+
+// To the root, whenever it changes.
+struct CountReport {
+  static constexpr auto kType = StorageMessageType::kCountReport;
+  ResultCounts counts;  // For the ranks that the sender tracks.
+  bool is_disk_slow = false;
+  HULMESH_FIELDS(counts, is_disk_slow)
+  bool operator==(const CountReport&) const = default;
+};
+
+// To the rank's tracker: the sender has no intact copy.
+struct CopyMissing {
+  static constexpr auto kType = StorageMessageType::kCopyMissing;
+  ResultId id;
+  HULMESH_FIELDS(id)
+};
+
+// The receiver is to download a copy from one of `holders`.
+struct RepairRequest {
+  static constexpr auto kType = StorageMessageType::kRepairRequest;
+  enum class Reply : std::uint8_t { kSynced, kDiskFull, kUnavailable };
+  ResultId id;
+  std::vector<MachineId> holders;
+  HULMESH_FIELDS(id, holders)
+};
+
+// Asks for one window of a committed copy. RowChunks precede the reply.
+struct ReadRequest {
+  static constexpr auto kType = StorageMessageType::kReadRequest;
+  struct Reply {
+    std::optional<Seal> seal;  // Empty if the sender has no intact copy.
+    HULMESH_FIELDS(seal)
+  };
+  std::uint64_t download_id = 0;
+  ResultId id;
+  std::uint32_t row_index = 0;  // In the receiver's order.
+  HULMESH_FIELDS(download_id, id, row_index)
+};
+
+struct RowChunk {
+  static constexpr auto kType = StorageMessageType::kRowChunk;
+  std::uint64_t download_id = 0;
+  Seal seal;
+  ByteView rows;  // Encoded StoredRows.
+  HULMESH_FIELDS(download_id, seal, rows)
+};
+
+struct LocateRequest {
+  static constexpr auto kType = StorageMessageType::kLocateRequest;
+  struct Reply {
+    std::vector<MachineId> holders;  // As far as the sender knows.
+    bool is_received = false;
+    HULMESH_FIELDS(holders, is_received)
+  };
+  ResultId id;
+  HULMESH_FIELDS(id)
+};
+
+// Asks for the results of the ranks that the receiver tracks, in a limited number of steps.
+struct ListRequest {
+  static constexpr auto kType = StorageMessageType::kListRequest;
+  struct Reply {
+    std::vector<StoredStep> steps;
+    HULMESH_FIELDS(steps)
+  };
+  static constexpr std::size_t kMaxStepCount = 256;
+  StepId first_step = 0;
+  HULMESH_FIELDS(first_step)
+};
+
+// To the root. Answered once a new log entry has recorded `steps` as released. With no steps, the
+// reply shows that the receiver has all outcomes that preceded the request.
+struct LogReleaseRequest {
+  static constexpr auto kType = StorageMessageType::kLogReleaseRequest;
+  using Reply = EmptyReply;
+  RangeSet::Range steps;
+  HULMESH_FIELDS(steps)
+};
+
+struct Ping {
+  static constexpr auto kType = StorageMessageType::kPing;
+  using Reply = EmptyReply;
+  HULMESH_FIELDS()
+};
+
+}  // namespace hulmesh
