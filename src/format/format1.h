@@ -76,8 +76,8 @@ inline constexpr std::array<const char*, 2> kRetentionNames{"retention-0", "rete
 
 // Returns std::nullopt unless `content` is a complete and intact copy.
 [[nodiscard]] std::optional<Copy> DecodeCopy(ByteView content, const std::string& file_name);
-// Both take the contents of a pair of files, and return zeros if neither is intact. The checkpoint's
-// `log_hash` is the hash of the last outcome's value in etcd.
+// Both take the contents of a pair of files, and return zeros if neither is intact. The
+// checkpoint's `log_hash` is the hash of the last outcome's value in etcd.
 [[nodiscard]] Checkpoint DecodeCheckpoint(const std::array<Bytes, 2>& contents);
 [[nodiscard]] RetentionLedger DecodeRetentionLedger(const std::array<Bytes, 2>& contents);
 

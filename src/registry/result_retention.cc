@@ -66,7 +66,7 @@ void ResultRetention::RemoveInactiveJobs(const JobTable& jobs) {
 }
 
 void ResultRetention::AdvanceServingTime(std::uint64_t serving_milliseconds,
-                                        std::uint64_t decided_step_count) {
+                                         std::uint64_t decided_step_count) {
   if (!limits_.unclaimed_milliseconds) return;
   const std::uint64_t retention = *limits_.unclaimed_milliseconds;
   if (decided_step_count >
@@ -88,7 +88,7 @@ void ResultRetention::AdvanceServingTime(std::uint64_t serving_milliseconds,
 }
 
 void ResultRetention::AddEpoch(const MachineSet& removed_machines,
-                              std::uint64_t decided_step_count) {
+                               std::uint64_t decided_step_count) {
   if (!initial_step_count_) initial_step_count_ = decided_step_count;
   for (const MachineId machine : removed_machines.ToVector()) {
     if (machine >= removal_step_counts_.size()) removal_step_counts_.resize(machine + 1);

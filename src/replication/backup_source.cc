@@ -285,14 +285,14 @@ void BackupSource::SendMissingRows(Backup& backup, MachineId holder, ByteView to
 void BackupSource::EndBackup(const CallId& call, const Outcome* known_outcome) {
   const auto entry = backups_.extract(call);
   if (entry.empty() || !entry.mapped().IsConfirmed()) return;
-  const auto track_result = [this, epoch = peers_.GetEpoch(),
-                             holders = entry.mapped().ListHolders(),
-                             token_count = entry.mapped().summary.token_count](
-                                const Outcome* outcome) {
-    const MachineId rank = peers_.GetMachine();
-    if (outcome == nullptr || epoch != peers_.GetEpoch() || !outcome->Includes(rank, epoch)) return;
-    tracker_.AddCopies({{outcome->step, rank}, outcome->call.job, token_count}, holders);
-  };
+  const auto track_result =
+      [this, epoch = peers_.GetEpoch(), holders = entry.mapped().ListHolders(),
+       token_count = entry.mapped().summary.token_count](const Outcome* outcome) {
+        const MachineId rank = peers_.GetMachine();
+        if (outcome == nullptr || epoch != peers_.GetEpoch() || !outcome->Includes(rank, epoch))
+          return;
+        tracker_.AddCopies({{outcome->step, rank}, outcome->call.job, token_count}, holders);
+      };
   if (known_outcome != nullptr) return track_result(known_outcome);
   outcome_finder_.FindOutcome(call, track_result);
 }

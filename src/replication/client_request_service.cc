@@ -47,7 +47,8 @@ void ClientRequestService::EndEpoch() { is_active_ = false; }
 
 void ClientRequestService::BeginEpoch() {
   is_active_ = true;
-  for (const auto& [id, task] : std::exchange(tasks_, {})) AddRequest(task.connection, task.request);
+  for (const auto& [id, task] : std::exchange(tasks_, {}))
+    AddRequest(task.connection, task.request);
 }
 
 void ClientRequestService::AddRequest(ConnectionId connection, const ClientRequest& request) {
@@ -186,9 +187,9 @@ void ClientRequestService::StartTask(Task& task, const ReleaseRequest& request) 
   const StepId last_step = request.step + std::min(request.step_count - 1, ~request.step);
   AwaitOutcome(task, last_step, [this, first_step = request.step, last_step](Task& task) {
     if (last_step >= registry_.decided_step_count) {
-      return FinishTask(task, RequestReply{.error = fmt::format(
-                                               "step={} is not decided; the next step is {}",
-                                               last_step, registry_.decided_step_count)});
+      return FinishTask(
+          task, RequestReply{.error = fmt::format("step={} is not decided; the next step is {}",
+                                                  last_step, registry_.decided_step_count)});
     }
     // A member answers once it has applied the release.
     const auto await_members = [this](Task& task, EmptyReply) {

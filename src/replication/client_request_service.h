@@ -53,8 +53,8 @@ class ClientRequestService {
   };
   using Continuation = std::function<void(Task&)>;
 
-  // Returns a callback that passes the task and its own arguments to `function`, unless the task has
-  // ended.
+  // Returns a callback that passes the task and its own arguments to `function`, unless the task
+  // has ended.
   template <typename Function>
   [[nodiscard]] auto BindTask(const Task& task, Function function);
   // Sends `request` to `machines`, and continues once `handle_reply` has had all replies.

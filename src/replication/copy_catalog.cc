@@ -6,9 +6,8 @@ CopyCatalog::CopyCatalog(const Registry& registry, OutcomeFinder& outcome_finder
     : registry_(registry),
       outcome_finder_(outcome_finder),
       store_(store),
-      copies_(registry.results, store, [&store](ResultId, CopyNumber number) {
-        store.DropCopy(number);
-      }) {}
+      copies_(registry.results, store,
+              [&store](ResultId, CopyNumber number) { store.DropCopy(number); }) {}
 
 std::optional<CopyNumber> CopyCatalog::FindCopy(ResultId id) {
   const CopyNumber* number = copies_.Find(id);

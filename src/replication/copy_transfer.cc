@@ -28,8 +28,8 @@ std::uint64_t CopyTransfer::StartDownload(ResultId id, MachineId holder, RowHand
 
 void CopyTransfer::DiscardCorruptCopy(ResultId id) {
   if (catalog_.FindCopy(id)) {
-    host_.LogWarning(
-        fmt::format("the copy of step {} and rank {} is corrupt, and is dropped", id.step, id.rank));
+    host_.LogWarning(fmt::format("the copy of step {} and rank {} is corrupt, and is dropped",
+                                 id.step, id.rank));
     catalog_.DropCopy(id);
   }
   peers_.SendNotice(peers_.GetTracker(id.rank), CopyMissing{id});
@@ -83,22 +83,21 @@ void CopyTransfer::CompleteSyncedRepairs() {
 void CopyTransfer::RequestWindow(std::uint64_t download_id) {
   const Download& download = downloads_.at(download_id);
   const std::uint32_t first_index = download.row_count;
-  peers_.SendRequest(
-      download.holder, ReadRequest{download_id, download.id, first_index},
-      [this, download_id, first_index](const ReadRequest::Reply& reply) {
-        const auto found = downloads_.find(download_id);
-        if (found == downloads_.end()) return;
-        const std::optional<Seal>& seal = reply.seal;
-        const std::uint32_t row_count = found->second.row_count;
-        if (seal && row_count > first_index && row_count < seal->row_count) {
-          return RequestWindow(download_id);
-        }
-        const Download ended = std::move(downloads_.extract(found).mapped());
-        const bool is_complete = seal && seal->rank == ended.id.rank &&
-                                 row_count == seal->row_count &&
-                                 ended.digest == seal->summary.digest;
-        ended.handle_end(is_complete ? &*seal : nullptr);
-      });
+  peers_.SendRequest(download.holder, ReadRequest{download_id, download.id, first_index},
+                     [this, download_id, first_index](const ReadRequest::Reply& reply) {
+                       const auto found = downloads_.find(download_id);
+                       if (found == downloads_.end()) return;
+                       const std::optional<Seal>& seal = reply.seal;
+                       const std::uint32_t row_count = found->second.row_count;
+                       if (seal && row_count > first_index && row_count < seal->row_count) {
+                         return RequestWindow(download_id);
+                       }
+                       const Download ended = std::move(downloads_.extract(found).mapped());
+                       const bool is_complete = seal && seal->rank == ended.id.rank &&
+                                                row_count == seal->row_count &&
+                                                ended.digest == seal->summary.digest;
+                       ended.handle_end(is_complete ? &*seal : nullptr);
+                     });
 }
 
 void CopyTransfer::ContinueRepair(std::list<Repair>::iterator repair) {

@@ -142,7 +142,8 @@ void Format1Importer::ImportCopy(const CopyFile& copy_file) {
   if (!copy) return;
   const CopyNumber number = store_.BeginUnreservedCopy();
   Bytes buffer;
-  const Seal seal{.rank = id.rank, .row_count = copy->summary.token_count, .summary = copy->summary};
+  const Seal seal{
+      .rank = id.rank, .row_count = copy->summary.token_count, .summary = copy->summary};
   const bool is_stored = std::ranges::all_of(copy->rows, [&](const TokenResult& result) {
     return store_.AppendRow(number, EncodeStoredRow(result, buffer));
   });

@@ -52,7 +52,8 @@ int HolderPolicy::CountDomains(std::span<const MachineId> machines) const {
   for (const MachineId machine : machines) {
     if (count == config_.copy_count) break;
     const int domain = GetDomain(machine);
-    if (std::count(domains.begin(), domains.begin() + count, domain) == 0) domains[count++] = domain;
+    if (std::count(domains.begin(), domains.begin() + count, domain) == 0)
+      domains[count++] = domain;
   }
   return count;
 }

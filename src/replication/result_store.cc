@@ -27,8 +27,9 @@ class ReplicatedResultStore final : public ResultStore {
         store_(disk, config.GetResultRowBytes(), incarnation),
         peers_(machine, registry, host),
         catalog_(registry, outcome_finder, store_),
-        source_({config, registry, outcome_finder, host, peers_, policy_, store_, holder_, tracker_},
-                incarnation),
+        source_(
+            {config, registry, outcome_finder, host, peers_, policy_, store_, holder_, tracker_},
+            incarnation),
         requests_({config, registry, outcome_finder, host, peers_, transfer_, archive_}) {
     if (const std::optional<SegmentHeader>& header = log_.GetRecoveredHeader()) {
       Require<IoError>(header->machine == machine,
@@ -315,7 +316,8 @@ class ReplicatedResultStore final : public ResultStore {
       try {
         HandleMessage(sender, bytes);
       } catch (const CorruptData& error) {
-        host_.LogWarning(fmt::format("a message of machine {} is invalid: {}", sender, error.what()));
+        host_.LogWarning(
+            fmt::format("a message of machine {} is invalid: {}", sender, error.what()));
       }
     }
   }

@@ -68,7 +68,8 @@ void ResultTracker::BeginEpoch() {
     if (peers_.GetTracker(rank) != peers_.GetMachine()) continue;
     for (const auto& [steps, job, ranks] : runs) {
       if (!ranks.Contains(rank)) continue;
-      for (StepId step = steps.begin; step < steps.end; ++step) FindOrAddResult({{step, rank}, job});
+      for (StepId step = steps.begin; step < steps.end; ++step)
+        FindOrAddResult({{step, rank}, job});
     }
   }
   interval_step_counts_.fill(registry_.decided_step_count);
@@ -195,9 +196,9 @@ void ResultTracker::ClassifyResult(ResultId id, const Result* result) {
   SetMembership(lost_results_, id, result != nullptr && !has_copy);
   SetMembership(under_replicated_results_, id,
                 has_copy && !policy_.IsFullyReplicated(result->holders));
-  SetMembership(repair_queue_, id,
-                has_copy && !policy_.IsSufficient(result->holders) &&
-                    !repairs_in_flight_.contains(id));
+  SetMembership(
+      repair_queue_, id,
+      has_copy && !policy_.IsSufficient(result->holders) && !repairs_in_flight_.contains(id));
   postponed_repairs_.erase(id);
   if (has_copy && !store_.GetReceivedSteps(id.rank).Contains(id.step)) {
     unreceived_steps_[id.rank].insert(id.step);
@@ -227,7 +228,8 @@ void ResultTracker::RepairResults(Time now) {
     const ResultId id = repair_queue_.extract(std::prev(repair_queue_.end())).value();
     (RequestRepair(id) ? repairs_in_flight_ : postponed_repairs_).insert(id);
   }
-  if (retry_time_ == kNever && !postponed_repairs_.empty()) retry_time_ = now + kRepairRetryInterval;
+  if (retry_time_ == kNever && !postponed_repairs_.empty())
+    retry_time_ = now + kRepairRetryInterval;
 }
 
 bool ResultTracker::RequestRepair(ResultId id) {

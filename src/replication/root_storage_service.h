@@ -8,8 +8,8 @@
 
 namespace hulmesh {
 
-// The part of a result store that runs on the root: it starts an epoch's repair, adds up the counts,
-// and writes releases and the retention limits to the log.
+// The part of a result store that runs on the root: it starts an epoch's repair, adds up the
+// counts, and writes releases and the retention limits to the log.
 class RootStorageService {
  public:
   RootStorageService(const ClusterConfig& config, const Registry& registry, StorePeers& peers);

@@ -243,10 +243,10 @@ void FileDisk::RunWriter() {
 
 void FileDisk::RunOperation(const Operation& operation) {
   for (std::size_t size = 0; size < operation.size;) {
-    size += CheckSystemCall(pwrite(operation.file->descriptor.Get(), operation.buffer.get() + size,
-                                   operation.size - size,
-                                   static_cast<off_t>(operation.offset + size)),
-                            "write {}", operation.file->path.native());
+    size +=
+        CheckSystemCall(pwrite(operation.file->descriptor.Get(), operation.buffer.get() + size,
+                               operation.size - size, static_cast<off_t>(operation.offset + size)),
+                        "write {}", operation.file->path.native());
   }
   if (operation.size > 0 && (written_files_.empty() || written_files_.back() != operation.file)) {
     written_files_.push_back(operation.file);

@@ -225,7 +225,8 @@ void CopyStore::Poll(Time now) {
 Time CopyStore::GetNextDeadline() const {
   if (!log_.IsOpen()) return kNever;
   if (log_.IsAboutToSync()) return {};
-  if (metadata_change_time_ == kNever) return is_state_changed_ ? Time{} : log_.GetMaintenanceTime();
+  if (metadata_change_time_ == kNever)
+    return is_state_changed_ ? Time{} : log_.GetMaintenanceTime();
   return std::min(log_.GetMaintenanceTime(), GetMetadataDeadline());
 }
 

@@ -11,7 +11,8 @@
 namespace hulmesh {
 
 // The copies, receipts and checkpoint of one data directory. A copy is the results of one rank in
-// one call: rows in any order, and then a seal. Writes are durable after the next sync of `GetLog()`.
+// one call: rows in any order, and then a seal. Writes are durable after the next sync of
+// `GetLog()`.
 class CopyStore {
  public:
   // Takes a row in both forms, which are valid during the call.

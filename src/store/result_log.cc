@@ -181,9 +181,9 @@ bool ResultLog::ReadRecords(std::span<const RecordLocation> locations,
     }
     const std::uint64_t nonce = segments_.at(first.segment).nonce;
     for (const RecordLocation& location : locations.first(count)) {
-      const auto record = ParseRecord(
-          nonce, location.offset,
-          ByteView(buffer).subspan(location.offset - first.offset, location.size));
+      const auto record =
+          ParseRecord(nonce, location.offset,
+                      ByteView(buffer).subspan(location.offset - first.offset, location.size));
       if (!record || !visit(*record)) return false;
     }
     locations = locations.subspan(count);
@@ -247,8 +247,7 @@ std::optional<ResultLog::SparseSegment> ResultLog::ReclaimSpace(Time now) {
     const auto& [id, segment] = entry;
     return id != active_segment_ && segment.live_bytes > 0 &&
            segment.live_bytes < segment.size / 2 &&
-           (is_idle || now >= segment.change_time + kCompactionDelay ||
-            id == compacted_segment_);
+           (is_idle || now >= segment.change_time + kCompactionDelay || id == compacted_segment_);
   });
   if (sparse == segments_.end()) {
     maintenance_time_ = is_idle && empty_segments_.empty() ? kNever : now + kMaintenanceInterval;

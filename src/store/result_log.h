@@ -29,7 +29,8 @@ class ResultLog {
   // `row_record_bytes` is the size of the largest row record. `seed` must be new in each process.
   ResultLog(Disk& disk, std::size_t row_record_bytes, std::uint64_t seed);
 
-  // Visits all intact records, oldest first; the caller then retains the live ones. Changes no file.
+  // Visits all intact records, oldest first; the caller then retains the live ones. Changes no
+  // file.
   void Recover(const RecordVisitor& visit);
   // Returns the cluster and the machine that wrote the recovered segments.
   [[nodiscard]] const std::optional<SegmentHeader>& GetRecoveredHeader() const { return header_; }
