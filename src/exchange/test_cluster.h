@@ -138,7 +138,7 @@ class TestCluster {
     registry.workers.AttachWorker({.id = ++registry.position, .model_id = model_id},
                                   MakeRanges(machine).ToSet(), registry.position);
     GetExchange(machine).SetWorker(kWorker);
-    RunUntilIdle();
+    GetExchange(machine).Poll(true);
   }
   void ConfirmLoad(MachineId machine, const std::string& error = {}) {
     GetExchange(machine).HandleExpertsLoaded(kWorker,
@@ -193,13 +193,19 @@ class TestCluster {
     }
   }
 
+  // Each router acts as a root without children.
+  void PollMachine(MachineId machine) {
+    GetExchange(machine).Poll(true);
+    std::ignore = GetExchange(machine).TakeChangedCalls();
+    std::ignore = machines[machine].router->Poll(now, {});
+  }
   // Polls and delivers until nothing is due at the present time.
   void RunUntilIdle() {
+    if (!runs_automatically) return;
     for (int idle_count = 0; idle_count < 3; ++idle_count) {
       network.DeliverFrames();
       for (MachineId machine = 0; machine < kMachineCount; ++machine) {
-        GetExchange(machine).Poll(true);
-        std::ignore = GetExchange(machine).TakeChangedCalls();
+        PollMachine(machine);
         if (GetExchange(machine).GetNextDeadline() <= now) idle_count = 0;
         for (Port port = 0; port < kPortCount; ++port) {
           if (network.machines[machine].transport->GetQueuedBytes(port) > 0) idle_count = 0;
@@ -214,6 +220,7 @@ class TestCluster {
 
   TestNetwork network{{kMachineCount, 1, 1}};
   ClusterConfig& config = network.config;
+  bool runs_automatically = true;
   Registry registry;
   Time now = std::chrono::seconds(1);
   std::deque<TestMachine> machines;

@@ -52,17 +52,20 @@ class TestNetwork {
     for (Machine& machine : machines) machine.transport->BeginEpoch(epoch, true);
   }
 
+  // Returns false if the link had no frame.
+  bool DeliverFrame(LinkId link, std::size_t budget_bytes) {
+    const Bytes frame = ConcatenateBytes(
+        machines[GetSender(link)].transport->FillFrame(GetPort(link), budget_bytes).parts);
+    if (frame.empty()) return false;
+    const Endpoint receiver = config.topology.GetEndpoint(link);
+    return machines[receiver.machine].transport->HandleLinkBytes(receiver.port, frame) > 0;
+  }
+
   // Moves frames until no link has any, except `stalled_link`.
   void DeliverFrames(std::optional<LinkId> stalled_link = std::nullopt) {
     for (bool has_moved = true; std::exchange(has_moved, false);) {
       for (int link = 0; link < config.topology.GetLinkIdCount(); ++link) {
-        if (stalled_link == link) continue;
-        const Bytes frame = ConcatenateBytes(
-            machines[GetSender(link)].transport->FillFrame(GetPort(link), 1024).parts);
-        if (frame.empty()) continue;
-        const Endpoint receiver = config.topology.GetEndpoint(link);
-        has_moved |=
-            machines[receiver.machine].transport->HandleLinkBytes(receiver.port, frame) > 0;
+        if (stalled_link != link) has_moved |= DeliverFrame(link, 1024);
       }
     }
   }
