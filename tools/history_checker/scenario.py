@@ -49,6 +49,7 @@ class Scenario(ClientSettings):
     dispatch_dtype: str = "bf16"
     link_rate: str = "5Mbit"
     replicas: int = 1
+    no_fsync: bool = False
     episodes: int = 1000
     kinds: list[str] = field(default_factory=lambda: list(UNPRIVILEGED_KINDS))
 
@@ -58,6 +59,7 @@ class Scenario(ClientSettings):
             f"--{name.replace('_', '-')}={getattr(self, name)}"
             for name in [*names.split(), "retain_steps"]
         ]
+        flags += ["--no-fsync"] if self.no_fsync else []
         expert_mode = "builtin" if self.expert_api == "builtin" else "client"
         return [*flags, f"--expert-mode={expert_mode}", "--allow-faults"]
 
