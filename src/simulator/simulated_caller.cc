@@ -43,8 +43,7 @@ bool SimulatedCaller::ResolveOutcome() {
 }
 
 bool SimulatedCaller::Synchronize() {
-  const ClientSession& session = client_.GetSession();
-  if (session.GetOldestCall() || !session.CanSynchronize()) return false;
+  if (!client_.GetSession().GetCalls().empty()) return false;
   scheduler_.Trace("{} has synchronized", client_.GetName());
   if (client_.EditSession().Synchronize()) ++error_count_;
   is_synchronizing_ = false;
