@@ -16,6 +16,11 @@ PlacementMap SubtractExperts(const PlacementMap& left, const PlacementMap& right
   return difference;
 }
 
+PlacementMap ExpandRows(PlacementMap rows, std::size_t layer_count) {
+  rows.resize(layer_count, rows.size() == 1 ? rows.front() : PlacementMap::value_type());
+  return rows;
+}
+
 bool HasExperts(const PlacementMap& experts) {
   return !std::ranges::all_of(experts, [](const auto& row) { return row.empty(); });
 }
@@ -75,21 +80,23 @@ void WeightLoader::RunThread() {
 
 std::string WeightLoader::ProcessRequest(std::size_t rank_index, const LoadExperts& request) {
   const std::size_t layer_count = group_.settings.layer_count;
-  PlacementMap experts = request.experts;
-  if (experts.size() == 1) experts.resize(layer_count, request.experts.front());
-  if (experts.size() != layer_count) {
-    return fmt::format("the request has {} rows, but layer_count={}", experts.size(), layer_count);
-  }
+  PlacementMap experts = ExpandRows(request.experts, layer_count);
   PlacementMap& held = ranks_[rank_index].held_experts;
   held.resize(layer_count);
   if (load_experts_) return ReplaceExperts(rank_index, experts);
 
   // Such a worker has loaded the initial placement by itself.
-  if (!request.is_initial_placement && HasExperts(SubtractExperts(experts, held))) {
+  const PlacementMap added = SubtractExperts(experts, held);
+  if (!request.is_initial_placement && (HasExperts(added) || !request.prepared_experts.empty())) {
+    const bool lacks_current_experts =
+        HasExperts(SubtractExperts(added, ExpandRows(request.prepared_experts, layer_count)));
     const int rank = group_.ranks[rank_index];
-    std::string error =
-        calls_.Run([&] { placement_callback_(rank, request.experts); },
-                   [&] { return fmt::format("the placement callback of rank {} failed", rank); });
+    std::string error = calls_.Run(
+        [&] {
+          placement_callback_(rank,
+                              lacks_current_experts ? request.experts : request.prepared_experts);
+        },
+        [&] { return fmt::format("the placement callback of rank {} failed", rank); });
     if (!error.empty()) return error;
   }
   held = std::move(experts);

@@ -312,7 +312,9 @@ struct LoadExperts {
   std::uint64_t request_id = 0;
   bool is_initial_placement = false;           // No other placement was ever prepared.
   std::vector<std::vector<ExpertId>> experts;  // One row, or one per layer; each ascending.
-  HULMESH_FIELDS(request_id, is_initial_placement, experts)
+  // Those of them that are in the prepared placement. No row if none is prepared.
+  std::vector<std::vector<ExpertId>> prepared_experts;
+  HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts)
 };
 
 struct ExpertsLoaded {
