@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+import os
 from fractions import Fraction
 
 import numpy as np
@@ -13,6 +14,7 @@ from history_checker.history import (
     FETCHED,
     UNKNOWN,
     Call,
+    CompetingWorker,
     Episode,
     Fetch,
     LinkReset,
@@ -31,28 +33,46 @@ def list_promises(history):
     return {violation.promise for violation in HistoryChecker(history).find_violations()}
 
 
+def record_episodes(hulmesh_path, directory, kinds, **settings):
+    scenario = Scenario(**SMALL_CLUSTER, **settings, seconds=600, episodes=len(kinds), kinds=kinds)
+    record_scenario(scenario, hulmesh_path, directory)
+    return load_history(directory)
+
+
 @pytest.fixture(scope="module")
 def recorded_history(hulmesh_path, tmp_path_factory):
     directory = tmp_path_factory.mktemp("record")
     kinds = ["second_crash", "crash_corrupt", "pause", "cut_link"]
-    scenario = Scenario(**SMALL_CLUSTER, window=2, clients=2, episodes=len(kinds), kinds=kinds)
-    record_scenario(scenario, hulmesh_path, directory)
-    return load_history(directory)
+    return record_episodes(hulmesh_path, directory, kinds, window=4, pipelined=True, clients=3)
 
 
 def test_promises_hold_with_builtin_experts(recorded_history):
     checker = HistoryChecker(recorded_history)
     assert checker.find_violations() == []
-    for name in ("faults", "rows verified", "lost ranks", "fetches fetched"):
+    for name in ("faults", "rows verified", "lost ranks", "fetches fetched", "calls with early outputs"):
         assert checker.counts[name] > 0
 
 
 @pytest.mark.parametrize("expert_api", ["streaming", "two_call"])
 def test_promises_hold_with_client_experts(hulmesh_path, tmp_path, expert_api):
-    kinds = ["crash_wiped", "isolation"]
-    scenario = Scenario(**SMALL_CLUSTER, expert_api=expert_api, episodes=len(kinds), kinds=kinds)
-    record_scenario(scenario, hulmesh_path, tmp_path)
-    assert HistoryChecker(load_history(tmp_path)).find_violations() == []
+    kinds = ["crash_wiped", "isolation", "job_restart", "rolling_restart"]
+    history = record_episodes(hulmesh_path, tmp_path, kinds, expert_api=expert_api, clients=3)
+    assert HistoryChecker(history).find_violations() == []
+
+
+@pytest.mark.parametrize("model_id", ["", "model"])
+def test_promises_hold_with_failing_workers(hulmesh_path, tmp_path, model_id):
+    kinds = ["worker_death", "worker_pause", "competing_worker", "placement_crash"]
+    settings = {"expert_api": "streaming", "replicas": 2, "workers": 3, "model_id": model_id}
+    history = record_episodes(hulmesh_path, tmp_path, kinds, window=4, pipelined=True, **settings)
+    assert HistoryChecker(history).find_violations() == []
+
+
+@pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="needs a loop device")
+def test_acknowledged_results_survive_power_loss(hulmesh_path, tmp_path):
+    checker = HistoryChecker(record_episodes(hulmesh_path, tmp_path, ["power_loss"]))
+    assert checker.find_violations() == []
+    assert checker.counts["fetches fetched"] > 0
 
 
 def test_status_shows_the_drain_of_a_slow_link_in_small_steps(hulmesh_path, tmp_path):
@@ -145,6 +165,23 @@ def block_progress(history, calls):
     history.events.append(dataclasses.replace(window, end=window.start))
 
 
+def shift_position(history, calls):
+    calls[0].position += history.header.layer_count
+
+
+def change_early_output(history, calls):
+    calls[0].early_results = copy.deepcopy(calls[0].results)
+    flip_bit(calls[0].early_results)
+
+
+def admit_second_worker(history, calls):
+    history.events.append(CompetingWorker(os.getpid(), calls[0].end, ""))
+
+
+def join_silently(history, calls):
+    history.events.append(Episode("join", calls[0].start, calls[0].end, announcement_count=1))
+
+
 def reset_link(history, calls):
     history.events.append(LinkReset("link +x is reset", calls[0].end))
 
@@ -166,6 +203,10 @@ def reset_link(history, calls):
         (leave_outcome_unknown, "outcome"),
         (exceed_deadline, "deadline"),
         (block_progress, "progress"),
+        (shift_position, "pairing"),
+        (change_early_output, "early"),
+        (admit_second_worker, "ownership"),
+        (join_silently, "announcement"),
         (reset_link, "link"),
     ],
 )

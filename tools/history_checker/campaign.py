@@ -5,17 +5,20 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .client_episodes import CLIENT_EPISODES
 from .episodes import UNPRIVILEGED_KINDS
 
 MACHINE_FAULTS = "crash crash_wiped crash_old crash_corrupt second_crash pause isolation storm"
 LARGE_FLAGS = (
     "--experts 256 --top-k 8 --hidden 32 --clients 4 --link-rate 5Mbit --call-timeout 30 "
-    f"--retain-steps 64 --kinds {MACHINE_FAULTS} receive_only slow_link cut_link etcd_member"
+    f"--retain-steps 64 --kinds {MACHINE_FAULTS} receive_only slow_link cut_link etcd_member "
+    "job_restart rolling_restart worker_death worker_pause placement_crash"
 )
-# Up to 8 tokens a rank, a step of built-in experts needs no guidance. It has too little traffic for
-# the episode `drain`.
+# A step of up to 4 tokens a rank has too little traffic for the episode `drain`.
 SMALL_STEP_KINDS = " ".join(kind for kind in UNPRIVILEGED_KINDS if kind != "drain")
+JOB_KINDS = " ".join([*CLIENT_EPISODES, "placement_change", "placement_crash", "crash", "pause"])
 STREAMING_FLAGS = "--expert-api streaming --replicas 2"
+DECODING_FLAGS = "--tokens 4 --layers 16 --window 16 --pipelined --link-rate unlimited"
 
 # The runs of a stage are concurrent. Stages follow each other.
 STAGES: dict[str, dict[str, str]] = {
@@ -31,13 +34,25 @@ STAGES: dict[str, dict[str, str]] = {
         "small_steps": "--torus 3x3x2 --tokens 4 --window 2 --clients 2 "
         f"--kinds {SMALL_STEP_KINDS}",
     },
+    "jobs": {
+        "workers": f"--torus 3x2x2 {STREAMING_FLAGS} --clients 3 --workers 4 --kinds {JOB_KINDS}",
+        "model_ids": f"--torus 3x2x2 {STREAMING_FLAGS} {DECODING_FLAGS} --clients 3 --workers 4 "
+        f"--model-id model --kinds {JOB_KINDS}",
+        "rank_a_process": f"--torus 2x2x1 {STREAMING_FLAGS} {DECODING_FLAGS} --clients 4 "
+        f"--kinds {JOB_KINDS}",
+        "decoding": f"--torus 3x3x2 {DECODING_FLAGS} --clients 2 --kinds {SMALL_STEP_KINDS}",
+    },
+    "power_loss": {
+        "power_loss": "--torus 3x2x2 --clients 2 --window 4 --pipelined --kinds power_loss crash",
+    },
     **{
-        name: {name: f"{flags} {LARGE_FLAGS}"}
+        name: {name: f"{LARGE_FLAGS} {flags}"}
         for name, flags in {
             "512": "--torus 8x8x8 --tokens 8",
             "512_full_load": "--torus 8x8x8 --tokens 293 --window 2",
             "512_streaming": f"--torus 8x8x8 --tokens 8 --window 2 {STREAMING_FLAGS}",
             "512_streaming_full_load": f"--torus 8x8x8 --tokens 293 {STREAMING_FLAGS}",
+            "512_decoding": f"--torus 8x8x8 {STREAMING_FLAGS} {DECODING_FLAGS} --workers 4",
             "512_two_call": "--torus 8x8x8 --tokens 32 --expert-api two_call",
             "1000": "--torus 10x10x10 --tokens 8 --window 2",
             "1000_full_load": "--torus 10x10x10 --tokens 150",
@@ -47,7 +62,7 @@ STAGES: dict[str, dict[str, str]] = {
         }.items()
     },
 }
-STAGE_SECONDS = dict.fromkeys(STAGES, 30) | {"small": 100, "512": 70, "512_full_load": 60}
+STAGE_SECONDS = dict.fromkeys(STAGES, 30) | {"small": 100, "jobs": 60, "512": 70, "512_full_load": 60}
 
 
 def run_campaign(stages: list[str], seed: int, program: Path, record_directory: Path) -> bool:
