@@ -49,12 +49,14 @@ JobLauncher::Process& JobLauncher::StartProcess(std::size_t slot, bool has_other
 
 JobLauncher::Process& JobLauncher::StartCompetitor(std::size_t slot) {
   const std::vector<MachineId>& ranks = setup_.processes[slot].ranks;
-  return AddProcess(slot,
+  Process& process = AddProcess(slot,
                     {.client = {.serves_experts = true},
                      .group = scheduler_.GetRandom()() | 1U,
                      .ranks = ranks,
                      .world = MachineSet(ranks)},
                     /*has_other_model=*/true);
+  process.is_competitor = true;
+  return process;
 }
 
 JobLauncher::Process& JobLauncher::AddProcess(std::size_t slot, SessionOptions options,
@@ -100,7 +102,7 @@ void JobLauncher::EndFaults() {
   has_faults_ = false;
   for (Process& process : processes_) {
     SimulatedClient& client = *process.client;
-    if (&process != slot_processes_[process.slot] ||
+    if (&process != slot_processes_[process.slot] || client.IsLeaving() ||
         client.GetOptions().client.model_id == kOtherModelId) {
       client.Kill();
     }
@@ -170,6 +172,16 @@ void JobLauncher::HandlePoll(Process& process) {
   }
   CheckFatalError(process);
   process.client->Kill();
+  if (slot_processes_[process.slot] != &process) return;
+  // The process that it was to replace keeps the slot.
+  for (Process& other : processes_) {
+    if (other.slot != process.slot || other.is_competitor || !other.client->IsAlive() ||
+        other.client->IsLeaving() || other.client->IsPaused()) {
+      continue;
+    }
+    slot_processes_[process.slot] = &other;
+    return;
+  }
   scheduler_.ScheduleAfter(scheduler_.DrawLogUniform(kMaxStartDelay / 4, kMaxStartDelay),
                            [this, &process] {
                              if (!is_stopped_ && slot_processes_[process.slot] == &process) {

@@ -17,6 +17,7 @@ class JobLauncher {
   struct Process {
     std::size_t slot = 0;
     Time start_time{};
+    bool is_competitor = false;
     std::unique_ptr<SimulatedClient> client;
     std::unique_ptr<SimulatedCaller> caller;  // Null for a dedicated worker.
     // The start of its latest acknowledged call, and of the latest one with all ranks and rows.

@@ -88,7 +88,7 @@ void OutputChecker::CheckError(const SimulatedCall& call) const {
                        history_.GetTime() >= call.start_time + call.description.timeout,
                    "availability: {} ends before its timeout: {}", DescribeCall(call), message);
   } else if (call.FindError<ResultExpired>()) {
-    Require<Error>(step != nullptr && history_.IsOutcomeExpired(step->outcome.step),
+    Require<Error>(step != nullptr ? history_.IsOutcomeExpired(step->outcome.step) : history_.GetRegistry().jobs.FindJob(call.id.value().job) == nullptr,
                    "P2: the outcome of {} expires too early: {}", DescribeCall(call), message);
   } else {
     // The storage checker judges the fetch behind a ResultLost.

@@ -123,10 +123,11 @@ void SimulatedCaller::MakeCall() {
   (options_.is_two_call ? handles_ : open_calls_).push_back(call);
   if (!scheduler_.DrawBool(fault_probability_ / 2)) return;
   client_.StartTimer(scheduler_.DrawLogUniform(10us, 20ms), [this, call] {
-    if (call->is_complete) return;
+    if (call->is_complete || unresolved_call_ || std::erase(open_calls_, call) + std::erase(handles_, call) == 0) return;
     scheduler_.Trace("FAULT {} cancels position={}", client_.GetName(), call->position);
     call->is_cancelled = true;
     client_.EditSession().CancelCall(call, "was cancelled");
+    HandleError(call);
   });
 }
 

@@ -96,10 +96,8 @@ void SimulatedClient::Kill() {
 
 void SimulatedClient::Leave() {
   on_poll = nullptr;
-  AddInput([this] {
-    is_leaving_ = true;
-    session_.Leave();
-  });
+  is_leaving_ = true;
+  AddInput([this] { session_.Leave(); });
 }
 
 void SimulatedClient::BreakConnection(std::size_t rank_index) {
