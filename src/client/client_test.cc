@@ -1,0 +1,468 @@
+// Drives the client with scripted nodes, for orders of events that a real cluster rarely produces.
+
+#include "hulmesh/client.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <future>
+#include <latch>
+#include <thread>
+
+#include "client/message_stream.h"
+#include "io/state_directory.h"
+#include "io/temporary_directory.h"
+#include "io/unix_socket.h"
+
+namespace hulmesh {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr int kHiddenSize = 8;
+constexpr int kRankCount = 2;
+constexpr StepId kStep = 41;
+constexpr JobId kJob = 1;
+constexpr Epoch kEpoch = 1;
+constexpr std::uint16_t kOne = 0x3F80;
+constexpr std::uint16_t kTwo = 0x4000;
+
+void WaitUntilReadable(int descriptor) {
+  pollfd entry{.fd = descriptor, .events = POLLIN};
+  Require<IoError>(poll(&entry, 1, 30'000) == 1, "the client sent nothing for 30 s");
+}
+
+Bytes MakeRow(std::uint16_t value) {
+  const std::vector<std::uint16_t> elements(kHiddenSize, value);
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(elements.data());
+  return {bytes, bytes + std::ptrdiff_t{2} * kHiddenSize};
+}
+
+// The node's end of one connection.
+class ScriptedConnection {
+ public:
+  explicit ScriptedConnection(const FileDescriptor& listener)
+      : stream_((WaitUntilReadable(listener.Get()), AcceptConnection(listener))),
+        client_(Receive<Hello>().client.id) {
+    Send(Welcome{.cluster = 1});
+  }
+
+  // Skips the messages of other types. The views in the result are valid until the next call.
+  template <typename Message>
+  Message Receive() {
+    while (true) {
+      while (const auto message = TakeClientMessage(input_)) {
+        if (message->type == Message::kType) return Decode<Message>(message->body);
+      }
+      WaitUntilReadable(stream_.GetDescriptor());
+      input_ = stream_.Receive(buffer_);
+    }
+  }
+  template <typename Message>
+  void Send(const Message& message) {
+    stream_.Enqueue(EncodeClientMessage(message));
+    while (stream_.HasOutput()) stream_.Flush();
+  }
+  [[nodiscard]] ClientId GetClient() const { return client_; }
+
+ private:
+  internal::MessageStream stream_;
+  Bytes buffer_;
+  ByteView input_;
+  ClientId client_;
+};
+
+// A client of ranks 0 and 1. In its steps, rank 1 has one token and one of padding.
+class ClientTest : public testing::Test {
+ protected:
+  void Connect(ClientOptions options = {}) {
+    const StateDirectory state(directory_.GetPath());
+    SaveClusterConfig(state, {.topology = MakeTorus({kRankCount, 1, 1}),
+                              .placement = {{0, 1, 2, 3}},
+                              .expert_count = 4,
+                              .top_k = 2,
+                              .hidden_size = kHiddenSize,
+                              .expert_mode = ExpertMode::kClient});
+    for (MachineId machine = 0; machine < kRankCount; ++machine) {
+      std::filesystem::create_directories(state.GetMachineDirectory(machine));
+      listeners_.push_back(ListenOnUnixSocket(state.GetClientSocketPath(machine)));
+    }
+    options.ranks = {0, 1};
+    auto connecting =
+        std::async(std::launch::async, [&] { client_.emplace(state.GetRoot(), options); });
+    for (int rank = 0; rank < kRankCount; ++rank) nodes_[rank].emplace(listeners_[rank]);
+    const auto attach = nodes_[1]->Receive<Attach>();
+    nodes_[1]->Send(AttachReply{attach.attach_number, AttachStatus::kActive, kJob});
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      nodes_[rank]->Send(RankState{kJob, attach.attach_number, RankStatus::kActive});
+      if (!attach.client.serves_experts) continue;
+      const auto first = static_cast<ExpertId>(2 * rank);
+      EXPECT_EQ(LoadOnRank(rank, {0, true, {{first, static_cast<ExpertId>(first + 1)}}}), "");
+    }
+    connecting.get();
+  }
+  void TearDown() override {
+    for (int rank = 0; rank < kRankCount && !listeners_.empty(); ++rank) KillNode(rank);
+    if (client_) client_->Abort();
+  }
+
+  std::string LoadOnRank(int rank, const LoadExperts& request) {
+    nodes_[rank]->Send(request);
+    return nodes_[rank]->Receive<ExpertsLoaded>().error;
+  }
+  void SendRequest(int rank, std::uint64_t request_id, std::vector<SlotAssignment> slots,
+                   std::optional<CallIndex> dispatch_index = {}) {
+    nodes_[rank]->Send(ExpertRequest{.request_id = request_id,
+                                     .call = {kJob, dispatch_index.value_or(0)},
+                                     .is_two_call = dispatch_index.has_value(),
+                                     .slots = std::move(slots),
+                                     .row = one_row_});
+  }
+  [[nodiscard]] std::array<TokenBatch, 1> MakeBatches(std::span<std::uint16_t> output = {}) const {
+    return {{{1, 2, std::as_bytes(std::span(input_)), {}, expert_ids_, weights_, output}}};
+  }
+  // Sends the rows and the seals of a call that both nodes have received.
+  void SendRows(CallIndex index, SlotMask refused_slots = 0) {
+    const TokenResult result{0, refused_slots, refused_slots == 0 ? two_row_ : ByteView()};
+    nodes_[1]->Send(ResultRow{index, result});
+    nodes_[1]->Send(Sealed{index, kEpoch, HashTokenResult(result)});
+    nodes_[0]->Send(Sealed{index, kEpoch, 0});
+  }
+  void SendOutcome(CallIndex index, std::optional<Failure> failure = {}) {
+    nodes_[0]->Send(OutcomeNotice{{kStep + index,
+                                   {kJob, index},
+                                   kEpoch,
+                                   0,
+                                   std::move(failure),
+                                   MachineRanges(MachineSet::MakeFull(kRankCount))}});
+  }
+  // Rank 0 receives one row, in the request `index`.
+  DispatchHandle DispatchToken(CallIndex index) {
+    DispatchHandle handle = client_->SubmitDispatch(MakeBatches());
+    for (auto& node : nodes_) EXPECT_EQ(node->Receive<Submit>().index, index);
+    SendRequest(0, index, {{1, 1, 0.5F}}, index);
+    for (auto& node : nodes_) node->Send(DispatchComplete{index});
+    EXPECT_THAT(handle.GetReceived().at(0).expert_ids, ElementsAre(-1, 1));
+    return handle;
+  }
+  void KillNode(int rank) {
+    listeners_[rank].Close();
+    nodes_[rank].reset();
+  }
+  static void ExpectRows(const StepResult& result) {
+    EXPECT_THAT(result[1].output.first(kHiddenSize), Each(kTwo));
+    EXPECT_THAT(result[1].output.last(kHiddenSize), Each(0));
+  }
+
+  std::vector<std::uint16_t> input_ =
+      std::vector<std::uint16_t>(std::size_t{2} * kHiddenSize, kOne);
+  const std::vector<std::int32_t> expert_ids_ = {3, 1, -1, -1};
+  const std::vector<float> weights_ = {1, 1, 1, 1};
+  const Bytes one_row_ = MakeRow(kOne);
+  const Bytes two_row_ = MakeRow(kTwo);
+  const TemporaryDirectory directory_;
+  std::vector<FileDescriptor> listeners_;
+  std::array<std::optional<ScriptedConnection>, kRankCount> nodes_;
+  std::optional<Client> client_;
+};
+
+void CopyRows(const ExpertBatch& batch) {
+  std::memcpy(batch.output.data(), batch.rows.data(), batch.rows.size());
+}
+
+TEST_F(ClientTest, ReturnsOutputsInCallerMemoryBeforeTheAcknowledgement) {
+  Connect();
+  std::vector<std::uint16_t> output(input_.size(), 7);
+  std::vector<std::pair<std::size_t, std::size_t>> progress;
+  std::vector<StepEvent> events;
+  PendingStep step = client_->Submit(
+      MakeBatches(output),
+      {.on_progress = [&](auto count, auto total) { progress.emplace_back(count, total); },
+       .on_event = [&](StepEvent event) { events.push_back(event); }});
+  EXPECT_EQ(nodes_[1]->Receive<TokenRows>().rows.size(), 2 * input_.size());
+  SendRows(0);
+  const StepResult early = step.GetOutputs();
+  ExpectRows(early);
+  EXPECT_EQ(early.step, kNoStep);
+  EXPECT_EQ(early[1].output.data(), output.data());
+  EXPECT_FALSE(step.WaitFor(Timeout(0)));
+  output[0] = 9;  // The rows are the caller's now.
+  SendOutcome(0);
+  EXPECT_EQ(step.Wait().step, kStep);
+  EXPECT_EQ(output[0], 9);
+  EXPECT_THAT(progress, ElementsAre(testing::Pair(1, 1)));
+  EXPECT_THAT(events, ElementsAre(StepEvent::kOutputs, StepEvent::kCompleted));
+  EXPECT_EQ(nodes_[1]->Receive<ResultsReceived>().step, kStep);
+  EXPECT_THROW(step.Wait(), InvalidArgument);
+}
+
+TEST_F(ClientTest, RejectsOutputThatOverlapsTheInput) {
+  Connect();
+  EXPECT_THAT([&] { client_->Exchange(MakeBatches(input_)); },
+              ThrowsMessage<InvalidArgument>(HasSubstr("overlaps")));
+}
+
+TEST_F(ClientTest, FetchesMissingRowsThroughAnotherNode) {
+  Connect();
+  PendingStep step = client_->Submit(MakeBatches());
+  nodes_[1]->Receive<TokenRows>();
+  KillNode(1);
+  nodes_[0]->Send(Sealed{0, kEpoch, 0});
+  SendOutcome(0);
+  const TokenResult result{.row = two_row_};
+  for (const Bytes& row : {one_row_, two_row_}) {  // The first one contradicts the digest.
+    ScriptedConnection connection(listeners_[0]);
+    EXPECT_EQ(connection.Receive<FetchRequest>().step, kStep);
+    connection.Send(FetchRow{0, 2, {.row = row}});
+    connection.Send(
+        FetchReply{0, FetchStatus::kOk, 2, HashTokenResult(result), nodes_[0]->GetClient()});
+  }
+  ExpectRows(step.Wait());
+}
+
+TEST_F(ClientTest, ReportsFailureOfDroppedStepOnClose) {
+  Connect();
+  {
+    PendingStep step = client_->Submit(MakeBatches());
+    nodes_[1]->Receive<TokenRows>();
+    SendRows(0);
+    ExpectRows(step.GetOutputs());
+  }
+  SendOutcome(0, Failure{FailureCode::kNoCapacity, "the disk is full"});
+  EXPECT_THAT([&] { client_->Close(); }, testing::Throws<StepFailed>(testing::Property(
+                                             &StepFailed::GetKind, FailureKind::kNoCapacity)));
+  nodes_[0]->Receive<Leave>();
+  EXPECT_NO_THROW(client_->Close());
+  EXPECT_THROW(client_->Exchange({}), InvalidArgument);
+}
+
+TEST_F(ClientTest, SynchronizeThrowsForRefusalsThatNoCallHasReported) {
+  Connect();
+  const PendingStep step = client_->Submit(MakeBatches());
+  nodes_[1]->Receive<TokenRows>();
+  SendRows(0, /*refused_slots=*/1);
+  SendOutcome(0);
+  EXPECT_THAT([&] { client_->Synchronize(); }, ThrowsMessage<TokensRefused>(HasSubstr("expert 3")));
+  EXPECT_THAT(client_->Synchronize(), ElementsAre());
+}
+
+TEST_F(ClientTest, CancelsStepOnInterruptAndLeavesCallerMemoryAlone) {
+  std::atomic<bool> is_interrupted = false;
+  Connect({.check_interrupt = [&] {
+    Require<std::range_error>(!is_interrupted.exchange(false), "stop");
+  }});
+  std::vector<std::uint16_t> output(input_.size(), 7);
+  PendingStep step = client_->Submit(MakeBatches(output));
+  is_interrupted = true;
+  EXPECT_THROW(step.Wait(), std::range_error);
+  EXPECT_THAT(nodes_[1]->Receive<Cancel>().reason, HasSubstr("interrupted"));
+  SendRows(0);
+  SendOutcome(0);
+  client_->Synchronize();
+  EXPECT_EQ(output[0], 7);
+  EXPECT_THROW(step.Wait(), OutcomeUnknown);
+}
+
+TEST_F(ClientTest, ClosesConnectionOnMalformedRowAndNamesItAtTimeout) {
+  Connect();
+  PendingStep step = client_->Submit(MakeBatches(), {.timeout = Timeout(1)});
+  nodes_[1]->Receive<TokenRows>();
+  nodes_[1]->Send(ResultRow{0, {.token_index = 9, .row = two_row_}});
+  EXPECT_THAT([&] { step.Wait(); }, ThrowsMessage<OutcomeUnknown>(HasSubstr("token_index=9")));
+}
+
+TEST_F(ClientTest, CombinesHandlesInAnyOrder) {
+  Connect();
+  std::array handles = {DispatchToken(0), DispatchToken(1)};
+  for (const CallIndex index : {1, 0}) {
+    const std::array terms = {ExpertTerms{0, std::span(input_).first(kHiddenSize)}};
+    PendingStep step = client_->SubmitCombine(handles[index], terms);
+    const auto reply = nodes_[0]->Receive<ExpertReply>();
+    EXPECT_EQ(reply.request_id, index);
+    EXPECT_THAT(reply.terms, testing::ElementsAreArray(one_row_));
+    SendRows(index);
+    ExpectRows(step.GetOutputs());
+  }
+}
+
+TEST_F(ClientTest, DiscardsEarlierHandleBeforeWaitingForAcknowledgement) {
+  Connect();
+  DispatchHandle handle = DispatchToken(0);
+  auto node = std::async(std::launch::async, [&] {
+    EXPECT_EQ(nodes_[0]->Receive<ExpertReply>().failed_slots, 2U);
+    nodes_[1]->Receive<Submit>();
+    for (const CallIndex index : {0, 1}) {
+      SendRows(index);
+      SendOutcome(index);
+    }
+    EXPECT_EQ(nodes_[1]->Receive<ResultsReceived>().step, kStep);
+  });
+  ExpectRows(client_->Exchange(MakeBatches()));
+  node.get();
+  EXPECT_FALSE(handle.IsOpen());
+  EXPECT_THAT([&] { client_->Combine(handle, {}); },
+              ThrowsMessage<InvalidArgument>(HasSubstr("discarded")));
+  EXPECT_NO_THROW(client_->Close());
+}
+
+TEST_F(ClientTest, ServesExpertsWhileOtherThreadsDispatchAndCombine) {
+  Connect({.expert_function = CopyRows, .io_thread_count = 2});
+  constexpr CallIndex kCallCount = 200;
+  const auto run_node = [&](int rank) {
+    for (CallIndex index = 0; index < kCallCount; ++index) {
+      nodes_[rank]->Receive<Submit>();
+      SendRequest(rank, 0, {{0, static_cast<ExpertId>(2 * rank), 2}});
+      EXPECT_THAT(nodes_[rank]->Receive<ExpertReply>().terms, testing::ElementsAreArray(two_row_));
+      SendRequest(rank, 1, {{0, 0, 1}}, index);
+      nodes_[rank]->Send(DispatchComplete{index});
+      EXPECT_THAT(nodes_[rank]->Receive<ExpertReply>().terms, testing::ElementsAreArray(one_row_));
+      const TokenResult result{.row = two_row_};
+      if (rank == 1) nodes_[1]->Send(ResultRow{index, result});
+      nodes_[rank]->Send(Sealed{index, kEpoch, rank == 1 ? HashTokenResult(result) : 0});
+      if (rank == 0) SendOutcome(index);
+    }
+  };
+  std::array threads = {std::jthread(run_node, 0), std::jthread(run_node, 1)};
+  for (CallIndex index = 0; index < kCallCount; ++index) {
+    DispatchHandle handle = client_->SubmitDispatch(MakeBatches());
+    std::async(std::launch::async, [&] {
+      const auto row = std::span(input_).first(kHiddenSize);
+      ExpectRows(client_->Combine(handle, std::array{ExpertTerms{0, row}, ExpertTerms{1, row}}));
+    }).get();
+  }
+}
+
+TEST_F(ClientTest, GroupsRowsByExpert) {
+  std::vector<std::int32_t> experts;
+  std::vector<std::int32_t> row_counts;
+  Connect({.grouped_expert_function = [&](const GroupedExpertBatch& batch) {
+    experts.assign(batch.experts.begin(), batch.experts.end());
+    row_counts.assign(batch.row_counts.begin(), batch.row_counts.end());
+    std::ranges::fill(batch.output.first(kHiddenSize), kOne);
+    std::ranges::fill(batch.output.last(kHiddenSize), kTwo);
+  }});
+  SendRequest(0, 5, {{0, 1, 1}, {1, 0, 1}});
+  EXPECT_THAT(
+      nodes_[0]->Receive<ExpertReply>().terms,
+      testing::ElementsAreArray(ConcatenateBytes(std::array<ByteView, 2>{two_row_, one_row_})));
+  KillNode(0);
+  KillNode(1);
+  client_->Close();
+  EXPECT_THAT(experts, ElementsAre(0, 1));
+  EXPECT_THAT(row_counts, ElementsAre(1, 1));
+}
+
+TEST_F(ClientTest, RefusesOnlyTheSlotsOfTheExpertThatThrows) {
+  Connect({.expert_function = [](const ExpertBatch& batch) {
+    Require(batch.expert == 0, "no weights");
+  }});
+  SendRequest(0, 5, {{0, 0, 1}, {1, 1, 1}});
+  EXPECT_EQ(nodes_[0]->Receive<ExpertReply>().failed_slots, 2U);
+  EXPECT_THAT([&] { client_->Serve(); },
+              ThrowsMessage<ExpertFailed>(HasSubstr("expert 1 of layer 0")));
+}
+
+TEST_F(ClientTest, SendsHeartbeatsDuringExpertCallAndWaitsForItOnDestruction) {
+  std::latch has_started(1);
+  std::atomic<bool> is_running = false;
+  std::latch may_return(1);
+  Connect({.expert_function = [&](const ExpertBatch&) {
+    is_running = true;
+    has_started.count_down();
+    may_return.wait();
+    is_running = false;
+  }});
+  SendRequest(0, 5, {{0, 0, 1}});
+  has_started.wait();
+  for (int count = 0; count < 2; ++count) nodes_[0]->Receive<Heartbeat>();
+  auto destruction = std::async(std::launch::async, [&] {
+    client_.reset();
+    return is_running.load();
+  });
+  for (int rank = 0; rank < kRankCount; ++rank) {
+    nodes_[rank]->Receive<Leave>();
+    KillNode(rank);
+  }
+  EXPECT_EQ(destruction.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  may_return.count_down();
+  EXPECT_FALSE(destruction.get());
+}
+
+TEST_F(ClientTest, ServesDuringLoadAndDropsOnlyAfterRunningExpertCalls) {
+  std::latch may_load(1);
+  std::latch has_started(1);
+  std::latch may_return(1);
+  std::promise<PlacementMap> dropped;
+  Connect({.expert_function =
+               [&](const ExpertBatch& batch) {
+                 CopyRows(batch);
+                 if (batch.expert != 1) return;
+                 has_started.count_down();
+                 may_return.wait();
+               },
+           .expert_slot_count = 3,
+           .load_experts =
+               [&](int rank, const PlacementMap& experts) {
+                 if (rank == 0 && experts == PlacementMap{{3}}) may_load.wait();
+               },
+           .drop_experts = [&](int, const PlacementMap& experts) { dropped.set_value(experts); }});
+  nodes_[0]->Send(LoadExperts{1, false, {{0, 1, 3}}});
+  SendRequest(0, 5, {{0, 0, 1}});
+  EXPECT_EQ(nodes_[0]->Receive<ExpertReply>().failed_slots, 0U);
+  may_load.count_down();
+  EXPECT_EQ(nodes_[0]->Receive<ExpertsLoaded>().error, "");
+  EXPECT_THAT(LoadOnRank(0, {2, false, {{0, 1, 2, 3}}}), HasSubstr("expert_slot_count=3"));
+
+  SendRequest(0, 6, {{0, 1, 1}});
+  has_started.wait();
+  nodes_[0]->Send(LoadExperts{3, false, {{0, 3}}});
+  std::future<PlacementMap> drop = dropped.get_future();
+  EXPECT_EQ(drop.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  may_return.count_down();
+  EXPECT_EQ(drop.get(), PlacementMap{{1}});
+  KillNode(0);
+  KillNode(1);
+  client_->Close();
+}
+
+TEST_F(ClientTest, CallsPlacementCallbackForEachPlacementButTheInitialOne) {
+  std::vector<PlacementMap> calls;
+  Connect(
+      {.expert_function = CopyRows,
+       .placement_callback = [&](int, const PlacementMap& experts) { calls.push_back(experts); }});
+  EXPECT_EQ(LoadOnRank(0, {1, false, {{0, 1, 2}}, {{1, 2}}}), "");
+  EXPECT_EQ(LoadOnRank(0, {2, false, {{1, 2}}}), "");
+  EXPECT_EQ(LoadOnRank(0, {3, false, {{0, 3}}}), "");  // It has missed a change.
+  KillNode(0);
+  KillNode(1);
+  client_->Close();
+  EXPECT_THAT(calls, ElementsAre(PlacementMap{{1, 2}}, PlacementMap{{0, 3}}));
+}
+
+TEST_F(ClientTest, RefusesCallsInForkedChildAndKeepsParentConnected) {
+  Connect();
+  const pid_t child = fork();
+  if (child == 0) {
+    try {
+      client_->Exchange({});
+    } catch (const InvalidArgument&) {
+      client_.reset();
+      _exit(0);
+    }
+    _exit(1);
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  PendingStep step = client_->Submit(MakeBatches());
+  EXPECT_EQ(nodes_[1]->Receive<Submit>().token_count, 2U);
+  step.Cancel();
+}
+
+}  // namespace
+}  // namespace hulmesh

@@ -1,0 +1,476 @@
+#include "client_protocol/client_session.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "protocol/limits.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::ThrowsMessage;
+
+constexpr ClientId kClient = 77;
+constexpr ClusterId kCluster = 5;
+constexpr JobId kJob = 3;
+constexpr Epoch kEpoch = 2;
+constexpr std::uint64_t kDigest = 1234;
+constexpr StepId kFirstStep = 100;
+
+// Plays the nodes of machines 0 to 3. The client's ranks start at 0.
+class ClientSessionTest : public testing::Test, private SessionHost {
+ protected:
+  void CreateSession(int rank_count, int world_size, int window = 8) {
+    SessionOptions options{.client = {.id = kClient},
+                           .group = 9,
+                           .ranks = MachineSet::MakeFull(rank_count).ToVector(),
+                           .world = MachineSet::MakeFull(world_size),
+                           .local_machines = {0, 1, 2, 3},
+                           .window = window};
+    world_ = options.world;
+    sent_.resize(rank_count + 1);
+    session_.emplace(std::move(options), static_cast<SessionHost&>(*this));
+    Advance(0s);
+  }
+  void ConnectSession(int rank_count, int world_size, int window = 8) {
+    CreateSession(rank_count, world_size, window);
+    for (int rank = 0; rank < rank_count; ++rank) Deliver(rank, Welcome{kCluster});
+    AnswerAttach(AttachStatus::kActive);
+    ASSERT_TRUE(session_->IsConnected());
+  }
+  // Returns the request.
+  Attach AnswerAttach(AttachStatus status, JobId job = kJob) {
+    std::vector<Attach> requests;
+    for (std::size_t rank = 0; rank + 1 < sent_.size(); ++rank) {
+      for (const Attach& request : TakeSent<Attach>(rank)) requests.push_back(request);
+    }
+    const Attach request = requests.at(requests.size() - 1);
+    attach_number_ = request.attach_number;
+    const std::vector<MachineId> ranks = request.connected_ranks.ToSet().ToVector();
+    Deliver(ranks.front(), AttachReply{attach_number_, status, job});
+    for (const MachineId rank :
+         status == AttachStatus::kJobEnded ? std::vector<MachineId>() : ranks) {
+      const bool is_active = status == AttachStatus::kActive;
+      Deliver(rank,
+              RankState{job, attach_number_, is_active ? RankStatus::kActive : RankStatus::kJoining,
+                        request.next_index});
+    }
+    return request;
+  }
+  void RestartNode(int rank) {
+    session_->HandleConnectionClosed(rank, "", now_);
+    Advance(50ms);
+    Deliver(rank, Welcome{kCluster});
+  }
+  void KillNode(MachineId rank) {
+    dead_machines_.insert(rank);
+    session_->HandleConnectionClosed(rank, "", now_);
+    Advance(0s);
+  }
+
+  CallPointer AddCall(CallDescription description = {}) {
+    auto call = std::make_shared<ClientCall>();
+    if (description.timeout == 0s) description.timeout = 60s;
+    call->description = std::move(description);
+    session_->AddCall(call, now_);
+    Advance(0s);
+    return call;
+  }
+  void DeliverRows(int rank, const CallPointer& call, Epoch epoch = kEpoch) {
+    session_->HandleRowsComplete(*call, rank, kDigest, /*has_tokens=*/true);
+    Deliver(rank, Sealed{call->id.value().index, epoch, kDigest});
+  }
+  void Commit(std::size_t connection, CallIndex index,
+              const std::vector<MachineId>& lost_ranks = {}) {
+    Deliver(connection, OutcomeNotice{{kFirstStep + index,
+                                       {kJob, index},
+                                       kEpoch,
+                                       0,
+                                       std::nullopt,
+                                       MachineRanges(world_ - MachineSet(lost_ranks))}});
+  }
+  void Fail(CallIndex index, FailureCode code = FailureCode::kTimeout) {
+    Deliver(0, OutcomeNotice{
+                   {kFirstStep + index, {kJob, index}, kEpoch, 0, Failure{code, "the cause"}}});
+  }
+  // Does what a caller's wait does.
+  void ThrowError(const CallPointer& call) {
+    ASSERT_TRUE(call->error);
+    session_->RecordErrorDelivery(call);
+    Advance(0s);
+    std::rethrow_exception(call->error);
+  }
+
+  template <typename Message>
+  void Deliver(std::size_t connection, const Message& message) {
+    const Bytes bytes = EncodeClientMessage(message);
+    ByteView input = bytes;
+    session_->HandleMessage(connection, TakeClientMessage(input).value(), now_);
+    Advance(0s);
+  }
+  void Advance(Duration duration) {
+    const Time end = now_ + duration;
+    for (Time time = session_->Poll(now_); time <= end; time = session_->Poll(now_)) {
+      now_ = std::max(now_, time);
+    }
+    now_ = end;
+  }
+  template <typename Message>
+  std::vector<Message> TakeSent(std::size_t connection) {
+    std::vector<Message> messages;
+    std::erase_if(sent_.at(connection), [&](const auto& entry) {
+      if (entry.first == Message::kType) messages.push_back(Decode<Message>(entry.second));
+      return entry.first == Message::kType;
+    });
+    return messages;
+  }
+  std::vector<CallIndex> TakeSubmittedIndexes(int rank) {
+    std::vector<CallIndex> indexes;
+    for (const Submit& submit : TakeSent<Submit>(rank)) indexes.push_back(submit.index);
+    return indexes;
+  }
+
+  Time now_ = 1000s;
+  MachineSet world_;
+  std::uint32_t attach_number_ = 0;
+  std::set<MachineId> dead_machines_;
+  std::vector<std::size_t> fetched_ranks_;
+  std::optional<ClientSession> session_;
+
+ private:
+  bool OpenConnection(std::size_t /*connection*/, MachineId machine) override {
+    return !dead_machines_.contains(machine);
+  }
+  void CloseConnection(std::size_t /*connection*/) override {}
+  void SendMessage(std::size_t connection, Bytes bytes) override {
+    ByteView input = bytes;
+    while (const auto message = TakeClientMessage(input)) {
+      sent_[connection].emplace_back(message->type,
+                                     Bytes(message->body.begin(), message->body.end()));
+    }
+  }
+  void SendHeartbeat(std::size_t connection) override {
+    SendMessage(connection, EncodeClientMessage(Heartbeat{}));
+  }
+  void SendSubmit(const CallPointer& /*call*/, std::size_t rank_index, Submit submit) override {
+    SendMessage(rank_index, EncodeClientMessage(submit));
+  }
+  void FetchResults(const CallPointer& /*call*/, std::size_t rank_index) override {
+    fetched_ranks_.push_back(rank_index);
+  }
+  void HandleCallChanged(const CallPointer& /*call*/) override {}
+  void HandleCallRetired(const CallPointer& /*call*/) override {}
+
+  std::vector<std::vector<std::pair<ClientMessageType, Bytes>>> sent_;
+};
+
+bool IsAcknowledged(const CallPointer& call) { return call->is_complete && !call->error; }
+
+TEST_F(ClientSessionTest, HasOutputsBeforeOutcomeAndSendsReceiptOnlyAfterIt) {
+  ConnectSession(2, 2);
+  const CallPointer call = AddCall();
+  DeliverRows(0, call);
+  EXPECT_FALSE(call->has_outputs);
+  DeliverRows(1, call);
+  EXPECT_TRUE(call->has_outputs);
+  Advance(100ms);
+  EXPECT_FALSE(call->is_complete);
+  EXPECT_THAT(TakeSent<ResultsReceived>(1), IsEmpty());
+  Commit(0, 0);
+  EXPECT_TRUE(IsAcknowledged(call));
+  Advance(100ms);
+  EXPECT_EQ(TakeSent<ResultsReceived>(1).at(0).step, kFirstStep);
+}
+
+TEST_F(ClientSessionTest, GivesIdleRankNoOutputsBeforeItsCallRuns) {
+  ConnectSession(1, 2);
+  const CallPointer call = AddCall();
+  session_->HandleRowsComplete(*call, 0, 0, /*has_tokens=*/false);
+  Advance(100ms);
+  EXPECT_FALSE(call->has_outputs);
+  Deliver(0, Sealed{0, kEpoch, 0});
+  EXPECT_TRUE(call->has_outputs);
+}
+
+TEST_F(ClientSessionTest, LimitsCallsInFlightByCountAndCompletesThemInOrder) {
+  ConnectSession(1, 1, /*window=*/2);
+  const std::array calls = {AddCall(), AddCall(), AddCall()};
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(0, 1));
+  DeliverRows(0, calls[0]);
+  DeliverRows(0, calls[1]);
+  Commit(0, 1);
+  EXPECT_FALSE(calls[1]->is_complete);
+  Commit(0, 0);
+  EXPECT_TRUE(IsAcknowledged(calls[1]));
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(2));
+}
+
+TEST_F(ClientSessionTest, LimitsBytesInFlightUnlessAnOpenDispatchWouldBlockForever) {
+  ConnectSession(1, 1);
+  const CallPointer first = AddCall({.byte_count = 2 * kWindowBytes});
+  AddCall({.is_two_call = true, .byte_count = kWindowBytes});
+  AddCall({.is_two_call = true, .byte_count = kWindowBytes});
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(0));
+  DeliverRows(0, first);
+  Commit(0, 0);
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(1, 2));
+}
+
+TEST_F(ClientSessionTest, CountsFailureAsNoticedOnlyWhenItReachesTheCaller) {
+  ConnectSession(1, 2);
+  const CallPointer failed = AddCall();
+  Fail(0);
+  AddCall();
+  EXPECT_TRUE(session_->FindUnreportedFailure());
+  EXPECT_THAT([&] { ThrowError(failed); }, ThrowsMessage<StepFailed>("step 100 failed: the cause"));
+  Fail(1);
+  EXPECT_FALSE(session_->FindUnreportedFailure());
+  AddCall();
+  const std::vector<Submit> submits = TakeSent<Submit>(0);
+  EXPECT_EQ(submits.at(1).error_end_index, 0U);
+  EXPECT_EQ(submits.at(2).error_end_index, 1U);
+  EXPECT_EQ(submits.at(2).failed_end_index, 1U);
+}
+
+TEST_F(ClientSessionTest, CancelsCallAtTimeoutWhichIsNoStepFailed) {
+  ConnectSession(1, 2);
+  const CallPointer call = AddCall({.timeout = 500ms});
+  EXPECT_EQ(TakeSent<Submit>(0).at(0).timeout_milliseconds, 400U);
+  Advance(500ms);
+  EXPECT_THROW(ThrowError(call), OutcomeUnknown);
+  EXPECT_THAT(TakeSent<Cancel>(0), SizeIs(1));
+  AddCall();
+  const Submit next = TakeSent<Submit>(0).at(0);
+  EXPECT_EQ(next.error_end_index, 1U);
+  EXPECT_EQ(next.failed_end_index, 0U);
+}
+
+TEST_F(ClientSessionTest, UsesUpNumbersOfRejectedAndCancelledCallsInSharedWorld) {
+  ConnectSession(1, 2, /*window=*/1);
+  AddCall();
+  session_->CancelCall(AddCall(), "was cancelled");
+  AddCall({.rejection = "bad rows"});
+  const std::vector<Submit> submits = TakeSent<Submit>(0);
+  ASSERT_THAT(submits, SizeIs(3));
+  EXPECT_THAT(submits[1].rejection, HasSubstr("was cancelled"));
+  EXPECT_EQ(submits[2].rejection, "bad rows");
+  EXPECT_EQ(submits[2].index, 2U);
+}
+
+TEST_F(ClientSessionTest, GivesRejectedCallNoNumberWithoutPeers) {
+  ConnectSession(1, 1);
+  AddCall({.rejection = "bad rows"});
+  AddCall();
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(0));
+}
+
+TEST_F(ClientSessionTest, SynchronizeThrowsOnceAndContinuesAtTheNextStart) {
+  ConnectSession(1, 2);
+  AddCall();
+  AddCall();
+  Fail(0);
+  Fail(1);
+  EXPECT_THROW(std::rethrow_exception(session_->Synchronize()), StepFailed);
+  EXPECT_FALSE(session_->Synchronize());
+  EXPECT_EQ(TakeSent<Skip>(0).at(0).next_index, 2U);
+  std::ignore = TakeSent<Submit>(0);
+  const CallPointer call = AddCall();
+  Deliver(0, RankState{kJob, attach_number_, RankStatus::kActive, 0, /*start_index=*/0});
+  EXPECT_FALSE(call->id);
+  Deliver(0, RankState{kJob, attach_number_, RankStatus::kActive, 0, /*start_index=*/5});
+  const Submit submit = TakeSent<Submit>(0).at(0);
+  EXPECT_EQ(submit.index, 5U);
+  EXPECT_EQ(submit.failed_end_index, 5U);
+}
+
+TEST_F(ClientSessionTest, FailsEveryCallOfJoinerUntilItsCallerHasNoticedTheJoin) {
+  CreateSession(1, 2);
+  Deliver(0, Welcome{kCluster});
+  AnswerAttach(AttachStatus::kJoining);
+  EXPECT_TRUE(session_->IsConnected());
+  const CallPointer first = AddCall();
+  EXPECT_FALSE(first->is_complete);
+  const JoinFailure join{kFirstStep, "a process joined"};
+  Deliver(0, RankState{kJob, attach_number_, RankStatus::kActive, 7, 7, join});
+  const CallPointer second = AddCall();
+  EXPECT_TRUE(first->error);
+  EXPECT_THAT([&] { ThrowError(second); }, ThrowsMessage<StepFailed>(HasSubstr("joined")));
+  Deliver(0, RankState{kJob, attach_number_, RankStatus::kActive, 7, 7, join});
+  EXPECT_FALSE(AddCall()->is_complete);
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(7));
+}
+
+TEST_F(ClientSessionTest, StartsAtZeroWithoutFailureWhenNewJobTakesOverJoiner) {
+  CreateSession(1, 2);
+  Deliver(0, Welcome{kCluster});
+  AnswerAttach(AttachStatus::kJoining);
+  const CallPointer call = AddCall();
+  Deliver(0, RankState{kJob + 1, attach_number_, RankStatus::kActive});
+  EXPECT_EQ(call->id, (CallId{kJob + 1, 0}));
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(0));
+}
+
+TEST_F(ClientSessionTest, SendsWaitingCallAfterReturnWithoutMissedCalls) {
+  ConnectSession(1, 2);
+  KillNode(0);
+  AddCall();
+  dead_machines_.clear();
+  RestartNode(0);
+  const Attach request = AnswerAttach(AttachStatus::kActive);
+  EXPECT_EQ(request.job, kJob);
+  EXPECT_EQ(request.next_index, 0U);
+  EXPECT_EQ(request.used_end_index, 1U);
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(0));
+}
+
+TEST_F(ClientSessionTest, NeverResubmitsAndEndsStaleCallsWithRankLost) {
+  ConnectSession(1, 2);
+  const CallPointer sent = AddCall();
+  KillNode(0);
+  const CallPointer unsent = AddCall();
+  dead_machines_.clear();
+  RestartNode(0);
+  AnswerAttach(AttachStatus::kJoining);
+  EXPECT_THROW(ThrowError(unsent), RankLost);
+  EXPECT_FALSE(TakeSent<OutcomeQuery>(0).at(0).forces_outcome);
+  Commit(0, 0, /*lost_ranks=*/{0});
+  EXPECT_THROW(ThrowError(sent), RankLost);
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(0));
+}
+
+TEST_F(ClientSessionTest, GoesOnWithoutPausedRankAndAttachesItAgain) {
+  ConnectSession(2, 2);
+  const CallPointer first = AddCall();
+  DeliverRows(0, first);
+  Commit(0, 0, /*lost_ranks=*/{1});
+  EXPECT_TRUE(IsAcknowledged(first));
+  const CallPointer second = AddCall();
+  DeliverRows(0, second);
+  EXPECT_TRUE(second->has_outputs);
+  EXPECT_FALSE(second->HasRows(1));
+  Deliver(1, RankState{kJob, attach_number_, RankStatus::kLost});
+  AddCall();
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(0, 1));
+  EXPECT_EQ(AnswerAttach(AttachStatus::kActive).next_index, 2U);
+  EXPECT_THAT(TakeSubmittedIndexes(1), ElementsAre(0, 2));
+}
+
+TEST_F(ClientSessionTest, RepeatsAttachOnAnotherConnectionWhenNodeIsSilent) {
+  CreateSession(2, 2);
+  Deliver(0, Welcome{kCluster});
+  Deliver(1, Welcome{kCluster});
+  const Attach request = TakeSent<Attach>(1).at(0);
+  Advance(600ms);
+  EXPECT_EQ(Encode(TakeSent<Attach>(0).at(0)), Encode(request));
+}
+
+TEST_F(ClientSessionTest, FetchesWhenSealIsOfAnotherEpochAndChecksTheClient) {
+  ConnectSession(1, 1);
+  const std::array calls = {AddCall(), AddCall()};
+  for (const CallPointer& call : calls) DeliverRows(0, call, kEpoch - 1);
+  Commit(0, 0);
+  EXPECT_THAT(fetched_ranks_, ElementsAre(0));
+  EXPECT_FALSE(calls[0]->is_complete);
+  session_->HandleFetchReply(*calls[0], 0, {.digest = kDigest, .client = kClient}, kDigest);
+  Commit(0, 1);
+  EXPECT_TRUE(IsAcknowledged(calls[0]));
+  session_->HandleFetchReply(*calls[1], 0, {.digest = kDigest, .client = kClient + 1}, kDigest);
+  Advance(0s);
+  EXPECT_THAT([&] { ThrowError(calls[1]); }, ThrowsMessage<ClientRejected>(HasSubstr("replaced")));
+  EXPECT_THROW(ThrowError(AddCall()), ClientRejected);
+}
+
+TEST_F(ClientSessionTest, AsksAnotherNodeWithoutForcingWhenOwnNodeIsSilent) {
+  ConnectSession(1, 2);
+  const CallPointer call = AddCall();
+  Advance(1100ms);
+  EXPECT_EQ(TakeSent<Hello>(1).at(0).cluster, kCluster);
+  Deliver(1, Welcome{kCluster});
+  EXPECT_FALSE(TakeSent<OutcomeQuery>(1).at(0).forces_outcome);
+  Commit(1, 0, /*lost_ranks=*/{0});
+  EXPECT_TRUE(IsAcknowledged(call));
+  EXPECT_FALSE(call->HasRows(0));
+}
+
+TEST_F(ClientSessionTest, ForcesOutcomeWithoutPeersOnceItsSilentNodeIsEvicted) {
+  ConnectSession(1, 1);
+  AddCall();
+  Advance(1100ms);
+  Deliver(1, Welcome{kCluster});
+  EXPECT_FALSE(TakeSent<OutcomeQuery>(1).at(0).forces_outcome);
+  const std::uint64_t request_id = TakeSent<StatusRequest>(1).at(0).request_id;
+  Deliver(1, StatusReply{request_id, {.members = MachineSet::MakeFull(4) - world_}});
+  EXPECT_TRUE(TakeSent<OutcomeQuery>(1).at(0).forces_outcome);
+}
+
+TEST_F(ClientSessionTest, StartsNewJobWhenItsOwnHasEnded) {
+  ConnectSession(1, 1);
+  session_->CancelCall(AddCall(), "was cancelled");
+  Fail(0, FailureCode::kRejected);
+  RestartNode(0);
+  AnswerAttach(AttachStatus::kJobEnded, 0);
+  const CallPointer call = AddCall();
+  EXPECT_EQ(AnswerAttach(AttachStatus::kActive, kJob + 1).job, 0U);
+  EXPECT_EQ(call->id, (CallId{kJob + 1, 0}));
+  EXPECT_EQ(TakeSent<Submit>(0).at(1).error_end_index, 0U);
+}
+
+TEST_F(ClientSessionTest, RejectsNodeOfAnotherCluster) {
+  ConnectSession(1, 1);
+  session_->HandleConnectionClosed(0, "", now_);
+  Advance(50ms);
+  Deliver(0, Welcome{kCluster + 1});
+  EXPECT_THAT([&] { ThrowError(AddCall()); }, ThrowsMessage<ClientRejected>(HasSubstr("cluster")));
+}
+
+TEST_F(ClientSessionTest, HasNoTimeoutBetweenDispatchAndCombine) {
+  ConnectSession(1, 2);
+  const CallPointer call = AddCall({.is_two_call = true, .timeout = 1s});
+  Deliver(0, DispatchComplete{0});
+  EXPECT_TRUE(call->is_dispatched);
+  Advance(10s);
+  EXPECT_FALSE(call->is_complete);
+  EXPECT_GE(TakeSent<Heartbeat>(0).size(), 10s / kClientHeartbeatInterval);
+  session_->CombineCall(*call, 1s, now_);
+  EXPECT_EQ(TakeSent<Combine>(0).at(0).timeout_milliseconds, 800U);
+  Advance(1s);
+  EXPECT_THROW(ThrowError(call), OutcomeUnknown);
+}
+
+TEST_F(ClientSessionTest, FailsRejectedDispatchWhileEarlierOneIsOpen) {
+  ConnectSession(1, 2);
+  const CallPointer first = AddCall({.is_two_call = true});
+  Deliver(0, DispatchComplete{0});
+  const CallPointer second = AddCall({.is_two_call = true});
+  Deliver(0, RejectionNotice{{kJob, 1}, {FailureCode::kMismatch, "labels differ", 4}});
+  EXPECT_THAT([&] { ThrowError(second); },
+              testing::Throws<StepFailed>(testing::Property(&StepFailed::GetMinimumLabel, 4)));
+  EXPECT_FALSE(first->is_complete);
+}
+
+TEST_F(ClientSessionTest, EndsDispatchWithoutRankWhoseMachineWasEvicted) {
+  ConnectSession(2, 2);
+  const CallPointer call = AddCall({.is_two_call = true});
+  Deliver(0, DispatchComplete{0});
+  Advance(300ms);
+  EXPECT_FALSE(call->is_dispatched);
+  Deliver(0, StatusReply{TakeSent<StatusRequest>(0).at(0).request_id,
+                         {.members = MachineSet::MakeFull(1)}});
+  EXPECT_TRUE(call->is_dispatched);
+}
+
+TEST_F(ClientSessionTest, IsUnavailableAtOnceWhenNoNodeAcceptsConnections) {
+  dead_machines_ = {0, 1};
+  CreateSession(2, 2);
+  EXPECT_THROW(std::rethrow_exception(session_->GetFatalError()), Unavailable);
+}
+
+}  // namespace
+}  // namespace hulmesh
