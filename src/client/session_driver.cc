@@ -144,7 +144,7 @@ void SessionDriver::ReleaseMemory(ClientStep& step) {
   for (std::size_t index = 0; index < step.rank_steps.size(); ++index) {
     if (step.ranks[index].digest && !step.error) continue;  // The connection has released it.
     connections_[index].ReleaseStep(step, /*continues=*/false);
-    step.rank_steps[index].results.ReleaseOutput();
+    if (step.error) step.rank_steps[index].results.ReleaseOutput();
     if (step.description.is_two_call && step.id) {
       connections_[index].RefuseDispatch(step.id->index);
       MarkForWriting(index);
