@@ -34,7 +34,8 @@ void ExpertHost::HandleRegistryChanged() {
     worker_.reset();
     return;
   }
-  if (worker_->loader.FollowPlacement(context_.registry.placements, context_.machine)) {
+  if (worker_->loader.FollowPlacement(context_.registry.placements, context_.machine,
+                                      context_.config.GetMachineCount())) {
     worker_->drop_request_id = first_request_id_ + requests_.size();
   }
 }

@@ -29,13 +29,21 @@ PlacementRows IntersectRows(const PlacementRows& left, const PlacementRows& righ
 
 }  // namespace
 
-bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId machine) {
+bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId machine,
+                                   int machine_count) {
   const LogPosition position = placements.GetChangePosition();
   if (std::exchange(change_position_, position) == position) return false;
   is_initial_placement_ = placements.IsInitial();
   PlacementRows required_experts = placements.GetRequiredExperts(machine);
-  // A failed load is repeated for each change.
-  if (required_experts == required_experts_ && error_.empty()) return false;
+  const VersionedPlacement* prepared = placements.FindPrepared();
+  bool is_new_preparation = false;
+  prepared_experts_.clear();
+  if (prepared != nullptr) {
+    is_new_preparation = std::exchange(prepared_version_, prepared->version) != prepared->version;
+    prepared_experts_ = ListHostedExperts({{prepared->placement.get()}}, machine, machine_count);
+  }
+  // The worker may reject any new placement. A failed load is repeated for each change.
+  if (required_experts == required_experts_ && !is_new_preparation && error_.empty()) return false;
   required_experts_ = std::move(required_experts);
   needs_request_ = true;
   error_.clear();
@@ -43,14 +51,14 @@ bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId m
   confirmed_experts_ = IntersectRows(confirmed_experts_, required_experts_);
   if (requested_experts_)
     requested_experts_ = IntersectRows(*requested_experts_, required_experts_);
-  is_loaded_ = IsSubset(required_experts_, confirmed_experts_);
+  is_loaded_ = !is_new_preparation && IsSubset(required_experts_, confirmed_experts_);
   return drops_experts;
 }
 
 LoadExperts ExpertLoader::TakeRequest() {
   needs_request_ = false;
   requested_experts_ = required_experts_;
-  return LoadExperts{++request_id_, is_initial_placement_, required_experts_};
+  return LoadExperts{++request_id_, is_initial_placement_, required_experts_, prepared_experts_};
 }
 
 void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {
@@ -58,7 +66,7 @@ void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {
   if (reply.error.empty()) {
     confirmed_experts_ = std::move(*requested_experts_);
     has_loaded_once_ = true;
-    is_loaded_ = IsSubset(required_experts_, confirmed_experts_);
+    is_loaded_ |= !needs_request_;
   } else if (!needs_request_) {
     error_ = reply.error.substr(0, kMaxTextBytes);
   }

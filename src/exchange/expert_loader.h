@@ -13,7 +13,7 @@ namespace hulmesh {
 class ExpertLoader {
  public:
   // Returns true if a confirmed expert is no longer required. It is unconfirmed from then on.
-  bool FollowPlacement(const PlacementTable& placements, MachineId machine);
+  bool FollowPlacement(const PlacementTable& placements, MachineId machine, int machine_count);
   [[nodiscard]] bool HasRequest() const { return needs_request_ && !requested_experts_; }
   // Returns the message to send. Requires HasRequest.
   [[nodiscard]] LoadExperts TakeRequest();
@@ -32,6 +32,8 @@ class ExpertLoader {
   PlacementRows required_experts_;
   PlacementRows confirmed_experts_{{}};
   std::optional<PlacementRows> requested_experts_;
+  PlacementRows prepared_experts_;  // No row if no placement is prepared.
+  std::optional<PlacementVersion> prepared_version_;
   std::uint64_t request_id_ = 0;
   bool needs_request_ = false;
   bool has_loaded_once_ = false;

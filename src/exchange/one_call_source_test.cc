@@ -202,13 +202,17 @@ TEST_F(OneCallSourceTest, DropsMovedExpertOnlyAfterItsOpenRequests) {
   ApplyEntry(PlacementPrepared{1});
   RunUntilIdle();
   EXPECT_FALSE(GetExchange(5).GetLoadState().is_loaded);
+  EXPECT_THAT(machines[1].loads.back().experts, ElementsAre(ElementsAre(0)));
+  EXPECT_THAT(machines[1].loads.back().prepared_experts, ElementsAre(IsEmpty()));
+  EXPECT_FALSE(GetExchange(1).GetLoadState().is_loaded);
+  ConfirmLoad(1);
   ConfirmLoad(5);
   EXPECT_TRUE(GetExchange(5).GetLoadState().is_loaded);
   ApplyEntry(PlacementSwitched{});
   EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 0);
   ApplyEntry(PlacementRetired{});
   RunUntilIdle();
-  EXPECT_THAT(machines[1].loads, SizeIs(1));
+  EXPECT_THAT(machines[1].loads, SizeIs(2));
   SendReply(1, machines[1].requests.at(0), /*failed_slots=*/1);
   EXPECT_THAT(machines[1].loads.back().experts, ElementsAre(IsEmpty()));
   AnswerRequests({5});
