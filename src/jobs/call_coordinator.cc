@@ -6,23 +6,36 @@
 namespace hulmesh {
 namespace {
 
-// Returns one client for each model id: those of the job's own clients or else, if these name no
-// model and serve no experts, those of the attached workers.
-std::map<std::string, const ClientDescription*> ListModels(const Registry& state, const Job& job) {
-  std::map<std::string, const ClientDescription*> models;
+using ClientsByModel = std::map<std::string, const ClientDescription*>;
+
+// Returns one connected client for each model id that the job's own clients name or serve.
+ClientsByModel ListOwnModels(const Job& job) {
+  ClientsByModel models;
   for (const JobRank& rank : job.ranks) {
     if (rank.status != RankStatus::kActive && rank.status != RankStatus::kJoining) continue;
-    const ClientDescription& description = job.FindClient(rank.client)->description;
-    if (description.serves_experts || !description.model_id.empty()) {
-      models.emplace(description.model_id, &description);
-    }
-  }
-  if (!models.empty()) return models;
-  for (const MachineId machine : state.workers.GetAttachedMachines().ToVector()) {
-    const ClientDescription& worker = state.workers.GetWorker(machine).client;
-    models.emplace(worker.model_id, &worker);
+    const ClientDescription& client = job.FindClient(rank.client)->description;
+    if (client.serves_experts || !client.model_id.empty()) models.emplace(client.model_id, &client);
   }
   return models;
+}
+
+ClientsByModel ListWorkerModels(const WorkerTable& workers) {
+  ClientsByModel models;
+  for (const MachineId machine : workers.GetAttachedMachines().ToVector()) {
+    const ClientDescription& client = workers.GetWorker(machine).client;
+    models.emplace(client.model_id, &client);
+  }
+  return models;
+}
+
+// While no worker is attached, the next one most likely has the model of the one that left last.
+std::string FindLatestModel(const WorkerTable& workers, int machine_count) {
+  const WorkerRecord* latest = &workers.GetWorker(0);
+  for (int machine = 1; machine < machine_count; ++machine) {
+    const WorkerRecord& worker = workers.GetWorker(machine);
+    if (worker.detach_position > latest->detach_position) latest = &worker;
+  }
+  return latest->client.model_id;
 }
 
 std::string DescribeModel(const ClientDescription& client) {
@@ -166,7 +179,9 @@ bool CallCoordinator::ProposeWithoutRanks(const Job& job) {
 }
 
 bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
-  const auto models = ListModels(proposal_.GetState(), job);
+  const WorkerTable& workers = proposal_.GetState().workers;
+  ClientsByModel models = ListOwnModels(job);
+  if (models.empty()) models = ListWorkerModels(workers);
   const bool needs_workers = config_.expert_mode == ExpertMode::kClient && call.submitted &&
                              call.submitted->shape && !call.submitted->shape->is_two_call;
   if (needs_workers && models.size() > 1) {
@@ -181,7 +196,10 @@ bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
     ScheduleJob(job.id, worker_deadline);
     return false;
   }
-  proposal_.AddEntry(JobStarted{job.id, models.size() == 1 ? models.begin()->first : ""});
+  // Among several ids the last is not empty, so no worker without an id serves a job that has one.
+  proposal_.AddEntry(JobStarted{job.id, models.empty()
+                                            ? FindLatestModel(workers, config_.GetMachineCount())
+                                            : models.rbegin()->first});
   return true;
 }
 

@@ -10,21 +10,21 @@ void MoveNewcomers(Job& previous, Job& job) {
   for (std::size_t index = 0; index < previous.ranks.size(); ++index) {
     JobRank& rank = previous.ranks[index];
     const JobClient* client = previous.FindClient(rank.client);
-    if (client == nullptr || !client->is_newcomer || client->has_left) continue;
-    if (job.FindClient(rank.client) == nullptr) {
+    if (client == nullptr || !client->is_newcomer) continue;
+    const JobRank previous_rank = std::exchange(rank, {rank.rank, RankStatus::kLost, 0, 0, 0, 0});
+    if (client->has_left) continue;
+    if (job.FindClient(previous_rank.client) == nullptr) {
       job.clients.push_back(
           {client->description, client->attach_number, client->placement_version});
     }
-    const bool is_connected = rank.status == RankStatus::kJoining;
+    const bool is_connected = previous_rank.status == RankStatus::kJoining;
     job.ranks.at(index) = {rank.rank,
                            is_connected ? RankStatus::kActive : RankStatus::kLost,
-                           rank.client,
-                           rank.attach_number,
+                           previous_rank.client,
+                           previous_rank.attach_number,
                            0,
                            is_connected ? JobRank::kNoEnd : 0,
                            0};
-    rank.status = RankStatus::kLost;
-    rank.client = 0;
   }
   std::erase_if(previous.clients, [](const JobClient& client) { return client.is_newcomer; });
 }
