@@ -1,4 +1,5 @@
-// Sends one token from rank 0 through experts that this process hosts.
+// Sends one token from rank 0 through experts that this process hosts, and uses its output before
+// the step is acknowledged.
 //
 //   hulmesh up --state-dir /tmp/example --torus 2x2x2 --top-k 2 --expert-mode client
 //   exchange_example /tmp/example
@@ -29,7 +30,8 @@ bool RunExample(const char* state_directory) {
   const hulmesh::ClusterSettings settings = hulmesh::Client(state_directory).GetSettings();
   std::vector<int> ranks(settings.machine_count);
   std::iota(ranks.begin(), ranks.end(), 0);
-  hulmesh::Client client(state_directory, {.ranks = ranks, .expert_function = RunExpert});
+  hulmesh::Client client(state_directory,
+                         {.ranks = ranks, .expert_function = RunExpert, .model_id = "example"});
 
   const std::vector<std::uint16_t> x(settings.hidden_size, ConvertToBf16(2));
   const std::vector<std::int32_t> expert_ids = {4, 8};
@@ -39,9 +41,12 @@ bool RunExample(const char* state_directory) {
                                                      .rows = std::as_bytes(std::span(x)),
                                                      .expert_ids = expert_ids,
                                                      .weights = weights}};
-  const hulmesh::StepResult result = client.Exchange(batches);
+  hulmesh::PendingStep step = client.Submit(batches);
+  const hulmesh::StepResult outputs = step.GetOutputs();
+  const std::span<const std::uint16_t> output = outputs[0].output;  // The next layer could start.
 
-  const std::span<const std::uint16_t> output = result[0].output;
+  const hulmesh::StepResult result = step.Wait();  // Now the rows are stored on two machines.
+  client.Close();
   std::cout << "step " << result.step
             << ": 0.5 * (4 * 2) + 0.25 * (8 * 2) = " << ConvertFromBf16(output[0]) << '\n';
   return std::ranges::count(output, ConvertToBf16(8)) == settings.hidden_size;
