@@ -5,6 +5,7 @@
 #include "cli/command_registry.h"
 #include "cluster/cluster.h"
 #include "cluster/host_file.h"
+#include "cluster/wiring_file.h"
 #include "io/clock.h"
 #include "workload/static_weights.h"
 
@@ -18,6 +19,7 @@ struct UpArguments {
   std::filesystem::path state_directory;
   std::string host_file;
   std::string host_name;
+  std::string wiring_file;
   std::string credentials_directory;
   int base_port = kDefaultBasePort;
   int timeout_seconds = static_cast<int>(LaunchOptions().timeout / std::chrono::seconds(1));
@@ -51,8 +53,11 @@ int RunUp(const UpArguments& arguments) {
   if (arguments.only_prepares) options.last_stage = LaunchStage::kPrepared;
   if (!arguments.host_file.empty()) {
     const std::vector<HostEntry> hosts = LoadHostFile(arguments.host_file);
-    options.deployment = MakeDeployment(hosts, arguments.host_name, arguments.base_port);
     if (hosts.size() > 1) config.host_indexes = AssignMachines(hosts, config.topology);
+    options.deployment = MakeDeployment(hosts, config, arguments.host_name, arguments.base_port);
+  }
+  if (!arguments.wiring_file.empty()) {
+    options.link_ips = LoadWiringFile(arguments.wiring_file, config.topology);
   }
   const LaunchResult result = StartCluster(state_directory, config, options);
   if (!result.deficit.empty()) fmt::print(stderr, "hulmesh: warning: {}\n", result.deficit);
@@ -90,6 +95,8 @@ CommandRunner DefineUp(CLI::App& command) {
       .add_option("--base-port", arguments->base_port,
                   "First of 6 + machine count ports, for TCP and UDP")
       ->needs(host_file);
+  command.add_option("--wiring", arguments->wiring_file,
+                     "Gives each end of each link its own address");
   command.add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for all machines")
       ->check(CLI::PositiveNumber);
   command.add_flag("--no-wait", arguments->skips_wait, "Return once the processes are started");

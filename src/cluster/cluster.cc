@@ -66,6 +66,9 @@ Deployment CheckExistingDeployment(const StateDirectory& state_directory,
   Deployment deployment = LoadDeployment(state_directory);
   Deployment requested = options.deployment.value_or(deployment);
   requested.host_names = deployment.host_names;
+  requested.link_ips = deployment.link_ips;
+  // The default positions of the members have changed since version 0.1.0.
+  requested.etcd_host_indexes = deployment.etcd_host_indexes;
   Require(requested == deployment,
           "state directory {} holds a cluster with other hosts or ports; delete it with "
           "`hulmesh down --remove`, or use another",
@@ -155,12 +158,17 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
   ValidateClusterConfig(config);
   const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
   const bool is_new = !fs::exists(state_directory.GetConfigPath());
-  const Deployment deployment = is_new ? PlanNewCluster(state_directory, config, options)
-                                       : CheckExistingDeployment(state_directory, options);
+  Deployment deployment = is_new ? PlanNewCluster(state_directory, config, options)
+                                 : CheckExistingDeployment(state_directory, options);
   const ProcessList processes = ListLocalProcesses(config, deployment);
   const ProcessList missing = ListMissingProcesses(state_directory, processes);
   const bool was_stopped = missing.GetCount() == processes.GetCount();
   const bool has_other_hosts = deployment.host_ips.size() > 1;
+  const bool has_new_wiring = !options.link_ips.empty() && options.link_ips != deployment.link_ips;
+  Require(was_stopped || !has_new_wiring,
+          "the cluster in {} runs with another --wiring; stop it with `hulmesh down` first",
+          state_directory.GetRoot().native());
+  if (has_new_wiring) deployment.link_ips = options.link_ips;
   if (!is_new) {
     UpdateCredentials(state_directory, deployment, options.credentials_directory);
     UpdateSettings(state_directory, config, was_stopped);
@@ -175,6 +183,8 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
   }
   if (is_new) {
     CreateClusterFiles(state_directory, config, deployment, options.credentials_directory);
+  } else if (has_new_wiring) {
+    SaveDeployment(state_directory, deployment);
   }
   PrepareMachines(state_directory, missing.machines, /*clears_link_faults=*/was_stopped);
   if (guard && has_other_hosts) {
@@ -191,6 +201,7 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
     StartEtcdMembers(state_directory, missing.etcd_members, options.executable);
     SpawnLocalNodes(state_directory, options.executable);
   }
+  const Time start = ReadClock();
   Readiness readiness{.is_host_serving = true};
   if (options.last_stage == LaunchStage::kServing) {
     readiness = WaitUntilServing(state_directory, options.timeout,
@@ -202,8 +213,8 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
   if (guard && keeps_running) guard->Dismiss();
   Require<Error>(has_succeeded, "the cluster {} after {} s: {}; {}see {}",
                  readiness.is_host_serving ? "is incomplete" : "does not serve",
-                 options.timeout / std::chrono::seconds(1), readiness.deficit,
-                 keeps_running ? "this host's processes keep running; " : "",
+                 std::min(options.timeout, ReadClock() - start) / std::chrono::seconds(1),
+                 readiness.deficit, keeps_running ? "this host's processes keep running; " : "",
                  state_directory.GetLogPath().native());
   return {missing.GetCount(), readiness.deficit};
 }

@@ -19,6 +19,8 @@ struct LaunchOptions {
   std::filesystem::path executable = "/proc/self/exe";
   // By default a new cluster gets a random loopback address of its own, and free ports on it.
   std::optional<Deployment> deployment;
+  // Deployment::link_ips. If empty, an existing cluster keeps its own.
+  std::vector<std::string> link_ips;
   // Credentials to copy into a new state directory. Required with several hosts.
   std::filesystem::path credentials_directory;
   LaunchStage last_stage = LaunchStage::kServing;

@@ -63,6 +63,8 @@ void CheckFaultIsPermitted(const StateDirectory& state_directory, const ClusterC
   Require(config.allow_faults, "the cluster in {} was started without --allow-faults",
           state_directory.GetRoot().native());
   ValidateFault(fault, config);
+  Require(config.emulates_links || !fault.IsLinkFault(),
+          "{} needs --link-emulation=on; use tc or ip link on a real link", FormatFault(fault));
   const int host_index = fault.etcd_member ? deployment.etcd_host_indexes.at(*fault.etcd_member)
                                            : GetHostIndex(config, fault.machine);
   Require(host_index == deployment.local_host_index, "{} must be injected on host {}",

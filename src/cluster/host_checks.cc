@@ -54,8 +54,10 @@ void CheckPorts(const ClusterConfig& config, const Deployment& deployment,
     std::ignore = ListenOnTcpSocket(deployment.GetEtcdPeerAddress(member));
   }
   for (const MachineId machine : processes.machines) {
-    std::ignore = ListenOnTcpSocket(deployment.GetNodeAddress(config, machine));
-    std::ignore = BindUdpSocket(deployment.GetNodeAddress(config, machine));
+    for (const TcpAddress& address : deployment.ListListenAddresses(config, machine)) {
+      std::ignore = ListenOnTcpSocket(address);
+      std::ignore = BindUdpSocket(address);
+    }
   }
 }
 

@@ -88,6 +88,50 @@ std::uint16_t FindHost(const std::vector<HostEntry>& hosts, const Topology& topo
   return std::ranges::find_if(hosts, contains_machine) - hosts.begin();
 }
 
+// Returns the distance in hops from the machines of `host` to the nearest machine of each host.
+std::vector<int> MeasureHostDistances(const ClusterConfig& config, std::size_t host_count,
+                                      int host) {
+  std::vector<int> machine_distances(config.GetMachineCount(), -1);
+  std::vector<MachineId> queue;
+  for (MachineId machine = 0; machine < config.GetMachineCount(); ++machine) {
+    if (GetHostIndex(config, machine) != host) continue;
+    machine_distances[machine] = 0;
+    queue.push_back(machine);
+  }
+  std::vector<int> distances(host_count, kMaxMachineCount);
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    const MachineId machine = queue[index];
+    int& distance = distances[GetHostIndex(config, machine)];
+    distance = std::min(distance, machine_distances[machine]);
+    for (Port port = 0; port < kPortCount; ++port) {
+      const MachineId peer = config.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
+      if (peer == kNoMachine || machine_distances[peer] >= 0) continue;
+      machine_distances[peer] = machine_distances[machine] + 1;
+      queue.push_back(peer);
+    }
+  }
+  return distances;
+}
+
+// One host comes from each third of the file, since neighbors in the file often share a rack, and
+// is as far as possible from those before it. On a torus they thus lie on a diagonal, in different
+// slabs.
+std::vector<int> SelectDistantHosts(const ClusterConfig& config, int host_count) {
+  std::vector<int> hosts = {0};
+  std::vector<double> proximities(host_count);
+  const int member_count = std::min(host_count, kEtcdMemberCount);
+  for (int member = 1; member < member_count; ++member) {
+    const std::vector<int> distances = MeasureHostDistances(config, host_count, hosts.back());
+    for (int host = 0; host < host_count; ++host) proximities[host] += 1.0 / (1 + distances[host]);
+    const auto get_position = [&](int third) {
+      return proximities.begin() + (third * host_count + member_count - 1) / member_count;
+    };
+    hosts.push_back(static_cast<int>(
+        std::min_element(get_position(member), get_position(member + 1)) - proximities.begin()));
+  }
+  return hosts;
+}
+
 }  // namespace
 
 std::vector<HostEntry> ParseHostFile(std::string_view text) {
@@ -146,8 +190,8 @@ std::vector<std::string> ListHostIps(const std::vector<HostEntry>& hosts) {
   return ips;
 }
 
-Deployment MakeDeployment(const std::vector<HostEntry>& hosts, std::string_view local_name,
-                          int base_port) {
+Deployment MakeDeployment(const std::vector<HostEntry>& hosts, const ClusterConfig& config,
+                          std::string_view local_name, int base_port) {
   const auto local_host = std::ranges::find(hosts, local_name, &HostEntry::name);
   Require(local_host != hosts.end(), "--host='{}' is not in the host file", local_name);
   const auto marked_count = std::ranges::count_if(hosts, &HostEntry::runs_etcd);
@@ -155,8 +199,9 @@ Deployment MakeDeployment(const std::vector<HostEntry>& hosts, std::string_view 
           marked_count, kEtcdMemberCount);
   std::vector<int> etcd_hosts;
   for (int index = 0; index < std::ssize(hosts); ++index) {
-    if (marked_count == 0 || hosts[index].runs_etcd) etcd_hosts.push_back(index);
+    if (hosts[index].runs_etcd) etcd_hosts.push_back(index);
   }
+  if (etcd_hosts.empty()) etcd_hosts = SelectDistantHosts(config, static_cast<int>(hosts.size()));
   Deployment deployment{.host_ips = ListHostIps(hosts),
                         .local_host_index = static_cast<int>(local_host - hosts.begin()),
                         .base_port = base_port};

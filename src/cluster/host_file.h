@@ -39,8 +39,10 @@ struct HostEntry {
 
 [[nodiscard]] std::vector<std::string> ListHostIps(const std::vector<HostEntry>& hosts);
 
-// The etcd members go to the hosts marked `etcd` in turn, or else to the first three hosts.
+// The etcd members go to the hosts marked `etcd` in turn. Without marks, they go to three hosts
+// that are far apart in `config`, whose `host_indexes` must be set.
 [[nodiscard]] Deployment MakeDeployment(const std::vector<HostEntry>& hosts,
-                                        std::string_view local_name, int base_port);
+                                        const ClusterConfig& config, std::string_view local_name,
+                                        int base_port);
 
 }  // namespace hulmesh

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "hulmesh/error.h"
 
 namespace hulmesh {
@@ -21,20 +23,44 @@ TEST(HostFileTest, ReadsRangesWithByteOrderMarkAndCrlf) {
       "\xEF\xBB\xBF"
       "a 127.0.0.1 x=0 # first\r\n\r\nb\t127.0.0.2 x=1-2 etcd\r\n");
   EXPECT_THAT(AssignMachines(hosts, MakeTorus({3, 2, 1})), ElementsAre(0, 1, 1, 0, 1, 1));
-  const Deployment deployment = MakeDeployment(hosts, "a", kDefaultBasePort);
+  const Deployment deployment = MakeDeployment(hosts, {}, "a", kDefaultBasePort);
   EXPECT_THAT(deployment.host_ips, ElementsAre("127.0.0.1", "127.0.0.2"));
   EXPECT_THAT(deployment.etcd_host_indexes, ElementsAre(1, 1, 1));
 }
 
-TEST(HostFileTest, EightHostsGetTheOctantsAndThreeGetEtcd) {
+TEST(HostFileTest, EightHostsGetTheOctants) {
   const Topology topology = MakeTorus({8, 8, 8});
   const auto host_indexes = AssignMachines(MakeHosts(8), topology);
   for (int machine = 0; machine < topology.GetMachineCount(); ++machine) {
     const auto [x, y, z] = GetCoordinates(topology.GetShape(), machine);
     EXPECT_EQ(host_indexes[machine], x / 4 + 2 * (y / 4) + 4 * (z / 4));
   }
-  EXPECT_THAT(MakeDeployment(MakeHosts(8), "127.0.0.5", kDefaultBasePort).etcd_host_indexes,
-              ElementsAre(0, 1, 2));
+}
+
+std::array<int, kEtcdMemberCount> SelectEtcdHosts(int host_count, const std::array<int, 3>& shape) {
+  const std::vector<HostEntry> hosts = MakeHosts(host_count);
+  ClusterConfig config{.topology = MakeTorus(shape)};
+  config.host_indexes = AssignMachines(hosts, config.topology);
+  return MakeDeployment(hosts, config, hosts[0].name, kDefaultBasePort).etcd_host_indexes;
+}
+
+TEST(HostFileTest, EtcdMembersShareNoSlabOfTheTorus) {
+  EXPECT_THAT(SelectEtcdHosts(1, {4, 4, 4}), ElementsAre(0, 0, 0));
+  EXPECT_THAT(SelectEtcdHosts(2, {4, 4, 4}), ElementsAre(0, 1, 0));
+  EXPECT_THAT(SelectEtcdHosts(3, {4, 4, 4}), ElementsAre(0, 1, 2));
+  EXPECT_THAT(SelectEtcdHosts(8, {8, 8, 8}), ElementsAre(0, 3, 6));
+  for (const int size : {3, 4, 6}) {
+    const Topology topology = MakeTorus({size, size, size});
+    const auto host_indexes = AssignMachines(MakeHosts(topology.GetMachineCount()), topology);
+    std::array<std::set<int>, 3> coordinates;
+    for (const int host : SelectEtcdHosts(topology.GetMachineCount(), topology.GetShape())) {
+      const auto position = GetCoordinates(
+          topology.GetShape(),
+          static_cast<int>(std::ranges::find(host_indexes, host) - host_indexes.begin()));
+      for (int axis = 0; axis < 3; ++axis) coordinates[axis].insert(position[axis]);
+    }
+    EXPECT_THAT(coordinates, testing::Each(testing::SizeIs(3))) << "size=" << size;
+  }
 }
 
 TEST(HostFileTest, AnyHostCountGetsBalancedShares) {

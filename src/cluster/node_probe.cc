@@ -65,10 +65,9 @@ std::vector<std::optional<NodeReport>> NodeProbe::ReadReports(Duration timeout) 
   return SendCommand(AdminCommand::kReport, local_machines_, timeout);
 }
 
-std::vector<std::optional<NodeReport>> NodeProbe::SendCommand(AdminCommand command,
-                                                              std::span<const MachineId> machines,
-                                                              Duration timeout) {
-  const AdminRequest request{++request_count_, command};
+std::vector<std::optional<NodeReport>> NodeProbe::ExchangeMessages(
+    AdminRequest request, std::span<const MachineId> machines, Duration timeout) {
+  request.request_id = ++request_count_;
   std::vector<MachineId> pending;
   for (const MachineId machine : machines) {
     // The first attempt fails if the connection led to an earlier process.

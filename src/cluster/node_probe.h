@@ -36,9 +36,19 @@ class NodeProbe {
   // Like ReadReports, but sends `command`, and to `machines` only.
   std::vector<std::optional<NodeReport>> SendCommand(AdminCommand command,
                                                      std::span<const MachineId> machines,
-                                                     Duration timeout = std::chrono::seconds(5));
+                                                     Duration timeout = std::chrono::seconds(5)) {
+    return ExchangeMessages({.command = command}, machines, timeout);
+  }
+  // Like ReadReports, but sends kMeasureLinks.
+  std::vector<std::optional<NodeReport>> StartLinkMeasurement(Duration duration) {
+    return ExchangeMessages({.command = AdminCommand::kMeasureLinks, .duration = duration},
+                            local_machines_, std::chrono::seconds(5));
+  }
 
  private:
+  std::vector<std::optional<NodeReport>> ExchangeMessages(AdminRequest request,
+                                                          std::span<const MachineId> machines,
+                                                          Duration timeout);
   bool SendRequest(MachineId machine, const AdminRequest& request);
 
   StateDirectory state_directory_;

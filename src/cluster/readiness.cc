@@ -10,6 +10,7 @@
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
 #include "io/clock.h"
+#include "runtime/cable_checker.h"
 #include "runtime/deployment.h"
 
 namespace hulmesh {
@@ -32,11 +33,13 @@ std::string FindLastLine(const std::filesystem::path& path, const std::string& p
 std::string DescribeUnreadiness(const ClusterConfig& config, const Deployment& deployment,
                                 MachineId machine, const std::optional<NodeReport>& report) {
   if (!report) return fmt::format("machine {} does not answer", machine);
+  const PortAddresses addresses = deployment.GetPortAddresses(config, machine);
   for (Port port = 0; port < kPortCount; ++port) {
-    const MachineId peer = config.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
-    if (peer == kNoMachine || report->ports[port].is_connected) continue;
-    return fmt::format("machine {} has no link to machine {} at {}", machine, peer,
-                       deployment.GetNodeAddress(config, peer).ToString());
+    const std::optional<LinkAddresses>& link = addresses[port];
+    if (!link || report->ports[port].is_connected) continue;
+    return fmt::format("machine {} has no link to machine {} at {}", machine,
+                       config.topology.GetEndpoint(MakeLinkId(machine, port)).machine,
+                       link->remote.ToString());
   }
   const NodeStatus& status = report->status;
   if (status.epoch == 0) return fmt::format("machine {} has no epoch; is etcd up?", machine);
@@ -80,6 +83,16 @@ Readiness CheckNodes(const StateDirectory& state_directory, const ClusterConfig&
     readiness.is_host_serving &= is_serving;
     if (readiness.deficit.empty() && report->status.epoch != reports[machines[0]]->status.epoch) {
       readiness.deficit = "the epoch keeps changing";
+    }
+  }
+  for (const MachineId machine : machines) {
+    const std::optional<NodeReport>& report = reports[machine];
+    for (Port port = 0; report && port < kPortCount; ++port) {
+      const Endpoint end = report->ports[port].miswired_end;
+      if (end.machine == kNoMachine) continue;
+      readiness.deficit =
+          (std::exchange(readiness.has_miswired_cable, true) ? readiness.deficit + "; " : "") +
+          DescribeMiswiring(config.topology, MakeLinkId(machine, port), end);
     }
   }
   return readiness;
@@ -127,6 +140,9 @@ Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeo
     RequireLiveEtcdMembers(state_directory, deployment);
     Readiness readiness = CheckNodes(state_directory, config, deployment, probe);
     if (processes.machines.empty()) return readiness;  // The hosts with machines wait for etcd.
+    if (readiness.has_miswired_cable && (readiness.is_host_serving || ReadClock() >= deadline)) {
+      return readiness;
+    }
     if (readiness.deficit.empty()) {
       readiness.deficit =
           DescribeUnhealthyEtcd(ReadEtcdHealth(state_directory, processes.etcd_members));

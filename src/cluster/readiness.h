@@ -9,11 +9,13 @@ namespace hulmesh {
 struct Readiness {
   bool is_host_serving = false;  // Each node of this host serves.
   std::string deficit;           // Empty if the cluster is complete; otherwise what is missing.
+  bool has_miswired_cable = false;
 };
 
 // Waits until the cluster is complete: this host's etcd members are healthy, and each of its nodes
-// serves, with all its links and all machines, in one epoch. Returns earlier after `timeout`, or
-// when this host has served for `grace_period`. Throws Error if a process of this host ends.
+// serves, with all its links and all machines, in one epoch. Returns earlier after `timeout`, when
+// this host has served for `grace_period`, or when it serves with a miswired cable. Throws Error if
+// a process of this host ends.
 [[nodiscard]] Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,
                                          Duration grace_period);
 

@@ -7,9 +7,9 @@
 
 namespace hulmesh {
 
-[[nodiscard]] inline Time ReadClock() {
+[[nodiscard]] inline Time ReadClock(clockid_t clock = CLOCK_MONOTONIC) {
   timespec time{};
-  clock_gettime(CLOCK_MONOTONIC, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Time(time.tv_nsec);
 }
 

@@ -7,6 +7,13 @@
 
 namespace hulmesh {
 
+bool PollDescriptors(std::span<pollfd> descriptors, Time deadline) {
+  const Duration duration = std::max(deadline - ReadClock(), Duration::zero());
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(duration);
+  const timespec timeout{seconds.count(), (duration - seconds).count()};
+  return ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) > 0;
+}
+
 PollSet::PollSet()
     : epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")) {}
 
@@ -58,6 +65,12 @@ bool PollSet::WaitUntil(Time deadline) {
     entries_[event.data.fd].events = event.events;
   }
   return count > 0;
+}
+
+bool PollSet::WaitExactlyUntil(Time deadline) {
+  if (WaitUntil(Time::zero())) return true;
+  pollfd entry{.fd = epoll_.Get(), .events = POLLIN};
+  return PollDescriptors({&entry, 1}, std::min(deadline, deadline_)) && WaitUntil(Time::zero());
 }
 
 bool PollSet::PollUntil(Time deadline) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <poll.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -9,6 +10,9 @@
 #include "io/file_descriptor.h"
 
 namespace hulmesh {
+
+// Waits until one of `descriptors` is ready, or until `deadline`. Returns whether one is.
+[[nodiscard]] bool PollDescriptors(std::span<pollfd> descriptors, Time deadline);
 
 // The descriptors that one round of an event loop waits for. Each round names them anew; the kernel
 // is told only the differences, so that a wait costs nothing for a descriptor without events.
@@ -24,6 +28,8 @@ class PollSet {
   // Returns at the first event, or at `deadline` on the clock of ReadClock, rounded up to 1 ms.
   // Returns whether there are events.
   bool WaitUntil(Time deadline);
+  // The same without the rounding, at the cost of a second system call.
+  [[nodiscard]] bool WaitExactlyUntil(Time deadline);
   // The same without sleeping: it yields the CPU between checks.
   [[nodiscard]] bool PollUntil(Time deadline);
 

@@ -41,11 +41,6 @@ void RateLimiter::RecordTransmission(std::size_t frame_bytes) {
   busy_time_ += Seconds(bytes / bytes_per_second_);
 }
 
-void RateLimiter::RecordStall(Duration duration, Time now) {
-  AddCredit(now);
-  credit_bytes_ -= std::clamp(credit_bytes_, 0.0, ConvertToBytes(duration));
-}
-
 Time RateLimiter::GetNextTransmitTime() const {
   if (backlog_bytes_ == 0) return kNever;
   const double missing_bytes = std::min(backlog_bytes_, ConvertToBytes(kBatch)) - credit_bytes_;

@@ -34,8 +34,6 @@ class RateLimiter {
   // budget by one record. Call it whenever `queued_bytes` may have changed, also to 0.
   [[nodiscard]] std::size_t GetBudget(std::size_t queued_bytes, Time now);
   void RecordTransmission(std::size_t frame_bytes);
-  // The real network has held the link up for `duration`, which earns no credit.
-  void RecordStall(Duration duration, Time now);
   // Returns when a batch, or the whole backlog of the latest GetBudget, can go; kNever without one.
   [[nodiscard]] Time GetNextTransmitTime() const;
 

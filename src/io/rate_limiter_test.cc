@@ -75,13 +75,6 @@ TEST(RateLimiterTest, BusyTimeRevealsTheActualRate) {
   EXPECT_EQ(limiter.GetCounters().busy_time, 10ms);
 }
 
-TEST(RateLimiterTest, StallEarnsNoCredit) {
-  RateLimiter limiter(kRate, 0s);
-  SendAllowedBytes(limiter, kLargeBacklog, 0s);
-  limiter.RecordStall(20ms, 20ms);
-  EXPECT_EQ(limiter.GetBudget(kLargeBacklog, 20ms), 0U);
-}
-
 TEST(RateLimiterTest, UnlimitedLinkAlwaysHasBudget) {
   RateLimiter limiter(0, 0s);
   EXPECT_EQ(SendAllowedBytes(limiter, kLargeBacklog, 0s), kLargeBacklog);

@@ -1,6 +1,7 @@
 #include "io/tcp_socket.h"
 
 #include <arpa/inet.h>
+#include <ifaddrs.h>
 #include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/ip.h>
@@ -43,13 +44,24 @@ FileDescriptor CreateSocket() {
   SetOption(result, IPPROTO_TCP, TCP_NODELAY, 1);
   // Reno is the one algorithm that every user may select, and it needs no timers for pacing.
   RequestCongestionControl(result, "reno");
+  LimitUnsentBytes(result, kMaxUnsentBytes);
   // These options affect only speed, and sandboxes and older kernels refuse them.
-  setsockopt(result.Get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(int));
   setsockopt(result.Get(), IPPROTO_TCP, kTcpRtoMaxOption, &kMaxRetransmissionMilliseconds,
              sizeof(int));
   setsockopt(result.Get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kMaxUnacknowledgedMilliseconds,
              sizeof(int));
   return result;
+}
+
+FileDescriptor CreateUdpSocket() {
+  return FileDescriptor(CheckSystemCall(
+      socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a UDP socket"));
+}
+
+void BindSocket(const FileDescriptor& socket, const TcpAddress& address, std::string_view action) {
+  const sockaddr_in native = MakeSocketAddress(address);
+  CheckSystemCall(bind(socket.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+                  "{} {}", action, address.ToString());
 }
 
 }  // namespace
@@ -68,19 +80,23 @@ std::string ResolveHost(const std::string& host) {
 FileDescriptor ListenOnTcpSocket(const TcpAddress& address) {
   FileDescriptor listener = CreateSocket();
   SetOption(listener, SOL_SOCKET, SO_REUSEADDR, 1);
-  const sockaddr_in native = MakeSocketAddress(address);
-  CheckSystemCall(bind(listener.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
-                  "listen on {}:{}", address.ip, address.port);
+  BindSocket(listener, address, "listen on");
   CheckSystemCall(listen(listener.Get(), SOMAXCONN), "listen on {}:{}", address.ip, address.port);
   return listener;
 }
 
-FileDescriptor ConnectToTcpSocket(const TcpAddress& address) {
+FileDescriptor ConnectToTcpSocket(const TcpAddress& address, const std::string& source_ip) {
   FileDescriptor connection = CreateSocket();
+  if (!source_ip.empty()) BindSocket(connection, {source_ip}, "connect from");
   const sockaddr_in native = MakeSocketAddress(address);
   std::ignore =
       connect(connection.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native));
   return connection;
+}
+
+// It affects only speed, and sandboxes refuse it.
+void LimitUnsentBytes(const FileDescriptor& socket, int byte_count) {
+  setsockopt(socket.Get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &byte_count, sizeof(byte_count));
 }
 
 void RequestCongestionControl(const FileDescriptor& socket, std::string_view algorithm) {
@@ -88,13 +104,37 @@ void RequestCongestionControl(const FileDescriptor& socket, std::string_view alg
 }
 
 FileDescriptor BindUdpSocket(const TcpAddress& address) {
-  FileDescriptor result(CheckSystemCall(
-      socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a UDP socket"));
+  FileDescriptor result = CreateUdpSocket();
   // Linux's default queue sends this class ahead of the links' data.
   SetOption(result, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);
-  const sockaddr_in native = MakeSocketAddress(address);
-  CheckSystemCall(bind(result.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
-                  "bind the UDP port {}:{}", address.ip, address.port);
+  BindSocket(result, address, "bind the UDP port");
+  return result;
+}
+
+std::string FindInterface(const std::string& ip) {
+  ifaddrs* first = nullptr;
+  CheckSystemCall(getifaddrs(&first), "list the network interfaces");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
+  const in_addr_t expected = MakeSocketAddress({ip}).sin_addr.s_addr;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET &&
+        address->sin_addr.s_addr == expected) {
+      const std::string label = entry->ifa_name;  // Such as "eth0:1" for a second address.
+      return label.substr(0, label.find(':'));
+    }
+  }
+  return "";
+}
+
+FileDescriptor BindBroadcastSocket(const std::string& interface, std::uint16_t port) {
+  FileDescriptor result = CreateUdpSocket();
+  SetOption(result, SOL_SOCKET, SO_BROADCAST, 1);
+  SetOption(result, SOL_SOCKET, SO_REUSEADDR, 1);
+  CheckSystemCall(
+      setsockopt(result.Get(), SOL_SOCKET, SO_BINDTODEVICE, interface.c_str(), interface.size()),
+      "bind a socket to interface {}", interface);
+  BindSocket(result, {kBroadcastIp, port}, "bind the UDP port");
   return result;
 }
 
@@ -109,9 +149,11 @@ TcpCounters ReadTcpCounters(const FileDescriptor& socket) {
   socklen_t size = sizeof(info);
   CheckSystemCall(getsockopt(socket.Get(), IPPROTO_TCP, TCP_INFO, &info, &size), "read TCP_INFO");
   return {.sent_bytes = info.tcpi_bytes_sent - info.tcpi_bytes_retrans,
-          .network_time = std::chrono::microseconds(info.tcpi_busy_time - info.tcpi_rwnd_limited),
           .acknowledged_bytes = info.tcpi_bytes_acked,
-          .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt)};
+          .unsent_bytes = info.tcpi_notsent_bytes,
+          .receiver_limited_time = std::chrono::microseconds(info.tcpi_rwnd_limited),
+          .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt),
+          .segment_bytes = info.tcpi_snd_mss};
 }
 
 }  // namespace hulmesh

@@ -14,6 +14,7 @@ struct TcpAddress {
   std::string ip;  // Dotted decimal.
   std::uint16_t port = 0;
 
+  bool operator==(const TcpAddress&) const = default;
   [[nodiscard]] std::string ToString() const { return ip + ":" + std::to_string(port); }
 };
 
@@ -23,8 +24,13 @@ struct TcpAddress {
 // Throws IoError, for example if the port is in use.
 [[nodiscard]] FileDescriptor ListenOnTcpSocket(const TcpAddress& address);
 
-// Starts to connect. A failure shows in the first read or write.
-[[nodiscard]] FileDescriptor ConnectToTcpSocket(const TcpAddress& address);
+// Starts to connect, from `source_ip` unless that is empty. A failure of the connection shows in
+// the first read or write.
+[[nodiscard]] FileDescriptor ConnectToTcpSocket(const TcpAddress& address,
+                                                const std::string& source_ip = "");
+
+// The socket accepts no more output while about `byte_count` bytes are unsent.
+void LimitUnsentBytes(const FileDescriptor& socket, int byte_count);
 
 // Has no effect if the kernel lacks `algorithm` or does not allow it to this user.
 void RequestCongestionControl(const FileDescriptor& socket, std::string_view algorithm);
@@ -32,16 +38,24 @@ void RequestCongestionControl(const FileDescriptor& socket, std::string_view alg
 // Throws IoError, for example if the port is in use.
 [[nodiscard]] FileDescriptor BindUdpSocket(const TcpAddress& address);
 
+// Returns the name of the network interface that has the address `ip`, or an empty string.
+[[nodiscard]] std::string FindInterface(const std::string& ip);
+
+inline constexpr const char* kBroadcastIp = "255.255.255.255";
+// Returns a socket that sends and receives broadcasts with `port` on one interface. Throws IoError.
+[[nodiscard]] FileDescriptor BindBroadcastSocket(const std::string& interface, std::uint16_t port);
+
 // A datagram that cannot be sent is dropped.
 void SendDatagram(const FileDescriptor& socket, const TcpAddress& address, ByteView bytes);
 
 // The kernel's cumulative counters of one connection.
 struct TcpCounters {
   std::uint64_t sent_bytes = 0;  // Without retransmissions.
-  // Time with unacknowledged data, except while the receiver's window was the limit.
-  Duration network_time{};
   std::uint64_t acknowledged_bytes = 0;
+  std::uint64_t unsent_bytes = 0;  // Not cumulative.
+  Duration receiver_limited_time{};
   Duration min_round_trip_time{};
+  std::uint64_t segment_bytes = 0;
 };
 
 [[nodiscard]] TcpCounters ReadTcpCounters(const FileDescriptor& socket);

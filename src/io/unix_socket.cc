@@ -10,9 +10,9 @@
 namespace hulmesh {
 namespace {
 
-FileDescriptor CreateSocket(int type = SOCK_STREAM) {
-  return FileDescriptor(CheckSystemCall(socket(AF_UNIX, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                                        "create a Unix socket"));
+FileDescriptor CreateSocket() {
+  return FileDescriptor(CheckSystemCall(
+      socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a Unix socket"));
 }
 
 using AddressFunction = int (*)(int, const sockaddr*, socklen_t);
@@ -76,20 +76,6 @@ FileDescriptor ConnectToAbstractSocket(const std::string& name) {
   FileDescriptor connection = CreateSocket();
   if (!CheckConnection(CallWithName(connect, connection, '\0' + name), '@' + name)) return {};
   return connection;
-}
-
-FileDescriptor BindAbstractDatagramSocket(const std::string& name) {
-  FileDescriptor socket = CreateSocket(SOCK_DGRAM);
-  const int error = CallWithName(bind, socket, '\0' + name);
-  if (error != 0) ThrowSystemError(error, "bind to @" + name);
-  return socket;
-}
-
-void SendEmptyDatagram(const FileDescriptor& socket, const std::string& name) {
-  const auto send = [](int descriptor, const sockaddr* address, socklen_t size) {
-    return static_cast<int>(sendto(descriptor, nullptr, 0, 0, address, size));
-  };
-  CallWithName(send, socket, '\0' + name);
 }
 
 void SetSendBufferSize(const FileDescriptor& socket, int size) {

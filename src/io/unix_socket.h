@@ -21,9 +21,6 @@ namespace hulmesh {
 // namespace can reach. Listening throws IoError if the name is in use.
 [[nodiscard]] FileDescriptor ListenOnAbstractSocket(const std::string& name);
 [[nodiscard]] FileDescriptor ConnectToAbstractSocket(const std::string& name);
-[[nodiscard]] FileDescriptor BindAbstractDatagramSocket(const std::string& name);
-// The datagram is dropped if the abstract socket `name` is absent or full.
-void SendEmptyDatagram(const FileDescriptor& socket, const std::string& name);
 
 // Lets about `size` bytes wait in the kernel, or as many as the system's limit allows.
 void SetSendBufferSize(const FileDescriptor& socket, int size);

@@ -10,11 +10,12 @@
 // messages are plain structs. Each AdminRequest is answered with one NodeReport.
 namespace hulmesh {
 
-enum class AdminCommand : std::uint8_t { kReport, kReloadLinkFaults };
+enum class AdminCommand : std::uint8_t { kReport, kReloadLinkFaults, kMeasureLinks };
 
 struct AdminRequest {
   std::uint64_t request_id = 0;
   AdminCommand command = AdminCommand::kReport;
+  Duration duration{};  // Of kMeasureLinks.
 };
 
 // Counters of one port since the start of the process, over all of its connections. The socket
@@ -26,6 +27,10 @@ struct PortReport {
   std::uint64_t kernel_sent_bytes = 0;
   std::uint64_t queued_bytes = 0;  // Not cumulative: what waits for the link.
   bool is_connected = false;
+  bool is_measuring = false;
+  double measured_bytes_per_second = 0;  // Of the latest kMeasureLinks; 0 if it failed.
+  // The port at the other end of the cable, if it is not the one that the topology names.
+  Endpoint miswired_end;
 };
 
 struct NodeReport {

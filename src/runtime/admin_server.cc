@@ -28,7 +28,7 @@ std::size_t AdminServer::AnswerRequests(ByteView input, BufferedSocket& connecti
   std::size_t offset = 0;
   for (; offset + sizeof(AdminRequest) <= input.size(); offset += sizeof(AdminRequest)) {
     const auto request = LoadUnaligned<AdminRequest>(&input[offset]);
-    NodeReport report = handler_(request.command);
+    NodeReport report = handler_(request);
     report.request_id = request.request_id;
     connection.Queue(ViewAsBytes(report));
   }

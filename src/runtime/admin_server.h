@@ -14,7 +14,7 @@ namespace hulmesh {
 class AdminServer {
  public:
   static constexpr std::size_t kMaxConnectionCount = 64;
-  using Handler = std::function<NodeReport(AdminCommand)>;
+  using Handler = std::function<NodeReport(const AdminRequest&)>;
 
   AdminServer(const std::filesystem::path& socket_path, Handler handler);
 

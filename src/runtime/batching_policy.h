@@ -30,11 +30,6 @@ class BatchingPolicy {
   static constexpr double kSufficientBatchBytes = 128 << 10;
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(20);
 
-  // The bytes of a round after which a node lets other processes run. A smaller round has only
-  // heartbeats or a short message, and a larger one belongs to a hot machine.
-  static constexpr std::size_t kMinYieldBytes = 512;
-  static constexpr std::size_t kMaxYieldBytes = 600 << 10;
-
   // A rate of 0 means unlimited.
   explicit BatchingPolicy(double link_bytes_per_second)
       : link_bytes_per_second_(link_bytes_per_second) {}
@@ -58,12 +53,6 @@ class BatchingPolicy {
         {progress.elapsed_time * kElapsedShare, progress.remaining_time * kRemainingShare,
          progress.minimum_duration * kDurationShare, limit});
     return round_start + std::chrono::duration_cast<Duration>(std::max(busy_delay, step_delay));
-  }
-
-  // Small steps and unlimited links get no delay, which would slow them on idle CPUs. Yielding
-  // collects input only while other processes need the CPU, and spares the senders a wake-up.
-  [[nodiscard]] static bool ShouldYield(std::size_t link_bytes) {
-    return link_bytes >= kMinYieldBytes && link_bytes <= kMaxYieldBytes;
   }
 
  private:

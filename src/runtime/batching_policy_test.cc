@@ -51,12 +51,5 @@ TEST(BatchingPolicyTest, NeverDelaysUnlimitedLinks) {
   EXPECT_EQ(RunRounds(policy, 10, now), 0ms);
 }
 
-TEST(BatchingPolicyTest, YieldsExceptAfterHeartbeatsAndLargeRounds) {
-  EXPECT_FALSE(BatchingPolicy::ShouldYield(200));
-  EXPECT_TRUE(BatchingPolicy::ShouldYield(2 << 10));
-  EXPECT_TRUE(BatchingPolicy::ShouldYield(100 << 10));
-  EXPECT_FALSE(BatchingPolicy::ShouldYield(2 << 20));
-}
-
 }  // namespace
 }  // namespace hulmesh

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "base/hash.h"
@@ -13,15 +14,16 @@
 #include "node/node.h"
 #include "runtime/admin_server.h"
 #include "runtime/batching_policy.h"
+#include "runtime/cable_checker.h"
 #include "runtime/client_server.h"
 #include "runtime/etcd_client.h"
 #include "runtime/file_disk.h"
 #include "runtime/heartbeat_channel.h"
-#include "runtime/interruptible_sleep.h"
 #include "runtime/link.h"
 #include "runtime/link_fault.h"
 #include "runtime/memory_trimmer.h"
 #include "runtime/polling_policy.h"
+#include "runtime/stall_monitor.h"
 
 namespace hulmesh {
 namespace {
@@ -30,6 +32,9 @@ using namespace std::chrono_literals;
 
 // A control message may wait this long at each hop.
 constexpr Duration kMinInterruptedDelay = 1ms;
+// A round with this many link bytes, or an outcome, shows that steps run for the next kActiveTime.
+constexpr std::size_t kActiveRoundBytes = 4 << 10;
+constexpr Duration kActiveTime = 10s;
 
 // A process that wakes up then does not preempt another in the middle of its round, which would
 // evict that round's data from the cache. It affects only speed, so a refusal is ignored.
@@ -55,18 +60,28 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         deployment_(LoadDeployment(state_directory)),
         options_{.machine = machine, .incarnation = DrawRandomBits() | 1U},
         connector_(config_, deployment_, LoadIdentity(state_directory, config_), machine),
-        links_(CreateLinks()),
+        cables_(config_, deployment_, machine),
+        addresses_(deployment_.GetPortAddresses(config_, machine)),
         clients_(state_directory.GetClientSocketPath(machine)),
         admin_(state_directory.GetAdminSocketPath(machine),
-               [this](AdminCommand command) { return HandleAdminCommand(command); }),
+               [this](const AdminRequest& request) { return HandleAdminRequest(request); }),
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync),
-        heartbeats_(deployment_.GetNodeAddress(config_, machine), ListNeighbors()),
-        sleep_(deployment_.GetNodeAddress(config_, machine)),
+        heartbeats_(
+            addresses_,
+            [this](Port port, const Heartbeat& heartbeat) { HandleHeartbeat(port, heartbeat); }),
+        stalls_(config_.link_bytes_per_second,
+                static_cast<int>(std::ranges::count_if(
+                    addresses_, [](const auto& link) { return link.has_value(); })),
+                ReadClock(), thread_times_.Read()),
         batching_(config_.link_bytes_per_second),
         polling_(static_cast<double>(deployment_.GetLocalMachines(config_).size()) /
                  GetAvailableCpuCount()),
         node_(config_, options_, *this, disk_, ReadClock()) {
+    for (Port port = 0; port < kPortCount; ++port) {
+      links_.emplace_back(port, config_, addresses_[port].value_or(LinkAddresses{}).uses_tcp,
+                          ReadClock());
+    }
     LoadLinkFaults();
   }
 
@@ -85,11 +100,17 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     PublishLinkStates();
     clients_.Flush(poll_set_);
     next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
-    WakeNeighbors(next_round_time_ - start);
+    wakes_neighbors_ = next_round_time_ - start >= kMinInterruptedDelay;
+    WakeNeighbors();
     if (has_client_backlog_) next_round_time_ = start;
-    should_poll_ = polling_.FinishRound(link_bytes, start, node_.GetDecidedStepCount());
+    const std::uint64_t step_count = node_.GetDecidedStepCount();
+    idle_action_ = polling_.FinishRound(link_bytes, start, step_count);
+    if (std::exchange(decided_step_count_, step_count) != step_count ||
+        link_bytes >= kActiveRoundBytes) {
+      heartbeats_.SetActiveUntil(start + kActiveTime);
+    }
     trimmer_.FinishRound(link_bytes, start);
-    if (BatchingPolicy::ShouldYield(link_bytes)) sched_yield();
+    MeasureStalls();
   }
 
   void SendToClient(ConnectionId client, ByteView bytes) override {
@@ -112,40 +133,30 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
 
  private:
-  [[nodiscard]] HeartbeatChannel::Neighbors ListNeighbors() const {
-    HeartbeatChannel::Neighbors neighbors;
-    for (Port port = 0; port < kPortCount; ++port) {
-      const MachineId peer =
-          config_.topology.GetEndpoint(MakeLinkId(options_.machine, port)).machine;
-      if (peer == kNoMachine) continue;
-      neighbors[port] = {deployment_.GetNodeAddress(config_, peer),
-                         !IsLocalMachine(config_, deployment_, peer)};
-    }
-    return neighbors;
-  }
-
-  [[nodiscard]] std::vector<Link> CreateLinks() const {
-    std::vector<Link> links;
-    for (const auto& neighbor : ListNeighbors()) {
-      links.emplace_back(static_cast<Port>(links.size()), config_.link_bytes_per_second,
-                         neighbor && neighbor->is_remote, ReadClock());
-    }
-    return links;
-  }
-
   [[nodiscard]] LinkConnector::Demands GetLinkDemands() const {
     LinkConnector::Demands demands{};
     std::ranges::transform(links_, demands.begin(), &Link::GetDemand);
     return demands;
   }
 
-  // The neighbors' batching delays are similar to this node's.
-  void WakeNeighbors(Duration batching_delay) {
+  void WakeNeighbors() {
     for (Port port = 0; port < kPortCount; ++port) {
-      if (!links_[port].TakeLocalControlFlag() || batching_delay < kMinInterruptedDelay) continue;
-      const MachineId peer =
-          config_.topology.GetEndpoint(MakeLinkId(options_.machine, port)).machine;
-      sleep_.InterruptNode(deployment_.GetNodeAddress(config_, peer));
+      if (links_[port].TakeControlFlag() && wakes_neighbors_) heartbeats_.SendWakeUp(port);
+    }
+  }
+
+  void HandleHeartbeat(Port port, const Heartbeat& heartbeat) {
+    const Time now = ReadClock();
+    node_.GetLinkMonitor().RecordHeartbeat(heartbeat.session, now,
+                                           heartbeat.interval_milliseconds * 1ms);
+    stalls_.RecordReport(port, heartbeat.stall_report, now);
+  }
+
+  void MeasureStalls() {
+    const Time now = ReadClock();
+    if (!stalls_.IsWindowComplete(now)) return;
+    if (const auto report = stalls_.FinishWindow(now, thread_times_.Read())) {
+      heartbeats_.SendStallReport(*report);
     }
   }
 
@@ -158,10 +169,41 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     }
   }
 
-  void WaitForEvents() {
-    const Time node_deadline = node_.GetNextDeadline();
-    Time deadline = std::min(
-        {node_deadline, connector_.GetNextDeadline(GetLinkDemands()), trimmer_.GetNextDeadline()});
+  [[nodiscard]] Time GetNextReleaseTime() const {
+    Time time = kNever;
+    for (const Link& link : links_) time = std::min(time, link.GetNextReleaseTime());
+    return time;
+  }
+
+  // Passes on the frames that have crossed the emulated wires, without the cost of a round. Returns
+  // false if a socket is full, which only the next round can wait for.
+  bool ReleaseFrames() {
+    const Time now = ReadClock();
+    for (Link& link : links_) link.ReleaseFrames(now);
+    WakeNeighbors();
+    return std::ranges::none_of(links_, &Link::HasOutput);
+  }
+
+  // Calls `wait` with `deadline`, and returns its result.
+  template <typename Wait>
+  bool MeasureWait(Time deadline, Wait wait) {
+    const Time start = ReadClock();
+    const bool result = wait(deadline);
+    stalls_.RecordWait(std::max(start, std::min(ReadClock() - 1ms, deadline) + 1ms) - start);
+    return result;
+  }
+
+  void SleepUntil(Time deadline) {
+    const auto sleep = [this](Time time) { return heartbeats_.SleepUntil(time); };
+    while (MeasureWait(std::min(deadline, GetNextReleaseTime()), sleep) && ReadClock() < deadline) {
+      ReleaseFrames();
+    }
+  }
+
+  // Returns the latest time for the next round.
+  Time PreparePollSet(Time node_deadline) {
+    Time deadline = std::min({node_deadline, connector_.GetNextDeadline(GetLinkDemands()),
+                              cables_.GetNextDeadline(), trimmer_.GetNextDeadline()});
     poll_set_.Clear();
     for (const Link& link : links_) {
       link.AddTo(poll_set_);
@@ -173,22 +215,37 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     heartbeats_.AddTo(poll_set_);
     poll_set_.Add(etcd_.GetEventDescriptor());
     poll_set_.Add(disk_.GetCompletionDescriptor());
+    return deadline;
+  }
+
+  void WaitForEvents() {
+    const Time node_deadline = node_.GetNextDeadline();
+    const Time start = ReadClock();
+    if (idle_action_ != IdleAction::kSleep) sched_yield();
     const Time now = ReadClock();
-    const Time sleep_end = node_deadline <= poll_time_ ? now : std::max(now, next_round_time_);
-    sleep_.SleepFor(sleep_end - now);
-    if (sleep_end == now && should_poll_) {
-      const bool has_events =
-          poll_set_.PollUntil(std::min(deadline, now + PollingPolicy::kPollingTime));
-      polling_.RecordPolling(now, ReadClock());
+    polling_.RecordDelay(now - start);
+    const bool sleeps = node_deadline > poll_time_ && next_round_time_ > now;
+    if (sleeps) SleepUntil(next_round_time_);
+    const Time deadline = PreparePollSet(node_deadline);
+    if (!sleeps && idle_action_ == IdleAction::kPoll) {
+      const bool has_events = poll_set_.PollUntil(
+          std::min({deadline, now + PollingPolicy::kPollingTime, GetNextReleaseTime()}));
+      polling_.RecordDelay(ReadClock() - start);
       if (has_events) return;
     }
-    poll_set_.WaitUntil(deadline);
+    while (GetNextReleaseTime() < deadline) {
+      const auto wait = [this](Time time) { return poll_set_.WaitExactlyUntil(time); };
+      if (MeasureWait(GetNextReleaseTime(), wait) || !ReleaseFrames()) return;
+    }
+    MeasureWait(deadline, [this](Time time) { return poll_set_.WaitUntil(time); });
   }
 
   // Returns the bytes sent.
   std::size_t TransmitFrames() {
     std::size_t sent_bytes = 0;
-    for (Link& link : links_) sent_bytes += link.Transmit(poll_set_, node_);
+    for (Link& link : links_)
+      sent_bytes += link.Transmit(poll_set_, node_, stalls_.GetForwardingRate());
+    stalls_.RecordSentBytes(sent_bytes);
     return sent_bytes;
   }
 
@@ -200,9 +257,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
       Link& link = links_[connection.port];
       link.Attach(std::move(connection), node_, ReadClock());
     }
-    heartbeats_.Receive(poll_set_, [this](std::uint32_t session) {
-      node_.GetLinkMonitor().RecordHeartbeat(session, ReadClock());
-    });
+    cables_.Poll(GetLinkDemands(), ReadClock());
+    heartbeats_.Receive(poll_set_);
     has_client_backlog_ = clients_.Receive(poll_set_, *this);
     if (poll_set_.IsReadable(etcd_.GetEventDescriptor())) {
       for (const StoreResponse& response : etcd_.TakeResponses()) {
@@ -223,11 +279,15 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     PublishLinkStates();
   }
 
-  NodeReport HandleAdminCommand(AdminCommand command) {
-    if (command == AdminCommand::kReloadLinkFaults) LoadLinkFaults();
+  NodeReport HandleAdminRequest(const AdminRequest& request) {
+    if (request.command == AdminCommand::kReloadLinkFaults) LoadLinkFaults();
     NodeReport report{.incarnation = options_.incarnation, .status = node_.GetStatus()};
     for (Port port = 0; port < kPortCount; ++port) {
+      if (request.command == AdminCommand::kMeasureLinks) {
+        links_[port].StartMeasurement(request.duration, ReadClock());
+      }
       report.ports[port] = links_[port].MakeReport(node_);
+      report.ports[port].miswired_end = cables_.GetMiswiredEnd(port);
     }
     return report;
   }
@@ -238,20 +298,25 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   const Deployment deployment_;
   const NodeOptions options_;
   LinkConnector connector_;  // Before the other sockets: its port excludes a second process.
-  std::vector<Link> links_;
+  CableChecker cables_;
+  const PortAddresses addresses_;
+  std::deque<Link> links_;
   ClientServer clients_;
   AdminServer admin_;
   EtcdClient etcd_;
   FileDisk disk_;
   HeartbeatChannel heartbeats_;
-  InterruptibleSleep sleep_;
+  ThreadTimeReader thread_times_;
+  StallMonitor stalls_;
   PollSet poll_set_;
   BatchingPolicy batching_;
   PollingPolicy polling_;
   bool has_client_backlog_ = false;
   Time poll_time_{};
   Time next_round_time_{};
-  bool should_poll_ = false;
+  bool wakes_neighbors_ = false;  // Their batching delays are similar to this node's.
+  IdleAction idle_action_ = IdleAction::kSleep;
+  std::uint64_t decided_step_count_ = 0;
   Node node_;  // Last, because its constructor may use the environment.
 };
 

@@ -11,7 +11,7 @@
 namespace hulmesh {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Deployment, host_ips, local_host_index,
-                                                etcd_host_indexes, base_port, host_names)
+                                                etcd_host_indexes, base_port, host_names, link_ips)
 
 std::vector<int> Deployment::GetLocalEtcdMembers() const {
   std::vector<int> members;
@@ -31,6 +31,34 @@ std::vector<MachineId> Deployment::GetLocalMachines(const ClusterConfig& config)
 
 TcpAddress Deployment::GetNodeAddress(const ClusterConfig& config, MachineId machine) const {
   return MakeAddress(GetHostIndex(config, machine), 2 * kEtcdMemberCount + machine);
+}
+
+PortAddresses Deployment::GetPortAddresses(const ClusterConfig& config, MachineId machine) const {
+  const auto get_address = [&](LinkId link) {
+    TcpAddress address = GetNodeAddress(config, GetSender(link));
+    if (!link_ips.empty()) address.ip = link_ips.at(link);
+    return address;
+  };
+  PortAddresses addresses;
+  for (Port port = 0; port < kPortCount; ++port) {
+    const LinkId link = MakeLinkId(machine, port);
+    if (!config.topology.HasLink(link)) continue;
+    const LinkId reverse_link = config.topology.GetReverseLink(link);
+    addresses[port] = {
+        get_address(link), get_address(reverse_link),
+        !link_ips.empty() || !IsLocalMachine(config, *this, GetSender(reverse_link))};
+  }
+  return addresses;
+}
+
+std::vector<TcpAddress> Deployment::ListListenAddresses(const ClusterConfig& config,
+                                                        MachineId machine) const {
+  std::vector<TcpAddress> addresses;
+  for (const std::optional<LinkAddresses>& link : GetPortAddresses(config, machine)) {
+    if (link && std::ranges::count(addresses, link->local) == 0) addresses.push_back(link->local);
+  }
+  if (addresses.empty()) addresses.push_back(GetNodeAddress(config, machine));
+  return addresses;
 }
 
 std::string DescribeMachines(const ClusterConfig& config, const Deployment& deployment,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,14 @@ namespace hulmesh {
 // Below the ephemeral range, so no outgoing connection takes the port of a stopped node.
 inline constexpr int kDefaultBasePort = 12000;
 
+// The two ends of one link.
+struct LinkAddresses {
+  TcpAddress local;
+  TcpAddress remote;
+  bool uses_tcp = false;  // Otherwise both machines are on this host, and use a Unix socket.
+};
+using PortAddresses = std::array<std::optional<LinkAddresses>, kPortCount>;
+
 // Says where the processes of a cluster listen. ClusterConfig::host_indexes maps machines to hosts.
 struct Deployment {
   std::vector<std::string> host_ips;
@@ -21,6 +30,8 @@ struct Deployment {
   std::array<int, kEtcdMemberCount> etcd_host_indexes{};
   int base_port = kDefaultBasePort;
   std::vector<std::string> host_names;  // Empty without a host file, and in version 0.1.0.
+  // With a wiring file: per LinkId, the address of its sender's interface. Otherwise empty.
+  std::vector<std::string> link_ips;
 
   bool operator==(const Deployment&) const = default;
 
@@ -39,6 +50,12 @@ struct Deployment {
     return MakeAddress(etcd_host_indexes.at(member), 2 * member + 1);
   }
   [[nodiscard]] TcpAddress GetNodeAddress(const ClusterConfig& config, MachineId machine) const;
+  // `machine` is on this host. A port without a link has no addresses.
+  [[nodiscard]] PortAddresses GetPortAddresses(const ClusterConfig& config,
+                                               MachineId machine) const;
+  // Returns the distinct addresses on which the machine listens, for TCP and for UDP.
+  [[nodiscard]] std::vector<TcpAddress> ListListenAddresses(const ClusterConfig& config,
+                                                            MachineId machine) const;
 
  private:
   [[nodiscard]] TcpAddress MakeAddress(int host_index, int port_offset) const {

@@ -42,13 +42,23 @@ void RequestShortTimeSlice() {
 
 }  // namespace
 
-HeartbeatChannel::HeartbeatChannel(const TcpAddress& address, Neighbors neighbors)
-    : socket_(BindUdpSocket(address)),
+HeartbeatChannel::HeartbeatChannel(const PortAddresses& addresses, Handler handler)
+    : handler_(std::move(handler)),
       timer_(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC),
                              "create the heartbeat timer")),
-      neighbors_(std::move(neighbors)),
-      wake_time_(ReadClock()),
-      thread_([this](const std::stop_token& stop_token) { SendHeartbeats(stop_token); }) {}
+      wake_time_(ReadClock()) {
+  std::vector<TcpAddress> bound_addresses;
+  for (Port port = 0; port < kPortCount; ++port) {
+    const std::optional<LinkAddresses>& link = links_[port].addresses = addresses[port];
+    if (!link) continue;
+    links_[port].socket_index =
+        std::ranges::find(bound_addresses, link->local) - bound_addresses.begin();
+    if (links_[port].socket_index < sockets_.size()) continue;
+    bound_addresses.push_back(link->local);
+    sockets_.push_back(BindUdpSocket(link->local));
+  }
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { SendHeartbeats(stop_token); });
+}
 
 void HeartbeatChannel::SetLinkState(Port port, std::uint32_t session, Time last_send_time) {
   links_[port].session.store(session, std::memory_order_relaxed);
@@ -62,20 +72,59 @@ void HeartbeatChannel::SetLinkState(Port port, std::uint32_t session, Time last_
   if (due_time >= threshold_time) ArmTimer(due_time);
 }
 
-void HeartbeatChannel::Receive(const PollSet& poll_set,
-                               const std::function<void(std::uint32_t)>& handle_heartbeat) const {
-  if (!poll_set.IsReadable(socket_)) return;
-  for (int count = 0; count < kMaxReceiveCount; ++count) {
-    std::uint32_t session = 0;
-    const ssize_t size = recv(socket_.Get(), &session, sizeof(session), MSG_TRUNC);
-    if (size < 0) return;
-    if (size == sizeof(session) && session != 0) handle_heartbeat(session);
+void HeartbeatChannel::SendStallReport(StallReport report) const {
+  for (Port port = 0; port < kPortCount; ++port) SendHeartbeat(port, {.stall_report = report});
+}
+
+void HeartbeatChannel::AddTo(PollSet& poll_set) const {
+  for (const FileDescriptor& socket : sockets_) poll_set.Add(socket);
+}
+
+void HeartbeatChannel::Receive(const PollSet& poll_set) {
+  for (const FileDescriptor& socket : sockets_) {
+    if (poll_set.IsReadable(socket)) ReceiveDatagrams(socket);
   }
 }
 
+bool HeartbeatChannel::SleepUntil(Time deadline) {
+  std::array<pollfd, kPortCount> entries{};
+  for (std::size_t index = 0; index < sockets_.size(); ++index) {
+    entries[index] = {.fd = sockets_[index].Get(), .events = POLLIN};
+  }
+  while (!has_wake_up_ && ReadClock() < deadline &&
+         PollDescriptors(std::span(entries).first(sockets_.size()), deadline)) {
+    for (std::size_t index = 0; index < sockets_.size(); ++index) {
+      if (entries[index].revents != 0) ReceiveDatagrams(sockets_[index]);
+    }
+  }
+  return !std::exchange(has_wake_up_, false);
+}
+
+void HeartbeatChannel::ReceiveDatagrams(const FileDescriptor& socket) {
+  for (int count = 0; count < kMaxReceiveCount; ++count) {
+    Heartbeat heartbeat;
+    const ssize_t size = recv(socket.Get(), &heartbeat, sizeof(heartbeat), MSG_TRUNC);
+    if (size < 0) return;
+    if (size != sizeof(heartbeat) || heartbeat.session == 0) continue;
+    for (Port port = 0; port < kPortCount; ++port) {
+      if (links_[port].session.load(std::memory_order_relaxed) != heartbeat.session) continue;
+      has_wake_up_ |= heartbeat.is_wake_up != 0;
+      handler_(port, heartbeat);
+    }
+  }
+}
+
+void HeartbeatChannel::SendHeartbeat(Port port, Heartbeat heartbeat) const {
+  const LinkState& link = links_[port];
+  heartbeat.session = link.session;
+  if (heartbeat.session == 0 || !link.addresses) return;
+  SendDatagram(sockets_[link.socket_index], link.addresses->remote, ViewAsBytes(heartbeat));
+}
+
 Time HeartbeatChannel::GetDueTime(Port port) const {
-  if (links_[port].session == 0 || !neighbors_[port]) return kNever;
-  return neighbors_[port]->is_remote ? Time{} : links_[port].last_send_time.load() + kOverdueTime;
+  const LinkState& link = links_[port];
+  if (link.session == 0 || !link.addresses) return kNever;
+  return link.addresses->uses_tcp ? Time{} : link.last_send_time.load() + kOverdueTime;
 }
 
 void HeartbeatChannel::ArmTimer(Time due_time) {
@@ -95,18 +144,20 @@ void HeartbeatChannel::SendHeartbeats(const std::stop_token& stop_token) {
     const Time now = ReadClock();
     const Time scheduled_time = wake_time_;
     Time next_due_time = kNever;
+    const Duration interval = now < active_end_.load() ? kActiveInterval : kIdleInterval;
     for (Port port = 0; port < kPortCount; ++port) {
-      const std::optional<Neighbor>& neighbor = neighbors_[port];
       Time due_time = GetDueTime(port);
-      if (neighbor && now >= due_time) {
-        SendDatagram(socket_, neighbor->address, ViewAsBytes(links_[port].session.load()));
-        due_time = now + kInterval;
+      if (now >= due_time) {
+        const bool is_periodic = due_time == Time{};
+        SendHeartbeat(port, {.interval_milliseconds =
+                                 static_cast<std::uint8_t>(is_periodic ? interval / 1ms : 0)});
+        due_time = now + (is_periodic ? interval : kIdleInterval);
       }
       next_due_time = std::min(next_due_time, due_time);
     }
     const Duration delay = ReadClock() - scheduled_time;
     latest_delay_ = delay;
-    if (delay > kInterval) spdlog::debug("heartbeats were sent {} ms late", delay / 1ms);
+    if (delay > kIdleInterval) spdlog::debug("heartbeats were sent {} ms late", delay / 1ms);
     ArmTimer(next_due_time);
     std::uint64_t expiration_count = 0;
     std::ignore = read(timer_.Get(), &expiration_count, sizeof(expiration_count));

@@ -41,10 +41,11 @@ void PrepareLocalLink(const FileDescriptor& socket, const ClusterConfig& config)
       socket, config.link_bytes_per_second > 0 ? kLocalSendBufferBytes : kUnlimitedSendBufferBytes);
 }
 
-// Reno takes each lost packet for congestion, and every step waits for the slowest link. BBR does
-// not, but is slower on a saturated network, which unlimited links cause (journal/packet-loss.md).
-void TuneRemoteLink(const FileDescriptor& socket, const ClusterConfig& config) {
-  if (config.link_bytes_per_second > 0) RequestCongestionControl(socket, "bbr");
+std::vector<Listener> ListenOnAll(const std::vector<TcpAddress>& addresses) {
+  std::vector<Listener> listeners;
+  listeners.reserve(addresses.size());
+  for (const TcpAddress& address : addresses) listeners.emplace_back(ListenOnTcpSocket(address));
+  return listeners;
 }
 
 }  // namespace
@@ -57,16 +58,17 @@ Time LinkConnector::Attempt::GetDeadline() const {
 LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& deployment,
                              const ClusterIdentity& identity, MachineId machine)
     : config_(config),
-      deployment_(deployment),
+      addresses_(deployment.GetPortAddresses(config, machine)),
+      is_wired_(!deployment.link_ips.empty()),
       identity_(identity),
       machine_(machine),
-      tcp_listener_(ListenOnTcpSocket(deployment.GetNodeAddress(config, machine))),
+      tcp_listeners_(ListenOnAll(deployment.ListListenAddresses(config, machine))),
       local_listener_(
           ListenOnAbstractSocket(MakeLocalSocketName(deployment.GetNodeAddress(config, machine)))) {
 }
 
 void LinkConnector::AddTo(PollSet& poll_set) const {
-  tcp_listener_.AddTo(poll_set);
+  for (const Listener& listener : tcp_listeners_) listener.AddTo(poll_set);
   local_listener_.AddTo(poll_set);
   for (const Attempt& attempt : attempts_) attempt.socket.AddTo(poll_set);
 }
@@ -105,12 +107,11 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
     }
     attempt = attempts_.erase(attempt);
   }
-  for (Listener* listener : {&tcp_listener_, &local_listener_}) {
-    try {
-      AcceptConnections(*listener, poll_set, now);
-    } catch (const IoError& error) {
-      LogFailure(error, now);
-    }
+  try {
+    for (Listener& listener : tcp_listeners_) AcceptConnections(listener, poll_set, now);
+    AcceptConnections(local_listener_, poll_set, now);
+  } catch (const IoError& error) {
+    LogFailure(error, now);
   }
   return connections;
 }
@@ -128,17 +129,25 @@ void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> 
   attempts_.back().socket.Queue(attempts_.back().handshake.TakeOutput());
 }
 
+// On a shared network, Reno takes each lost packet for congestion, and every step waits for the
+// slowest link. BBR does not, but is slower on a saturated network, which unlimited links cause
+// (journal/packet-loss.md). A cable has one connection and no loss, and BBR's probing only idles
+// it.
+void LinkConnector::TuneRemoteLink(const FileDescriptor& socket) const {
+  if (config_.link_bytes_per_second > 0 && !is_wired_) RequestCongestionControl(socket, "bbr");
+}
+
 void LinkConnector::Dial(Port port, Time now) {
-  const MachineId peer = config_.topology.GetEndpoint(MakeLinkId(machine_, port)).machine;
-  const TcpAddress address = deployment_.GetNodeAddress(config_, peer);
+  const LinkAddresses addresses = addresses_[port].value_or(LinkAddresses{});
   dialers_[port].is_active = true;
-  if (!IsLocalMachine(config_, deployment_, peer)) {
-    FileDescriptor descriptor = ConnectToTcpSocket(address);
-    TuneRemoteLink(descriptor, config_);
+  if (addresses.uses_tcp) {
+    FileDescriptor descriptor =
+        ConnectToTcpSocket(addresses.remote, is_wired_ ? addresses.local.ip : "");
+    TuneRemoteLink(descriptor);
     StartAttempt(std::move(descriptor), port, now);
     return;
   }
-  FileDescriptor descriptor = ConnectToAbstractSocket(MakeLocalSocketName(address));
+  FileDescriptor descriptor = ConnectToAbstractSocket(MakeLocalSocketName(addresses.remote));
   if (!descriptor.IsOpen()) {
     ScheduleRedial(port, /*has_succeeded=*/false, now);
     return;
@@ -154,7 +163,7 @@ void LinkConnector::AcceptConnections(Listener& listener, const PollSet& poll_se
     if (&listener == &local_listener_) {
       PrepareLocalLink(descriptor, config_);
     } else {
-      TuneRemoteLink(descriptor, config_);
+      TuneRemoteLink(descriptor);
     }
     // Dropping the oldest keeps idle connections of strangers from excluding the neighbors.
     if (attempts_.size() >= kMaxAttemptCount) {

@@ -28,7 +28,7 @@ class LinkConnector {
  public:
   using Demands = std::array<LinkDemand, kPortCount>;
 
-  // The references must outlive the object. Throws IoError if the machine's port is in use.
+  // `config` must outlive the object. Throws IoError if the machine's port is in use.
   LinkConnector(const ClusterConfig& config, const Deployment& deployment,
                 const ClusterIdentity& identity, MachineId machine);
 
@@ -55,6 +55,7 @@ class LinkConnector {
 
   [[nodiscard]] bool NeedsDial(Port port, const Demands& demands) const;
   void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, Time now);
+  void TuneRemoteLink(const FileDescriptor& socket) const;
   void Dial(Port port, Time now);
   void AcceptConnections(Listener& listener, const PollSet& poll_set, Time now);
   // Returns false if the attempt has failed.
@@ -63,10 +64,11 @@ class LinkConnector {
   void ScheduleRedial(Port port, bool has_succeeded, Time attempt_time);
 
   const ClusterConfig& config_;
-  const Deployment& deployment_;
+  const PortAddresses addresses_;
+  const bool is_wired_;
   ClusterIdentity identity_;
   MachineId machine_;
-  Listener tcp_listener_;
+  std::vector<Listener> tcp_listeners_;
   Listener local_listener_;
   std::list<Attempt> attempts_;  // Oldest first.
   std::array<Dialer, kPortCount> dialers_;

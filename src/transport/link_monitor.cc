@@ -13,6 +13,10 @@ using namespace std::chrono_literals;
 constexpr Duration kHeartbeatSlack = LinkMonitor::kHeartbeatInterval / 2;
 constexpr Duration kBaseSilenceTimeout = 600ms;
 constexpr Duration kConfirmationTime = 100ms;
+// With periodic heartbeats, the timeout is this many intervals and a multiple of the recent delays,
+// if that is less.
+constexpr int kSilentIntervalCount = 5;
+constexpr Duration kNormalLateness = 10ms;
 // Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
 // hung, or the network passes only small packets.
 constexpr Duration kMaxStallTime = 30s;
@@ -23,13 +27,27 @@ constexpr Duration kMaxSchedulingDelay = 2s;
 constexpr Duration kDelayHalfLife = 3s;
 // A link is silent while it pays for its largest record.
 constexpr double kLargeRecordBytes = 128 << 10;
-constexpr float kDegradedThreshold = 0.85F;
 constexpr float kMinRelativeChange = 0.1F;
 constexpr float kMinCapacity = 1e-3F;
 
+Duration ComputeAllowance(Duration delay, Duration normal_delay) {
+  return kSchedulingDelayFactor * std::max(Duration{}, delay - normal_delay);
+}
+
 }  // namespace
 
+void LinkMonitor::DecayingMaximum::Record(Duration value, Time now) {
+  if (now >= decay_time_) {
+    maximum_ /= 2;
+    decay_time_ = now + kDelayHalfLife;
+  }
+  if (value <= maximum_) return;
+  maximum_ = value;
+  decay_time_ = now + kDelayHalfLife;
+}
+
 void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
+  links_[port].announced_interval = {};
   links_[port].session = session;
   RecordSend(port, now);
   RecordReceive(port, now);
@@ -40,11 +58,17 @@ void LinkMonitor::RecordReceive(Port port, Time now) {
   links_[port].confirmation_time = kNever;
 }
 
-void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now) {
+void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration interval) {
   for (Link& link : links_) {
     if (link.session != session || now > link.last_receive_time + kMaxStallTime) continue;
     link.last_heartbeat_time = now;
     link.confirmation_time = kNever;
+    if (interval == Duration{}) continue;
+    if (link.announced_interval != Duration{}) {
+      link.heartbeat_lateness.Record(now - link.announcement_time - link.announced_interval, now);
+    }
+    link.announced_interval = interval;
+    link.announcement_time = now;
   }
 }
 
@@ -68,23 +92,22 @@ void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
 }
 
 Duration LinkMonitor::GetSchedulingAllowance() const {
-  return kSchedulingDelayFactor * scheduling_delay_;
+  return ComputeAllowance(scheduling_delay_.Get(), kNormalSchedulingDelay);
 }
 
 void LinkMonitor::RecordSchedulingDelay(Duration delay, Time now) {
-  if (now >= delay_decay_time_) {
-    scheduling_delay_ /= 2;
-    delay_decay_time_ = now + kDelayHalfLife;
-  }
-  scheduling_delay_ =
-      std::max(scheduling_delay_, std::min(delay - kNormalSchedulingDelay, kMaxSchedulingDelay));
+  scheduling_delay_.Record(std::min(delay, kNormalSchedulingDelay + kMaxSchedulingDelay), now);
 }
 
 bool LinkMonitor::DetectSilence(Port port, Time now) {
   Link& link = links_[port];
-  link.confirmation_time = now < GetSilenceDeadline(port)
-                               ? kNever
-                               : std::min(link.confirmation_time, now + kConfirmationTime);
+  if (now < GetSilenceDeadline(port)) {
+    link.confirmation_time = kNever;
+    return false;
+  }
+  const bool is_short = GetSilenceTimeout(link) < kBaseSilenceTimeout;
+  link.confirmation_time =
+      std::min(link.confirmation_time, now + kConfirmationTime / (is_short ? 4 : 1));
   return now >= link.confirmation_time;
 }
 
@@ -97,10 +120,18 @@ bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
   return true;
 }
 
+Duration LinkMonitor::GetSilenceTimeout(const Link& link) const {
+  const Duration timeout = kBaseSilenceTimeout + GetSchedulingAllowance();
+  if (link.announced_interval == Duration{}) return timeout;
+  const Duration delay = std::max(scheduling_delay_.Get(), link.heartbeat_lateness.Get());
+  return std::min(timeout, kSilentIntervalCount * link.announced_interval +
+                               2 * ComputeAllowance(delay, kNormalLateness));
+}
+
 Time LinkMonitor::GetSilenceDeadline(Port port) const {
   const Link& link = links_[port];
   if (link.session == 0) return kNever;
-  Duration timeout = kBaseSilenceTimeout + GetSchedulingAllowance();
+  Duration timeout = GetSilenceTimeout(link);
   if (nominal_rate_ > 0) {
     const double seconds = kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity);
     timeout += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));

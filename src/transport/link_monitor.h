@@ -17,14 +17,18 @@ class LinkMonitor {
   // The longest time between two frames on a link.
   static constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(200);
 
+  // Below this fraction of the nominal rate, a link is degraded.
+  static constexpr float kDegradedThreshold = 0.85F;
+
   // `nominal_rate` is in bytes per second, and 0 for unlimited links.
   explicit LinkMonitor(double nominal_rate) : nominal_rate_(nominal_rate) {}
 
   void HandleLinkUp(Port port, std::uint32_t session, Time now);
   void HandleLinkDown(Port port) { links_[port].session = 0; }
   void RecordReceive(Port port, Time now);
-  // Records a heartbeat that has bypassed the connection. Ignores an unknown session.
-  void RecordHeartbeat(std::uint32_t session, Time now);
+  // Records a heartbeat that has bypassed the connection. Ignores an unknown session. A nonzero
+  // `interval` announces the next one, which lets the timeout be a few intervals.
+  void RecordHeartbeat(std::uint32_t session, Time now, Duration interval = {});
   void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }
   void RecordCounters(Port port, const InterfaceCounters& counters);
   // Records how late this process sends heartbeats. Its neighbors are assumed to be as late.
@@ -47,12 +51,26 @@ class LinkMonitor {
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
+  // The largest recent value. It halves every few seconds.
+  class DecayingMaximum {
+   public:
+    void Record(Duration value, Time now);
+    [[nodiscard]] Duration Get() const { return maximum_; }
+
+   private:
+    Duration maximum_{};
+    Time decay_time_{};
+  };
+
   struct Link {
     [[nodiscard]] Time GetHeartbeatDeadline() const {
       return std::max(last_send_time, last_padding_time) + kHeartbeatInterval;
     }
 
     std::uint32_t session = 0;
+    Duration announced_interval{};  // Zero without periodic heartbeats.
+    Time announcement_time{};
+    DecayingMaximum heartbeat_lateness;  // Through loss, queues and scheduling.
     Time last_receive_time{};
     Time last_heartbeat_time{};
     Time last_send_time{};
@@ -63,12 +81,12 @@ class LinkMonitor {
     float inbound_capacity = 1;
   };
 
+  [[nodiscard]] Duration GetSilenceTimeout(const Link& link) const;
   [[nodiscard]] Time GetSilenceDeadline(Port port) const;
 
   double nominal_rate_;
   std::array<Link, kPortCount> links_;
-  Duration scheduling_delay_{};  // A decaying maximum.
-  Time delay_decay_time_{};
+  DecayingMaximum scheduling_delay_;
 };
 
 }  // namespace hulmesh

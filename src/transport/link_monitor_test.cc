@@ -56,5 +56,31 @@ TEST(LinkMonitorTest, ExtendsSilenceTimeoutWhenHeartbeatsAreSentLate) {
   EXPECT_EQ(FindDetectionTime(monitor, {}, kSession + 2), 1500ms);
 }
 
+// Records heartbeats that announce 40 ms and arrive `gap` apart, up to `end`.
+void RecordPeriodicHeartbeats(LinkMonitor& monitor, Time start, Time end, Duration gap) {
+  for (Time now = start; now <= end; now += gap) {
+    monitor.RecordReceive(0, now);
+    monitor.RecordHeartbeat(kSession, now, 40ms);
+  }
+}
+
+TEST(LinkMonitorTest, DetectsSilenceSoonAfterPunctualPeriodicHeartbeats) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(monitor, 0s, 2s, 40ms);
+  EXPECT_EQ(FindDetectionTime(monitor, 2s, kSession + 2), 2s + 230ms);
+}
+
+TEST(LinkMonitorTest, KeepsLongTimeoutForAWhileAfterLostOrLateHeartbeats) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(monitor, 0s, 120ms, 120ms);
+  RecordPeriodicHeartbeats(monitor, 160ms, 2s, 40ms);
+  EXPECT_EQ(FindDetectionTime(monitor, 2s, kSession + 2), 2s + 700ms);
+
+  LinkMonitor overloaded_monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(overloaded_monitor, 0s, 2s, 40ms);
+  overloaded_monitor.RecordSchedulingDelay(70ms, 2s);
+  EXPECT_EQ(FindDetectionTime(overloaded_monitor, 2s, kSession + 2), 2s + 700ms);
+}
+
 }  // namespace
 }  // namespace hulmesh
