@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "client/status_query.h"
-#include "client_protocol/call_tracker.h"
+#include "client_protocol/call_queue.h"
 #include "client_protocol/result_assembler.h"
 
 namespace hulmesh::internal {

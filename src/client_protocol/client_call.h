@@ -77,7 +77,7 @@ class ClientCall {
 
  private:
   friend class CallNumbering;
-  friend class CallTracker;
+  friend class CallQueue;
   friend class ClientSession;
 
   // How many ranks are in each condition, so that no message costs a pass over the ranks.

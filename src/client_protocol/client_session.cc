@@ -140,7 +140,7 @@ void ClientSession::SendCall(const CallPointer& call, Time now) {
                       .label = description.label,
                       .error_end_index = call->error_end_index_,
                       .failed_end_index = call->failed_end_index_,
-                      .timeout_milliseconds = CallTracker::GetClusterTimeout(*call, now),
+                      .timeout_milliseconds = CallQueue::GetClusterTimeout(*call, now),
                       .rejection = call->cancellation_};
   for (std::size_t index = 0; index < call->ranks.size(); ++index) {
     if (call->ranks[index].state != CallRank::State::kUnsent) continue;
@@ -405,9 +405,9 @@ void ClientSession::CombineCall(ClientCall& call, Duration timeout, Time now) {
   has_input_ = true;
   call.is_combined = true;
   if (call.is_complete) return;
-  CallTracker::StartTimeout(call, timeout, now);
-  const Bytes message = EncodeClientMessage(
-      Combine{call.id.value().index, CallTracker::GetClusterTimeout(call, now)});
+  CallQueue::StartTimeout(call, timeout, now);
+  const Bytes message =
+      EncodeClientMessage(Combine{call.id.value().index, CallQueue::GetClusterTimeout(call, now)});
   for (std::size_t index = 0; index < call.ranks.size(); ++index) {
     if (call.ranks[index].state == CallRank::State::kSent) host_.SendMessage(index, message);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client_protocol/call_numbering.h"
-#include "client_protocol/call_tracker.h"
+#include "client_protocol/call_queue.h"
 #include "client_protocol/rank_attachments.h"
 #include "client_protocol/spare_connection.h"
 
@@ -90,7 +90,7 @@ class ClientSession {
   RankAttachments ranks_;
   SpareConnection spare_;
   CallNumbering numbering_;
-  CallTracker calls_;
+  CallQueue calls_;
 
   bool has_input_ = true;  // Something has changed since the previous Poll.
   bool has_left_ = false;

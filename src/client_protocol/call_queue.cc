@@ -1,4 +1,4 @@
-#include "client_protocol/call_tracker.h"
+#include "client_protocol/call_queue.h"
 
 #include "protocol/limits.h"
 
@@ -47,7 +47,7 @@ ResultExpired MakeExpiredError(const CallId& call) {
                                    call.index, call.job));
 }
 
-void CallTracker::AddCall(const CallPointer& call, Time now) {
+void CallQueue::AddCall(const CallPointer& call, Time now) {
   call->serial = ++serial_;
   call->ranks.resize(options_.ranks.size());
   for (const CallRank& rank : call->ranks) call->CountRank(rank, 1);
@@ -59,25 +59,25 @@ void CallTracker::AddCall(const CallPointer& call, Time now) {
   CompleteCall(call, std::make_exception_ptr(InvalidArgument(call->description.rejection)));
 }
 
-void CallTracker::StartTimeout(ClientCall& call, Duration timeout, Time now) {
+void CallQueue::StartTimeout(ClientCall& call, Duration timeout, Time now) {
   call.wait_start_ = now;
   call.deadline_ = now + timeout;
   call.cluster_deadline_ = now + GetRootTimeout(timeout);
 }
 
-std::uint32_t CallTracker::GetClusterTimeout(const ClientCall& call, Time now) {
+std::uint32_t CallQueue::GetClusterTimeout(const ClientCall& call, Time now) {
   return std::clamp<std::int64_t>(
       std::chrono::ceil<milliseconds>(call.cluster_deadline_ - now).count(), 1, UINT32_MAX);
 }
 
-const CallPointer* CallTracker::FindCall(const CallId& id) const {
+const CallPointer* CallQueue::FindCall(const CallId& id) const {
   // Ids ascend, and the calls without one come last.
   const auto found = std::ranges::partition_point(
       calls_, [&](const CallPointer& call) { return call->id && *call->id < id; });
   return found != calls_.end() && (*found)->id == id ? &*found : nullptr;
 }
 
-Time CallTracker::Poll(Time activity_time, Time now) {
+Time CallQueue::Poll(Time activity_time, Time now) {
   Time next_time = kNever;
   bool is_oldest = true;  // Among the calls that are not complete.
   bool follows_open_dispatch = false;
@@ -105,7 +105,7 @@ Time CallTracker::Poll(Time activity_time, Time now) {
   return std::min(next_time, receipt_time_);
 }
 
-void CallTracker::AdvanceCall(const CallPointer& call) {
+void CallQueue::AdvanceCall(const CallPointer& call) {
   if (call->failure_ || call->is_stale_ || call->has_outputs) return;
   const ClientCall::RankCounts& counts = call->counts_;
   const bool is_two_call = call->description.is_two_call;
@@ -120,7 +120,7 @@ void CallTracker::AdvanceCall(const CallPointer& call) {
   host_.HandleCallChanged(call);
 }
 
-Time CallTracker::ResolveCall(const CallPointer& call, Time activity_time, Time now) {
+Time CallQueue::ResolveCall(const CallPointer& call, Time activity_time, Time now) {
   const auto is_included = [&](MachineId rank) { return call->outcome->ranks.Contains(rank); };
   const bool is_committed = call->outcome && call->outcome->IsCommitted();
   const bool has_result = is_committed && std::ranges::any_of(options_.ranks, is_included);
@@ -138,7 +138,7 @@ Time CallTracker::ResolveCall(const CallPointer& call, Time activity_time, Time 
   return kNever;
 }
 
-Time CallTracker::VerifyRanks(const CallPointer& call, Time activity_time, Time now) {
+Time CallQueue::VerifyRanks(const CallPointer& call, Time activity_time, Time now) {
   const Outcome& outcome = call->outcome.value();
   const Time grace_end = std::max(call->wait_start_, activity_time) + kRowGracePeriod;
   Time next_time = kNever;
@@ -169,7 +169,7 @@ Time CallTracker::VerifyRanks(const CallPointer& call, Time activity_time, Time 
   return next_time;
 }
 
-void CallTracker::RetireCall(const CallPointer& call, Time now) {
+void CallQueue::RetireCall(const CallPointer& call, Time now) {
   if (call->outcome && !call->is_stale_) {
     latest_failure_.reset();
     if (const std::optional<Failure>& failure = call->outcome->failure) {
@@ -192,7 +192,7 @@ void CallTracker::RetireCall(const CallPointer& call, Time now) {
   host_.HandleCallRetired(call);
 }
 
-void CallTracker::SendReceipts() {
+void CallQueue::SendReceipts() {
   if (std::exchange(receipt_time_, kNever) == kNever) return;
   for (std::size_t index = 0; index < receipts_.size(); ++index) {
     Bytes messages = std::exchange(receipts_[index], {});
@@ -201,7 +201,7 @@ void CallTracker::SendReceipts() {
   }
 }
 
-void CallTracker::CancelCall(const CallPointer& call, const std::string& cause) {
+void CallQueue::CancelCall(const CallPointer& call, const std::string& cause) {
   if (call->is_complete) return;
   const std::string message =
       fmt::format("{} {} while waiting for {}", DescribeCall(*call), cause, DescribeWait(*call));
@@ -215,7 +215,7 @@ void CallTracker::CancelCall(const CallPointer& call, const std::string& cause) 
   }
 }
 
-void CallTracker::FailCall(const CallPointer& call, const Failure& failure, StepId step) {
+void CallQueue::FailCall(const CallPointer& call, const Failure& failure, StepId step) {
   if (call->is_complete) return;
   call->failure_ = failure;
   call->failed_step_ = step;
@@ -223,7 +223,7 @@ void CallTracker::FailCall(const CallPointer& call, const Failure& failure, Step
   CompleteCall(call, std::make_exception_ptr(MakeStepFailed(failure, step)));
 }
 
-void CallTracker::CompleteCall(const CallPointer& call, std::exception_ptr error) {
+void CallQueue::CompleteCall(const CallPointer& call, std::exception_ptr error) {
   if (call->is_complete) return;
   call->error = std::move(error);
   call->is_dispatched = call->has_outputs = call->is_complete = true;
@@ -234,7 +234,7 @@ void CallTracker::CompleteCall(const CallPointer& call, std::exception_ptr error
   host_.HandleCallChanged(call);
 }
 
-void CallTracker::RecordErrorDelivery(const ClientCall& call) {
+void CallQueue::RecordErrorDelivery(const ClientCall& call) {
   undelivered_calls_.erase(call.serial);
   if (!call.failed_step_) return;
   delivered_failure_ = call.failure_;
@@ -242,7 +242,7 @@ void CallTracker::RecordErrorDelivery(const ClientCall& call) {
     latest_failure_->is_delivered = true;
 }
 
-std::exception_ptr CallTracker::FindUndeliveredError(bool skips_known_failure) const {
+std::exception_ptr CallQueue::FindUndeliveredError(bool skips_known_failure) const {
   for (const auto& [serial, call] : undelivered_calls_) {
     const bool is_known = call->failed_step_ && call->failure_ == delivered_failure_;
     if (!is_known || !skips_known_failure) return call->error;
@@ -250,7 +250,7 @@ std::exception_ptr CallTracker::FindUndeliveredError(bool skips_known_failure) c
   return nullptr;
 }
 
-std::string CallTracker::DescribeWait(const ClientCall& call) const {
+std::string CallQueue::DescribeWait(const ClientCall& call) const {
   if (call.outcome) return fmt::format("the results of step {}", call.outcome->step);
   if (!call.id) return fmt::format("its job to start with this client ({})", ranks_.Describe());
   if (!call.is_admitted_) return fmt::format("earlier steps (window={})", options_.window);

@@ -17,10 +17,10 @@ namespace hulmesh {
 
 // Holds the calls of a client in their order, and takes each one from what its nodes have sent to
 // its outputs, and then to its acknowledgement or its exception.
-class CallTracker {
+class CallQueue {
  public:
   // The references must outlive the object.
-  CallTracker(const SessionOptions& options, SessionHost& host, RankAttachments& ranks)
+  CallQueue(const SessionOptions& options, SessionHost& host, RankAttachments& ranks)
       : options_(options), host_(host), ranks_(ranks) {}
 
   void AddCall(const CallPointer& call, Time now);
