@@ -13,6 +13,8 @@ namespace {
 
 // From a worker's message to its effect at the node.
 constexpr Duration kMaxDeliveryDelay = std::chrono::milliseconds(20);
+// From an entry in etcd to its effect at all members.
+constexpr Duration kMaxLogDelay = std::chrono::milliseconds(100);
 
 std::string DescribeCall(const SimulatedCall& call) {
   const CallId id = call.id.value_or(CallId());
@@ -259,7 +261,10 @@ std::pair<MachineSet, MachineSet> OutputChecker::FindTwoCallHosts(const Token& t
         history_.GetMemberBounds(std::min(call->first_epoch, token.call.first_epoch)).certain;
     for (std::size_t index = 0; index < ranks.size(); ++index) {
       if (!call->rank_data[index].is_sent) continue;
-      hosts.Insert(ranks[index]);
+      if (history_.GetReturnTime(call->id.value().job, ranks[index]) <
+          token.call.start_time - kMaxLogDelay) {
+        hosts.Insert(ranks[index]);
+      }
       if (call->is_discarded || call->error || !members.Contains(ranks[index]) ||
           call->client->GetConnectedTime(index) >= call->start_time) {
         failed_hosts.Insert(ranks[index]);

@@ -17,7 +17,7 @@ void RunHistory::AddEntry(const LogEntry& entry) {
   if (const auto* record = std::get_if<EpochRecord>(&entry)) AddEpoch(*record);
   if (const auto* decision = std::get_if<CallDecided>(&entry)) AddOutcome(decision->outcome);
   if (const auto* start = std::get_if<JobStarted>(&entry)) AddStart(*start);
-  if (const auto* attachment = std::get_if<ClientAttached>(&entry)) AddWorker(*attachment);
+  if (const auto* attachment = std::get_if<ClientAttached>(&entry)) AddAttachment(*attachment);
   if (std::holds_alternative<PlacementSwitched>(entry)) {
     AddPlacementResult(registry_.placements.GetPreparation().request_id, /*is_installed=*/true);
   }
@@ -92,6 +92,11 @@ const JobRun* RunHistory::FindRun(const CallId& call) const {
   return next == runs->second.begin() ? nullptr : &next[-1];
 }
 
+Time RunHistory::GetReturnTime(JobId job, MachineId rank) const {
+  const auto found = return_times_.find({job, rank});
+  return found == return_times_.end() ? Time::min() : found->second;
+}
+
 MemberBounds RunHistory::GetMemberBounds(Epoch first_epoch) const {
   MemberBounds bounds{.certain = MachineSet::MakeFull(cluster_.GetConfig().GetMachineCount())};
   for (std::size_t index = std::max(first_epoch, 1U) - 1; index < members_.size(); ++index) {
@@ -144,7 +149,12 @@ void RunHistory::AddStart(const JobStarted& entry) {
   runs_[entry.job].push_back(std::move(run));
 }
 
-void RunHistory::AddWorker(const ClientAttached& entry) {
+void RunHistory::AddAttachment(const ClientAttached& entry) {
+  for (const MachineId rank : entry.connected_ranks.ToSet().ToVector()) {
+    if (registry_.jobs.FindJob(entry.job)->FindRank(rank)->status == RankStatus::kLost) {
+      return_times_[{entry.job, rank}] = GetTime();
+    }
+  }
   if (!entry.client.serves_experts) return;
   const WorkerIdentity identity = GetWorkerIdentity(entry.client);
   for (auto& [job, runs] : runs_) {

@@ -81,6 +81,8 @@ class RunHistory {
   [[nodiscard]] std::span<const Execution> GetExecutions(const TokenKey& token) const;
   // Returns the job's latest run that starts at or before the call, or nullptr.
   [[nodiscard]] const JobRun* FindRun(const CallId& call) const;
+  // Returns when the log last recorded that the rank, having been lost, is back in the job.
+  [[nodiscard]] Time GetReturnTime(JobId job, MachineId rank) const;
   // Returns the machines that are members in all epochs from `first_epoch` on, or in any of them.
   [[nodiscard]] MemberBounds GetMemberBounds(Epoch first_epoch) const;
   // Returns the oldest epoch on which the nodes of `ranks` can still act.
@@ -93,7 +95,7 @@ class RunHistory {
   void AddOutcome(const Outcome& outcome);
   void AddPlacementResult(std::uint64_t request_id, bool is_installed);
   void AddStart(const JobStarted& entry);
-  void AddWorker(const ClientAttached& entry);
+  void AddAttachment(const ClientAttached& entry);
 
   SimulatedCluster& cluster_;
   Registry registry_;
@@ -104,6 +106,7 @@ class RunHistory {
   std::vector<PlacementPeriod> placements_;                 // Those that have been switched to.
   std::map<std::uint64_t, bool> are_placements_installed_;  // By request.
   std::map<JobId, std::vector<JobRun>> runs_;
+  std::map<std::pair<JobId, MachineId>, Time> return_times_;
   std::vector<SimulatedClient*> clients_;
   std::map<CallId, std::vector<SimulatedCallPointer>> calls_;
   std::map<TokenKey, std::vector<Execution>> executions_;

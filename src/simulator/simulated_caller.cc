@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMinThinkTime = 2ms;
+constexpr Duration kMaxRetryDelay = 100ms;
 
 }  // namespace
 
@@ -97,7 +98,9 @@ bool SimulatedCaller::WaitForOpenCalls() {
     }
   }
   if (position_ % options_.pass_length == 0 && !std::exchange(has_slept_, true)) {
-    Sleep(kMinThinkTime + scheduler_.DrawDuration(options_.max_think_time));
+    // A caller that restarts may need a call for each one that its peers have submitted ahead.
+    const bool is_retry = std::exchange(has_failed_, false);
+    Sleep(kMinThinkTime + scheduler_.DrawDuration(is_retry ? kMaxRetryDelay : options_.max_think_time));
     return false;
   }
   MakeCall();
@@ -153,6 +156,7 @@ void SimulatedCaller::RestartPass(bool synchronizes) {
   for (const SimulatedCallPointer& call : std::exchange(handles_, {})) client_.DiscardCall(*call);
   open_calls_.clear();
   position_ = 0;
+  has_failed_ = true;
   is_synchronizing_ = synchronizes;
 }
 

@@ -64,6 +64,7 @@ class SimulatedCaller {
   std::deque<SimulatedCallPointer> handles_;  // Dispatches that are not combined.
   SimulatedCallPointer unresolved_call_;
   bool is_synchronizing_ = false;
+  bool has_failed_ = false;  // Its latest pass.
   bool is_sleeping_ = false;
   bool has_slept_ = false;  // Before the next call.
 };
