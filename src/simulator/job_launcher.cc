@@ -50,11 +50,11 @@ JobLauncher::Process& JobLauncher::StartProcess(std::size_t slot, bool has_other
 JobLauncher::Process& JobLauncher::StartCompetitor(std::size_t slot) {
   const std::vector<MachineId>& ranks = setup_.processes[slot].ranks;
   Process& process = AddProcess(slot,
-                    {.client = {.serves_experts = true},
-                     .group = scheduler_.GetRandom()() | 1U,
-                     .ranks = ranks,
-                     .world = MachineSet(ranks)},
-                    /*has_other_model=*/true);
+                                {.client = {.serves_experts = true},
+                                 .group = scheduler_.GetRandom()() | 1U,
+                                 .ranks = ranks,
+                                 .world = MachineSet(ranks)},
+                                /*has_other_model=*/true);
   process.is_competitor = true;
   return process;
 }
@@ -218,8 +218,10 @@ void JobLauncher::CheckFatalError(const Process& process) const {
       return other_options.group == options.group && other.start_time >= process.start_time &&
              !setup_.has_single_fault;
     });
-    Require<Error>(has_rival, "availability: {} is rejected without a rival: {}",
-                   options.client.process, error.what());
+    // To a node, a connection that closes is a process that exits.
+    Require<Error>(has_rival || process.client->HasBrokenConnection(),
+                   "availability: {} is rejected without a rival: {}", options.client.process,
+                   error.what());
   } catch (const Unavailable& error) {
     scheduler_.Trace("{} cannot connect: {}", options.client.process, error.what());
   }

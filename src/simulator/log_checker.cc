@@ -1,6 +1,7 @@
 #include "simulator/log_checker.h"
 
 #include <algorithm>
+#include <set>
 
 #include "hulmesh/types.h"
 #include "simulator/event_text.h"
@@ -117,6 +118,22 @@ void LogChecker::CheckLostRank(const Outcome& outcome, MachineId rank) const {
                  call->client->GetName());
 }
 
+bool LogChecker::LacksHolders(const Outcome& outcome) const {
+  const ClusterConfig& config = history_.GetCluster().GetConfig();
+  const MachineSet& full_disks = history_.disk_faults.full_disks;
+  Epoch first_epoch = outcome.epoch;
+  for (const SimulatedCallPointer& call : history_.GetCalls(outcome.call)) {
+    first_epoch = std::min(first_epoch, call->first_epoch);
+  }
+  const MachineSet machines = history_.GetMemberBounds(first_epoch).certain - full_disks;
+  std::set<std::uint16_t> hosts;
+  for (const MachineId machine : machines.ToVector()) {
+    hosts.insert(config.host_indexes.empty() ? machine : config.host_indexes[machine]);
+  }
+  return !full_disks.IsEmpty() && (machines.GetCount() < config.copy_count ||
+                                   std::ssize(hosts) < std::min(config.copy_count, 2));
+}
+
 bool LogChecker::IsFailureExplained(const Outcome& outcome) {
   const std::span<const SimulatedCallPointer> calls = history_.GetCalls(outcome.call);
   const Registry& registry = history_.GetRegistry();
@@ -146,7 +163,7 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome) {
                return client->GetOptions().client.model_id == kOtherModelId;
              });
     case FailureCode::kNoCapacity:
-      return history_.disk_faults.has_full_disk;
+      return LacksHolders(outcome);
     case FailureCode::kTooFewMachines:
       return registry.members.GetCount() == 1;
     case FailureCode::kAbandoned:

@@ -25,6 +25,8 @@ class LogChecker {
   void CheckCommit(const Outcome& outcome);
   void CheckRankCall(const Outcome& outcome, MachineId rank, const SimulatedCallPointer& call);
   void CheckLostRank(const Outcome& outcome, MachineId rank) const;
+  // Returns whether full disks can have left a recent epoch without a set of holders.
+  [[nodiscard]] bool LacksHolders(const Outcome& outcome) const;
   [[nodiscard]] bool IsFailureExplained(const Outcome& outcome);
 
   const RunHistory& history_;

@@ -48,6 +48,12 @@ void OutputChecker::CheckCall(const SimulatedCall& call) {
   if (call.is_complete) CheckAcknowledgement(call);
 }
 
+void OutputChecker::CheckOutcome(const Outcome& outcome) const {
+  const auto violation = pending_violations_.find(outcome.call);
+  if (violation != pending_violations_.end() && outcome.IsCommitted())
+    throw Error(violation->second);
+}
+
 void OutputChecker::CheckAcknowledgement(const SimulatedCall& call) {
   Require<Error>(call.outcome && call.outcome->IsCommitted(),
                  "P1: {} is acknowledged without a commit", DescribeCall(call));
@@ -90,7 +96,9 @@ void OutputChecker::CheckError(const SimulatedCall& call) const {
                        history_.GetTime() >= call.start_time + call.description.timeout,
                    "availability: {} ends before its timeout: {}", DescribeCall(call), message);
   } else if (call.FindError<ResultExpired>()) {
-    Require<Error>(step != nullptr ? history_.IsOutcomeExpired(step->outcome.step) : history_.GetRegistry().jobs.FindJob(call.id.value().job) == nullptr,
+    Require<Error>(step != nullptr
+                       ? history_.IsOutcomeExpired(step->outcome.step)
+                       : history_.GetRegistry().jobs.FindJob(call.id.value().job) == nullptr,
                    "P2: the outcome of {} expires too early: {}", DescribeCall(call), message);
   } else {
     // The storage checker judges the fetch behind a ResultLost.
@@ -125,9 +133,15 @@ void OutputChecker::CheckRows(const SimulatedCall& call, std::size_t rank_index,
       if (period.retire_time < call.start_time) continue;
       refusable_slots |= FindRefusableSlots(token, *period.placement);
     }
-    Require<Error>((refused_slots & ~refusable_slots) == 0,
-                   "P3: needless refusal: {} refused_slots={:#b}", token.Describe(), refused_slots);
     ++counts_.refused_count;
+    if ((refused_slots & ~refusable_slots) == 0) continue;
+    const std::string violation = fmt::format("P3: needless refusal: {} refused_slots={:#b}",
+                                              token.Describe(), refused_slots);
+    const RecordedStep* step = history_.FindStep(call.id.value());
+    if (!call.description.is_two_call || (step != nullptr && step->outcome.IsCommitted())) {
+      throw Error(violation);
+    }
+    pending_violations_.emplace(call.id.value(), violation);
   }
 }
 
@@ -265,7 +279,10 @@ std::pair<MachineSet, MachineSet> OutputChecker::FindTwoCallHosts(const Token& t
           token.call.start_time - kMaxLogDelay) {
         hosts.Insert(ranks[index]);
       }
-      if (call->is_discarded || call->error || !members.Contains(ranks[index]) ||
+      // A rank that has returned into the call may have missed its barrier.
+      const bool is_source_late =
+          history_.GetReturnTime(call->id.value().job, token.rank) >= call->start_time;
+      if (is_source_late || call->is_discarded || call->error || !members.Contains(ranks[index]) ||
           call->client->GetConnectedTime(index) >= call->start_time) {
         failed_hosts.Insert(ranks[index]);
       }

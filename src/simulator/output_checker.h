@@ -14,6 +14,8 @@ class OutputChecker {
 
   // Called whenever a call changes.
   void CheckCall(const SimulatedCall& call);
+  // Called when the outcome is recorded.
+  void CheckOutcome(const Outcome& outcome) const;
   // Checks all rows of one rank of a call. They must be the same whenever they are seen.
   void CheckRows(const SimulatedCall& call, std::size_t rank_index, const ReceivedRows& rows);
 
@@ -52,6 +54,8 @@ class OutputChecker {
   const ClusterConfig& config_;
   std::map<std::pair<const SimulatedCall*, std::size_t>, std::uint64_t> digests_;
   std::map<const SimulatedClient*, const SimulatedCall*> latest_acknowledgements_;
+  // A host whose two-call step fails refuses its tokens, so these count only if the step commits.
+  std::map<CallId, std::string> pending_violations_;
   std::uint64_t announced_step_count_ = 0;
   std::uint64_t early_output_count_ = 0;
   TokenCounts counts_;

@@ -30,7 +30,9 @@ void PromiseChecker::HandleEntry(const LogEntry& entry) {
   if (on_entry) on_entry(entry);
   history.AddEntry(entry);
   const auto* decision = std::get_if<CallDecided>(&entry);
-  if (decision != nullptr && decision->outcome.step % kCopyCheckInterval == 0) {
+  if (decision == nullptr) return;
+  outputs.CheckOutcome(decision->outcome);
+  if (decision->outcome.step % kCopyCheckInterval == 0) {
     storage.CheckStoredCopies(history.GetSteps().back());
   }
 }

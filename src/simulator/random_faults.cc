@@ -188,7 +188,7 @@ void RandomFaults::InjectMachineFault(Kind kind, MachineId machine, Duration dur
     disk.SetSyncFailure(true);
     ScheduleFault(duration, [&disk] { RepairDisk(disk); });
   } else if (kind == Kind::kFullDisk) {
-    history_.disk_faults.has_full_disk = true;
+    history_.disk_faults.full_disks.Insert(machine);
     disk.SetCapacity(disk.GetUsedBytes() + scheduler_.DrawIndex(10000));
     ScheduleFault(duration, [&disk] { RepairDisk(disk); });
   } else if (kind == Kind::kRestartCluster) {
@@ -324,7 +324,7 @@ bool RandomFaults::TakeDiskLoss() {
   }
   // A step may commit with two copies when disks are full.
   int copy_count = std::min({setup_.config.copy_count, machine_count_,
-                             history_.disk_faults.has_full_disk ? 2 : kMaxCopyCount});
+                             history_.disk_faults.full_disks.IsEmpty() ? kMaxCopyCount : 2});
   for (std::size_t index = repaired_epoch_count_; index < epochs.size(); ++index) {
     copy_count = std::min(copy_count, epochs[index].GetMembers().GetCount());
   }

@@ -60,7 +60,7 @@ SimulationOptions DrawOptions(Scheduler& scheduler) {
                           .retention_interval_steps = 8};
     if (scheduler.DrawBool(0.3)) {
       options.log_limits.retained_step_count = 32;
-      options.log_limits.retention_time = 2s;
+      options.log_limits.retention_time = 0s;
     }
   }
   return options;

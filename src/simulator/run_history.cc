@@ -111,7 +111,7 @@ Epoch RunHistory::GetOldestEpoch(std::span<const MachineId> ranks) const {
     const SimulatedProcess* process = cluster_.FindProcess(rank);
     if (process == nullptr) continue;
     const NodeStatus status = process->GetNode().GetStatus();
-    if (status.is_serving) oldest = std::min(oldest, status.epoch);
+    if (status.epoch != 0) oldest = std::min(oldest, status.epoch);
   }
   return oldest;
 }

@@ -40,7 +40,7 @@ struct RecordedStep {
 
 // The disk faults of a run, which limit what the checks can require.
 struct DiskFaults {
-  bool has_full_disk = false;
+  MachineSet full_disks;  // At any time.
   bool has_lost_data = false;
 };
 

@@ -100,7 +100,8 @@ bool SimulatedCaller::WaitForOpenCalls() {
   if (position_ % options_.pass_length == 0 && !std::exchange(has_slept_, true)) {
     // A caller that restarts may need a call for each one that its peers have submitted ahead.
     const bool is_retry = std::exchange(has_failed_, false);
-    Sleep(kMinThinkTime + scheduler_.DrawDuration(is_retry ? kMaxRetryDelay : options_.max_think_time));
+    Sleep(kMinThinkTime +
+          scheduler_.DrawDuration(is_retry ? kMaxRetryDelay : options_.max_think_time));
     return false;
   }
   MakeCall();
@@ -126,7 +127,9 @@ void SimulatedCaller::MakeCall() {
   (options_.is_two_call ? handles_ : open_calls_).push_back(call);
   if (!scheduler_.DrawBool(fault_probability_ / 2)) return;
   client_.StartTimer(scheduler_.DrawLogUniform(10us, 20ms), [this, call] {
-    if (call->is_complete || unresolved_call_ || std::erase(open_calls_, call) + std::erase(handles_, call) == 0) return;
+    if (call->is_complete || unresolved_call_ ||
+        std::erase(open_calls_, call) + std::erase(handles_, call) == 0)
+      return;
     scheduler_.Trace("FAULT {} cancels position={}", client_.GetName(), call->position);
     call->is_cancelled = true;
     client_.EditSession().CancelCall(call, "was cancelled");

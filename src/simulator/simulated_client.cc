@@ -101,6 +101,7 @@ void SimulatedClient::Leave() {
 }
 
 void SimulatedClient::BreakConnection(std::size_t rank_index) {
+  has_broken_connection_ = true;
   StartConnectionTimer(rank_index, {}, [this, rank_index] {
     CloseConnection(rank_index);
     session_.HandleConnectionClosed(rank_index, "the connection broke", scheduler_.GetTime());

@@ -43,6 +43,7 @@ class SimulatedClient final : private SessionHost {
   void BreakConnection(std::size_t rank_index);
 
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
+  [[nodiscard]] bool HasBrokenConnection() const { return has_broken_connection_; }
   [[nodiscard]] bool IsLeaving() const { return is_leaving_; }
   [[nodiscard]] bool IsAlive() const { return end_time_ == kNever; }
   [[nodiscard]] Time GetEndTime() const { return end_time_; }
@@ -98,6 +99,7 @@ class SimulatedClient final : private SessionHost {
   bool needs_poll_ = false;
   bool is_paused_ = false;
   bool is_leaving_ = false;
+  bool has_broken_connection_ = false;
   Time resumption_time_{};
   Time end_time_ = kNever;
   Time wake_time_ = kNever;

@@ -19,8 +19,8 @@ void StorageChecker::CheckStoredCopies(const RecordedStep& step) const {
       std::next(step.calls.begin(), static_cast<int>(MixBits(outcome.step) % step.calls.size()))
           ->first;
   const MachineSet& members = history_.GetRegistry().members;
-  const int expected_count =
-      std::min({config_.copy_count, members.GetCount(), faults.has_full_disk ? 2 : kMaxCopyCount});
+  const int expected_count = std::min(
+      {config_.copy_count, members.GetCount(), faults.full_disks.IsEmpty() ? kMaxCopyCount : 2});
   // The holders are near the rank, so this order reads few disks.
   std::vector<MachineId> machines = members.ToVector();
   std::ranges::sort(machines, {}, [&](MachineId machine) { return std::abs(machine - rank); });
@@ -93,7 +93,9 @@ void StorageChecker::CheckFetch(const FetchRecord& fetch) {
   const auto entry = step.calls.find(fetch.rank);
   const bool has_result = entry != step.calls.end();
   const DiskFaults& faults = history_.disk_faults;
-  const bool may_be_lost = has_result && !MustBeRetained(fetch.step, fetch.rank);
+  // Without the outcome, nothing says that the rank had no result.
+  const bool may_be_lost =
+      has_result ? !MustBeRetained(fetch.step, fetch.rank) : history_.IsOutcomeExpired(fetch.step);
   switch (fetch.reply.status) {
     case FetchStatus::kOk: {
       require_status(has_result);
@@ -108,8 +110,6 @@ void StorageChecker::CheckFetch(const FetchRecord& fetch) {
     case FetchStatus::kRankMissing:
       return require_status(step.outcome.IsCommitted() && !has_result);
     case FetchStatus::kExpired:
-      return require_status(has_result ? !MustBeRetained(fetch.step, fetch.rank)
-                                       : history_.IsOutcomeExpired(fetch.step));
     case FetchStatus::kLost:
       return require_status(may_be_lost);
     default: {
