@@ -6,7 +6,8 @@ include(GNUInstallDirs)
 add_library(hulmesh_shared SHARED $<TARGET_OBJECTS:hulmesh_client>)
 add_library(hulmesh::client ALIAS hulmesh_shared)
 target_link_libraries(hulmesh_shared PRIVATE hulmesh_client)
-target_link_options(hulmesh_shared PRIVATE LINKER:--exclude-libs,ALL)
+set(exported_symbols ${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
+target_link_options(hulmesh_shared PRIVATE LINKER:--version-script=${exported_symbols})
 target_compile_features(hulmesh_shared INTERFACE cxx_std_20)
 target_include_directories(
   hulmesh_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
@@ -16,6 +17,7 @@ set_target_properties(
   PROPERTIES OUTPUT_NAME hulmesh
              EXPORT_NAME client
              LINKER_LANGUAGE CXX
+             LINK_DEPENDS ${exported_symbols}
              VERSION ${PROJECT_VERSION}
              SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
@@ -30,6 +32,11 @@ install(EXPORT hulmesh NAMESPACE hulmesh:: FILE hulmesh-config.cmake DESTINATION
 write_basic_package_version_file(hulmesh-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/hulmesh-config-version.cmake
         DESTINATION ${config_directory})
+
+file(RELATIVE_PATH pkg_config_to_headers ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
+     ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(hulmesh.pc.in hulmesh.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/hulmesh.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 if(TARGET hulmesh_python)
   set(package_directory lib/python3/dist-packages/hulmesh)

@@ -53,6 +53,40 @@ def test_installed_program_library_and_python_package_work(install, tmp_path, st
     assert run_command(build / "exchange_example", state_directory).endswith(" = 8\n")
 
 
+def test_library_links_through_pkg_config_and_exports_only_its_api(tmp_path):
+    install_with_cmake(tmp_path)
+    (package_file,) = tmp_path.rglob("hulmesh.pc")
+    library_directory = package_file.parent.parent
+    source = tmp_path / "version.cc"
+    source.write_text(
+        """
+        #include <hulmesh/client.h>
+        #include <cstdio>
+        int main() {
+          try {
+            hulmesh::Client client("no_cluster");
+          } catch (const hulmesh::InvalidArgument&) {
+            std::printf("%d.%d.%d\\n", HULMESH_VERSION_MAJOR, HULMESH_VERSION_MINOR,
+                        HULMESH_VERSION_PATCH);
+          }
+        }
+        """
+    )
+    flags = run_command("pkg-config", "--cflags", "--libs", package_file).split()
+    run_command("c++", "-std=c++20", source, *flags, f"-Wl,-rpath,{library_directory}", cwd=tmp_path)
+    version = run_command(tmp_path / "a.out", cwd=tmp_path)
+    assert version == run_command("pkg-config", "--modversion", package_file)
+
+    headers = "".join(path.read_text() for path in (tmp_path / "usr/include/hulmesh").iterdir())
+    symbols = run_command(
+        "nm", "--dynamic", "--defined-only", "--demangle", "--just-symbols",
+        library_directory / "libhulmesh.so",
+    )  # fmt: skip
+    for symbol in symbols.splitlines():
+        match = re.match(r"(?:typeinfo for )?hulmesh::(\w+)", symbol)
+        assert match and re.search(rf"\n(class|struct) {match[1]} [:{{]", headers), symbol
+
+
 def test_build_script_builds_every_installed_target():
     rules = (SOURCE_DIRECTORY / "packaging/CMakeLists.txt").read_text()
     installed_targets = set(re.findall(r"install\(TARGETS (\w+)", rules))

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "hulmesh/types.h"
+#include "hulmesh/version.h"
 
 namespace hulmesh {
 
