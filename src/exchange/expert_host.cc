@@ -109,9 +109,10 @@ std::optional<UnavailableReason> ExpertHost::FindUnavailableReason(const StepTag
   const Registry& registry = context_.registry;
   // A token can overtake the log entry that attaches the worker.
   const bool is_log_behind = registry.position < tag.start_position;
-  if (!worker_) {
-    const bool awaits_reconnection =
-        !has_had_worker_ && registry.workers.GetWorker(context_.machine).is_attached;
+  // A job that started while the log had the worker detached would also accept its successor.
+  const bool is_attached = registry.workers.GetWorker(context_.machine).is_attached;
+  if (!worker_ || !is_attached) {
+    const bool awaits_reconnection = !has_had_worker_ && is_attached;
     if (is_log_behind || awaits_reconnection) return UnavailableReason::kStarting;
     return UnavailableReason::kNoWorker;
   }

@@ -45,6 +45,14 @@ TEST_F(OneCallSourceTest, UsesReplicaOfAbsentWorker) {
   ExpectResult({0, 41});
 }
 
+TEST_F(OneCallSourceTest, UsesNoConnectedWorkerThatTheLogHasDetached) {
+  StartWorkers({1, 2});
+  ApplyEntry(WorkersDetached{MakeRanges(1)});
+  StartCall(0, MakeSubmit({0, -1}));
+  AnswerRequests({1, 2});
+  ExpectResult({0, 2});
+}
+
 TEST_F(OneCallSourceTest, IgnoresLateReplyOfPausedWorker) {
   StartWorkers({1, 2, 3, 4});
   StartCall(0, MakeSubmit({0, 1}));
