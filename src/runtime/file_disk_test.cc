@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <poll.h>
+
+#include <numeric>
 
 #include "hulmesh/error.h"
 #include "io/temporary_directory.h"
@@ -9,47 +12,72 @@
 namespace hulmesh {
 namespace {
 
-TEST(FileDiskTest, ReadsBackMoreFilesThanItKeepsOpen) {
-  const TemporaryDirectory directory;
-  FileDisk disk(directory.GetPath() / "data");
-  constexpr std::uint8_t kFileCount = FileDisk::kMaxOpenFileCount + 20;
-  for (std::uint8_t index = 0; index < kFileCount; ++index) {
-    disk.WriteFile(std::to_string(index), 1, Bytes{index});
-  }
-  EXPECT_EQ(disk.ListFiles().size(), kFileCount);
-  for (std::uint8_t index = 0; index < kFileCount; ++index) {
-    Bytes content(3, 255);
-    EXPECT_EQ(disk.ReadFile(std::to_string(index), 0, content), 2U);
-    EXPECT_THAT(content, testing::ElementsAre(0, index, 255));
+constexpr std::size_t kFileBytes = 1 << 20;
+
+void WaitForSync(FileDisk& disk) {
+  for (const SyncId sync = disk.StartSync({}); disk.PollSyncs({}) < sync;) {
+    pollfd descriptor{disk.GetCompletionDescriptor().Get(), POLLIN, 0};
+    ASSERT_EQ(poll(&descriptor, 1, 120000), 1);
+    disk.ClearCompletionDescriptor();
   }
 }
 
-TEST(FileDiskTest, RemovedFileIsAbsentDespiteCachedDescriptor) {
-  const TemporaryDirectory directory;
-  FileDisk disk(directory.GetPath());
-  disk.WriteFile("segment", 0, Bytes{1});
-  disk.SyncFile("segment");
-  disk.RemoveFile("segment");
-  Bytes content(1);
-  EXPECT_EQ(disk.ReadFile("segment", 0, content), 0U);
-  EXPECT_THAT(disk.ListFiles(), testing::IsEmpty());
-  EXPECT_THROW(disk.SyncFile("segment"), IoError);
+// The parameter is `fsync`.
+class FileDiskTest : public testing::TestWithParam<bool> {
+ protected:
+  FileDiskTest() {
+    EXPECT_TRUE(disk_.AllocateFile("log", kFileBytes));
+    disk_.SetWritePosition("log", 0);
+  }
+
+  const TemporaryDirectory directory_;
+  const std::filesystem::path path_ = directory_.GetPath() / "data";
+  FileDisk disk_{path_, GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutSyncs, FileDiskTest, testing::Bool());
+
+TEST_P(FileDiskTest, ReadSeesWritesBeforeAndAfterTheyReachTheFile) {
+  Bytes expected(kFileBytes);
+  constexpr std::size_t kPartBytes = 7001;
+  for (std::size_t offset = 0; offset < 100 * kPartBytes; offset += kPartBytes) {
+    const std::span part = std::span(expected).subspan(offset, kPartBytes);
+    std::iota(part.begin(), part.end(), offset);
+    disk_.Write(part.first(5), part.subspan(5));
+    if (offset < 30 * kPartBytes && offset % 3 == 0) disk_.StartWriteBack();
+    Bytes content(kPartBytes);
+    ASSERT_EQ(disk_.ReadFile("log", offset, content), kPartBytes);
+    ASSERT_THAT(content, testing::ElementsAreArray(part.data(), part.size()));
+  }
+  WaitForSync(disk_);
+  FileDisk reopened_disk(path_, GetParam());
+  EXPECT_EQ(ReadFileContent(reopened_disk, {"log", kFileBytes + 1}), expected);
 }
 
-TEST(FileDiskTest, WritesPartsBackToBack) {
-  const TemporaryDirectory directory;
-  FileDisk disk(directory.GetPath());
-  disk.WriteFileParts("segment", 1, Bytes{1, 2}, Bytes{3});
-  disk.WriteFileParts("segment", 4, {}, Bytes{4});
-  Bytes content(5);
-  EXPECT_EQ(disk.ReadFile("segment", 0, content), 5U);
-  EXPECT_THAT(content, testing::ElementsAre(0, 1, 2, 3, 4));
+TEST_P(FileDiskTest, SyncCoversEveryFileThatWasWritten) {
+  disk_.Write(Bytes{1}, {});
+  ASSERT_TRUE(disk_.AllocateFile("other", kFileBytes));
+  disk_.SetWritePosition("other", kDiskBlockBytes);
+  disk_.Write(Bytes{2}, {});
+  WaitForSync(disk_);
+  FileDisk reopened_disk(path_, GetParam());
+  EXPECT_THAT(ReadFileContent(reopened_disk, {"log", 2}), testing::ElementsAre(1, 0));
+  EXPECT_EQ(ReadFileContent(reopened_disk, {"other", kDiskBlockBytes + 1}).back(), 2);
 }
 
-TEST(FileDiskTest, FullDiskThrows) {
-  const TemporaryDirectory directory;
-  std::filesystem::create_symlink("/dev/full", directory.GetPath() / "segment");
-  EXPECT_THROW(FileDisk(directory.GetPath()).WriteFile("segment", 0, Bytes{1}), IoError);
+TEST_P(FileDiskTest, RemovedFileIsAbsent) {
+  disk_.Write(Bytes{1}, {});
+  disk_.RemoveFile("log");
+  WaitForSync(disk_);
+  EXPECT_THAT(disk_.ListFiles(), testing::IsEmpty());
+  EXPECT_THAT(ReadFileContent(disk_, {"log", 1}), testing::IsEmpty());
+}
+
+TEST_P(FileDiskTest, SyncFailsAfterTheDirectoryIsRemoved) {
+  std::filesystem::remove_all(path_);
+  disk_.Write(Bytes{1}, {});
+  EXPECT_THAT([&] { WaitForSync(disk_); },
+              testing::ThrowsMessage<IoError>(testing::HasSubstr("log was removed or replaced")));
 }
 
 }  // namespace
