@@ -282,12 +282,11 @@ TEST(BackupTest, RejectsMalformedMessages) {
   TestStoreCluster cluster;
   const BackupId id{cluster.GetNextCall(cluster.CreateJob())};
   const Bytes long_row(2 * kTestHiddenSize + 1);
-  for (const Bytes& message :
-       {Bytes(), Bytes{9}, Encode(BackupRow::kType, id),
-        Encode(BackupRow::kType, BackupRow{id, 1, {.bytes = long_row}}),
-        Encode(BackupRow::kType, BackupRow{id, 1, {kMaxBatchTokenCount}}),
-        Encode(BackupInquiry::kType, BackupInquiry{id, UINT32_MAX}),
-        Encode(ReceiptNotice::kType, MessageHeader(), ReceiptNotice{{4}})}) {
+  for (const Bytes& message : {Bytes(), Bytes{9}, Encode(BackupRow::kType, id),
+                               Encode(BackupRow::kType, BackupRow{id, 1, {.bytes = long_row}}),
+                               Encode(BackupRow::kType, BackupRow{id, 1, {kMaxBatchTokenCount}}),
+                               Encode(BackupInquiry::kType, BackupInquiry{id, UINT32_MAX}),
+                               Encode(ReceiptNotice::kType, MessageHeader(), ReceiptNotice{{4}})}) {
     EXPECT_THROW(cluster.machines[0].store->HandleMessage(1, message), CorruptData);
   }
 }
