@@ -127,10 +127,17 @@ void ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLim
   Require<Error>(reply.error.empty(), "the placement was not installed: {}", reply.error);
 }
 
-void ClusterRequests::Release(StepId step, const RequestLimits& limits) {
-  const auto reply =
-      SendRequest<RequestReply>(ReleaseRequest{.step = step}, "the release", kIdleTimeout, limits);
+void ClusterRequests::Release(StepId step, const RequestLimits& limits, std::uint64_t step_count) {
+  const auto reply = SendRequest<RequestReply>(
+      ReleaseRequest{.step = step, .step_count = step_count}, "the release", kIdleTimeout, limits);
   Require<Error>(reply.error.empty(), "step {} was not released: {}", step, reply.error);
+}
+
+std::vector<StoredStep> ClusterRequests::ListResults(StepId first_step,
+                                                     const RequestLimits& limits) {
+  return SendRequest<ListResultsReply>(ListResultsRequest{.first_step = first_step},
+                                       "the list of results", kIdleTimeout, limits)
+      .steps;
 }
 
 Outcome ClusterRequests::QueryOutcome(const CallId& call, const RequestLimits& limits) {

@@ -25,7 +25,8 @@ class ClusterRequests {
   [[nodiscard]] ClusterStatus GetStatus(const RequestLimits& limits);
   [[nodiscard]] PlacementRows GetPlacement(const RequestLimits& limits);
   void ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits);
-  void Release(StepId step, const RequestLimits& limits);
+  void Release(StepId step, const RequestLimits& limits, std::uint64_t step_count = 1);
+  [[nodiscard]] std::vector<StoredStep> ListResults(StepId first_step, const RequestLimits& limits);
   // Waits for the outcome, also while no node is running, and has a call that no machine has in
   // flight recorded as failed. Throws ResultExpired.
   [[nodiscard]] Outcome QueryOutcome(const CallId& call, const RequestLimits& limits);
