@@ -14,6 +14,13 @@ bool HasRank(const Job& job, ClientId client, RankStatus status) {
   });
 }
 
+// True if a node that has admitted the client of `entry` had `owner` before, which is thus gone.
+bool HasConnectedRank(const Job& job, ClientId owner, const ClientAttached& entry) {
+  return std::ranges::any_of(job.ranks, [&](const JobRank& rank) {
+    return rank.client == owner && entry.connected_ranks.Contains(rank.rank);
+  });
+}
+
 // A returning client continues without a failure if its caller cannot be out of step.
 ClientAttached AdmitReturningClient(const Job& job, const Attach& attach, ClientAttached entry) {
   const CallIndex used_end_index = std::max(attach.next_index, attach.used_end_index);
@@ -184,7 +191,8 @@ ClientAttached AttachmentCoordinator::AdmitNewClient(const Attach& attach, Clien
       entry.is_joining |=
           rank.status != RankStatus::kAwaited && (owner != nullptr || job->next_index > 0);
     } else if (job->IsLive(rank)) {
-      Require(owner->has_left, "rank={} of this world and group belongs to {}", rank.rank,
+      Require(owner->has_left || HasConnectedRank(*job, rank.client, entry),
+              "rank={} of this world and group belongs to {}", rank.rank,
               owner->description.process);
     }
   }

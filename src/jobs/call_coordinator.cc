@@ -14,7 +14,7 @@ ClientsByModel ListOwnModels(const Job& job) {
   for (const JobRank& rank : job.ranks) {
     if (rank.status != RankStatus::kActive && rank.status != RankStatus::kJoining) continue;
     const ClientDescription& client = job.FindClient(rank.client)->description;
-    if (client.serves_experts || !client.model_id.empty()) models.emplace(client.model_id, &client);
+    if (client.HasModel()) models.emplace(client.model_id, &client);
   }
   return models;
 }
@@ -196,7 +196,7 @@ bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
     ScheduleJob(job.id, worker_deadline);
     return false;
   }
-  // Among several ids the last is not empty, so no worker without an id serves a job that has one.
+  // If the clients disagree, the nodes of those with another id fail their first one-call step.
   proposal_.AddEntry(JobStarted{job.id, models.empty()
                                             ? FindLatestModel(workers, config_.GetMachineCount())
                                             : models.rbegin()->first});

@@ -9,15 +9,27 @@ namespace {
 constexpr int kTimeoutsPerInquiry = 10;
 constexpr Duration kMaxInquiryTimeout = std::chrono::seconds(1);
 
+// A start that no one-call step has caused does not compare the clients' models.
+std::optional<Failure> FindModelMismatch(const Job& job, ClientId client) {
+  const ClientDescription& description = job.FindClient(client)->description;
+  const std::string& model_id = job.start.value().model_id;
+  if (!description.HasModel() || description.model_id == model_id) return std::nullopt;
+  return Failure{FailureCode::kModelMismatch,
+                 fmt::format("{} has model_id='{}', but the job runs with model_id='{}'",
+                             description.process, description.model_id, model_id)};
+}
+
 std::uint32_t ConvertToMicroseconds(Duration duration) {
   return std::min<std::int64_t>(duration / std::chrono::microseconds(1), UINT32_MAX);
 }
 
 }  // namespace
 
-CallTracker::CallTracker(MachineId machine, const JobTable& jobs, Exchange& exchange,
-                         ClientChannel& clients, JobOutbox& outbox, const Time& now)
+CallTracker::CallTracker(MachineId machine, ExpertMode expert_mode, const JobTable& jobs,
+                         Exchange& exchange, ClientChannel& clients, JobOutbox& outbox,
+                         const Time& now)
     : machine_(machine),
+      has_workers_(expert_mode == ExpertMode::kClient),
       jobs_(jobs),
       exchange_(exchange),
       clients_(clients),
@@ -244,6 +256,11 @@ void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const C
   if (call.stage == Stage::kHeld) {
     // The caller may have restarted after an exception, and the job may be about to be suspended.
     if (call.error_end_index > job.next_index) return;
+    if (std::optional<Failure> mismatch = FindModelMismatch(job, job_calls.client);
+        mismatch && has_workers_ && !call.shape.is_two_call) {
+      RequestFailure(job, id, call, *mismatch, true);
+      return;
+    }
     call.stage = Stage::kStarted;
     exchange_.StartSource(id, job_calls.worker_deadline);
   }

@@ -15,8 +15,8 @@ namespace hulmesh {
 class CallTracker {
  public:
   // The references must outlive the tracker. `now` is the node's clock.
-  CallTracker(MachineId machine, const JobTable& jobs, Exchange& exchange, ClientChannel& clients,
-              JobOutbox& outbox, const Time& now);
+  CallTracker(MachineId machine, ExpertMode expert_mode, const JobTable& jobs, Exchange& exchange,
+              ClientChannel& clients, JobOutbox& outbox, const Time& now);
 
   // Who sends a message about a call.
   struct Caller {
@@ -100,6 +100,7 @@ class CallTracker {
   [[nodiscard]] Time GetInquiryTime(JobId job, const JobCalls& job_calls) const;
 
   const MachineId machine_;
+  const bool has_workers_;
   const JobTable& jobs_;
   Exchange& exchange_;
   ClientChannel& clients_;

@@ -20,6 +20,9 @@ struct ClientDescription {
   // request; otherwise 0.
   std::uint16_t expert_slot_count = 0;
   HULMESH_FIELDS(id, process, model_id, serves_experts, has_fixed_placement, expert_slot_count)
+
+  // False for a client that accepts the results of any model.
+  [[nodiscard]] bool HasModel() const { return serves_experts || !model_id.empty(); }
 };
 
 // Starts a suspended job, and supersedes the group's previous one. That job's joiners that have
