@@ -242,10 +242,11 @@ void CallQueue::RecordErrorDelivery(const ClientCall& call) {
     latest_failure_->is_delivered = true;
 }
 
-std::exception_ptr CallQueue::FindUndeliveredError(bool skips_known_failure) const {
+std::exception_ptr CallQueue::FindUndeliveredError(bool is_closing) const {
   for (const auto& [serial, call] : undelivered_calls_) {
     const bool is_known = call->failed_step_ && call->failure_ == delivered_failure_;
-    if (!is_known || !skips_known_failure) return call->error;
+    const bool is_unused = call->description.is_two_call && !call->is_combined;
+    if (!is_closing || (!is_known && !is_unused)) return call->error;
   }
   return nullptr;
 }

@@ -39,9 +39,9 @@ class CallQueue {
   void CompleteCall(const CallPointer& call, std::exception_ptr error);
 
   void RecordErrorDelivery(const ClientCall& call);
-  // With `skips_known_failure`, ignores the steps that failed for the same reason as the one whose
-  // StepFailed reached the caller last.
-  [[nodiscard]] std::exception_ptr FindUndeliveredError(bool skips_known_failure) const;
+  // With `is_closing`, ignores dispatches that were never combined, and the steps that failed for
+  // the same reason as the one whose StepFailed reached the caller last.
+  [[nodiscard]] std::exception_ptr FindUndeliveredError(bool is_closing) const;
   void ClearUndeliveredErrors() { undelivered_calls_.clear(); }
   struct LatestFailure {
     StepFailed error;

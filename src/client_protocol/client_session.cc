@@ -427,7 +427,7 @@ void ClientSession::RecordErrorDelivery(const CallPointer& call) {
 
 std::exception_ptr ClientSession::Synchronize() {
   has_input_ = true;
-  std::exception_ptr error = calls_.FindUndeliveredError(/*skips_known_failure=*/false);
+  std::exception_ptr error = calls_.FindUndeliveredError(/*is_closing=*/false);
   calls_.ClearUndeliveredErrors();
   if (ranks_.GetFatalError()) return ranks_.GetFatalError();
   if (const JoinFailure* join = numbering_.FindUnnoticedJoin()) {

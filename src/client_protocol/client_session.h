@@ -52,7 +52,7 @@ class ClientSession {
   [[nodiscard]] std::exception_ptr Synchronize();
   // Returns the first error that has reached the caller through no call, or null.
   [[nodiscard]] std::exception_ptr FindUnreportedFailure() const {
-    return calls_.FindUndeliveredError(/*skips_known_failure=*/true);
+    return calls_.FindUndeliveredError(/*is_closing=*/true);
   }
 
   // Cancels all calls and sends Leave. The session no longer connects.

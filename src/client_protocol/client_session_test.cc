@@ -455,6 +455,14 @@ TEST_F(ClientSessionTest, FailsRejectedDispatchWhileEarlierOneIsOpen) {
   EXPECT_FALSE(first->is_complete);
 }
 
+TEST_F(ClientSessionTest, DoesNotReportFailureOfUncombinedDispatchOnClose) {
+  ConnectSession(1, 2);
+  AddCall({.is_two_call = true});
+  Deliver(0, DispatchComplete{0});
+  Fail(0);
+  EXPECT_FALSE(session_->FindUnreportedFailure());
+}
+
 TEST_F(ClientSessionTest, EndsDispatchWithoutRankWhoseMachineWasEvicted) {
   ConnectSession(2, 2);
   const CallPointer call = AddCall({.is_two_call = true});
