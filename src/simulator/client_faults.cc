@@ -38,6 +38,7 @@ void ClientFaults::InjectFault(MachineId nearby_machine, Duration duration) {
     client->SetPaused(true);
     ScheduleFault(duration, [client] { client->SetPaused(false); });
     if (kind == Kind::kPause) return;
+    if (!setup_.has_model_ids) failure_codes_.insert(FailureCode::kOwnerChange);
     ScheduleFault(scheduler_.DrawDuration(duration),
                   [this, slot] { launcher_.StartProcess(slot); });
   }

@@ -214,9 +214,10 @@ void JobLauncher::CheckFatalError(const Process& process) const {
       if (other.slot == process.slot) {
         return other.client->GetEndTime() > process.start_time - kMinStartDelay;
       }
-      // A newer process of its group starts a new job if all of its ranks are lost.
-      return other_options.group == options.group && other.start_time >= process.start_time &&
-             !setup_.has_single_fault;
+      // Another process of its group starts a new job if all ranks of this one are lost.
+      const Job* job = checker_.history.GetRegistry().jobs.FindCurrentJob(options.group);
+      return other_options.group == options.group &&
+             (job == nullptr || job->FindClient(options.client.id) == nullptr);
     });
     // To a node, a connection that closes is a process that exits.
     Require<Error>(has_rival || process.client->HasBrokenConnection(),

@@ -19,15 +19,6 @@ void LogChecker::CheckEntry(const LogEntry& entry) {
     CheckDecision(*decision);
   } else if (const auto* attachment = std::get_if<ClientAttached>(&entry)) {
     if (attachment->is_joining) ++unannounced_join_counts_[attachment->job];
-  } else if (const auto* start = std::get_if<JobStarted>(&entry)) {
-    const Job* job = registry.jobs.FindJob(start->job);
-    Require<Error>(job != nullptr, "P2: job={} starts after its end", start->job);
-    for (const MachineId rank : job->GetRanks(RankStatus::kActive).ToVector()) {
-      const ClientDescription& client = job->FindClient(job->FindRank(rank)->client)->description;
-      Require<Error>(client.model_id.empty() || client.model_id == start->model_id,
-                     "P1: job={} starts with model_id={}, but {} has model_id={}", job->id,
-                     start->model_id, client.process, client.model_id);
-    }
   }
 }
 

@@ -182,7 +182,11 @@ std::string OutputChecker::FindDefect(const Token& token, const Execution& execu
   if (!execution.has_weights) return "weights that are not loaded";
   const JobRun* run = history_.FindRun(token.call.id.value());
   if (run == nullptr) return "a job that has not started";
-  if (execution.client->model_id != run->model_id) return "another model";
+  const std::string& model_id = execution.client->model_id;
+  const std::string& caller_model_id = token.call.client->GetOptions().client.model_id;
+  if (model_id != run->model_id || (!caller_model_id.empty() && model_id != caller_model_id)) {
+    return "another model";
+  }
   const auto worker = run->workers.find(execution.machine);
   return worker != run->workers.end() && worker->second == GetWorkerIdentity(*execution.client)
              ? ""
@@ -263,7 +267,7 @@ MachineSet OutputChecker::FindServingHosts(const Token& token) const {
       }
     }
   }
-  return hosts & token.members.certain;
+  return hosts & token.members.certain & history_.GetRegistry().workers.GetAttachedMachines();
 }
 
 std::pair<MachineSet, MachineSet> OutputChecker::FindTwoCallHosts(const Token& token) const {

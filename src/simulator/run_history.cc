@@ -119,15 +119,6 @@ Epoch RunHistory::GetOldestEpoch(std::span<const MachineId> ranks) const {
 void RunHistory::AddEpoch(const EpochRecord& record) {
   epochs_.push_back(record);
   members_.push_back(record.GetMembers());
-  for (SimulatedClient* client : clients_) {
-    const std::vector<MachineId>& ranks = client->GetOptions().ranks;
-    for (std::size_t index = 0; index < ranks.size(); ++index) {
-      if (!registry_.members.Contains(ranks[index]) || members_.back().Contains(ranks[index])) {
-        continue;
-      }
-      client->GetExperts(index).HandleDetachment(/*is_connection_closed=*/false);
-    }
-  }
 }
 
 void RunHistory::AddOutcome(const Outcome& outcome) {
@@ -156,6 +147,14 @@ void RunHistory::AddAttachment(const ClientAttached& entry) {
     }
   }
   if (!entry.client.serves_experts) return;
+  const MachineSet new_machines =
+      entry.connected_ranks.ToSet() - registry_.workers.GetAttachedMachines();
+  for (SimulatedClient* client : clients_) {
+    if (client->GetOptions().client.id != entry.client.id) continue;
+    for (const MachineId machine : new_machines.ToVector()) {
+      client->GetExperts(client->FindRankIndex(machine).value()).AwaitLoad();
+    }
+  }
   const WorkerIdentity identity = GetWorkerIdentity(entry.client);
   for (auto& [job, runs] : runs_) {
     JobRun& run = runs.back();

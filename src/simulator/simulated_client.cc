@@ -154,7 +154,7 @@ void SimulatedClient::CloseConnection(std::size_t connection) {
   if (!state.socket) return;
   cluster_.CloseSocket(*state.socket);
   if (connection < experts_.size()) {
-    experts_[connection].HandleDetachment(/*is_connection_closed=*/true);
+    experts_[connection].HandleConnectionClosed();
     for (auto& [index, call] : state.calls) call->rank_data[connection].held_requests.clear();
   }
   state = {.closed_channel = state.socket->to_node};

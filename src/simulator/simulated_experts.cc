@@ -65,10 +65,14 @@ void SimulatedExperts::SetRaising(bool is_raising) {
   if (std::exchange(is_raising_, is_raising)) resumption_time_ = scheduler_.GetTime();
 }
 
-void SimulatedExperts::HandleDetachment(bool is_connection_closed) {
+void SimulatedExperts::AwaitLoad() {
   confirmation_time_ = kNever;
   for (Load& load : loads_) load.ends_outage = false;
-  if (is_connection_closed) loads_.clear();
+}
+
+void SimulatedExperts::HandleConnectionClosed() {
+  confirmation_time_ = kNever;
+  loads_.clear();
 }
 
 Time SimulatedExperts::GetAvailableTime() const {

@@ -58,8 +58,9 @@ class SimulatedExperts {
   void SetRaising(bool is_raising);
   void FailNextLoad() { fails_next_load_ = true; }
 
-  // The connection has closed, or the machine has left the cluster.
-  void HandleDetachment(bool is_connection_closed);
+  // The log has recorded the worker, which serves again after its next load.
+  void AwaitLoad();
+  void HandleConnectionClosed();
   void HandleResumption() { resumption_time_ = scheduler_.GetTime(); }
   // Returns the time since which the node has had no reason to avoid this worker, or kNever.
   [[nodiscard]] Time GetAvailableTime() const;

@@ -118,7 +118,7 @@ void StorageChecker::CheckFetch(const FetchRecord& fetch) {
                                          history_.GetMemberBounds(fetch.first_epoch).certain;
       const bool has_few_copies = config_.copy_count == 1 || faults.has_lost_data;
       return require_status(
-          has_result && !fetch.reply.absent_machines.IsEmpty() &&
+          (has_result || may_be_lost) && !fetch.reply.absent_machines.IsEmpty() &&
           fetch.reply.absent_machines.IsSubsetOf(absent_machines) &&
           (may_be_lost || absent_machines.GetCount() >= (has_few_copies ? 1 : 2)));
     }
