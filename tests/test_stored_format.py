@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from history_checker.etcd_gateway import post_to_etcd
+from history_checker.recorder import wait_until
 
 import hulmesh
 from python_support import assert_results_equal, make_batches
@@ -24,16 +25,25 @@ ALL_KEYS = {
 }
 
 
+def replace_data_directory(run_hulmesh, state_directory, fixture_directory, machine):
+    run_hulmesh("fault", "kill", "--state-dir", state_directory, "--machine", machine)
+    data_directory = state_directory / "machines" / str(machine) / "data"
+    shutil.rmtree(data_directory)
+    shutil.copytree(fixture_directory / "machines" / str(machine), data_directory)
+    data_directory.chmod(0o700)
+    return data_directory
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
 @pytest.fixture
 def state_directory(start_cluster, run_hulmesh):
     """A running cluster that was started on the fixture's data."""
     directory = start_cluster(*CLUSTER_FLAGS)
     for machine in range(4):
-        run_hulmesh("fault", "kill", "--state-dir", directory, "--machine", machine)
-        data_directory = directory / "machines" / str(machine) / "data"
-        shutil.rmtree(data_directory)
-        shutil.copytree(FIXTURE_DIRECTORY / "machines" / str(machine), data_directory)
-        data_directory.chmod(0o700)
+        replace_data_directory(run_hulmesh, directory, FIXTURE_DIRECTORY, machine)
     post_to_etcd(directory, 0, "/v3/kv/deleterange", ALL_KEYS)
     lines = (FIXTURE_DIRECTORY / "etcd.jsonl").read_text().splitlines()
     puts = [{"request_put": json.loads(line)} for line in lines]
@@ -66,3 +76,14 @@ def test_results_outcomes_and_step_numbers_of_format_1_are_kept(state_directory)
         assert_results_equal(result, batches)
         with pytest.raises(hulmesh.RankLost):
             client.fetch(134, 3)
+
+
+def test_format_1_directory_of_another_cluster_is_refused_and_left_unchanged(
+    start_cluster, run_hulmesh
+):
+    directory = start_cluster(*CLUSTER_FLAGS)
+    data_directory = replace_data_directory(run_hulmesh, directory, FIXTURE_DIRECTORY, 1)
+    run_hulmesh("fault", "restart", "--state-dir", directory, "--machine", 1, check=False)
+    log_path = directory / "cluster.log"
+    assert wait_until(lambda: "another cluster" in log_path.read_text())
+    assert read_files(data_directory) == read_files(FIXTURE_DIRECTORY / "machines" / "1")

@@ -1,73 +1,59 @@
-// The result log: a damaged segment is rejected, or else yields exactly the records written.
+// The result log: a damaged copy is dropped, or else yields exactly the rows that were written.
+#include <map>
+
 #include "fuzz/fuzz_input.h"
-#include "storage/file_block.h"
-#include "storage/memory_disk.h"
-#include "storage/segment.h"
+#include "store/copy_store.h"
+#include "store/memory_disk.h"
 
 namespace hulmesh {
 namespace {
 
-constexpr char kFileName[] = "segment";
-constexpr std::uint32_t kTokenCount = 4;
-constexpr std::uint32_t kRowBytes = 8;
-constexpr std::size_t kMaxFileBytes = 1024;
+constexpr std::uint32_t kRowCount = 4;
+constexpr std::size_t kRowBytes = 128;
+constexpr std::size_t kEditedBytes = 1536;
 
-// Returns the encoded records. The last token is refused.
-Bytes WriteSegment(Disk& disk) {
-  const AttemptId id{.key = {1, 2}, .rank = 3, .attempt = 4};
-  Segment segment(disk, kFileName, {5, id, kTokenCount, kRowBytes}, /*fsync=*/false);
-  Bytes records;
-  for (std::uint32_t index = 0; index < kTokenCount; ++index) {
-    const bool is_refused = index + 1 == kTokenCount;
-    const Bytes row(is_refused ? 0 : kRowBytes, index);
-    const TokenResult result{.token_index = index, .refused_slots = is_refused, .row = row};
-    segment.AppendRecord(result);
-    Writer(records).Write(result);
-  }
-  segment.SetCommit({.step = 6,
-                     .key = id.key,
-                     .result = {.rank = id.rank,
-                                .token_count = kTokenCount,
-                                .refused_count = segment.GetRefusedCount(),
-                                .digest = segment.GetDigest()}});
-  segment.StoreCommit();
-  return records;
-}
+// The last token is refused.
+Bytes MakeRow(std::uint32_t index) { return Bytes(index + 1 == kRowCount ? 0 : kRowBytes, index); }
 
-// Edits the payload of the first block at or after `offset`, and gives it a valid checksum.
-void ForgeBlock(FuzzedDataProvider& input, Disk& disk, std::uint64_t offset) {
-  for (; offset < Segment::kFirstRecordOffset; ++offset) {
-    if (std::optional<Bytes> payload = ReadBlock(disk, kFileName, offset)) {
-      ApplyEdit(input, *payload);
-      return disk.WriteFile(kFileName, offset, EncodeBlock(*payload));
-    }
+void WriteCopy(CopyStore& store, StepId step) {
+  const CopyNumber number = store.BeginCopy(kRowCount).value();
+  Seal seal{.row_count = kRowCount};
+  for (std::uint32_t index = 0; index < kRowCount; ++index) {
+    const Bytes bytes = MakeRow(index);
+    Bytes buffer;
+    const StoredRow row = EncodeStoredRow({index, bytes.empty() ? 1U : 0U, bytes}, buffer);
+    seal.summary.digest += row.hash;
+    HULMESH_CHECK(store.AppendRow(number, row), "the disk is full");
   }
+  HULMESH_CHECK(store.SealCopy(number, seal, step), "the disk is full");
 }
 
 void FuzzResultLog(FuzzedDataProvider& input) {
   MemoryDisk disk;
-  const Bytes expected_records = WriteSegment(disk);
-  const bool is_forged = input.ConsumeBool();
-  if (is_forged) ForgeBlock(input, disk, input.ConsumeBool());
-  Bytes content(kMaxFileBytes);
-  content.resize(disk.ReadFile(kFileName, 0, content));
-  disk.RemoveFile(kFileName);
-  disk.WriteFile(kFileName, 0, ApplyRemainingEdits(input, content));
-
-  std::unique_ptr<Segment> segment;
-  try {
-    segment = Segment::Recover(disk, kFileName, kRowBytes, /*fsync=*/false);
-  } catch (const CorruptData& error) {
-    HULMESH_CHECK(is_forged, "damage must not stop the node: {}", error.what());
+  {
+    CopyStore store(disk, kRowBytes, 1);
+    store.GetLog().Open(1, 0);
+    WriteCopy(store, 5);
+    store.WriteState();
+    WriteCopy(store, 6);
   }
-  if (segment == nullptr) return;
-  Bytes records;
-  std::ignore =
-      segment->ReadRecords(Segment::kFirstRecordOffset, kMaxFileBytes,
-                           [&](const TokenResult& result) { Writer(records).Write(result); });
-  // A forged header can claim fewer tokens; the commit record's digest then does not match.
-  const bool is_trusted = !is_forged || segment->GetCommit().has_value();
-  HULMESH_CHECK(!is_trusted || records == expected_records, "a damaged segment was accepted");
+  const std::string name = disk.ListFiles().back().name;
+  Bytes content = ApplyRemainingEdits(input, ReadFileContent(disk, {name, kEditedBytes}));
+  content.resize(RoundUpToBlock(content.size()));
+  disk.SetFile(name, std::move(content));
+
+  CopyStore store(disk, kRowBytes, 2);
+  store.GetLog().Open(1, 0);
+  WriteCopy(store, 7);
+  for (const SealRecord& record : store.ListSealedCopies()) {
+    HULMESH_CHECK(record.step >= 5 && record.step <= 7, "a damaged seal was accepted");
+    const auto row_count =
+        store.ReadRows(record.copy, 0, SIZE_MAX, [](const StoredRow&, const TokenResult& result) {
+          HULMESH_CHECK(std::ranges::equal(result.row, MakeRow(result.token_index)),
+                        "a damaged row was accepted");
+        });
+    HULMESH_CHECK(row_count == kRowCount, "a recovered copy is incomplete");
+  }
 }
 
 }  // namespace
