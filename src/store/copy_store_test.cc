@@ -48,7 +48,8 @@ class CopyStoreTest : public testing::Test {
   }
   std::vector<StepId> ListSteps() const {
     std::vector<StepId> steps;
-    for (const SealRecord& record : store_->ListSealedCopies()) steps.push_back(record.step.value());
+    for (const SealRecord& record : store_->ListSealedCopies())
+      steps.push_back(record.step.value());
     return steps;
   }
 
