@@ -76,6 +76,10 @@ class HistoryChecker:
         self._fetches: dict[int, list[Fetch]] = defaultdict(list)
         for fetch in history.get_events(Fetch):
             self._fetches[fetch.step].append(fetch)
+        resolutions = history.get_events(Resolution)
+        self._resolved_keys = {
+            get_key(item) for item in resolutions if item.status in (ACKNOWLEDGED, FAILED)
+        }
         self._ended_keys = {get_key(call) for call in self._calls}
         self._client_ranks = {item.client: set(item.ranks) for item in self._submissions.values()}
 
@@ -214,7 +218,7 @@ class HistoryChecker:
         duration = call.end - call.start
         if duration > self._header.call_timeout + DEADLINE_SLACK_SECONDS and not is_stalled:
             yield Violation("deadline", call.end, f"{describe_call(call)} took {duration:.1f} s")
-        if call.status == UNKNOWN and get_key(call) not in self._steps:
+        if call.status == UNKNOWN and get_key(call) not in self._resolved_keys:
             yield Violation("outcome", call.end, f"{describe_call(call)} was never resolved")
 
     def _check_results(self, call: Call) -> Iterator[Violation]:

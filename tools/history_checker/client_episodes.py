@@ -71,8 +71,7 @@ def run_client_absence(recorder: Recorder, episode: Episode) -> None:
     *early_ranks, late_ranks = pool.list_client_ranks()
     for ranks in early_ranks:
         pool.start_client(ranks)
-    window = recorder.header.window
-    wait_until(lambda: all(client.progress.started_count > window for client in pool.clients))
+    wait_until(lambda: all(client.progress.started_count > 1 for client in pool.clients))
     pool.start_client(late_ranks)
 
 

@@ -191,9 +191,11 @@ class ClientProcess:
         if not self._has_failure:
             return
         self._has_failure, self._position = False, 0
-        if self._header.window > 1:
-            with contextlib.suppress(hulmesh.StepFailed):
-                client.synchronize()
+        while self._header.window > 1 and not self._progress.is_stopping:
+            with contextlib.suppress(hulmesh.OutcomeUnknown):  # A peer is absent.
+                with contextlib.suppress(hulmesh.StepFailed):
+                    client.synchronize()
+                break
         time.sleep(ERROR_BACKOFF_SECONDS)
 
     def _finish_call(self, call: Call, wait_for_result: Callable[[], Any]) -> None:

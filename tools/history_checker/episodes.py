@@ -19,7 +19,7 @@ from .workload import generate_inputs, list_expert_hosts, select_hot_experts
 
 ETCD_MEMBER_COUNT = 3
 FLIPPED_BYTE_COUNT = 16
-FULL_DISK_FILE_BYTES = 170
+FAILING_FILE_BYTES = 170
 STORM_MACHINE_COUNT = 3
 UPLOAD_SECONDS = 0.3
 MAX_CRASH_DELAY_SECONDS = 0.1
@@ -92,12 +92,12 @@ def run_crash(recorder: Recorder, episode: Episode, disk: str) -> None:
     fetch_recent_results(recorder, step, target, target)
 
 
-def run_full_disk(recorder: Recorder, episode: Episode) -> None:
-    """Fails a machine's writes beyond the segment headers, so that it stops in a torn write."""
+def run_disk_error(recorder: Recorder, episode: Episode) -> None:
+    """Makes a machine's writes fail, so that it stops."""
     cluster, target = recorder.cluster, select_target(recorder, episode)
     recorder.wait_for_random_phase()
     step = recorder.get_latest_step()
-    limit_file_size(cluster.state_directory, target, FULL_DISK_FILE_BYTES)
+    limit_file_size(cluster.state_directory, target, FAILING_FILE_BYTES)
     recorder.wait_for_status("the eviction", lambda status: target in status["dead_machines"])
     with recorder.record_outage([target]):
         recorder.wait_for_steps(2)
@@ -295,11 +295,13 @@ def run_abandoned_step(recorder: Recorder, episode: Episode) -> None:
         for member in range(ETCD_MEMBER_COUNT):
             cluster.inject_etcd_fault("pause", member)
         pending_step = client.submit({rank: inputs.get_batch(rank)}, inputs.layer)
+        ticket = pending_step.ticket
         time.sleep(UPLOAD_SECONDS)
+        client.close(wait=False)
     for member in range(ETCD_MEMBER_COUNT):
         cluster.inject_etcd_fault("resume", member)
     with hulmesh.connect(cluster.state_directory) as client:
-        resolution = resolve_call(client, call, pending_step.ticket)
+        resolution = resolve_call(client, call, ticket)
     resolution.is_abandoned = True
     recorder.writer.append_event(resolution)
     recorder.wait_for_steps(ABANDONED_STEP_AGE)
@@ -366,7 +368,7 @@ EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     "crash_wiped": partial(run_crash, disk="wiped"),
     "crash_old": partial(run_crash, disk="old"),
     "crash_corrupt": partial(run_crash, disk="corrupt"),
-    "full_disk": run_full_disk,
+    "disk_error": run_disk_error,
     "second_crash": run_second_crash,
     "blocked_backup": run_blocked_backup,
     "pause": run_pause,

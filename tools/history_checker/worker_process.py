@@ -9,28 +9,25 @@ import numpy as np
 import hulmesh
 
 from .history import Header
-from .workload import list_expert_hosts, run_client_expert, run_other_model
+from .workload import run_client_expert, run_other_model
+
+
+def list_keys(rank: int, rows: list[list[int]]) -> set[tuple[int, int, int]]:
+    return {(rank, layer, expert) for layer, row in enumerate(rows) for expert in row}
 
 
 class LoadedExperts:
     """Computes with wrong weights for an expert that none of its ranks has loaded."""
 
-    def __init__(self, header: Header, ranks: list[int]) -> None:
-        self._layer_count = header.layer_count
-        self._experts = {
-            (rank, layer, expert)
-            for layer in range(header.layer_count)
-            for expert, hosts in enumerate(list_expert_hosts(header, layer))
-            for rank in hosts.intersection(ranks)
-        }
+    def __init__(self, ranks: list[int]) -> None:
         self._ranks = ranks
+        self._experts: set[tuple[int, int, int]] = set()
 
     def load_experts(self, rank: int, rows: list[list[int]]) -> None:
-        self._experts |= {
-            (rank, layer, expert)
-            for layer in range(self._layer_count)
-            for expert in rows[layer % len(rows)]
-        }
+        self._experts |= list_keys(rank, rows)
+
+    def drop_experts(self, rank: int, rows: list[list[int]]) -> None:
+        self._experts -= list_keys(rank, rows)
 
     def run_expert(self, layer: int, expert: int, rows: Any) -> np.ndarray:
         is_loaded = any((rank, layer, expert) in self._experts for rank in self._ranks)
@@ -39,14 +36,13 @@ class LoadedExperts:
 
 def make_worker_options(header: Header, ranks: list[int]) -> dict[str, Any]:
     """Returns the arguments of `connect` that make a client the worker of `ranks`."""
-    experts = LoadedExperts(header, ranks)
-    options: dict[str, Any] = {
+    experts = LoadedExperts(ranks)
+    return {
         "expert_fn": experts.run_expert,
-        "placement_fn": experts.load_experts,
+        "load_fn": experts.load_experts,
+        "drop_fn": experts.drop_experts,
+        "model_id": header.model_id or None,
     }
-    if header.model_id:
-        options["model_id"] = header.model_id
-    return options
 
 
 def run_worker(header: Header, ranks: list[int], state_directory: Path) -> None:
