@@ -13,8 +13,6 @@ namespace {
 
 // From a worker's message to its effect at the node.
 constexpr Duration kMaxDeliveryDelay = std::chrono::milliseconds(20);
-// From an entry in etcd to its effect at all members.
-constexpr Duration kMaxLogDelay = std::chrono::milliseconds(100);
 
 std::string DescribeCall(const SimulatedCall& call) {
   const CallId id = call.id.value_or(CallId());

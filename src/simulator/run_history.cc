@@ -152,7 +152,7 @@ void RunHistory::AddAttachment(const ClientAttached& entry) {
   for (SimulatedClient* client : clients_) {
     if (client->GetOptions().client.id != entry.client.id) continue;
     for (const MachineId machine : new_machines.ToVector()) {
-      client->GetExperts(client->FindRankIndex(machine).value()).AwaitLoad();
+      client->GetExperts(client->FindRankIndex(machine).value()).HandleAttachment();
     }
   }
   const WorkerIdentity identity = GetWorkerIdentity(entry.client);

@@ -44,8 +44,8 @@ void SimulatedExperts::HandleRequest(ByteView body) {
 }
 
 void SimulatedExperts::HandleLoad(const LoadExperts& load) {
-  const bool ends_outage =
-      confirmation_time_ == kNever || scheduler_.GetTime() < resumption_time_ + kResumptionDelay;
+  const bool ends_outage = std::exchange(expects_load_, false) || confirmation_time_ == kNever ||
+                           scheduler_.GetTime() < resumption_time_ + kResumptionDelay;
   if (ends_outage) confirmation_time_ = kNever;
   loads_.push_back({load, ends_outage});
   if (loads_.size() == 1) StartLoad();
@@ -65,9 +65,9 @@ void SimulatedExperts::SetRaising(bool is_raising) {
   if (std::exchange(is_raising_, is_raising)) resumption_time_ = scheduler_.GetTime();
 }
 
-void SimulatedExperts::AwaitLoad() {
-  confirmation_time_ = kNever;
-  for (Load& load : loads_) load.ends_outage = false;
+void SimulatedExperts::HandleAttachment() {
+  expects_load_ = true;
+  attachment_time_ = scheduler_.GetTime() + kMaxLogDelay;
 }
 
 void SimulatedExperts::HandleConnectionClosed() {
@@ -76,7 +76,7 @@ void SimulatedExperts::HandleConnectionClosed() {
 }
 
 Time SimulatedExperts::GetAvailableTime() const {
-  return is_raising_ ? kNever : std::max(confirmation_time_, resumption_time_);
+  return is_raising_ ? kNever : std::max({confirmation_time_, resumption_time_, attachment_time_});
 }
 
 bool SimulatedExperts::HasWeights(int layer, ExpertId expert) const {

@@ -10,6 +10,9 @@
 
 namespace hulmesh {
 
+// From an entry in etcd to its effect at all members.
+inline constexpr Duration kMaxLogDelay = std::chrono::milliseconds(100);
+
 // Selects one of many models. Variant 0 is the built-in expert.
 using ModelVariant = std::uint32_t;
 inline constexpr ModelVariant kNoiseVariantCount = 4;
@@ -58,8 +61,8 @@ class SimulatedExperts {
   void SetRaising(bool is_raising);
   void FailNextLoad() { fails_next_load_ = true; }
 
-  // The log has recorded the worker, which serves again after its next load.
-  void AwaitLoad();
+  // The log has recorded the worker. Unless its node never saw it detached, a load follows.
+  void HandleAttachment();
   void HandleConnectionClosed();
   void HandleResumption() { resumption_time_ = scheduler_.GetTime(); }
   // Returns the time since which the node has had no reason to avoid this worker, or kNever.
@@ -86,9 +89,11 @@ class SimulatedExperts {
   PlacementRows weights_;  // Per layer; each ascending.
   std::deque<Load> loads_;
   bool is_raising_ = false;
+  bool expects_load_ = false;
   bool fails_next_load_ = false;
   Time confirmation_time_ = kNever;  // Of the load that ended the latest outage.
   Time resumption_time_{};
+  Time attachment_time_{};
 };
 
 }  // namespace hulmesh
