@@ -1,0 +1,182 @@
+"""Parallelized Transformers models with random weights against the plain ones."""
+
+import logging
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import hulmesh
+from python_support import start_small_cluster, wait_until
+from torch_support import spawn_ranks, torch
+
+transformers = pytest.importorskip("transformers")
+
+EXPERT_COUNT, RANK_COUNT = 8, 3
+COMMON_SETTINGS = {
+    "vocab_size": 100,
+    "hidden_size": 64,
+    "intermediate_size": 32,
+    "num_hidden_layers": 3,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 2,
+    "num_experts_per_tok": 2,
+    "initializer_range": 0.1,
+    "eos_token_id": None,
+}
+MODEL_SETTINGS = {
+    "qwen3_moe": {"num_experts": EXPERT_COUNT, "moe_intermediate_size": 32},
+    "mixtral": {"num_local_experts": EXPERT_COUNT},
+    "gpt_oss": {"num_local_experts": EXPERT_COUNT, "head_dim": 32},
+    "deepseek_v3": {
+        "n_routed_experts": EXPERT_COUNT,
+        "moe_intermediate_size": 32,
+        "first_k_dense_replace": 1,
+        "n_group": 2,
+        "topk_group": 1,
+        "q_lora_rank": 32,
+        "kv_lora_rank": 32,
+    },
+}
+
+
+def create_model(model_type):
+    torch.manual_seed(0)
+    config = transformers.AutoConfig.for_model(
+        model_type, **COMMON_SETTINGS, **MODEL_SETTINGS[model_type]
+    )
+    model = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
+    for name, parameter in model.named_parameters():
+        if "experts" in name and name.endswith("bias"):
+            torch.nn.init.normal_(parameter, std=0.1)
+    return model.eval()
+
+
+def make_prompt(rank):
+    return torch.randint(100, (2, 5 + rank), generator=torch.Generator().manual_seed(rank))
+
+
+def generate_tokens(model, rank):
+    return model.generate(make_prompt(rank), max_new_tokens=3 + 6 * rank, do_sample=False)
+
+
+def list_local_experts(model):
+    return sorted({expert for _, expert in model.expert_parallelism.get_expert_parameters()})
+
+
+def check_architectures(rank, directory):
+    from hulmesh.transformers import parallelize
+
+    for model_type in MODEL_SETTINGS:
+        plain, model = create_model(model_type), parallelize(directory / model_type)
+        with model.expert_parallelism, torch.no_grad():
+            assert type(model) is type(plain)
+            assert list_local_experts(model) == list(range(rank, EXPERT_COUNT, RANK_COUNT))
+            assert model.num_parameters() < plain.num_parameters()
+            if rank > 0:  # Rank 0 only serves.
+                actual, expected = (
+                    each(make_prompt(rank)).logits.float() for each in (model, plain)
+                )
+                # Rounding can change the experts of a few tokens.
+                errors = (actual - expected).norm(dim=-1) / expected.norm(dim=-1)
+                assert errors.median() < 2**-6, model_type
+                assert generate_tokens(model, rank).shape == generate_tokens(plain, rank).shape
+
+
+def test_four_architectures_load_only_their_experts_and_equal_the_plain_model(tmp_path):
+    for model_type in MODEL_SETTINGS:
+        create_model(model_type).save_pretrained(tmp_path / model_type, max_shard_size="200KB")
+    spawn_ranks(RANK_COUNT, check_architectures, tmp_path)
+
+
+def check_fine_tuning(rank):
+    from hulmesh.transformers import parallelize
+
+    plain, model = create_model("mixtral").train(), parallelize(create_model("mixtral")).train()
+    model.gradient_checkpointing_enable()
+    with model.expert_parallelism as parallelism:
+        model(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
+        prompts = map(make_prompt, range(RANK_COUNT))
+        sum(plain(prompt, labels=prompt).loss for prompt in prompts).backward()
+        pairs = []
+        for (layer, expert), weights in parallelism.get_expert_parameters().items():
+            module = plain.model.layers[layer].mlp.experts
+            for name, weight in weights.items():
+                pairs.append((weight.grad, getattr(module, name).grad[expert]))
+        for name, parameter in model.named_parameters():
+            if "local_experts" not in name:
+                torch.distributed.all_reduce(parameter.grad)
+                pairs.append((parameter.grad, plain.get_parameter(name).grad))
+        for actual, expected in pairs:
+            error = expected.float() - (0 if actual is None else actual)
+            assert error.norm() <= 2**-5 * expected.float().norm()
+
+
+def test_fine_tuning_step_has_the_plain_gradients():
+    spawn_ranks(RANK_COUNT, check_fine_tuning)
+
+
+def check_killed_worker(rank):
+    from hulmesh.transformers import parallelize
+
+    model = parallelize(create_model("qwen3_moe"), replicas=2)
+    expected = generate_tokens(model, rank)
+    if rank == 0:
+        parallelism = model.expert_parallelism
+        torch.distributed.barrier()
+        for weights in parallelism.get_expert_parameters().values():
+            weights.clear()  # The next expert call raises, and its log record ends the process.
+        logging.getLogger("hulmesh").addFilter(lambda record: os._exit(0))
+        parallelism.close()
+        raise AssertionError("no expert of rank 0 was called")
+    torch.distributed.barrier()
+    for _ in range(3):
+        assert torch.equal(generate_tokens(model, rank), expected)
+    model.expert_parallelism.close()
+
+
+def test_generate_gives_the_same_tokens_when_a_worker_with_replicas_dies():
+    spawn_ranks(RANK_COUNT, check_killed_worker)
+
+
+def check_moved_experts(rank, checkpoint, state_dir):
+    from hulmesh.transformers import parallelize
+
+    model = parallelize(checkpoint, state_dir)
+    with model.expert_parallelism as parallelism:
+        expected = generate_tokens(model, rank)
+        torch.distributed.barrier()
+        if rank == 0:
+            parallelism.client.apply_placement([[4, 5, 6, 7, 0, 1, 2, 3]])
+        torch.distributed.barrier()
+        assert torch.equal(generate_tokens(model, rank), expected)
+        wait_until(lambda: list_local_experts(model) == [4 - 4 * rank + each for each in range(4)])
+
+
+def test_experts_follow_a_placement_change(tmp_path):
+    create_model("gpt_oss").save_pretrained(tmp_path)
+    flags = {"experts": EXPERT_COUNT, "top_k": 2, "layers": 3, "expert_mode": "client"}
+    with start_small_cluster("2x1x1", placement=[range(EXPERT_COUNT)], **flags) as cluster:
+        spawn_ranks(2, check_moved_experts, tmp_path, cluster.state_dir)
+
+
+def test_cluster_of_another_shape_is_named():
+    from hulmesh.transformers import parallelize
+
+    with (
+        start_small_cluster("1x1x1", expert_mode="client") as cluster,
+        pytest.raises(hulmesh.InvalidArgument, match="--experts 16; the model needs 8"),
+    ):
+        parallelize(create_model("mixtral"), cluster.state_dir)
+
+
+def test_example_runs_under_torchrun():
+    path = Path(__file__).parent.parent / "examples" / "transformers_generate.py"
+    environment = os.environ | {"PYTHONPATH": str(Path(hulmesh.__file__).parent.parent)}
+    launcher = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=3"]
+    launcher += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
+    environment["GLOO_SOCKET_IFNAME"] = "lo"
+    output = subprocess.check_output([*launcher, path], env=environment, text=True, timeout=300)
+    assert output.count("generated") == 3

@@ -1,0 +1,24 @@
+"""Runs a test's function in the processes of a gloo group."""
+
+import os
+import tempfile
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+
+def _run_rank(rank, rank_count, store_path, function, arguments):
+    torch.set_num_threads(1)
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    distributed = torch.distributed
+    distributed.init_process_group("gloo", f"file://{store_path}", rank=rank, world_size=rank_count)
+    function(rank, *arguments)
+    distributed.destroy_process_group()
+
+
+def spawn_ranks(rank_count, function, *arguments):
+    """Calls `function(rank, *arguments)` in each process."""
+    with tempfile.TemporaryDirectory() as directory:
+        shared_arguments = (rank_count, f"{directory}/store", function, arguments)
+        torch.multiprocessing.spawn(_run_rank, shared_arguments, rank_count)
