@@ -8,6 +8,7 @@ set(package_directory ${PROJECT_BINARY_DIR}/python/hulmesh)
 file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
 pybind11_add_module(hulmesh_python NO_EXTRAS ${sources})
 target_link_libraries(hulmesh_python PRIVATE hulmesh_client)
+target_compile_definitions(hulmesh_python PRIVATE HULMESH_VERSION="${PROJECT_VERSION}")
 target_link_options(hulmesh_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(hulmesh_python PROPERTIES OUTPUT_NAME _native
                                                 LIBRARY_OUTPUT_DIRECTORY ${package_directory})

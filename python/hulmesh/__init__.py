@@ -1,7 +1,7 @@
 """Mixture-of-Experts dispatch and combine on a torus with no switch."""
 
 from hulmesh import reference
-from hulmesh._native import ClusterSettings
+from hulmesh._native import ClusterSettings, __version__
 from hulmesh.client import Client, connect
 from hulmesh.errors import (
     ClientRejected,
@@ -47,6 +47,7 @@ __all__ = [
     "StepTicket",
     "TokensRefused",
     "Unavailable",
+    "__version__",
     "connect",
     "reference",
 ]

@@ -8,6 +8,8 @@ SharedBytes: TypeAlias = memoryview
 ExpertCallback: TypeAlias = Callable[[int, Any, SharedBytes, bool, int], Any] | None
 WeightCallback: TypeAlias = Callable[[int, list[list[int]]], object] | None
 
+__version__: str
+
 class ClusterSettings:
     machine_count: int
     expert_count: int

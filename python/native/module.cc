@@ -58,6 +58,7 @@ void BindRequests(ClientClass& client_class) {
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
+  module.attr("__version__") = HULMESH_VERSION;
   BindResults(module);
   ClientClass client_class(module, "Client");
   BindRequests(client_class);
