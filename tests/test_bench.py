@@ -203,3 +203,17 @@ def test_reports_failure_of_python_expert(run_hulmesh, tmp_path, function, patte
     process = run_hulmesh("bench", *flags, *SMALL, check=False, cwd=tmp_path)
     assert process.returncode == 1
     assert re.search(pattern, process.stderr), process.stderr
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [(), ("--expert-mode", "client"), ("--replicas", 2, "--fault", "step=40,kind=kill,machine=3")],
+    ids=str,
+)
+def test_pipelined_passes_are_timed_and_verified(run_report, flags):
+    workload = ("--workload", "small_decode", "--torus", "2x2x2", "--layers", 30, "--steps", 100)
+    report = run_report("bench", "--pipelined", *workload, *flags, *UNLIMITED)
+    assert_all_acknowledged(report)
+    summary = report["summary"]
+    assert len(report["steps"]) == 100 and len(summary["pass_seconds"]) == 3
+    assert summary["step_seconds_p50"] < summary["pass_seconds_p50"] <= summary["pass_seconds_p99"]

@@ -203,9 +203,7 @@ def test_misused_handle_is_an_error(cluster):
     with cluster.connect() as client, cluster.connect() as other:
         batches = make_batches(client, 8)
         handle = client.dispatch(batches)
-        with pytest.raises(hulmesh.InvalidArgument, match="window=1 is full"):
-            client.dispatch(batches)
-        with pytest.raises(hulmesh.InvalidArgument, match="not returned by this client"):
+        with pytest.raises(hulmesh.InvalidArgument, match="another client"):
             combine_slot_terms(other, handle)
         with pytest.raises(hulmesh.InvalidArgument, match="rank 0: terms has 0 rows"):
             client.combine({}, handle)
@@ -232,3 +230,32 @@ def test_expert_function_may_keep_its_rows_and_reuse_its_output(cluster):
         batches = make_batches(client, 4000)
         assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
     assert all(np.array_equal(rows, copy) for rows, copy in kept_rows)
+
+
+@pytest.mark.parametrize("is_fp8", [False, True])
+def test_batched_function_gets_rows_grouped_by_expert(cluster, is_fp8):
+    def run_experts(layer, experts, row_counts, rows):
+        assert experts == sorted(set(experts)) and min(row_counts) > 0
+        ends = np.cumsum(row_counts)
+        parts = [slice(end - count, end) for end, count in zip(ends, row_counts, strict=True)]
+        groups = [(rows[0][part], rows[1][part]) if is_fp8 else rows[part] for part in parts]
+        pairs = zip(experts, groups, strict=True)
+        return np.concatenate([reference.run_builtin_expert(layer, *pair) for pair in pairs])
+
+    with cluster.connect(batched_expert_fn=run_experts) as client:
+        batches = make_batches(client, 300)
+        if is_fp8:
+            batches = {r: (reference.quantize_fp8(x), *rest) for r, (x, *rest) in batches.items()}
+        assert_results_equal(client.exchange(batches, 1), batches, 1)
+
+
+def test_dispatch_beyond_a_window_of_open_handles_is_an_error():
+    with (
+        start_small_cluster(expert_mode="client", window=1) as cluster,
+        cluster.connect() as client,
+    ):
+        batches = make_batches(client, 8)
+        handle = client.dispatch(batches)
+        with pytest.raises(hulmesh.InvalidArgument, match="window=1 is full"):
+            client.dispatch(batches)
+        assert_results_equal(combine_slot_terms(client, handle), batches, 0, run_scaling_expert)

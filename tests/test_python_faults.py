@@ -15,6 +15,7 @@ from python_support import (
     make_batches,
     run_scaling_expert,
     start_small_cluster,
+    wait_for_member_count,
 )
 
 cluster = define_cluster_fixture("function", allow_faults=True)
@@ -87,6 +88,7 @@ def test_timeout_gives_an_unknown_outcome_that_is_resolved_later(cluster):
             client.fetch(outcome.step, 4)
 
         cluster.inject_fault("resume", machine=4)
+        wait_for_member_count(cluster, 8)
         batches = {4: make_batch(client.settings, 5)}
         assert_results_equal(exchange_until_no_rank_is_lost(client, batches), batches)
 

@@ -270,3 +270,25 @@ def test_bf16_weights_of_ml_dtypes_are_converted(client):
     weights = weights.astype(ml_dtypes.bfloat16)
     result = client.exchange({0: (x.view(ml_dtypes.bfloat16), ids, weights)})
     assert_results_equal(result, {0: (x, ids, weights.astype(np.float32))})
+
+
+@pytest.mark.parametrize("default_dtype", ["bf16", "fp8"])
+def test_each_call_has_its_own_dtype(default_dtype):
+    with start_small_cluster(dispatch_dtype=default_dtype) as cluster, cluster.connect() as client:
+        _, ids, weights = make_batch(client.settings, 9)
+        x = round_to_bf16(np.random.default_rng(0).standard_normal((9, 64)))
+        bf16_batch, fp8_batch = (x, ids, weights), (hulmesh.reference.quantize_fp8(x), ids, weights)
+        inputs = [{0: bf16_batch}, {0: fp8_batch, 1: tuple(each[:0] for each in bf16_batch)}] * 2
+        for step, batches in [(client.submit(batches), batches) for batches in inputs]:
+            assert_results_equal(step.result(), batches)
+        with pytest.raises(hulmesh.InvalidArgument, match="some ranks have FP8"):
+            client.exchange({0: bf16_batch, 1: fp8_batch})
+
+
+def test_ranks_that_disagree_on_the_label_fail_the_step(cluster):
+    with cluster.connect([0], world=[0, 1]) as first, cluster.connect([1], world=[0, 1]) as second:
+        for step in [first.submit({}, label=9), second.submit({}, label=7)]:
+            with pytest.raises(hulmesh.StepFailed, match="label") as failure:
+                step.result()
+            assert failure.value.reason == hulmesh.FailureReason.MISMATCH
+            assert pickle.loads(pickle.dumps(failure.value)).minimum_label == 7

@@ -201,6 +201,16 @@ def test_replaced_client_is_rejected_for_good(cluster):
             assert_step_fails(client, [replacement], FailureReason.JOIN)
             assert run_step(client, [replacement]) == []
         stale.resume()
+
+        def is_rejected():
+            # Until the client has reconnected, it only finds the outcomes of the calls it missed.
+            with pytest.raises(
+                (hulmesh.RankLost, hulmesh.StepFailed, hulmesh.ClientRejected)
+            ) as error:
+                stale.call(exchange_and_check)
+            return error.type is hulmesh.ClientRejected
+
+        wait_until(is_rejected)
         for _ in range(3):
             with pytest.raises(hulmesh.ClientRejected):
                 stale.call(exchange_and_check)

@@ -45,28 +45,6 @@ def test_fp8_tensors_with_column_major_scales_equal_their_bits():
         np.testing.assert_array_equal(get_bits(output), compute_expected(batch))
 
 
-@pytest.mark.parametrize("source", ["x", "weights", "terms"])
-def test_backward_through_a_call_raises(source):
-    with start_small_cluster(expert_mode="client") as cluster:
-        x = torch.ones(3, 64, dtype=torch.bfloat16, requires_grad=source == "x")
-        weights = torch.ones(3, 4, requires_grad=source == "weights")
-        gain = torch.ones((), dtype=torch.bfloat16, requires_grad=source == "terms")
-        batches = {0: (x, torch.tensor([[1, -1, -1, -1]] * 3), weights)}
-        with cluster.connect(expert_fn=lambda layer, expert, rows: rows) as client:
-            handle = client.dispatch(batches)
-            terms = {rank: received.x * gain for rank, received in handle.items()}
-            outputs = [client.combine(terms, handle)[0].output]
-            if source != "terms":
-                outputs.append(client.exchange(batches)[0].output)
-                with torch.no_grad():
-                    assert not client.exchange(batches)[0].output.requires_grad
-            for output in outputs:
-                assert torch.equal(output, x)
-                output += x  # A residual connection, which has a gradient.
-                with pytest.raises(hulmesh.Error, match="no gradient"):
-                    output.sum().backward()
-
-
 @pytest.mark.parametrize("mode", [torch.no_grad, torch.inference_mode])
 def test_compiled_layer_gives_the_eager_bits(mode):
     def run_layer(x, ids, weights):

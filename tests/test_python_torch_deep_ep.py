@@ -9,8 +9,7 @@ import pytest
 import hulmesh
 from hulmesh._cluster_directory import PROGRAM_PATH
 from python_support import start_small_cluster
-
-torch = pytest.importorskip("torch")
+from torch_support import spawn_ranks, torch
 
 RANK_COUNT, EXPERT_COUNT, TOP_K, HIDDEN_SIZE = 3, 12, 4, 256
 
@@ -23,12 +22,10 @@ def make_rank_input(rank):
     return x, ids, torch.randn(token_count, TOP_K, generator=generator)
 
 
-def create_buffer(rank, store_path, state_dir):
+def create_buffer(state_dir):
     from hulmesh import deep_ep
 
-    distributed = torch.distributed
-    distributed.init_process_group("gloo", f"file://{store_path}", rank=rank, world_size=RANK_COUNT)
-    return deep_ep.Buffer(distributed.group.WORLD, 1 << 20, state_dir=state_dir)
+    return deep_ep.Buffer(torch.distributed.group.WORLD, 1 << 20, state_dir=state_dir)
 
 
 def dispatch_tokens(buffer, x, ids, weights=None):
@@ -36,8 +33,8 @@ def dispatch_tokens(buffer, x, ids, weights=None):
     return buffer.dispatch(x, None, per_rank, None, in_rank, per_expert, ids, weights)
 
 
-def check_deep_ep_rank(rank, store_path, state_dir):
-    buffer = create_buffer(rank, store_path, state_dir)
+def check_deep_ep_rank(rank, state_dir):
+    buffer = create_buffer(state_dir)
     x, ids, weights = make_rank_input(rank)
     all_x, all_ids, all_weights = map(
         torch.cat, zip(*map(make_rank_input, range(RANK_COUNT)), strict=True)
@@ -96,47 +93,43 @@ def check_deep_ep_rank(rank, store_path, state_dir):
     assert len(padded_x) == 60 and counts == [] and (padded_ids[len(recv_x) :] == -1).all()
     assert torch.equal(buffer.combine(padded_x, handle)[0], expected)
 
-    if state_dir is None:
-        fp8 = (x.to(torch.float8_e4m3fn), torch.ones(len(x), HIDDEN_SIZE // 128))
-        (values, scales), _, recv_weights, _, handle, _ = buffer.dispatch(
-            fp8, *layout, ids, weights
-        )
-        assert torch.equal(values.bfloat16(), recv_x) and scales.shape == (len(recv_x), 2)
-        combined, combined_weights, _ = buffer.combine(values.bfloat16(), handle, recv_weights)
-        assert torch.equal(combined, expected)
-        assert torch.equal(combined_weights, weights * (ids >= 0))
+    fp8 = (x.to(torch.float8_e4m3fn), torch.ones(len(x), HIDDEN_SIZE // 128))
+    (values, scales), _, recv_weights, _, handle, _ = buffer.dispatch(fp8, *layout, ids, weights)
+    assert torch.equal(values.bfloat16(), recv_x) and scales.shape == (len(recv_x), 2)
+    combined, combined_weights, _ = buffer.combine(values.bfloat16(), handle, recv_weights)
+    assert torch.equal(combined, expected)
+    assert torch.equal(combined_weights, weights * (ids >= 0))
 
-        # Packed UE8M0 scales. As float32, these bits are signaling NaNs.
-        def make_scales(rows):
-            return rows[:, :1].int() + 0x7F800010
+    # Packed UE8M0 scales. As float32, these bits are signaling NaNs.
+    def make_scales(rows):
+        return rows[:, :1].int() + 0x7F800010
 
-        (values, scales), *_ = buffer.dispatch(
-            (fp8[0], make_scales(x)), *layout, ids, num_worst_tokens=60
-        )
-        assert values.dtype == torch.float8_e4m3fn and scales.dtype == torch.int32
-        assert torch.equal(values[: len(recv_x)].bfloat16(), recv_x) and len(values) == 60
-        assert torch.equal(scales[: len(recv_x)], make_scales(recv_x))
+    (values, scales), *_ = buffer.dispatch(
+        (fp8[0], make_scales(x)), *layout, ids, num_worst_tokens=60
+    )
+    assert values.dtype == torch.float8_e4m3fn and scales.dtype == torch.int32
+    assert torch.equal(values[: len(recv_x)].bfloat16(), recv_x) and len(values) == 60
+    assert torch.equal(scales[: len(recv_x)], make_scales(recv_x))
     buffer.destroy()
-    torch.distributed.destroy_process_group()
 
 
-def test_deep_ep_buffer_starts_its_own_cluster(tmp_path):
-    torch.multiprocessing.spawn(check_deep_ep_rank, (tmp_path / "store", None), RANK_COUNT)
+def test_deep_ep_buffer_starts_its_own_cluster():
+    spawn_ranks(RANK_COUNT, check_deep_ep_rank, None)
 
 
-def run_ranks_on_cluster(check_rank, store_path):
+def run_ranks_on_cluster(check_rank):
     placement = [[*range(EXPERT_COUNT), -1, -1, -1, -1]]
     flags = {"experts": EXPERT_COUNT, "hidden": HIDDEN_SIZE, "expert_mode": "client"}
     with start_small_cluster("2x2x1", placement=placement, allow_faults=True, **flags) as cluster:
-        torch.multiprocessing.spawn(check_rank, (store_path, cluster.state_dir), RANK_COUNT)
+        spawn_ranks(RANK_COUNT, check_rank, cluster.state_dir)
 
 
-def test_deep_ep_buffer_uses_a_running_cluster(tmp_path):
-    run_ranks_on_cluster(check_deep_ep_rank, tmp_path / "store")
+def test_deep_ep_buffer_uses_a_running_cluster():
+    run_ranks_on_cluster(check_deep_ep_rank)
 
 
-def check_deep_ep_rank_with_dead_machine(rank, store_path, state_dir):
-    buffer = create_buffer(rank, store_path, state_dir)
+def check_deep_ep_rank_with_dead_machine(rank, state_dir):
+    buffer = create_buffer(state_dir)
     x = torch.full((2, HIDDEN_SIZE), rank + 1, dtype=torch.bfloat16)
     live_ids = torch.tensor([[0, 4, -1, -1]] * 2)
     weights = torch.ones(2, TOP_K)
@@ -163,12 +156,12 @@ def check_deep_ep_rank_with_dead_machine(rank, store_path, state_dir):
     buffer.destroy()
 
 
-def test_deep_ep_ranks_stay_in_step_and_keep_their_row_order_when_a_machine_dies(tmp_path):
-    run_ranks_on_cluster(check_deep_ep_rank_with_dead_machine, tmp_path / "store")
+def test_deep_ep_ranks_stay_in_step_and_keep_their_row_order_when_a_machine_dies():
+    run_ranks_on_cluster(check_deep_ep_rank_with_dead_machine)
 
 
 def test_deep_ep_rows_that_arrive_twice_map_to_one_row_and_back():
-    from hulmesh._buffer_steps import arrange_rows
+    from hulmesh._row_keys import arrange_rows
 
     keys, distinct_keys = np.array([1, 1, 5, 1 << 32]), np.array([1, 5, 1 << 32])
     rows = torch.tensor([[1], [1], [2], [3]], dtype=torch.bfloat16)

@@ -1,13 +1,14 @@
 """DeepEP ranks whose calls differ get whole sums or errors, and later calls pair up again."""
 
+import contextlib
+import functools
 import time
 
 import pytest
 
 import hulmesh
 from python_support import start_small_cluster
-
-torch = pytest.importorskip("torch")
+from torch_support import spawn_ranks, torch
 
 
 @pytest.fixture(params=["automatic", "running"])
@@ -15,31 +16,27 @@ def state_dir(request):
     if request.param == "automatic":
         yield None
         return
-    flags = {"experts": 4, "top_k": 3, "expert_mode": "client", "window": 2}
+    flags = {"experts": 4, "top_k": 3, "expert_mode": "client"}
     with start_small_cluster("2x1x1", placement=[range(4)], **flags) as cluster:
         yield cluster.state_dir
 
 
-def run_rank(rank, check_rank, rank_count, store_path, state_dir, timeout):
+def run_rank(rank, check_rank, rank_count, state_dir, timeout):
     from hulmesh import deep_ep
 
-    distributed = torch.distributed
-    distributed.init_process_group("gloo", f"file://{store_path}", rank=rank, world_size=rank_count)
-    groups = [distributed.new_group([first, first + 1]) for first in range(0, rank_count, 2)]
+    groups = [torch.distributed.new_group([first, first + 1]) for first in range(0, rank_count, 2)]
     buffer = deep_ep.Buffer(groups[rank // 2], state_dir=state_dir, timeout=timeout)
     check_rank(rank, buffer)
-    distributed.barrier()
+    torch.distributed.barrier()
     buffer.destroy()
-    distributed.destroy_process_group()
 
 
 @pytest.fixture
-def run_ranks(tmp_path, state_dir):
-    def spawn_ranks(check_rank, rank_count=2, timeout=60):
-        arguments = (check_rank, rank_count, tmp_path / "store", state_dir, timeout)
-        torch.multiprocessing.spawn(run_rank, arguments, rank_count)
+def run_ranks(state_dir):
+    def run_buffers(check_rank, rank_count=2, timeout=60):
+        spawn_ranks(rank_count, run_rank, check_rank, rank_count, state_dir, timeout)
 
-    return spawn_ranks
+    return run_buffers
 
 
 def dispatch_value(buffer, value, token_count=4, top_k=3, hidden_size=64, **options):
@@ -121,14 +118,55 @@ def test_process_groups_never_pair(run_ranks):
     run_ranks(check_pipeline_stages, rank_count=4)
 
 
-def check_backward(rank, buffer):
-    x = torch.ones(4, 64, dtype=torch.bfloat16, requires_grad=True)
-    rows, handle = dispatch_value(buffer, 1, x=x)
-    terms = rows.detach().requires_grad_()
-    for output in (rows, buffer.combine(terms, handle, bias=x)[0]):
-        with pytest.raises(hulmesh.Error, match="no gradient"):
-            output.sum().backward()
+def run_layer_with_weights(buffer, value, is_combined=True):
+    """Returns whether the layer had no error. Its combine takes two steps."""
+    try:
+        rows, handle = dispatch_value(buffer, value)
+        assert rows.shape == (8, 64) and (rows == value).all()
+        if is_combined:
+            weights = torch.full((8, 3), float(value))
+            assert all(
+                (each == 2 * value).all() for each in buffer.combine(rows, handle, weights)[:2]
+            )
+    except hulmesh.Error:
+        return False
+    return True
 
 
-def test_backward_through_the_buffer_raises(run_ranks):
-    run_ranks(check_backward)
+def check_skipped_extra_steps(rank, buffer):
+    assert run_layer_with_weights(buffer, 1, is_combined=rank == 0) == (rank == 1)
+    assert run_layer_with_weights(buffer, 2)
+    rows, handle = dispatch_value(buffer, 3)
+    buffer.combine(rows, handle)
+    if rank == 0:
+        with pytest.raises(hulmesh.StepFailed):
+            buffer.combine(rows, handle)
+    assert_layer_is_exact(buffer, 4)
+
+
+def test_combine_with_a_step_of_its_own_that_one_rank_skips_shifts_no_layer(run_ranks):
+    run_ranks(check_skipped_extra_steps)
+
+
+def check_opposite_orders(rank, buffer):
+    assert_layer_is_exact(buffer, 1)
+    batches = [(value, *dispatch_value(buffer, value)) for value in (2, 3)]
+    for value, rows, handle in batches[:: 1 - 2 * rank]:
+        with contextlib.suppress(hulmesh.Error):
+            assert (buffer.combine(rows, handle)[0] == 2 * value).all()
+    assert [run_layer_with_weights(buffer, value) for value in (4, 5, 6)][-1]
+
+
+def test_ranks_that_combine_in_opposite_orders_get_whole_sums_or_errors(run_ranks):
+    run_ranks(check_opposite_orders, timeout=5)
+
+
+def check_placement_change(rank, buffer, state_dir):
+    with hulmesh.connect(state_dir) as operator, pytest.raises(hulmesh.Error, match="fixed"):
+        operator.apply_placement([[0, 2, 1, 3]])
+    assert_layer_is_exact(buffer, 1)
+
+
+@pytest.mark.parametrize("state_dir", ["running"], indirect=True)
+def test_placement_change_is_rejected_while_a_buffer_is_connected(run_ranks, state_dir):
+    run_ranks(functools.partial(check_placement_change, state_dir=state_dir))

@@ -106,11 +106,9 @@ def test_workers_with_different_model_ids_never_serve_one_step(cluster, job_mode
         cluster.connect([3], expert_fn=run_negating_expert, model_id="second"),
         cluster.connect([0], model_id=job_model_id) as client,
     ):
-        if job_model_id is None:
-            with pytest.raises(hulmesh.StepFailed, match=r"first.*second|second.*first"):
-                exchange_and_check(client)
-        else:
-            assert_refuses_machine_3(client)
+        with pytest.raises(hulmesh.StepFailed, match=r"first.*second|second.*first") as failure:
+            exchange_and_check(client)
+        assert failure.value.reason == FailureReason.MODEL_MISMATCH
 
 
 def exit_in_expert(layer, expert, rows):
@@ -118,7 +116,7 @@ def exit_in_expert(layer, expert, rows):
 
 
 def pause_in_expert(layer, expert, rows):
-    os.kill(os.getpid(), signal.SIGSTOP)
+    signal.raise_signal(signal.SIGSTOP)
     return run_negating_expert(layer, expert, rows)
 
 

@@ -110,6 +110,7 @@ class BufferSteps:
             client = self._clusters.select_client(self._dispatch_count, shape, has_tokens)
             batches = self._make_batches(route, client, x, topk_weights, has_tokens)
         except Exception as error:
+            self._discard_steps(self._step_count)
             with contextlib.suppress(Error):
                 client = client or self._clusters.select_client(self._dispatch_count, None, False)
                 client.reject_step(f"rank {self.ranks.rank}: {error}", label=self._label)
@@ -137,7 +138,11 @@ class BufferSteps:
                     f"dispatch, so x lacks {len(unknown_keys)} rows; dispatch without it"
                 )
             rows = arrange_rows(rows, route.row_keys, keys)
-        return route.client.submit_combine({rank: rows}, step).get_outputs()[rank].output
+        try:
+            return route.client.submit_combine({rank: rows}, step).get_outputs()[rank].output
+        except StepFailed:
+            self._discard_steps(self._step_count)
+            raise
 
     def dispatch_placeholders(
         self, route: Route, topk_weights: torch.Tensor | None
@@ -199,13 +204,21 @@ class BufferSteps:
         self._open_routes.add(route)
         return step[self.ranks.rank]
 
-    @staticmethod
-    def _take_labeled_step(call: Callable[..., _Result], batches: object, label: int) -> _Result:
+    def _take_labeled_step(
+        self, call: Callable[..., _Result], batches: object, label: int
+    ) -> _Result:
         while True:
             try:
                 return call(batches, label=label)
-            except StepFailed as failure:
-                if failure.reason != FailureReason.MISMATCH or failure.minimum_label >= label:
+            except Error as error:
+                # A job resumes after a failure only when its earlier steps have ended.
+                self._discard_steps(self._step_count)
+                is_ahead = (
+                    isinstance(error, StepFailed)
+                    and error.reason == FailureReason.MISMATCH
+                    and error.minimum_label < label
+                )
+                if not is_ahead:
                     raise
 
     def _discard_steps(self, last_index: int) -> None:
