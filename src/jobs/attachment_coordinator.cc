@@ -57,6 +57,7 @@ std::set<JobId> AttachmentCoordinator::ProposeEntries() {
   for (auto& [machine, response] : std::exchange(responses_, {})) {
     outbox_.to_machines.emplace_back(machine, std::move(response));
   }
+  const LogPosition position = proposal_.GetState().position;
   std::set<JobId> changed_jobs;
   ProposeDetachments(changed_jobs);
   for (const auto& [sender, request] : std::exchange(attach_requests_, {})) {
@@ -64,7 +65,7 @@ std::set<JobId> AttachmentCoordinator::ProposeEntries() {
     if (const Job* job = proposal_.GetState().jobs.FindCurrentJob(attach.group)) {
       changed_jobs.insert(job->id);
     }
-    const LogPosition position = proposal_.GetState().position;
+
     AttachResponse response{request.connection};
     try {
       response.reply = ProposeAttachment(attach);
@@ -72,13 +73,11 @@ std::set<JobId> AttachmentCoordinator::ProposeEntries() {
     } catch (const InvalidArgument& error) {
       response.reply = {attach.attach_number, AttachStatus::kRejected, 0, error.what()};
     }
-    // A reply may rest on any entry of this batch.
-    if (position == proposal_.GetState().position && responses_.empty()) {
-      outbox_.to_machines.emplace_back(sender, std::move(response));
-    } else {
-      responses_.emplace_back(sender, std::move(response));
-    }
+    responses_.emplace_back(sender, std::move(response));
   }
+  // Only a successful write shows that this machine was still the root when it decided.
+  if (!responses_.empty() && position == proposal_.GetState().position)
+    proposal_.AddEntry(ServingTimeAdvanced{});
   return changed_jobs;
 }
 
@@ -125,6 +124,9 @@ void AttachmentCoordinator::ValidateAttachment(const Attach& attach) const {
           world.ToString(), config_.GetMachineCount());
   Require(client.model_id.size() <= kMaxTextBytes && client.process.size() <= kMaxTextBytes,
           "model_id has {} bytes; the limit is {}", client.model_id.size(), kMaxTextBytes);
+  Require(!client.has_fixed_placement || config_.rebalance_slot_count == 0,
+          "this client needs a fixed placement, but the cluster has --rebalance-slots {}",
+          config_.rebalance_slot_count);
   if (!client.serves_experts || attach.attach_number == 1) return;
   for (const MachineId machine : owned_ranks.ToVector()) {
     const WorkerRecord& worker = recorded_.workers.GetWorker(machine);
