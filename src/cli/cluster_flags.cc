@@ -82,6 +82,9 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
             config.placement = LoadPlacementFileFor(path, config.topology, config.layer_count);
           })
       ->excludes(replicas);
+  AddFlag(command, "--rebalance-slots", defaults.rebalance_slot_count,
+          "Moves and replicates experts while serving, within this many slots a layer; 0 does not",
+          AssignTo(&Config::rebalance_slot_count));
   AddFlag(command, "--policy", string(FormatPolicy(defaults.policy)),
           "adaptive, static_tree, ecmp or dimension_order",
           ParseInto(&Config::policy, ParsePolicy));
@@ -104,6 +107,9 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
   AddFlag(command, "--fsync,!--no-fsync", defaults.fsync,
           "Sync each copy before its step is acknowledged, so that it survives a power loss",
           AssignTo(&Config::fsync));
+  AddFlag(command, "--compression", string("on"), "Compress rows on links and disks, without loss",
+          ParseInto(&Config::compresses_rows, [](auto& text) { return text == "on"; }))
+      ->check(CLI::IsMember({"on", "off"}));
 }
 
 bool ClusterFlags::WasGiven(std::string_view name) const {

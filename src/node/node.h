@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -34,6 +35,9 @@ class NodeEnvironment {
   virtual void SendStoreRequest(const StoreRequest& request) = 0;
   // Returns the bytes that this process can still allocate and use.
   [[nodiscard]] virtual std::uint64_t GetAvailableMemory() = 0;
+  // Runs `task` outside the event loop. The node's previous task has ended or is about to, and the
+  // configuration must outlive this one. By default it runs at once, which is deterministic.
+  virtual void RunInBackground(std::function<void()> task) { std::move(task)(); }
   // Events of the whole cluster are logged at kInfo or above by the root only.
   virtual void Log(LogLevel level, std::string_view message) = 0;
 };

@@ -1,6 +1,7 @@
 #include "placer/placement_repair.h"
 
 #include <algorithm>
+#include <climits>
 #include <limits>
 
 #include "placer/port_load_model.h"
@@ -10,21 +11,22 @@ namespace {
 
 class RowRepair {
  public:
-  RowRepair(const MachineGraph& graph, HostLists live_hosts, const std::vector<double>& counts)
+  RowRepair(const MachineGraph& graph, HostLists live_hosts, const std::vector<double>& counts,
+            std::span<const int> limits)
       : graph_(graph),
+        limits_(limits),
         counts_(counts),
         ports_(graph, std::max(1.0, std::ranges::max(counts))),
         hosts_(std::move(live_hosts)),
-        used_slot_counts_(graph.GetMachineCount()) {
+        used_slot_counts_(CountHostedExperts(hosts_, graph.GetMachineCount())) {
     for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
-      for (const MachineId host : hosts_[expert]) ++used_slot_counts_[host];
       ports_.SpreadLoad(hosts_[expert], counts[expert]);
     }
   }
 
   [[nodiscard]] const HostLists& GetHosts() const { return hosts_; }
 
-  // Increases `slots_per_machine` if necessary.
+  // Increases `slots_per_machine` if necessary. An expert that fits nowhere gets no host.
   void PlaceLostExperts(int& slots_per_machine) {
     std::vector<std::size_t> lost_experts;
     for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
@@ -34,9 +36,14 @@ class RowRepair {
                              [&](std::size_t expert) { return -counts_[expert]; });
     for (const std::size_t expert : lost_experts) {
       const auto has_empty_slot = [&](MachineId machine) {
-        return used_slot_counts_[machine] < slots_per_machine;
+        return used_slot_counts_[machine] < std::min(slots_per_machine, limits_[machine]);
       };
-      if (std::ranges::none_of(graph_.GetMembers(), has_empty_slot) && !TryRemoveReplica()) {
+      const auto is_below_limit = [&](MachineId machine) {
+        return used_slot_counts_[machine] < limits_[machine];
+      };
+      while (std::ranges::none_of(graph_.GetMembers(), has_empty_slot)) {
+        if (TryRemoveReplica(slots_per_machine)) continue;
+        if (std::ranges::none_of(graph_.GetMembers(), is_below_limit)) return;
         ++slots_per_machine;
       }
       const MachineId host = std::ranges::min(graph_.GetMembers(), {}, [&](MachineId machine) {
@@ -52,19 +59,25 @@ class RowRepair {
   }
 
  private:
-  // Removes a replica of the expert whose other replicas then have the least load.
-  bool TryRemoveReplica() {
+  // Frees a slot by removing a replica of the expert whose other replicas then have the least load.
+  bool TryRemoveReplica(int slots_per_machine) {
+    const auto frees_slot = [&](MachineId machine) {
+      return used_slot_counts_[machine] <= std::min(slots_per_machine, limits_[machine]);
+    };
     std::vector<std::pair<double, std::size_t>> candidates;
     for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
       const double remaining_count = static_cast<double>(hosts_[expert].size()) - 1;
-      if (remaining_count > 0) candidates.emplace_back(counts_[expert] / remaining_count, expert);
+      if (remaining_count > 0 && std::ranges::any_of(hosts_[expert], frees_slot)) {
+        candidates.emplace_back(counts_[expert] / remaining_count, expert);
+      }
     }
     if (candidates.empty()) return false;
     const std::size_t expert = std::ranges::min(candidates).second;
     std::vector<MachineId>& hosts = hosts_[expert];
     const std::vector<double> prices = ports_.ComputePrices();
-    const MachineId host =
-        std::ranges::min(hosts, {}, [&](MachineId machine) { return prices[machine]; });
+    const MachineId host = std::ranges::min(hosts, {}, [&](MachineId machine) {
+      return std::pair(!frees_slot(machine), prices[machine]);
+    });
     ports_.SpreadLoad(hosts, -counts_[expert]);
     std::erase(hosts, host);
     --used_slot_counts_[host];
@@ -73,6 +86,7 @@ class RowRepair {
   }
 
   const MachineGraph& graph_;
+  std::span<const int> limits_;
   const std::vector<double>& counts_;
   PortLoadModel ports_;
   HostLists hosts_;
@@ -80,6 +94,14 @@ class RowRepair {
 };
 
 }  // namespace
+
+HostLists RepairHosts(const MachineGraph& graph, HostLists live_hosts,
+                      const std::vector<double>& counts, std::span<const int> limits,
+                      int& slots_per_machine) {
+  RowRepair repair(graph, std::move(live_hosts), counts, limits);
+  repair.PlaceLostExperts(slots_per_machine);
+  return repair.GetHosts();
+}
 
 PlacementRows RepairPlacement(const Topology& topology, const MachineSet& members,
                               const Placement& placement, const ExpertCounts& counts) {
@@ -91,9 +113,9 @@ PlacementRows RepairPlacement(const Topology& topology, const MachineSet& member
   }
   std::vector<HostLists> layers;
   for (int layer = 0; layer < std::ssize(placement.GetRows()); ++layer) {
-    RowRepair repair(graph, placement.ListLiveHosts(layer, members), counts[layer % counts.size()]);
-    repair.PlaceLostExperts(slots_per_machine);
-    layers.push_back(repair.GetHosts());
+    layers.push_back(RepairHosts(graph, placement.ListLiveHosts(layer, members),
+                                 counts[layer % counts.size()],
+                                 std::vector<int>(machine_count, INT_MAX), slots_per_machine));
   }
   PlacementRows rows(layers.size());
   std::ranges::transform(layers, rows.begin(), [&](const HostLists& hosts) {

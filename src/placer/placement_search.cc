@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <queue>
 #include <utility>
 
 #include "base/check.h"
 #include "base/parallel.h"
+#include "placer/host_lists.h"
 #include "placer/port_load_model.h"
 #include "placer/tree_cost_sampler.h"
+#include "topology/cluster_config.h"
 #include "workload/popularity.h"
 #include "workload/workload_placement.h"
 
@@ -16,9 +19,6 @@
 namespace hulmesh {
 namespace {
 
-// The cost tables of a layer have one float per slot and machine, and one per slot and expert.
-constexpr std::int64_t kMaxMachineTableEntryCount = std::int64_t{1} << 26;
-constexpr std::int64_t kMaxExpertTableEntryCount = std::int64_t{1} << 27;
 // The number of sampled trees grows from the first sweep to the last. The sampling noise thus acts
 // as the temperature of simulated annealing. Both numbers are per slot, for a clamped slot count.
 constexpr double kFirstTreesPerSlot = 2;
@@ -28,40 +28,46 @@ constexpr int kMaxSampledSlotCount = 2048;
 // The moves of one slot for which the port penalty is computed exactly.
 constexpr std::size_t kExactMoveCount = 8;
 
-// Returns the port load, relative to the mean link load, at which ports and tree size weigh
-// equally. It grows with the replica count, since routes then avoid a busy host by using another.
-double ComputePortLoadFactor(double replicas_per_expert) {
-  constexpr double kSingleReplicaFactor = 1.2;
-  constexpr double kExponent = 0.6;
-  constexpr double kMaxFactor = 3;
-  return std::min(kMaxFactor, kSingleReplicaFactor * std::pow(replicas_per_expert, kExponent));
-}
+// A refinement starts with less noise than a new search, which would move everything. The cost of a
+// move falls by this factor during it, so that a limited number of moves goes to the best ones.
+constexpr double kFirstRefinementProgress = 0.3;
+constexpr double kMoveCostDecrease = 4;
+constexpr double kLimitedMoveCostDecrease = 100;
 
 // A local search on one layer. It minimizes a smooth maximum of the mean link load and all port
 // loads; the differences of that objective are expressed in links per token.
 class LayerSearch {
  public:
-  LayerSearch(const MachineGraph& graph, const LayerDemand& demand, int slot_count, Random& random)
+  // Starts from `hosts`, and counts a move for each replica that is not among `original_hosts`.
+  LayerSearch(const MachineGraph& graph, const LayerDemand& demand, HostLists hosts,
+              const HostLists& original_hosts, std::span<const int> capacities, Random& random)
       : graph_(graph),
         pick_rates_(demand.pick_rates),
-        slot_count_(slot_count),
+        original_hosts_(original_hosts),
         random_(random),
         sampler_(graph, demand, random),
-        hosts_(pick_rates_.size()),
-        is_stale_(pick_rates_.size()) {
-    const int member_count = static_cast<int>(graph.GetMembers().size());
-    const std::vector<ExpertId> row = DrawRandomRow(
-        AllocateReplicas(pick_rates_, slot_count, member_count), member_count, random);
-    for (std::size_t index = 0; index < row.size(); ++index) {
-      const MachineId machine = graph.GetMembers()[index / (row.size() / member_count)];
-      slots_.push_back({.machine = machine, .expert = row[index]});
-      if (row[index] != kNoExpert) hosts_[row[index]].push_back(machine);
+        hosts_(std::move(hosts)),
+        is_stale_(pick_rates_.size()),
+        slot_count_(CountReplicas(hosts_)),
+        move_count_(CountMoves(original_hosts, hosts_)) {
+    std::vector<std::vector<ExpertId>> hosted_experts(graph.GetMachineCount());
+    for (ExpertId expert = 0; expert < std::ssize(hosts_); ++expert) {
+      for (const MachineId host : hosts_[expert]) hosted_experts[host].push_back(expert);
+    }
+    for (const MachineId machine : graph.GetMembers()) {
+      if (capacities[machine] == 0) continue;
+      std::vector<ExpertId>& experts = hosted_experts[machine];
+      experts.resize(std::max<std::size_t>(experts.size(), capacities[machine]), kNoExpert);
+      for (const ExpertId expert : experts)
+        slots_.push_back({.machine = machine, .expert = expert});
     }
   }
 
-  [[nodiscard]] std::vector<ExpertId> MakeRow() const {
-    return MakePlacementRow(hosts_, graph_.GetMachineCount(),
-                            slots_.size() / graph_.GetMembers().size());
+  [[nodiscard]] const HostLists& GetHosts() const { return hosts_; }
+  // A move must then shorten the mean tree by `relative_cost` of its length, or be worth as much.
+  void LimitMoves(int max_move_count, double relative_cost) {
+    max_move_count_ = max_move_count;
+    relative_move_cost_ = relative_cost;
   }
 
   // Samples the costs of all moves, then applies improving ones, at most one per expert.
@@ -100,17 +106,16 @@ class LayerSearch {
     Slot* partner = nullptr;
     double tree_cost = 0;
     double estimated_cost = 0;  // With the port penalty linearized.
+    int added_move_count = 0;
   };
 
   void RefreshPortCosts() {
     const double tree_length = std::max(1.0, costs_.tree_length);
-    const double factor = ComputePortLoadFactor(slot_count_ / static_cast<double>(hosts_.size()));
-    ports_.emplace(graph_, factor * tree_length / std::max(1, graph_.GetLinkCount()));
+    ports_.emplace(MakePortLoadModel(graph_, hosts_, pick_rates_, tree_length));
+    move_cost_ = relative_move_cost_ * tree_length;
     port_weight_ =
         tree_length / static_cast<double>(PortLoadModel::kExponent * graph_.GetMembers().size());
-    for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
-      ports_->SpreadLoad(hosts_[expert], pick_rates_[expert]);
-    }
+
     prices_ = ports_->ComputePrices();
     for (double& price : prices_) price *= port_weight_;
     mean_host_prices_.assign(hosts_.size(), 0);
@@ -136,6 +141,27 @@ class LayerSearch {
     return expert != kNoExpert && std::ranges::binary_search(hosts_[expert], machine);
   }
 
+  // Returns how the number of moves changes if `expert` replaces the one of `slot`.
+  [[nodiscard]] int CountAddedMoves(const Slot& slot, ExpertId expert) const {
+    const auto is_moved = [&](ExpertId candidate) {
+      return candidate != kNoExpert &&
+             !std::ranges::binary_search(original_hosts_[candidate], slot.machine);
+    };
+    return (is_moved(expert) ? 1 : 0) - (is_moved(slot.expert) ? 1 : 0);
+  }
+
+  void AddMove(const Slot& slot, Move move) {
+    if (move_cost_ > 0) {
+      move.added_move_count =
+          CountAddedMoves(slot, move.expert) +
+          (move.partner == nullptr ? 0 : CountAddedMoves(*move.partner, slot.expert));
+      move.tree_cost += move_cost_ * move.added_move_count;
+      move.estimated_cost += move_cost_ * move.added_move_count;
+    }
+    if (move.estimated_cost < 0 && move.added_move_count <= max_move_count_ - move_count_)
+      moves_.push_back(move);
+  }
+
   // Returns the tree cost of moving the replica of `slot` into `destination`, whose replica leaves.
   [[nodiscard]] double GetMoveCost(const Slot& slot, const Slot& destination) const {
     const double cost = slot.leaving_cost + costs_.moves[slot.replica][destination.machine];
@@ -156,7 +182,7 @@ class LayerSearch {
       const double cost = tree_cost + (slot.load - partner.load) * price_change;
       if (cost < 0 && !IsHost(slot.expert, partner.machine) &&
           !IsHost(partner.expert, slot.machine)) {
-        moves_.push_back({partner.expert, &partner, tree_cost, cost});
+        AddMove(slot, {partner.expert, &partner, tree_cost, cost});
       }
     }
   }
@@ -178,7 +204,7 @@ class LayerSearch {
       const double cost = tree_cost + removal_port_cost +
                           compute_port_cost(expert, static_cast<double>(hosts_[expert].size() + 1));
       if (cost < 0 && !IsHost(expert, slot.machine)) {
-        moves_.push_back({expert, nullptr, tree_cost, cost});
+        AddMove(slot, {expert, nullptr, tree_cost, cost});
       }
     }
   }
@@ -208,6 +234,7 @@ class LayerSearch {
     }
     if (best_move == nullptr) return;
     ReassignSlot(slot, best_move->expert, best_move->partner);
+    move_count_ += best_move->added_move_count;
     is_stale_[previous_expert] = 1;
     RecordArrival(slot);
     if (best_move->partner != nullptr) RecordArrival(*best_move->partner);
@@ -218,9 +245,7 @@ class LayerSearch {
   void RecordArrival(const Slot& slot) {
     if (slot.expert == kNoExpert) return;
     is_stale_[slot.expert] = 1;
-    const std::size_t slots_per_machine = slots_.size() / graph_.GetMembers().size();
-    const std::size_t first = (&slot - slots_.data()) / slots_per_machine * slots_per_machine;
-    for (Slot& other : std::span(slots_).subspan(first, slots_per_machine)) {
+    for (Slot& other : std::ranges::equal_range(slots_, slot.machine, {}, &Slot::machine)) {
       other.leaving_cost += 2 * costs_.proximity_gains[slot.expert][other.replica];
     }
   }
@@ -247,13 +272,18 @@ class LayerSearch {
 
   const MachineGraph& graph_;
   const std::vector<double>& pick_rates_;
-  int slot_count_;
+  const HostLists& original_hosts_;
   Random& random_;
   TreeCostSampler sampler_;
   std::vector<Slot> slots_;
   HostLists hosts_;  // Each list is ascending.
   MoveCosts costs_;
   std::vector<std::uint8_t> is_stale_;  // Per expert: its hosts changed in this sweep.
+  const int slot_count_;
+  int move_count_;
+  int max_move_count_ = INT_MAX;
+  double relative_move_cost_ = 0;
+  double move_cost_ = 0;  // In links per token.
   std::optional<PortLoadModel> ports_;
   double port_weight_ = 0;                // Converts the port penalty to links per token.
   std::vector<double> prices_;            // Per machine: the cost of one more unit of load.
@@ -261,28 +291,84 @@ class LayerSearch {
   std::vector<Move> moves_;
 };
 
+// Gives new replicas to the experts with the most load per replica, in random empty slots.
+void FillEmptySlots(const MachineGraph& graph, std::span<const double> pick_rates,
+                    std::span<const int> capacities, int addition_count, Random& random,
+                    HostLists& hosts) {
+  const std::vector<int> used_counts = CountHostedExperts(hosts, graph.GetMachineCount());
+  std::vector<MachineId> empty_slots;
+  for (const MachineId machine : graph.GetMembers()) {
+    empty_slots.insert(empty_slots.end(), std::max(0, capacities[machine] - used_counts[machine]),
+                       machine);
+  }
+  random.Shuffle(empty_slots);
+  std::priority_queue<std::pair<double, std::size_t>> queue;
+  const auto add_candidate = [&](std::size_t expert) {
+    queue.emplace(pick_rates[expert] / static_cast<double>(hosts[expert].size()), expert);
+  };
+  for (std::size_t expert = 0; expert < hosts.size(); ++expert) add_candidate(expert);
+  while (addition_count > 0 && !queue.empty() && queue.top().first > 0) {
+    const std::size_t expert = queue.top().second;
+    queue.pop();
+    std::vector<MachineId>& expert_hosts = hosts[expert];
+    const auto slot = std::ranges::find_if(empty_slots, [&](MachineId machine) {
+      return !std::ranges::binary_search(expert_hosts, machine);
+    });
+    if (slot == empty_slots.end()) continue;
+    expert_hosts.insert(std::ranges::lower_bound(expert_hosts, *slot), *slot);
+    *slot = empty_slots.back();
+    empty_slots.pop_back();
+    --addition_count;
+    add_candidate(expert);
+  }
+}
+
 }  // namespace
+
+HostLists RefineHosts(const MachineGraph& graph, const LayerDemand& demand,
+                      const HostLists& original_hosts, const RefinementOptions& options) {
+  Random random(options.seed, RandomStream::kPlacement);
+  HostLists hosts = original_hosts;
+  FillEmptySlots(graph, demand.pick_rates, options.capacities,
+                 std::min(options.slot_count - CountReplicas(hosts), options.max_move_count),
+                 random, hosts);
+  LayerSearch search(graph, demand, std::move(hosts), original_hosts, options.capacities, random);
+  const double decrease =
+      options.max_move_count < options.slot_count ? kLimitedMoveCostDecrease : kMoveCostDecrease;
+  for (int sweep = 1; sweep <= options.sweep_count && !options.stop.stop_requested(); ++sweep) {
+    const double progress = static_cast<double>(sweep) / options.sweep_count;
+    search.LimitMoves(options.max_move_count,
+                      options.relative_move_cost * std::pow(decrease, 1 - progress));
+    search.RunSweep(std::lerp(kFirstRefinementProgress, 1.0, progress));
+  }
+  return search.GetHosts();
+}
 
 PlacementRows SearchPlacement(const Topology& topology, const MachineSet& members,
                               std::span<const LayerDemand> demands, const SearchOptions& options) {
   const auto expert_count = std::ssize(demands.front().pick_rates);
-  const std::int64_t max_slot_count =
-      std::min(kMaxMachineTableEntryCount / topology.GetMachineCount(),
-               kMaxExpertTableEntryCount / expert_count);
-  Require(options.slot_count >= expert_count && options.slot_count <= max_slot_count,
-          "--slots {} is outside [{}, {}]: each expert needs a slot, slots times machines is at "
-          "most {}, and slots times experts at most {}",
-          options.slot_count, expert_count, max_slot_count, kMaxMachineTableEntryCount,
-          kMaxExpertTableEntryCount);
+  ValidateSlotCount("--slots", options.slot_count, static_cast<int>(expert_count),
+                    topology.GetMachineCount());
   const MachineGraph graph(topology, members);
   PlacementRows rows(demands.size());
   RunInParallel(demands.size(), [&](std::size_t layer) {
     Random random(options.seed, RandomStream::kPlacement, {layer});
-    LayerSearch search(graph, demands[layer], options.slot_count, random);
+    const std::vector<ExpertId> row = DrawRandomRow(
+        AllocateReplicas(demands[layer].pick_rates, options.slot_count, members.GetCount()),
+        members.GetCount(), random);
+    const std::size_t slots_per_machine = row.size() / members.GetCount();
+    HostLists hosts(expert_count);
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      if (row[index] != kNoExpert)
+        hosts[row[index]].push_back(graph.GetMembers()[index / slots_per_machine]);
+    }
+    LayerSearch search(
+        graph, demands[layer], hosts, hosts,
+        std::vector<int>(graph.GetMachineCount(), static_cast<int>(slots_per_machine)), random);
     for (int sweep = 1; sweep <= options.sweep_count; ++sweep) {
       search.RunSweep(static_cast<double>(sweep) / options.sweep_count);
     }
-    rows[layer] = search.MakeRow();
+    rows[layer] = MakePlacementRow(search.GetHosts(), graph.GetMachineCount(), slots_per_machine);
     if (options.on_layer_placed) options.on_layer_placed(layer);
   });
   return rows;

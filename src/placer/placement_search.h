@@ -1,9 +1,12 @@
 #pragma once
 
+#include <climits>
 #include <functional>
 #include <span>
+#include <stop_token>
 
 #include "placer/layer_demand.h"
+#include "placer/machine_graph.h"
 #include "topology/placement.h"
 
 namespace hulmesh {
@@ -22,5 +25,23 @@ struct SearchOptions {
 [[nodiscard]] PlacementRows SearchPlacement(const Topology& topology, const MachineSet& members,
                                             std::span<const LayerDemand> demands,
                                             const SearchOptions& options);
+
+struct RefinementOptions {
+  int slot_count = 0;
+  // Per machine: the slots that the search may fill. With 0, the machine keeps its experts.
+  std::vector<int> capacities;
+  int max_move_count = INT_MAX;  // A move is a replica that a machine must load.
+  // What a move must gain, as a share of the predicted step time; journal/rebalancing.md.
+  double relative_move_cost = 2e-4;
+  int sweep_count = 20;
+  std::uint64_t seed = 1;
+  std::stop_token stop;
+};
+
+// Returns hosts that suit `demand` better than `original_hosts`, and differ from them only where
+// that pays. Each expert needs a host, and all hosts must be members of `graph`.
+[[nodiscard]] HostLists RefineHosts(const MachineGraph& graph, const LayerDemand& demand,
+                                    const HostLists& original_hosts,
+                                    const RefinementOptions& options);
 
 }  // namespace hulmesh

@@ -1,6 +1,7 @@
 #include "placer/port_load_model.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace hulmesh {
 namespace {
@@ -8,6 +9,15 @@ namespace {
 // A machine bears this share of another's load, divided by their distance: traffic to a host
 // crosses every cut around it. journal/placement-search.md compares other functions.
 constexpr double kNeighborShare = 0.26;
+
+// Returns the port load, relative to the mean link load, at which ports and tree size weigh
+// equally. It grows with the replica count, since routes then avoid a busy host by using another.
+double ComputePortLoadFactor(double replicas_per_expert) {
+  constexpr double kSingleReplicaFactor = 1.2;
+  constexpr double kExponent = 0.6;
+  constexpr double kMaxFactor = 3;
+  return std::min(kMaxFactor, kSingleReplicaFactor * std::pow(replicas_per_expert, kExponent));
+}
 
 double RaiseToSeventhPower(double value) {
   static_assert(PortLoadModel::kExponent == 8);
@@ -67,6 +77,16 @@ std::vector<double> PortLoadModel::ComputePrices() const {
     }
   }
   return prices;
+}
+
+PortLoadModel MakePortLoadModel(const MachineGraph& graph, const HostLists& hosts,
+                                std::span<const double> pick_rates, double tree_length) {
+  const double factor =
+      ComputePortLoadFactor(CountReplicas(hosts) / static_cast<double>(hosts.size()));
+  PortLoadModel model(graph, factor * tree_length / std::max(1, graph.GetLinkCount()));
+  for (std::size_t expert = 0; expert < hosts.size(); ++expert)
+    model.SpreadLoad(hosts[expert], pick_rates[expert]);
+  return model;
 }
 
 }  // namespace hulmesh

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "placer/host_lists.h"
 #include "placer/machine_graph.h"
 
 namespace hulmesh {
@@ -33,5 +34,11 @@ class PortLoadModel {
   std::vector<double> scales_;  // Per machine: its utilization per unit of load; 0 if it is dead.
   std::vector<double> loads_;   // Per machine, with its shares of other machines' loads.
 };
+
+// Returns the model of `hosts`, on the scale at which its penalty per member weighs as much as the
+// mean link load of trees with `tree_length` links.
+[[nodiscard]] PortLoadModel MakePortLoadModel(const MachineGraph& graph, const HostLists& hosts,
+                                              std::span<const double> pick_rates,
+                                              double tree_length);
 
 }  // namespace hulmesh

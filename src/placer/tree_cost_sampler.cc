@@ -25,12 +25,7 @@ TreeCostSampler::TreeCostSampler(const MachineGraph& graph, const LayerDemand& d
 
 void TreeCostSampler::EstimateMoveCosts(const HostLists& hosts, std::size_t tree_count,
                                         MoveCosts& costs) {
-  costs.first_replicas = {0};
-  for (std::size_t expert = 0; expert < experts_.size(); ++expert) {
-    if (experts_[expert].hosts != hosts[expert]) SetHosts(experts_[expert], hosts[expert]);
-    experts_[expert].tree_indexes.clear();
-    costs.first_replicas.push_back(costs.first_replicas.back() + hosts[expert].size());
-  }
+  costs.first_replicas = UpdateHosts(hosts);
   ResizeTrees(tree_count);
   costs.tree_length = demand_.sources.empty() ? 0 : SampleTrees(costs.first_replicas);
   costs.additions.resize(experts_.size());
@@ -40,6 +35,22 @@ void TreeCostSampler::EstimateMoveCosts(const HostLists& hosts, std::size_t tree
   for (ExpertId expert = 0; expert < std::ssize(experts_); ++expert) {
     EstimateExpertCosts(expert, costs);
   }
+}
+
+std::vector<std::uint32_t> TreeCostSampler::UpdateHosts(const HostLists& hosts) {
+  std::vector<std::uint32_t> first_replicas = {0};
+  for (std::size_t expert = 0; expert < experts_.size(); ++expert) {
+    if (experts_[expert].hosts != hosts[expert]) SetHosts(experts_[expert], hosts[expert]);
+    experts_[expert].tree_indexes.clear();
+    first_replicas.push_back(first_replicas.back() + hosts[expert].size());
+  }
+  return first_replicas;
+}
+
+double TreeCostSampler::EstimateTreeLength(const HostLists& hosts, std::size_t tree_count) {
+  const std::vector<std::uint32_t> first_replicas = UpdateHosts(hosts);
+  ResizeTrees(tree_count);
+  return demand_.sources.empty() ? 0 : SampleTrees(first_replicas);
 }
 
 void TreeCostSampler::ResizeTrees(std::size_t tree_count) {

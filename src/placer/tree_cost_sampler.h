@@ -36,6 +36,8 @@ class TreeCostSampler {
 
   // Overwrites `costs` with an estimate from `tree_count` new trees.
   void EstimateMoveCosts(const HostLists& hosts, std::size_t tree_count, MoveCosts& costs);
+  // Returns only MoveCosts::tree_length.
+  [[nodiscard]] double EstimateTreeLength(const HostLists& hosts, std::size_t tree_count);
 
  private:
   struct Tree {
@@ -53,6 +55,8 @@ class TreeCostSampler {
     std::vector<std::uint32_t> tree_indexes;   // Its samples, with repeats.
   };
 
+  // Returns MoveCosts::first_replicas.
+  std::vector<std::uint32_t> UpdateHosts(const HostLists& hosts);
   void ResizeTrees(std::size_t tree_count);
   void SetHosts(Expert& expert, std::span<const MachineId> hosts) const;
   // Fills `trees_` and the experts' samples. Returns the mean length of a whole token's tree.

@@ -41,6 +41,7 @@ enum class ClientMessageType : std::uint8_t {
   kPlacementRequest,
   kApplyPlacementRequest,
   kListResultsRequest,
+  kDemandRequest,
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -60,6 +61,7 @@ enum class ClientMessageType : std::uint8_t {
   kRequestReply,
   kFatalError,
   kListResultsReply,
+  kDemandReply,
 };
 
 // The first message. The node answers with Welcome once it is a member and has caught up, or with

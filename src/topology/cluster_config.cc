@@ -19,6 +19,9 @@ constexpr int kMaxRetainedStepCount = 65536;
 constexpr int kFormatVersion = 2;
 constexpr Duration kMaxLinkLatency = std::chrono::milliseconds(100);
 
+// The placement search's tables have one float per slot and machine, and one per slot and expert.
+constexpr std::int64_t kMaxMachineTableEntryCount = std::int64_t{1} << 26;
+constexpr std::int64_t kMaxExpertTableEntryCount = std::int64_t{1} << 27;
 struct RateUnit {
   std::string_view name;
   double bytes_per_second;
@@ -83,6 +86,17 @@ Topology ParseTopology(const nlohmann::json& json) {
 
 }  // namespace
 
+void ValidateSlotCount(std::string_view option, int slot_count, int expert_count,
+                       int machine_count) {
+  const std::int64_t max_slot_count = std::min(kMaxMachineTableEntryCount / machine_count,
+                                               kMaxExpertTableEntryCount / expert_count);
+  Require(slot_count >= expert_count && slot_count <= max_slot_count,
+          "{} {} is outside [{}, {}]: each expert needs a slot, slots times machines is at "
+          "most {}, and slots times experts at most {}",
+          option, slot_count, expert_count, max_slot_count, kMaxMachineTableEntryCount,
+          kMaxExpertTableEntryCount);
+}
+
 void ValidateClusterConfig(const ClusterConfig& config) {
   ValidateRange("machine_count", config.GetMachineCount(), 1, kMaxMachineCount);
   ValidateRange("--experts", config.expert_count, 1, kMaxExpertCount);
@@ -109,6 +123,10 @@ void ValidateClusterConfig(const ClusterConfig& config) {
               std::ssize(config.static_link_prices) == config.topology.GetLinkIdCount(),
           "static_link_prices has {} entries for {} links", config.static_link_prices.size(),
           config.topology.GetLinkIdCount());
+  if (config.rebalance_slot_count != 0) {
+    ValidateSlotCount("--rebalance-slots", config.rebalance_slot_count, config.expert_count,
+                      config.GetMachineCount());
+  }
   static_cast<void>(config.MakePlacement());
 }
 
@@ -141,6 +159,8 @@ nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
       {"unclaimed_retention",
        config.unclaimed_retention ? FormatDuration(*config.unclaimed_retention) : "never"},
       {"fsync", config.fsync},
+      {"compression", config.compresses_rows},
+      {"rebalance_slot_count", config.rebalance_slot_count},
       {"host_indexes", config.host_indexes}};
   if (!config.static_link_prices.empty()) json["static_link_prices"] = config.static_link_prices;
   return json;
@@ -170,6 +190,8 @@ ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
     json.at("copy_count").get_to(config.copy_count);
     config.retained_step_count = ParseOptional(json.at("retained_step_count"));
     json.at("fsync").get_to(config.fsync);
+    config.compresses_rows = json.value("compression", true);
+    config.rebalance_slot_count = json.value("rebalance_slot_count", 0);
     json.at("host_indexes").get_to(config.host_indexes);
     config.static_link_prices = json.value("static_link_prices", Bytes{});
     if (version == 1) {

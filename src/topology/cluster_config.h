@@ -41,6 +41,8 @@ struct ClusterConfig {
   // The serving time after which results that no client has received expire. Empty means never.
   std::optional<Duration> unclaimed_retention = std::chrono::hours(1);
   bool fsync = true;
+  bool compresses_rows = true;   // Without loss, on links and on disks.
+  int rebalance_slot_count = 0;  // Per layer, for the rebalancer. 0 turns it off.
   // Per machine: the index of the physical host that runs it. Empty if there is only one host.
   std::vector<std::uint16_t> host_indexes;
   // Policy::kStaticTree: the encoded price of each LinkId. Empty means equal weights.
@@ -68,6 +70,9 @@ struct ClusterConfig {
 
 // Throws InvalidArgument, naming the option and its value.
 void ValidateClusterConfig(const ClusterConfig& config);
+// The same for the number of slots in a layer that a placement search may use.
+void ValidateSlotCount(std::string_view option, int slot_count, int expert_count,
+                       int machine_count);
 
 // Returns whether stored data depends on the setting with this key of ConvertConfigToJson. All
 // others can change while the cluster is stopped.

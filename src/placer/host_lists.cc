@@ -1,0 +1,63 @@
+#include "placer/host_lists.h"
+
+#include <algorithm>
+
+namespace hulmesh {
+namespace {
+
+std::vector<MachineId> SubtractHosts(const std::vector<MachineId>& left,
+                                     const std::vector<MachineId>& right) {
+  std::vector<MachineId> difference;
+  std::ranges::set_difference(left, right, std::back_inserter(difference));
+  return difference;
+}
+
+}  // namespace
+
+int CountReplicas(const HostLists& hosts) {
+  std::size_t count = 0;
+  for (const std::vector<MachineId>& expert_hosts : hosts) count += expert_hosts.size();
+  return static_cast<int>(count);
+}
+
+int CountMoves(const HostLists& before, const HostLists& after) {
+  std::size_t count = 0;
+  for (std::size_t expert = 0; expert < after.size(); ++expert)
+    count += SubtractHosts(after[expert], before[expert]).size();
+  return static_cast<int>(count);
+}
+
+std::vector<int> CountHostedExperts(const HostLists& hosts, int machine_count) {
+  std::vector<int> counts(machine_count);
+  for (const std::vector<MachineId>& expert_hosts : hosts) {
+    for (const MachineId host : expert_hosts) ++counts[host];
+  }
+  return counts;
+}
+
+HostLists PlanNextChange(const HostLists& current, const HostLists& target,
+                         std::span<const int> limits) {
+  std::vector<int> used_counts = CountHostedExperts(current, static_cast<int>(limits.size()));
+  std::vector<bool> needs_slot(limits.size());
+  HostLists next = current;
+  for (std::size_t expert = 0; expert < next.size(); ++expert) {
+    for (const MachineId host : SubtractHosts(target[expert], current[expert])) {
+      if (used_counts[host] >= limits[host]) {
+        needs_slot[host] = true;
+        continue;
+      }
+      ++used_counts[host];
+      next[expert].insert(std::ranges::lower_bound(next[expert], host), host);
+    }
+  }
+  for (std::size_t expert = 0; expert < next.size(); ++expert) {
+    const bool has_all_targets = std::ranges::includes(next[expert], target[expert]);
+    for (const MachineId host : SubtractHosts(current[expert], target[expert])) {
+      if (next[expert].size() > 1 && (has_all_targets || needs_slot[host]))
+        std::erase(next[expert], host);
+    }
+  }
+  return next;
+}
+
+}  // namespace hulmesh
