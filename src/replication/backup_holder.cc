@@ -1,8 +1,10 @@
 #include "replication/backup_holder.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "replication/decided_calls.h"
+#include "replication/slow_disk_list.h"
 
 namespace hulmesh {
 
@@ -78,13 +80,35 @@ void BackupHolder::HandleCancellation(MachineId rank, const BackupCancellation& 
   if (PendingCopy* copy = FindOrAddCopy(rank, message.id, is_new)) DropRows(*copy);
 }
 
-void BackupHolder::ConfirmSyncedCopies() {
+void BackupHolder::Poll(Time now) {
+  for (Confirmation& confirmation : std::views::reverse(confirmations_)) {
+    if (confirmation.seal_time != kNever) break;
+    confirmation.seal_time = now;
+  }
+  const auto send_status = [&](const Confirmation& confirmation, BackupStatus status) {
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(now - confirmation.seal_time);
+    peers_.SendBackupMessage(
+        confirmation.rank,
+        BackupReply{.id = confirmation.id,
+                    .status = status,
+                    .sync_milliseconds = static_cast<std::uint32_t>(wait.count())});
+  };
   for (; !confirmations_.empty() && store_.GetLog().IsSynced(confirmations_.front().ticket);
        confirmations_.pop_front()) {
-    const Confirmation& confirmation = confirmations_.front();
-    peers_.SendBackupMessage(confirmation.rank,
-                             BackupReply{confirmation.id, BackupStatus::kConfirmed});
+    send_status(confirmations_.front(), BackupStatus::kConfirmed);
+    report_time_ = {};
   }
+  if (now < GetNextDeadline()) return;
+  for (const Confirmation& confirmation : confirmations_) {
+    send_status(confirmation, BackupStatus::kSyncing);
+  }
+  report_time_ = now + (now - confirmations_.front().seal_time) / 4;
+}
+
+Time BackupHolder::GetNextDeadline() const {
+  if (confirmations_.empty()) return kNever;
+  const Time seal_time = confirmations_.front().seal_time;
+  return seal_time == kNever ? Time{} : std::max(report_time_, seal_time + kSlowSyncTime);
 }
 
 BackupHolder::PendingCopy* BackupHolder::FindOrAddCopy(MachineId rank, const BackupId& id,

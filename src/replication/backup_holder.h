@@ -29,7 +29,9 @@ class BackupHolder {
   void HandleSeal(MachineId rank, const BackupSeal& message);
   void HandleInquiry(MachineId rank, const BackupInquiry& message);
   void HandleCancellation(MachineId rank, const BackupCancellation& message);
-  void ConfirmSyncedCopies();
+  // Confirms the copies that are synced, and reports those that wait long.
+  void Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const;
 
  private:
   struct PendingCopy {
@@ -44,6 +46,7 @@ class BackupHolder {
     SyncTicket ticket = 0;
     MachineId rank = 0;
     BackupId id;
+    Time seal_time = kNever;  // Set by the next Poll.
   };
 
   // Returns nullptr if the call is decided.
@@ -62,6 +65,7 @@ class BackupHolder {
   CopyCatalog& catalog_;
   std::map<CallId, std::vector<PendingCopy>> copies_;
   std::deque<Confirmation> confirmations_;
+  Time report_time_{};
 };
 
 }  // namespace hulmesh

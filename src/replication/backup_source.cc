@@ -24,8 +24,10 @@ bool BackupSource::Backup::IsConfirmed() const {
 }
 
 std::vector<MachineId> BackupSource::Backup::ListHolders() const {
-  std::vector<MachineId> machines(holders.size());
-  std::ranges::transform(holders, machines.begin(), &Holder::machine);
+  std::vector<MachineId> machines;
+  for (const Holder& holder : holders) {
+    if (!holder.is_replaced) machines.push_back(holder.machine);
+  }
   return machines;
 }
 
@@ -39,6 +41,7 @@ BackupSource::BackupSource(const Dependencies& dependencies, std::uint64_t incar
       store_(dependencies.store),
       local_holder_(dependencies.local_holder),
       tracker_(dependencies.tracker),
+      slow_disks_(dependencies.slow_disks),
       nearby_holders_(ListNearbyHolders(config_, peers_.GetMachine())),
       all_candidates_(ListHolderCandidates(config_, peers_.GetMachine())),
       next_attempt_(static_cast<std::uint32_t>(MixBits(incarnation))) {}
@@ -84,10 +87,15 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
              holder->state == HolderState::kAwaitingInventory) {
     holder->state = HolderState::kStreaming;
     SendMissingRows(backup, sender, reply.token_bitmap);
-  } else if (reply.status == BackupStatus::kConfirmed && holder->state == HolderState::kStreaming &&
-             backup.HasAllRows()) {
-    holder->state = HolderState::kConfirmed;
-    if (backup.IsConfirmed()) changed_calls_.push_back(reply.id.call);
+  } else if (holder->state == HolderState::kStreaming && backup.HasAllRows()) {
+    const Duration wait = std::chrono::milliseconds(reply.sync_milliseconds);
+    const bool is_slow = slow_disks_.RecordSyncWait(sender, wait, backup.shortest_sync_wait);
+    if (reply.status == BackupStatus::kConfirmed) {
+      backup.shortest_sync_wait = std::min(wait, backup.shortest_sync_wait.value_or(wait));
+      ConfirmHolder(backup, *holder);
+    } else if (reply.status == BackupStatus::kSyncing && is_slow) {
+      ReplaceSlowHolder(backup, *holder);
+    }
   }
 }
 
@@ -136,9 +144,10 @@ void BackupSource::AppendResult(const CallId& call, const TokenResult& result,
   backup.summary.refused_count += row.refused_slots == 0 ? 0 : 1;
   backup.summary.digest += row.hash;
   const ByteView message = StoreMessage(backup, {backup.id, backup.description.row_count, row});
-  for (const auto& [machine, state] : backup.holders) {
-    if (state != HolderState::kStreaming) continue;
-    SendToHolder(backup, machine, message, backup.HasAllRows(), FindPath(paths, machine));
+  for (const Holder& holder : backup.holders) {
+    if (holder.state != HolderState::kStreaming) continue;
+    SendToHolder(backup, holder.machine, message, backup.HasAllRows(),
+                 FindPath(paths, holder.machine));
   }
 }
 
@@ -173,24 +182,73 @@ void BackupSource::AbandonResults(const CallId& call) {
 
 bool BackupSource::AddHolders(Backup& backup, HolderState state,
                               std::span<const MachineId> preferred_holders) {
-  std::vector<MachineId> nearby_holders = nearby_holders_;
-  std::erase_if(nearby_holders, [&](MachineId machine) { return !peers_.IsMember(machine); });
-  host_.SortBackupHolders(backup.description.layer, nearby_holders);
-  nearby_holders.insert(nearby_holders.begin(), peers_.GetMachine());
-  nearby_holders.insert(nearby_holders.begin(), preferred_holders.begin(), preferred_holders.end());
-
-  const auto has_space = [&](MachineId machine) { return !backup.full_disks.Contains(machine); };
-  for (std::vector<MachineId> holders = backup.ListHolders(); !policy_.IsSufficient(holders);) {
-    std::optional<MachineId> holder = policy_.SelectHolder(holders, nearby_holders, has_space);
-    if (!holder) holder = policy_.SelectHolder(holders, all_candidates_, has_space);
+  std::vector<MachineId> candidates = SortNearbyCandidates(backup);
+  candidates.insert(candidates.begin(), preferred_holders.begin(), preferred_holders.end());
+  while (!policy_.IsSufficient(backup.ListHolders())) {
+    std::optional<MachineId> holder = SelectHolder(backup, candidates, /*accepts_slow_disk=*/false);
+    if (!holder) holder = SelectHolder(backup, candidates, /*accepts_slow_disk=*/true);
     if (!holder) return false;
-    holders.push_back(*holder);
-    backup.holders.push_back({*holder, state});
-    if (is_active_ && state == HolderState::kAwaitingInventory) {
-      peers_.SendBackupMessage(*holder, BackupInquiry{backup.id, backup.description.row_count});
-    }
+    AddHolder(backup, *holder, state);
   }
   return true;
+}
+
+std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) const {
+  std::vector<MachineId> candidates = nearby_holders_;
+  std::erase_if(candidates, [&](MachineId machine) { return !peers_.IsMember(machine); });
+  host_.SortBackupHolders(backup.description.layer, candidates);
+  candidates.insert(candidates.begin(), peers_.GetMachine());
+  return candidates;
+}
+
+std::optional<MachineId> BackupSource::SelectHolder(const Backup& backup,
+                                                    std::span<const MachineId> first_candidates,
+                                                    bool accepts_slow_disk) const {
+  const auto is_usable = [&](MachineId machine) {
+    return !backup.full_disks.Contains(machine) &&
+           (accepts_slow_disk || !slow_disks_.IsAvoided(machine));
+  };
+  const std::vector<MachineId> holders = backup.ListHolders();
+  const std::optional<MachineId> holder =
+      policy_.SelectHolder(holders, first_candidates, is_usable);
+  return holder ? holder : policy_.SelectHolder(holders, all_candidates_, is_usable);
+}
+
+void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState state) {
+  const auto replaced = std::ranges::find(backup.holders, machine, &Holder::machine);
+  if (replaced != backup.holders.end()) {
+    replaced->is_replaced = false;
+    return;
+  }
+  backup.holders.push_back({machine, state});
+  if (is_active_ && state == HolderState::kAwaitingInventory) {
+    peers_.SendBackupMessage(machine, BackupInquiry{backup.id, backup.description.row_count});
+  }
+}
+
+void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder) {
+  if (std::exchange(holder.is_replaced, true)) return;
+  if (const std::optional<MachineId> machine =
+          SelectHolder(backup, SortNearbyCandidates(backup), /*accepts_slow_disk=*/false)) {
+    AddHolder(backup, *machine, HolderState::kAwaitingInventory);
+  } else {
+    holder.is_replaced = false;
+  }
+}
+
+void BackupSource::ConfirmHolder(Backup& backup, Holder& holder) {
+  holder = {holder.machine, HolderState::kConfirmed};
+  std::vector<MachineId> confirmed_holders;
+  for (const Holder& other : backup.holders) {
+    if (other.state == HolderState::kConfirmed) confirmed_holders.push_back(other.machine);
+  }
+  if (!policy_.IsSufficient(confirmed_holders)) return;
+  std::erase_if(backup.holders, [&](const Holder& other) {
+    if (other.state == HolderState::kConfirmed) return false;
+    peers_.SendBackupMessage(other.machine, BackupCancellation{backup.id});
+    return true;
+  });
+  changed_calls_.push_back(backup.id.call);
 }
 
 void BackupSource::ReplaceFullHolder(Backup& backup, MachineId machine, std::uint64_t free_bytes) {

@@ -7,6 +7,7 @@
 #include "replication/holder_policy.h"
 #include "replication/result_tracker.h"
 #include "replication/result_writer.h"
+#include "replication/slow_disk_list.h"
 
 namespace hulmesh {
 
@@ -24,6 +25,7 @@ class BackupSource {
     const CopyStore& store;
     BackupHolder& local_holder;
     ResultTracker& tracker;
+    SlowDiskList& slow_disks;
   };
 
   BackupSource(const Dependencies& dependencies, std::uint64_t incarnation);
@@ -48,6 +50,7 @@ class BackupSource {
   struct Holder {
     MachineId machine = 0;
     HolderState state = HolderState::kAwaitingInventory;
+    bool is_replaced = false;  // It is slow, and is cancelled if its replacement confirms first.
   };
   struct Backup {
     ResultDescription description;
@@ -57,12 +60,14 @@ class BackupSource {
     ResultSummary summary;
     std::vector<Holder> holders;
     MachineSet full_disks;
+    std::optional<Duration> shortest_sync_wait;
     std::optional<Epoch> seal_epoch;
     std::optional<Failure> failure;
     bool is_abandoned = false;
 
     [[nodiscard]] bool HasAllRows() const { return row_count == description.row_count; }
     [[nodiscard]] bool IsConfirmed() const;
+    // Leaves out those that are replaced.
     [[nodiscard]] std::vector<MachineId> ListHolders() const;
   };
 
@@ -70,7 +75,14 @@ class BackupSource {
   // there are not enough usable machines.
   [[nodiscard]] bool AddHolders(Backup& backup, HolderState state,
                                 std::span<const MachineId> preferred_holders = {});
+  [[nodiscard]] std::vector<MachineId> SortNearbyCandidates(const Backup& backup) const;
+  [[nodiscard]] std::optional<MachineId> SelectHolder(const Backup& backup,
+                                                      std::span<const MachineId> first_candidates,
+                                                      bool accepts_slow_disk) const;
+  void AddHolder(Backup& backup, MachineId machine, HolderState state);
   void ReplaceFullHolder(Backup& backup, MachineId machine, std::uint64_t free_bytes);
+  void ReplaceSlowHolder(Backup& backup, Holder& holder);
+  void ConfirmHolder(Backup& backup, Holder& holder);
   void CancelHolders(Backup& backup);
   [[nodiscard]] ByteView StoreMessage(Backup& backup, const BackupRow& message);
   [[nodiscard]] std::span<const Port> FindPath(const BackupPaths& paths, MachineId holder) const;
@@ -89,6 +101,7 @@ class BackupSource {
   const CopyStore& store_;
   BackupHolder& local_holder_;
   ResultTracker& tracker_;
+  SlowDiskList& slow_disks_;
   const std::vector<MachineId> nearby_holders_;
   const std::vector<MachineId> all_candidates_;
   bool is_active_ = false;

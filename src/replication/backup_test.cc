@@ -247,6 +247,55 @@ TEST(BackupTest, ClusterWithFullDisksStartsServesAndRecoversAfterARelease) {
   cluster.CommitStep(job, {0, 1, 2, 3}, true, 1000);
 }
 
+TEST(BackupTest, SlowDiskDelaysOneStepAndIsNamedUntilItRecovers) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  cluster.machines[1].disk.SetSyncDelay(std::chrono::seconds(10));
+  const CallId call = cluster.GetNextCall(job);
+  for (const MachineId rank : {0, 1}) cluster.StoreResults(call, rank, 50);
+  cluster.Run(milliseconds(300));
+  for (const MachineId rank : {0, 1}) ASSERT_TRUE(cluster.GetState(call, rank).is_confirmed);
+  cluster.Decide(call, {0, 1});
+  const StepId step = cluster.CommitStep(job, {0, 1});
+  EXPECT_THAT(cluster.machines[0].store->GetSlowDisks().ToVector(), ElementsAre(1));
+  EXPECT_EQ(cluster.GetCounts().value().under_replicated_count, 0U);
+  EXPECT_EQ(cluster.GetFetchStatus(1, step, 1), FetchStatus::kOk);
+
+  cluster.machines[1].disk.SetSyncDelay({});
+  cluster.Run(std::chrono::seconds(30));
+  EXPECT_TRUE(cluster.machines[0].store->GetSlowDisks().IsEmpty());
+  cluster.BeginResults(cluster.GetNextCall(job), 0, 1);
+  EXPECT_THAT(cluster.machines[0].store->GetBackupHolders(cluster.GetNextCall(job)),
+              ElementsAre(1));
+}
+
+TEST(BackupTest, SlowDiskOfTheOnlyOtherHostIsAwaitedAndNamed) {
+  ClusterConfig config = MakeTestConfig();
+  config.host_indexes = {0, 1, 0, 0};
+  TestStoreCluster cluster(config);
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.machines[1].disk.SetSyncDelay(std::chrono::seconds(1));
+  cluster.StoreResults(call, 0, 50);
+  cluster.Run(milliseconds(999));
+  EXPECT_THAT(cluster.GetState(call, 0).awaited_holders.ToVector(), ElementsAre(1));
+  EXPECT_THAT(cluster.machines[0].store->GetSlowDisks().ToVector(), ElementsAre(1));
+  cluster.Run(milliseconds(1));
+  EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+}
+
+TEST(BackupTest, EquallySlowDisksGetNoFurtherCopies) {
+  TestStoreCluster cluster;
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.machines[0].disk.SetSyncDelay(std::chrono::seconds(3));
+  cluster.machines[1].disk.SetSyncDelay(std::chrono::seconds(5));
+  cluster.StoreResults(call, 0, 50);
+  cluster.Run(std::chrono::seconds(5));
+  EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+  EXPECT_THAT(cluster.machines[0].store->GetSlowDisks().ToVector(), ElementsAre(0, 1));
+  for (const MachineId id : {2, 3})
+    EXPECT_THAT(ListDurableCopies(cluster.machines[id].disk), IsEmpty());
+}
+
 TEST(BackupTest, CheckpointIsDurableSoonAfterItIsSaved) {
   TestStoreCluster cluster;
   cluster.machines[1].store->SaveCheckpoint({kTestCluster, 1, 2, 3, 4});

@@ -27,9 +27,9 @@ class ReplicatedResultStore final : public ResultStore {
         store_(disk, config.GetResultRowBytes(), incarnation),
         peers_(machine, registry, host),
         catalog_(registry, outcome_finder, store_),
-        source_(
-            {config, registry, outcome_finder, host, peers_, policy_, store_, holder_, tracker_},
-            incarnation),
+        source_({config, registry, outcome_finder, host, peers_, policy_, store_, holder_, tracker_,
+                 slow_disks_},
+                incarnation),
         requests_({config, registry, outcome_finder, host, peers_, transfer_, archive_}) {
     if (const std::optional<SegmentHeader>& header = log_.GetRecoveredHeader()) {
       Require<IoError>(header->machine == machine,
@@ -101,6 +101,7 @@ class ReplicatedResultStore final : public ResultStore {
   }
 
   void Poll(Time now) override {
+    slow_disks_.Poll(now);
     CompleteSyncs(now);
     if (log_.IsOpen()) importer_.Poll();
     ActivateEpoch();
@@ -128,7 +129,8 @@ class ReplicatedResultStore final : public ResultStore {
     }
     const Time deadline = std::min(store_.GetNextDeadline(), archive_.GetNextDeadline());
     if (!is_active_) return deadline;
-    return std::min({deadline, tracker_.GetNextDeadline(),
+    return std::min({deadline, holder_.GetNextDeadline(), tracker_.GetNextDeadline(),
+                     slow_disks_.GetNextDeadline(),
                      MakeCountReport() != last_report_ ? next_report_time_ : kNever});
   }
 
@@ -231,7 +233,7 @@ class ReplicatedResultStore final : public ResultStore {
 
   void CompleteSyncs(Time now) {
     log_.CompleteSyncs(now);
-    holder_.ConfirmSyncedCopies();
+    holder_.Poll(now);
     transfer_.CompleteSyncedRepairs();
     if (log_.IsOpen() && followed_position_ == registry_.position) catalog_.UpdateDurablePosition();
   }
@@ -285,7 +287,7 @@ class ReplicatedResultStore final : public ResultStore {
 
   [[nodiscard]] std::optional<CountReport> MakeCountReport() const {
     const std::optional<ResultCounts> counts = tracker_.GetCounts();
-    return counts ? std::optional(CountReport{*counts}) : std::nullopt;
+    return counts ? std::optional(CountReport{*counts, slow_disks_.ListDisks()}) : std::nullopt;
   }
 
   void ReportCounts(Time now) {
@@ -432,6 +434,7 @@ class ReplicatedResultStore final : public ResultStore {
   Format1Importer importer_{peers_.GetMachine(), disk_, store_, catalog_, archive_};
   BackupHolder holder_{registry_, peers_, store_, catalog_};
   ResultTracker tracker_{config_, registry_, peers_, policy_, store_};
+  SlowDiskList slow_disks_;
   BackupSource source_;
   CopyTransfer transfer_{host_, peers_, store_, catalog_};
   RootStorageService root_service_{config_, registry_, peers_};

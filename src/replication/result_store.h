@@ -51,7 +51,7 @@ class ResultStore : public ResultWriter {
 
   // On the root: returns the counts of the current epoch, once all members have reported them.
   [[nodiscard]] virtual std::optional<ResultCounts> GetClusterCounts() const = 0;
-  // On the root: returns the members that have reported a slow disk.
+  // On the root: returns the machines whose disks have recently delayed a step.
   [[nodiscard]] virtual MachineSet GetSlowDisks() const = 0;
   // Returns a position up to which this machine no longer needs the log to identify its copies,
   // even after a power loss. It starts at 0 in each process.

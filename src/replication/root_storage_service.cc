@@ -74,7 +74,7 @@ std::optional<ResultCounts> RootStorageService::GetClusterCounts() const {
 MachineSet RootStorageService::GetSlowDisks() const {
   MachineSet machines;
   for (const auto& [machine, report] : reports_) {
-    if (report.is_disk_slow) machines.Insert(machine);
+    machines = machines | MachineSet(report.slow_disks);
   }
   return machines;
 }

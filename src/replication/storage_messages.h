@@ -75,7 +75,8 @@ struct BackupCancellation {
   HULMESH_FIELDS(id)
 };
 
-enum class BackupStatus : std::uint8_t { kAccepted, kConfirmed, kDiskFull };
+// kSyncing says that a seal has waited long for its sync, and is repeated at growing intervals.
+enum class BackupStatus : std::uint8_t { kAccepted, kConfirmed, kDiskFull, kSyncing };
 
 struct BackupReply {
   static constexpr auto kType = StorageMessageType::kBackupReply;
@@ -83,7 +84,8 @@ struct BackupReply {
   BackupStatus status = BackupStatus::kAccepted;
   ByteView token_bitmap;         // kAccepted: bit i % 8 of byte i / 8 is set if it has token i.
   std::uint64_t free_bytes = 0;  // kDiskFull.
-  HULMESH_FIELDS(id, status, token_bitmap, free_bytes)
+  std::uint32_t sync_milliseconds = 0;  // kConfirmed and kSyncing: the wait of the seal.
+  HULMESH_FIELDS(id, status, token_bitmap, free_bytes, sync_milliseconds)
 };
 
 [[nodiscard]] inline bool ContainsToken(ByteView token_bitmap, std::uint32_t token_index) {
@@ -140,9 +142,9 @@ struct RepairStart {
 // To the root, whenever it changes.
 struct CountReport {
   static constexpr auto kType = StorageMessageType::kCountReport;
-  ResultCounts counts;  // For the ranks that the sender tracks.
-  bool is_disk_slow = false;
-  HULMESH_FIELDS(counts, is_disk_slow)
+  ResultCounts counts;                // For the ranks that the sender tracks.
+  std::vector<MachineId> slow_disks;  // Among the holders of the sender's rank.
+  HULMESH_FIELDS(counts, slow_disks)
   bool operator==(const CountReport&) const = default;
 };
 
