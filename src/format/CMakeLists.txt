@@ -1,1 +1,1 @@
-hulmesh_add_module(format DEPENDS hulmesh_protocol)
+hulmesh_add_module(format DEPENDS hulmesh_protocol hulmesh_codec)

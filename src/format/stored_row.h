@@ -7,7 +7,7 @@
 namespace hulmesh {
 
 // The values are stored.
-enum class StoredRowEncoding : std::uint8_t { kPlain = 0 };
+enum class StoredRowEncoding : std::uint8_t { kPlain = 0, kCompressed = 1 };
 
 // The result of one token in a backup or on a disk. It is encoded and hashed once, at its source.
 struct StoredRow {
@@ -20,7 +20,7 @@ struct StoredRow {
 };
 
 // Both return a value that points into their argument or into `buffer`.
-[[nodiscard]] StoredRow EncodeStoredRow(const TokenResult& result, Bytes& buffer);
+[[nodiscard]] StoredRow EncodeStoredRow(const TokenResult& result, bool compresses, Bytes& buffer);
 // Returns std::nullopt if the row is malformed or does not match its hash.
 [[nodiscard]] std::optional<TokenResult> DecodeStoredRow(const StoredRow& row,
                                                          std::size_t row_bytes, Bytes& buffer);

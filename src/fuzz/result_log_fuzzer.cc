@@ -9,8 +9,8 @@ namespace hulmesh {
 namespace {
 
 constexpr std::uint32_t kRowCount = 4;
-constexpr std::size_t kRowBytes = 128;
-constexpr std::size_t kEditedBytes = 1536;
+constexpr std::size_t kRowBytes = 256;
+constexpr std::size_t kEditedBytes = 2048;
 
 // The last token is refused.
 Bytes MakeRow(std::uint32_t index) { return Bytes(index + 1 == kRowCount ? 0 : kRowBytes, index); }
@@ -21,7 +21,8 @@ void WriteCopy(CopyStore& store, StepId step) {
   for (std::uint32_t index = 0; index < kRowCount; ++index) {
     const Bytes bytes = MakeRow(index);
     Bytes buffer;
-    const StoredRow row = EncodeStoredRow({index, bytes.empty() ? 1U : 0U, bytes}, buffer);
+    const StoredRow row =
+        EncodeStoredRow({index, bytes.empty() ? 1U : 0U, bytes}, /*compresses=*/index > 0, buffer);
     seal.summary.digest += row.hash;
     HULMESH_CHECK(store.AppendRow(number, row), "the disk is full");
   }

@@ -74,6 +74,23 @@ TEST(BackupTest, PaddingCostsNoBytesAndAnEmptyBatchCanBeFetched) {
   EXPECT_THAT(fetched.rows, IsEmpty());
 }
 
+TEST(BackupTest, CompressedRowsShrinkTheBackupAndAreFetchedAfterARestart) {
+  ClusterConfig config = MakeTestConfig();
+  config.hidden_size = 1024;
+  TestStoreCluster cluster(config);
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  Bytes row(config.GetResultRowBytes(), 0x3F);
+  for (std::size_t index = 0; index < row.size(); index += 2) row[index] = cluster.random();
+  cluster.BeginResults(call, 0, 1);
+  cluster.machines[0].store->AppendResult(call, {0, 0, row}, {});
+  cluster.Run();
+  EXPECT_LT(cluster.backup_bytes, row.size() * 3 / 4);
+  const StepId step = cluster.Decide(call, {0});
+  cluster.Wipe(0);
+  cluster.RestartAll();
+  EXPECT_EQ(cluster.Fetch(0, step, 0).rows.at(0), row);
+}
+
 TEST(BackupTest, RouterSelectsTheHolderAmongTheOtherHosts) {
   ClusterConfig config = MakeTestConfig("2x2x2");
   config.host_indexes = {0, 0, 1, 1, 2, 2, 2, 2};

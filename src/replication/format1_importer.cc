@@ -145,7 +145,7 @@ void Format1Importer::ImportCopy(const CopyFile& copy_file) {
   const Seal seal{
       .rank = id.rank, .row_count = copy->summary.token_count, .summary = copy->summary};
   const bool is_stored = std::ranges::all_of(copy->rows, [&](const TokenResult& result) {
-    return store_.AppendRow(number, EncodeStoredRow(result, buffer));
+    return store_.AppendRow(number, EncodeStoredRow(result, /*compresses=*/true, buffer));
   });
   Require<IoError>(is_stored && store_.SealCopy(number, seal, id.step),
                    "converting {} in {} to storage format version {} needs {} bytes, but the disk "

@@ -31,7 +31,7 @@ class CopyStoreTest : public testing::Test {
     Bytes buffer;
     for (std::uint32_t index = 0; index < row_count; ++index) {
       std::ranges::generate(bytes, std::ref(random_));
-      const StoredRow row = EncodeStoredRow({index, 0, bytes}, buffer);
+      const StoredRow row = EncodeStoredRow({index, 0, bytes}, /*compresses=*/false, buffer);
       seal.summary.digest += row.hash;
       EXPECT_TRUE(store_->AppendRow(number, row));
     }

@@ -16,7 +16,8 @@ constexpr std::uint64_t kMinSegmentBytes = 32 << 10;
 constexpr std::uint64_t kMaxBusySegmentBytes = 1 << 20;
 constexpr std::uint64_t kMaxSegmentBytes = 16 << 20;
 constexpr std::size_t kSegmentHeaderBytes = kBlockOverheadBytes + 26;
-constexpr std::uint64_t kWriteBackBytes = 128 << 10;
+constexpr std::uint64_t kMinWriteBackBytes = 32 << 10;
+constexpr std::uint64_t kMaxWriteBackBytes = 128 << 10;
 constexpr std::uint64_t kMaxReadBytes = 512 << 10;
 
 constexpr Duration kMaintenanceInterval = milliseconds(250);
@@ -31,7 +32,8 @@ constexpr Duration kCompactionDelay = seconds(5);
 ResultLog::ResultLog(Disk& disk, std::size_t row_record_bytes, std::uint64_t seed)
     : disk_(disk),
       min_segment_bytes_(std::max(kMinSegmentBytes, std::bit_ceil(8 * row_record_bytes))),
-      nonce_counter_(MixBits(seed)) {}
+      nonce_counter_(MixBits(seed)),
+      write_back_bytes_(kMaxWriteBackBytes) {}
 
 void ResultLog::Recover(const RecordVisitor& visit) {
   std::map<std::uint64_t, SegmentId> segments_by_sequence;
@@ -133,11 +135,7 @@ std::optional<RecordLocation> ResultLog::AppendRecord(CopyNumber owner, EncodedR
   SetRecordChecksum(header_.value().nonce, write_offset_, record);
   disk_.Write(record.head, record.tail);
   write_offset_ += size;
-  buffered_bytes_ += size;
-  if (buffered_bytes_ >= kWriteBackBytes) {
-    disk_.StartWriteBack();
-    buffered_bytes_ = 0;
-  }
+  WriteBackIfDue(size);
   RetainRecord(owner, location);
   return location;
 }
@@ -224,6 +222,8 @@ void ResultLog::StartRequestedSync(Time now) {
   write_offset_ = RoundUpToBlock(write_offset_);
   is_position_set_ = false;
   buffered_bytes_ = 0;
+  write_back_bytes_ =
+      kMinWriteBackBytes + MixBits(++nonce_counter_) % (kMaxWriteBackBytes - kMinWriteBackBytes);
 }
 
 std::optional<ResultLog::SparseSegment> ResultLog::ReclaimSpace(Time now) {
@@ -269,6 +269,18 @@ std::uint64_t ResultLog::GetUnusedBytes() const {
 std::uint64_t ResultLog::SelectSegmentSize() const {
   const std::uint64_t size = std::max({2 * reserved_bytes_, live_bytes_ / 16, busy_segment_bytes_});
   return std::clamp(RoundUpToBlock(size), min_segment_bytes_, kMaxSegmentBytes);
+}
+
+// A step waits for the last write of every machine, and machines may share a device. So writes
+// shrink toward the end of the open copies, and the first after a sync has a random size, which
+// keeps machines from writing at the same moments. Measurements: journal/result-log.md.
+void ResultLog::WriteBackIfDue(std::size_t appended_bytes) {
+  buffered_bytes_ += appended_bytes;
+  if (buffered_bytes_ < std::min(write_back_bytes_, std::max(reserved_bytes_, kMinWriteBackBytes)))
+    return;
+  disk_.StartWriteBack();
+  buffered_bytes_ = 0;
+  write_back_bytes_ = kMaxWriteBackBytes;
 }
 
 bool ResultLog::IsIdle() const {

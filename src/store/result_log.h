@@ -90,6 +90,7 @@ class ResultLog {
 
   [[nodiscard]] std::uint64_t GetUnusedBytes() const;
   [[nodiscard]] std::uint64_t SelectSegmentSize() const;
+  void WriteBackIfDue(std::size_t appended_bytes);
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] bool AllocateSegment(std::uint64_t size);
   void RemoveSpareSegment(std::size_t index);
@@ -102,6 +103,7 @@ class ResultLog {
   Disk& disk_;
   const std::uint64_t min_segment_bytes_;
   std::uint64_t nonce_counter_;
+  std::uint64_t write_back_bytes_;       // The limit of `buffered_bytes_`.
   std::optional<SegmentHeader> header_;  // Of the latest segment.
   bool is_open_ = false;
   Time now_{};
