@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import subprocess
 import tempfile
 from pathlib import Path
@@ -50,6 +51,27 @@ def start_cluster(run_hulmesh):
             return state_directory
 
         yield start_with_flags
+
+
+@pytest.fixture
+def start_host(tmp_path, run_hulmesh):
+    """Returns a function that runs `up` for one of the hosts a, b and c of `tmp_path`/hosts."""
+    network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+    lines = [f"{name} {network}.{index + 1}\r\n" for index, name in enumerate("abc")]
+    (tmp_path / "hosts").write_text("".join(lines), encoding="utf-8-sig")
+    for name in ("keys", "other_keys"):
+        run_hulmesh("credentials", "--host-file", tmp_path / "hosts", "--output", tmp_path / name)
+
+    def start_with_flags(name, *flags, keys="keys", check=True):
+        return run_hulmesh(
+            *("up", "--state-dir", tmp_path / name, "--torus=2x2x2", "--experts=8", *flags),
+            *("--host-file", tmp_path / "hosts", "--host", name, "--credentials", tmp_path / keys),
+            check=check,
+        )
+
+    yield start_with_flags
+    for name in "abc":
+        run_hulmesh("down", "--state-dir", tmp_path / name, "--remove", check=False)
 
 
 @pytest.fixture

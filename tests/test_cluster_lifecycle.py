@@ -5,7 +5,6 @@ import configparser
 import contextlib
 import json
 import os
-import random
 import resource
 import shutil
 import signal
@@ -14,14 +13,17 @@ import ssl
 import stat
 import subprocess
 import time
+import traceback
 from pathlib import Path
 
-import hulmesh
 import pytest
+
+import hulmesh
 from python_support import assert_results_equal, make_batches
 
 SMALL_CLUSTER = ("--torus", "2x2x2", "--experts", "8")
 ETCD_PORT_COUNT = 6
+NOBODY = 65534
 UNIT_DIRECTORY = Path(__file__).resolve().parent.parent / "deploy" / "systemd"
 
 
@@ -95,27 +97,6 @@ def run_up(run_hulmesh, state_directory):
         return run_hulmesh("up", "--state-dir", state_directory, *flags, **options)
 
     return run_with_flags
-
-
-@pytest.fixture
-def start_host(tmp_path, run_hulmesh):
-    """Returns a function that runs `up` for one of the hosts a, b and c of `tmp_path`/hosts."""
-    network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
-    lines = [f"{name} {network}.{index + 1}\r\n" for index, name in enumerate("abc")]
-    (tmp_path / "hosts").write_text("".join(lines), encoding="utf-8-sig")
-    for name in ("keys", "other_keys"):
-        run_hulmesh("credentials", "--host-file", tmp_path / "hosts", "--output", tmp_path / name)
-
-    def start_with_flags(name, *flags, keys="keys", check=True):
-        return run_hulmesh(
-            *("up", "--state-dir", tmp_path / name, *SMALL_CLUSTER, *flags),
-            *("--host-file", tmp_path / "hosts", "--host", name, "--credentials", tmp_path / keys),
-            check=check,
-        )
-
-    yield start_with_flags
-    for name in "abc":
-        run_hulmesh("down", "--state-dir", tmp_path / name, "--remove", check=False)
 
 
 def test_down_and_up_keep_settings_and_history(run_up, run_hulmesh, state_directory):
@@ -305,6 +286,57 @@ def test_only_holders_of_the_credentials_are_admitted(run_up, state_directory):
             request_etcd_version(state_directory, port_offset, sends_certificate=False)
 
 
+def run_as_nobody(function, group_ids):
+    """Returns whether `function` returns in a child process of the user nobody."""
+    pid = os.fork()
+    if pid == 0:
+        try:
+            os.setgroups(group_ids)
+            os.setgid(NOBODY)
+            os.setuid(NOBODY)
+            function()
+            os._exit(0)
+        finally:
+            traceback.print_exc()
+            os._exit(1)
+    return os.waitpid(pid, 0)[1] == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as a second user")
+def test_client_group_runs_steps_and_status_without_secrets(
+    start_cluster, run_hulmesh, hulmesh_path
+):
+    group_id = 54321
+    directory = start_cluster("--torus=2x1x1", "--experts=8", f"--client-group={group_id}")
+    directory.parent.chmod(0o711)
+    program = shutil.copy(hulmesh_path, directory.parent)
+    with hulmesh.connect(directory, ranks=[0]) as client:
+        batches = make_batches(client, 5)
+        assert_results_equal(client.exchange(batches), batches)
+
+    def use_cluster():
+        with hulmesh.connect(directory, ranks=[0], timeout=30) as client:
+            assert_results_equal(client.exchange(batches), batches)
+        command = [program, "status", "--state-dir", directory, "--json"]
+        status = json.loads(subprocess.check_output(command))
+        assert status["running_process_count"] == 2
+        assert [member["is_healthy"] for member in status["etcd_members"]] == [None] * 3
+        for name in ("credentials", "etcd", "cluster.log", "machines/0/data"):
+            assert not os.access(directory / name, os.R_OK)
+        assert not os.access(directory / "machines/0/admin.sock", os.W_OK)
+
+    def find_no_access():
+        assert not os.access(directory / "machines/0/client.sock", os.W_OK)
+
+    assert run_as_nobody(use_cluster, [group_id])
+    assert run_as_nobody(find_no_access, [])
+    run_hulmesh("down", "--state-dir", directory)
+    run_hulmesh("up", "--state-dir", directory, "--link-rate=1Gbit")
+    assert run_as_nobody(use_cluster, [group_id])
+    run_hulmesh("up", "--state-dir", directory, "--client-group", "")
+    assert run_as_nobody(find_no_access, [group_id])
+
+
 def test_three_hosts_form_one_cluster_and_replace_a_lost_host(start_host, run_hulmesh, tmp_path):
     start_host("a", "--no-wait")
     start_host("b", "--no-wait")
@@ -346,6 +378,37 @@ def test_placement_excludes_a_host_directly_after_its_stop(start_host, run_hulme
     (row,) = json.loads(output_path.read_text())["physical_to_logical_map"]
     hosts = {slot // (len(row) // 8) for slot, expert in enumerate(row) if expert >= 0}
     assert hosts.isdisjoint(dead_machines) and set(row) >= set(range(8))
+
+
+def test_down_hands_over_and_refuses_unsafe_stops(start_host, run_hulmesh, tmp_path):
+    def get_status(name):
+        process = run_hulmesh("status", "--state-dir", tmp_path / name, "--json", check=False)
+        return json.loads(process.stdout)
+
+    def stop_host(name, *flags):
+        return run_hulmesh("down", "--state-dir", tmp_path / name, *flags, check=False)
+
+    # Each machine hosts experts 0 to 6, and only machine 0, on host a, hosts expert 7.
+    row = [
+        expert if expert < 7 or machine == 0 else -1 for machine in range(8) for expert in range(8)
+    ]
+    placement_path = tmp_path / "placement.json"
+    placement_path.write_text(json.dumps({"physical_to_logical_map": [row]}))
+    for name in "abc":
+        start_host(name, "--placement", placement_path, *(["--no-wait"] if name != "c" else []))
+    wait_until(lambda: get_status("a")["problems"] == [])
+    assert_fails_with(stop_host("a", "--if-safe"), "because experts 7 lose their last host\n")
+    assert len(list_processes(tmp_path / "a")) == 2 + 1
+
+    (leader,) = (
+        member["host"] for member in get_status("a")["etcd_members"] if member["is_leader"]
+    )
+    process = stop_host(leader, *(["--if-safe"] if leader != "a" else []))
+    assert process.returncode == 0 and "has taken over as the leader" in process.stdout
+    other = "c" if leader == "b" else "b"
+    assert_fails_with(stop_host(other, "--if-safe"), "etcd loses its quorum")
+    assert "warning: etcd loses its quorum" in stop_host(other).stderr
+    assert list_processes(tmp_path / other) == []
 
 
 def test_benchmarks_of_three_hosts_share_steps_and_faults(start_host, run_hulmesh, tmp_path):

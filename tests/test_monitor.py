@@ -5,12 +5,17 @@ import json
 import stat
 import subprocess
 import time
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 
+import hulmesh
+from python_support import make_batches
+
 # The links are slow enough to be the bottleneck on 2 cores.
 CLUSTER_FLAGS = ("--torus", "3x3x1", "--experts", 9, "--top-k", 2, "--link-rate", "4Mbit")
+ALERT_RULES_PATH = Path(__file__).resolve().parent.parent / "deploy/prometheus/alerts.yml"
 
 
 @pytest.fixture
@@ -46,6 +51,10 @@ def get_degraded_fractions(status):
         (link["machine"], link["direction"]): link["measured_fraction"]
         for link in status["degraded_links"]
     }
+
+
+def list_problems(status):
+    return [problem["kind"] for problem in status["problems"]]
 
 
 def send_request(url, path, **headers):
@@ -109,7 +118,59 @@ def test_status_names_dead_machine_its_expert_and_cut_link(run_command):
     assert status["dead_machines"] == status["unhosted_experts"] == [0]
     down_links = [(link["machine"], link["direction"]) for link in status["down_links"]]
     assert down_links == [(4, "+y"), (7, "-y")]
-    assert "8 of 9" in run_command("status").stdout
+    process = run_command("status", "--check", check=False)
+    assert process.returncode == 4
+    for text in ("8 of 9", "machines 0 are dead", "experts 0 have no live host"):
+        assert text in process.stdout
+    samples = check_metrics(run_command("status", "--prometheus").stdout)
+    assert samples['hulmesh_problem{kind="unhosted_experts",severity="critical"}'] == 1
+    assert samples['hulmesh_problem{kind="etcd_quorum",severity="critical"}'] == 0
+    assert (samples["hulmesh_unhosted_experts"], samples["hulmesh_down_links"]) == (1, 2)
+
+
+def test_ideal_switch_omits_refused_tokens(run_command, tmp_path):
+    path = tmp_path / "report.json"
+    flags = ("--workload=uniform", "--tokens=400", "--steps=2", "--json", path)
+    run_command("bench", *flags, "--fault=step=0,kind=kill,machine=4")
+    step = json.loads(path.read_text())["steps"][-1]
+    assert step["refused_count"] > 0
+    expected = pytest.approx(step["ideal_seconds"], rel=0.12)
+    wait_for_status(run_command, lambda status: status["estimated_ideal_seconds"] == expected)
+
+
+def test_status_shows_etcd_members_and_the_loss_of_their_quorum(run_command):
+    status = wait_for_status(run_command, lambda status: status["problems"] == [])
+    run_command("status", "--check")
+    assert [member["is_healthy"] for member in status["etcd_members"]] == [True] * 3
+    (leader,) = (member["member"] for member in status["etcd_members"] if member["is_leader"])
+    run_command("fault", "pause", "--etcd-member", leader)
+    status = wait_for_status(
+        run_command, lambda status: any(member["is_leader"] for member in status["etcd_members"])
+    )
+    assert not status["etcd_members"][leader]["is_healthy"]
+    wait_for_status(run_command, lambda status: list_problems(status) == ["etcd_member"])
+    run_command("fault", "kill", "--etcd-member", (leader + 1) % 3)
+    assert "etcd_quorum" in list_problems(get_status(run_command, "--timeout", 1))
+    assert run_command("status", "--check", "--timeout", 1, check=False).returncode in (3, 4)
+
+
+def test_status_names_stuck_step_and_absent_workers(start_cluster, run_hulmesh):
+    directory = start_cluster("--torus=2x1x1", "--experts=2", "--top-k=1", "--expert-mode=client")
+
+    def run_command(command, *flags, **options):
+        return run_hulmesh(command, "--state-dir", directory, *flags, **options)
+
+    def run_expert(layer, expert, rows):
+        return rows
+
+    with hulmesh.connect(directory, [0], world=[0, 1], expert_fn=run_expert) as client:
+        pending = client.submit(make_batches(client, 3), timeout=300)
+        status = wait_for_status(run_command, lambda status: "stuck_steps" in list_problems(status))
+        (job,) = status["jobs"]
+        assert job["awaited_ranks"] == [1] and job["pending_seconds"] > 0 and "1" in job["awaited"]
+        assert status["absent_workers"] == status["unhosted_experts"] == [1]
+        assert "has been open for" in run_command("status").stdout
+        pending.cancel()
 
 
 def test_status_distinguishes_cluster_without_root_from_stopped_cluster(run_command):
@@ -154,6 +215,39 @@ def test_metrics_endpoint_covers_all_machines_and_passes_promtool(
     assert samples["hulmesh_members"] == 9
     assert samples["hulmesh_tokens_total"] == 9 * 200
     assert sum(series.startswith("hulmesh_link_capacity_ratio{") for series in samples) == 9 * 4
+
+
+def test_shipped_alert_rules_fire_on_real_metrics(run_command, tmp_path):
+    run_command("fault", "kill", "--machine", 0)
+    wait_for_status(
+        run_command, lambda status: list_problems(status) == ["unhosted_experts", "dead_machines"]
+    )
+    samples = check_metrics(run_command("status", "--prometheus").stdout)
+    expected_alerts = [
+        {
+            "exp_labels": {"kind": kind, "severity": severity},
+            "exp_annotations": {"summary": f"`hulmesh status` on  lists {kind}."},
+        }
+        for kind, severity in (("unhosted_experts", "critical"), ("dead_machines", "warning"))
+    ]
+    series = [{"series": name, "values": f"{value}+0x5"} for name, value in samples.items()]
+    checks = [
+        {"eval_time": "3m", "alertname": "HulmeshProblem", "exp_alerts": expected_alerts},
+        {"eval_time": "3m", "alertname": "HulmeshStepsFail", "exp_alerts": []},
+    ]
+    test = {"interval": "1m", "input_series": series, "alert_rule_test": checks}
+    path = tmp_path / "test.json"
+    path.write_text(json.dumps({"rule_files": [str(ALERT_RULES_PATH)], "tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", path], check=True)
+
+
+def test_idle_viewers_leave_the_server_free_for_scrapes(state_directory, start_dashboard):
+    url = urlsplit(start_dashboard(state_directory))
+    headers = {"Authorization": f"Bearer {url.fragment}"}
+    viewer = http.client.HTTPConnection(url.netloc, timeout=30)
+    viewer.request("GET", "/status.json", headers=headers)
+    response = viewer.getresponse()
+    assert response.status == 200 and response.getheader("Connection") == "close"
 
 
 def test_dashboard_requires_token_and_loopback_host(run_command, state_directory, start_dashboard):

@@ -73,7 +73,9 @@ def test_library_links_through_pkg_config_and_exports_only_its_api(tmp_path):
         """
     )
     flags = run_command("pkg-config", "--cflags", "--libs", package_file).split()
-    run_command("c++", "-std=c++20", source, *flags, f"-Wl,-rpath,{library_directory}", cwd=tmp_path)
+    run_command(
+        "c++", "-std=c++20", source, *flags, f"-Wl,-rpath,{library_directory}", cwd=tmp_path
+    )
     version = run_command(tmp_path / "a.out", cwd=tmp_path)
     assert version == run_command("pkg-config", "--modversion", package_file)
 

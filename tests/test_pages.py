@@ -2,7 +2,10 @@
 
 import json
 import os
+import random
 import shutil
+import signal
+import subprocess
 
 import pytest
 from selenium import webdriver
@@ -95,12 +98,65 @@ def test_report_draws_all_views_of_two_runs_offline(browser, run_hulmesh, tmp_pa
     assert count_elements(browser, "#tree .tree-node") == len(report["sample_tree"]["links"]) + 1
     assert "real processes" in get_text(browser, "comparison")
 
-    Select(browser.find_element(By.ID, "step")).select_by_visible_text("step 0")
+    Select(browser.find_element(By.ID, "step")).select_by_value("0")
     assert count_elements(browser, "#heat-map .degraded") == 0
     Select(browser.find_element(By.ID, "run")).select_by_visible_text("ecmp")
     assert "from the planner" in get_text(browser, "controls")
     assert browser.execute_script("return performance.getEntriesByType('resource')") == []
     assert browser.get_log("browser") == []
+
+
+def test_report_names_busiest_links_of_any_step_and_compares_runs(browser, run_hulmesh, tmp_path):
+    paths = [tmp_path / f"{rate}.json" for rate in ("4Mbit", "8Mbit")]
+    for path in paths:
+        flags = ("--torus=3x3x1", "--experts=9", "--top-k=2", "--tokens=20", "--steps=20")
+        run_hulmesh("simulate", *flags, "--link-rate", path.stem, "--json", path)
+    run_hulmesh("report", *paths)
+    reports = [json.loads(path.read_text()) for path in paths]
+    open_page(browser, paths[0].with_suffix(".html").as_uri())
+
+    assert count_elements(browser, "#step option") == 20
+    slowest = max(reports[0]["steps"], key=lambda step: step["step_seconds"])["step"]
+    Select(browser.find_element(By.ID, "step")).select_by_visible_text(f"step {slowest} (slowest)")
+    details = reports[0]["link_details"][slowest]
+    loads = [
+        sum(pair) for pair in zip(details["dispatch_bytes"], details["combine_bytes"], strict=True)
+    ]
+    machine, port = divmod(loads.index(max(loads)), 6)
+    first_row = browser.find_elements(By.CSS_SELECTOR, "#links tr")[1].text
+    assert first_row.startswith(f"{machine} {'+-'[port % 2]}{'xyz'[port // 2]} to ")
+    seconds = [report["summary"]["step_seconds_p50"] for report in reports]
+    assert f"{seconds[0] / seconds[1]:.2f}\u00d7" in get_text(browser, "comparison")
+    assert "link_bytes_per_second" in get_text(browser, "warning")
+
+    Select(browser.find_element(By.ID, "run")).select_by_index(1)
+    browser.get("about:blank")
+    browser.back()
+    index = browser.execute_script("return document.getElementById('run').selectedIndex")
+    assert f"link rate {paths[index].stem}" in get_text(browser, "controls")
+
+
+@pytest.mark.parametrize("topology", ["ring", "twisted:2x2x4"])
+def test_report_draws_lines_between_real_neighbors(browser, run_hulmesh, tmp_path, topology):
+    if topology == "ring":
+        order = random.Random(1).sample(range(16), 16)
+        topology = tmp_path / "ring.txt"
+        topology.write_text("".join(f"{order[i - 1]} {order[i]}\n" for i in range(16)))
+    path = tmp_path / "report.json"
+    run_hulmesh("plan", "--topology", topology, "--experts=16", "--steps=1", "--json", path)
+    run_hulmesh("report", path)
+    open_page(browser, path.with_suffix(".html").as_uri())
+    centers, lines = browser.execute_script(
+        """const read = (selector, names) => [...document.querySelectorAll(selector)].map(
+          (node) => [node.textContent, ...names.map((name) => Number(node.getAttribute(name)))]);
+        return [read(".machine", ["cx", "cy"]), read(".link", ["x1", "y1", "x2", "y2"])];"""
+    )
+    assert count_elements(browser, "#heat-map .number") == len(centers) == 16
+    assert len(lines) >= 32
+    for title, x1, y1, x2, y2 in lines:
+        _, machine, _, _, neighbor = title.split(":")[0].split()
+        assert centers[int(machine)][1:] == pytest.approx([x1, y1])
+        assert centers[int(neighbor)][1:] == pytest.approx([2 * x2 - x1, 2 * y2 - y1])
 
 
 def test_markup_in_a_report_stays_text(browser, run_hulmesh, tmp_path, planned_report):
@@ -147,3 +203,75 @@ def test_dashboard_follows_the_cluster_without_a_reload(
 
     run_hulmesh("down", "--state-dir", state_directory)
     wait_until(lambda _: "The cluster is stopped" in get_text(browser, "banner"))
+    run_hulmesh("down", "--state-dir", state_directory, "--remove")
+    wait_until(lambda _: "holds no cluster" in get_text(browser, "banner"))
+
+
+def test_dashboard_names_faults_keeps_selection_and_dims_stale_values(
+    browser, run_hulmesh, hulmesh_path, start_cluster
+):
+    state_directory = start_cluster(*CLUSTER_FLAGS, "--allow-faults")
+    wait_until = WebDriverWait(browser, timeout=60).until
+
+    def inject_fault(*arguments):
+        run_hulmesh("fault", "--state-dir", state_directory, *arguments)
+
+    command = [hulmesh_path, "dashboard", "--state-dir", state_directory, "--port=0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            open_page(browser, server.stdout.readline().split()[1])
+            wait_until(lambda _: "leader" in get_text(browser, "hosts"))
+            browser.execute_script(
+                """window.line = document.querySelector(".link");
+                getSelection().selectAllChildren(document.querySelector("#hosts table"));"""
+            )
+            selection = browser.execute_script("return getSelection().toString()")
+            for direction in ("+x", "-x", "+y", "-y", "+z"):
+                inject_fault("slow_link", "--machine=13", "--direction", direction)
+            inject_fault("cut_link", "--machine=13", "--direction=-z")
+            inject_fault("kill", "--machine=20")
+            run_hulmesh("bench", "--state-dir", state_directory, "--tokens=5", "--steps=1")
+            wait_until(lambda _: get_text(browser, "links").count(" slow 1") == 10)
+            wait_until(lambda _: "13 -z to 4 down" in get_text(browser, "links"))
+            assert "machines 20 are dead" in get_text(browser, "problems")
+            assert "have no live host" in get_text(browser, "problems")
+            assert browser.find_element(By.CSS_SELECTOR, ".number.alert").text == "20"
+            assert browser.execute_script("return getSelection().toString()") == selection != ""
+            assert browser.execute_script("return window.line.isConnected")
+
+            browser.set_window_size(400, 800)
+            is_within_window = "return document.body.scrollWidth <= window.innerWidth"
+            wait_until(lambda _: browser.execute_script(is_within_window))
+            browser.set_window_size(1440, 1200)
+
+            server.send_signal(signal.SIGSTOP)
+            wait_until(lambda _: "does not answer" in get_text(browser, "banner"))
+            assert float(browser.find_element(By.ID, "tiles").value_of_css_property("opacity")) < 1
+            server.send_signal(signal.SIGCONT)
+            wait_until(lambda _: not browser.find_element(By.ID, "banner").is_displayed())
+        finally:
+            server.kill()
+
+
+def test_dashboard_names_hosts_and_etcd_members(
+    browser, run_hulmesh, start_host, start_dashboard, tmp_path
+):
+    for name in "abc":
+        start_host(name, *(["--no-wait"] if name != "c" else []))
+    wait_until = WebDriverWait(browser, timeout=60).until
+    open_page(browser, start_dashboard(tmp_path / "c"))
+    wait_until(lambda _: "a 2 / 2" in get_text(browser, "hosts"))
+    run_hulmesh("down", "--state-dir", tmp_path / "a")
+    wait_until(lambda _: "0 a unhealthy" in get_text(browser, "hosts"))
+    wait_until(lambda _: "are dead, on a" in get_text(browser, "problems"))
+    assert "etcd runs without member 0 on a" in get_text(browser, "problems")
+
+
+def test_dashboard_draws_512_live_machines(browser, run_hulmesh, start_cluster, start_dashboard):
+    state_directory = start_cluster("--torus=8x8x8", "--hidden=64", "--allow-faults")
+    run_hulmesh("fault", "--state-dir", state_directory, "kill", "--machine=300")
+    open_page(browser, start_dashboard(state_directory))
+    WebDriverWait(browser, timeout=120).until(lambda _: "511 / 512" in get_text(browser, "tiles"))
+    assert count_elements(browser, "#heat-map .link") == 512 * 6
+    assert browser.find_element(By.CSS_SELECTOR, ".number.alert").text == "300"
+    assert browser.get_log("browser") == []

@@ -15,7 +15,9 @@ SMALL_CLUSTER = ("--torus", "2x2x1", "--experts", 8, "--hidden", 64)
 def run_in_namespaces(hulmesh_path):
     command = [*real_links.UNSHARE, "sh", "-c"]
     probe = "PATH=$PATH:/usr/sbin; ip link add type veth && tc qdisc add dev veth0 root tbf"
-    process = subprocess.run([*command, f"{probe} rate 1mbit burst 9k limit 9k"], capture_output=True)
+    process = subprocess.run(
+        [*command, f"{probe} rate 1mbit burst 9k limit 9k"], capture_output=True
+    )
     if process.returncode != 0:
         pytest.skip(f"namespaces, veth or tbf are not permitted: {process.stderr.decode()}")
 

@@ -1,4 +1,4 @@
-"""Runs a torus on real links: one network namespace a machine, one veth pair a link, tbf as the wire.
+"""Runs a torus with one network namespace a machine, one veth pair a link, and tbf as the wire.
 
 etcd has a management network of its own, and a machine has no route beyond its neighbors. Links are
 slowed with `tc` and taken down with `ip`, and their loads come from the interfaces' counters.
@@ -182,7 +182,9 @@ class NamespaceTorus:
             "load_ratios": [round(step["load_ratio"], 3) for step in steps],
             "verified_count": sum(step["verified_count"] for step in steps),
             "interface_ratio": round(max(ratios.values()), 3),
-            "faulty_link_ratio": round(max((ratios.get(end, 0) for end in capacities), default=0), 3),
+            "faulty_link_ratio": round(
+                max((ratios.get(end, 0) for end in capacities), default=0), 3
+            ),
             "link_bytes": sum(sent_bytes[machine, f"port{port}"] for machine, port in self.ips),
             "management_bytes": sum(sent_bytes[m, "management"] for m in self.machines),
             "degraded_links": summarize_links(status["degraded_links"]),

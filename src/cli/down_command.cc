@@ -1,17 +1,38 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <csignal>
 
 #include "base/check.h"
 #include "cli/command_registry.h"
 #include "cluster/cluster_guard.h"
+#include "monitor/stop_effects.h"
 
 namespace hulmesh {
 namespace {
 
+constexpr Timeout kStatusTimeout{2};
+
 struct DownArguments {
   std::filesystem::path state_directory;
   bool removes_files = false;
+  bool requires_safety = false;
   int guard_removal = -1;
 };
+
+// Other hosts may go on serving. Tells the operator what they lose, and spares them an election.
+void PrepareStop(const StateDirectory& state_directory, bool requires_safety) {
+  if (!requires_safety && LoadDeployment(state_directory).host_ips.size() == 1) return;
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  const Snapshot snapshot = TakeSnapshot(state_directory, kStatusTimeout);
+  const std::vector<std::string> effects = ListStopEffects(snapshot);
+  Require<Error>(!requires_safety || effects.empty(), "nothing was stopped, because {}",
+                 fmt::join(effects, "; "));
+  for (const std::string& effect : effects) fmt::print(stderr, "hulmesh: warning: {}\n", effect);
+  if (const std::optional<int> leader =
+          TransferEtcdLeadership(state_directory, snapshot.etcd_members)) {
+    fmt::print("etcd member {} has taken over as the leader\n", *leader);
+  }
+}
 
 int RunDown(const DownArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
@@ -25,6 +46,14 @@ int RunDown(const DownArguments& arguments) {
           state_directory.GetRoot().native());
   Require(std::filesystem::is_directory(state_directory.GetRoot()),
           "state directory {} does not exist", state_directory.GetRoot().native());
+  try {
+    if (std::filesystem::exists(state_directory.GetConfigPath())) {
+      PrepareStop(state_directory, arguments.requires_safety);
+    }
+  } catch (const Error& error) {
+    if (arguments.requires_safety) throw;
+    fmt::print(stderr, "hulmesh: warning: {}\n", error.what());
+  }
   const int process_count =
       CleanUpCluster(state_directory, arguments.removes_files ? Removal::kAll : Removal::kNothing);
   fmt::print("stopped {} processes\n", process_count);
@@ -37,6 +66,8 @@ CommandRunner DefineDown(CLI::App& command) {
   const auto arguments = std::make_shared<DownArguments>();
   AddStateDirectoryOption(command, arguments->state_directory);
   command.add_flag("--remove", arguments->removes_files, "Also delete the cluster's files");
+  command.add_flag("--if-safe", arguments->requires_safety,
+                   "Refuse to take away a quorum, an expert's last host or a result's last copy");
   command.add_option("--guard", arguments->guard_removal)->group("");  // See ClusterGuard.
   return [arguments] { return RunDown(*arguments); };
 }

@@ -20,6 +20,7 @@ struct UpArguments {
   std::string host_file;
   std::string host_name;
   std::string wiring_file;
+  std::optional<std::string> client_group;
   std::string credentials_directory;
   int base_port = kDefaultBasePort;
   int timeout_seconds = static_cast<int>(LaunchOptions().timeout / std::chrono::seconds(1));
@@ -47,7 +48,8 @@ int RunUp(const UpArguments& arguments) {
   const Time start = ReadClock();
   const StateDirectory state_directory(arguments.state_directory);
   ClusterConfig config = ResolveConfig(state_directory, arguments.cluster_flags);
-  LaunchOptions options{.credentials_directory = arguments.credentials_directory,
+  LaunchOptions options{.client_group = arguments.client_group,
+                        .credentials_directory = arguments.credentials_directory,
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
   if (arguments.skips_wait) options.last_stage = LaunchStage::kSpawned;
   if (arguments.only_prepares) options.last_stage = LaunchStage::kPrepared;
@@ -97,6 +99,10 @@ CommandRunner DefineUp(CLI::App& command) {
       ->needs(host_file);
   command.add_option("--wiring", arguments->wiring_file,
                      "Gives each end of each link its own address");
+  command.add_option_function<std::string>(
+      "--client-group", [arguments](const std::string& group) { arguments->client_group = group; },
+      "Admit this group's members as clients and to `status`, without the secrets; '' withdraws "
+      "that");
   command.add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for all machines")
       ->check(CLI::PositiveNumber);
   command.add_flag("--no-wait", arguments->skips_wait, "Return once the processes are started");

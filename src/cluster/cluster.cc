@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "cluster/client_access.h"
 #include "cluster/cluster_guard.h"
 #include "cluster/cluster_processes.h"
 #include "cluster/etcd_member.h"
@@ -67,12 +68,20 @@ Deployment CheckExistingDeployment(const StateDirectory& state_directory,
   Deployment requested = options.deployment.value_or(deployment);
   requested.host_names = deployment.host_names;
   requested.link_ips = deployment.link_ips;
+  requested.client_group = deployment.client_group;
   // The default positions of the members have changed since version 0.1.0.
   requested.etcd_host_indexes = deployment.etcd_host_indexes;
   Require(requested == deployment,
           "state directory {} holds a cluster with other hosts or ports; delete it with "
           "`hulmesh down --remove`, or use another",
           state_directory.GetRoot().native());
+  return deployment;
+}
+
+Deployment AdjustDeployment(Deployment deployment, const LaunchOptions& options) {
+  if (!options.link_ips.empty()) deployment.link_ips = options.link_ips;
+  deployment.client_group = options.client_group.value_or(deployment.client_group);
+  if (!deployment.client_group.empty()) ValidateClientGroup(deployment.client_group);
   return deployment;
 }
 
@@ -127,7 +136,9 @@ void CreateClusterFiles(const StateDirectory& state_directory, const ClusterConf
 
 void PrepareMachines(const StateDirectory& state_directory, std::span<const MachineId> machines,
                      bool clears_link_faults) {
-  CreatePrivateDirectory(state_directory.GetMachinesRoot());
+  if (!fs::exists(state_directory.GetMachinesRoot())) {
+    CreatePrivateDirectory(state_directory.GetMachinesRoot());
+  }
   for (const MachineId machine : machines) {
     CreatePrivateDirectory(state_directory.GetMachineDirectory(machine));
     for (Port port = 0; port < kPortCount && clears_link_faults; ++port) {
@@ -158,17 +169,16 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
   ValidateClusterConfig(config);
   const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
   const bool is_new = !fs::exists(state_directory.GetConfigPath());
-  Deployment deployment = is_new ? PlanNewCluster(state_directory, config, options)
-                                 : CheckExistingDeployment(state_directory, options);
+  const Deployment previous = is_new ? PlanNewCluster(state_directory, config, options)
+                                     : CheckExistingDeployment(state_directory, options);
+  const Deployment deployment = AdjustDeployment(previous, options);
   const ProcessList processes = ListLocalProcesses(config, deployment);
   const ProcessList missing = ListMissingProcesses(state_directory, processes);
   const bool was_stopped = missing.GetCount() == processes.GetCount();
   const bool has_other_hosts = deployment.host_ips.size() > 1;
-  const bool has_new_wiring = !options.link_ips.empty() && options.link_ips != deployment.link_ips;
-  Require(was_stopped || !has_new_wiring,
+  Require(was_stopped || deployment.link_ips == previous.link_ips,
           "the cluster in {} runs with another --wiring; stop it with `hulmesh down` first",
           state_directory.GetRoot().native());
-  if (has_new_wiring) deployment.link_ips = options.link_ips;
   if (!is_new) {
     UpdateCredentials(state_directory, deployment, options.credentials_directory);
     UpdateSettings(state_directory, config, was_stopped);
@@ -183,10 +193,13 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
   }
   if (is_new) {
     CreateClusterFiles(state_directory, config, deployment, options.credentials_directory);
-  } else if (has_new_wiring) {
+  } else if (deployment != previous) {
     SaveDeployment(state_directory, deployment);
   }
   PrepareMachines(state_directory, missing.machines, /*clears_link_faults=*/was_stopped);
+  if (!deployment.client_group.empty() || !previous.client_group.empty()) {
+    SetClientAccess(state_directory, deployment.client_group);
+  }
   if (guard && has_other_hosts) {
     // Other hosts may come to rely on this host's data before its start fails.
     guard->Dismiss();

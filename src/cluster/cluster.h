@@ -21,6 +21,8 @@ struct LaunchOptions {
   std::optional<Deployment> deployment;
   // Deployment::link_ips. If empty, an existing cluster keeps its own.
   std::vector<std::string> link_ips;
+  // Deployment::client_group. If absent, an existing cluster keeps its own.
+  std::optional<std::string> client_group;
   // Credentials to copy into a new state directory. Required with several hosts.
   std::filesystem::path credentials_directory;
   LaunchStage last_stage = LaunchStage::kServing;

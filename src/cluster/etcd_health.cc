@@ -56,4 +56,21 @@ std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directo
   return ReadEtcdHealth(state_directory, members);
 }
 
+std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
+                                          const std::vector<EtcdMemberHealth>& members) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  const auto leader = std::ranges::find_if(members, [&](const EtcdMemberHealth& health) {
+    return health.is_leader && deployment.IsLocalEtcdMember(health.member);
+  });
+  const auto successor = std::ranges::find_if(members, [&](const EtcdMemberHealth& health) {
+    return health.IsHealthy() && !deployment.IsLocalEtcdMember(health.member);
+  });
+  if (leader == members.end() || successor == members.end()) return std::nullopt;
+  EtcdConnection(deployment.GetEtcdClientAddress(leader->member),
+                 state_directory.GetCredentialsDirectory())
+      .Post("/v3/maintenance/transfer-leadership",
+            nlohmann::json{{"targetID", successor->member_id}}.dump());
+  return successor->member;
+}
+
 }  // namespace hulmesh

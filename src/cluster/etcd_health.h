@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,5 +23,10 @@ struct EtcdMemberHealth {
                                                            std::span<const int> members);
 // The same for all members.
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory);
+
+// If a member of this host leads, and one of another host is healthy, makes that one the leader,
+// which spares the cluster an election. Returns the new leader. Throws IoError if etcd refuses.
+std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
+                                          const std::vector<EtcdMemberHealth>& members);
 
 }  // namespace hulmesh

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -183,7 +184,9 @@ FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
 
 FileDescriptor CreatePidFile(const std::filesystem::path& path) {
   std::filesystem::remove(path);  // ext4 flushes a file that is truncated or replaces another.
-  return OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
+  FileDescriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
+  CheckSystemCall(fchmod(file.Get(), 0644), "set the mode of {}", path.native());
+  return file;
 }
 
 }  // namespace

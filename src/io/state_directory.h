@@ -10,7 +10,7 @@
 namespace hulmesh {
 
 // The layout of the files of one cluster on one host. The directory has mode 0700, which is what
-// admits clients: only its owner can reach the sockets.
+// admits clients: only its owner, or also a client group, can reach the sockets.
 class StateDirectory {
  public:
   using Path = std::filesystem::path;

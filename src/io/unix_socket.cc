@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -53,10 +54,12 @@ bool CheckConnection(int connect_error, const std::string& name) {
 
 }  // namespace
 
-FileDescriptor ListenOnUnixSocket(const std::filesystem::path& path) {
+FileDescriptor ListenOnUnixSocket(const std::filesystem::path& path, mode_t mode) {
   FileDescriptor listener = CreateSocket();
   unlink(path.c_str());
-  StartListening(listener, CallWithPath(bind, listener, path), path);
+  const int error = CallWithPath(bind, listener, path);
+  if (error == 0) CheckSystemCall(chmod(path.c_str(), mode), "set the mode of {}", path.native());
+  StartListening(listener, error, path);
   return listener;
 }
 

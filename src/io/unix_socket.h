@@ -10,8 +10,9 @@
 // non-blocking and closed on exec.
 namespace hulmesh {
 
-// Replaces any file at `path`. Throws IoError.
-[[nodiscard]] FileDescriptor ListenOnUnixSocket(const std::filesystem::path& path);
+// Replaces any file at `path`. Connecting needs the write permission of `mode`. Throws IoError.
+[[nodiscard]] FileDescriptor ListenOnUnixSocket(const std::filesystem::path& path,
+                                                mode_t mode = 0600);
 
 // Returns a closed descriptor if nothing listens at `path` or its backlog is full. Throws IoError
 // for other failures, such as a missing permission. Never blocks.

@@ -35,7 +35,7 @@ std::string DescribeLinks(const json& document, const char* field, const char* s
 std::string DescribeUnhealthyEtcd(const json& document, bool lacks_quorum) {
   std::vector<std::string> causes;
   for (const json& member : document["etcd_members"]) {
-    if (member["is_healthy"]) continue;
+    if (member["is_healthy"] != false) continue;
     causes.push_back(fmt::format("member {} on {} ({})", member["member"].dump(),
                                  member["host"].get<std::string>(),
                                  member["error"].get<std::string>()));
@@ -56,6 +56,18 @@ std::string DescribeDeadMachines(const json& document) {
   if (hosts.empty()) return "";
   return fmt::format("machines {} are dead{}", FormatList(document["dead_machines"]),
                      document["hosts"].size() > 1 ? ", on " + FormatList(hosts) : "");
+}
+
+std::string DescribeStuckSteps(const json& document) {
+  json descriptions = json::array();
+  for (const json& job : document.value("jobs", json::array())) {
+    if (job["awaited"].is_null()) continue;
+    descriptions.push_back(fmt::format("call {} of job {} has been open for {:.0f} s: {}",
+                                       job["next_call"].dump(), job["job"].dump(),
+                                       job["pending_seconds"].get<double>(),
+                                       job["awaited"].get<std::string>()));
+  }
+  return FormatList(descriptions);
 }
 
 std::string DescribeUnknownCounts(const json& document) {
@@ -98,6 +110,7 @@ constexpr std::array kRules = std::to_array<Rule>({
        return DescribeCount(document, "under_replicated_result_count", "{} results lack a copy");
      }},
     {"uncounted_results", true, DescribeUnknownCounts},
+    {"stuck_steps", false, DescribeStuckSteps},
     {"dead_machines", false, DescribeDeadMachines},
     {"absent_workers", false,
      [](const json& document) {
@@ -131,10 +144,10 @@ json ListProblems(const json& document) {
   return problems;
 }
 
-std::vector<std::string> ListProblemKinds() {
-  std::vector<std::string> kinds;
-  kinds.reserve(kRules.size());
-  for (const Rule& rule : kRules) kinds.emplace_back(rule.kind);
+json ListProblemKinds() {
+  json kinds = json::array();
+  for (const Rule& rule : kRules)
+    kinds.push_back({{"kind", rule.kind}, {"is_critical", rule.is_critical}});
   return kinds;
 }
 

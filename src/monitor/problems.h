@@ -10,8 +10,8 @@ namespace hulmesh {
 // steps cannot commit, or the loss of one more machine can lose a result.
 [[nodiscard]] nlohmann::json ListProblems(const nlohmann::json& document);
 
-// Returns the kinds that ListProblems knows.
-[[nodiscard]] std::vector<std::string> ListProblemKinds();
+// Returns {kind, is_critical} for each kind that ListProblems knows.
+[[nodiscard]] nlohmann::json ListProblemKinds();
 
 // Returns text such as "1, 2, 3 and 40 more" for a list of numbers or strings.
 [[nodiscard]] std::string FormatList(const nlohmann::json& list);

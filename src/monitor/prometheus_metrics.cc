@@ -74,11 +74,16 @@ void AddHealthMetrics(Registry& registry, const json& document) {
   AddGauge(registry, "up", "1 if the cluster's root answers.",
            document["state"] == "serving" ? 1 : 0);
   auto& problems = AddGaugeFamily(registry, "problem", "1 while `hulmesh status` lists this kind.");
-  for (const std::string& kind : ListProblemKinds()) problems.Add({{"kind", kind}});
-  for (const json& problem : document["problems"]) problems.Add({{"kind", problem["kind"]}}).Set(1);
+  const auto get_series = [&](const json& problem) -> prometheus::Gauge& {
+    return problems.Add(
+        {{"kind", problem["kind"]}, {"severity", problem["is_critical"] ? "critical" : "warning"}});
+  };
+  for (const json& kind : ListProblemKinds()) get_series(kind).Set(0);
+  for (const json& problem : document["problems"]) get_series(problem).Set(1);
   auto& healthy = AddGaugeFamily(registry, "etcd_member_healthy", "1 if the member is healthy.");
   auto& leader = AddGaugeFamily(registry, "etcd_member_leader", "1 if the member leads.");
   for (const json& member : document["etcd_members"]) {
+    if (member["is_healthy"].is_null()) continue;
     const prometheus::Labels labels = {{"member", member["member"].dump()},
                                        {"host", member["host"]}};
     healthy.Add(labels).Set(member["is_healthy"] ? 1 : 0);
@@ -96,6 +101,11 @@ void AddMachineMetrics(Registry& registry, const json& document) {
 }
 
 void AddStepMetrics(Registry& registry, const json& document) {
+  double pending_seconds = 0;
+  for (const json& job : document["jobs"])
+    pending_seconds = std::max<double>(pending_seconds, job["pending_seconds"]);
+  AddGauge(registry, "oldest_pending_step_seconds",
+           "Age of the oldest step in flight, from 3 s on.", pending_seconds);
   std::vector<double> seconds;
   for (const json& step : document["recent_steps"]) seconds.push_back(step["step_seconds"]);
   if (seconds.empty()) return;

@@ -32,7 +32,7 @@ json ConvertSteps(const json& steps) {
   return converted;
 }
 
-// A link is [LinkId, bytes, capacity].
+// A link is [LinkId, neighbor, bytes, capacity].
 json ConvertLinkDetails(const json& link_details, const Topology& topology) {
   json converted = json::array();
   for (const json& details : link_details) {
@@ -41,7 +41,8 @@ json ConvertLinkDetails(const json& link_details, const Topology& topology) {
       if (!topology.HasLink(link)) continue;
       const auto bytes = details.at("dispatch_bytes").at(link).get<std::uint64_t>() +
                          details.at("combine_bytes").at(link).get<std::uint64_t>();
-      links.push_back({link, bytes, details.at("capacities").at(link).get<double>()});
+      links.push_back({link, topology.GetEndpoint(link).machine, bytes,
+                       details.at("capacities").at(link).get<double>()});
     }
     converted.push_back({{"step", details.at("step").get<StepId>()},
                          {"dead_machines", details.at("dead_machines").get<std::vector<int>>()},
@@ -71,6 +72,21 @@ json ConvertTree(const json& tree, const Topology& topology) {
   return {{"source", source}, {"edges", edges}, {"experts", experts}};
 }
 
+// Returns the settings that should be equal between runs of different policies, as short texts.
+json DescribeSettings(const json& settings, const ClusterConfig& config) {
+  constexpr std::size_t kMaxLength = 60;
+  json descriptions = json::object();
+  for (const auto& [key, value] : settings.items()) {
+    if (key == "policy" || key == "static_link_prices" || key == "format_version") continue;
+    const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+    const std::string digest =
+        fmt::format("#{:08x}", static_cast<std::uint32_t>(std::hash<std::string>()(text)));
+    descriptions[key] = text.size() <= kMaxLength ? text : digest;
+    if (key == "topology") descriptions[key] = config.topology.GetName() + " " + digest;
+  }
+  return descriptions;
+}
+
 json ConvertRun(const json& report) {
   const json& settings = report.at("config");
   const ClusterConfig config = ParseClusterConfig(settings);
@@ -85,6 +101,7 @@ json ConvertRun(const json& report) {
           {"machine_count", config.GetMachineCount()},
           {"hidden_size", config.hidden_size},
           {"link_rate", FormatLinkRate(config.link_bytes_per_second)},
+          {"settings", DescribeSettings(settings, config)},
           {"steps", ConvertSteps(steps)},
           {"summary", SelectNumbers(report.at("summary"))},
           {"link_details", ConvertLinkDetails(report.at("link_details"), config.topology)},

@@ -1,6 +1,7 @@
 #include "monitor/snapshot.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <future>
@@ -77,8 +78,10 @@ Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
                     .free_disk_bytes = std::filesystem::space(state_directory.GetRoot()).available};
   auto etcd_members =
       std::async(std::launch::async, [&] { return ReadEtcdHealth(state_directory); });
+  const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
+  snapshot.has_credentials = access(credentials.c_str(), X_OK) == 0 || errno != EACCES;
   try {
-    ValidateCredentials(state_directory.GetCredentialsDirectory(), snapshot.deployment.host_ips);
+    if (snapshot.has_credentials) ValidateCredentials(credentials, snapshot.deployment.host_ips);
   } catch (const Error& error) {
     snapshot.credentials_error = error.what();
   }
@@ -89,6 +92,20 @@ Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
   QueryRoot(state_directory, timeout, snapshot);
   snapshot.etcd_members = etcd_members.get();
   return snapshot;
+}
+
+std::vector<int> FindUnhostedExperts(const ClusterConfig& config, const MachineSet& machines) {
+  const Placement placement = config.MakePlacement();
+  std::vector<int> experts;
+  for (int expert = 0; expert < config.expert_count; ++expert) {
+    for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
+      if ((MachineSet(placement.GetHosts(layer, expert)) & machines).IsEmpty()) {
+        experts.push_back(expert);
+        break;
+      }
+    }
+  }
+  return experts;
 }
 
 std::optional<double> EstimateIdealSeconds(const ClusterConfig& config,

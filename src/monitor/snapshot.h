@@ -18,6 +18,7 @@ struct Snapshot {
   ClusterConfig config;  // With the placement in use.
   Deployment deployment;
   std::uint64_t free_disk_bytes = 0;  // For the state directory of this host.
+  bool has_credentials = false;       // Members of --client-group do not, and cannot ask etcd.
   std::vector<EtcdMemberHealth> etcd_members;
   std::string credentials_error;  // Says why this host cannot use its credentials now.
   int running_process_count = 0;  // Node processes of this host, paused ones included.
@@ -35,6 +36,10 @@ struct Snapshot {
 [[nodiscard]] inline bool IsDegraded(const LinkStatus& link) {
   return link.is_live && link.measured_fraction < 1;
 }
+
+// Returns the experts that have no host among `machines` in at least one layer.
+[[nodiscard]] std::vector<int> FindUnhostedExperts(const ClusterConfig& config,
+                                                   const MachineSet& machines);
 
 // Estimates the ideal switch's time for the latest step from its expert counts. It assumes equal
 // batches, independent choices of experts and an even split between replicas. Returns nothing for

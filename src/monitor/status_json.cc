@@ -73,21 +73,6 @@ json DescribeHotExperts(const ClusterConfig& config, const ClusterStatus& status
   return descriptions;
 }
 
-// Returns the experts that have no host among the members in at least one layer.
-std::vector<int> FindUnhostedExperts(const ClusterConfig& config, const MachineSet& members) {
-  const Placement placement = config.MakePlacement();
-  std::vector<int> experts;
-  for (int expert = 0; expert < config.expert_count; ++expert) {
-    for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
-      if ((MachineSet(placement.GetHosts(layer, expert)) & members).IsEmpty()) {
-        experts.push_back(expert);
-        break;
-      }
-    }
-  }
-  return experts;
-}
-
 json DescribeSteps(const std::vector<StepStatus>& steps) {
   json descriptions = json::array();
   for (const StepStatus& step : steps) {
@@ -111,7 +96,9 @@ json DescribeJobs(const std::vector<JobStatus>& jobs) {
                             {"ranks", job.world.ToVector()},
                             {"awaited_ranks", job.awaited_ranks.ToVector()},
                             {"joining_ranks", job.joining_ranks.ToVector()},
-                            {"lost_ranks", job.lost_ranks.ToVector()}});
+                            {"lost_ranks", job.lost_ranks.ToVector()},
+                            {"pending_seconds", job.pending_seconds},
+                            {"awaited", job.awaited.empty() ? json() : json(job.awaited)}});
   }
   return descriptions;
 }
@@ -138,8 +125,8 @@ json DescribeEtcdMembers(const Snapshot& snapshot) {
     descriptions.push_back(
         {{"member", health.member},
          {"host", deployment.GetHostName(deployment.etcd_host_indexes.at(health.member))},
-         {"is_healthy", health.IsHealthy()},
-         {"is_leader", health.is_leader},
+         {"is_healthy", snapshot.has_credentials ? json(health.IsHealthy()) : json()},
+         {"is_leader", snapshot.has_credentials ? json(health.is_leader) : json()},
          {"error", health.IsHealthy() ? json() : json(health.error)}});
   }
   return descriptions;

@@ -79,6 +79,7 @@ std::string FormatStepTimes(const json& document) {
 }
 
 std::string FormatEtcdMembers(const json& members) {
+  if (members.front()["is_healthy"].is_null()) return "";
   std::vector<std::string> states;
   for (const json& member : members) {
     const char* const role = member["is_leader"] ? "leader" : "follower";

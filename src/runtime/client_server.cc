@@ -11,6 +11,8 @@
 namespace hulmesh {
 namespace {
 
+// The modes of the directories admit the clients.
+constexpr mode_t kSocketMode = 0666;
 // Holds the results of a typical step, so that a late client costs no further wake-ups.
 constexpr int kSendBufferBytes = 1 << 20;
 // Most of the smallest send buffer that a client may have.
@@ -29,7 +31,7 @@ FileDescriptor WatchPeerProcess(BufferedSocket& socket) {
 }  // namespace
 
 ClientServer::ClientServer(const std::filesystem::path& socket_path, ClientOutputLimit limit)
-    : listener_(ListenOnUnixSocket(socket_path)), output_limit_(limit) {}
+    : listener_(ListenOnUnixSocket(socket_path, kSocketMode)), output_limit_(limit) {}
 
 void ClientServer::AddTo(PollSet& poll_set) const {
   listener_.AddTo(poll_set);

@@ -11,7 +11,8 @@
 namespace hulmesh {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Deployment, host_ips, local_host_index,
-                                                etcd_host_indexes, base_port, host_names, link_ips)
+                                                etcd_host_indexes, base_port, host_names, link_ips,
+                                                client_group)
 
 std::vector<int> Deployment::GetLocalEtcdMembers() const {
   std::vector<int> members;

@@ -32,6 +32,7 @@ struct Deployment {
   std::vector<std::string> host_names;  // Empty without a host file, and in version 0.1.0.
   // With a wiring file: per LinkId, the address of its sender's interface. Otherwise empty.
   std::vector<std::string> link_ips;
+  std::string client_group;  // Of this host. Empty if only the owner is admitted.
 
   bool operator==(const Deployment&) const = default;
 

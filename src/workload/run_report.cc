@@ -16,6 +16,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr int kReportFormatVersion = 1;
 constexpr std::size_t kMaxFaultDetailCount = 24;
+constexpr std::size_t kEarlyDetailCount = 32;
 
 // The defined values of one metric over the steps of a run.
 class Distribution {
@@ -145,10 +146,18 @@ void RunReport::AddStep(StepRecord record, const LinkTraffic& traffic, const Net
     worst_load_ratio_ = std::fmax(0, record.metrics.load_ratio);
     worst_details_ = last_details_;
   }
+  // The planner measures no time, so there the busiest link stands for it.
+  const double cost = record.step_seconds.value_or(record.metrics.busiest_link_bytes);
+  if (cost > slowest_cost_) {
+    slowest_cost_ = cost;
+    slowest_details_ = last_details_;
+  }
   const bool is_near_fault = std::ranges::any_of(scenario_.faults, [&](const auto& fault) {
     return record.step + 1 >= fault.step && record.step <= fault.step + 1;
   });
-  if (steps_.empty() || (is_near_fault && early_and_fault_details_.size() < kMaxFaultDetailCount)) {
+  if (steps_.size() < kEarlyDetailCount ||
+      (is_near_fault &&
+       early_and_fault_details_.size() < kEarlyDetailCount + kMaxFaultDetailCount)) {
     early_and_fault_details_.push_back(last_details_);
   }
   steps_.push_back(std::move(record));
@@ -204,7 +213,9 @@ Json RunReport::MakeLinkDetailsJson() const {
   Json json = Json::array();
   if (steps_.empty()) return json;
   std::map<std::uint64_t, const LinkDetails*> details_by_step{
-      {worst_details_.step, &worst_details_}, {last_details_.step, &last_details_}};
+      {worst_details_.step, &worst_details_},
+      {slowest_details_.step, &slowest_details_},
+      {last_details_.step, &last_details_}};
   for (const LinkDetails& details : early_and_fault_details_) {
     details_by_step[details.step] = &details;
   }

@@ -56,6 +56,8 @@ class RunReport {
   nlohmann::ordered_json summary_fields_ = nlohmann::ordered_json::object();
   std::vector<LinkDetails> early_and_fault_details_;
   LinkDetails worst_details_;
+  LinkDetails slowest_details_;
+  double slowest_cost_ = -1;
   LinkDetails last_details_;
   double worst_load_ratio_ = 0;
 };

@@ -19,25 +19,41 @@ function getSeriesColor(index) {
   return SERIES_COLORS[index % SERIES_COLORS.length];
 }
 
+// Returns {x, left, right, row, label} for each marked step. A label takes the lowest row in which it
+// overlaps no other, and has no row if there is none.
+function layOutMarkers({ ctx: context, chartArea, scales, markers = [] }) {
+  const labelsByStep = new Map();
+  for (const { step, label } of markers) labelsByStep.set(step, [...labelsByStep.get(step) ?? [], label]);
+  const boxes = [];
+  for (const [step, labels] of labelsByStep) {
+    const x = scales.x.getPixelForValue(step);
+    const label = formatList(labels, 1);
+    const width = context.measureText(label).width;
+    const left = x + 4 + width < chartArea.right ? x + 4 : x - 4 - width;
+    const right = left + width + 6;
+    const isFree = (row) => boxes.every((box) => box.row !== row || box.right <= left || right <= box.left);
+    boxes.push({ x, left, right, label, row: [...Array(MARKER_ROW_COUNT).keys()].find(isFree) });
+  }
+  return boxes;
+}
+
 // Draws a labeled vertical line for each {step, label} of `chart.markers`.
 const markerPlugin = {
   id: "markers",
-  afterDatasetsDraw({ ctx: context, chartArea, scales, markers = [] }) {
+  afterDatasetsDraw(chart) {
+    const { ctx: context, chartArea } = chart;
     context.save();
     context.strokeStyle = context.fillStyle = ALERT_COLOR;
     context.setLineDash([3, 3]);
     context.font = `11px ${Chart.defaults.font.family}`;
-    markers.forEach(({ step, label }, index) => {
-      const x = scales.x.getPixelForValue(step);
-      const fitsRight = x + 4 + context.measureText(label).width < chartArea.right;
+    context.textAlign = "left";
+    for (const { x, left, row, label } of layOutMarkers(chart)) {
       context.beginPath();
       context.moveTo(x, chartArea.top);
       context.lineTo(x, chartArea.bottom);
       context.stroke();
-      context.textAlign = fitsRight ? "left" : "right";
-      const y = chartArea.bottom - 8 - 14 * (index % MARKER_ROW_COUNT);
-      context.fillText(label, x + (fitsRight ? 4 : -4), y);
-    });
+      if (row !== undefined) context.fillText(label, left, chartArea.bottom - 8 - 14 * row);
+    }
     context.restore();
   },
 };

@@ -1,42 +1,52 @@
 // Polls the status of a cluster and redraws the page.
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
-const MAX_LISTED_LINK_COUNT = 9;
+// Longer than a poll of a cluster with a paused etcd member, shorter than one without a root.
+const STALE_MILLISECONDS = 3000;
+const REQUEST_TIMEOUT_MILLISECONDS = 15000;
+const MAX_ROW_COUNT = 24;
+const MAX_STEP_COUNT = 512;
 
-const banner = addPanel("banner", "No live data", "wide banner");
+const banner = addPanel("banner", "No live data", "wide banner current");
+const problemPanel = addPanel("problems", "Problems", "wide");
 const showTiles = addTiles();
 const stepPanel = addPanel("step-time", "Step time");
 const histogramPanel = addPanel("distribution", "Distribution of link load");
 const heatPanel = addPanel("heat-map", "Link load on the torus", "wide");
-const linkPanel = addPanel("links", "Degraded, down and busiest links");
+const linkPanel = addPanel("links", "Down, slow and busiest links");
 const expertPanel = addPanel("experts", "Hot experts");
+const jobPanel = addPanel("jobs", "Jobs");
+const hostPanel = addPanel("hosts", "Hosts and etcd");
 const showSteps = addStepChart(stepPanel.body, formatSeconds);
 const showHistogram = addLoadHistogram(histogramPanel.body);
 
-banner.section.hidden = true;
-stepPanel.note.append("At the root. The ideal switch is estimated from the expert counts.");
+banner.section.hidden = problemPanel.section.hidden = true;
+stepPanel.note.append("The ideal switch is estimated from the expert counts.");
 histogramPanel.note.append("Bytes over capacity in the latest step, per directed link.");
 heatPanel.note.append("Bytes over capacity in the latest step. Point at a link for its values.");
 linkPanel.note.append("Rates are measured by the senders.");
-expertPanel.note.append("In the latest step.");
+jobPanel.note.append("A job is suspended until its first call, and after a failed step.");
 
 // The status describes only the present, so the page keeps what it has seen, by step number.
+const stepsByNumber = new Map();
 const idealSecondsByStep = new Map();
-const degradationSteps = new Map(); // The step is -1 if the page opened after it.
+const placementSteps = new Map(); // By version. Like the next, -1 if the page opened after it.
+const degradationSteps = new Map();
 let isFirstStatus = true;
 
-function formatLinkName(link) {
-  return `${link.machine} ${link.direction}`;
-}
-
 function recordHistory(status) {
-  const steps = status.recent_steps;
-  const latestStep = steps.at(-1)?.step ?? 0;
+  for (const step of status.recent_steps) stepsByNumber.set(step.step, step);
+  const latestStep = status.decided_step_count - 1;
   if (status.estimated_ideal_seconds !== null) {
     idealSecondsByStep.set(latestStep, status.estimated_ideal_seconds);
   }
-  for (const step of idealSecondsByStep.keys()) {
-    if (step < steps[0]?.step || step > latestStep) idealSecondsByStep.delete(step);
+  for (const history of [stepsByNumber, idealSecondsByStep]) {
+    for (const step of history.keys()) {
+      if (step <= latestStep - MAX_STEP_COUNT || step > latestStep) history.delete(step);
+    }
+  }
+  if (!placementSteps.has(status.placement_version)) {
+    placementSteps.set(status.placement_version, isFirstStatus ? -1 : latestStep);
   }
   // One marker for both directions of a link.
   const names = status.degraded_links.map(
@@ -49,7 +59,9 @@ function recordHistory(status) {
 }
 
 function listMarkers(steps) {
-  const markers = [...degradationSteps].map(([name, step]) => ({ step, label: `slow link ${name}` }));
+  const markers = [
+    ...[...degradationSteps].map(([name, step]) => ({ step, label: `slow link ${name}` })),
+    ...[...placementSteps].map(([version, step]) => ({ step, label: `placement ${version}` }))];
   steps.forEach(({ step, epoch, status }, index) => {
     if (status === "failed") markers.push({ step, label: "failed" });
     if (index > 0 && epoch !== steps[index - 1].epoch) markers.push({ step, label: `epoch ${epoch}` });
@@ -69,70 +81,134 @@ function listStatusTiles(status) {
       value: formatSeconds(status.recent_steps.at(-1)?.step_seconds),
       label: `latest of ${formatCount(status.decided_step_count)} steps`,
     },
-    createCountTile(status.degraded_links.length + status.down_links.length, "degraded or down links"),
-    createCountTile(status.failed_step_count, "failed steps"),
-    createCountTile(status.refused_token_count, "refused tokens"),
+    {
+      value: formatSeconds(findMaximum(status.jobs.map((job) => job.pending_seconds)) || null),
+      label: `oldest of ${formatCount(status.pending_step_count)} steps in flight`,
+      isAlert: status.problems.some(({ kind }) => kind === "stuck_steps"),
+    },
+    ...(status.expert_mode === "client" ? [createCountTile(status.absent_workers.length, "absent workers")] : []),
+    createCountTile(status.degraded_links.length, "slow links"),
+    createCountTile(status.down_links.length, "down links"),
+    createCountTile(status.failed_step_count, "failed steps under this root"),
+    createCountTile(status.refused_token_count, "refused tokens under this root"),
     createCountTile(status.under_replicated_result_count, "results that lack a copy"),
+    createCountTile(status.lost_result_count, "lost results"),
+    { value: formatCount(status.unclaimed_result_count), label: "unclaimed results" },
+    { value: formatBytes(status.free_disk_bytes), label: "free disk on this host" },
   ];
 }
 
-function showTables(status) {
-  const links = new Map([...status.degraded_links, ...status.down_links, ...status.busiest_links]
-    .map((link) => [formatLinkName(link), link]));
-  linkPanel.body.replaceChildren(createTable(
-    ["link", "rate", "last step", "busy", "peak queue", "weight"],
-    [...links].slice(0, MAX_LISTED_LINK_COUNT).map(([name, link]) => [
-      `${name} to ${link.neighbor}`, formatPercent(link.measured_fraction),
-      formatBytes(link.step_bytes), formatSeconds(link.busy_seconds),
-      formatBytes(link.peak_queue_bytes), link.weight.toFixed(2)])));
-  expertPanel.body.replaceChildren(createTable(
+function convertLink(link) {
+  return {
+    ...link, port: DIRECTIONS.indexOf(link.direction), bytes: link.step_bytes, capacity: link.measured_fraction,
+  };
+}
+
+function showLinks(status) {
+  const links = new Map([...status.down_links, ...status.degraded_links, ...status.busiest_links]
+    .map(convertLink).map((link) => [formatLinkName(link), link]));
+  const getState = (link) => (isLinkLive(link) ? (link.capacity < 1 ? "slow" : "busy") : "down");
+  updateChildren(linkPanel.body, createLimitedTable(
+    ["link", "state", "rate", "last step", "busy", "peak queue", "weight"],
+    [...links].map(([name, link]) => [
+      name, getState(link), formatPercent(link.capacity), formatBytes(link.bytes),
+      formatSeconds(link.busy_seconds), formatBytes(link.peak_queue_bytes), link.weight.toFixed(2)]),
+    MAX_ROW_COUNT));
+}
+
+function showExperts(status) {
+  const layer = status.recent_steps.at(-1)?.layer;
+  updateChildren(expertPanel.note,
+    `In the latest step${layer === undefined ? "" : `, of layer ${layer}`}; placement ${status.placement_version}.`);
+  updateChildren(expertPanel.body, createTable(
     ["expert", "tokens", "to mean", "hosts"],
     status.hot_experts.map((expert) => [
       expert.expert, formatCount(expert.token_count), formatRatio(expert.mean_ratio),
-      expert.hosts.join(", ")])));
+      formatList(expert.hosts)])));
+}
+
+function showJobs(status) {
+  updateChildren(jobPanel.body, createLimitedTable(
+    ["job", "state", "next call", "ranks", "awaited", "joining", "lost"],
+    status.jobs.map((job) => [
+      job.job, job.state, formatCount(job.next_call), job.ranks.length,
+      ...[job.awaited_ranks, job.joining_ranks, job.lost_ranks].map((ranks) => formatList(ranks, 4))]),
+    MAX_ROW_COUNT));
+}
+
+// Hosts that lack a machine come first.
+function showHosts({ hosts, etcd_members: members }) {
+  const getRole = (member) => {
+    if (member.is_healthy === null) return "unknown";
+    return member.is_healthy ? (member.is_leader ? "leader" : "follower") : "unhealthy";
+  };
+  const getDeadCount = (host) => host.machine_count - host.member_count;
+  updateChildren(hostPanel.body,
+    createTable(["etcd member", "host", "state"],
+      members.map((member) => [member.member, member.host, getRole(member)])),
+    createLimitedTable(["host", "members"],
+      [...hosts].sort((left, right) => getDeadCount(right) - getDeadCount(left))
+        .map((host) => [host.name, `${host.member_count} / ${host.machine_count}`]),
+      MAX_ROW_COUNT / 2));
+}
+
+function showProblems({ problems }) {
+  problemPanel.section.hidden = problems.length === 0;
+  updateChildren(problemPanel.body, createElement("ul", { class: "problems" }, ...problems.map(
+    (problem) => createElement("li", problem.is_critical ? { class: "critical" } : {}, problem.message))));
 }
 
 function showStatus(status) {
   recordHistory(status);
-  document.getElementById("controls").replaceChildren(
+  updateChildren(document.getElementById("controls"),
     `${status.topology}, policy ${status.policy}, link rate ${status.link_rate}, ` +
     `root ${status.root}, updated ${new Date().toLocaleTimeString()}`);
+  showProblems(status);
   showTiles(listStatusTiles(status));
-  const steps = status.recent_steps;
+  const steps = [...stepsByNumber.values()].sort((left, right) => left.step - right.step);
   const measuredPoints = steps.map((step) => ({ x: step.step, y: step.step_seconds }));
   const idealPoints = [...idealSecondsByStep].map(([x, y]) => ({ x, y }));
   showSteps([
     { label: status.policy, color: getSeriesColor(0), points: measuredPoints },
     { label: "ideal switch", color: REFERENCE_COLOR, isReference: true, points: idealPoints },
   ], listMarkers(steps));
-  const links = status.links.map((link) => ({
-    machine: link.machine,
-    port: DIRECTIONS.indexOf(link.direction),
-    bytes: link.step_bytes,
-    capacity: link.measured_fraction,
-  }));
+  const links = status.links.map(convertLink);
   showHistogram([{ label: status.policy, color: getSeriesColor(0), links }]);
   drawHeatMap(heatPanel.body, status.shape, status.machine_count, links, status.dead_machines);
-  showTables(status);
+  showLinks(status);
+  showExperts(status);
+  showJobs(status);
+  showHosts(status);
+}
+
+// Shows `reason` and dims all earlier values, or with null ends that.
+function setStaleReason(reason) {
+  banner.section.hidden = reason === null;
+  document.querySelector("main").classList.toggle("stale", reason !== null);
+  updateChildren(banner.note, reason ?? "");
 }
 
 async function fetchStatus() {
   const headers = { Authorization: `Bearer ${location.hash.slice(1)}` };
-  const response = await fetch("status.json", { headers });
+  const response = await fetch("status.json", { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) })
+    .catch(() => { throw new Error("The dashboard's server does not answer."); });
   if (!response.ok) throw new Error(await response.text());
   const status = await response.json();
-  if (status.state !== "serving") throw new Error(`The cluster is ${status.state}: ${status.error}`);
-  return status;
+  if (status.state === "serving") return status;
+  throw new Error(`The cluster is ${status.state}: ${status.problems.map(({ message }) => message).join(". ")}`);
 }
 
 async function pollStatus() {
+  const watchdog = setTimeout(() => {
+    if (banner.section.hidden) setStaleReason("The dashboard's server or the cluster's root does not answer.");
+  }, STALE_MILLISECONDS);
   try {
     showStatus(await fetchStatus());
-    banner.section.hidden = true;
+    setStaleReason(null);
   } catch (error) {
-    banner.note.replaceChildren(error.message);
-    banner.section.hidden = false;
+    setStaleReason(error.message);
   }
+  clearTimeout(watchdog);
   setTimeout(pollStatus, POLL_INTERVAL_MILLISECONDS);
 }
 

@@ -15,6 +15,41 @@ function createSvgElement(tag, attributes = {}, ...children) {
   return fillElement(element, attributes, children);
 }
 
+function isSelected(node) {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.containsNode(node, true);
+}
+
+// Makes the children of `parent` equal to `children`, and keeps the nodes that it can. Unlike
+// replaceChildren, it keeps tooltips open, and selected text stays as it is until it is deselected.
+function updateChildren(parent, ...children) {
+  const oldNodes = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const node = child instanceof Node ? child : document.createTextNode(child);
+    const oldNode = oldNodes[index];
+    if (oldNode === undefined) {
+      parent.append(node);
+    } else if (oldNode.nodeName !== node.nodeName) {
+      oldNode.replaceWith(node);
+    } else if (node instanceof Text) {
+      if (oldNode.data !== node.data && !isSelected(oldNode)) oldNode.data = node.data;
+    } else {
+      updateAttributes(oldNode, node);
+      updateChildren(oldNode, ...node.childNodes);
+    }
+  });
+  for (const oldNode of oldNodes.slice(children.length)) oldNode.remove();
+}
+
+function updateAttributes(element, model) {
+  for (const name of element.getAttributeNames()) {
+    if (!model.hasAttribute(name)) element.removeAttribute(name);
+  }
+  for (const { name, value } of model.attributes) {
+    if (element.getAttribute(name) !== value) element.setAttribute(name, value);
+  }
+}
+
 // Appends a titled section to the page. The caller fills `note` and `body`.
 function addPanel(id, title, className = "") {
   const note = createElement("p", { class: "note" });
@@ -32,7 +67,7 @@ function addTiles() {
   const createTile = ({ value, label, isAlert }) =>
     createElement("div", { class: isAlert ? "tile alert" : "tile" },
       createElement("b", {}, value), createElement("span", {}, label));
-  return (tiles) => container.replaceChildren(...tiles.map(createTile));
+  return (tiles) => updateChildren(container, ...tiles.map(createTile));
 }
 
 function createTable(headings, rows) {
@@ -42,10 +77,22 @@ function createTable(headings, rows) {
     createRow("th", headings), ...rows.map((row) => createRow("td", row)));
 }
 
+// Returns a table of at most `maxRowCount` rows, and a line that counts the others.
+function createLimitedTable(headings, rows, maxRowCount) {
+  const omittedCount = rows.length - maxRowCount;
+  return createElement("div", {}, createTable(headings, rows.slice(0, maxRowCount)),
+    createElement("p", { class: "note" }, omittedCount > 0 ? `and ${omittedCount} more` : ""));
+}
+
 const MISSING_VALUE = "\u2013";
 
 function formatCount(count) {
   return count == null ? MISSING_VALUE : count.toLocaleString("en-US");
+}
+
+function formatList(items, maxCount = 12) {
+  const omittedCount = items.length - maxCount;
+  return items.slice(0, maxCount).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
 }
 
 function formatRatio(ratio) {
@@ -68,8 +115,8 @@ function formatSeconds(seconds) {
 }
 
 function formatBytes(bytes) {
-  const exponent = Math.min(3, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
-  return `${roundToThreeDigits(bytes / 1000 ** exponent)} ${["B", "kB", "MB", "GB"][exponent]}`;
+  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
+  return `${roundToThreeDigits(bytes / 1000 ** exponent)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
 }
 
 // Math.max(...values) overflows the stack on long runs.

@@ -3,6 +3,8 @@
 const SOURCE_NAMES = new Map(
   [["bench", "real processes"], ["simulate", "the simulator"], ["plan", "the planner"]]);
 
+const LISTED_LINK_COUNT = 5;
+
 const runs = JSON.parse(document.getElementById("data").textContent);
 const hasUniquePolicies = new Set(runs.map((run) => run.policy)).size === runs.length;
 runs.forEach((run, index) => {
@@ -11,10 +13,12 @@ runs.forEach((run, index) => {
   run.sourceName = SOURCE_NAMES.get(run.source) ?? run.source;
 });
 
+const warningPanel = addPanel("warning", "The runs differ in more than their policy", "wide banner");
 const showTiles = addTiles();
 const stepPanel = addPanel("step-time", "Step time against the ideal switch");
 const ratioPanel = addPanel("load-ratio", "Busiest link against the ideal switch");
 const heatPanel = addPanel("heat-map", "Link load on the torus", "wide");
+const linkPanel = addPanel("links", "Busiest links", "wide");
 const histogramPanel = addPanel("distribution", "Distribution of link load");
 const treePanel = addPanel("tree", "One token's tree");
 const comparisonPanel = addPanel("comparison", "Policies side by side", "wide");
@@ -23,8 +27,10 @@ const showLoadRatios = addStepChart(ratioPanel.body, formatRatio);
 const showHistogram = addLoadHistogram(histogramPanel.body);
 
 const description = createElement("span", { style: "flex: 1" });
-const runSelector = createElement("select", { id: "run" }, ...runs.map((run) => new Option(run.label)));
-const stepSelector = createElement("select", { id: "step" });
+// Otherwise the browser restores a selection after Back without an event.
+const runSelector = createElement("select", { id: "run", autocomplete: "off" },
+  ...runs.map((run) => new Option(run.label)));
+const stepSelector = createElement("select", { id: "step", autocomplete: "off" });
 document.getElementById("controls").append(description,
   createElement("label", runs.length > 1 ? {} : { hidden: "" }, "Run", runSelector),
   createElement("label", {}, "Links in", stepSelector));
@@ -97,20 +103,49 @@ function showTree({ tree }) {
 }
 
 function listLinks(details) {
-  return details.links.map(([link, bytes, capacity]) => ({
-    machine: Math.floor(link / DIRECTIONS.length), port: link % DIRECTIONS.length, bytes, capacity,
+  return details.links.map(([link, neighbor, bytes, capacity]) => ({
+    machine: Math.floor(link / DIRECTIONS.length), port: link % DIRECTIONS.length, neighbor, bytes, capacity,
   }));
+}
+
+function showBusiestLinks(details) {
+  const links = listLinks(details).filter(isLinkLive).sort((left, right) => getLinkLoad(right) - getLinkLoad(left));
+  const meanLoad = links.reduce((sum, link) => sum + getLinkLoad(link), 0) / links.length;
+  linkPanel.note.replaceChildren(`Step ${details.step}, by bytes over capacity.`);
+  linkPanel.body.replaceChildren(createTable(["link", "bytes", "rate", "to mean"],
+    links.slice(0, LISTED_LINK_COUNT).map((link) => [formatLinkName(link), formatBytes(link.bytes),
+      formatPercent(link.capacity), formatRatio(meanLoad > 0 ? getLinkLoad(link) / meanLoad : null)])));
+}
+
+function findSlowestStep({ steps }) {
+  const getTime = (step) => step.step_seconds ?? step.busiest_link_bytes;
+  return steps.reduce((slowest, step) => (getTime(step) > getTime(slowest) ? step : slowest)).step;
+}
+
+// Returns the first run's median step time over that of `run`.
+function computeSpeedUp({ summary }) {
+  const speedUp = runs[0].summary.step_seconds_p50 / summary.step_seconds_p50;
+  return Number.isFinite(speedUp) ? speedUp : null;
+}
+
+function showDifferentSettings() {
+  const names = [...new Set(runs.flatMap((run) => Object.keys(run.settings)))]
+    .filter((name) => runs.some((run) => run.settings[name] !== runs[0].settings[name]));
+  warningPanel.section.hidden = names.length === 0;
+  warningPanel.body.append(createTable(["setting", ...runs.map((run) => run.label)],
+    names.map((name) => [name, ...runs.map((run) => run.settings[name] ?? MISSING_VALUE)])));
 }
 
 function showSelectedStep() {
   const selectedRun = runs[runSelector.selectedIndex];
   const details = selectedRun.link_details[stepSelector.selectedIndex];
-  heatPanel.section.hidden = histogramPanel.section.hidden = details === undefined;
+  heatPanel.section.hidden = linkPanel.section.hidden = histogramPanel.section.hidden = details === undefined;
   if (details === undefined) return;
   heatPanel.note.replaceChildren(
     `${selectedRun.label}, step ${details.step}: bytes over capacity. Point at a link for its values.`);
   drawHeatMap(heatPanel.body, selectedRun.shape, selectedRun.machine_count, listLinks(details),
     details.dead_machines);
+  showBusiestLinks(details);
   histogramPanel.note.replaceChildren(`Step ${details.step}: bytes over capacity, per directed link.`);
   showHistogram(runs.flatMap((run) => run.link_details
     .filter(({ step }) => step === details.step)
@@ -129,23 +164,28 @@ function showSelectedRun() {
   showLoadRatios(listSeries(run, "load_ratio", "bound_ratio", "lower bound of any routing"),
     listMarkers(run));
   showTree(run);
-  stepSelector.replaceChildren(...run.link_details.map(({ step }) => new Option(`step ${step}`)));
+  const slowestStep = findSlowestStep(run);
+  stepSelector.replaceChildren(...run.link_details.map(
+    ({ step }) => new Option(`step ${step}${step === slowestStep ? " (slowest)" : ""}`, step)));
   stepSelector.selectedIndex = run.link_details.length - 1;
   showSelectedStep();
 }
 
 stepPanel.note.append("From the first submission to the last acknowledgement. Faults are red.");
 ratioPanel.note.append("The load ratio: the larger of dispatch and combine.");
+comparisonPanel.note.append("The speed-up is the median step time of the first run over that of each run.");
 comparisonPanel.body.append(createTable(
-  ["run", "from", "workload", "faults", "step p50", "step p99", "time ratio p50", "load ratio max",
-    "links a token", "failed steps", "refused", "lost"],
+  ["run", "from", "workload", "faults", "step p50", "step p99", "speed-up", "time ratio p50",
+    "load ratio max", "links a token", "failed steps", "refused", "lost"],
   runs.map(({ label, sourceName, workload, steps, summary }) => [
     label, sourceName, workload, steps.flatMap((step) => step.faults).length,
     formatSeconds(summary.step_seconds_p50),
-    formatSeconds(summary.step_seconds_p99), formatRatio(summary.time_ratio_p50),
+    formatSeconds(summary.step_seconds_p99), formatRatio(computeSpeedUp({ summary })),
+    formatRatio(summary.time_ratio_p50),
     formatRatio(summary.load_ratio_max), summary.links_per_token_mean?.toFixed(1) ?? MISSING_VALUE,
     formatCount(summary.failed_step_count), formatCount(summary.refused_count),
     formatCount(summary.lost_count)])));
 runSelector.addEventListener("change", showSelectedRun);
 stepSelector.addEventListener("change", showSelectedStep);
+showDifferentSettings();
 showSelectedRun();
