@@ -30,7 +30,7 @@ def is_tensor(value: object) -> bool:
 
 
 def contains_tensor(rows: Rows) -> bool:
-    return is_tensor(rows[0] if isinstance(rows, tuple | list) else rows)
+    return is_tensor(rows[0] if isinstance(rows, (tuple, list)) else rows)
 
 
 def convert_to_numpy(value: Array, name: str) -> NDArray[Any]:
@@ -89,6 +89,39 @@ def _check_matrix(
     return array if flags.c_contiguous and flags.aligned else _copy_array(array)
 
 
+def _borrow_tensor(tensor: Array, dtype: Any, shape: tuple[int, int]) -> Any:
+    """Returns what the native client reads in place, or None if `tensor` needs a conversion.
+
+    These getters bypass PyTorch's dispatcher, and take a fifth of the time of a NumPy view.
+    """
+    if (
+        type(tensor) is sys.modules["torch"].Tensor
+        and tensor.dtype is dtype
+        and tensor.shape == shape
+        and tensor.is_cpu
+        and tensor.is_contiguous()
+    ):
+        return tensor, tensor.data_ptr(), tensor.nbytes
+    return None
+
+
+def borrow_bf16_rows(rows: Array, name: str, row_count: int | None, hidden_size: int) -> Any:
+    """Returns `rows` for the native client. A `row_count` of None allows any."""
+    if is_tensor(rows):
+        shape = (rows.numel() // hidden_size if row_count is None else row_count, hidden_size)
+        if borrowed := _borrow_tensor(rows, sys.modules["torch"].bfloat16, shape):
+            return borrowed
+    return convert_bf16_rows(rows, name, row_count, hidden_size)
+
+
+def view_bf16_rows(buffer: Any, hidden_size: int, as_tensor: bool) -> Array:
+    if as_tensor and len(buffer) > 0:
+        import torch
+
+        return torch.frombuffer(buffer, dtype=torch.bfloat16).view(-1, hidden_size)
+    return convert_from_numpy(np.frombuffer(buffer, np.uint16).reshape(-1, hidden_size), as_tensor)
+
+
 def convert_bf16_rows(
     rows: Array, name: str, row_count: int | None, hidden_size: int
 ) -> NDArray[np.uint16]:
@@ -129,10 +162,19 @@ def convert_batch(
     rank: int, batch: tuple[Rows, Array, Array], settings: _native.ClusterSettings
 ) -> "_native.Batch":
     """Checks the dtypes and shapes of `(x, topk_idx, topk_weights)`. Raises InvalidArgument."""
-    if not isinstance(batch, tuple | list) or len(batch) != 3:
+    if not isinstance(batch, (tuple, list)) or len(batch) != 3:
         raise InvalidArgument("expected a tuple (x, topk_idx, topk_weights)")
     x, topk_idx, topk_weights = batch
-    is_pair = isinstance(x, tuple | list) and len(x) == 2 and np.ndim(x[0]) != 1
+    if is_tensor(x):
+        torch, token_count = sys.modules["torch"], x.numel() // settings.hidden_size
+        slot_shape = (token_count, settings.top_k)
+        if (
+            (x_view := _borrow_tensor(x, torch.bfloat16, (token_count, settings.hidden_size)))
+            and (ids_view := _borrow_tensor(topk_idx, torch.int64, slot_shape))
+            and (weights_view := _borrow_tensor(topk_weights, torch.float32, slot_shape))
+        ):
+            return rank, token_count, x_view, None, ids_view, torch.int64.itemsize, weights_view
+    is_pair = isinstance(x, (tuple, list)) and len(x) == 2 and np.ndim(x[0]) != 1
     rows: NDArray[Any]
     if is_pair:
         rows = convert_to_numpy(x[0], "x values")
@@ -155,8 +197,7 @@ def convert_batch(
 def unpack_rows(packed: Any, is_fp8: bool, hidden_size: int, as_tensor: bool) -> Rows:
     """Converts a buffer of dispatch rows to the form in which their source passed them."""
     if not is_fp8:
-        rows = np.frombuffer(packed, np.uint16).reshape(-1, hidden_size)
-        return convert_from_numpy(rows, as_tensor)
+        return view_bf16_rows(packed, hidden_size, as_tensor)
     row_bytes = np.frombuffer(packed, np.uint8).reshape(
         -1, hidden_size + 4 * count_scales(hidden_size)
     )

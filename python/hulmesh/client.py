@@ -25,9 +25,11 @@ _MAX_SLOT_COUNT = 8192
 
 
 def _convert_integer(value: Any, name: str, minimum: int = -(2**31), limit: int = 2**31) -> int:
-    with contextlib.suppress(TypeError):
+    try:
         if minimum <= (integer := operator.index(value)) < limit:
             return integer
+    except TypeError:
+        pass
     raise InvalidArgument(f"{name}={value!r} is not an integer in [{minimum}, {limit})")
 
 
@@ -265,17 +267,19 @@ class Client:
             seconds = _convert_timeout(timeout)
             checked_label = _convert_unsigned(label, "label")
             layer = _convert_integer(layer, "layer")
-            if not isinstance(batches, Mapping):
+            if not isinstance(batches, (dict, Mapping)):
                 raise InvalidArgument("batches must map ranks to (x, topk_idx, topk_weights)")
-            converted = [self._convert_batch(rank, batch) for rank, batch in batches.items()]
-            # A batch without tokens decides the type only if no other does.
-            typed = [batch for batch in converted if batch[1] > 0] or converted[:1]
-            if len(fp8_flags := {batch[3] is not None for batch in typed}) > 1:
-                raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
+            converted, is_fp8, has_tokens = [], None, False
+            for rank, batch in batches.items():
+                converted.append(native := self._convert_batch(rank, batch))
+                # A batch without tokens decides the type only if no other does.
+                if not has_tokens:
+                    is_fp8, has_tokens = native[3] is not None, native[1] > 0
+                elif native[1] > 0 and is_fp8 != (native[3] is not None):
+                    raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
         except Exception as error:
             self.reject_step(str(error), timeout=seconds, label=checked_label)
             raise
-        is_fp8 = fp8_flags.pop() if fp8_flags else None
         return converted, (layer, seconds, bool(allow_refused), is_fp8, checked_label)
 
     def _convert_batch(self, rank: int, batch: Any) -> "_native.Batch":

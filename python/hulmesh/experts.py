@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 from hulmesh import _native
-from hulmesh._arrays import Array, Rows, convert_bf16_rows, unpack_rows
+from hulmesh._arrays import Array, Rows, borrow_bf16_rows, unpack_rows
 
 # Takes layer, expert and rows.
 ExpertFunction: TypeAlias = Callable[[int, int, Rows], Array]
@@ -77,16 +77,17 @@ class Worker:
                 import torch
 
                 # The mode belongs to a thread, so the caller's does not reach the expert threads.
-                torch.set_grad_enabled(False)
+                if torch.is_grad_enabled():
+                    torch.set_grad_enabled(False)
             rows = unpack_rows(packed, is_fp8, hidden_size, self.as_tensor)
-            row_count = len(rows[0] if is_fp8 else rows)
+            row_count = (rows[0] if is_fp8 else rows).shape[0]
             if self.expert_fn is not None:
                 output = self.expert_fn(layer, experts, rows)
             else:
                 assert self.batched_expert_fn is not None
                 output = self.batched_expert_fn(layer, experts[0], experts[1], rows)
             name = "the output of the expert function"
-            return convert_bf16_rows(output, name, row_count, hidden_size)
+            return borrow_bf16_rows(output, name, row_count, hidden_size)
         except Exception:
             names = f"expert {experts}" if isinstance(experts, int) else f"experts {experts[0]}"
             _logger.exception("%s of layer %d failed", names, layer)

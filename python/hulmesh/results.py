@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 
 from hulmesh import _native
-from hulmesh._arrays import Array, Rows, convert_from_numpy
+from hulmesh._arrays import Array, Rows, convert_from_numpy, view_bf16_rows
 from hulmesh._torch_support import run_eagerly
 from hulmesh.errors import FailureReason, RankLost, TokensRefused
 
@@ -27,8 +27,7 @@ class RankResult:
 
     def __init__(self, native: _native.RankOutput, output_format: OutputFormat) -> None:
         settings, self._as_tensor, _ = output_format
-        rows = np.frombuffer(native.get_output(), np.uint16).reshape(-1, settings.hidden_size)
-        self.output: Array = convert_from_numpy(rows, self._as_tensor)
+        self.output = view_bf16_rows(native.get_output(), settings.hidden_size, self._as_tensor)
         self._masks = native.get_refused_slots()
         self._top_k = settings.top_k
 
@@ -86,13 +85,15 @@ class StepResult(Mapping[int, RankResult]):
     ) -> None:
         self.step = native.step
         self.lost_ranks = native.lost_ranks
-        self._conversion = (native, OutputFormat(*output_format[:2]))
+        self._conversion = (native, output_format)
         # A process with many ranks pays for the conversion only when it reads a result.
         self._results: dict[int, RankResult | None] = dict.fromkeys(native.get_ranks())
         if early_outputs is not None:
             self._results = {rank: early_outputs._results.get(rank) for rank in self._results}
         elif output_format.record_gradient is not None:
             output_format.record_gradient(dict(self))
+        if output_format.record_gradient is not None:  # It refers to the inputs.
+            self._conversion = (native, output_format._replace(record_gradient=None))
 
     @run_eagerly
     def __getitem__(self, rank: int) -> RankResult:

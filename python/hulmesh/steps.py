@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from hulmesh import _native
-from hulmesh._arrays import Array, convert_bf16_rows, convert_from_numpy, unpack_rows
+from hulmesh._arrays import Array, borrow_bf16_rows, convert_from_numpy, unpack_rows
 from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh.errors import Error, OutcomeUnknown, StepTicket, TokensRefused
 from hulmesh.results import OutputFormat, ReceivedTokens, StepResult, wait_for_result
@@ -136,7 +136,7 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
     ) -> PendingStep:
         hidden_size = self._format.settings.hidden_size
         entries = [
-            (rank, convert_bf16_rows(rows, f"rank {rank}: terms", None, hidden_size))
+            (rank, borrow_bf16_rows(rows, f"rank {rank}: terms", None, hidden_size))
             for rank, rows in terms.items()
         ]
         output_format = self._format

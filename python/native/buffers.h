@@ -26,10 +26,16 @@ template <typename Elements>
 // Keeps the memory of C-contiguous Python objects in place. All methods need the GIL.
 class BorrowedBuffers {
  public:
-  // Returns the content of `object`, whose element type the caller has checked. None is empty.
+  // Returns the content of `object`, whose element type the caller has checked. None is empty, and
+  // a tensor is a tuple of itself, its address and its size in bytes.
   template <typename Element>
   [[nodiscard]] std::span<const Element> Borrow(py::handle object) {
     if (object.is_none()) return {};
+    if (PyTuple_Check(object.ptr())) {
+      const auto& tensor = tensors_.emplace_back(py::reinterpret_borrow<py::tuple>(object));
+      return {static_cast<const Element*>(PyLong_AsVoidPtr(tensor[1].ptr())),
+              tensor[2].cast<std::size_t>() / sizeof(Element)};
+    }
     auto view = std::make_unique<Py_buffer>();
     if (PyObject_GetBuffer(object.ptr(), view.get(), PyBUF_SIMPLE) != 0) {
       throw py::error_already_set();
@@ -47,6 +53,7 @@ class BorrowedBuffers {
   };
 
   std::vector<std::unique_ptr<Py_buffer, Releaser>> views_;
+  std::vector<py::tuple> tensors_;
 };
 
 }  // namespace hulmesh::python

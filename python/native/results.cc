@@ -65,6 +65,7 @@ std::shared_ptr<internal::MemoryPool> GetArrayPool() {
 void BindResults(py::module_& module) {
   py::register_local_exception_translator(TranslateException);
   py::class_<SharedBytes>(module, "SharedBytes", py::buffer_protocol())
+      .def("__len__", [](const SharedBytes& shared) { return shared.bytes.size(); })
       .def_buffer([](const SharedBytes& shared) {
         static std::uint8_t empty_content;  // NumPy rejects a null address.
         void* address = const_cast<std::byte*>(shared.bytes.data());

@@ -10,7 +10,7 @@ import torch
 from numpy.typing import NDArray
 
 from hulmesh import _gradients
-from hulmesh._arrays import Rows, convert_bf16_rows
+from hulmesh._arrays import Rows, borrow_bf16_rows
 from hulmesh._row_keys import arrange_rows, make_row_keys
 from hulmesh._torch_support import needs_gradient
 from hulmesh.deep_ep._steps import BufferSteps, Route
@@ -121,13 +121,14 @@ def dispatch(
     return handle, rows, weights
 
 
-def _convert_terms(handle: Handle, rows: torch.Tensor, name: str) -> NDArray[np.uint16]:
+def _check_terms(handle: Handle, rows: torch.Tensor, name: str) -> torch.Tensor:
     row_count, hidden_size = len(handle.local_ids), handle.route.client.settings.hidden_size
     if len(rows) != row_count:
         raise InvalidArgument(f"{name} has {len(rows)} rows, but dispatch received {row_count}")
     if row_count == 0:
-        return np.empty((0, hidden_size), np.uint16)
-    return convert_bf16_rows(rows, name, None, hidden_size)
+        return torch.empty(0, hidden_size, dtype=torch.bfloat16)
+    borrow_bf16_rows(rows, name, None, hidden_size)
+    return rows.detach() if needs_gradient((rows,)) else rows
 
 
 def _list_biases(bias: Any, shape: tuple[int, int]) -> list[torch.Tensor]:
@@ -151,11 +152,11 @@ def combine(
     # A step that only some ranks take fails, so all checks come first.
     token_count, top_k = route.topk_idx.shape
     hidden_size = route.client.settings.hidden_size
-    rows = _convert_terms(handle, x, "x")
+    rows = _check_terms(handle, x, "x")
     weight_rows = None
     if topk_weights is not None:
         parts = _gradients.split_weights(topk_weights, top_k, hidden_size)
-        weight_rows = _convert_terms(handle, parts, "topk_weights")
+        weight_rows = _check_terms(handle, parts, "topk_weights")
     addends = _list_biases(bias, (token_count, hidden_size))
 
     try:
