@@ -89,6 +89,7 @@ def test_replays_trace_with_unused_and_repeated_slots(run_report, tmp_path):
 
 def test_report_is_consistent_with_kernel_link_rate_and_planner(run_report):
     flags = ("--torus", "4x4x2", "--experts", 16, "--top-k", 4, "--tokens", 500, "--steps", 3)
+    flags += ("--compression", "off")
     report = run_report("bench", *flags, "--link-rate", "50Mbit")
     assert_all_verified(report)
     summary = report["summary"]

@@ -34,7 +34,7 @@ class PlaceCommand {
     // These stay valid, so that the flags of a `plan` command can be reused, but have no effect.
     for (const char* name :
          {"--hidden", "--dispatch-dtype", "--link-rate", "--policy", "--expert-mode",
-          "--allow-faults", "--window", "--copies", "--retain-steps", "--fsync"}) {
+          "--allow-faults", "--window", "--copies", "--retain-steps", "--fsync", "--compression"}) {
       command.get_option(name)->group("");
     }
     command

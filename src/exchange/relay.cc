@@ -1,5 +1,6 @@
 #include "exchange/relay.h"
 
+#include "codec/row_codec.h"
 #include "exchange/route_codec.h"
 
 namespace hulmesh {
@@ -34,6 +35,16 @@ std::vector<UnavailableSlots> ParseUnavailableSlots(ByteView payload, SlotMask s
   return entries;
 }
 
+// The new views are valid until the next call.
+void DecodeTerms(std::span<PartialSumView> sums, int hidden_size) {
+  thread_local std::array<Bytes, kMaxTopK> buffers;
+  auto* buffer = buffers.data();
+  for (PartialSumView& sum : sums) {
+    if (!sum.is_single_term) continue;
+    sum.bytes = DecodeRow(DispatchDtype::kBf16, hidden_size, sum.bytes, *buffer++);
+  }
+}
+
 }  // namespace
 
 Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
@@ -49,6 +60,8 @@ Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
 
 void Relay::StartToken(std::uint32_t source_handle, std::uint32_t token_index,
                        std::uint8_t progress, ByteView route, ByteView row) {
+  thread_local Bytes buffer;
+  if (config_.compresses_rows) row = EncodeRow(GetTag().dtype, config_.hidden_size, row, buffer);
   DistributeToken(kLocalPort,
                   {.progress = progress,
                    .handle = source_handle,
@@ -94,9 +107,9 @@ void Relay::HandleRecord(Port port, ByteView record) {
   if (type == RecordType::kDispatch) {
     const auto header = ReadHeader<DispatchHeader>(record);
     const ByteView body = record.subspan(sizeof(header));
-    const std::size_t row_bytes = GetDispatchRowBytes(GetTag().dtype, config_.hidden_size);
-    Require<CorruptData>(body.size() > row_bytes, "dispatch size={} is too small", record.size());
-    DistributeToken(port, header, body.first(body.size() - row_bytes), body.last(row_bytes));
+    const std::size_t route_size = header.route_size;
+    Require<CorruptData>(body.size() > route_size, "dispatch size={} is too small", record.size());
+    DistributeToken(port, header, body.first(route_size), body.subspan(route_size));
     return;
   }
   const auto header = ReadHeader<CombineHeader>(record);
@@ -108,8 +121,6 @@ void Relay::HandleRecord(Port port, ByteView record) {
               ParseUnavailableSlots(payload, header.slots, config_.GetMachineCount()), {});
   } else {
     const PartialSumView sum{payload, type == RecordType::kTerm};
-    Require<CorruptData>(!sum.is_single_term || payload.size() == config_.GetResultRowBytes(),
-                         "term has size={}", payload.size());
     AddAnswer(header.handle, header.slots, {}, {&sum, 1});
   }
 }
@@ -130,6 +141,7 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
       const ByteView subtree = reader.ReadSubtree();
       const std::size_t size = sizeof(header) + subtree.size() + row.size();
       header.header = {RecordType::kDispatch, size};
+      header.route_size = subtree.size();
       traffic_.AddDispatch(port, reader.GetSlots() & ~earlier_slots, size);
       transport_.SendStepRecord(stream_, port, ByteCategory::kDispatch,
                                 GetDispatchPriority(header.progress),
@@ -142,6 +154,8 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
         slot.slot < config_.top_k && slot.expert >= 0 && slot.expert < config_.expert_count,
         "route has slot={} expert={}", slot.slot, slot.expert);
   }
+  thread_local Bytes buffer;
+  if (!local_slots.empty()) row = DecodeRow(GetTag().dtype, config_.hidden_size, row, buffer);
   const bool is_two_call = GetTag().is_two_call != 0;
   Entry& entry = entries_[handle];
   entry.slots = reader.GetSlots();
@@ -181,6 +195,13 @@ void Relay::AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms) {
                 "term count={} slots={:#x}", count, slots);
   for (std::size_t index = 0; index < count; ++index) {
     sums[index] = {terms.subspan(index * row_bytes, row_bytes), true};
+  }
+  // A term that is added here is never encoded.
+  const Entry& entry = GetEntry(handle);
+  if (config_.compresses_rows && count == 1 && slots == entry.slots &&
+      entry.parent_port != kLocalPort) {
+    thread_local Bytes buffer;
+    sums[0].bytes = EncodeRow(DispatchDtype::kBf16, config_.hidden_size, terms, buffer);
   }
   AddAnswer(handle, slots, {}, {sums.data(), count});
 }
@@ -223,6 +244,8 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
     thread_local std::vector<PartialSumView> inputs;
     inputs.assign(sums.begin(), sums.end());
     entry.held_sums.AppendTo(inputs);
+    if (entry.parent_port == kLocalPort || inputs.size() > 1)
+      DecodeTerms(inputs, config_.hidden_size);
     if (entry.parent_port == kLocalPort) {
       listener_.HandleTokenComplete(*this, entry.parent_handle, {}, inputs);
     } else {

@@ -49,8 +49,9 @@ class RelayListener {
 };
 
 // One machine's part in the trees of one step in one epoch. It copies each token to its children,
-// and sends the exact sum of their results and its own to the parent. Methods that take records
-// throw CorruptData.
+// and sends the exact sum of their results and its own to the parent. Rows are compressed where
+// they enter a link and decompressed where they are used. Methods that take records throw
+// CorruptData.
 class Relay {
  public:
   // The references must outlive the relay. Its destruction drops its queued records.

@@ -15,7 +15,7 @@ enum class RecordType : std::uint8_t {
   kRouted,        // A source-routed message or a detour.
   kStepTag,       // Names the step of the records that follow in the frame.
   kDispatch,
-  kTerm,         // A combine record with one plain BF16 term.
+  kTerm,         // A combine record with one BF16 term, which may be compressed.
   kPartialSum,   // A combine record with an encoded sum.
   kUnavailable,  // A combine record whose payload is one or more UnavailableSlots.
   kDelivered,    // Two-call mode: the token has reached the subtree, whose hosts took `slots`.
@@ -88,14 +88,17 @@ struct StepTagRecord {
   StepTag tag;
 };
 
-// Followed by the encoded subtree and the row.
+// Followed by the encoded subtree and the row, which may be compressed.
 struct DispatchHeader {
   RecordHeader header;
   std::uint8_t progress = 0;  // The token's position in its source's send order, scaled to 0-255.
   std::uint32_t handle = 0;   // The sender's relay entry; the combine record returns it.
   MachineId source = 0;
-  std::uint32_t token_index = 0;
+  std::uint32_t token_index : 17 = 0;
+  std::uint32_t route_size : 15 = 0;
 };
+static_assert(kMaxBatchTokenCount <= 1U << 17U);
+static_assert(kMaxMachineCount * kRouteNodeBytes + kMaxTopK * kRouteSlotBytes < 1U << 15U);
 
 struct CombineHeader {
   RecordHeader header;
