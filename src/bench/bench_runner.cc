@@ -11,7 +11,7 @@
 #include "bench/membership_tracker.h"
 #include "cluster/node_probe.h"
 #include "io/clock.h"
-#include "runtime/link_fault.h"
+#include "link/link_fault.h"
 
 namespace hulmesh {
 namespace {

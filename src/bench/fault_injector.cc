@@ -6,8 +6,8 @@
 
 #include "cluster/fault_injection.h"
 #include "cluster/node_probe.h"
+#include "deployment/deployment.h"
 #include "io/clock.h"
-#include "runtime/deployment.h"
 
 namespace hulmesh {
 namespace {

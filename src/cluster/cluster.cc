@@ -18,12 +18,12 @@
 #include "cluster/host_checks.h"
 #include "cluster/process.h"
 #include "cluster/readiness.h"
+#include "deployment/credentials.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/temporary_directory.h"
+#include "link/link_fault.h"
 #include "runtime/cluster_log.h"
-#include "runtime/credentials.h"
-#include "runtime/link_fault.h"
 
 namespace hulmesh {
 namespace {

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "cluster/node_probe.h"
+#include "deployment/deployment.h"
 #include "io/state_directory.h"
-#include "runtime/deployment.h"
 #include "topology/cluster_config.h"
 
 // Starts and stops the processes of a cluster on this host.

@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "deployment/deployment.h"
 #include "io/state_directory.h"
-#include "runtime/deployment.h"
 
 // Starts the single processes of a cluster. `executable` is the `hulmesh` program.
 namespace hulmesh {

@@ -11,11 +11,11 @@
 #include "cluster/etcd_health.h"
 #include "cluster/etcd_member.h"
 #include "cluster/fault_injection.h"
+#include "deployment/credentials.h"
+#include "etcd/etcd_client.h"
+#include "etcd/etcd_connection.h"
 #include "io/clock.h"
 #include "io/temporary_directory.h"
-#include "runtime/credentials.h"
-#include "runtime/etcd_client.h"
-#include "runtime/etcd_connection.h"
 
 // These tests run real nodes and etcd members.
 namespace hulmesh {

@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "runtime/deployment.h"
-#include "runtime/etcd_connection.h"
+#include "deployment/deployment.h"
+#include "etcd/etcd_connection.h"
 
 namespace hulmesh {
 namespace {

@@ -11,11 +11,11 @@
 
 #include "base/check.h"
 #include "cluster/process.h"
+#include "deployment/credentials.h"
+#include "deployment/deployment.h"
+#include "etcd/etcd_connection.h"
 #include "io/clock.h"
 #include "io/files.h"
-#include "runtime/credentials.h"
-#include "runtime/deployment.h"
-#include "runtime/etcd_connection.h"
 
 namespace hulmesh {
 namespace {

@@ -9,9 +9,9 @@
 #include "cluster/etcd_member.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
+#include "deployment/deployment.h"
+#include "link/link_fault.h"
 #include "runtime/cluster_log.h"
-#include "runtime/deployment.h"
-#include "runtime/link_fault.h"
 
 namespace hulmesh {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "base/check.h"
 #include "cluster/etcd_member.h"
+#include "deployment/credentials.h"
 #include "io/memory_usage.h"
-#include "runtime/credentials.h"
 #include "runtime/daemon.h"
 
 namespace hulmesh {

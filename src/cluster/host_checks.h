@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/cluster_processes.h"
+#include "deployment/deployment.h"
 #include "io/state_directory.h"
-#include "runtime/deployment.h"
 
 // Checks that turn a start that would fail obscurely into one clear error.
 namespace hulmesh {

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "runtime/deployment.h"
+#include "deployment/deployment.h"
 #include "topology/topology.h"
 
 // A host file has one line per host, and '#' starts a comment:

@@ -9,9 +9,9 @@
 #include "cluster/etcd_health.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
+#include "deployment/deployment.h"
 #include "io/clock.h"
-#include "runtime/cable_checker.h"
-#include "runtime/deployment.h"
+#include "link/cable_checker.h"
 
 namespace hulmesh {
 namespace {

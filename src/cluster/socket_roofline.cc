@@ -17,7 +17,7 @@
 #include "io/clock.h"
 #include "io/poll_set.h"
 #include "io/unix_socket.h"
-#include "runtime/link_handshake.h"
+#include "link/link_handshake.h"
 
 namespace hulmesh {
 namespace {

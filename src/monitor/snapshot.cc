@@ -9,8 +9,8 @@
 
 #include "client/status_query.h"
 #include "cluster/node_probe.h"
+#include "deployment/credentials.h"
 #include "hulmesh/client.h"
-#include "runtime/credentials.h"
 
 namespace hulmesh {
 namespace {

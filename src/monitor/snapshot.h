@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "cluster/etcd_health.h"
+#include "deployment/deployment.h"
 #include "hulmesh/types.h"
 #include "io/state_directory.h"
 #include "protocol/cluster_status.h"
-#include "runtime/deployment.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "io/buffered_socket.h"
+#include "link/listener.h"
 #include "runtime/admin_messages.h"
-#include "runtime/listener.h"
 
 namespace hulmesh {
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "io/buffered_socket.h"
-#include "runtime/listener.h"
+#include "link/listener.h"
 
 namespace hulmesh {
 

@@ -9,21 +9,21 @@
 
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "etcd/etcd_client.h"
 #include "io/clock.h"
 #include "io/memory_usage.h"
+#include "link/cable_checker.h"
+#include "link/heartbeat_channel.h"
+#include "link/link.h"
+#include "link/link_fault.h"
+#include "link/stall_monitor.h"
 #include "node/node.h"
 #include "runtime/admin_server.h"
 #include "runtime/batching_policy.h"
-#include "runtime/cable_checker.h"
 #include "runtime/client_server.h"
-#include "runtime/etcd_client.h"
 #include "runtime/file_disk.h"
-#include "runtime/heartbeat_channel.h"
-#include "runtime/link.h"
-#include "runtime/link_fault.h"
 #include "runtime/memory_trimmer.h"
 #include "runtime/polling_policy.h"
-#include "runtime/stall_monitor.h"
 
 namespace hulmesh {
 namespace {

@@ -1,0 +1,182 @@
+#include "deployment/credentials.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "deployment/library_pointer.h"
+#include "io/files.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr int kValidityDays = 20 * 365;
+
+using Key = LibraryPointer<EVP_PKEY, EVP_PKEY_free>;
+using Certificate = LibraryPointer<X509, X509_free>;
+using MemoryFile = LibraryPointer<BIO, BIO_free>;
+
+void CheckOpenSsl(bool has_succeeded) {
+  Require<Error>(has_succeeded, "cannot process a certificate: OpenSSL error {:#x}",
+                 ERR_get_error());
+}
+
+Key GenerateKey() {
+  Key key(EVP_EC_gen("P-256"));
+  CheckOpenSsl(key != nullptr);
+  return key;
+}
+
+Certificate StartCertificate(const std::string& name, const Key& key) {
+  Certificate certificate(X509_new());
+  X509* const raw = certificate.get();
+  CheckOpenSsl(raw != nullptr && X509_set_version(raw, X509_VERSION_3) == 1 &&
+               ASN1_INTEGER_set_uint64(X509_get_serialNumber(raw), DrawRandomBits() | 1U) == 1 &&
+               // A day in the past allows for hosts whose clocks are behind.
+               X509_time_adj_ex(X509_getm_notBefore(raw), -1, 0, nullptr) != nullptr &&
+               X509_time_adj_ex(X509_getm_notAfter(raw), kValidityDays, 0, nullptr) != nullptr &&
+               X509_NAME_add_entry_by_txt(X509_get_subject_name(raw), "O", MBSTRING_ASC,
+                                          reinterpret_cast<const unsigned char*>(name.c_str()), -1,
+                                          -1, 0) == 1 &&
+               X509_set_pubkey(raw, key.get()) == 1);
+  return certificate;
+}
+
+void AddExtension(const Certificate& certificate, int identifier, const std::string& value) {
+  const LibraryPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, nullptr, identifier, value.c_str()));
+  CheckOpenSsl(extension != nullptr && X509_add_ext(certificate.get(), extension.get(), -1) == 1);
+}
+
+void SignCertificate(const Certificate& certificate, const Certificate& issuer, const Key& key) {
+  CheckOpenSsl(X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer.get())) == 1 &&
+               X509_sign(certificate.get(), key.get(), EVP_sha256()) > 0);
+}
+
+template <typename Encoder>
+void WritePemFile(const std::filesystem::path& path, Encoder encoder) {
+  const MemoryFile memory(BIO_new(BIO_s_mem()));
+  CheckOpenSsl(memory != nullptr && encoder(memory.get()) == 1);
+  char* text = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(memory.get(), &text));
+  WritePrivateFile(path, {text, size});
+}
+
+constexpr std::array kFileNames = {kSecretFileName, kAuthorityFileName, kCertificateFileName,
+                                   kKeyFileName};
+
+template <typename Object, typename Decoder>
+Object ReadPemFile(const std::filesystem::path& path, std::string_view kind, Decoder decoder) {
+  const std::string text = ReadWholeFile(path);
+  const MemoryFile memory(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  Object object(decoder(memory.get(), nullptr, nullptr, nullptr));
+  Require(object != nullptr, "{} is not a PEM {}", path.native(), kind);
+  return object;
+}
+
+Certificate ReadCertificate(const std::filesystem::path& path) {
+  return ReadPemFile<Certificate>(path, "certificate", PEM_read_bio_X509);
+}
+
+// Returns X509_V_OK, or the reason for which a TLS peer would reject the certificate now.
+int VerifyCertificate(const Certificate& certificate, const Certificate& authority) {
+  const LibraryPointer<X509_STORE, X509_STORE_free> store(X509_STORE_new());
+  const LibraryPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
+  CheckOpenSsl(store && context && X509_STORE_add_cert(store.get(), authority.get()) == 1 &&
+               X509_STORE_CTX_init(context.get(), store.get(), certificate.get(), nullptr) == 1 &&
+               X509_verify_cert(context.get()) >= 0);
+  return X509_STORE_CTX_get_error(context.get());
+}
+
+}  // namespace
+
+void CreateCredentials(const std::filesystem::path& directory,
+                       std::span<const std::string> host_ips) {
+  const Key authority_key = GenerateKey();
+  const Certificate authority = StartCertificate("Hulmesh cluster authority", authority_key);
+  AddExtension(authority, NID_basic_constraints, "critical,CA:TRUE");
+  AddExtension(authority, NID_key_usage, "critical,keyCertSign");
+  SignCertificate(authority, authority, authority_key);
+
+  // etcd checks a peer's source address, which is 127.0.0.1 for any loopback destination.
+  std::string names = "IP:127.0.0.1";
+  for (const std::string& ip : host_ips) names += ",IP:" + ip;
+  const Key key = GenerateKey();
+  const Certificate certificate = StartCertificate("Hulmesh cluster", key);
+  AddExtension(certificate, NID_key_usage, "critical,digitalSignature");
+  AddExtension(certificate, NID_ext_key_usage, "serverAuth,clientAuth");
+  AddExtension(certificate, NID_subject_alt_name, names);
+  SignCertificate(certificate, authority, authority_key);
+
+  CreatePrivateDirectory(directory);
+  WritePemFile(directory / kAuthorityFileName,
+               [&](BIO* output) { return PEM_write_bio_X509(output, authority.get()); });
+  WritePemFile(directory / kCertificateFileName,
+               [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
+  WritePemFile(directory / kKeyFileName, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+  std::string secret(sizeof(ClusterSecret), '\0');
+  randombytes_buf(secret.data(), secret.size());
+  WritePrivateFile(directory / kSecretFileName, secret);
+}
+
+void CopyCredentials(const std::filesystem::path& source,
+                     const std::filesystem::path& destination) {
+  CreatePrivateDirectory(destination);
+  for (const char* name : kFileNames) {
+    WritePrivateFile(destination / name, ReadWholeFile(source / name));
+  }
+}
+
+void ValidateCredentials(const std::filesystem::path& directory,
+                         std::span<const std::string> host_ips) {
+  std::ignore = LoadClusterSecret(directory);
+  const std::filesystem::path path = directory / kCertificateFileName;
+  const Certificate certificate = ReadCertificate(path);
+  const Key key = ReadPemFile<Key>(directory / kKeyFileName, "key", PEM_read_bio_PrivateKey);
+  Require(X509_check_private_key(certificate.get(), key.get()) == 1,
+          "{} is not the key of {}; copy all files of one `hulmesh credentials` run", kKeyFileName,
+          path.native());
+  const int error = VerifyCertificate(certificate, ReadCertificate(directory / kAuthorityFileName));
+  Require(error != X509_V_ERR_CERT_NOT_YET_VALID && error != X509_V_ERR_CERT_HAS_EXPIRED,
+          "{}: {}; check this host's clock", path.native(), X509_verify_cert_error_string(error));
+  Require(error == X509_V_OK,
+          "{} is not the issuer of {} ({}); copy all files of one `hulmesh credentials` run",
+          kAuthorityFileName, path.native(), X509_verify_cert_error_string(error));
+  for (const std::string& ip : host_ips) {
+    Require(X509_check_ip_asc(certificate.get(), ip.c_str(), 0) == 1,
+            "{} is not valid for host address {}; it was created for another host file",
+            path.native(), ip);
+  }
+}
+
+ClusterSecret LoadClusterSecret(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kSecretFileName;
+  const std::string content = ReadWholeFile(path);
+  ClusterSecret secret{};
+  Require<CorruptData>(content.size() == secret.size(), "{} has {} bytes, expected {}",
+                       path.native(), content.size(), secret.size());
+  std::ranges::copy(content, secret.begin());
+  return secret;
+}
+
+AuthorityFingerprint LoadAuthorityFingerprint(const std::filesystem::path& directory) {
+  AuthorityFingerprint fingerprint{};
+  CheckOpenSsl(X509_digest(ReadCertificate(directory / kAuthorityFileName).get(), EVP_sha256(),
+                           fingerprint.data(), nullptr) == 1);
+  return fingerprint;
+}
+
+std::uint64_t DrawRandomBits() {
+  Require<Error>(sodium_init() >= 0, "cannot initialize libsodium");
+  std::uint64_t bits = 0;
+  randombytes_buf(&bits, sizeof(bits));
+  return bits;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,61 @@
+#include "etcd/etcd_connection.h"
+
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "deployment/credentials.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::chrono::seconds kConnectionTimeout(1);
+
+std::string DescribeFailure(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+    case httplib::Error::ConnectionTimeout:
+      return "no connection; the member or its host is down";
+    case httplib::Error::SSLConnection:
+    case httplib::Error::Read:
+      return "no answer; the member is starting or paused, or rejects this host's certificate";
+    case httplib::Error::SSLServerVerification:
+      return "its certificate is from another authority, or not valid at this host's time";
+    default:
+      return httplib::to_string(error);
+  }
+}
+
+}  // namespace
+
+EtcdConnection::EtcdConnection(TcpAddress address,
+                               const std::filesystem::path& credentials_directory,
+                               std::chrono::seconds response_timeout)
+    : address_(std::move(address)),
+      client_(std::make_unique<httplib::SSLClient>(address_.ip, address_.port,
+                                                   credentials_directory / kCertificateFileName,
+                                                   credentials_directory / kKeyFileName)) {
+  Require<IoError>(client_->is_valid(), "cannot load the certificate and key in {}",
+                   credentials_directory.native());
+  client_->set_ca_cert_path(credentials_directory / kAuthorityFileName);
+  client_->enable_server_certificate_verification(true);
+  client_->set_keep_alive(true);
+  client_->set_tcp_nodelay(true);
+  client_->set_connection_timeout(kConnectionTimeout);
+  client_->set_read_timeout(response_timeout);
+  client_->set_write_timeout(std::min(response_timeout, kTransferTimeout));
+}
+
+EtcdConnection::~EtcdConnection() = default;
+
+nlohmann::json EtcdConnection::Post(const std::string& path, const std::string& body) {
+  const httplib::Result result = client_->Post(path, body, "application/json");
+  Require<IoError>(static_cast<bool>(result), "etcd at {}: {}", address_.ToString(),
+                   DescribeFailure(result.error()));
+  Require<IoError>(result->status == 200, "etcd at {} returned status {}: {:.200}",
+                   address_.ToString(), result->status, result->body);
+  return nlohmann::json::parse(result->body);
+}
+
+}  // namespace hulmesh

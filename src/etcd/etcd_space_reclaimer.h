@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <string_view>
+
+#include "deployment/deployment.h"
+
+namespace hulmesh {
+
+// Recovers etcd from its space quota. Once a member's database exceeds the quota, etcd raises the
+// alarm NOSPACE and refuses all writes until a client compacts the revisions, defragments the
+// members and clears the alarm.
+class EtcdSpaceReclaimer {
+ public:
+  EtcdSpaceReclaimer(Deployment deployment, std::filesystem::path credentials_directory);
+
+  // If `message` is etcd's error for the alarm, starts a recovery on a background thread, unless
+  // one is running. A recovery that fails is logged; the next error starts another.
+  void HandleEtcdError(std::string_view message);
+
+ private:
+  void ReclaimSpace() const;
+
+  const Deployment deployment_;
+  const std::filesystem::path credentials_directory_;
+  std::future<void> recovery_;  // Last, because its destructor waits for the thread.
+};
+
+}  // namespace hulmesh

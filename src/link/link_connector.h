@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <vector>
+
+#include "deployment/deployment.h"
+#include "io/buffered_socket.h"
+#include "link/link_handshake.h"
+#include "link/listener.h"
+
+namespace hulmesh {
+
+struct AuthenticatedConnection {
+  Port port = 0;
+  std::uint32_t session = 0;
+  BufferedSocket socket;
+};
+
+enum class LinkDemand : std::uint8_t {
+  kNone,     // The link is connected. The peer may still replace the connection.
+  kConnect,  // The link has no connection.
+  kRefuse,   // The link is cut, so no handshake may succeed.
+};
+
+// Dials and accepts the connections of one machine, and authenticates them.
+class LinkConnector {
+ public:
+  using Demands = std::array<LinkDemand, kPortCount>;
+
+  // `config` must outlive the object. Throws IoError if the machine's port is in use.
+  LinkConnector(const ClusterConfig& config, const Deployment& deployment,
+                const ClusterIdentity& identity, MachineId machine);
+
+  void AddTo(PollSet& poll_set) const;
+  [[nodiscard]] Time GetNextDeadline(const Demands& demands) const;
+  // Advances all handshakes and returns those that are complete.
+  [[nodiscard]] std::vector<AuthenticatedConnection> HandleEvents(const PollSet& poll_set,
+                                                                  const Demands& demands, Time now);
+
+ private:
+  struct Attempt {
+    BufferedSocket socket;
+    LinkHandshake handshake;
+    std::optional<Port> dialed_port;
+    Time start_time;
+
+    [[nodiscard]] Time GetDeadline() const;
+  };
+  struct Dialer {
+    bool is_active = false;
+    Time retry_time{};
+    Duration backoff{};
+  };
+
+  [[nodiscard]] bool NeedsDial(Port port, const Demands& demands) const;
+  void StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port, Time now);
+  void TuneRemoteLink(const FileDescriptor& socket) const;
+  void Dial(Port port, Time now);
+  void AcceptConnections(Listener& listener, const PollSet& poll_set, Time now);
+  // Returns false if the attempt has failed.
+  bool AdvanceAttempt(Attempt& attempt, const PollSet& poll_set, const Demands& demands, Time now);
+  void LogFailure(const Error& error, Time now);
+  void ScheduleRedial(Port port, bool has_succeeded, Time attempt_time);
+
+  const ClusterConfig& config_;
+  const PortAddresses addresses_;
+  const bool is_wired_;
+  ClusterIdentity identity_;
+  MachineId machine_;
+  std::vector<Listener> tcp_listeners_;
+  Listener local_listener_;
+  std::list<Attempt> attempts_;  // Oldest first.
+  std::array<Dialer, kPortCount> dialers_;
+  Time next_warning_time_{};
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,114 @@
+#include "link/link_handshake.h"
+
+#include <sodium.h>
+
+namespace hulmesh {
+namespace {
+
+constexpr std::uint64_t kMagic = 0x004853454D4C5548;  // "HULMESH".
+
+// Every protocol version must keep this layout, so that a mismatch can be reported.
+struct Greeting {
+  std::uint64_t magic = kMagic;
+  std::uint32_t protocol_version = 0;
+  LinkId link = 0;  // The sender's direction.
+  std::uint64_t cluster_id = 0;
+  std::uint64_t config_digest = 0;
+  std::array<std::uint64_t, 2> nonce{};
+  HULMESH_FIELDS(magic, protocol_version, link, cluster_id, config_digest, nonce)
+};
+constexpr std::size_t kGreetingBytes = 48;
+static_assert(sizeof(Greeting) == kGreetingBytes);
+
+}  // namespace
+
+LinkHandshake::LinkHandshake(const ClusterIdentity& identity, const Topology& topology,
+                             MachineId machine, std::optional<Port> dialed_port)
+    : identity_(&identity),
+      topology_(&topology),
+      machine_(machine),
+      port_(dialed_port),
+      is_dialer_(dialed_port.has_value()) {
+  if (is_dialer_) SendGreeting();
+}
+
+std::size_t LinkHandshake::HandleBytes(ByteView bytes) {
+  std::size_t offset = 0;
+  if (stage_ == Stage::kGreeting && bytes.size() >= kGreetingBytes) {
+    HandleGreeting(bytes.first(kGreetingBytes));
+    offset = kGreetingBytes;
+  }
+  if (stage_ == Stage::kProof && bytes.size() >= offset + sizeof(Digest)) {
+    HandleProof(bytes.subspan(offset, sizeof(Digest)));
+    offset += sizeof(Digest);
+  }
+  return offset;
+}
+
+std::uint32_t LinkHandshake::GetSession() const {
+  return LoadUnaligned<std::uint32_t>(ComputeDigest(Purpose::kSession).data()) | 1U;
+}
+
+LinkHandshake::Digest LinkHandshake::ComputeDigest(Purpose purpose) const {
+  const Bytes message = purpose == Purpose::kClusterId ? Encode(purpose, identity_->authority)
+                                                       : Encode(purpose, transcript_);
+  Digest digest{};
+  crypto_auth(digest.data(), message.data(), message.size(), identity_->secret.data());
+  return digest;
+}
+
+std::uint64_t LinkHandshake::ComputeClusterId() const {
+  return LoadUnaligned<std::uint64_t>(ComputeDigest(Purpose::kClusterId).data());
+}
+
+void LinkHandshake::SendGreeting() {
+  const Greeting greeting{.protocol_version = identity_->protocol_version,
+                          .link = MakeLinkId(machine_, port_.value_or(0)),
+                          .cluster_id = ComputeClusterId(),
+                          .config_digest = identity_->config_digest,
+                          .nonce = {DrawRandomBits(), DrawRandomBits()}};
+  Writer(transcript_).Write(greeting);
+  Writer(output_).Write(greeting);
+}
+
+void LinkHandshake::SendProof() {
+  Writer(output_).Write(
+      ComputeDigest(is_dialer_ ? Purpose::kDialerProof : Purpose::kAcceptorProof));
+}
+
+void LinkHandshake::HandleGreeting(ByteView bytes) {
+  const auto greeting = Decode<Greeting>(bytes);
+  Require<Error>(greeting.magic == kMagic, "the peer is not a Hulmesh node");
+  transcript_.insert(transcript_.end(), bytes.begin(), bytes.end());
+  const bool is_known_link = greeting.link < static_cast<LinkId>(topology_->GetLinkIdCount());
+  const Endpoint target = is_known_link ? topology_->GetEndpoint(greeting.link) : Endpoint{};
+  if (!is_dialer_) {
+    if (target.machine == machine_ && IsDialedLink(*topology_, greeting.link)) port_ = target.port;
+    SendGreeting();
+  }
+  Require<Error>(greeting.protocol_version == identity_->protocol_version,
+                 "the peer has protocol version {}, and this node has version {}",
+                 greeting.protocol_version, identity_->protocol_version);
+  Require<Error>(greeting.cluster_id == ComputeClusterId(),
+                 "the peer belongs to cluster {:016x}, and this node to cluster {:016x}: their "
+                 "credentials differ",
+                 greeting.cluster_id, ComputeClusterId());
+  Require<Error>(greeting.config_digest == identity_->config_digest,
+                 "the peer was started with other cluster flags or another host file");
+  Require<Error>(target.machine == machine_ && target.port == port_,
+                 "the peer is port {} of machine {}, which is not wired to this end",
+                 greeting.link % kPortCount, greeting.link / kPortCount);
+  if (!is_dialer_) SendProof();
+  stage_ = Stage::kProof;
+}
+
+void LinkHandshake::HandleProof(ByteView bytes) {
+  const Digest expected =
+      ComputeDigest(is_dialer_ ? Purpose::kAcceptorProof : Purpose::kDialerProof);
+  Require<Error>(crypto_verify_32(expected.data(), bytes.data()) == 0,
+                 "the peer does not hold the cluster's secret");
+  if (is_dialer_) SendProof();
+  stage_ = Stage::kComplete;
+}
+
+}  // namespace hulmesh
