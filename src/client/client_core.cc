@@ -130,7 +130,8 @@ StepPointer ClientCore::SubmitStep(std::span<const TokenBatch> batches, const St
                                    bool is_two_call, bool waits_for_acknowledgement) {
   RequireOpen();
   Require(driver_.has_value(), "a client without ranks cannot submit a step");
-  if (waits_for_acknowledgement) DiscardEarlierSteps(UINT64_MAX);
+  // After a failure the job starts again only when all calls up to the failed one are decided.
+  DiscardEarlierSteps(waits_for_acknowledgement ? UINT64_MAX : failed_serial_.load());
   const ClusterSettings& settings = group_.settings;
   StepPointer step;
   try {
@@ -174,7 +175,10 @@ void ClientCore::RejectStep(const std::string& reason, const StepOptions& option
   const bool has_valid_timeout = options.timeout && options.timeout->count() >= 0;
   const auto step = CreateStep(options, has_valid_timeout ? *options.timeout : default_timeout_);
   step->description.rejection = reason.empty() ? "no reason given" : reason;
-  driver_->Update([&](ClientSession& session, Time now) { session.AddCall(step, now); });
+  driver_->Update([&](ClientSession& session, Time now) {
+    session.AddCall(step, now);
+    RecordFailedCall(*step);
+  });
 }
 
 bool ClientCore::WaitForStep(const ClientStep& step, bool ClientCall::*flag, TimePoint deadline) {
@@ -196,7 +200,10 @@ void ClientCore::FinishStep(const StepPointer& step, bool ClientCall::*flag) {
   }
   const auto error = GetDriver().Inspect([&](const ClientSession&) { return step->error; });
   if (!error) return;
-  GetDriver().Update([&](ClientSession& session, Time) { session.RecordErrorDelivery(step); });
+  GetDriver().Update([&](ClientSession& session, Time) {
+    session.RecordErrorDelivery(step);
+    RecordFailedCall(*step);
+  });
   std::rethrow_exception(error);
 }
 
@@ -227,8 +234,15 @@ void ClientCore::ThrowRefusals(std::string message, StepResult result) {
   throw TokensRefused(message, std::move(result));
 }
 
+void ClientCore::RecordFailedCall(const ClientStep& step) {
+  if (step.error) failed_serial_ = std::max(failed_serial_.load(), step.serial);
+}
+
 void ClientCore::CancelStep(const StepPointer& step, const std::string& cause) {
-  GetDriver().Update([&](ClientSession& session, Time) { session.CancelCall(step, cause); });
+  GetDriver().Update([&](ClientSession& session, Time) {
+    session.CancelCall(step, cause);
+    RecordFailedCall(*step);
+  });
 }
 
 void ClientCore::DiscardStep(ClientStep& step) {
@@ -241,7 +255,7 @@ void ClientCore::DiscardStep(ClientStep& step) {
 
 std::vector<StepPointer> ClientCore::ListOpenDispatches(std::uint64_t end_serial,
                                                         bool of_all_threads) {
-  if (!group_.settings.has_client_experts) return {};
+  if (!group_.settings.has_client_experts || end_serial == 0) return {};
   return GetDriver().Inspect([&](const ClientSession& session) {
     std::vector<StepPointer> steps;
     for (const CallPointer& call : session.GetCalls()) {

@@ -58,6 +58,7 @@ class ClientCore {
   void HandleEvents(std::size_t connection, ConnectionEvents& events);
   [[nodiscard]] StepPointer CreateStep(const StepOptions& options, Timeout timeout) const;
   void RequireWindowSpace();
+  void RecordFailedCall(const ClientStep& step);  // With the lock of the session.
   // Returns the open handles before the call `end_serial`, of this thread or of all.
   [[nodiscard]] std::vector<StepPointer> ListOpenDispatches(std::uint64_t end_serial,
                                                             bool of_all_threads);
@@ -74,7 +75,8 @@ class ClientCore {
   ConnectionPool connections_;
   ExpertService experts_;
   WeightLoader loader_;
-  std::optional<SessionDriver> driver_;  // Empty for a client without ranks.
+  std::optional<SessionDriver> driver_;           // Empty for a client without ranks.
+  std::atomic<std::uint64_t> failed_serial_ = 0;  // Of the latest call whose exception was thrown.
   std::atomic<bool> is_closed_ = false;
   std::atomic<bool> is_interruptible_ = true;
   std::once_flag stop_flag_;

@@ -11,10 +11,12 @@
 #include <latch>
 #include <thread>
 
-#include "client/message_stream.h"
+#include "io/buffered_socket.h"
+#include "io/shared_stream.h"
 #include "io/state_directory.h"
 #include "io/temporary_directory.h"
 #include "io/unix_socket.h"
+#include "protocol/client_messages.h"
 
 namespace hulmesh {
 namespace {
@@ -47,7 +49,8 @@ Bytes MakeRow(std::uint16_t value) {
 class ScriptedConnection {
  public:
   explicit ScriptedConnection(const FileDescriptor& listener)
-      : stream_((WaitUntilReadable(listener.Get()), AcceptConnection(listener))),
+      : socket_((WaitUntilReadable(listener.Get()), AcceptConnection(listener))),
+        shared_((WaitUntilReadable(GetDescriptor()), SharedStream::Accept(GetDescriptor()))),
         client_(Receive<Hello>().client.id) {
     Send(Welcome{.cluster = 1});
   }
@@ -59,19 +62,36 @@ class ScriptedConnection {
       while (const auto message = TakeClientMessage(input_)) {
         if (message->type == Message::kType) return Decode<Message>(message->body);
       }
-      WaitUntilReadable(stream_.GetDescriptor());
-      input_ = stream_.Receive(buffer_);
+      buffer_ = Bytes(input_.begin(), input_.end());
+      ReadInput();
+      input_ = buffer_;
     }
   }
   template <typename Message>
   void Send(const Message& message) {
-    stream_.Enqueue(EncodeClientMessage(message));
-    while (stream_.HasOutput()) stream_.Flush();
+    const Bytes bytes = EncodeClientMessage(message);
+    if (!shared_) return socket_.Send(bytes);
+    ASSERT_EQ(shared_->Write(bytes), bytes.size());
+    ASSERT_FALSE(shared_->Flush(/*has_more=*/false));
   }
   [[nodiscard]] ClientId GetClient() const { return client_; }
 
  private:
-  internal::MessageStream stream_;
+  [[nodiscard]] int GetDescriptor() const { return socket_.GetDescriptor().Get(); }
+  void ReadInput() {
+    const auto append = [&](ByteView bytes) {
+      buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+      return bytes.size();
+    };
+    if (!shared_ || shared_->PrepareToWait()) WaitUntilReadable(GetDescriptor());
+    const bool is_open = shared_ && shared_->ReadWakeups();
+    const std::size_t byte_count =
+        shared_ ? shared_->Receive(append).value() : socket_.Receive(append);
+    Require<IoError>(is_open || byte_count > 0, "the client closed the connection");
+  }
+
+  BufferedSocket socket_;
+  std::unique_ptr<SharedStream> shared_;
   Bytes buffer_;
   ByteView input_;
   ClientId client_;
@@ -308,6 +328,15 @@ TEST_F(ClientTest, DiscardsEarlierHandleBeforeWaitingForAcknowledgement) {
   EXPECT_THAT([&] { client_->Combine(handle, {}); },
               ThrowsMessage<InvalidArgument>(HasSubstr("discarded")));
   EXPECT_NO_THROW(client_->Close());
+}
+
+TEST_F(ClientTest, DiscardsHandleBeforeFailedCallOnTheNextCall) {
+  Connect();
+  const DispatchHandle handle = DispatchToken(0);
+  client_->Submit(MakeBatches()).Cancel();
+  EXPECT_TRUE(handle.IsOpen());
+  const DispatchHandle next_handle = client_->SubmitDispatch(MakeBatches());
+  EXPECT_FALSE(handle.IsOpen());
 }
 
 TEST_F(ClientTest, ServesExpertsWhileOtherThreadsDispatchAndCombine) {

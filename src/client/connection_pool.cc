@@ -119,7 +119,7 @@ void ConnectionPool::CopyBorrowedBytes() {
   for (const auto& connection : connections_) connection->CopyBorrowedBytes();
 }
 
-void ConnectionPool::HandleEvents(EventLoop& loop, int timeout_milliseconds, Bytes& buffer) {
+void ConnectionPool::HandleEvents(EventLoop& loop, int timeout_milliseconds) {
   std::array<epoll_event, 64> events{};
   const int event_count =
       epoll_wait(loop.epoll.Get(), events.data(), events.size(), timeout_milliseconds);
@@ -129,25 +129,23 @@ void ConnectionPool::HandleEvents(EventLoop& loop, int timeout_milliseconds, Byt
       for (RankConnection* connection : loop.connections) connection->StartWriting();
     } else {
       auto* const connection = static_cast<RankConnection*>(tag);
-      ConnectionEvents received = connection->HandleEvents(events[index].events, buffer);
+      ConnectionEvents received = connection->HandleEvents();
       handler_(connection->GetIndex(), received);
     }
   }
 }
 
 void ConnectionPool::RunDedicatedThread(const std::stop_token& stop, EventLoop& loop) {
-  Bytes buffer;
-  while (!stop.stop_requested()) HandleEvents(loop, -1, buffer);
+  while (!stop.stop_requested()) HandleEvents(loop, -1);
 }
 
 void ConnectionPool::RunAlternatingThread(const std::stop_token& stop, EventLoop& loop) {
-  Bytes buffer;
   while (!stop.stop_requested()) {
     epoll_event event{};
     if (epoll_wait(loop.turn_epoll.Get(), &event, 1, -1) != 1 || event.data.ptr != &loop) continue;
     {
       const std::lock_guard lock(loop.mutex);
-      HandleEvents(loop, 0, buffer);
+      HandleEvents(loop, 0);
     }
     WatchDescriptor(loop.turn_epoll, EPOLL_CTL_MOD, loop.epoll, kOneShotEvents, &loop);
     if (loop.is_calling_task.exchange(true)) {

@@ -57,7 +57,7 @@ class ConnectionPool {
     std::atomic<bool> is_calling_task = false;
   };
 
-  void HandleEvents(EventLoop& loop, int timeout_milliseconds, Bytes& buffer);
+  void HandleEvents(EventLoop& loop, int timeout_milliseconds);
   void WakeLoops();
   void RunDedicatedThread(const std::stop_token& stop, EventLoop& loop);
   void RunAlternatingThread(const std::stop_token& stop, EventLoop& loop);

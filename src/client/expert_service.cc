@@ -10,7 +10,7 @@ namespace {
 
 // Bounds a thread's memory and the delay of the first reply.
 constexpr std::size_t kMaxBatchBytes = 8 << 20;
-constexpr std::size_t kReplyBatchBytes = 64 << 10;  // Written while it is still in the cache.
+constexpr std::size_t kReplyBatchBytes = 128 << 10;  // Read while it is still in the cache.
 
 struct SlotTask {
   std::uint16_t layer;
@@ -34,7 +34,6 @@ struct ExpertService::Workspace {
   std::vector<std::int32_t> row_counts;
   std::vector<std::uint16_t> outputs;
   std::vector<const std::uint8_t*> slot_outputs;  // By slot_index; null if the expert failed.
-  Bytes replies;
 };
 
 ExpertService::ExpertService(const GroupDescription& group, const ClientOptions& options,
@@ -208,29 +207,26 @@ void ExpertService::SendTerms(RankConnection& connection, std::uint64_t generati
   const int hidden_size = group_.settings.hidden_size;
   const std::size_t term_bytes = std::size_t{2} * hidden_size;
   std::span<const std::uint8_t* const> outputs = workspace.slot_outputs;
-  Bytes& replies = workspace.replies;
-  const auto send_replies = [&] {
-    connection.SendReplies(generation, replies);
-    replies.clear();
+  std::span<const ExpertRequest> requests = workspace.GetRequests();
+  const auto append_replies = [&](MessageStream& stream) {
+    for (std::size_t byte_count = 0; !requests.empty() && byte_count < kReplyBatchBytes;
+         requests = requests.subspan(1)) {
+      const std::vector<SlotAssignment>& slots = requests.front().slots;
+      ExpertReply reply{.request_id = requests.front().request_id};
+      for (std::size_t slot = 0; slot < slots.size(); ++slot) {
+        if (outputs[slot] == nullptr) reply.failed_slots |= SlotMask{1} << slots[slot].slot;
+      }
+      const std::size_t term_count = reply.failed_slots != 0 ? 0 : slots.size();
+      stream.AppendHeader(reply, term_count * term_bytes);
+      for (std::size_t slot = 0; slot < term_count; ++slot) {
+        ComputeTerm(slots[slot].weight, outputs[slot], hidden_size, stream.AppendSpace(term_bytes));
+      }
+      outputs = outputs.subspan(slots.size());
+      byte_count += term_count * term_bytes;
+    }
   };
-  for (const ExpertRequest& request : workspace.GetRequests()) {
-    if (replies.size() >= kReplyBatchBytes) send_replies();
-    const auto slot_outputs = outputs.first(request.slots.size());
-    outputs = outputs.subspan(slot_outputs.size());
-    ExpertReply reply{.request_id = request.request_id};
-    for (std::size_t slot = 0; slot < slot_outputs.size(); ++slot) {
-      if (slot_outputs[slot] == nullptr)
-        reply.failed_slots |= SlotMask{1} << request.slots[slot].slot;
-    }
-    const std::size_t term_count = reply.failed_slots != 0 ? 0 : slot_outputs.size();
-    AppendMessageHeader(reply, term_count * term_bytes, replies);
-    for (std::size_t slot = 0; slot < term_count; ++slot) {
-      replies.resize(replies.size() + term_bytes);
-      ComputeTerm(request.slots[slot].weight, slot_outputs[slot], hidden_size,
-                  &replies[replies.size() - term_bytes]);
-    }
+  while (!requests.empty() && connection.WriteReplies(generation, append_replies)) {
   }
-  send_replies();
 }
 
 }  // namespace hulmesh::internal

@@ -47,22 +47,12 @@ void SetPrivate(int descriptor, bool is_private) {
 
 std::uint64_t GetForkCount() { return GetForkState().fork_count; }
 
-PrivateSocket::PrivateSocket(FileDescriptor socket) : socket_(std::move(socket)) {
-  SetPrivate(socket_.Get(), true);
-}
+ForkGuard::ForkGuard(int socket) : socket_(socket) { SetPrivate(socket_, true); }
 
-PrivateSocket& PrivateSocket::operator=(PrivateSocket&& other) noexcept {
-  Close();
-  socket_ = std::move(other.socket_);
-  return *this;
-}
-
-void PrivateSocket::Close() {
-  if (!socket_.IsOpen()) return;
+ForkGuard::~ForkGuard() {
   // A child may have been forked before the socket was registered, or without the handlers.
-  shutdown(socket_.Get(), SHUT_RDWR);
-  SetPrivate(socket_.Get(), false);
-  socket_.Close();
+  shutdown(socket_, SHUT_RDWR);
+  SetPrivate(socket_, false);
 }
 
 }  // namespace hulmesh::internal

@@ -2,28 +2,22 @@
 
 #include <cstdint>
 
-#include "io/file_descriptor.h"
-
 namespace hulmesh::internal {
 
 // Changes in the child of each fork.
 [[nodiscard]] std::uint64_t GetForkCount();
 
-// A socket that a forked child closes at once, so that it ends with its owner. The child must not
-// destroy an inherited object.
-class PrivateSocket {
+// Makes a forked child close `socket` at once, so that the connection ends with its owner. It must
+// be destroyed before the socket is closed, and a child must not destroy an inherited one.
+class ForkGuard {
  public:
-  explicit PrivateSocket(FileDescriptor socket);
-  PrivateSocket(PrivateSocket&& other) noexcept = default;
-  PrivateSocket& operator=(PrivateSocket&& other) noexcept;
-  ~PrivateSocket() { Close(); }
-
-  [[nodiscard]] int Get() const { return socket_.Get(); }
+  explicit ForkGuard(int socket);
+  ForkGuard(const ForkGuard&) = delete;
+  ForkGuard& operator=(const ForkGuard&) = delete;
+  ~ForkGuard();
 
  private:
-  void Close();
-
-  FileDescriptor socket_;
+  int socket_;
 };
 
 }  // namespace hulmesh::internal

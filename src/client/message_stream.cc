@@ -2,47 +2,45 @@
 
 #include <sys/socket.h>
 
-#include <algorithm>
-#include <array>
-
 namespace hulmesh::internal {
 namespace {
 
-constexpr std::size_t kReadBytes = 256 << 10;
-constexpr std::size_t kMaxMergedBytes = 4 << 10;
-constexpr std::size_t kMaxSegmentsPerWrite = 256;
-
-bool IsTransient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
+constexpr std::size_t kSegmentBytes = 64 << 10;
 
 }  // namespace
 
-void MessageStream::Enqueue(Bytes bytes, ByteView borrowed) {
-  if (HasOutput() && output_.back().TryAppend(bytes)) bytes.clear();
-  if (!bytes.empty()) {
-    Segment& segment = output_.emplace_back();
-    segment.owned = std::move(bytes);
-    segment.unwritten = segment.owned;
+void MessageStream::Append(ByteView bytes) {
+  if (!HasOutput()) bytes = bytes.subspan(shared_.Write(bytes));
+  if (!bytes.empty()) CopyBytes(bytes, AppendSpace(bytes.size()));
+}
+
+void MessageStream::AppendBorrowed(ByteView bytes) {
+  if (!HasOutput()) bytes = bytes.subspan(shared_.Write(bytes));
+  if (!bytes.empty()) output_.push_back({.unwritten = bytes});
+}
+
+std::uint8_t* MessageStream::AppendSpace(std::size_t byte_count) {
+  if (!HasOutput()) {
+    if (const auto space = shared_.GetSpace(); space.size() >= byte_count) {
+      shared_.Commit(byte_count);
+      return space.data();
+    }
   }
-  if (!borrowed.empty()) output_.push_back({.unwritten = borrowed});
+  const bool follows_owned_bytes = HasOutput() && !output_.back().owned.empty();
+  if (!follows_owned_bytes ||
+      output_.back().owned.size() + byte_count > output_.back().owned.capacity()) {
+    Segment& segment = output_.emplace_back();
+    segment.owned.reserve(std::max(byte_count, follows_owned_bytes ? kSegmentBytes : 0));
+    segment.unwritten = {segment.owned.data(), 0};
+  }
+  Segment& segment = output_.back();
+  segment.owned.resize(segment.owned.size() + byte_count);
+  segment.unwritten = {segment.unwritten.data(), segment.unwritten.size() + byte_count};
+  return &segment.owned[segment.owned.size() - byte_count];
 }
 
 void MessageStream::CopyBorrowedBytes() {
   for (Segment& segment : output_) segment.CopyIfBorrowed();
-}
-
-void MessageStream::Send(ByteView bytes) {
-  if (bytes.empty()) return;
-  Enqueue({}, bytes);
-  Flush();
-  if (HasOutput()) output_.back().CopyIfBorrowed();
-}
-
-bool MessageStream::Segment::TryAppend(ByteView bytes) {
-  if (owned.empty() || owned.size() + bytes.size() > kMaxMergedBytes) return false;
-  const std::size_t written_bytes = owned.size() - unwritten.size();
-  owned.insert(owned.end(), bytes.begin(), bytes.end());
-  unwritten = ByteView(owned).subspan(written_bytes);
-  return true;
 }
 
 void MessageStream::Segment::CopyIfBorrowed() {
@@ -52,53 +50,36 @@ void MessageStream::Segment::CopyIfBorrowed() {
 }
 
 void MessageStream::Flush() {
-  while (HasOutput()) {
-    std::array<iovec, kMaxSegmentsPerWrite> vectors;
-    msghdr header{.msg_iov = vectors.data(),
-                  .msg_iovlen = std::min(output_.size(), vectors.size())};
-    std::size_t offered_bytes = 0;
-    for (std::size_t index = 0; index < header.msg_iovlen; ++index) {
-      const ByteView bytes = output_[index].unwritten;
-      vectors[index] = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
-      offered_bytes += bytes.size();
+  do {
+    for (; HasOutput(); output_.pop_front()) {
+      ByteView& bytes = output_.front().unwritten;
+      bytes = bytes.subspan(shared_.Write(bytes));
+      if (!bytes.empty()) break;
     }
-    const ssize_t written_bytes = sendmsg(socket_.Get(), &header, MSG_NOSIGNAL);
-    if (written_bytes < 0) {
-      if (!IsTransient(errno)) ShutDown();
-      return;
+  } while (shared_.Flush(/*has_more=*/HasOutput()));
+}
+
+void MessageStream::Receive(const Handler& handler) {
+  const SharedStream::Consumer consume = [&](ByteView input) {
+    ByteView remaining = input;
+    for (ByteView start = input; const auto message = TakeClientMessage(remaining);
+         start = remaining) {
+      handler(*message, start.first(start.size() - remaining.size()));
     }
-    DiscardWrittenBytes(written_bytes);
-    if (static_cast<std::size_t>(written_bytes) < offered_bytes) return;
+    return input.size() - remaining.size();
+  };
+  if (!std::exchange(has_input_, true)) {
+    // A node that has no space for another client says so on the socket. A wake-up is a zero.
+    std::array<std::uint8_t, 256> bytes{};
+    const ssize_t size = recv(socket_.Get(), bytes.data(), bytes.size(), MSG_PEEK);
+    if (size > 0 && bytes[0] != 0) consume(ByteView(bytes).first(size));
   }
-}
-
-void MessageStream::DiscardWrittenBytes(std::size_t byte_count) {
-  while (HasOutput() && byte_count >= output_.front().unwritten.size()) {
-    byte_count -= output_.front().unwritten.size();
-    output_.pop_front();
-  }
-  if (HasOutput()) output_.front().unwritten = output_.front().unwritten.subspan(byte_count);
-}
-
-void MessageStream::ShutDown() {
-  output_.clear();
-  shutdown(socket_.Get(), SHUT_RDWR);
-}
-
-ByteView MessageStream::Receive(Bytes& buffer) {
-  const std::size_t offset = partial_message_.size();
-  if (buffer.size() < offset + kReadBytes) buffer.resize(offset + kReadBytes);
-  const ssize_t read_bytes = recv(socket_.Get(), &buffer[offset], kReadBytes, 0);
-  if (read_bytes < 0 && IsTransient(errno)) return {};
-  Require<IoError>(read_bytes > 0, "the node closed the connection");
-  std::copy(partial_message_.begin(), partial_message_.end(), buffer.begin());
-
-  const ByteView input(buffer.data(), offset + read_bytes);
-  ByteView remainder = input;
-  while (TakeClientMessage(remainder)) {
-  }
-  partial_message_.assign(remainder.begin(), remainder.end());
-  return input.first(input.size() - remainder.size());
+  const bool is_open = shared_.ReadWakeups();
+  // What the node writes from now on comes with another wake-up, so one rank cannot keep the
+  // thread.
+  std::ignore = shared_.PrepareToWait();
+  Require<CorruptData>(shared_.Receive(consume).has_value(), "shared memory has invalid positions");
+  Require<IoError>(is_open, "the node closed the connection");
 }
 
 }  // namespace hulmesh::internal

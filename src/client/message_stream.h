@@ -4,57 +4,61 @@
 #include <optional>
 
 #include "client/fork_guard.h"
+#include "io/shared_stream.h"
 #include "protocol/client_messages.h"
 
 namespace hulmesh::internal {
 
-// Appends `message`, whose last field is an empty ByteView, as if that field had `payload_bytes`.
-// The caller supplies those bytes next.
-template <typename Message>
-void AppendMessageHeader(const Message& message, std::size_t payload_bytes, Bytes& output) {
-  const std::size_t start = output.size();
-  AppendClientMessage(message, output);
-  const std::size_t size_offset = output.size() - sizeof(std::uint32_t);
-  StoreUnaligned(&output[start], static_cast<std::uint32_t>(size_offset - start + payload_bytes));
-  StoreUnaligned(&output[size_offset], static_cast<std::uint32_t>(payload_bytes));
-}
-
-// Buffered, non-blocking I/O of client messages on one socket. Not thread-safe.
+// Non-blocking I/O of client messages through memory that is shared with the node. Not thread-safe.
 class MessageStream {
  public:
-  explicit MessageStream(FileDescriptor socket) : socket_(std::move(socket)) {}
+  // Throws IoError.
+  explicit MessageStream(FileDescriptor socket)
+      : socket_(std::move(socket)), shared_(SharedStream::Offer(socket_.Get())) {}
 
   [[nodiscard]] int GetDescriptor() const { return socket_.Get(); }
   [[nodiscard]] bool HasOutput() const { return !output_.empty(); }
 
-  // Queues `bytes` and then `borrowed`, which must stay valid until it is written or copied.
-  void Enqueue(Bytes bytes, ByteView borrowed = {});
+  // Appends `bytes` to the output, and keeps a copy of what does not fit the shared memory.
+  void Append(ByteView bytes);
+  // The same without that copy: `bytes` must stay valid until they are written or copied.
+  void AppendBorrowed(ByteView bytes);
   void CopyBorrowedBytes();
-  // Writes what the socket accepts. A failure shuts the socket down, which Receive then reports.
+  // Appends `byte_count` bytes, which the caller fills in before its next call.
+  [[nodiscard]] std::uint8_t* AppendSpace(std::size_t byte_count);
+  // Appends `message`, whose last field is an empty ByteView, as if that field had `payload_bytes`.
+  // The caller appends those bytes next.
+  template <typename Message>
+  void AppendHeader(const Message& message, std::size_t payload_bytes) {
+    header_.clear();
+    AppendClientMessage(message, header_);
+    const std::size_t size_offset = header_.size() - sizeof(std::uint32_t);
+    StoreUnaligned(header_.data(), static_cast<std::uint32_t>(size_offset + payload_bytes));
+    StoreUnaligned(&header_[size_offset], static_cast<std::uint32_t>(payload_bytes));
+    Append(header_);
+  }
+  // Lets the node read the output. If some is left, the socket becomes readable when there is
+  // space.
   void Flush();
-  // Like Enqueue and Flush, but copies only what the socket does not accept.
-  void Send(ByteView bytes);
-  // Discards the output. Receive throws after it has returned the input that had arrived.
-  void ShutDown();
-  // Reads once and returns whole messages, stored in `buffer`. Throws IoError at the end of the
-  // stream, or CorruptData.
-  [[nodiscard]] ByteView Receive(Bytes& buffer);
+  // Passes whole messages to `handler`, together with their encoding. The views are valid during
+  // that call. Throws IoError after the last message of the stream, or CorruptData.
+  using Handler = std::function<void(const ClientMessageView& message, ByteView encoded)>;
+  void Receive(const Handler& handler);
 
  private:
   struct Segment {
-    // Returns false unless the segment is owned and stays small.
-    bool TryAppend(ByteView bytes);
     void CopyIfBorrowed();
 
     Bytes owned;
     ByteView unwritten;  // Points into `owned`, unless that is empty.
   };
 
-  void DiscardWrittenBytes(std::size_t byte_count);
-
-  PrivateSocket socket_;
-  std::deque<Segment> output_;
-  Bytes partial_message_;
+  FileDescriptor socket_;
+  ForkGuard fork_guard_{socket_.Get()};
+  bool has_input_ = false;
+  SharedStream shared_;
+  Bytes header_;
+  std::deque<Segment> output_;  // What waits for space.
 };
 
 }  // namespace hulmesh::internal

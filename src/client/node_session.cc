@@ -31,7 +31,7 @@ NodeSession::NodeSession(const StateDirectory& state_directory, std::span<const 
     : limits_(std::move(limits)) {
   const Bytes hello =
       EncodeClientMessage(Hello{.protocol_version = kProtocolVersion, .cluster = cluster});
-  std::vector<Candidate> candidates;
+  Candidates candidates;
   std::string fatal_error;
   do {
     // Each round doubles the candidates; at the limit, it replaces the older half.
@@ -42,11 +42,8 @@ NodeSession::NodeSession(const StateDirectory& state_directory, std::span<const 
     for (; !machines.empty() && candidates.size() < target_count; machines = machines.subspan(1)) {
       FileDescriptor socket = ConnectToUnixSocket(state_directory.GetClientSocketPath(machines[0]));
       if (!socket.IsOpen()) continue;
-      Candidate& candidate = candidates.emplace_back();
-      candidate.machine = machines[0];
-      MessageStream& stream = candidate.stream.emplace(std::move(socket));
-      stream.Enqueue(hello);
-      stream.Flush();
+      candidates.push_back(std::make_unique<Candidate>(machines[0], std::move(socket)));
+      candidates.back()->socket.Send(hello);
     }
     Require<Unavailable>(!candidates.empty(), "no node of state_dir={} accepts connections{}",
                          state_directory.GetRoot().string(), fatal_error);
@@ -56,56 +53,63 @@ NodeSession::NodeSession(const StateDirectory& state_directory, std::span<const 
                                 state_directory.GetRoot().string(), fatal_error));
 }
 
-bool NodeSession::ReceiveWelcome(std::vector<Candidate>& candidates, std::string& fatal_error) {
+bool NodeSession::Candidate::Receive(const ReplyHandler& handler, bool& is_finished) {
+  return socket.Receive([&](ByteView bytes) {
+    ByteView remaining = bytes;
+    while (const auto message = TakeClientMessage(remaining)) {
+      if (is_finished) continue;
+      ThrowIfFatalError(*message);
+      is_finished = handler(*message);
+    }
+    return bytes.size() - remaining.size();
+  }) > 0;
+}
+
+bool NodeSession::ReceiveWelcome(Candidates& candidates, std::string& fatal_error) {
   std::vector<pollfd> descriptors;
   descriptors.reserve(candidates.size());
-  for (const Candidate& candidate : candidates) {
-    descriptors.push_back({.fd = candidate.stream.value().GetDescriptor(), .events = POLLIN});
+  for (const auto& candidate : candidates) {
+    descriptors.push_back({.fd = candidate->socket.GetDescriptor().Get(), .events = POLLIN});
   }
   WaitForEvents(descriptors, limits_.deadline);
-  for (Candidate& candidate : candidates) {
+  const ReplyHandler handle_welcome = [&](const ClientMessageView& message) {
+    welcome_ = Decode<Welcome>(message.body);
+    return true;
+  };
+  for (auto& candidate : candidates) {
     try {
-      ByteView input = candidate.stream.value().Receive(buffer_);
-      const auto message = TakeClientMessage(input);
-      if (!message) continue;
-      ThrowIfFatalError(*message);
-      welcome_ = Decode<Welcome>(message->body);
+      bool is_welcomed = false;
+      candidate->Receive(handle_welcome, is_welcomed);
+      Require<IoError>(!candidate->socket.HasEnded(), "the node closed the connection");
+      if (!is_welcomed) continue;
       candidate_ = std::move(candidate);
       return true;
     } catch (const ClientRejected&) {
       throw;
     } catch (const Error& error) {
-      fatal_error = fmt::format(" (machine {}: {})", candidate.machine, error.what());
-      candidate.stream.reset();
+      fatal_error = fmt::format(" (machine {}: {})", candidate->machine, error.what());
+      candidate.reset();
     }
   }
-  std::erase_if(candidates, [](const Candidate& candidate) { return !candidate.stream; });
+  std::erase(candidates, nullptr);
   return false;
 }
 
 bool NodeSession::SendRequest(const Bytes& request, Timeout idle_timeout,
                               const ReplyHandler& handler) {
-  MessageStream& stream = candidate_.stream.value();
-  stream.Enqueue(request);
+  BufferedSocket& socket = candidate_->socket;
+  socket.Queue(request);
   TimePoint idle_deadline = MakeDeadline(idle_timeout);
+  bool is_finished = false;
   do {
-    stream.Flush();
-    pollfd descriptor{.fd = stream.GetDescriptor(), .events = POLLIN};
-    if (stream.HasOutput()) descriptor.events |= POLLOUT;
+    socket.Flush();
+    pollfd descriptor{.fd = socket.GetDescriptor().Get(), .events = POLLIN};
+    if (socket.HasOutput()) descriptor.events |= POLLOUT;
     WaitForEvents({&descriptor, 1}, limits_.deadline);
-    ByteView input;
-    try {
-      input = stream.Receive(buffer_);
-    } catch (const IoError&) {
-      return false;
-    }
-    if (!input.empty()) idle_deadline = MakeDeadline(idle_timeout);
-    while (const auto message = TakeClientMessage(input)) {
-      ThrowIfFatalError(*message);
-      if (handler(*message)) return true;
-    }
-  } while (!limits_.IsExpired() && Clock::now() < idle_deadline);
-  return false;
+    if (candidate_->Receive(handler, is_finished)) idle_deadline = MakeDeadline(idle_timeout);
+  } while (!is_finished && !socket.HasEnded() && !limits_.IsExpired() &&
+           Clock::now() < idle_deadline);
+  return is_finished;
 }
 
 }  // namespace hulmesh::internal

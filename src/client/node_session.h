@@ -4,8 +4,10 @@
 #include <stop_token>
 
 #include "client/deadline.h"
-#include "client/message_stream.h"
+#include "client/fork_guard.h"
+#include "io/buffered_socket.h"
 #include "io/state_directory.h"
+#include "protocol/client_messages.h"
 
 namespace hulmesh::internal {
 
@@ -32,7 +34,7 @@ class NodeSession {
   NodeSession(const StateDirectory& state_directory, std::span<const MachineId> machines,
               ClusterId cluster, RequestLimits limits);
 
-  [[nodiscard]] MachineId GetMachine() const { return candidate_.machine; }
+  [[nodiscard]] MachineId GetMachine() const { return candidate_->machine; }
   [[nodiscard]] const Welcome& GetWelcome() const { return welcome_; }
   // Sends `request` and passes the answers to `handler`. Returns false if the connection closes,
   // nothing arrives for `idle_timeout`, or the limits expire.
@@ -41,17 +43,23 @@ class NodeSession {
 
  private:
   struct Candidate {
-    MachineId machine = kNoMachine;
-    std::optional<MessageStream> stream;
+    Candidate(MachineId machine, FileDescriptor descriptor)
+        : machine(machine), socket(std::move(descriptor)) {}
+    // Returns whether anything has arrived. Stops calling `handler` once that returns true.
+    bool Receive(const ReplyHandler& handler, bool& is_finished);
+
+    MachineId machine;
+    BufferedSocket socket;
+    ForkGuard fork_guard{socket.GetDescriptor().Get()};
   };
+  using Candidates = std::vector<std::unique_ptr<Candidate>>;
 
   // Returns whether one of `candidates` was welcomed. Removes those that have closed.
-  bool ReceiveWelcome(std::vector<Candidate>& candidates, std::string& fatal_error);
+  bool ReceiveWelcome(Candidates& candidates, std::string& fatal_error);
 
   RequestLimits limits_;
-  Candidate candidate_;
+  std::unique_ptr<Candidate> candidate_;
   Welcome welcome_;
-  Bytes buffer_;
 };
 
 }  // namespace hulmesh::internal

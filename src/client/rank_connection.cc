@@ -9,12 +9,8 @@
 namespace hulmesh::internal {
 namespace {
 
-// The first message is small, so that every node can start before any gets the bulk of its rows.
-constexpr std::size_t kFirstRowsMessageBytes = 16 << 10;
-constexpr std::size_t kRowsMessageBytes = 64 << 10;
-constexpr int kRowsMessagesPerEvent = 2;
-// Holds the replies that fill all links of a node between two of its rounds.
-constexpr int kExpertSendBufferBytes = 1 << 20;
+// The node copies one message while the client writes the next.
+constexpr std::size_t kRowsMessageBytes = 128 << 10;
 
 // The result is valid until the thread's next call.
 const ExpertRequest& DecodeExpertRequest(ByteView body, const ClusterSettings& settings) {
@@ -42,10 +38,11 @@ bool RankConnection::Open(const std::filesystem::path& socket_path) {
   const std::lock_guard lock(mutex_);
   FileDescriptor socket = ConnectToUnixSocket(socket_path);
   if (!socket.IsOpen()) return false;
-  if (group_.settings.has_client_experts) SetSendBufferSize(socket, kExpertSendBufferBytes);
   stream_.emplace(std::move(socket));
   ++generation_;
-  SetEpollEvents(EPOLL_CTL_ADD, EPOLLIN);
+  epoll_event event{.events = EPOLLIN, .data = {.ptr = this}};
+  CheckSystemCall(epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, stream_->GetDescriptor(), &event),
+                  "watch the socket of connection={}", index_);
   return true;
 }
 
@@ -64,7 +61,7 @@ void RankConnection::CloseSocket() {
   dispatches_.clear();
 }
 
-ConnectionEvents RankConnection::HandleEvents(std::uint32_t epoll_events, Bytes& buffer) {
+ConnectionEvents RankConnection::HandleEvents() {
   ConnectionEvents events{.time = Clock::now()};
   std::vector<RowCount> row_counts;
   {
@@ -72,13 +69,10 @@ ConnectionEvents RankConnection::HandleEvents(std::uint32_t epoll_events, Bytes&
     events.generation = events.expert_requests.connection_generation = generation_;
     if (!stream_) return events;
     try {
-      ByteView input = (epoll_events & ~EPOLLOUT) != 0 ? stream_->Receive(buffer) : ByteView();
-      while (!input.empty()) {
-        const ByteView start = input;
-        const ClientMessageView message = TakeClientMessage(input).value();
-        HandleMessage(message, start.first(start.size() - input.size()), events, row_counts);
-      }
-      Write(kRowsMessageBytes, kRowsMessagesPerEvent);
+      stream_->Receive([&](const ClientMessageView& message, ByteView encoded) {
+        HandleMessage(message, encoded, events, row_counts);
+      });
+      Write();
     } catch (const Error& error) {
       events.close_error = dynamic_cast<const IoError*>(&error) == nullptr ? error.what() : "";
       CloseSocket();
@@ -107,7 +101,7 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
       }
       [[fallthrough]];
     default:
-      events.messages.push_back(message);
+      events.messages.insert(events.messages.end(), encoded.begin(), encoded.end());
   }
 }
 
@@ -139,30 +133,29 @@ void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded,
     return events.expert_requests.messages.Append(encoded, *group_.memory_pool);
   }
   const auto found = dispatches_.find(request.call.index);
-  if (found == dispatches_.end())
-    return stream_->Enqueue(EncodeClientMessage(MakeRefusal(request)));
+  if (found == dispatches_.end()) return stream_->Append(EncodeClientMessage(MakeRefusal(request)));
   found->second.requests.Append(encoded, *group_.memory_pool);
 }
 
 void RankConnection::RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch) {
   if (!dispatch->second.is_complete || !dispatch->second.is_refused) return;
   dispatch->second.requests.ForEach([&](const ClientMessageView& message) {
-    stream_->Enqueue(EncodeClientMessage(MakeRefusal(Decode<ExpertRequest>(message.body))));
+    stream_->Append(EncodeClientMessage(MakeRefusal(Decode<ExpertRequest>(message.body))));
   });
   dispatches_.erase(dispatch);
 }
 
-void RankConnection::QueueMessage(Bytes message) {
+void RankConnection::QueueMessage(ByteView message) {
   const std::lock_guard lock(mutex_);
   has_recent_output_ = true;
-  if (stream_) stream_->Enqueue(std::move(message));
+  if (stream_) stream_->Append(message);
 }
 
 bool RankConnection::QueueHeartbeat() {
   const std::lock_guard lock(mutex_);
   if (!stream_ || std::exchange(has_recent_output_, false) || stream_->HasOutput()) return false;
   has_recent_output_ = true;
-  stream_->Enqueue(EncodeClientMessage(Heartbeat{}));
+  stream_->Append(EncodeClientMessage(Heartbeat{}));
   return true;
 }
 
@@ -171,14 +164,14 @@ bool RankConnection::QueueSubmit(const StepPointer& step, Submit submit) {
   if (!stream_) return false;
   has_recent_output_ = true;
   if (!submit.rejection.empty()) {
-    stream_->Enqueue(EncodeClientMessage(submit));
+    stream_->Append(EncodeClientMessage(submit));
     return false;
   }
   RankStep& rank = step->rank_steps[index_];
   submit.token_count = rank.results.GetOutput().token_count;
   submit.expert_ids = std::move(rank.expert_ids);
   submit.weights = std::move(rank.weights);
-  stream_->Enqueue(EncodeClientMessage(submit));
+  stream_->Append(EncodeClientMessage(submit));
   rank.expert_ids = std::move(submit.expert_ids);
   if (submit.is_two_call) dispatches_[submit.index].is_refused = step->is_discarded;
   if (!rank.rows.empty()) uploads_.push_back({submit.index, step});
@@ -192,51 +185,40 @@ bool RankConnection::QueueSubmit(const StepPointer& step, Submit submit) {
 
 void RankConnection::StartWriting() {
   const std::lock_guard lock(mutex_);
-  if (stream_) Write(kFirstRowsMessageBytes, 1);
+  if (stream_) Write();
 }
 
-void RankConnection::Write(std::size_t message_bytes, int max_message_count) {
-  for (int count = 0; count < max_message_count && !uploads_.empty(); ++count) {
-    // The first rows share their write with the Submit. Otherwise an upload waits for an empty
-    // queue, which bounds the delay of expert replies and the memory that a paused node ties up.
-    if (count > 0 || (epoll_events_ & EPOLLOUT) != 0) {
-      stream_->Flush();
-      if (stream_->HasOutput()) break;
-    }
-    QueueRows(uploads_.front(), message_bytes);
+void RankConnection::Write() {
+  // Rows wait for an empty queue, which bounds the delay of expert replies and the memory that a
+  // paused node ties up.
+  if (uploads_.empty() || stream_->HasOutput()) stream_->Flush();
+  while (!uploads_.empty() && !stream_->HasOutput()) {
+    QueueRows(uploads_.front());
     if (uploads_.front().step->rank_steps[index_].rows.empty()) uploads_.pop_front();
+    stream_->Flush();
   }
-  stream_->Flush();
-  const bool has_output = stream_->HasOutput() || !uploads_.empty();
-  const std::uint32_t events = has_output ? EPOLLIN | EPOLLOUT : EPOLLIN;
-  if (events != epoll_events_) SetEpollEvents(EPOLL_CTL_MOD, events);
 }
 
-void RankConnection::QueueRows(const AttachedStep& upload, std::size_t message_bytes) {
+void RankConnection::QueueRows(const AttachedStep& upload) {
   RankStep& rank = upload.step->rank_steps[index_];
   const ClusterSettings& settings = group_.settings;
   const std::size_t row_bytes = settings.GetRowBytes(ConvertDtype(upload.step->description.dtype));
   const std::size_t value_bytes = rank.scales.empty() ? row_bytes : settings.hidden_size;
-  const std::size_t token_count =
-      std::min(std::max<std::size_t>(message_bytes / row_bytes, 1), rank.rows.size() / value_bytes);
-  Bytes message;
-  AppendMessageHeader(TokenRows{.index = upload.index}, token_count * row_bytes, message);
+  const std::size_t token_count = std::min(std::max<std::size_t>(kRowsMessageBytes / row_bytes, 1),
+                                           rank.rows.size() / value_bytes);
+  stream_->AppendHeader(TokenRows{.index = upload.index}, token_count * row_bytes);
   const auto take_bytes = [](ByteView& bytes, std::size_t count) {
     return std::exchange(bytes, bytes.subspan(count)).first(count);
   };
   if (rank.scales.empty()) {
-    stream_->Enqueue(std::move(message), take_bytes(rank.rows, token_count * row_bytes));
+    stream_->AppendBorrowed(take_bytes(rank.rows, token_count * row_bytes));
   } else {
-    message.reserve(message.size() + token_count * row_bytes);
     for (std::size_t token = 0; token < token_count; ++token) {
-      for (const ByteView part :
-           {take_bytes(rank.rows, value_bytes), take_bytes(rank.scales, row_bytes - value_bytes)}) {
-        message.insert(message.end(), part.begin(), part.end());
-      }
+      stream_->AppendBorrowed(take_bytes(rank.rows, value_bytes));
+      stream_->AppendBorrowed(take_bytes(rank.scales, row_bytes - value_bytes));
     }
-    stream_->Enqueue(std::move(message));
   }
-  // The step, and its copy, may be gone before the socket has accepted the rows.
+  // The step, and its copy, may be gone before there is space for the rows.
   if (!rank.row_copy.empty()) return stream_->CopyBorrowedBytes();
   if (rank.rows.empty()) rank.upload_end = Clock::now();
 }
@@ -247,13 +229,6 @@ void RankConnection::CopyUnsentRows(RankStep& rank) {
   rank.row_copy = ConcatenateBytes(std::array{rank.rows, rank.scales});
   rank.scales = ByteView(rank.row_copy).subspan(rank.rows.size());
   rank.rows = ByteView(rank.row_copy).first(rank.rows.size());
-}
-
-void RankConnection::SetEpollEvents(int operation, std::uint32_t events) {
-  epoll_event event{.events = events, .data = {.ptr = this}};
-  CheckSystemCall(epoll_ctl(epoll_descriptor_, operation, stream_->GetDescriptor(), &event),
-                  "watch the socket of connection={}", index_);
-  epoll_events_ = events;
 }
 
 void RankConnection::ReleaseStep(ClientStep& step, bool continues) {
@@ -283,24 +258,18 @@ void RankConnection::RefuseDispatch(CallIndex index) {
 }
 
 void RankConnection::SendReplies(std::uint64_t generation, ByteView messages) {
-  const std::lock_guard lock(mutex_);
-  if (!stream_ || generation != generation_) return;
-  has_recent_output_ = true;
-  stream_->Send(messages);
-  Write(0, 0);
+  WriteReplies(generation, [&](MessageStream& stream) { stream.Append(messages); });
 }
 
 void RankConnection::SendBorrowedReplies(std::uint64_t generation,
                                          std::span<const ExpertReply> replies) {
-  const std::lock_guard lock(mutex_);
-  if (!stream_ || generation != generation_ || replies.empty()) return;
-  for (const ExpertReply& reply : replies) {
-    Bytes header;
-    AppendMessageHeader(ExpertReply{reply.request_id, reply.failed_slots}, reply.terms.size(),
-                        header);
-    stream_->Enqueue(std::move(header), reply.terms);
-  }
-  Write(0, 0);
+  if (replies.empty()) return;
+  WriteReplies(generation, [&](MessageStream& stream) {
+    for (const ExpertReply& reply : replies) {
+      stream.AppendHeader(ExpertReply{reply.request_id, reply.failed_slots}, reply.terms.size());
+      stream.AppendBorrowed(reply.terms);
+    }
+  });
 }
 
 void RankConnection::CopyBorrowedBytes() {

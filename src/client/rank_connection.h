@@ -11,18 +11,18 @@
 
 namespace hulmesh::internal {
 
-// What one read has to tell others. The views point into the buffer of the reading thread.
+// What one read has to tell others.
 struct ConnectionEvents {
   std::uint64_t generation = 0;
   TimePoint time;
   std::vector<StepPointer> completed_steps;  // The rank now has all their result rows.
-  std::vector<ClientMessageView> messages;   // For the session.
+  Bytes messages;                            // For the session.
   RequestBuffer expert_requests;
   std::vector<LoadExperts> load_requests;
   std::optional<std::string> close_error;  // Set if the connection has closed; may be empty.
 };
 
-// The socket to one node. It uploads the rows of the attached steps in order, and stores their
+// The connection to one node. It uploads the rows of the attached steps in order, and stores their
 // result rows and two-call requests. It never blocks. Thread-safe.
 class RankConnection {
  public:
@@ -36,16 +36,16 @@ class RankConnection {
   // Changes with each Open and Close.
   [[nodiscard]] std::uint64_t GetGeneration() const { return generation_; }
   [[nodiscard]] std::size_t GetIndex() const { return index_; }
-  // Handles `epoll_events`, using `buffer` for input.
-  [[nodiscard]] ConnectionEvents HandleEvents(std::uint32_t epoll_events, Bytes& buffer);
+  // Reads and writes, after the socket has become readable.
+  [[nodiscard]] ConnectionEvents HandleEvents();
 
   // The calls that queue output leave the writing to StartWriting.
-  void QueueMessage(Bytes message);
+  void QueueMessage(ByteView message);
   // Returns false, and queues nothing, if anything was queued since the previous call began.
   bool QueueHeartbeat();
   // Returns whether the rank expects no result row.
   bool QueueSubmit(const StepPointer& step, Submit submit);
-  // Writes queued messages and the first rows of a step; epoll then reports the rest.
+  // Writes messages and rows until the shared memory is full; the node then asks for the rest.
   void StartWriting();
   [[nodiscard]] bool HasUnsentMessages();
 
@@ -58,6 +58,17 @@ class RankConnection {
 
   // Writes `messages`, unless the connection has been replaced since `generation`.
   void SendReplies(std::uint64_t generation, ByteView messages);
+  // The same for the messages that `append` appends to its MessageStream. Returns whether it was
+  // called.
+  template <typename Append>
+  bool WriteReplies(std::uint64_t generation, const Append& append) {
+    const std::lock_guard lock(mutex_);
+    if (!stream_ || generation != generation_) return false;
+    has_recent_output_ = true;
+    append(*stream_);
+    Write();
+    return true;
+  }
   // The same without a copy: the terms must stay valid until CopyBorrowedBytes.
   void SendBorrowedReplies(std::uint64_t generation, std::span<const ExpertReply> replies);
   void CopyBorrowedBytes();
@@ -85,9 +96,8 @@ class RankConnection {
   void RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch);
   void CopyUnsentRows(RankStep& rank);
   void CloseSocket();
-  void Write(std::size_t message_bytes, int max_message_count);
-  void QueueRows(const AttachedStep& upload, std::size_t message_bytes);
-  void SetEpollEvents(int operation, std::uint32_t events);
+  void Write();
+  void QueueRows(const AttachedStep& upload);
 
   const GroupDescription& group_;
   const std::size_t index_;
@@ -96,7 +106,6 @@ class RankConnection {
   std::mutex mutex_;
   std::optional<MessageStream> stream_;
   std::atomic<std::uint64_t> generation_ = 0;
-  std::uint32_t epoll_events_ = 0;
   bool has_recent_output_ = false;
   std::deque<AttachedStep> uploads_;    // Those with unsent rows.
   std::deque<AttachedStep> downloads_;  // Those with missing result rows.

@@ -41,8 +41,8 @@ void SessionDriver::HandleEvents(std::size_t connection, const ConnectionEvents&
   };
   std::optional<std::string> close_error = events.close_error;
   try {
-    for (const ClientMessageView& message : events.messages) {
-      if (is_current()) session_.HandleMessage(connection, message, time);
+    for (ByteView input = events.messages; !input.empty() && is_current();) {
+      session_.HandleMessage(connection, TakeClientMessage(input).value(), time);
     }
   } catch (const CorruptData& error) {
     close_error = error.what();
@@ -110,7 +110,7 @@ void SessionDriver::MarkForWriting(std::size_t connection) {
 }
 
 void SessionDriver::SendMessage(std::size_t connection, Bytes message) {
-  connections_[connection].QueueMessage(std::move(message));
+  connections_[connection].QueueMessage(message);
   MarkForWriting(connection);
 }
 

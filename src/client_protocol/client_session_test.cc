@@ -362,6 +362,17 @@ TEST_F(ClientSessionTest, GoesOnWithoutPausedRankAndAttachesItAgain) {
   EXPECT_THAT(TakeSubmittedIndexes(1), ElementsAre(0, 2));
 }
 
+TEST_F(ClientSessionTest, IgnoresStaleStateOfEvictedRankWhileJoining) {
+  ConnectSession(2, 3);
+  const CallPointer first = AddCall();
+  DeliverRows(0, first);
+  Commit(0, 0, /*lost_ranks=*/{1});
+  RestartNode(0);
+  AnswerAttach(AttachStatus::kJoining);
+  const CallPointer second = AddCall();
+  EXPECT_FALSE(second->id || second->is_complete);
+}
+
 TEST_F(ClientSessionTest, RepeatsAttachOnAnotherConnectionWhenNodeIsSilent) {
   CreateSession(2, 2);
   Deliver(0, Welcome{kCluster});

@@ -154,6 +154,7 @@ bool RankAttachments::HandleAttachReply(const AttachReply& reply) {
     Reject(reply.error);
     return false;
   }
+  if (reply.status != AttachStatus::kActive) join_number_ = attach_number_;
   for (std::size_t index = 0; index < ranks_.size(); ++index) {
     const Rank& rank = ranks_[index];
     if (rank.attach_number == 0) continue;
@@ -174,6 +175,7 @@ void RankAttachments::HandleRankState(std::size_t rank_index, RankState state) {
   Rank& rank = ranks_[rank_index];
   rank.log_state = std::move(state);
   const RankState* confirmed = FindState(rank_index);
+  if (rank.is_evicted && rank.attach_number < join_number_) return Detach(rank_index);
   if (confirmed == nullptr) return;
   rank.begin_index = confirmed->begin_index;
   changed_ranks_.push_back(rank_index);
@@ -246,7 +248,8 @@ void RankAttachments::Leave() {
 
 const RankState* RankAttachments::FindState(std::size_t rank_index) const {
   const Rank& rank = ranks_[rank_index];
-  const bool is_answered = rank.attach_number != 0 && rank.attach_number <= GetAnsweredNumber();
+  const bool is_answered =
+      rank.attach_number >= std::max(join_number_, 1U) && rank.attach_number <= GetAnsweredNumber();
   return is_answered && rank.log_state && rank.log_state->attach_number == rank.attach_number
              ? &*rank.log_state
              : nullptr;

@@ -100,6 +100,7 @@ class RankAttachments {
   ClusterId cluster_ = 0;
   LogPosition connect_position_ = 0;
   std::uint32_t attach_number_ = 0;
+  std::uint32_t join_number_ = 0;  // Of the latest request that has voided the earlier ones.
   std::optional<Attach> request_;
   std::size_t request_rank_index_ = 0;
 

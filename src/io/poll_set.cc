@@ -19,6 +19,7 @@ PollSet::PollSet()
 
 void PollSet::Clear() {
   deadline_ = kNever;
+  has_pending_input_ = false;
   for (const int descriptor : registered_descriptors_) {
     entries_[descriptor].is_added = false;
     entries_[descriptor].events = 0;
@@ -64,7 +65,7 @@ bool PollSet::WaitUntil(Time deadline) {
   for (const epoll_event& event : std::span(ready_events_).first(std::max(count, 0))) {
     entries_[event.data.fd].events = event.events;
   }
-  return count > 0;
+  return count > 0 || has_pending_input_;
 }
 
 bool PollSet::WaitExactlyUntil(Time deadline) {

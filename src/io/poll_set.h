@@ -25,6 +25,11 @@ class PollSet {
   void Add(const FileDescriptor& descriptor, bool has_output = false);
   // Makes the waits before the next Clear end by `deadline`.
   void AddDeadline(Time deadline) { deadline_ = std::min(deadline_, deadline); }
+  // Counts as an event in the waits before the next Clear: input waits, but at no descriptor.
+  void AddPendingInput() {
+    has_pending_input_ = true;
+    deadline_ = Time::zero();
+  }
   // Returns at the first event, or at `deadline` on the clock of ReadClock, rounded up to 1 ms.
   // Returns whether there are events.
   bool WaitUntil(Time deadline);
@@ -57,6 +62,7 @@ class PollSet {
 
   FileDescriptor epoll_;
   Time deadline_ = kNever;
+  bool has_pending_input_ = false;
   std::vector<Entry> entries_;  // Indexed by descriptor.
   std::vector<int> registered_descriptors_;
   std::vector<epoll_event> ready_events_;

@@ -13,13 +13,12 @@ namespace {
 
 // The modes of the directories admit the clients.
 constexpr mode_t kSocketMode = 0666;
-// Holds the results of a typical step, so that a late client costs no further wake-ups.
+// Holds the fetched results of a typical step.
 constexpr int kSendBufferBytes = 1 << 20;
-// Most of the smallest send buffer that a client may have.
-constexpr std::size_t kBacklogBytes = 160 << 10;
+constexpr std::size_t kBacklogBytes = SharedStream::kRingBytes / 2;
 
 // Returns a pidfd of the peer. A peer in another pid namespace has pid 0 and is not watched.
-FileDescriptor WatchPeerProcess(BufferedSocket& socket) {
+FileDescriptor WatchPeerProcess(ClientSocket& socket) {
   const pid_t pid = GetPeerCredentials(socket.GetDescriptor()).pid;
   FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   // The process has exited, or the node lacks resources and the client must connect again.
@@ -49,11 +48,10 @@ bool ClientServer::Receive(const PollSet& poll_set, Handler& handler) {
       client.process.Close();
       client.socket.Shutdown();
     }
-    if (!poll_set.IsReadable(client.socket.GetDescriptor())) continue;
     const auto consume = [&handler, &entry](ByteView bytes) {
       return entry.second.is_closing ? bytes.size() : handler.HandleClientBytes(entry.first, bytes);
     };
-    has_backlog |= client.socket.Receive(consume) >= kBacklogBytes;
+    has_backlog |= client.socket.Receive(poll_set, consume) >= kBacklogBytes;
     if (client.socket.HasEnded() && !std::exchange(client.is_closing, true)) {
       handler.HandleClientClosed(entry.first);
     }
@@ -65,14 +63,13 @@ bool ClientServer::Receive(const PollSet& poll_set, Handler& handler) {
 void ClientServer::Flush(const PollSet& poll_set) {
   for (auto entry = clients_.begin(); entry != clients_.end();) {
     Client& client = entry->second;
-    if (client.stall_start == kNever || poll_set.IsWritable(client.socket.GetDescriptor())) {
-      client.socket.Flush();
-      client.stall_start = client.socket.HasOutput() ? ReadClock() : kNever;
+    if (client.socket.Flush(poll_set)) {
+      client.stall_start = client.socket.GetOutputBytes() > 0 ? ReadClock() : kNever;
     } else {
       EnforceOutputLimit(client);
     }
     const bool is_finished =
-        client.is_closing && (!client.socket.HasOutput() || client.socket.HasEnded());
+        client.is_closing && (client.socket.GetOutputBytes() == 0 || client.socket.HasEnded());
     entry = is_finished ? clients_.erase(entry) : std::next(entry);
   }
 }
@@ -90,8 +87,8 @@ void ClientServer::CloseClient(ConnectionId client) {
 void ClientServer::AcceptClients(const PollSet& poll_set) {
   for (FileDescriptor descriptor; (descriptor = listener_.Accept(poll_set)).IsOpen();) {
     SetSendBufferSize(descriptor, kSendBufferBytes);
-    BufferedSocket socket(std::move(descriptor));
     if (clients_.size() < kMaxClientCount) {
+      ClientSocket socket(std::move(descriptor));
       FileDescriptor process = WatchPeerProcess(socket);
       clients_.emplace(++last_client_id_, Client{std::move(socket), std::move(process)});
       continue;
@@ -100,7 +97,7 @@ void ClientServer::AcceptClients(const PollSet& poll_set) {
     AppendClientMessage(
         FatalError{fmt::format("the node has its maximum of {} clients", kMaxClientCount)},
         message);
-    socket.Send(message);
+    BufferedSocket(std::move(descriptor)).Send(message);
   }
 }
 

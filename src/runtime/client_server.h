@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <map>
 
-#include "io/buffered_socket.h"
 #include "link/listener.h"
+#include "runtime/client_socket.h"
 
 namespace hulmesh {
 
@@ -45,7 +45,7 @@ class ClientServer {
 
  private:
   struct Client {
-    BufferedSocket socket;
+    ClientSocket socket;
     FileDescriptor process;  // A pidfd. Closed if the process has exited or cannot be watched.
     bool is_closing = false;
     Time stall_start = kNever;  // When the latest write left output behind.

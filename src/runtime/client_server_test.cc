@@ -81,6 +81,38 @@ TEST_P(ForkedClientTest, ConnectionEndsWithItsProcessAfterItsLastBytes) {
   EXPECT_EQ(input_, "first last");
 }
 
+TEST_F(ClientServerTest, ExchangesBytesThroughSharedMemoryUntilTheSocketEnds) {
+  FileDescriptor socket = ConnectToUnixSocket(path_);
+  SharedStream stream = SharedStream::Offer(socket.Get());
+  const auto send_byte = [&](char byte) {
+    ASSERT_EQ(stream.Write(ViewAsBytes(byte)), 1U);
+    ASSERT_FALSE(stream.Flush(/*has_more=*/false));
+  };
+  send_byte('a');
+  ASSERT_TRUE(RunUntil([&] { return !input_.empty(); }));
+  constexpr std::size_t kByteCount = SharedStream::kRingBytes + kMaxUnreadBytes;
+  server_.SendToClient(client_, Bytes(kByteCount));
+  std::size_t received_count = 0;
+  EXPECT_TRUE(RunUntil([&] {
+    received_count += stream.Receive([](ByteView bytes) { return bytes.size(); }).value();
+    return received_count == kByteCount;
+  }));
+  send_byte('b');
+  socket.Close();
+  EXPECT_TRUE(RunUntil([&] { return is_closed_; }));
+  EXPECT_EQ(input_, "ab");
+}
+
+TEST_F(ClientServerTest, DisconnectsClientThatDoesNotReadItsSharedMemory) {
+  const FileDescriptor socket = ConnectToUnixSocket(path_);
+  SharedStream stream = SharedStream::Offer(socket.Get());
+  ASSERT_EQ(stream.Write(ViewAsBytes('x')), 1U);
+  ASSERT_FALSE(stream.Flush(/*has_more=*/false));
+  ASSERT_TRUE(RunUntil([&] { return !input_.empty(); }));
+  server_.SendToClient(client_, Bytes(8 * kMaxUnreadBytes));
+  EXPECT_TRUE(RunUntil([&] { return is_closed_; }));
+}
+
 TEST_F(ClientServerTest, DisconnectsClientOnlyAboveTheOutputLimit) {
   const FileDescriptor socket = ConnectToUnixSocket(path_);
   ASSERT_EQ(write(socket.Get(), "x", 1), 1);

@@ -1,0 +1,198 @@
+#include "io/shared_stream.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/check.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kCacheLineBytes = 64;
+constexpr std::size_t kControlBytes = 64 << 10;  // A multiple of every page size.
+constexpr std::size_t kFileBytes = kControlBytes + 2 * SharedStream::kRingBytes;
+// Each ring is mapped twice in a row, so that no message wraps around.
+constexpr std::size_t kMappingBytes = kControlBytes + 4 * SharedStream::kRingBytes;
+
+// One byte with space for one descriptor.
+struct DescriptorMessage {
+  DescriptorMessage() = default;
+  DescriptorMessage(const DescriptorMessage&) = delete;
+  DescriptorMessage& operator=(const DescriptorMessage&) = delete;
+  ~DescriptorMessage() = default;
+
+  std::uint8_t byte = 0;
+  iovec vector{&byte, 1};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_LEN(sizeof(int))> control{};
+  msghdr header{.msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+};
+
+void MapPart(std::uint8_t* address, std::size_t size, const FileDescriptor& memory,
+             std::size_t offset) {
+  if (mmap(address, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, memory.Get(),
+           static_cast<off_t>(offset)) == MAP_FAILED) {
+    ThrowSystemError(errno, "map shared memory");
+  }
+}
+
+}  // namespace
+
+// Positions count bytes, and never decrease.
+struct SharedStream::Control {
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> write_position;
+  // When the ring is empty, the writer skips to its start. So it touches only as much memory as its
+  // longest backlog needs, and that stays in the cache.
+  std::atomic<std::uint64_t> start_position;
+  std::atomic<bool> is_writer_waiting;
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> read_position;
+  std::atomic<bool> is_reader_busy;
+};
+
+void SharedStream::Unmapper::operator()(std::uint8_t* address) const {
+  munmap(address, kMappingBytes);
+}
+
+SharedStream::SharedStream(int socket, const FileDescriptor& memory, std::size_t output_index)
+    : socket_(socket) {
+  void* address =
+      mmap(nullptr, kMappingBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) ThrowSystemError(errno, "reserve addresses for shared memory");
+  mapping_.reset(static_cast<std::uint8_t*>(address));
+  MapPart(mapping_.get(), kControlBytes, memory, 0);
+  std::uint8_t* const rings = mapping_.get() + kControlBytes;
+  for (std::size_t part = 0; part < 4; ++part) {
+    MapPart(rings + part * kRingBytes, kRingBytes, memory, kControlBytes + part / 2 * kRingBytes);
+  }
+  madvise(address, kMappingBytes, MADV_DONTFORK);
+  output_control_ = static_cast<Control*>(address) + output_index;
+  input_control_ = static_cast<Control*>(address) + (1 - output_index);
+  output_ = rings + output_index * 2 * kRingBytes;
+  input_ = rings + (1 - output_index) * 2 * kRingBytes;
+}
+
+SharedStream SharedStream::Offer(int socket) {
+  const FileDescriptor memory(CheckSystemCall(
+      memfd_create("hulmesh-client", MFD_CLOEXEC | MFD_ALLOW_SEALING), "create shared memory"));
+  CheckSystemCall(ftruncate(memory.Get(), kFileBytes), "size shared memory to {} bytes",
+                  kFileBytes);
+  CheckSystemCall(fcntl(memory.Get(), F_ADD_SEALS, F_SEAL_SHRINK), "seal shared memory");
+  SharedStream stream(socket, memory, 0);
+  DescriptorMessage message;
+  cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
+  *control = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  StoreUnaligned(CMSG_DATA(control), memory.Get());
+  if (sendmsg(socket, &message.header, MSG_NOSIGNAL) < 0 && errno != EPIPE && errno != ECONNRESET) {
+    ThrowSystemError(errno, "send shared memory");
+  }
+  return stream;
+}
+
+std::unique_ptr<SharedStream> SharedStream::Accept(int socket) {
+  DescriptorMessage message;
+  if (recvmsg(socket, &message.header, MSG_PEEK | MSG_CMSG_CLOEXEC) <= 0) return nullptr;
+  const cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
+  if (control == nullptr || control->cmsg_type != SCM_RIGHTS) {
+    Require<IoError>((message.header.msg_flags & MSG_CTRUNC) == 0,
+                     "no descriptor is free for shared memory");
+    return nullptr;
+  }
+  const FileDescriptor memory(LoadUnaligned<int>(CMSG_DATA(control)));
+  // Access beyond the end of the file would raise SIGBUS.
+  const int seals =
+      CheckSystemCall(fcntl(memory.Get(), F_GET_SEALS), "read the seals of shared memory");
+  struct stat status {};
+  CheckSystemCall(fstat(memory.Get(), &status), "read the size of shared memory");
+  Require<IoError>((seals & F_SEAL_SHRINK) != 0 && status.st_size == kFileBytes,
+                   "shared memory has seals={:#x} and {} bytes; expected F_SEAL_SHRINK and {}",
+                   seals, status.st_size, kFileBytes);
+  return std::make_unique<SharedStream>(SharedStream(socket, memory, 1));
+}
+
+std::span<std::uint8_t> SharedStream::GetSpace() {
+  // Between two flushes the peer's position is read only when space is short.
+  if (write_position_ == flushed_position_ ||
+      write_position_ - peer_read_position_ > kRingBytes / 2) {
+    peer_read_position_ = std::min(
+        std::max(output_control_->read_position.load(), peer_read_position_), write_position_);
+    if (peer_read_position_ == write_position_ && write_position_ % kRingBytes != 0) {
+      start_position_ = (write_position_ / kRingBytes + 1) * kRingBytes;
+      write_position_ = flushed_position_ = peer_read_position_ = start_position_;
+    }
+  }
+  return {output_ + write_position_ % kRingBytes,
+          kRingBytes - (write_position_ - peer_read_position_)};
+}
+
+std::size_t SharedStream::Write(ByteView bytes) {
+  const std::span<std::uint8_t> space = GetSpace();
+  const std::size_t byte_count = std::min(bytes.size(), space.size());
+  CopyBytes(bytes.first(byte_count), space.data());
+  Commit(byte_count);
+  return byte_count;
+}
+
+bool SharedStream::Flush(bool has_more) {
+  if (has_more) output_control_->is_writer_waiting = true;
+  if (std::exchange(flushed_position_, write_position_) != write_position_) {
+    output_control_->start_position.store(start_position_, std::memory_order_relaxed);
+    output_control_->write_position = write_position_;
+    if (!output_control_->is_reader_busy && !output_control_->is_reader_busy.exchange(true))
+      WakePeer();
+  }
+  return has_more && !GetSpace().empty();
+}
+
+std::optional<std::size_t> SharedStream::Receive(const Consumer& consumer) {
+  const std::uint64_t end = input_control_->write_position;
+  if (end == seen_position_) return 0;
+  const std::uint64_t begin =
+      std::max(read_position_, input_control_->start_position.load(std::memory_order_relaxed));
+  if (end < seen_position_ || begin > end || end - begin > kRingBytes) return std::nullopt;
+  const std::size_t new_byte_count = end - std::max(begin, std::exchange(seen_position_, end));
+  const ByteView input(input_ + begin % kRingBytes, end - begin);
+  std::size_t consumed_count = long_input_.empty() ? consumer(input) : 0;
+  if (!long_input_.empty() || (consumed_count == 0 && input.size() == kRingBytes)) {
+    long_input_.insert(long_input_.end(), input.begin(), input.end());
+    const std::size_t count = consumer(long_input_);
+    consumed_count = input.size();
+    if (count > 0) {
+      // The start of the next message stays in the ring.
+      consumed_count -= std::min(long_input_.size() - count, input.size());
+      long_input_ = Bytes();
+    }
+  }
+  read_position_ = begin + consumed_count;
+  input_control_->read_position = read_position_;
+  if (input_control_->is_writer_waiting && input_control_->is_writer_waiting.exchange(false))
+    WakePeer();
+  return new_byte_count;
+}
+
+bool SharedStream::PrepareToWait() {
+  input_control_->is_reader_busy = false;
+  return input_control_->write_position == seen_position_;
+}
+
+void SharedStream::StopWaiting() {
+  input_control_->is_reader_busy.store(true, std::memory_order_relaxed);
+}
+
+void SharedStream::WakePeer() const {
+  // If the socket is full, the peer has wake-ups to read. If it is closed, the next read says so.
+  const std::uint8_t byte = 0;
+  if (send(socket_, &byte, 1, MSG_NOSIGNAL) < 0 && errno != EAGAIN) shutdown(socket_, SHUT_RDWR);
+}
+
+bool SharedStream::ReadWakeups() const {
+  std::array<std::uint8_t, 256> bytes;
+  const ssize_t result = recv(socket_, bytes.data(), bytes.size(), 0);
+  return result > 0 || (result < 0 && (errno == EAGAIN || errno == EINTR));
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/types.h"
+#include "io/file_descriptor.h"
+
+namespace hulmesh {
+
+// A byte stream in both directions between two processes, through a ring buffer each way in shared
+// memory. The socket that passed the memory carries only wake-ups and the end of the stream. No
+// position that the peer writes is trusted, but the peer can change the bytes of its own output
+// while they are read. Not thread-safe. Measurements: journal/shared-memory.md.
+class SharedStream {
+ public:
+  // Returns how many of the bytes it has consumed.
+  using Consumer = std::function<std::size_t(ByteView)>;
+
+  static constexpr std::size_t kRingBytes = 1 << 20;
+
+  // Creates the memory, and sends it as the first byte on `socket`. Throws IoError.
+  [[nodiscard]] static SharedStream Offer(int socket);
+  // Requires that `socket` is readable and has not been read. Returns nullptr, and reads nothing,
+  // unless the peer has called Offer. Throws IoError.
+  [[nodiscard]] static std::unique_ptr<SharedStream> Accept(int socket);
+
+  // Returns the free part of the output ring. It is contiguous.
+  [[nodiscard]] std::span<std::uint8_t> GetSpace();
+  // Appends the first `byte_count` bytes of GetSpace to the output.
+  void Commit(std::size_t byte_count) { write_position_ += byte_count; }
+  // Appends as much of `bytes` as fits, and returns that count.
+  [[nodiscard]] std::size_t Write(ByteView bytes);
+  // Lets the peer read the output, and wakes it if it waits. With `has_more`, the peer wakes this
+  // side when it has made space; the result is then true if it has already.
+  [[nodiscard]] bool Flush(bool has_more);
+
+  // Passes the unconsumed input to `consumer`, and returns the number of new bytes. Returns
+  // std::nullopt if the peer has written an invalid position.
+  [[nodiscard]] std::optional<std::size_t> Receive(const Consumer& consumer);
+  // Has the peer wake this side for its next output, and returns true; or returns false if there is
+  // new input already.
+  [[nodiscard]] bool PrepareToWait();
+  // Spares the peer the wake-up until the next PrepareToWait.
+  void StopWaiting();
+  // Reads the wake-ups from the socket. Returns false at the end of the stream.
+  [[nodiscard]] bool ReadWakeups() const;
+
+ private:
+  struct Control;
+  struct Unmapper {
+    void operator()(std::uint8_t* address) const;
+  };
+
+  SharedStream(int socket, const FileDescriptor& memory, std::size_t output_index);
+  void WakePeer() const;
+
+  int socket_;
+  std::unique_ptr<std::uint8_t, Unmapper> mapping_;
+  Control* output_control_;
+  Control* input_control_;
+  std::uint8_t* output_;
+  const std::uint8_t* input_;
+
+  std::uint64_t write_position_ = 0;
+  std::uint64_t flushed_position_ = 0;
+  std::uint64_t start_position_ = 0;
+  std::uint64_t peer_read_position_ = 0;  // As last seen.
+  std::uint64_t read_position_ = 0;
+  std::uint64_t seen_position_ = 0;  // The end of the input that Receive has passed on.
+  Bytes long_input_;                 // The start of a message that is longer than the ring.
+};
+
+}  // namespace hulmesh

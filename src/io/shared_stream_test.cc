@@ -1,0 +1,96 @@
+#include "io/shared_stream.h"
+
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <random>
+#include <thread>
+
+namespace hulmesh {
+namespace {
+
+class SharedStreamTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+    sockets_ = {FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
+  }
+  [[nodiscard]] bool WaitUntilReadable(int side, int timeout_milliseconds = 30'000) const {
+    pollfd entry{.fd = sockets_.at(side).Get(), .events = POLLIN};
+    return poll(&entry, 1, timeout_milliseconds) == 1;
+  }
+
+  std::array<FileDescriptor, 2> sockets_;
+};
+
+// A message is its uint32 size, and then the low byte of that size repeated.
+TEST_F(SharedStreamTest, PassesWholeMessagesOfAnySizeWithoutLosingWakeups) {
+  constexpr int kMessageCount = 2000;
+  SharedStream writer = SharedStream::Offer(sockets_[0].Get());
+  const auto reader = SharedStream::Accept(sockets_[1].Get());
+  const std::jthread writing([&] {
+    std::mt19937 random(1);
+    for (int index = 0; index < kMessageCount; ++index) {
+      const std::size_t limit = index % 100 == 0 ? 3 * SharedStream::kRingBytes : 40'000;
+      const auto size = static_cast<std::uint32_t>(5 + random() % limit);
+      Bytes message(size, static_cast<std::uint8_t>(size));
+      StoreUnaligned(message.data(), size);
+      for (ByteView bytes = message; !bytes.empty();) {
+        bytes = bytes.subspan(writer.Write(bytes));
+        if (writer.Flush(!bytes.empty()) || bytes.empty()) continue;
+        ASSERT_TRUE(WaitUntilReadable(0) && writer.ReadWakeups());
+      }
+    }
+  });
+  int message_count = 0;
+  const auto consume = [&](ByteView input) {
+    ByteView bytes = input;
+    for (; bytes.size() >= 4 && bytes.size() >= LoadUnaligned<std::uint32_t>(bytes.data());
+         ++message_count) {
+      const auto size = LoadUnaligned<std::uint32_t>(bytes.data());
+      EXPECT_EQ(std::ranges::count(bytes.subspan(4, size - 4), bytes[0]), size - 4);
+      bytes = bytes.subspan(size);
+    }
+    return input.size() - bytes.size();
+  };
+  while (message_count < kMessageCount) {
+    ASSERT_TRUE(!reader->PrepareToWait() || (WaitUntilReadable(1) && reader->ReadWakeups()));
+    reader->StopWaiting();
+    ASSERT_TRUE(reader->Receive(consume));
+  }
+}
+
+TEST_F(SharedStreamTest, ReusesTheStartOfAnEmptyRingAndWakesOnlyAWaitingReader) {
+  SharedStream writer = SharedStream::Offer(sockets_[0].Get());
+  const auto reader = SharedStream::Accept(sockets_[1].Get());
+  ASSERT_TRUE(reader->ReadWakeups());
+  const std::uint8_t* const start = writer.GetSpace().data();
+  reader->StopWaiting();
+  writer.Commit(100);
+  EXPECT_FALSE(writer.Flush(false));
+  EXPECT_FALSE(WaitUntilReadable(1, 0));
+  EXPECT_FALSE(reader->PrepareToWait());
+  EXPECT_EQ(reader->Receive([](ByteView bytes) { return bytes.size(); }), 100U);
+  EXPECT_EQ(writer.GetSpace().data(), start);
+  writer.Commit(1);
+  EXPECT_FALSE(writer.Flush(false));
+  EXPECT_TRUE(WaitUntilReadable(1, 0));
+}
+
+TEST_F(SharedStreamTest, ReportsPositionBeyondTheRing) {
+  SharedStream writer = SharedStream::Offer(sockets_[0].Get());
+  writer.Commit(SharedStream::kRingBytes + 1);
+  EXPECT_FALSE(writer.Flush(false));
+  EXPECT_FALSE(SharedStream::Accept(sockets_[1].Get())->Receive([](ByteView) { return 0; }));
+}
+
+TEST_F(SharedStreamTest, LeavesPlainStreamUnread) {
+  ASSERT_EQ(send(sockets_[0].Get(), "x", 1, 0), 1);
+  EXPECT_EQ(SharedStream::Accept(sockets_[1].Get()), nullptr);
+  EXPECT_TRUE(WaitUntilReadable(1, 0));
+}
+
+}  // namespace
+}  // namespace hulmesh

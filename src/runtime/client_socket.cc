@@ -1,0 +1,75 @@
+#include "runtime/client_socket.h"
+
+#include <spdlog/spdlog.h>
+
+namespace hulmesh {
+
+void ClientSocket::AddTo(PollSet& poll_set) const {
+  socket_.AddTo(poll_set);
+  if (shared_ && !has_ended_ && !shared_->PrepareToWait()) poll_set.AddPendingInput();
+}
+
+std::size_t ClientSocket::Receive(const PollSet& poll_set,
+                                  const BufferedSocket::Consumer& consumer) {
+  const bool is_readable = poll_set.IsReadable(GetDescriptor());
+  if (has_ended_ || (!shared_ && !is_readable)) return 0;
+  if (!std::exchange(has_received_, true)) {
+    try {
+      shared_ = SharedStream::Accept(GetDescriptor().Get());
+    } catch (const IoError& error) {
+      EndWithError(error);
+      return 0;
+    }
+  }
+  if (!shared_) return socket_.Receive(consumer);
+  shared_->StopWaiting();
+  has_ended_ = is_readable && !shared_->ReadWakeups();
+  const std::optional<std::size_t> byte_count = shared_->Receive(consumer);
+  if (!byte_count) EndWithError(CorruptData("its shared memory has invalid positions"));
+  return byte_count.value_or(0);
+}
+
+void ClientSocket::EndWithError(const Error& error) {
+  spdlog::warn("disconnected a client: {}", error.what());
+  Shutdown();
+  has_ended_ = true;
+}
+
+void ClientSocket::Queue(ByteView bytes) {
+  if (!shared_) return socket_.Queue(bytes);
+  if (is_shut_down_) return;
+  if (overflow_.empty()) bytes = bytes.subspan(shared_->Write(bytes));
+  overflow_.insert(overflow_.end(), bytes.begin(), bytes.end());
+}
+
+bool ClientSocket::Flush(const PollSet& poll_set) {
+  if (!shared_) {
+    if (is_blocked_ && !poll_set.IsWritable(GetDescriptor())) return false;
+    socket_.Flush();
+    is_blocked_ = socket_.HasOutput();
+    return true;
+  }
+  const std::size_t previous_offset = overflow_offset_;
+  do {
+    if (!overflow_.empty())
+      overflow_offset_ += shared_->Write(ByteView(overflow_).subspan(overflow_offset_));
+  } while (shared_->Flush(/*has_more=*/overflow_offset_ < overflow_.size()));
+  const bool has_progress = !is_blocked_ || overflow_offset_ > previous_offset;
+  if (2 * overflow_offset_ >= overflow_.size() && overflow_offset_ > 0) {
+    overflow_.erase(overflow_.begin(),
+                    overflow_.begin() + static_cast<std::ptrdiff_t>(overflow_offset_));
+    overflow_offset_ = 0;
+    if (overflow_.empty() && overflow_.capacity() > SharedStream::kRingBytes) overflow_ = Bytes();
+  }
+  is_blocked_ = !overflow_.empty();
+  return has_progress;
+}
+
+void ClientSocket::Shutdown() {
+  socket_.Shutdown();
+  is_shut_down_ = true;
+  overflow_ = Bytes();
+  overflow_offset_ = 0;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "hulmesh/error.h"
+#include "io/buffered_socket.h"
+#include "io/shared_stream.h"
+
+namespace hulmesh {
+
+// The node's end of a client connection. Its bytes pass through the shared memory that the client
+// has offered or else, for the clients that only ask for something, through the socket.
+class ClientSocket {
+ public:
+  explicit ClientSocket(FileDescriptor descriptor) : socket_(std::move(descriptor)) {}
+
+  [[nodiscard]] const FileDescriptor& GetDescriptor() const { return socket_.GetDescriptor(); }
+  // True after Receive has passed on all input of a closed connection.
+  [[nodiscard]] bool HasEnded() const { return has_ended_ || socket_.HasEnded(); }
+  [[nodiscard]] std::size_t GetOutputBytes() const {
+    return socket_.GetOutputBytes() + overflow_.size() - overflow_offset_;
+  }
+
+  void AddTo(PollSet& poll_set) const;
+  // Returns the number of new bytes.
+  std::size_t Receive(const PollSet& poll_set, const BufferedSocket::Consumer& consumer);
+  void Queue(ByteView bytes);
+  // Returns whether the client has accepted any of the output that waited, or none did.
+  [[nodiscard]] bool Flush(const PollSet& poll_set);
+  // As in BufferedSocket.
+  void Shutdown();
+
+ private:
+  void EndWithError(const Error& error);
+
+  BufferedSocket socket_;
+  bool has_received_ = false;
+  bool is_blocked_ = false;  // The latest Flush has left output behind.
+  bool has_ended_ = false;
+  bool is_shut_down_ = false;
+  std::unique_ptr<SharedStream> shared_;
+  Bytes overflow_;  // The output that did not fit the shared memory.
+  std::size_t overflow_offset_ = 0;
+};
+
+}  // namespace hulmesh
