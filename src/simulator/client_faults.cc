@@ -14,8 +14,12 @@ constexpr Duration kMinRestartDelay = 10ms;
 void ClientFaults::InjectFault(MachineId nearby_machine, Duration duration) {
   const bool has_workers = setup_.config.expert_mode == ExpertMode::kClient;
   const Kind last_kind = has_workers ? Kind::kReplaceModel : Kind::kBreakConnection;
-  const auto kind = Kind(scheduler_.DrawIndex(static_cast<int>(last_kind) + 1));
-  const std::size_t slot = scheduler_.DrawChoice(ListSlots(kind >= Kind::kRaise, nearby_machine));
+  const Kind kind = scheduler_.DrawBool(0.3)
+                        ? (setup_.focus == Focus::kJobs ? Kind::kBreakConnection : Kind::kPause)
+                        : Kind(scheduler_.DrawIndex(static_cast<int>(last_kind) + 1));
+  const std::size_t slot = scheduler_.DrawChoice(
+      ListSlots(kind >= Kind::kRaise || (setup_.focus == Focus::kWorkers && kind >= Kind::kReplace),
+                nearby_machine));
   JobLauncher::Process* process = launcher_.FindProcess(slot);
   if (process == nullptr) return;
   SimulatedClient* client = process->client.get();

@@ -114,6 +114,14 @@ void JobLauncher::EndFaults() {
   StartMissingProcesses();
 }
 
+void JobLauncher::WakeCallers() {
+  const Duration max_delay = scheduler_.DrawLogUniform(100us, 50ms);
+  for (const Process* process : slot_processes_) {
+    if (process != nullptr && process->caller)
+      process->caller->Wake(scheduler_.DrawDuration(max_delay));
+  }
+}
+
 void JobLauncher::StopProcesses() {
   is_stopped_ = true;
   for (Process& process : processes_) {

@@ -38,6 +38,8 @@ class JobLauncher {
   // Ends the callers' mistakes, and the processes that are not those of their slots or have the
   // other model. Resumes the others.
   void EndFaults();
+  // Makes the callers begin their next pass soon. Most times would otherwise find them idle.
+  void WakeCallers();
   // Ends all processes for good.
   void StopProcesses();
 

@@ -26,6 +26,7 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup, 
       scheduler_(cluster.GetScheduler()),
       setup_(setup),
       history_(history),
+      launcher_(launcher),
       client_faults_(scheduler_, setup, launcher),
       machine_count_(setup.config.GetMachineCount()) {
   cluster_.on_protocol_point = std::bind_front(&RandomFaults::HandlePoint, this);
@@ -41,18 +42,24 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const RandomSetup& setup, 
 
 void RandomFaults::Start() {
   is_starting_ = true;
-  const std::size_t count = setup_.has_single_fault ? 1 : 1 + scheduler_.DrawIndex(10);
-  for (std::size_t index = 0; index < count; ++index) {
+  for (std::size_t index = 0; index < setup_.fault_count; ++index) {
     // A single fault is the cause of all epochs and repairs, and so cannot wait for one.
     const auto last_point =
         setup_.has_single_fault ? ProtocolPoint::kOutcomeAdopted : ProtocolPoint::kRepairing;
-    const auto point = ProtocolPoint(scheduler_.DrawIndex(static_cast<int>(last_point) + 1));
+    auto point = ProtocolPoint(scheduler_.DrawIndex(static_cast<int>(last_point) + 1));
+    if (setup_.focus == Focus::kWorkers && scheduler_.DrawBool(0.5)) {
+      point = ProtocolPoint::kExpertRequested;
+    } else if (point == ProtocolPoint::kExpertRequested &&
+               setup_.config.expert_mode == ExpertMode::kBuiltin) {
+      point = ProtocolPoint::kSubmitted;
+    }
     if (scheduler_.DrawBool(0.25)) {
       scheduler_.ScheduleAfter(scheduler_.DrawDuration(setup_.fault_time),
                                [this] { InjectFault(scheduler_.DrawIndex(machine_count_)); });
     } else if (point >= ProtocolPoint::kJobEntryProposed) {
-      triggers_.push_back(
-          {point, scheduler_.DrawIndex(point == ProtocolPoint::kEpochProposed ? 4 : 12)});
+      triggers_.push_back({point, scheduler_.DrawIndex(point == ProtocolPoint::kEpochProposed
+                                                           ? 4
+                                                           : 12 + 2 * setup_.fault_count)});
     } else if (point == ProtocolPoint::kOutcomeProposed) {
       triggers_.push_back({point, scheduler_.DrawIndex(setup_.call_count / 2)});
     } else {
@@ -122,9 +129,11 @@ void RandomFaults::InjectFault(MachineId nearby_machine) {
                         ? scheduler_.DrawChoice<Kind>({Kind::kKill, Kind::kKill, Kind::kPause})
                         : Kind(scheduler_.DrawIndex(static_cast<int>(last_kind) + 1));
   const MachineId machine = DrawTarget(nearby_machine);
-  Duration duration =
-      scheduler_.DrawLogUniform(scheduler_.DrawBool(0.5) ? Duration(1ms) : 500ms, 6s);
-  if (scheduler_.DrawBool(0.4)) return client_faults_.InjectFault(machine, duration);
+  Duration duration = scheduler_.DrawLogUniform(scheduler_.DrawBool(0.5) ? Duration(1ms) : 500ms,
+                                                setup_.focus == Focus::kJobs ? 1500ms : 6s);
+  if (scheduler_.DrawBool(0.5)) launcher_.WakeCallers();
+  if (scheduler_.DrawBool(setup_.client_fault_share))
+    return client_faults_.InjectFault(machine, duration);
   if (setup_.has_single_fault && kind <= Kind::kSlowLink && kind != Kind::kFullDisk &&
       scheduler_.DrawBool(0.4)) {
     duration = kUntilEnd;
@@ -336,7 +345,9 @@ bool RandomFaults::TakeDiskLoss() {
 
 void RandomFaults::ScheduleFault(Duration delay, Scheduler::Action action) {
   scheduler_.ScheduleAfter(delay, [this, action = std::move(action)] {
-    if (!has_ended_) action();
+    if (has_ended_) return;
+    action();
+    if (scheduler_.DrawBool(0.2)) launcher_.WakeCallers();
   });
 }
 

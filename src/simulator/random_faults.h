@@ -76,6 +76,7 @@ class RandomFaults {
   Scheduler& scheduler_;
   const RandomSetup& setup_;
   RunHistory& history_;
+  JobLauncher& launcher_;
   ClientFaults client_faults_;
   const int machine_count_;
   std::vector<Trigger> triggers_;

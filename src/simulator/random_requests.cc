@@ -16,11 +16,11 @@ RandomRequests::RandomRequests(SimulatedCluster& cluster, SimulatedRequester& re
       requester_(requester),
       checker_(checker) {}
 
-void RandomRequests::ScheduleRequests(Duration duration) {
+void RandomRequests::ScheduleRequests(Duration duration, int placement_count) {
   for (std::size_t count = scheduler_.DrawIndex(10); count > 0; --count) {
     scheduler_.ScheduleAfter(scheduler_.DrawDuration(duration), [this] { SendRequest(); });
   }
-  for (int count = scheduler_.DrawChoice<int>({0, 0, 1, 4}); count > 0; --count) {
+  for (int count = placement_count; count > 0; --count) {
     scheduler_.ScheduleAfter(scheduler_.DrawDuration(duration), [this] { ApplyPlacement(); });
   }
 }

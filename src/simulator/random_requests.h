@@ -13,7 +13,7 @@ class RandomRequests {
   RandomRequests(SimulatedCluster& cluster, SimulatedRequester& requester, PromiseChecker& checker);
 
   // Sends requests at random times within `duration`.
-  void ScheduleRequests(Duration duration);
+  void ScheduleRequests(Duration duration, int placement_count);
   // Fetches a sample of all results, and all those of small runs.
   void AuditResults();
 

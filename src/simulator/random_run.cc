@@ -25,7 +25,13 @@ class RandomRun {
         launcher_(cluster_, requester_, setup, checker_),
         requests_(cluster_, requester_, checker_),
         faults_(cluster_, setup, checker_.history, launcher_) {
-    checker_.on_entry = std::bind_front(&RandomRun::CheckEntry, this);
+    checker_.on_entry = [this](const LogEntry& entry) {
+      CheckEntry(entry);
+      const bool is_change = std::holds_alternative<PlacementPrepared>(entry) ||
+                             std::holds_alternative<PlacementSwitched>(entry) ||
+                             std::holds_alternative<ClientAttached>(entry);
+      if (is_change && scheduler_.DrawBool(0.5)) launcher_.WakeCallers();
+    };
   }
 
   // Throws Error at the first violation.
@@ -34,7 +40,7 @@ class RandomRun {
     launcher_.StartMissingProcesses();
     if (setup_.has_single_fault || scheduler_.DrawBool(0.5)) AwaitProcesses();
     faults_.Start();
-    requests_.ScheduleRequests(setup_.fault_time);
+    requests_.ScheduleRequests(setup_.fault_time, setup_.placement_count);
     scheduler_.RunFor(setup_.fault_time);
     if (setup_.has_single_fault) {
       RunWithSingleFault();

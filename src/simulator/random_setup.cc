@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr int kSmallMachineCount = 27;
 
-ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape) {
+ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape, Focus focus) {
   ClusterConfig config{.topology = MakeTorus(shape)};
   const int machine_count = config.GetMachineCount();
   config.top_k = scheduler.DrawChoice<int>({1, 2, 4, 8});
@@ -24,7 +24,7 @@ ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape) {
     config.policy =
         scheduler.DrawChoice<Policy>({Policy::kStaticTree, Policy::kEcmp, Policy::kDimensionOrder});
   }
-  if (scheduler.DrawBool(0.6)) config.expert_mode = ExpertMode::kClient;
+  if (focus == Focus::kWorkers || scheduler.DrawBool(0.4)) config.expert_mode = ExpertMode::kClient;
   config.allow_faults = true;
   if (scheduler.DrawBool(0.2)) config.window = scheduler.DrawChoice<int>({2, 3});
   config.copy_count = scheduler.DrawChoice<int>({2, 2, 2, 2, 1, 3, 4});
@@ -41,7 +41,7 @@ ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape) {
   return config;
 }
 
-SimulationOptions DrawOptions(Scheduler& scheduler) {
+SimulationOptions DrawOptions(Scheduler& scheduler, Focus focus) {
   SimulationOptions options{.link_latency = scheduler.DrawLogUniform(5us, 1ms),
                             .link_jitter = scheduler.DrawLogUniform(1us, 2ms),
                             .max_client_latency = scheduler.DrawLogUniform(5us, 2ms),
@@ -49,7 +49,7 @@ SimulationOptions DrawOptions(Scheduler& scheduler) {
                             .split_probability = scheduler.DrawChoice<double>({0, 0.05}),
                             .commit_latency = scheduler.DrawLogUniform(500us, 20ms),
                             .max_sync_delay = scheduler.DrawLogUniform(10us, 30ms)};
-  if (scheduler.DrawBool(0.5)) {
+  if (focus == Focus::kStorage || scheduler.DrawBool(0.5)) {
     // Short runs then reach snapshots, the archive and the truncation of the log.
     options.log_limits = {.fragment_bytes = 200,
                           .tail_bytes = 500,
@@ -58,12 +58,32 @@ SimulationOptions DrawOptions(Scheduler& scheduler) {
                           .archive_chunk_length = 4,
                           .recent_outcome_count = 4,
                           .retention_interval_steps = 8};
-    if (scheduler.DrawBool(0.3)) {
-      options.log_limits.retained_step_count = 32;
+    if (scheduler.DrawBool(focus == Focus::kStorage ? 0.7 : 0.2)) {
+      options.log_limits.retained_step_count = 8;
       options.log_limits.retention_time = 0s;
     }
   }
   return options;
+}
+
+void DrawFaultCounts(Scheduler& scheduler, RandomSetup& setup) {
+  setup.client_fault_share = 0.4;
+  setup.placement_count = scheduler.DrawChoice<int>({0, 0, 1, 4});
+  if (setup.has_single_fault) return;
+  setup.fault_count = 1 + scheduler.DrawIndex(10);
+  setup.caller_fault_probability = scheduler.DrawChoice<double>({0, 0, 0.02, 0.1});
+  if (setup.focus == Focus::kJobs) {
+    setup.fault_count += 15;
+    setup.client_fault_share = 0.8;
+    setup.caller_fault_probability = scheduler.DrawChoice<double>({0.05, 0.15, 0.3});
+  } else if (setup.focus == Focus::kWorkers) {
+    setup.client_fault_share = 0.7;
+    setup.placement_count = 10;
+    setup.max_expert_time = scheduler.DrawLogUniform(1ms, 100ms);
+  } else if (setup.focus == Focus::kStorage) {
+    setup.client_fault_share = 0.1;
+    setup.call_count = 150;
+  }
 }
 
 // Divides `machines` among at most `count` processes.
@@ -102,7 +122,10 @@ void AddGroup(Scheduler& scheduler, RandomSetup& setup) {
       shared_options.kind == CallerKind::kSynchronize && !shared_options.overlaps_dispatches;
   const bool serves_experts = setup.config.expert_mode == ExpertMode::kClient &&
                               setup.groups.size() == 1 && scheduler.DrawBool(0.5);
-  const int process_count = scheduler.DrawChoice<int>({1, 2, 2, 3, std::min(machine_count, 8)});
+  const int process_count =
+      setup.focus == Focus::kJobs
+          ? 8
+          : scheduler.DrawChoice<int>({1, 2, 2, 3, std::min(machine_count, 8)});
   for (std::vector<MachineId>& ranks : DrawRankLists(scheduler, world, process_count)) {
     CallerOptions caller = shared_options;
     caller.wait = CallerWait(scheduler.DrawIndex(3));
@@ -128,15 +151,18 @@ void AddWorkers(Scheduler& scheduler, RandomSetup& setup) {
 
 std::string RandomSetup::Describe() const {
   std::string text = fmt::format(
-      "{}, torus={} policy={} rate={} experts={} ({}) top_k={} hidden={} layers={} window={} "
+      "{}, focus={} torus={} policy={} rate={} experts={} ({}) top_k={} hidden={} layers={} "
+      "window={} "
       "copies={} retain={} fsync={} max_tokens={} model_ids={} unbounded_timeouts={} "
       "caller_faults={}",
-      has_single_fault ? "single fault" : "overlapping faults", config.topology.GetName(),
-      FormatPolicy(config.policy), FormatLinkRate(config.link_bytes_per_second),
-      config.expert_count, FormatExpertMode(config.expert_mode), config.top_k, config.hidden_size,
-      config.layer_count, config.GetWindow(), config.copy_count,
-      config.GetRetainedStepCount(/*is_job_live=*/true), config.fsync, max_token_count,
-      has_model_ids, has_unbounded_timeouts, caller_fault_probability);
+      has_single_fault ? "single fault" : "overlapping faults",
+      std::array{"none", "jobs", "workers", "storage"}[static_cast<int>(focus)],
+      config.topology.GetName(), FormatPolicy(config.policy),
+      FormatLinkRate(config.link_bytes_per_second), config.expert_count,
+      FormatExpertMode(config.expert_mode), config.top_k, config.hidden_size, config.layer_count,
+      config.GetWindow(), config.copy_count, config.GetRetainedStepCount(/*is_job_live=*/true),
+      config.fsync, max_token_count, has_model_ids, has_unbounded_timeouts,
+      caller_fault_probability);
   for (std::size_t group = 0; group < groups.size(); ++group) {
     text += ", group";
     for (const ProcessSetup& process : processes) {
@@ -157,12 +183,17 @@ RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> sh
       {1, 1, 1}, {2, 1, 1}, {2, 1, 1}, {3, 1, 1}, {3, 1, 1}, {3, 1, 1}, {1, 4, 1},
       {1, 1, 5}, {2, 2, 1}, {2, 2, 1}, {2, 2, 1}, {3, 2, 1}, {3, 2, 1}, {2, 2, 2},
       {2, 2, 2}, {3, 3, 1}, {3, 2, 2}, {2, 4, 2}, {3, 3, 3}};
-  RandomSetup setup{DrawConfig(scheduler, shape ? *shape : scheduler.DrawChoice(small_shapes)),
-                    DrawOptions(scheduler)};
+  const auto focus = scheduler.DrawChoice<Focus>(
+      {Focus::kNone, Focus::kNone, Focus::kJobs, Focus::kJobs, Focus::kWorkers, Focus::kStorage});
+  if (!shape) {
+    shape = focus == Focus::kNone ? scheduler.DrawChoice(small_shapes)
+                                  : std::array{scheduler.DrawChoice<int>({2, 3, 3, 4}), 1, 1};
+  }
+  RandomSetup setup{DrawConfig(scheduler, *shape, focus), DrawOptions(scheduler, focus), focus};
   const int machine_count = setup.config.GetMachineCount();
   const bool is_small = machine_count <= kSmallMachineCount;
   // Of two machines, the one without the fault can be the one that is evicted.
-  setup.has_single_fault = machine_count >= 3 && scheduler.DrawBool(0.35);
+  setup.has_single_fault = focus == Focus::kNone && machine_count >= 3 && scheduler.DrawBool(0.6);
   setup.has_unbounded_timeouts = !setup.has_single_fault && scheduler.DrawBool(0.4);
   setup.fault_time = scheduler.DrawChoice<Duration>({1s, 2s, 4s});
   setup.call_count = machine_count <= 6 ? scheduler.DrawChoice<int>({12, 24, 60}) : 10;
@@ -172,9 +203,7 @@ RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> sh
   setup.max_load_time = scheduler.DrawLogUniform(100us, 300ms);
   setup.has_model_ids = scheduler.DrawBool(0.5);
   setup.are_experts_deterministic = scheduler.DrawBool(0.5);
-  if (!setup.has_single_fault) {
-    setup.caller_fault_probability = scheduler.DrawChoice<double>({0, 0, 0.02, 0.1});
-  }
+  DrawFaultCounts(scheduler, setup);
   for (int count = scheduler.DrawChoice<int>({1, 1, 1, 2, 3}); count > 0; --count) {
     AddGroup(scheduler, setup);
   }

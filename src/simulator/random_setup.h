@@ -20,10 +20,14 @@ struct ProcessSetup {
   CallerOptions caller;
 };
 
+// The part of the protocol whose rare paths a run makes likely.
+enum class Focus : std::uint8_t { kNone, kJobs, kWorkers, kStorage };
+
 // The cluster and the traffic of one randomized run.
 struct RandomSetup {
   ClusterConfig config;
   SimulationOptions options;
+  Focus focus = Focus::kNone;
   // With a single fault and correct callers, a step may fail only as the manual says for that
   // fault, and no other machine may be evicted. Otherwise faults overlap, and progress is required
   // once they end.
@@ -34,8 +38,11 @@ struct RandomSetup {
   std::vector<ProcessSetup> processes;
   bool has_model_ids = false;
   bool are_experts_deterministic = true;
-  Duration fault_time{};         // Within which the faults start.
-  std::uint32_t call_count = 0;  // That a caller makes in this time, roughly.
+  std::size_t fault_count = 1;
+  double client_fault_share = 0;  // Of the faults.
+  int placement_count = 0;        // Requests for a change.
+  Duration fault_time{};          // Within which the faults start.
+  std::uint32_t call_count = 0;   // That a caller makes in this time, roughly.
   std::uint32_t max_token_count = 0;
   Duration call_timeout{};
   Duration max_expert_time{};

@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMinThinkTime = 2ms;
-constexpr Duration kMaxRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 500ms;
 
 }  // namespace
 
@@ -27,6 +27,12 @@ SimulatedCaller::SimulatedCaller(Scheduler& scheduler, SimulatedClient& client,
 void SimulatedCaller::Advance() {
   while (client_.GetSession().IsConnected() && !is_sleeping_ && TakeStep()) {
   }
+}
+
+void SimulatedCaller::Wake(Duration delay) {
+  if (!is_sleeping_) return;
+  client_.StartTimer(delay,
+                     [this, count = sleep_count_] { is_sleeping_ &= count != sleep_count_; });
 }
 
 bool SimulatedCaller::TakeStep() {
@@ -100,8 +106,10 @@ bool SimulatedCaller::WaitForOpenCalls() {
   if (position_ % options_.pass_length == 0 && !std::exchange(has_slept_, true)) {
     // A caller that restarts may need a call for each one that its peers have submitted ahead.
     const bool is_retry = std::exchange(has_failed_, false);
-    Sleep(kMinThinkTime +
-          scheduler_.DrawDuration(is_retry ? kMaxRetryDelay : options_.max_think_time));
+    is_sleeping_ = true;
+    ++sleep_count_;
+    Wake(is_retry ? scheduler_.DrawLogUniform(10us, kMaxRetryDelay)
+                  : kMinThinkTime + scheduler_.DrawDuration(options_.max_think_time));
     return false;
   }
   MakeCall();
@@ -161,11 +169,6 @@ void SimulatedCaller::RestartPass(bool synchronizes) {
   position_ = 0;
   has_failed_ = true;
   is_synchronizing_ = synchronizes;
-}
-
-void SimulatedCaller::Sleep(Duration duration) {
-  is_sleeping_ = true;
-  client_.StartTimer(duration, [this] { is_sleeping_ = false; });
 }
 
 }  // namespace hulmesh

@@ -40,6 +40,8 @@ class SimulatedCaller {
 
   // Must be called after each poll of the session.
   void Advance();
+  // Ends its think time after `delay`.
+  void Wake(Duration delay);
 
  private:
   // Each returns false if the caller is blocked.
@@ -51,7 +53,6 @@ class SimulatedCaller {
   void MakeCall();
   void HandleError(const SimulatedCallPointer& call);
   void RestartPass(bool synchronizes);
-  void Sleep(Duration duration);
 
   Scheduler& scheduler_;
   SimulatedClient& client_;
@@ -65,6 +66,7 @@ class SimulatedCaller {
   SimulatedCallPointer unresolved_call_;
   bool is_synchronizing_ = false;
   bool has_failed_ = false;  // Its latest pass.
+  std::uint64_t sleep_count_ = 0;
   bool is_sleeping_ = false;
   bool has_slept_ = false;  // Before the next call.
 };

@@ -292,6 +292,7 @@ void SimulatedClient::HandleResultRow(std::size_t rank_index, const ResultRow& r
 void SimulatedClient::HandleExpertRequest(std::size_t rank_index, ByteView body) {
   const auto request = Decode<ExpertRequest>(body);
   SimulatedExperts& experts = experts_.at(rank_index);
+  cluster_.ReachPoint(ProtocolPoint::kExpertRequested, options_.ranks[rank_index]);
   if (!request.is_two_call) {
     Require<Error>(options_.client.serves_experts, "P1: {} is no worker, but gets a token",
                    GetName());

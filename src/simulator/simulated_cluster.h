@@ -28,6 +28,7 @@ struct SimulationOptions {
 enum class ProtocolPoint : std::uint8_t {
   kSubmitted,        // A client has sent a step to the machine.
   kRelaying,         // It waits for partial sums.
+  kExpertRequested,  // Its worker has got a token.
   kResultReturned,   // Its client has received a finished token.
   kSyncStarted,      // It has written results or metadata, which are not yet durable.
   kOutcomeProposed,  // It is the root and has sent an outcome to etcd.
