@@ -174,11 +174,12 @@ bool JobLauncher::HasCompleteProgress(Time time) const {
 }
 
 void JobLauncher::HandlePoll(Process& process) {
-  if (!process.client->GetSession().GetFatalError()) {
+  if (process.client->GetSession().GetFatalError()) {
+    CheckFatalError(process);
+  } else if (!process.has_expired_call) {
     if (process.caller) process.caller->Advance();
     return;
   }
-  CheckFatalError(process);
   process.client->Kill();
   if (slot_processes_[process.slot] != &process) return;
   // The process that it was to replace keeps the slot.
@@ -200,6 +201,7 @@ void JobLauncher::HandlePoll(Process& process) {
 
 void JobLauncher::HandleCallChanged(Process& process, const SimulatedCallPointer& call) {
   checker_.HandleCallChanged(call);
+  process.has_expired_call |= call->FindError<ResultExpired>().has_value();
   if (!call->IsAcknowledged() || !call->outcome) return;
   process.progress_time = call->start_time;
   // The output checker has judged the refusals.

@@ -18,6 +18,7 @@ class JobLauncher {
     std::size_t slot = 0;
     Time start_time{};
     bool is_competitor = false;
+    bool has_expired_call = false;  // It cannot know whether its peers restart, and exits.
     std::unique_ptr<SimulatedClient> client;
     std::unique_ptr<SimulatedCaller> caller;  // Null for a dedicated worker.
     // The start of its latest acknowledged call, and of the latest one with all ranks and rows.

@@ -58,7 +58,7 @@ SimulationOptions DrawOptions(Scheduler& scheduler, Focus focus) {
                           .archive_chunk_length = 4,
                           .recent_outcome_count = 4,
                           .retention_interval_steps = 8};
-    if (scheduler.DrawBool(focus == Focus::kStorage ? 0.7 : 0.2)) {
+    if (focus == Focus::kStorage && scheduler.DrawBool(0.7)) {
       options.log_limits.retained_step_count = 8;
       options.log_limits.retention_time = 0s;
     }

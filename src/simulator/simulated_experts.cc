@@ -6,6 +6,7 @@
 
 #include "numeric/builtin_expert.h"
 #include "numeric/partial_sum.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 namespace {
@@ -76,7 +77,9 @@ void SimulatedExperts::HandleConnectionClosed() {
 }
 
 Time SimulatedExperts::GetAvailableTime() const {
-  return is_raising_ ? kNever : std::max({confirmation_time_, resumption_time_, attachment_time_});
+  return is_raising_ ? kNever
+                     : std::max({confirmation_time_, resumption_time_ + kClientHeartbeatInterval,
+                                 attachment_time_});
 }
 
 bool SimulatedExperts::HasWeights(int layer, ExpertId expert) const {

@@ -92,7 +92,7 @@ class SimulatedExperts {
   bool expects_load_ = false;
   bool fails_next_load_ = false;
   Time confirmation_time_ = kNever;  // Of the load that ended the latest outage.
-  Time resumption_time_{};
+  Time resumption_time_ = -std::chrono::seconds(1);
   Time attachment_time_{};
 };
 
