@@ -48,6 +48,15 @@ void ClientFaults::InjectFault(MachineId nearby_machine, Duration duration) {
   }
 }
 
+void ClientFaults::KillProcesses(MachineId machine, Duration duration) {
+  for (std::size_t slot = 0; slot < setup_.processes.size(); ++slot) {
+    JobLauncher::Process* process = launcher_.FindProcess(slot);
+    if (process == nullptr || !process->client->FindRankIndex(machine)) continue;
+    process->client->Kill();
+    ReplaceProcess(slot, duration);
+  }
+}
+
 void ClientFaults::EndFaults() {
   has_ended_ = true;
   launcher_.EndFaults();

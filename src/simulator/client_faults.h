@@ -15,6 +15,8 @@ class ClientFaults {
 
   // Draws a kind, and a process on `nearby_machine` if there is one.
   void InjectFault(MachineId nearby_machine, Duration duration);
+  // Kills the processes that have a rank on `machine`, and starts others after `duration`.
+  void KillProcesses(MachineId machine, Duration duration);
   void EndFaults();
 
   // Returns whether the faults so far can cause such a failure in a job whose callers are correct.

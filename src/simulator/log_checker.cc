@@ -19,6 +19,32 @@ void LogChecker::CheckEntry(const LogEntry& entry) {
     CheckDecision(*decision);
   } else if (const auto* attachment = std::get_if<ClientAttached>(&entry)) {
     if (attachment->is_joining) ++unannounced_join_counts_[attachment->job];
+  } else if (std::holds_alternative<PlacementPrepared>(entry)) {
+    preparation_time_ = history_.GetTime();
+    preparation_epoch_ = registry.epoch;
+  } else if (std::holds_alternative<PlacementSwitched>(entry)) {
+    CheckSwitch();
+  }
+}
+
+void LogChecker::CheckSwitch() const {
+  const Registry& registry = history_.GetRegistry();
+  const ClusterConfig& config = history_.GetCluster().GetConfig();
+  const Placement& placement = *registry.placements.FindPrepared()->placement;
+  const MachineSet machines =
+      history_.GetMemberBounds(preparation_epoch_).certain & registry.workers.GetAttachedMachines();
+  for (SimulatedClient* client : history_.GetClients()) {
+    for (int index = 0; index < config.layer_count * config.expert_count; ++index) {
+      const auto [layer, expert] = std::div(index, config.expert_count);
+      for (const MachineId host : placement.GetHosts(layer, expert)) {
+        const std::optional<std::size_t> rank_index = client->FindRankIndex(host);
+        Require<Error>(
+            !rank_index || !machines.Contains(host) ||
+                client->GetServingTime(*rank_index) >= preparation_time_ - kMaxLogDelay ||
+                client->GetExperts(*rank_index).HasWeights(layer, static_cast<ExpertId>(expert)),
+            "placement: it is switched before machine={} has loaded expert={}", host, expert);
+      }
+    }
   }
 }
 
@@ -33,12 +59,12 @@ void LogChecker::CheckDecision(const CallDecided& entry) {
                  "P2: a call is decided twice or out of order: {}", DescribeEntry(entry));
   if (!outcome.failure) return CheckCommit(outcome);
   if (entry.is_consequence) {
-    Require<Error>(!job->is_running && latest_failures_.contains(job->id),
+    Require<Error>(!job->is_running && failed_jobs_.contains(job->id),
                    "availability: a step fails as the consequence of no failure: {}",
                    DescribeEntry(entry));
     return;
   }
-  latest_failures_[job->id] = *outcome.failure;
+  failed_jobs_.insert(job->id);
   Require<Error>(IsFailureExplained(outcome), "availability: nothing explains {}",
                  DescribeEntry(entry));
 }

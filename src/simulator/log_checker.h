@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "simulator/run_history.h"
 
@@ -22,6 +23,7 @@ class LogChecker {
   };
 
   void CheckDecision(const CallDecided& entry);
+  void CheckSwitch() const;
   void CheckCommit(const Outcome& outcome);
   void CheckRankCall(const Outcome& outcome, MachineId rank, const SimulatedCallPointer& call);
   void CheckLostRank(const Outcome& outcome, MachineId rank) const;
@@ -32,7 +34,9 @@ class LogChecker {
   const RunHistory& history_;
   std::map<std::pair<JobId, MachineId>, LatestCommit> latest_commits_;
   std::map<JobId, int> unannounced_join_counts_;
-  std::map<JobId, Failure> latest_failures_;
+  std::set<JobId> failed_jobs_;
+  Time preparation_time_{};
+  Epoch preparation_epoch_ = 0;
 };
 
 }  // namespace hulmesh

@@ -67,7 +67,8 @@ void RandomFaults::Start() {
       triggers_.push_back({point, scheduler_.DrawIndex(setup_.call_count * machine_count / 2)});
     }
   }
-  if (!setup_.has_single_fault && scheduler_.DrawBool(0.05)) {
+  if (!setup_.has_single_fault &&
+      scheduler_.DrawBool(setup_.focus == Focus::kStorage ? 0.5 : 0.05)) {
     holder_kill_countdown_ = scheduler_.DrawIndex(setup_.call_count / 2);
   }
   scheduler_.ScheduleAfter(scheduler_.DrawDuration(setup_.fault_time / 2), [this] {
@@ -264,6 +265,9 @@ void RandomFaults::InjectEtcdFault(Kind kind, MachineId machine, Duration durati
 void RandomFaults::KillMachine(MachineId machine, Duration duration) {
   const bool is_power_loss = scheduler_.DrawBool(0.3);
   cluster_.KillMachine(machine, is_power_loss);
+  if (!setup_.has_single_fault && scheduler_.DrawBool(0.3)) {
+    client_faults_.KillProcesses(machine, duration);
+  }
   MemoryDisk& disk = cluster_.GetDisk(machine);
   if (is_power_loss && (setup_.config.fsync || TakeDiskLoss())) {
     scheduler_.Trace("the machine loses power");

@@ -65,6 +65,7 @@ class RandomRun {
     AwaitHealthyCluster();
     AuditResults();
     CheckLostCount();
+    checker_.storage.CheckCommitRecords();
   }
 
   void FillResult(RandomRunResult& result) const {

@@ -27,7 +27,8 @@ ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape, Focus f
   if (focus == Focus::kWorkers || scheduler.DrawBool(0.4)) config.expert_mode = ExpertMode::kClient;
   config.allow_faults = true;
   if (scheduler.DrawBool(0.2)) config.window = scheduler.DrawChoice<int>({2, 3});
-  config.copy_count = scheduler.DrawChoice<int>({2, 2, 2, 2, 1, 3, 4});
+  config.copy_count =
+      scheduler.DrawChoice<int>({2, 2, 2, focus == Focus::kStorage ? 1 : 2, 1, 3, 4});
   if (scheduler.DrawBool(0.6)) config.retained_step_count = scheduler.DrawChoice<int>({1, 2, 32});
   if (scheduler.DrawBool(0.15)) config.unclaimed_retention = 2s;
   config.fsync = scheduler.DrawBool(0.8);
@@ -186,8 +187,10 @@ RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> sh
   const auto focus = scheduler.DrawChoice<Focus>(
       {Focus::kNone, Focus::kNone, Focus::kJobs, Focus::kJobs, Focus::kWorkers, Focus::kStorage});
   if (!shape) {
-    shape = focus == Focus::kNone ? scheduler.DrawChoice(small_shapes)
-                                  : std::array{scheduler.DrawChoice<int>({2, 3, 3, 4}), 1, 1};
+    shape = focus == Focus::kNone
+                ? scheduler.DrawChoice(small_shapes)
+                : std::array{scheduler.DrawChoice<int>({focus == Focus::kStorage ? 5 : 2, 3, 3, 4}),
+                             1, 1};
   }
   RandomSetup setup{DrawConfig(scheduler, *shape, focus), DrawOptions(scheduler, focus), focus};
   const int machine_count = setup.config.GetMachineCount();

@@ -57,6 +57,8 @@ class SimulatedExperts {
   void Combine(ByteView body, int layer, std::uint64_t position);
   void RefuseRequest(const ExpertRequest& request);
 
+  [[nodiscard]] bool HasWeights(int layer, ExpertId expert) const;
+
   // Faults.
   void SetRaising(bool is_raising);
   void FailNextLoad() { fails_next_load_ = true; }
@@ -74,7 +76,6 @@ class SimulatedExperts {
     bool ends_outage = false;
   };
 
-  [[nodiscard]] bool HasWeights(int layer, ExpertId expert) const;
   void RunExperts(const ExpertRequest& request, int layer, std::optional<std::uint64_t> position);
   void StartLoad();
   void FinishLoad();

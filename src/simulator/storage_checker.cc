@@ -40,6 +40,20 @@ void StorageChecker::CheckStoredCopies(const RecordedStep& step) const {
                           outcome.step, count, rank, expected_count));
 }
 
+void StorageChecker::CheckCommitRecords() const {
+  for (int machine = 0; machine < config_.GetMachineCount(); ++machine) {
+    MemoryDisk disk = history_.GetCluster().GetDisk(machine);
+    for (const SealRecord& record : ListStoredCopies(disk, config_.GetResultRowBytes())) {
+      if (!record.step) continue;
+      const Outcome& outcome = history_.GetSteps().at(*record.step).outcome;
+      Require<Error>(outcome.call == record.seal.call && outcome.epoch == record.seal.epoch &&
+                         outcome.IsCommitted() && outcome.ranks.Contains(record.seal.rank),
+                     "P4: machine={} takes a stale copy for that of step={} rank={}", machine,
+                     outcome.step, record.seal.rank);
+    }
+  }
+}
+
 void StorageChecker::RecordAcknowledgement(const SimulatedCall& call) {
   const std::vector<MachineId>& ranks = call.client->GetOptions().ranks;
   for (std::size_t index = 0; index < ranks.size(); ++index) {

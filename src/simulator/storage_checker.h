@@ -16,6 +16,8 @@ class StorageChecker {
   // Called at the moment of a commit. Looks for one rank's copies on the disks as a power loss
   // would leave them.
   void CheckStoredCopies(const RecordedStep& step) const;
+  // Checks that the copies which the disks mark as committed are the committed ones.
+  void CheckCommitRecords() const;
   // A caller has got the results of `step` for its ranks.
   void RecordAcknowledgement(const SimulatedCall& call);
   // Called when the request is sent.
