@@ -18,7 +18,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -131,14 +131,16 @@ class NamespaceTorus:
                 *("--state-dir", self.directory / f"m{machine}", *self.cluster_flags),
                 *("--host-file", hosts, "--host", f"m{machine}", "--credentials", keys),
                 *("--wiring", wiring, "--link-emulation=off", "--dispatch-dtype=fp8"),
+                "--allow-faults",
             )
 
         with concurrent.futures.ThreadPoolExecutor(len(self.machines)) as executor:
             list(executor.map(start_host, self.machines))
-        # Unix sockets ignore network namespaces, so one client can drive all machines.
+        # Unix sockets ignore network namespaces, so one client can drive all machines. It counts as
+        # running on the last host.
         (self.view / "machines").mkdir(parents=True)
         for name in ("cluster.json", "deployment.json", "credentials"):
-            (self.view / name).symlink_to(self.directory / "m0" / name)
+            (self.view / name).symlink_to(self.directory / f"m{self.machines[-1]}" / name)
         for machine in self.machines:
             name = f"machines/{machine}"
             (self.view / name).symlink_to(self.directory / f"m{machine}" / name)
@@ -210,8 +212,6 @@ def summarize_links(links: list[dict[str, Any]]) -> dict[str, float]:
 
 def run_experiment(torus: NamespaceTorus) -> dict[str, Any]:
     step_count = torus.options.steps
-    torus.create_network()
-    torus.start_cluster()
     phases = {"healthy": torus.run_phase(step_count, {})}
     # The switch loses capacity too. For a link of median load, that does not change its time.
     cables = sorted(torus.cables, key=lambda cable: phases["healthy"]["ratios"][cable[0]])
@@ -256,7 +256,7 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def main() -> int:
+def main(experiment: Callable[[NamespaceTorus], dict[str, Any]] = run_experiment) -> int:
     options = parse_options()
     if options.directory is None:
         directory = tempfile.mkdtemp(prefix="hulmesh-")
@@ -273,7 +273,9 @@ def main() -> int:
             run_command("ip", "link", "set", "lo", "up")
             steps = torus.run_bench(options.steps, *torus.cluster_flags)
             results["emulated_step_seconds"] = [round(step["step_seconds"], 3) for step in steps]
-        results |= run_experiment(torus)
+        torus.create_network()
+        torus.start_cluster()
+        results |= experiment(torus)
     except RuntimeError as error:
         print(error, file=sys.stderr)
         return 1
