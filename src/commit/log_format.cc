@@ -6,7 +6,7 @@ namespace hulmesh {
 namespace {
 
 const char* GetPrefix(KeySpace space) {
-  constexpr std::array kPrefixes{"log/", "snapshot/", "archive/", "index/"};
+  constexpr std::array kPrefixes{"log/", "snapshot/", "archive/", "index/", "events/", "slow/"};
   return kPrefixes[static_cast<std::size_t>(space)];
 }
 

@@ -23,8 +23,10 @@ struct LogHead {
   LogPosition snapshot_position = 0;  // Of the complete snapshot, or 0.
   std::uint64_t snapshot_bytes = 0;
   std::uint64_t bytes_since_snapshot = 0;  // Of the batches, since that snapshot was completed.
+  std::uint64_t event_key_count = 0;       // Ever written, as is the next.
+  std::uint64_t slow_step_key_count = 0;
   HULMESH_FIELDS(cluster_id, epoch, cursor, writer_incarnation, first_position, snapshot_position,
-                 snapshot_bytes, bytes_since_snapshot)
+                 snapshot_bytes, bytes_since_snapshot, event_key_count, slow_step_key_count)
 };
 
 // The entries of one transaction.
@@ -49,12 +51,42 @@ struct CallRange {
   HULMESH_FIELDS(job, begin_index, end_index)
 };
 
+enum class EventKind : std::uint8_t {
+  kEpoch,
+  kFailedStep,
+  kPlacement,
+  kLink,
+  kWorker,
+  kDrain,
+  kUpgrade
+};
+
+struct ClusterEvent {
+  UnixMilliseconds time = 0;
+  EventKind kind = EventKind::kEpoch;
+  std::string message;
+  HULMESH_FIELDS(time, kind, message)
+};
+
+struct StepHistoryRecord {
+  Outcome outcome;
+  std::optional<Microseconds> commit_microseconds;  // Of its transaction, if that was slow.
+  HULMESH_FIELDS(outcome, commit_microseconds)
+
+  [[nodiscard]] Duration GetDuration() const {
+    return std::chrono::microseconds(std::int64_t{outcome.timing.total} +
+                                     commit_microseconds.value_or(0));
+  }
+};
+
 // The key spaces, each of which is ordered by a number.
 enum class KeySpace : std::uint8_t {
-  kLog,       // By base position: a LogBatch.
-  kSnapshot,  // By position, and then by offset: a part of a LogSnapshot.
-  kArchive,   // By chunk number: a vector of Outcomes.
-  kIndex,     // By chunk number: a vector of CallRanges.
+  kLog,        // By base position: a LogBatch.
+  kSnapshot,   // By position, and then by offset: a part of a LogSnapshot.
+  kArchive,    // By chunk number: a vector of Outcomes.
+  kIndex,      // By chunk number: a vector of CallRanges.
+  kEvents,     // In the order of writing: a vector of ClusterEvents.
+  kSlowSteps,  // In the order of writing: a vector of StepHistoryRecords.
 };
 
 [[nodiscard]] std::string MakeKey(KeySpace space, std::uint64_t number);

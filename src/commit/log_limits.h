@@ -24,6 +24,9 @@ struct LogLimits {
   std::uint64_t retained_step_count = 1 << 20;
   Duration retention_time = std::chrono::minutes(10);
   std::uint64_t retention_interval_steps = 1 << 14;  // Between two RetentionAdvanced entries.
+  // Events, and steps that have failed or taken `slow_step_time`, stay for this many keys each.
+  std::uint64_t history_key_count = 4096;
+  Duration slow_step_time = std::chrono::milliseconds(100);
 };
 
 }  // namespace hulmesh

@@ -46,6 +46,7 @@ StoreRequest LogWriter::MakeTransaction(std::deque<LogEntry>& entries) {
   }
   AppendArchiveWrites(limits_, replica_, batch, request);
   AppendSnapshotWrites(request);
+  history_.AppendWrites(batch, head_, request);
 
   head_.cluster_id = GetClusterId();
   head_.cursor = ComputeEndCursor(batch, encoded_batch_);
@@ -87,9 +88,11 @@ void LogWriter::AppendSnapshotWrites(StoreRequest& request) {
   }
 }
 
-std::optional<Bytes> LogWriter::HandleResponse(const StoreResponse& response) {
+std::optional<Bytes> LogWriter::HandleResponse(const StoreResponse& response, Time start_time,
+                                               Time now) {
   // The condition also fails if an earlier attempt has applied, so only the head's value tells.
   if (response.values.empty() || response.values[0].value != encoded_head_) return std::nullopt;
+  history_.HandleCommit(encoded_batch_, now - start_time, now);
   return std::move(encoded_batch_);
 }
 

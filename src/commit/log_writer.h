@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "commit/history_writer.h"
 #include "commit/log_replica.h"
 
 namespace hulmesh {
@@ -19,7 +20,8 @@ class LogWriter {
         replica_(replica),
         incarnation_(incarnation),
         head_(head),
-        encoded_head_(std::move(encoded_head)) {}
+        encoded_head_(std::move(encoded_head)),
+        history_(limits) {}
 
   // Returns the recorded cluster id, or the one that this writer will record.
   [[nodiscard]] ClusterId GetClusterId() const;
@@ -29,7 +31,13 @@ class LogWriter {
   [[nodiscard]] StoreRequest MakeTransaction(std::deque<LogEntry>& entries);
   // Takes the definite answer to any attempt of the transaction. Returns its encoded batch if that
   // is recorded, and std::nullopt if another root holds the head, which ends this writer's use.
-  [[nodiscard]] std::optional<Bytes> HandleResponse(const StoreResponse& response);
+  [[nodiscard]] std::optional<Bytes> HandleResponse(const StoreResponse& response, Time start_time,
+                                                    Time now);
+
+  // The next transaction records the event.
+  void AddEvent(ClusterEvent event, Time now) { history_.AddEvent(std::move(event), now); }
+  // Returns the time by which a transaction is needed for the history's sake.
+  [[nodiscard]] Time GetFlushTime() const { return history_.GetFlushTime(); }
 
  private:
   void AppendSnapshotWrites(StoreRequest& request);
@@ -39,6 +47,7 @@ class LogWriter {
   const std::uint64_t incarnation_;
   LogHead head_;  // After the latest transaction.
   Bytes encoded_head_;
+  HistoryWriter history_;
   Bytes encoded_batch_;
   Bytes snapshot_;  // Empty unless one is being written.
   LogPosition snapshot_position_ = 0;

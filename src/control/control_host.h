@@ -57,6 +57,7 @@ class ControlHost {
   virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
   // The request ids are below 2^63.
   virtual void SendStoreRequest(const StoreRequest& request) = 0;
+  [[nodiscard]] virtual UnixMilliseconds GetUnixTime() const = 0;
   virtual void Log(LogLevel level, std::string_view message) = 0;
 };
 

@@ -12,6 +12,9 @@ namespace {
 constexpr std::uint64_t kFirstLeadershipRequestId = 1;
 constexpr std::uint64_t kFirstLookupRequestId = std::uint64_t{1} << 62U;
 
+// The machines of one worker change together, and should share an event.
+constexpr Duration kWorkerEventDelay = std::chrono::milliseconds(50);
+
 StoreCall MakeStoreCall(ControlHost& host, std::uint64_t first_request_id) {
   return {[&host](const StoreRequest& request) { host.SendStoreRequest(request); },
           first_request_id};
@@ -68,7 +71,8 @@ ControlPlane::ControlPlane(ClusterState& state, Transport& transport, LinkMonito
       placement_reports_(state, channel_),
       placement_coordinator_(state.config, limits_, state.registry),
       telemetry_(state, channel_, follower_.GetLatestTelemetry()),
-      status_(state, follower_.GetReplica(), channel_, telemetry_, host),
+      status_(state, follower_.GetReplica(), leadership_.GetCommitTimes(), channel_, telemetry_,
+              host),
       forwarder_(state, channel_, host) {
   HULMESH_CHECK(limits.recent_outcome_count >= limits.archive_chunk_length,
                 "recent_outcome_count={} is below archive_chunk_length={}",
@@ -200,17 +204,20 @@ void ControlPlane::UpdateView() {
   MachineSet absent_workers = state_.link_states.FindAbsentWorkers(view.members);
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
   if (has_same_capacities && absent_workers == state_.absent_workers) return;
-  for (LinkId link = 0; state_.IsRoot() && link < view.link_capacities.size(); ++link) {
-    const float capacity = view.link_capacities[link];
-    if ((capacity == 1) == (state_.view.link_capacities[link] == 1)) continue;
-    Log(capacity == 1 ? LogLevel::kInfo : LogLevel::kWarning,
-        fmt::format("link {} of machine {} runs at {:.0f}% of its rate",
-                    FormatDirection(GetPort(link)), GetSender(link), 100 * capacity));
-  }
+  if (state_.IsRoot()) leadership_.RecordEvents(DescribeLinkChanges(state_.view, view));
+  worker_event_time_ = std::min(worker_event_time_, now_ + kWorkerEventDelay);
   state_.view = std::move(view);
   state_.absent_workers = std::move(absent_workers);
   if (!has_same_capacities) transport_.SetView(state_.view);
   host_.HandleViewChanged();
+}
+
+void ControlPlane::RecordWorkerChanges() {
+  worker_event_time_ = kNever;
+  const MachineSet workers = state_.view.members - state_.absent_workers;
+  const MachineSet previous_workers = std::exchange(recorded_workers_, workers);
+  if (!state_.IsRoot() || state_.config.expert_mode != ExpertMode::kClient) return;
+  leadership_.RecordEvents(DescribeWorkerChanges(previous_workers & state_.view.members, workers));
 }
 
 void ControlPlane::PublishReports(const LocalFacts& facts) {
@@ -232,6 +239,11 @@ const SubtreeReport* ControlPlane::FindPlacementProgress() const {
 std::vector<LogEntry> ControlPlane::CollectEntries() {
   const Registry& registry = state_.registry;
   std::vector<LogEntry> entries = host_.ProposeEntries();
+  for (LogEntry& entry : entries) {
+    if (auto* decision = std::get_if<CallDecided>(&entry)) {
+      decision->outcome.timing.decision_time = host_.GetUnixTime();
+    }
+  }
   placement_coordinator_.AppendEntries(FindPlacementProgress(), now_, entries);
   if (durability_reports_.FindReport(registry.retention.GetLatestMarker().position) != nullptr) {
     entries.emplace_back(MakeRetentionEntry(limits_, registry));
@@ -242,6 +254,7 @@ std::vector<LogEntry> ControlPlane::CollectEntries() {
 void ControlPlane::Poll() {
   const LocalFacts facts = host_.GetLocalFacts();
   if (state_.IsServing()) PublishReports(facts);
+  if (now_ >= worker_event_time_) RecordWorkerChanges();
   leadership_.Poll(facts.has_step_in_flight);
   flooder_.PublishLocalState(leadership_.HasResigned(), facts.has_available_worker);
   const std::uint64_t change_count = state_.link_states.GetLinkChangeCount();
@@ -264,7 +277,7 @@ void ControlPlane::Poll() {
 }
 
 Time ControlPlane::GetNextDeadline() const {
-  return std::min({flooder_.GetNextDeadline(), leadership_.GetNextDeadline(),
+  return std::min({flooder_.GetNextDeadline(), worker_event_time_, leadership_.GetNextDeadline(),
                    leadership_.CanPropose() ? placement_coordinator_.GetNextDeadline() : kNever,
                    status_.GetNextDeadline(), lookup_.GetNextDeadline()});
 }

@@ -22,6 +22,8 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   // Takes what the machine's disk holds. Must precede any input.
   void SetCheckpoint(const Checkpoint& checkpoint) { follower_.SetCheckpoint(checkpoint); }
   void HandleLinkUp(Port port) { flooder_.HandleLinkUp(port); }
+  // The link is being reset because nothing has arrived on it.
+  void HandleLinkSilent(Port port) { flooder_.HandleLinkSilent(port); }
   // `port` is set for a message from a neighbor; otherwise `sender` sent it by unicast.
   void HandleMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleStoreResponse(const StoreResponse& response);
@@ -54,11 +56,14 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   [[nodiscard]] std::vector<LogEntry> CollectEntries() override;
   void Log(LogLevel level, std::string_view message) override { host_.Log(level, message); }
 
+  [[nodiscard]] UnixMilliseconds GetUnixTime() const override { return host_.GetUnixTime(); }
+
   void HandleWholeMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleNeighborMessage(Port port, ControlMessageType type, ByteView body);
   void HandleRootRequest(MachineId sender, const RootRequest& request);
   void InstallEpoch(const EpochRecord& record, const PathTree& tree);
   void UpdateView();
+  void RecordWorkerChanges();
   void PublishReports(const LocalFacts& facts);
   [[nodiscard]] const SubtreeReport* FindPlacementProgress() const;
 
@@ -79,6 +84,8 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   StatusService status_;
   RequestForwarder forwarder_;
   std::uint64_t link_change_count_ = 0;  // Of the link states, when Leadership was last told.
+  MachineSet recorded_workers_;          // The available ones, as of the latest event.
+  Time worker_event_time_ = kNever;
 };
 
 }  // namespace hulmesh

@@ -1,5 +1,7 @@
 #include "control/leadership.h"
 
+#include <utility>
+
 #include "membership/root_election.h"
 
 namespace hulmesh {
@@ -109,7 +111,8 @@ void Leadership::StartRead() {
 void Leadership::HandleStoreResponse(const StoreResponse& response) {
   if (!store_call_.AcceptResponse(response)) return;
   if (writer_) {
-    const std::optional<Bytes> encoded_batch = writer_->HandleResponse(response);
+    const std::optional<Bytes> encoded_batch =
+        writer_->HandleResponse(response, store_call_.GetStartTime(), now_);
     return encoded_batch ? HandleWrite(*encoded_batch) : StartRead();
   }
   if (!reader_) return;
@@ -136,25 +139,27 @@ void Leadership::HandleRead(const LogReader& reader) {
       writer_.emplace(limits_, replica, state_.incarnation, head, reader.GetEncodedHead());
   if (!upgrade) return ProposeEpoch(component);
   upgrade->cluster_id = writer.GetClusterId();
-  unwritten_entries_ = {std::move(*upgrade)};
-  StartWrite();
+  const std::vector<LogEntry> entries{std::move(*upgrade)};
+  ProposeEntries(entries, DescribeEntries(state_.registry, entries));
 }
 
 void Leadership::HandleWrite(const Bytes& encoded_batch) {
+  for (const EventDescription& event : std::exchange(proposed_events_, {}))
+    host_.Log(event.level, event.message);
   const auto batch = Decode<LogBatch>(encoded_batch);
   if (const auto* record = std::get_if<EpochRecord>(&batch.entries.front())) {
-    LogEpoch(*record);
     host_.AdoptEpoch(*record);
     evaluation_time_ = now_;
     return;
   }
   follower_.AdoptBatch(encoded_batch);
-  LogFailures(batch);
+
   if (std::holds_alternative<FormatUpgraded>(batch.entries.front())) {
-    host_.Log(LogLevel::kInfo, fmt::format("etcd now holds format version {}", kLogFormatVersion));
     StartRead();
   } else if (scheduler_ && state_.registry.decided_step_count > batch.base.decided_step_count) {
     scheduler_->HandleCommit(now_);
+    commit_times_.RecordSteps(batch.base.decided_step_count, state_.registry.decided_step_count,
+                              now_ - store_call_.GetStartTime());
   }
 }
 
@@ -169,10 +174,14 @@ void Leadership::ProposeNextBatch(bool has_step_in_flight) {
     evaluation_time_ = now_;
     return;
   }
-  if (unwritten_entries_.empty()) {
-    std::ranges::move(host_.CollectEntries(), std::back_inserter(unwritten_entries_));
-  }
-  if (!unwritten_entries_.empty()) StartWrite();
+  if (!unwritten_entries_.empty()) return StartWrite();
+  std::vector<LogEntry> entries = host_.CollectEntries();
+  // Every transaction needs an entry.
+  if (entries.empty() && now_ >= writer_->GetFlushTime())
+    entries.emplace_back(ServingTimeAdvanced{});
+  if (entries.empty()) return;
+  std::vector<EventDescription> events = DescribeEntries(state_.registry, entries);
+  ProposeEntries(std::move(entries), std::move(events));
 }
 
 void Leadership::ProposeEpoch(const MachineSet& component) {
@@ -181,7 +190,16 @@ void Leadership::ProposeEpoch(const MachineSet& component) {
                      follower_.GetReplica().GetCursor(),
                      state_.link_states.MakeMemberRecords(component)};
   scheduler_.emplace(state_.config.topology, state_.link_states, record.machines);
-  unwritten_entries_ = {std::move(record)};
+  ProposeEntries({record}, {DescribeEpoch(state_, record)});
+}
+
+void Leadership::ProposeEntries(std::vector<LogEntry> entries,
+                                std::vector<EventDescription> events) {
+  for (const auto& [kind, level, message] : events) {
+    writer_->AddEvent({host_.GetUnixTime(), kind, message}, now_);
+  }
+  proposed_events_ = std::move(events);
+  unwritten_entries_.assign(std::move_iterator(entries.begin()), std::move_iterator(entries.end()));
   StartWrite();
 }
 
@@ -189,23 +207,10 @@ void Leadership::StartWrite() {
   store_call_.Start(writer_->MakeTransaction(unwritten_entries_), now_);
 }
 
-void Leadership::LogEpoch(const EpochRecord& record) {
-  const MachineSet members = record.GetMembers();
-  std::string message =
-      fmt::format("epoch {}: {} members, root {}", record.epoch, members.GetCount(), record.root);
-  const MachineSet evicted = state_.view.members - members;
-  const MachineSet joined = members - state_.view.members;
-  if (!evicted.IsEmpty()) message += ", evicted " + evicted.ToString();
-  if (!joined.IsEmpty() && state_.record.epoch != 0) message += ", joined " + joined.ToString();
-  host_.Log(evicted.IsEmpty() ? LogLevel::kInfo : LogLevel::kWarning, message);
-}
-
-void Leadership::LogFailures(const LogBatch& batch) {
-  for (const LogEntry& entry : batch.entries) {
-    const auto* decision = std::get_if<CallDecided>(&entry);
-    if (decision == nullptr || decision->is_consequence || !decision->outcome.failure) continue;
-    host_.Log(LogLevel::kWarning, fmt::format("step {} failed: {}", decision->outcome.step,
-                                              decision->outcome.failure->message));
+void Leadership::RecordEvents(const std::vector<EventDescription>& events) {
+  for (const auto& [kind, level, message] : events) {
+    host_.Log(level, message);
+    if (writer_) writer_->AddEvent({host_.GetUnixTime(), kind, message}, now_);
   }
 }
 
@@ -215,6 +220,7 @@ void Leadership::StopLeading() {
   writer_.reset();
   scheduler_.reset();
   unwritten_entries_.clear();
+  proposed_events_.clear();
 }
 
 void Leadership::Poll(bool has_step_in_flight) {
@@ -235,7 +241,9 @@ void Leadership::Poll(bool has_step_in_flight) {
 Time Leadership::GetNextDeadline() const {
   if (store_call_.IsBusy()) return std::min(resignation_end_, store_call_.GetNextDeadline());
   return std::min({resignation_end_, evaluation_time_,
-                   IsLeading() ? scheduler_->GetNextDeadline(now_) : kNever});
+                   IsLeading()
+                       ? std::min(scheduler_->GetNextDeadline(now_), writer_->GetFlushTime())
+                       : kNever});
 }
 
 }  // namespace hulmesh

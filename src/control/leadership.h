@@ -5,6 +5,8 @@
 
 #include "commit/log_writer.h"
 #include "commit/store_call.h"
+#include "control/commit_times.h"
+#include "control/event_descriptions.h"
 #include "control/log_follower.h"
 #include "membership/epoch_scheduler.h"
 
@@ -19,6 +21,7 @@ class LeadershipHost {
   virtual void AdoptEpoch(const EpochRecord& record) = 0;
   // Returns the entries that are due. The registry has applied all earlier ones.
   [[nodiscard]] virtual std::vector<LogEntry> CollectEntries() = 0;
+  [[nodiscard]] virtual UnixMilliseconds GetUnixTime() const = 0;
   virtual void Log(LogLevel level, std::string_view message) = 0;
 };
 
@@ -35,7 +38,10 @@ class Leadership {
   // True while it leads and no transaction is in flight.
   [[nodiscard]] bool CanPropose() const { return IsLeading() && !store_call_.IsBusy(); }
   [[nodiscard]] bool HasResigned() const { return resignation_end_ != kNever; }
+  [[nodiscard]] const CommitTimes& GetCommitTimes() const { return commit_times_; }
 
+  // Logs the events, and adds them to the history in etcd if this machine leads.
+  void RecordEvents(const std::vector<EventDescription>& events);
   void HandleLinkStatesChanged();
   void HandleEpochBegin();
   // An announced epoch is older than this machine's checkpoint, so etcd must be checked.
@@ -57,8 +63,8 @@ class Leadership {
   void ProposeNextBatch(bool has_step_in_flight);
   void ProposeEpoch(const MachineSet& component);
   void StartWrite();
-  void LogEpoch(const EpochRecord& record);
-  void LogFailures(const LogBatch& batch);
+  // The events are logged when the entries that they describe are recorded.
+  void ProposeEntries(std::vector<LogEntry> entries, std::vector<EventDescription> events);
   void StopLeading();
 
   const ClusterState& state_;
@@ -72,6 +78,8 @@ class Leadership {
   std::optional<EpochScheduler> scheduler_;  // Of `own_epoch_`.
   Epoch own_epoch_ = 0;                      // The latest that this machine has proposed.
   std::deque<LogEntry> unwritten_entries_;
+  std::vector<EventDescription> proposed_events_;
+  CommitTimes commit_times_;
   bool must_check_store_ = false;
   Time evaluation_time_;
   Time last_change_time_;  // Of the link states.

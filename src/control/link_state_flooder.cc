@@ -11,6 +11,7 @@ constexpr Duration kStartFloodInterval = std::chrono::milliseconds(30);
 
 void LinkStateFlooder::HandleLinkUp(Port port) {
   neighbor_epochs_[port] = 0;
+  silent_ports_.reset(port);
   state_.link_states.HandleLinkUp(port);
   ScheduleFlood();
 }
@@ -26,7 +27,9 @@ void LinkStateFlooder::RecordNeighborEpoch(Port port, Epoch epoch) {
 }
 
 void LinkStateFlooder::PublishLocalState(bool has_resigned, bool has_available_worker) {
-  LinkState local{.has_resigned = has_resigned, .has_available_worker = has_available_worker};
+  LinkState local{.has_resigned = has_resigned,
+                  .has_available_worker = has_available_worker,
+                  .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong())};
   for (Port port = 0; port < kPortCount; ++port) {
     local.sessions[port] = monitor_.GetSession(port);
     local.capacities[port] = monitor_.GetCapacity(port);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 
 #include "control/cluster_state.h"
 #include "transport/link_monitor.h"
@@ -16,6 +17,7 @@ class LinkStateFlooder {
       : state_(state), transport_(transport), monitor_(monitor), now_(now) {}
 
   void HandleLinkUp(Port port);
+  void HandleLinkSilent(Port port) { silent_ports_.set(port); }
   // Throws CorruptData.
   void HandleLinkStates(Port port, const LinkStates& message);
   // The neighbor behind `port` has announced `epoch`.
@@ -36,6 +38,7 @@ class LinkStateFlooder {
   LinkMonitor& monitor_;
   const Time& now_;
   std::array<Epoch, kPortCount> neighbor_epochs_{};  // The latest that each is known to have.
+  std::bitset<kPortCount> silent_ports_;
   Time flood_time_ = kNever;
   Time last_flood_time_{};
 };

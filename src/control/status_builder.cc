@@ -3,7 +3,7 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::ptrdiff_t kMaxRecentStepCount = 128;
+constexpr std::ptrdiff_t kMaxRecentStepCount = CommitTimes::kMaxStepCount;
 
 MachineSet FindAbsentWorkers(const ClusterState& state) {
   MachineSet machines;
@@ -20,13 +20,15 @@ MachineSet FindAbsentWorkers(const ClusterState& state) {
   return machines;
 }
 
-std::vector<StepStatus> ListRecentSteps(const std::deque<Outcome>& outcomes) {
+std::vector<StepStatus> ListRecentSteps(const std::deque<Outcome>& outcomes,
+                                        const CommitTimes& commit_times) {
   std::vector<StepStatus> steps;
   for (auto outcome = outcomes.end() - std::min(std::ssize(outcomes), kMaxRecentStepCount);
        outcome != outcomes.end(); ++outcome) {
     steps.push_back({outcome->step, outcome->epoch, outcome->layer, outcome->IsCommitted(),
                      outcome->totals.token_count, outcome->totals.refused_count,
-                     ConvertToSeconds(std::chrono::microseconds(outcome->microseconds))});
+                     ConvertToSeconds(std::chrono::microseconds(outcome->timing.total) +
+                                      commit_times.GetDuration(outcome->step))});
   }
   return steps;
 }
@@ -58,6 +60,7 @@ MachineSet FindSuspectedMembers(const ClusterState& state) {
 }
 
 ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
+                          const CommitTimes& commit_times,
                           std::span<const MachineTelemetry> telemetry, const ControlHost& host) {
   const Registry& registry = state.registry;
   ClusterStatus status{.epoch = state.record.epoch,
@@ -70,7 +73,7 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .failed_step_count = registry.totals.failed_step_count,
                        .token_count = registry.totals.token_count,
                        .refused_token_count = registry.totals.refused_token_count,
-                       .recent_steps = ListRecentSteps(replica.GetRecentOutcomes())};
+                       .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times)};
   AddLoads(state, telemetry, status);
   host.AddStatus(status);
   // The counts include the copies on the suspected machines.

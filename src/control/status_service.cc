@@ -66,8 +66,9 @@ void StatusService::HandleEpochEnd() {
 }
 
 std::size_t StatusService::SendReply(const Query& query) {
-  const Bytes client_message = EncodeClientMessage(StatusReply{
-      query.request.request_id, BuildStatus(state_, replica_, telemetry_.GetResult(), host_)});
+  const Bytes client_message = EncodeClientMessage(
+      StatusReply{query.request.request_id,
+                  BuildStatus(state_, replica_, commit_times_, telemetry_.GetResult(), host_)});
   channel_.SendToMachine(query.requester.machine, EncodeControlMessage(RootReply{
                                                       query.requester.request_id, client_message}));
   return client_message.size();

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "commit/log_replica.h"
+#include "control/commit_times.h"
 #include "control/control_host.h"
 #include "control/telemetry_collector.h"
 
@@ -12,9 +13,15 @@ namespace hulmesh {
 class StatusService {
  public:
   // The references must outlive the service.
-  StatusService(const ClusterState& state, const LogReplica& replica, ControlChannel& channel,
+  StatusService(const ClusterState& state, const LogReplica& replica,
+                const CommitTimes& commit_times, ControlChannel& channel,
                 TelemetryCollector& telemetry, const ControlHost& host)
-      : state_(state), replica_(replica), channel_(channel), telemetry_(telemetry), host_(host) {}
+      : state_(state),
+        replica_(replica),
+        commit_times_(commit_times),
+        channel_(channel),
+        telemetry_(telemetry),
+        host_(host) {}
 
   // A machine other than the root takes only its own clients' requests.
   void AddRequest(const Requester& requester, const StatusRequest& request, Time now);
@@ -35,6 +42,7 @@ class StatusService {
 
   const ClusterState& state_;
   const LogReplica& replica_;
+  const CommitTimes& commit_times_;
   ControlChannel& channel_;
   TelemetryCollector& telemetry_;
   const ControlHost& host_;

@@ -75,6 +75,7 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const CallReport& repo
     call->submission_time = now_;
   } else if (report.kind == ReportKind::kFinished) {
     call->finished = report;
+    call->finish_time = now_;
   } else if (!call->failure) {
     outbox_.to_members.emplace_back(DispatchBarrier{report.call});
   }
@@ -152,7 +153,7 @@ bool CallCoordinator::ProposeNextEntry(const Job& job) {
     return ProposeFailure(job, call.layer, *rejection, false);
   }
   if (call.failure) return ProposeFailure(job, call.layer, *call.failure, false);
-  if (call.finished && job.is_running) return ProposeCommit(job, *call.finished);
+  if (call.finished && job.is_running) return ProposeCommit(job, *call.finished, call.finish_time);
   if (call.submitted && !job.is_running && ProposeStart(job, call)) return true;
   if (call.inquiry && ProposeInquiryResult(job, call)) return true;
   return ProposeEarlyRejection(job) || ProposeWithoutRanks(job);
@@ -203,7 +204,7 @@ bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
   return true;
 }
 
-bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report) {
+bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report, Time report_time) {
   const Registry& state = proposal_.GetState();
   const std::uint16_t layer = report.shape.value_or(CallShape{}).layer;
   if (config_.copy_count > 1 && config_.GetMachineCount() > 1 && state.members.GetCount() < 2) {
@@ -215,9 +216,11 @@ bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report) {
              config_.GetMachineCount(), config_.copy_count)},
         false);
   }
+  StepTiming timing = report.timing;
+  timing.AddElapsedTime(now_ - report_time);
   proposal_.AddEntry(
       CallDecided{{state.decided_step_count, report.call, state.epoch, layer, std::nullopt,
-                   MachineRanges(report.ranks), report.totals, report.microseconds}});
+                   MachineRanges(report.ranks), report.totals, timing}});
   return true;
 }
 
@@ -257,9 +260,11 @@ bool CallCoordinator::ProposeEarlyRejection(const Job& job) {
 bool CallCoordinator::ProposeFailure(const Job& job, std::uint16_t layer, Failure failure,
                                      bool is_consequence) {
   const Registry& state = proposal_.GetState();
-  proposal_.AddEntry(CallDecided{
-      {state.decided_step_count, {job.id, job.next_index}, state.epoch, layer, std::move(failure)},
-      is_consequence});
+  Outcome outcome{
+      state.decided_step_count, {job.id, job.next_index}, state.epoch, layer, std::move(failure)};
+  const Time submission_time = GetReports(job).calls[job.next_index].first_submission_time;
+  outcome.timing.total = ConvertToMicroseconds(now_ - std::min(submission_time, now_));
+  proposal_.AddEntry(CallDecided{std::move(outcome), is_consequence});
   return true;
 }
 

@@ -42,6 +42,7 @@ class CallCoordinator {
     std::optional<CallReport> submitted;
     Time submission_time{};
     std::optional<CallReport> finished;
+    Time finish_time{};
     std::optional<Failure> failure;
     bool follows_open_dispatch = false;
     std::optional<PendingInquiry> inquiry;
@@ -63,7 +64,7 @@ class CallCoordinator {
   bool ProposeNextEntry(const Job& job);
   bool ProposeWithoutRanks(const Job& job);
   bool ProposeStart(const Job& job, const PendingCall& call);
-  bool ProposeCommit(const Job& job, const CallReport& report);
+  bool ProposeCommit(const Job& job, const CallReport& report, Time report_time);
   bool ProposeInquiryResult(const Job& job, PendingCall& call);
   bool ProposeEarlyRejection(const Job& job);
   bool ProposeFailure(const Job& job, std::uint16_t layer, Failure failure, bool is_consequence);

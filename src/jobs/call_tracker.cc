@@ -19,10 +19,6 @@ std::optional<Failure> FindModelMismatch(const Job& job, ClientId client) {
                              description.process, description.model_id, model_id)};
 }
 
-std::uint32_t ConvertToMicroseconds(Duration duration) {
-  return std::min<std::int64_t>(duration / std::chrono::microseconds(1), UINT32_MAX);
-}
-
 }  // namespace
 
 CallTracker::CallTracker(MachineId machine, ExpertMode expert_mode, const JobTable& jobs,
@@ -136,6 +132,7 @@ void CallTracker::HandleBarrier(const CallId& call) {
 void CallTracker::HandleEpochEnd() {
   for (auto& [job, job_calls] : job_calls_) {
     job_calls.version.reset();
+    for (auto& [index, call] : job_calls.calls) call.has_epoch_change = true;
     changed_jobs_.insert(job);
   }
 }
@@ -262,10 +259,13 @@ void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const C
       return;
     }
     call.stage = Stage::kStarted;
+    call.start_time = now_;
     exchange_.StartSource(id, job_calls.worker_deadline);
   }
   if (call.sent.has_report[static_cast<std::size_t>(ReportKind::kFinished)]) return;
   const SourceState source = exchange_.GetSourceState(id);
+  if (source.are_tokens_finished) call.tokens_time = std::min(call.tokens_time, now_);
+  if (source.confirmed) call.confirmation_time = std::min(call.confirmation_time, now_);
   if (call.shape.is_two_call && (source.is_delivered || call.stage == Stage::kAfterBarrier)) {
     SendReport(job, id, call, ReportKind::kDelivered);
   }
@@ -283,8 +283,19 @@ void CallTracker::SendReport(const Job& job, const CallId& id, OpenCall& call, R
                              const ResultSummary& summary) {
   if (std::exchange(call.sent.has_report[static_cast<std::size_t>(kind)], true)) return;
   outbox_.own_reports.push_back({id, job.version, kind, MachineSet(std::span(&machine_, 1)),
-                                 call.shape, summary,
-                                 ConvertToMicroseconds(now_ - call.submission_time)});
+                                 call.shape, summary, MakeTiming(call)});
+}
+
+StepTiming CallTracker::MakeTiming(const OpenCall& call) const {
+  const Time start_time = std::min(call.start_time, now_);
+  const Time tokens_time = std::min(call.tokens_time, now_);
+  const Time confirmation_time = std::min(call.confirmation_time, now_);
+  return {.total = ConvertToMicroseconds(now_ - call.submission_time),
+          .exchange = ConvertToMicroseconds(tokens_time - start_time),
+          .backup = ConvertToMicroseconds(confirmation_time - tokens_time),
+          .report = ConvertToMicroseconds(now_ - confirmation_time),
+          .last_rank = machine_,
+          .has_epoch_change = call.has_epoch_change};
 }
 
 void CallTracker::SendSkipReport(const Job& job, JobCalls& job_calls) {

@@ -70,6 +70,11 @@ class CallTracker {
     bool has_sent_rejection = false;
     std::optional<Failure> failure;  // Once it is set, the call has no source.
     SentMessages sent;
+    // For the step's history: when its source first started, finished and was confirmed.
+    Time start_time = kNever;
+    Time tokens_time = kNever;
+    Time confirmation_time = kNever;
+    bool has_epoch_change = false;
   };
   struct JobCalls {
     ClientId client = 0;
@@ -95,6 +100,7 @@ class CallTracker {
                       bool follows_open_dispatch);
   void SendReport(const Job& job, const CallId& id, OpenCall& call, ReportKind kind,
                   const ResultSummary& summary = {});
+  [[nodiscard]] StepTiming MakeTiming(const OpenCall& call) const;
   void SendSkipReport(const Job& job, JobCalls& job_calls);
   // Returns when the root must be told that the job's next call is slow or late, or kNever.
   [[nodiscard]] Time GetInquiryTime(JobId job, const JobCalls& job_calls) const;

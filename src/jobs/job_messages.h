@@ -38,8 +38,8 @@ struct CallReport {
   MachineSet ranks;
   std::optional<CallShape> shape;  // Empty if all ranks skip the call.
   ResultSummary totals;
-  std::uint32_t microseconds = 0;
-  HULMESH_FIELDS(call, version, kind, ranks, shape, totals, microseconds)
+  StepTiming timing;
+  HULMESH_FIELDS(call, version, kind, ranks, shape, totals, timing)
 };
 
 // To the root: the call must fail.

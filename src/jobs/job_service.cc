@@ -78,7 +78,7 @@ void JobService::HandleMessage(MachineId sender, const JobMessage& message) {
 }
 
 void JobService::AddReport(const CallReport& report) {
-  std::optional<CallReport> merged = aggregator_.AddReport(report);
+  std::optional<CallReport> merged = aggregator_.AddReport(report, now_);
   if (!merged) return;
   if (RootRole* root = FindRootRole()) {
     root->HandleMessage(state_.machine, *merged);

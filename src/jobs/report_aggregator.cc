@@ -1,5 +1,7 @@
 #include "jobs/report_aggregator.h"
 
+#include <utility>
+
 namespace hulmesh {
 
 bool ReportAggregator::IsCurrent(const CallId& call, std::uint32_t version) const {
@@ -7,7 +9,7 @@ bool ReportAggregator::IsCurrent(const CallId& call, std::uint32_t version) cons
   return job != nullptr && job->version == version && call.index >= job->next_index;
 }
 
-std::optional<CallReport> ReportAggregator::AddReport(const CallReport& report) {
+std::optional<CallReport> ReportAggregator::AddReport(const CallReport& report, Time now) {
   const auto kind = static_cast<std::size_t>(report.kind);
   Require<CorruptData>(kind < kReportKindCount, "report has kind={}", kind);
   if (!IsCurrent(report.call, report.version)) return std::nullopt;
@@ -33,10 +35,12 @@ std::optional<CallReport> ReportAggregator::AddReport(const CallReport& report) 
   merged.totals.token_count += report.totals.token_count;
   merged.totals.refused_count += report.totals.refused_count;
   merged.totals.digest += report.totals.digest;
-  merged.microseconds = std::max(merged.microseconds, report.microseconds);
+  const Duration elapsed = now - std::exchange(call.merge_times[kind], now);
+  if (merged.ranks != report.ranks) merged.timing.AddElapsedTime(elapsed);
+  merged.timing.Merge(report.timing);
   if (call.has_mismatch || merged.ranks != call.expected_ranks) return std::nullopt;
-  return CallReport{report.call, report.version, report.kind,        merged.ranks,
-                    call.shape,  merged.totals,  merged.microseconds};
+  return CallReport{report.call, report.version, report.kind,  merged.ranks,
+                    call.shape,  merged.totals,  merged.timing};
 }
 
 void ReportAggregator::DropObsoleteReports() {

@@ -18,7 +18,7 @@ class ReportAggregator {
 
   // Returns the merged report once it has all ranks of the call within the subtree. Throws
   // CorruptData if a rank contributes twice, or is not in the call.
-  [[nodiscard]] std::optional<CallReport> AddReport(const CallReport& report);
+  [[nodiscard]] std::optional<CallReport> AddReport(const CallReport& report, Time now);
   // Drops the reports of decided calls and of earlier versions.
   void DropObsoleteReports();
   void Clear() { calls_.clear(); }
@@ -30,6 +30,7 @@ class ReportAggregator {
     std::optional<CallShape> shape;
     bool has_mismatch = false;
     std::array<CallReport, kReportKindCount> reports;
+    std::array<Time, kReportKindCount> merge_times{};  // At which the timings of `reports` end.
   };
 
   [[nodiscard]] bool IsCurrent(const CallId& call, std::uint32_t version) const;

@@ -129,6 +129,10 @@ void ControlAdapter::SendStoreRequest(const StoreRequest& request) {
   node_.environment.SendStoreRequest(request);
 }
 
+UnixMilliseconds ControlAdapter::GetUnixTime() const {
+  return node_.environment.GetWallClockTime() / std::chrono::milliseconds(1);
+}
+
 void ControlAdapter::Log(LogLevel level, std::string_view message) {
   node_.environment.Log(level, message);
 }

@@ -36,6 +36,7 @@ class ControlAdapter final : public ControlHost {
   void SaveCheckpoint(const Checkpoint& checkpoint) override;
   void SendToClient(ConnectionId connection, ByteView messages) override;
   void SendStoreRequest(const StoreRequest& request) override;
+  [[nodiscard]] UnixMilliseconds GetUnixTime() const override;
   void Log(LogLevel level, std::string_view message) override;
 
  private:

@@ -96,8 +96,10 @@ void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
 void Node::PollLinks() {
   LinkMonitor& monitor = parts_->monitor;
   for (Port port = 0; port < kPortCount; ++port) {
-    if (monitor.DetectSilence(port, parts_->now))
+    if (monitor.DetectSilence(port, parts_->now)) {
+      parts_->control.HandleLinkSilent(port);
       ResetLink(port, LogLevel::kDebug, "the neighbor is silent");
+    }
     if (monitor.TakeHeartbeat(port, parts_->now) && GetQueuedBytes(port) == 0) {
       SendPadding(port, monitor.GetCapacity(port) < 1 ? LinkMonitor::kSampleBytes : 0);
     }

@@ -38,6 +38,8 @@ class NodeEnvironment {
   // Runs `task` outside the event loop. The node's previous task has ended or is about to, and the
   // configuration must outlive this one. By default it runs at once, which is deterministic.
   virtual void RunInBackground(std::function<void()> task) { std::move(task)(); }
+  // Returns the time since 1970. It only dates the history of steps and events.
+  [[nodiscard]] virtual Duration GetWallClockTime() = 0;
   // Events of the whole cluster are logged at kInfo or above by the root only.
   virtual void Log(LogLevel level, std::string_view message) = 0;
 };

@@ -47,7 +47,7 @@ struct StepStatus {
   bool is_committed = false;
   std::uint32_t token_count = 0;
   std::uint32_t refused_count = 0;
-  double seconds = 0;  // The longest that a rank took, from its submission to its seal.
+  double seconds = 0;  // From the first submission to the recorded outcome.
   HULMESH_FIELDS(step, epoch, layer, is_committed, token_count, refused_count, seconds)
 };
 

@@ -35,10 +35,11 @@ struct LinkState {
   std::uint64_t version = 0;  // 0 means that nothing is known about the machine.
   bool has_resigned = false;  // The machine could not reach etcd and should not be the root.
   bool has_available_worker = false;
+  std::uint8_t silent_ports = 0;  // Bit p: the link of port p is down because it was silent.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
-  HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, sessions,
-                 capacities)
+  HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, silent_ports,
+                 sessions, capacities)
   bool operator==(const LinkState&) const = default;
 };
 

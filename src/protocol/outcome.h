@@ -9,6 +9,7 @@
 #include "base/machine_ranges.h"
 #include "base/serialization.h"
 #include "base/types.h"
+#include "protocol/step_timing.h"
 
 namespace hulmesh {
 
@@ -61,8 +62,8 @@ struct Outcome {
   std::optional<Failure> failure;
   MachineRanges ranks;  // Those with results. Any other rank of the job was lost in this step.
   ResultSummary totals;
-  std::uint32_t microseconds = 0;  // The longest that a rank took, from its submission to its seal.
-  HULMESH_FIELDS(step, call, epoch, layer, failure, ranks, totals, microseconds)
+  StepTiming timing;
+  HULMESH_FIELDS(step, call, epoch, layer, failure, ranks, totals, timing)
   bool operator==(const Outcome&) const = default;
 
   [[nodiscard]] bool IsCommitted() const { return !failure; }

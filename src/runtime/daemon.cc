@@ -120,6 +120,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   void ResetLink(Port port) override { links_[port].RequestReset(); }
   void SendStoreRequest(const StoreRequest& request) override { etcd_.SendRequest(request); }
   std::uint64_t GetAvailableMemory() override { return MeasureAvailableMemory(); }
+  Duration GetWallClockTime() override { return ReadWallClock(); }
   void Log(LogLevel level, std::string_view message) override {
     constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
     spdlog::log(kLevels[static_cast<std::size_t>(level)], "{}", message);

@@ -160,6 +160,8 @@ void SimulatedProcess::Log(LogLevel /*level*/, std::string_view message) {
 
 std::uint64_t SimulatedProcess::GetAvailableMemory() { return kAvailableMemoryBytes; }
 
+Duration SimulatedProcess::GetWallClockTime() { return scheduler_.GetTime(); }
+
 void SimulatedProcess::DeliverInput(Time time, Scheduler::Action input) {
   scheduler_.ScheduleAt(time, [weak = weak_from_this(), input = std::move(input)]() mutable {
     const std::shared_ptr<SimulatedProcess> process = weak.lock();

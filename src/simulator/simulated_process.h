@@ -71,6 +71,7 @@ class SimulatedProcess final : public NodeEnvironment,
   void SendStoreRequest(const StoreRequest& request) override;
   void Log(LogLevel level, std::string_view message) override;
   std::uint64_t GetAvailableMemory() override;
+  Duration GetWallClockTime() override;
 
   void DeliverInput(Time time, Scheduler::Action input);
   void RunRound();

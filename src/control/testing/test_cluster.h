@@ -64,6 +64,7 @@ class TestCluster {
       replies.emplace_back(messages.begin(), messages.end());
     }
     void SendStoreRequest(const StoreRequest& request) override { requests.push_back(request); }
+    [[nodiscard]] UnixMilliseconds GetUnixTime() const override { return cluster.now / kTick; }
     void Log(LogLevel /*level*/, std::string_view /*message*/) override {}
 
     TestCluster& cluster;

@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+
+#include "commit/history_reader.h"
+#include "control/testing/test_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class HistoryTest : public testing::Test, public TestCluster {
+ protected:
+  HistoryTest() : TestCluster(MakeTorus({4, 1, 1})) {
+    limits.history_key_count = 5;
+    StartAllMachines();
+    RunSteps(10);
+  }
+
+  void RunSteps(int step_count) {
+    due_step_count = step_count;
+    EXPECT_TRUE(RunUntilSettled());
+  }
+  HistoryReader ReadHistory() {
+    return {config, limits, std::bind_front(&KeyValueStore::ApplyRequest, &store)};
+  }
+  std::vector<StepId> ListSteps(const HistoryFilter& filter) {
+    std::vector<StepId> steps;
+    for (const StepHistoryRecord& record : ReadHistory().ListSteps(filter)) {
+      steps.push_back(record.outcome.step);
+    }
+    return steps;
+  }
+  std::vector<std::string> ListMessages(const HistoryFilter& filter) {
+    std::vector<std::string> messages;
+    for (const ClusterEvent& event : ReadHistory().ListEvents(filter)) {
+      messages.push_back(event.message);
+    }
+    return messages;
+  }
+};
+
+TEST_F(HistoryTest, FiltersStepsByTimeAndCount) {
+  RunFor(1s);
+  const UnixMilliseconds begin_time = now / kTick;
+  RunSteps(9);
+  EXPECT_EQ(ListSteps({}).size(), 19);
+  EXPECT_THAT(ListSteps({.begin_time = begin_time}),
+              ElementsAre(10, 11, 12, 13, 14, 15, 16, 17, 18));
+  EXPECT_THAT(ListSteps({.max_count = 6}), ElementsAre(13, 14, 15, 16, 17, 18));
+}
+
+TEST_F(HistoryTest, KeepsStepWithSlowCommitAfterItsOutcomeHasExpired) {
+  lost_response_count = 2;
+  RunSteps(1);
+  RunSteps(20);
+  due_entries = {ServingTimeAdvanced{5000}};
+  RunSteps(260);
+  EXPECT_THAT(ListSteps({.minimum_step_time = 300ms}), ElementsAre(10));
+  EXPECT_THAT(ListSteps({}), AllOf(testing::Contains(10), testing::Not(testing::Contains(11))));
+}
+
+TEST_F(HistoryTest, EventsNameCauseOfEvictionAndSurviveRoot) {
+  machines[1]->control.HandleLinkSilent(0);
+  StopMachine(2);
+  ASSERT_TRUE(RunUntilSettled());
+  StartMachine(2);
+  ASSERT_TRUE(RunUntilSettled());
+  StopMachine(0);
+  ASSERT_TRUE(RunUntilSettled());
+  EXPECT_THAT(ListMessages({}),
+              ElementsAre("epoch 1: 4 members, root 0", HasSubstr("evicted [2] (silent"),
+                          HasSubstr("joined [2]"), HasSubstr("evicted [0] (connections closed)")));
+}
+
+TEST_F(HistoryTest, KeepsOnlyLatestEvents) {
+  for (int round = 0; round < 4; ++round) {
+    CutLink(MakeLinkId(1, 0));
+    RunFor(1s);
+    ConnectLink(MakeLinkId(1, 0));
+    RunFor(3s);
+  }
+  EXPECT_EQ(ListMessages({}).size(), limits.history_key_count);
+  EXPECT_THAT(ListMessages({.max_count = 2}), ElementsAre(HasSubstr("without link +x of machine 1"),
+                                                          HasSubstr("again with link +x")));
+  const auto [begin, end] = store.FindRange(MakeKeyRange(KeySpace::kEvents, 0, UINT64_MAX));
+  EXPECT_EQ(std::distance(begin, end), limits.history_key_count);
+}
+
+}  // namespace
+}  // namespace hulmesh
