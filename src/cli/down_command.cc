@@ -28,8 +28,8 @@ void PrepareStop(const StateDirectory& state_directory, bool requires_safety) {
   Require<Error>(!requires_safety || effects.empty(), "nothing was stopped, because {}",
                  fmt::join(effects, "; "));
   for (const std::string& effect : effects) fmt::print(stderr, "hulmesh: warning: {}\n", effect);
-  if (const std::optional<int> leader =
-          TransferEtcdLeadership(state_directory, snapshot.etcd_members)) {
+  if (const std::optional<int> leader = TransferEtcdLeadership(
+          state_directory, snapshot.etcd_members, snapshot.deployment.local_host_index)) {
     fmt::print("etcd member {} has taken over as the leader\n", *leader);
   }
 }

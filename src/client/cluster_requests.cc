@@ -104,9 +104,16 @@ ClusterStatus ClusterRequests::GetStatus(const RequestLimits& limits) {
   return SendRequest<StatusReply>(StatusRequest{}, "the status", kIdleTimeout, limits).status;
 }
 
-PlacementRows ClusterRequests::GetPlacement(const RequestLimits& limits) {
-  return SendRequest<PlacementReply>(PlacementRequest{}, "the placement", kIdleTimeout, limits)
+PlacementRows ClusterRequests::GetPlacement(const RequestLimits& limits, bool is_before_drain) {
+  return SendRequest<PlacementReply>(PlacementRequest{.is_before_drain = is_before_drain},
+                                     "the placement", kIdleTimeout, limits)
       .rows;
+}
+
+void ClusterRequests::SetDrained(const MachineSet& machines, bool is_drained,
+                                 const RequestLimits& limits) {
+  SendRequest<RequestReply>(DrainRequest{.machines = machines, .is_drained = is_drained},
+                            "the drained machines", kIdleTimeout, limits);
 }
 
 void ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits) {

@@ -23,7 +23,9 @@ class ClusterRequests {
   explicit ClusterRequests(StateDirectory state_directory);
 
   [[nodiscard]] ClusterStatus GetStatus(const RequestLimits& limits);
-  [[nodiscard]] PlacementRows GetPlacement(const RequestLimits& limits);
+  [[nodiscard]] PlacementRows GetPlacement(const RequestLimits& limits,
+                                           bool is_before_drain = false);
+  void SetDrained(const MachineSet& machines, bool is_drained, const RequestLimits& limits);
   void ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits);
   void Release(StepId step, const RequestLimits& limits, std::uint64_t step_count = 1);
   [[nodiscard]] std::vector<StoredStep> ListResults(StepId first_step, const RequestLimits& limits);

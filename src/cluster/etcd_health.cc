@@ -57,13 +57,14 @@ std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directo
 }
 
 std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
-                                          const std::vector<EtcdMemberHealth>& members) {
+                                          const std::vector<EtcdMemberHealth>& members,
+                                          int host_index) {
   const Deployment deployment = LoadDeployment(state_directory);
   const auto leader = std::ranges::find_if(members, [&](const EtcdMemberHealth& health) {
-    return health.is_leader && deployment.IsLocalEtcdMember(health.member);
+    return health.is_leader && deployment.etcd_host_indexes[health.member] == host_index;
   });
   const auto successor = std::ranges::find_if(members, [&](const EtcdMemberHealth& health) {
-    return health.IsHealthy() && !deployment.IsLocalEtcdMember(health.member);
+    return health.IsHealthy() && deployment.etcd_host_indexes[health.member] != host_index;
   });
   if (leader == members.end() || successor == members.end()) return std::nullopt;
   EtcdConnection(deployment.GetEtcdClientAddress(leader->member),

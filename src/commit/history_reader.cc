@@ -55,10 +55,10 @@ std::vector<StepHistoryRecord> HistoryReader::ListSteps(const HistoryFilter& fil
 
   // The slow steps of one key are not strictly ordered, so none of them ends the scan.
   VisitRecords<StepHistoryRecord>(KeySpace::kSlowSteps, GetRingBegin(head_.slow_step_key_count),
-                           head_.slow_step_key_count, [&](const StepHistoryRecord& record) {
-                             add_record(record);
-                             return true;
-                           });
+                                  head_.slow_step_key_count, [&](const StepHistoryRecord& record) {
+                                    add_record(record);
+                                    return true;
+                                  });
   const std::deque<Outcome>& recent = replica_.GetRecentOutcomes();
   if (std::all_of(recent.rbegin(), recent.rend(), add_outcome)) {
     const StepId first_step =

@@ -57,7 +57,7 @@ enum class EventKind : std::uint8_t {
   kPlacement,
   kLink,
   kWorker,
-  kDrain,
+
   kUpgrade
 };
 

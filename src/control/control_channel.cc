@@ -3,7 +3,7 @@
 namespace hulmesh {
 namespace {
 
-// A snapshot has up to three placements, each of which has fitted a client's message.
+// A snapshot has up to four placements, each of which has fitted a client's message.
 constexpr std::size_t kMaxMessageBytes = 8 * kMaxClientMessageBytes;
 
 }  // namespace

@@ -19,6 +19,10 @@ class ControlChannel {
   void SendToNeighbor(Port port, ByteView message);
   void SendToChildren(ByteView message);
   void SendToMachine(MachineId destination, ByteView message);
+  void SendReply(const Requester& requester, ByteView client_message) {
+    SendToMachine(requester.machine,
+                  EncodeControlMessage(RootReply{requester.request_id, client_message}));
+  }
 
   // Takes a fragment from the neighbor behind `port`, or else from `sender`. Returns the message
   // that it completes. Throws CorruptData.

@@ -136,9 +136,22 @@ void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& reques
   if (!message) throw CorruptData("request for the root is truncated");
   if (message->type == StatusRequest::kType) {
     status_.AddRequest(requester, Decode<StatusRequest>(message->body), now_);
+  } else if (message->type == DrainRequest::kType) {
+    HandleDrainRequest(requester, Decode<DrainRequest>(message->body));
   } else {
     placement_coordinator_.AddRequest(requester, Decode<ApplyPlacementRequest>(message->body),
                                       now_);
+  }
+}
+
+// Success is reported in the epoch that records the change, when the request is repeated.
+void ControlPlane::HandleDrainRequest(const Requester& requester, const DrainRequest& request) {
+  const MachineSet machines =
+      request.machines & MachineSet::MakeFull(state_.config.GetMachineCount());
+  if ((machines & state_.record.drained) == (request.is_drained ? machines : MachineSet())) {
+    channel_.SendReply(requester, EncodeClientMessage(RequestReply{request.request_id}));
+  } else {
+    leadership_.SetDrained(machines, request.is_drained);
   }
 }
 
@@ -268,9 +281,7 @@ void ControlPlane::Poll() {
   }
   for (const auto& [requester, reply] :
        placement_coordinator_.TakeReplies(FindPlacementProgress())) {
-    channel_.SendToMachine(
-        requester.machine,
-        EncodeControlMessage(RootReply{requester.request_id, EncodeClientMessage(reply)}));
+    channel_.SendReply(requester, EncodeClientMessage(reply));
   }
   status_.Poll(now_);
   lookup_.Poll();

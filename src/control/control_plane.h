@@ -28,7 +28,8 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   void HandleMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleStoreResponse(const StoreResponse& response);
 
-  // Takes an encoded StatusRequest or ApplyPlacementRequest, and answers it with SendToClient.
+  // Takes an encoded StatusRequest, ApplyPlacementRequest or DrainRequest, and answers it with
+  // SendToClient.
   void ForwardToRoot(ConnectionId connection, Bytes client_message) {
     forwarder_.AddRequest(connection, std::move(client_message));
   }
@@ -61,6 +62,7 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   void HandleWholeMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleNeighborMessage(Port port, ControlMessageType type, ByteView body);
   void HandleRootRequest(MachineId sender, const RootRequest& request);
+  void HandleDrainRequest(const Requester& requester, const DrainRequest& request);
   void InstallEpoch(const EpochRecord& record, const PathTree& tree);
   void UpdateView();
   void RecordWorkerChanges();

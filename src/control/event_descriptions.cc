@@ -76,6 +76,13 @@ EventDescription DescribeEpoch(const ClusterState& state, const EpochRecord& rec
   const MachineSet joined = members - state.view.members;
   if (!joined.IsEmpty()) event.message += ", joined " + joined.ToString();
 
+  if (const MachineSet drained = record.drained - previous.drained; !drained.IsEmpty()) {
+    event.message += ", drained " + drained.ToString();
+  }
+  if (const MachineSet undrained = previous.drained - record.drained; !undrained.IsEmpty()) {
+    event.message += ", undrained " + undrained.ToString();
+  }
+
   const MachineSet remaining = members - joined;
   MachineSet restarted;
   for (const MachineId machine : remaining.ToVector()) {

@@ -48,7 +48,13 @@ void Leadership::HandleLinkStatesChanged() {
   evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
 }
 
+void Leadership::SetDrained(const MachineSet& machines, bool is_drained) {
+  drained_ = is_drained ? drained_ | machines : drained_ - machines;
+  if (scheduler_) scheduler_->RequestEpoch(now_);
+}
+
 void Leadership::HandleEpochBegin() {
+  drained_ = state_.record.drained;
   must_check_store_ = false;
   evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
   // Another root may have recorded an epoch with the number of this machine's proposal.
@@ -82,8 +88,10 @@ Time Leadership::GetTakeoverTime(const MachineSet& component) const {
 
 void Leadership::EvaluateLinkStates() {
   evaluation_time_ = kNever;
-  if (IsLeading()) return scheduler_->EvaluateLinkStates(last_change_time_, now_);
   const MachineSet component = state_.link_states.FindComponent();
+  // The successor's compare-and-swap could lose against this root's commits indefinitely.
+  if (state_.record.drained.Contains(state_.machine) && !IsCandidate(component)) StopLeading();
+  if (IsLeading()) return scheduler_->EvaluateLinkStates(last_change_time_, now_);
   const bool is_candidate = IsCandidate(component);
   if (!is_candidate && !must_check_store_) return;
   Time read_time = is_candidate ? GetTakeoverTime(component) : kNever;
@@ -186,9 +194,12 @@ void Leadership::ProposeNextBatch(bool has_step_in_flight) {
 
 void Leadership::ProposeEpoch(const MachineSet& component) {
   own_epoch_ = state_.registry.epoch + 1;
-  EpochRecord record{own_epoch_, state_.machine, writer_->GetClusterId(),
+  EpochRecord record{own_epoch_,
+                     state_.machine,
+                     writer_->GetClusterId(),
                      follower_.GetReplica().GetCursor(),
-                     state_.link_states.MakeMemberRecords(component)};
+                     state_.link_states.MakeMemberRecords(component),
+                     drained_};
   scheduler_.emplace(state_.config.topology, state_.link_states, record.machines);
   ProposeEntries({record}, {DescribeEpoch(state_, record)});
 }

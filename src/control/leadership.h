@@ -42,6 +42,8 @@ class Leadership {
 
   // Logs the events, and adds them to the history in etcd if this machine leads.
   void RecordEvents(const std::vector<EventDescription>& events);
+  // Makes the next epoch, which it requests, record `machines` as drained or not.
+  void SetDrained(const MachineSet& machines, bool is_drained);
   void HandleLinkStatesChanged();
   void HandleEpochBegin();
   // An announced epoch is older than this machine's checkpoint, so etcd must be checked.
@@ -80,6 +82,7 @@ class Leadership {
   std::deque<LogEntry> unwritten_entries_;
   std::vector<EventDescription> proposed_events_;
   CommitTimes commit_times_;
+  MachineSet drained_;  // For the next epoch.
   bool must_check_store_ = false;
   Time evaluation_time_;
   Time last_change_time_;  // Of the link states.

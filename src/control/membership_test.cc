@@ -20,6 +20,10 @@ class MembershipTest : public testing::Test, public TestCluster {
   [[nodiscard]] std::vector<MachineId> GetMembers(MachineId machine) const {
     return machines[machine]->state.view.members.ToVector();
   }
+  void RunSteps(int step_count) {
+    due_step_count = step_count;
+    ASSERT_TRUE(RunUntilSettled());
+  }
   std::optional<ClusterStatus> QueryStatus(MachineId machine) {
     machines[machine]->control.ForwardToRoot(1, EncodeClientMessage(StatusRequest{}));
     RunFor(100ms);
@@ -86,8 +90,7 @@ TEST_F(MembershipTest, StatusNamesSuspectedRootWhileEtcdIsUnreachable) {
 }
 
 TEST_F(MembershipTest, StatusOfNewRootHasEarlierStepsAndLatestLoads) {
-  due_step_count = 11;
-  ASSERT_TRUE(RunUntilSettled());
+  RunSteps(11);
   StopMachine(0);
   ASSERT_TRUE(RunUntilSettled());
   const ClusterStatus status = QueryStatus(4).value_or(ClusterStatus{});
@@ -97,6 +100,59 @@ TEST_F(MembershipTest, StatusOfNewRootHasEarlierStepsAndLatestLoads) {
   EXPECT_THAT(status.expert_counts, ElementsAre(6, 0, 0, 0));
   const auto link = std::ranges::find(status.links, MakeLinkId(5, 0), &LinkStatus::link);
   EXPECT_EQ(link->step_bytes, 505);
+}
+
+TEST_F(MembershipTest, DrainedRootHandsOverAndStaysDrainedAfterRestart) {
+  const MachineSet drained(std::array<MachineId, 2>{0, 1});
+  machines[4]->control.ForwardToRoot(1, EncodeClientMessage(DrainRequest{1, drained, true}));
+  RunSteps(100);
+  EXPECT_EQ(machines[4]->replies.size(), 1);
+  EXPECT_EQ(machines[4]->state.record.root, 2);
+  StartAllMachines();
+  RunSteps(100);
+  EXPECT_EQ(machines[4]->state.record.root, 2);
+  EXPECT_EQ(machines[4]->state.view.drained, drained);
+}
+
+// The slab is the plane x=3 of a 4x4x4 torus.
+class SlabTest : public testing::Test, public TestCluster {
+ protected:
+  SlabTest() : TestCluster(MakeTorus({4, 4, 4})) {
+    StartAllMachines();
+    EXPECT_TRUE(RunUntilSettled());
+    for (int machine = 0; machine < 64; machine += 4) {
+      boundary_links_.insert(boundary_links_.end(),
+                             {MakeLinkId(machine, 1), MakeLinkId(machine + 2, 0)});
+    }
+  }
+
+  std::vector<LinkId> boundary_links_;
+};
+
+TEST_F(SlabTest, SilentCutAndStaggeredReturnTakeOneEpochEach) {
+  for (const LinkId link : boundary_links_)
+    stalled_links.insert({link, config.topology.GetReverseLink(link)});
+  for (const LinkId link : boundary_links_) {
+    CloseLinkEnd(link);
+    RunFor(8ms);
+  }
+  RunFor(50ms);
+  EXPECT_EQ(machines[0]->state.view.members.GetCount(), 48);
+  for (const LinkId link : boundary_links_) CutLink(link);
+  RunFor(1s);
+  for (std::size_t index = 0; index < boundary_links_.size(); ++index) {
+    ConnectLink(boundary_links_[index]);
+    if (index % 8 == 0) RunFor(200ms);
+  }
+  ASSERT_TRUE(RunUntilSettled());
+  RunFor(3s);
+  EXPECT_EQ(ReadHead().epoch, 3);
+}
+
+TEST_F(SlabTest, LinkThatOnlyOneEndHasLostLeavesEpochAtOnce) {
+  CloseLinkEnd(boundary_links_[5]);
+  RunFor(100ms);
+  EXPECT_FALSE(machines[0]->state.record.IsLive(boundary_links_[5]));
 }
 
 }  // namespace

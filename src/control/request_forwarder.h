@@ -7,7 +7,7 @@
 
 namespace hulmesh {
 
-// Sends its clients' status and placement requests to the root, in each epoch until they are
+// Sends its clients' requests to the root, in each epoch until they are
 // answered. While the root or the path to it may be dead, a status request goes to this machine.
 class RequestForwarder {
  public:

@@ -52,7 +52,14 @@ bool StatusService::IsTelemetryStale(Time now) const {
     return false;
   }
   const int member_count = state_.view.members.GetCount();
-  return round_step_count_ == 0 ||
+  // Earlier loads must not appear next to a link's new rate, nor hide the first traffic.
+  const bool has_degraded_link = std::ranges::any_of(
+      state_.view.link_capacities, [](float capacity) { return capacity > 0 && capacity < 1; });
+  const bool has_loads =
+      std::ranges::any_of(telemetry_.GetResult(), [](const MachineTelemetry& machine) {
+        return std::ranges::max(machine.step.links, {}, &LinkLoad::step_bytes).step_bytes > 0;
+      });
+  return round_step_count_ == 0 || has_degraded_link || !has_loads ||
          now - round_time_ >=
              std::max({kMinTelemetryInterval, member_count * kTelemetryIntervalPerMachine,
                        ComputeTransferTime(state_.config, member_count * kTelemetryBytesPerMachine,
@@ -69,8 +76,7 @@ std::size_t StatusService::SendReply(const Query& query) {
   const Bytes client_message = EncodeClientMessage(
       StatusReply{query.request.request_id,
                   BuildStatus(state_, replica_, commit_times_, telemetry_.GetResult(), host_)});
-  channel_.SendToMachine(query.requester.machine, EncodeControlMessage(RootReply{
-                                                      query.requester.request_id, client_message}));
+  channel_.SendReply(query.requester, client_message);
   return client_message.size();
 }
 

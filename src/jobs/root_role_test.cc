@@ -287,7 +287,8 @@ TEST_F(RootRoleTest, AggregatorMergesASubtreeAndReportsAMismatchInsteadOfACommit
                                  ReportKind::kFinished,
                                  MakeSet({rank}),
                                  CallShape{.layer = layer, .rank = rank},
-                                 {5, 1, 100}});
+                                 {5, 1, 100}},
+                                Time{});
   };
   EXPECT_FALSE(add_report(1, 0, 7));
   EXPECT_THROW(std::ignore = add_report(1, 0, 7), CorruptData);

@@ -8,6 +8,11 @@ using namespace std::chrono_literals;
 // A joining machine connects its links one by one. It is admitted once they are stable.
 constexpr Duration kJoinStableTime = 100ms;
 constexpr Duration kMaxUnstableTime = 1s;
+constexpr Duration kIncompleteStableTime = 700ms;  // While further links are expected.
+// A live machine confirms the loss of its link within one flood. One that does not is probably
+// behind a silent failure whose other links have yet to time out, and an epoch with it would be
+// void at once. See journal/decision-log.md.
+constexpr Duration kMaxConfirmationTime = 1s;
 // An epoch makes sources send their unfinished tokens again, so one that only adds machines or
 // links waits for the end of a step, but at most this long after the first difference.
 constexpr Duration kMaxJoinDelay = 2s;
@@ -16,7 +21,8 @@ constexpr Duration kMaxJoinDelay = 2s;
 
 EpochScheduler::EpochScheduler(const Topology& topology, const LinkStateDatabase& link_states,
                                std::vector<MemberRecord> machines)
-    : link_states_(link_states),
+    : topology_(topology),
+      link_states_(link_states),
       machines_(std::move(machines)),
       sessions_(topology.GetLinkIdCount()) {
   for (LinkId link = 0; link < sessions_.size(); ++link) {
@@ -26,24 +32,66 @@ EpochScheduler::EpochScheduler(const Topology& topology, const LinkStateDatabase
   }
 }
 
-bool EpochScheduler::HasLostLink() const {
+EpochScheduler::LinkLoss EpochScheduler::FindLinkLoss(const MachineSet& component) const {
+  LinkLoss loss = LinkLoss::kNone;
   for (LinkId link = 0; link < sessions_.size(); ++link) {
-    if (sessions_[link] != 0 && link_states_.GetLiveSession(link) != sessions_[link]) return true;
+    if (sessions_[link] == 0 || link_states_.GetLiveSession(link) == sessions_[link]) continue;
+    const MachineId machine = GetSender(link);
+    if (component.Contains(machine) &&
+        link_states_.GetState(machine).sessions[GetPort(link)] == sessions_[link]) {
+      return LinkLoss::kUnconfirmed;
+    }
+    loss = LinkLoss::kConfirmed;
   }
-  return false;
+  return loss;
+}
+
+// Links that return together, such as those of a rack, do so over several attempts to connect.
+bool EpochScheduler::AreLinksStillConnecting(const std::vector<MemberRecord>& machines) const {
+  bool has_returned_link = false;
+  bool has_missing_link = false;
+  for (LinkId link = 0; link < sessions_.size(); ++link) {
+    if (!topology_.HasLink(link)) continue;
+    const MachineId sender = GetSender(link);
+    const MachineId receiver = topology_.GetEndpoint(link).machine;
+    if (machines[sender].incarnation == 0 || machines[receiver].incarnation == 0) continue;
+    const bool is_live = link_states_.GetLiveSession(link) != 0;
+    if (machines_[sender].incarnation == 0 || machines_[receiver].incarnation == 0) {
+      if (!is_live) return true;
+    } else if (sessions_[link] == 0) {
+      (is_live ? has_returned_link : has_missing_link) = true;
+    }
+  }
+  return has_returned_link && has_missing_link;
 }
 
 void EpochScheduler::EvaluateLinkStates(Time last_change_time, Time now) {
-  if (HasLostLink()) {
-    idle_time_ = busy_time_ = now;
-  } else if (link_states_.MakeMemberRecords(link_states_.FindComponent()) == machines_) {
-    first_difference_time_ = idle_time_ = busy_time_ = kNever;
-  } else {
-    first_difference_time_ = std::min(first_difference_time_, now);
-    idle_time_ =
-        std::min(last_change_time + kJoinStableTime, first_difference_time_ + kMaxUnstableTime);
-    busy_time_ = first_difference_time_ + kMaxJoinDelay;
+  const MachineSet component = link_states_.FindComponent();
+  if (const LinkLoss loss = FindLinkLoss(component); loss != LinkLoss::kNone) {
+    first_loss_time_ = std::min(first_loss_time_, now);
+    idle_time_ = busy_time_ =
+        loss == LinkLoss::kConfirmed ? now : first_loss_time_ + kMaxConfirmationTime;
+    return;
   }
+  if (is_requested_) return;
+  const std::vector<MemberRecord> machines = link_states_.MakeMemberRecords(component);
+  if (machines == machines_) {
+    first_difference_time_ = idle_time_ = busy_time_ = kNever;
+    return;
+  }
+  first_difference_time_ = std::min(first_difference_time_, now);
+  busy_time_ = first_difference_time_ + kMaxJoinDelay;
+  idle_time_ =
+      AreLinksStillConnecting(machines)
+          ? std::min(last_change_time + kIncompleteStableTime, busy_time_)
+          : std::min(last_change_time + kJoinStableTime, first_difference_time_ + kMaxUnstableTime);
+}
+
+void EpochScheduler::RequestEpoch(Time now) {
+  if (first_loss_time_ != kNever) return;
+  is_requested_ = true;
+  idle_time_ = std::min(idle_time_, now);
+  busy_time_ = std::min(busy_time_, now + kMaxJoinDelay);
 }
 
 void EpochScheduler::HandleCommit(Time now) {

@@ -9,13 +9,15 @@ namespace hulmesh {
 // Tells the root of one epoch when to record the next.
 class EpochScheduler {
  public:
-  // `link_states` must outlive the scheduler. `machines` are those of the epoch, which was made
+  // The references must outlive the scheduler. `machines` are those of the epoch, which was made
   // from the present link states.
   EpochScheduler(const Topology& topology, const LinkStateDatabase& link_states,
                  std::vector<MemberRecord> machines);
 
   // Compares the link states with the epoch. `last_change_time` is that of their latest change.
   void EvaluateLinkStates(Time last_change_time, Time now);
+  // The next epoch is needed for another reason, which is not urgent.
+  void RequestEpoch(Time now);
   // A step has been committed, so the next one has only just begun.
   void HandleCommit(Time now);
   [[nodiscard]] bool IsEpochDue(bool has_step_in_flight, Time now) const {
@@ -26,12 +28,18 @@ class EpochScheduler {
   }
 
  private:
-  [[nodiscard]] bool HasLostLink() const;
+  enum class LinkLoss : std::uint8_t { kNone, kUnconfirmed, kConfirmed };
 
+  [[nodiscard]] LinkLoss FindLinkLoss(const MachineSet& component) const;
+  [[nodiscard]] bool AreLinksStillConnecting(const std::vector<MemberRecord>& machines) const;
+
+  const Topology& topology_;
   const LinkStateDatabase& link_states_;
   std::vector<MemberRecord> machines_;
   std::vector<std::uint32_t> sessions_;  // Per LinkId; 0 for a link that the epoch lacks.
   Time first_difference_time_ = kNever;  // Since then the link states differ from the epoch.
+  Time first_loss_time_ = kNever;
+  bool is_requested_ = false;
   // When the next epoch is due, without and with a step in flight.
   Time idle_time_ = kNever;
   Time busy_time_ = kNever;

@@ -23,6 +23,9 @@ bool LinkStateDatabase::SetLocalState(LinkState state) {
   state.machine = current.machine;
   state.incarnation = current.incarnation;
   state.version = current.version;
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (state.sessions[port] == closed_sessions_[port]) state.sessions[port] = 0;
+  }
   if (state == current) return false;
   ++state.version;
   ReplaceState(state, std::nullopt);
@@ -52,6 +55,13 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
 
 void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port> source_port) {
   LinkState previous = std::exchange(states_[state.machine], state);
+  for (Port port = 0; port < kPortCount; ++port) {
+    const Endpoint neighbor = topology_.GetEndpoint(MakeLinkId(machine_, port));
+    // A state of an earlier incarnation can replace a later one until that is superseded.
+    if (neighbor.machine != state.machine || previous.incarnation != state.incarnation) continue;
+    const std::uint32_t session = previous.sessions[neighbor.port];
+    if (session != 0 && session != state.sessions[neighbor.port]) closed_sessions_[port] = session;
+  }
   previous.version = state.version;
   previous.has_available_worker = state.has_available_worker;
   if (previous != state) ++link_change_count_;
@@ -133,7 +143,8 @@ std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet&
 }
 
 NetworkView LinkStateDatabase::MakeView(const EpochRecord& record) const {
-  NetworkView view{record.GetMembers(), std::vector<float>(topology_.GetLinkIdCount())};
+  NetworkView view{record.GetMembers(), std::vector<float>(topology_.GetLinkIdCount()),
+                   record.drained};
   for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
     if (record.IsLive(link)) view.link_capacities[link] = GetCapacity(link);
   }

@@ -16,7 +16,8 @@ class LinkStateDatabase {
   LinkStateDatabase(const Topology& topology, MachineId machine, std::uint64_t incarnation);
 
   [[nodiscard]] const LinkState& GetState(MachineId machine) const { return states_[machine]; }
-  // Publishes this machine's state, whose identity fields are ignored. Returns true if it changed.
+  // Publishes this machine's state, whose identity fields are ignored, without the sessions that
+  // the neighbors have ended. Returns true if it changed.
   bool SetLocalState(LinkState state);
   // Takes a state from the neighbor behind `port`. Returns true if it is new. Throws CorruptData.
   bool MergeState(Port port, const LinkState& state);
@@ -47,6 +48,7 @@ class LinkStateDatabase {
   const MachineId machine_;
   std::vector<LinkState> states_;
   std::array<MachineSet, kPortCount> updated_machines_;
+  std::array<std::uint32_t, kPortCount> closed_sessions_{};  // The latest that each neighbor ended.
   std::uint64_t link_change_count_ = 0;
 };
 

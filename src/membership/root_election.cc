@@ -8,7 +8,8 @@ MachineId SelectCandidate(const LinkStateDatabase& link_states, const EpochRecor
     const LinkState& state = link_states.GetState(machine);
     const bool is_member =
         record.epoch != 0 && record.machines[machine].incarnation == state.incarnation;
-    return std::tuple(state.has_resigned, !is_member, machine != record.root, machine);
+    return std::tuple(state.has_resigned, !is_member, record.drained.Contains(machine),
+                      machine != record.root, machine);
   });
 }
 

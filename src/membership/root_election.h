@@ -6,7 +6,8 @@
 // from the compare-and-swap in etcd. `component` is a set of machines that live links connect.
 namespace hulmesh {
 
-// Prefers a machine that has not resigned, then a member, then the root, then the lowest id.
+// Prefers a machine that has not resigned, then a member, one that is not drained, the root, and
+// the lowest id.
 [[nodiscard]] MachineId SelectCandidate(const LinkStateDatabase& link_states,
                                         const EpochRecord& record, const MachineSet& component);
 

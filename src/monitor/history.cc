@@ -5,9 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "commit/store_call.h"
+#include "etcd/etcd_client.h"
+#include "hulmesh/types.h"
 #include "io/clock.h"
 #include "io/poll_set.h"
-#include "runtime/etcd_client.h"
 
 namespace hulmesh {
 namespace {
@@ -114,8 +115,7 @@ json ConvertStepToJson(const StepHistoryRecord& record) {
 }
 
 const char* FormatEventKind(EventKind kind) {
-  constexpr std::array kNames{"epoch",  "failed_step", "placement", "link",
-                              "worker", "drain",       "upgrade"};
+  constexpr std::array kNames{"epoch", "failed_step", "placement", "link", "worker", "upgrade"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

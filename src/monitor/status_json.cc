@@ -168,6 +168,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"member_count", members.GetCount()},
       {"dead_machines", (MachineSet::MakeFull(config.GetMachineCount()) - members).ToVector()},
       {"unhosted_experts", FindUnhostedExperts(config, members - status.absent_workers)},
+      {"drained_machines", status.drained.ToVector()},
       {"absent_workers", status.absent_workers.ToVector()},
       {"slow_machines", FindSlowMachines(config.topology, status.links)},
       {"hosts", DescribeHosts(snapshot, members)},

@@ -121,6 +121,9 @@ std::string FormatStatusText(const json& document) {
 
   text += fmt::format("Members    {} of {} in epoch {}, root {}\n", get_text("member_count"),
                       get_text("machine_count"), get_text("epoch"), get_text("root"));
+  if (!document["drained_machines"].empty()) {
+    text += fmt::format("Drained    {}\n", FormatList(document["drained_machines"]));
+  }
   if (document["expert_mode"] == "client") {
     text += fmt::format("Workers    {} absent or paused\n", document["absent_workers"].size());
   }

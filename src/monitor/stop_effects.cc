@@ -9,17 +9,6 @@
 namespace hulmesh {
 namespace {
 
-bool HoldsEtcdQuorum(const Snapshot& snapshot) {
-  int healthy_count = 0;
-  int remote_count = 0;
-  for (const EtcdMemberHealth& health : snapshot.etcd_members) {
-    if (!health.IsHealthy()) continue;
-    ++healthy_count;
-    if (!snapshot.deployment.IsLocalEtcdMember(health.member)) ++remote_count;
-  }
-  return 2 * healthy_count > kEtcdMemberCount && 2 * remote_count <= kEtcdMemberCount;
-}
-
 // Returns the experts that have a host now, and have none without `local_machines`.
 std::vector<int> FindLastHostedExperts(const ClusterConfig& config, const ClusterStatus& status,
                                        const MachineSet& local_machines) {
@@ -32,9 +21,21 @@ std::vector<int> FindLastHostedExperts(const ClusterConfig& config, const Cluste
 
 }  // namespace
 
+bool HoldsEtcdQuorum(const Snapshot& snapshot, int host_index) {
+  int healthy_count = 0;
+  int remote_count = 0;
+  for (const EtcdMemberHealth& health : snapshot.etcd_members) {
+    if (!health.IsHealthy()) continue;
+    ++healthy_count;
+    if (snapshot.deployment.etcd_host_indexes[health.member] != host_index) ++remote_count;
+  }
+  return 2 * healthy_count > kEtcdMemberCount && 2 * remote_count <= kEtcdMemberCount;
+}
+
 std::vector<std::string> ListStopEffects(const Snapshot& snapshot) {
   std::vector<std::string> effects;
-  if (HoldsEtcdQuorum(snapshot)) effects.emplace_back("etcd loses its quorum, so no step commits");
+  if (HoldsEtcdQuorum(snapshot, snapshot.deployment.local_host_index))
+    effects.emplace_back("etcd loses its quorum, so no step commits");
   if (snapshot.running_process_count == 0) return effects;
   if (!snapshot.status) {
     effects.emplace_back("the effect on experts and results is unknown, since no root answers");

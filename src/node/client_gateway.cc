@@ -96,10 +96,16 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
       return ForwardToRoot<StatusRequest>(connection, body);
     case ApplyPlacementRequest::kType:
       return ForwardToRoot<ApplyPlacementRequest>(connection, body);
-    case PlacementRequest::kType:
+    case DrainRequest::kType:
+      return ForwardToRoot<DrainRequest>(connection, body);
+    case PlacementRequest::kType: {
+      const auto [request_id, is_before_drain] = Decode<PlacementRequest>(body);
+      const PlacementTable& table = state_.registry.placements;
       return clients_.SendMessage(
-          connection, PlacementReply{Decode<PlacementRequest>(body).request_id,
-                                     state_.registry.placements.GetCurrent().placement->GetRows()});
+          connection,
+          PlacementReply{request_id, is_before_drain ? table.GetRowsBeforeDrain()
+                                                     : table.GetCurrent().placement->GetRows()});
+    }
     default:
       throw CorruptData(fmt::format("client message has type={}", static_cast<int>(message.type)));
   }

@@ -42,6 +42,7 @@ enum class ClientMessageType : std::uint8_t {
   kApplyPlacementRequest,
   kListResultsRequest,
   kDemandRequest,
+  kDrainRequest,
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -424,7 +425,8 @@ struct StatusReply {
 struct PlacementRequest {
   static constexpr auto kType = ClientMessageType::kPlacementRequest;
   std::uint64_t request_id = 0;
-  HULMESH_FIELDS(request_id)
+  bool is_before_drain = false;  // Instead, the latest one under which no machine was drained.
+  HULMESH_FIELDS(request_id, is_before_drain)
 };
 
 struct PlacementReply {
@@ -441,6 +443,15 @@ struct ApplyPlacementRequest {
   std::uint32_t timeout_milliseconds = 0;  // After it, the root abandons the change.
   PlacementRows rows;
   HULMESH_FIELDS(request_id, timeout_milliseconds, rows)
+};
+
+// Takes machines out of service, or back. Answered with a RequestReply once an epoch records that.
+struct DrainRequest {
+  static constexpr auto kType = ClientMessageType::kDrainRequest;
+  std::uint64_t request_id = 0;
+  MachineSet machines;
+  bool is_drained = false;
+  HULMESH_FIELDS(request_id, machines, is_drained)
 };
 
 struct RequestReply {

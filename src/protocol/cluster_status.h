@@ -70,7 +70,8 @@ struct ResultCounts {
   std::uint64_t under_replicated_count = 0;
   std::uint64_t lost_count = 0;
   std::uint64_t unclaimed_count = 0;  // No client has received them.
-  HULMESH_FIELDS(under_replicated_count, lost_count, unclaimed_count)
+  std::uint64_t repair_count = 0;     // They still need a copy that an undrained member could hold.
+  HULMESH_FIELDS(under_replicated_count, lost_count, unclaimed_count, repair_count)
   bool operator==(const ResultCounts&) const = default;
 };
 
@@ -80,10 +81,12 @@ struct ClusterStatus {
   MachineId root = 0;
   MachineSet members;
   MachineSet suspected;  // Members that are unreachable, but whose eviction is not recorded yet.
+  MachineSet drained;    // Out of service, whether they are members or not.
   std::uint64_t decided_step_count = 0;
   std::uint32_t pending_step_count = 0;
   std::uint32_t placement_version = 0;
   std::optional<ResultCounts> result_counts;  // Empty until all members have counted.
+  MachineSet available_workers;
   MachineSet absent_workers;  // Members that host experts, whose worker is absent or paused.
   std::vector<JobStatus> jobs;
   std::uint64_t failed_step_count = 0;
@@ -92,9 +95,10 @@ struct ClusterStatus {
   std::vector<StepStatus> recent_steps;      // Oldest first; at most 128.
   std::vector<LinkStatus> links;             // Ascending; without unconnected ports.
   std::vector<std::uint32_t> expert_counts;  // Token copies per expert in the latest step.
-  HULMESH_FIELDS(epoch, root, members, suspected, decided_step_count, pending_step_count,
-                 placement_version, result_counts, absent_workers, jobs, failed_step_count,
-                 token_count, refused_token_count, recent_steps, links, expert_counts)
+  HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
+                 pending_step_count, placement_version, result_counts, absent_workers, jobs,
+                 failed_step_count, token_count, refused_token_count, recent_steps, links,
+                 expert_counts)
 };
 
 }  // namespace hulmesh

@@ -26,6 +26,7 @@ enum class ControlMessageType : std::uint8_t {
   kFragment,
   kJobs,     // The node passes it to the job layer.
   kRouting,  // The node passes it to the router.
+  kDemand,   // The node passes it to the collector of statistics.
 };
 
 // What one machine knows about its own links. Flooded to all machines.

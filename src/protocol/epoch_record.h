@@ -34,7 +34,8 @@ struct EpochRecord {
   ClusterId cluster_id = 0;
   LogCursor base;  // The log before this entry.
   std::vector<MemberRecord> machines;
-  HULMESH_FIELDS(epoch, root, cluster_id, base, machines)
+  MachineSet drained;  // Out of service, whether they are members or not. Later epochs inherit it.
+  HULMESH_FIELDS(epoch, root, cluster_id, base, machines, drained)
 
   [[nodiscard]] bool IsLive(LinkId link) const {
     return ((machines[GetSender(link)].live_ports >> GetPort(link)) & 1U) != 0;

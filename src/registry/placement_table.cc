@@ -65,6 +65,19 @@ const PlacementResult* PlacementTable::FindResult(std::uint64_t request_id) cons
   return found == results_.end() ? nullptr : &*found;
 }
 
+const PlacementRows& PlacementTable::GetRowsBeforeDrain() const {
+  const StoredPlacement& stored = before_drain_ ? *before_drain_ : stored_current_;
+  return stored.version == 0 ? config_->placement : stored.rows;
+}
+
+void PlacementTable::SetDraining(bool is_any_machine_drained) {
+  if (!is_any_machine_drained) {
+    before_drain_.reset();
+  } else if (!before_drain_) {
+    before_drain_ = stored_current_;
+  }
+}
+
 void PlacementTable::ApplyEntry(const PlacementStaged& entry, LogPosition /*position*/) {
   if (entry.row_count != 0) {
     staged_rows_ = entry.starts_from_current

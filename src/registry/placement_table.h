@@ -42,11 +42,14 @@ class PlacementTable {
   // Returns the position of the latest entry that changed any of the values above.
   [[nodiscard]] LogPosition GetChangePosition() const { return change_position_; }
 
+  // Returns the latest placement under which no machine was drained.
+  [[nodiscard]] const PlacementRows& GetRowsBeforeDrain() const;
   // Requires a prepared placement.
   [[nodiscard]] const PlacementPrepared& GetPreparation() const { return preparation_; }
   // Returns nullptr unless the request is among the latest that have ended.
   [[nodiscard]] const PlacementResult* FindResult(std::uint64_t request_id) const;
 
+  void SetDraining(bool is_any_machine_drained);
   void ApplyEntry(const PlacementStaged& entry, LogPosition position);
   void ApplyEntry(const PlacementPrepared& entry, LogPosition position);
   void ApplyEntry(const PlacementSwitched& entry, LogPosition position);
@@ -73,6 +76,7 @@ class PlacementTable {
   Phase phase_ = Phase::kStable;
   StoredPlacement stored_current_;
   StoredPlacement stored_other_;
+  std::optional<StoredPlacement> before_drain_;
   PlacementRows staged_rows_;
   PlacementPrepared preparation_;
   PlacementVersion last_version_ = 0;
@@ -80,8 +84,8 @@ class PlacementTable {
   std::vector<PlacementResult> results_;
 
  public:
-  HULMESH_FIELDS(phase_, stored_current_, stored_other_, staged_rows_, preparation_, last_version_,
-                 change_position_, results_)
+  HULMESH_FIELDS(phase_, stored_current_, stored_other_, before_drain_, staged_rows_, preparation_,
+                 last_version_, change_position_, results_)
 };
 
 // Returns the experts that `machine` hosts in any of `placements`: one row if each of them has one,

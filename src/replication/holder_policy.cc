@@ -9,10 +9,11 @@ HolderPolicy::HolderPolicy(const ClusterConfig& config)
       configured_domain_count_(
           CountDomains(MachineSet::MakeFull(config.GetMachineCount()).ToVector())) {}
 
-void HolderPolicy::SetMembers(const MachineSet& members) {
-  members_ = members;
-  required_holder_count_ = std::min(config_.copy_count, members.GetCount());
-  required_domain_count_ = CountDomains(members.ToVector());
+void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drained) {
+  excluded_ = (members - drained).GetCount() >= config_.copy_count ? drained : MachineSet();
+  members_ = members - excluded_;
+  required_holder_count_ = std::min(config_.copy_count, members_.GetCount());
+  required_domain_count_ = CountDomains(members_.ToVector());
 }
 
 bool HolderPolicy::IsFullyReplicated(std::span<const MachineId> holders) const {
@@ -20,14 +21,16 @@ bool HolderPolicy::IsFullyReplicated(std::span<const MachineId> holders) const {
          CountDomains(holders) >= configured_domain_count_;
 }
 
-bool HolderPolicy::IsSufficient(std::span<const MachineId> holders) const {
+bool HolderPolicy::IsSufficient(std::span<const MachineId> all_holders) const {
+  const std::vector<MachineId> holders = RemoveExcluded(all_holders);
   return std::ssize(holders) >= required_holder_count_ &&
          CountDomains(holders) >= required_domain_count_;
 }
 
 std::optional<MachineId> HolderPolicy::SelectHolder(
-    std::span<const MachineId> holders, std::span<const MachineId> candidates,
+    std::span<const MachineId> all_holders, std::span<const MachineId> candidates,
     const std::function<bool(MachineId)>& is_usable) const {
+  const std::vector<MachineId> holders = RemoveExcluded(all_holders);
   const bool needs_domain = CountDomains(holders) < required_domain_count_;
   for (const MachineId candidate : candidates) {
     const auto conflicts_with = [&](MachineId holder) {
@@ -39,6 +42,12 @@ std::optional<MachineId> HolderPolicy::SelectHolder(
     }
   }
   return std::nullopt;
+}
+
+std::vector<MachineId> HolderPolicy::RemoveExcluded(std::span<const MachineId> holders) const {
+  std::vector<MachineId> remaining(holders.begin(), holders.end());
+  std::erase_if(remaining, [&](MachineId holder) { return excluded_.Contains(holder); });
+  return remaining;
 }
 
 int HolderPolicy::GetDomain(MachineId machine) const {

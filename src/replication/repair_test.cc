@@ -32,7 +32,7 @@ TEST(RepairTest, ResultCountsAsUnderReplicatedUntilItsNewCopyIsSynced) {
   cluster.machines[2].disk.SetSyncDelay(std::chrono::milliseconds(400));
   cluster.BeginEpoch();
   cluster.Run(std::chrono::milliseconds(399));
-  EXPECT_EQ(cluster.GetCounts(), ResultCounts({1, 0, 0}));
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts({1, 0, 0, 1}));
   cluster.Run();
   EXPECT_EQ(cluster.GetCounts(), ResultCounts());
 }
@@ -62,7 +62,7 @@ TEST(RepairTest, WaitsForSpaceWhenAllOtherDisksAreFull) {
   for (const MachineId id : {2, 3}) cluster.machines[id].disk.SetCapacity(100000);
   cluster.BeginEpoch();
   cluster.Run(std::chrono::seconds(5));
-  EXPECT_EQ(cluster.GetCounts(), ResultCounts({1, 0, 0}));
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts({1, 0, 0, 1}));
   cluster.machines[3].disk.SetCapacity(10000000);
   cluster.Run(std::chrono::seconds(2));
   EXPECT_EQ(cluster.GetCounts(), ResultCounts());

@@ -50,7 +50,7 @@ class ReplicatedResultStore final : public ResultStore {
     LeaveEpoch();
     cluster_ = cluster;
     peers_.SetEpoch(epoch, root, members);
-    policy_.SetMembers(members);
+    UpdateHolderPolicy();
     ActivateEpoch();
   }
 
@@ -200,11 +200,16 @@ class ReplicatedResultStore final : public ResultStore {
     if (!log_.IsOpen()) OpenLog();
     if (!importer_.IsComplete()) return;
     is_active_ = true;
+    UpdateHolderPolicy();
     FollowRegistry();
     holder_.BeginEpoch();
     tracker_.BeginEpoch();
     source_.BeginEpoch();
     requests_.BeginEpoch();
+  }
+
+  void UpdateHolderPolicy() {
+    policy_.SetMembers(peers_.GetMemberSet(), registry_.epochs.GetLatestRecord().drained);
   }
 
   void OpenLog() {

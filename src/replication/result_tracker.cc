@@ -150,6 +150,8 @@ Time ResultTracker::GetNextDeadline() const {
 std::optional<ResultCounts> ResultTracker::GetCounts() const {
   if (!is_repair_started_) return std::nullopt;
   ResultCounts counts{under_replicated_results_.size(), lost_results_.size()};
+  counts.repair_count =
+      repair_queue_.size() + repairs_in_flight_.size() + postponed_repairs_.size();
   for (const auto& [rank, steps] : unreceived_steps_) {
     counts.unclaimed_count +=
         steps.size() - std::distance(steps.lower_bound(interval_step_counts_[0]), steps.end());

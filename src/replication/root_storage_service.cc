@@ -65,6 +65,7 @@ std::optional<ResultCounts> RootStorageService::GetClusterCounts() const {
   ResultCounts totals;
   for (const auto& [machine, report] : reports_) {
     totals.under_replicated_count += report.counts.under_replicated_count;
+    totals.repair_count += report.counts.repair_count;
     totals.lost_count += report.counts.lost_count;
     totals.unclaimed_count += report.counts.unclaimed_count;
   }

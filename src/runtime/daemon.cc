@@ -6,6 +6,7 @@
 #include <csignal>
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/hash.h"
 #include "base/parallel.h"
@@ -117,6 +118,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     clients_.SendToClient(client, bytes);
   }
   void CloseClient(ConnectionId client) override { clients_.CloseClient(client); }
+  void RunInBackground(std::function<void()> task) override {
+    background_thread_ = std::jthread(std::move(task));
+  }
   void ResetLink(Port port) override { links_[port].RequestReset(); }
   void SendStoreRequest(const StoreRequest& request) override { etcd_.SendRequest(request); }
   std::uint64_t GetAvailableMemory() override { return MeasureAvailableMemory(); }
@@ -318,6 +322,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   bool wakes_neighbors_ = false;  // Their batching delays are similar to this node's.
   IdleAction idle_action_ = IdleAction::kSleep;
   std::uint64_t decided_step_count_ = 0;
+  std::jthread background_thread_;
   Node node_;  // Last, because its constructor may use the environment.
 };
 

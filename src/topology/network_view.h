@@ -23,6 +23,7 @@ struct NetworkView {
   // Per LinkId: the measured fraction of the nominal rate, in (0, 1]. It is 0 in both directions
   // for a link that is down, unconnected or attached to a machine that is not a member.
   std::vector<float> link_capacities;
+  MachineSet drained;  // They are about to stop, so routes should not pass through them.
 
   bool operator==(const NetworkView&) const = default;
 };

@@ -65,9 +65,12 @@ MachineSet PathTree::GetSubtree(MachineId machine) const {
 
 std::vector<std::uint8_t> GetControlLinkCosts(const Topology& topology, const EpochRecord& record) {
   constexpr std::uint8_t kSlowLinkCost = 64;
+  constexpr std::uint8_t kDrainedCost = 16;
   std::vector<std::uint8_t> costs(topology.GetLinkIdCount());
   for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
-    if (record.IsLive(link)) costs[link] = record.IsSlow(link) ? kSlowLinkCost : 1;
+    if (!record.IsLive(link)) continue;
+    costs[link] = record.IsSlow(link) ? kSlowLinkCost : 1;
+    if (record.drained.Contains(topology.GetEndpoint(link).machine)) costs[link] += kDrainedCost;
   }
   return costs;
 }

@@ -34,7 +34,8 @@ class PathTree {
   std::vector<Port> parent_ports_;
 };
 
-// Returns link costs that exclude the links that are down in an epoch and avoid the slow ones.
+// Returns link costs that exclude the links that are down in an epoch and avoid the slow ones and
+// drained machines.
 [[nodiscard]] std::vector<std::uint8_t> GetControlLinkCosts(const Topology& topology,
                                                             const EpochRecord& record);
 

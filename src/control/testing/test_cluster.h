@@ -105,7 +105,9 @@ class TestCluster {
     if (!HasBothEnds(link)) return;
     const std::uint32_t session = ++last_id;
     for (const LinkId end : {link, config.topology.GetReverseLink(link)}) {
+      stalled_links.erase(end);
       Machine& machine = *machines[GetSender(end)];
+      machine.transport.HandleLinkDown(GetPort(end));
       machine.monitor.HandleLinkUp(GetPort(end), session, now);
       machine.transport.HandleLinkUp(GetPort(end));
       machine.control.HandleLinkUp(GetPort(end));
@@ -113,10 +115,14 @@ class TestCluster {
   }
   void CutLink(LinkId link) {
     if (!HasBothEnds(link)) return;
-    for (const LinkId end : {link, config.topology.GetReverseLink(link)}) {
-      machines[GetSender(end)]->monitor.HandleLinkDown(GetPort(end));
-      machines[GetSender(end)]->transport.HandleLinkDown(GetPort(end));
-    }
+    CloseLinkEnd(link);
+    CloseLinkEnd(config.topology.GetReverseLink(link));
+  }
+  // Only the sender of `link` learns that it is down, and nothing passes in either direction.
+  void CloseLinkEnd(LinkId link) {
+    stalled_links.insert({link, config.topology.GetReverseLink(link)});
+    machines[GetSender(link)]->monitor.HandleLinkDown(GetPort(link));
+    machines[GetSender(link)]->transport.HandleLinkDown(GetPort(link));
   }
 
   void RunFor(Duration duration) {

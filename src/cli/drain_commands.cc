@@ -1,0 +1,223 @@
+#include <fmt/core.h>
+
+#include <csignal>
+#include <memory>
+#include <thread>
+
+#include "cli/command_registry.h"
+#include "client/cluster_requests.h"
+#include "monitor/stop_effects.h"
+#include "placer/placement_repair.h"
+#include "topology/text_parsing.h"
+#include "transport/path_tree.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{100};
+
+struct DrainOptions {
+  std::filesystem::path state_directory;
+  std::optional<std::string> host;
+  std::vector<std::string> machine_ranges;
+  bool keeps_placement = false;
+  double timeout_seconds = 600;
+};
+
+// Takes the machines of one invocation out of service, or back. Each step can be repeated.
+class Drainer {
+ public:
+  explicit Drainer(const DrainOptions& options)
+      : options_(options),
+        state_directory_(options.state_directory),
+        limits_{internal::MakeDeadline(Timeout(options.timeout_seconds))},
+        requests_(state_directory_),
+        snapshot_(TakeSnapshot(state_directory_, kStatusTimeout)) {
+    SelectMachines();
+    Require<Error>(snapshot_.status.has_value(), "the cluster does not serve: {}", snapshot_.error);
+    status_ = *snapshot_.status;
+  }
+
+  void Drain() {
+    CheckRemainingMachines();
+    const MachineSet newly_drained = machines_ - status_.drained;
+    requests_.SetDrained(machines_, true, limits_);
+    try {
+      MoveExperts(requests_.GetPlacement(limits_), status_.drained | machines_);
+    } catch (const Error& error) {
+      requests_.SetDrained(newly_drained, false, {internal::MakeDeadline(kStatusTimeout)});
+      throw Error(fmt::format("machines {} stay in service, because their experts cannot move: {}",
+                              machines_.ToString(), error.what()));
+    }
+    if (host_index_)
+      TransferEtcdLeadership(state_directory_, ReadEtcdHealth(state_directory_), *host_index_);
+    WaitUntil("the root and the copies of all results have moved", [&] {
+      return machines_.IsSubsetOf(status_.drained) && !machines_.Contains(status_.root) &&
+             status_.result_counts && status_.result_counts->repair_count == 0;
+    });
+    for (const JobStatus& job : status_.jobs) {
+      if (const MachineSet ranks = (job.world - job.lost_ranks) & machines_; !ranks.IsEmpty()) {
+        fmt::print("Job {} will lose its ranks {}.\n", job.job, ranks.ToString());
+      }
+    }
+    fmt::print("Machines {} are drained, and safe to stop.\n", machines_.ToString());
+  }
+
+  void Undrain() {
+    if (!options_.keeps_placement && !(machines_ & status_.drained).IsEmpty()) {
+      const PlacementRows rows = requests_.GetPlacement(limits_, /*is_before_drain=*/true);
+      const MachineSet hosts = machines_ & status_.drained & ListHosts(rows);
+      WaitUntil(fmt::format("machines {} are members, with their workers", hosts.ToString()),
+                [&] { return hosts.IsSubsetOf(ListUsableHosts()); });
+      MoveExperts(rows, status_.drained - machines_);
+    }
+    requests_.SetDrained(machines_, false, limits_);
+    fmt::print("Machines {} are in service.\n", machines_.ToString());
+  }
+
+ private:
+  static constexpr Timeout kStatusTimeout{10};
+
+  void SelectMachines() {
+    const ClusterConfig& config = snapshot_.config;
+    if (options_.host) {
+      const Deployment& deployment = snapshot_.deployment;
+      for (int index = 0; index < std::ssize(deployment.host_ips); ++index) {
+        if (deployment.GetHostName(index) == *options_.host) host_index_ = index;
+      }
+      Require(host_index_.has_value(), "--host {} is not a name in the cluster's host file",
+              *options_.host);
+      for (int machine = 0; machine < config.GetMachineCount(); ++machine) {
+        if (GetHostIndex(config, machine) == host_index_) machines_.Insert(machine);
+      }
+    }
+    for (const std::string& text : options_.machine_ranges) {
+      const auto range = ParseRange<MachineId>(text);
+      if (!range || range->second >= config.GetMachineCount()) {
+        throw InvalidArgument(fmt::format("--machines {} is not a machine or a range within 0-{}",
+                                          text, config.GetMachineCount() - 1));
+      }
+      for (int machine = range->first; machine <= range->second; ++machine)
+        machines_.Insert(machine);
+    }
+  }
+
+  void CheckRemainingMachines() const {
+    const int member_count = status_.members.GetCount();
+    const MachineSet remaining = status_.members - status_.drained - machines_;
+    const int required_count = std::max(snapshot_.config.copy_count, (member_count + 1) / 2);
+    Require<Error>(
+        remaining.GetCount() >= required_count,
+        "{} of {} members would remain in service, but the root's quorum and --copies={} need {}",
+        remaining.GetCount(), member_count, snapshot_.config.copy_count, required_count);
+    Require<Error>(AreConnected(remaining),
+                   "the other members are connected only through machines {}",
+                   (status_.drained | machines_).ToString());
+    Require<Error>(!host_index_ || !HoldsEtcdQuorum(snapshot_, *host_index_),
+                   "etcd would lose its quorum without --host {}", options_.host.value_or(""));
+  }
+
+  [[nodiscard]] bool AreConnected(const MachineSet& machines) const {
+    const Topology& topology = snapshot_.config.topology;
+    std::vector<std::uint8_t> link_costs(topology.GetLinkIdCount());
+    for (const LinkStatus& link : status_.links) {
+      if (link.is_live && machines.Contains(topology.GetEndpoint(link.link).machine))
+        link_costs[link.link] = 1;
+    }
+    const MachineId origin = machines.ToVector().front();
+    return PathTree(topology, link_costs, origin).GetSubtree(origin) == machines;
+  }
+
+  // While no worker is attached, no step needs one.
+  [[nodiscard]] MachineSet ListUsableHosts() const {
+    return (status_.available_workers.IsEmpty() ? status_.members : status_.available_workers) -
+           status_.suspected;
+  }
+
+  [[nodiscard]] MachineSet ListHosts(const PlacementRows& rows) const {
+    MachineSet hosts;
+    for (const std::vector<ExpertId>& row : rows) {
+      const std::size_t slot_count = row.size() / snapshot_.config.GetMachineCount();
+      for (std::size_t slot = 0; slot < row.size(); ++slot) {
+        if (row[slot] != kNoExpert) hosts.Insert(slot / slot_count);
+      }
+    }
+    return hosts;
+  }
+
+  // Installs `rows`, with as few changes as keep experts off `drained`.
+  void MoveExperts(PlacementRows rows, const MachineSet& drained) {
+    if (!(ListHosts(rows) & drained).IsEmpty()) {
+      const ClusterConfig& config = snapshot_.config;
+      const MachineSet hosts = ListUsableHosts() - drained;
+      Require<Error>(!hosts.IsEmpty(), "no other machine has a worker");
+      rows =
+          RepairPlacement(config.topology, hosts,
+                          {rows, config.GetMachineCount(), config.expert_count, config.layer_count},
+                          {std::vector<double>(config.expert_count, 1)});
+    }
+    requests_.ApplyPlacement(rows, limits_);
+  }
+
+  void WaitUntil(const std::string& description, const std::function<bool()>& condition) {
+    for (status_ = requests_.GetStatus(limits_); !condition();
+         status_ = requests_.GetStatus(limits_)) {
+      Require<Error>(internal::GetRemainingTime(limits_.deadline) > 2 * kPollInterval,
+                     "--timeout {} s has passed before {}", options_.timeout_seconds, description);
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+
+  const DrainOptions& options_;
+  const StateDirectory state_directory_;
+  const internal::RequestLimits limits_;
+  internal::ClusterRequests requests_;
+  const Snapshot snapshot_;
+  ClusterStatus status_;
+  MachineSet machines_;
+  std::optional<int> host_index_;
+};
+
+std::shared_ptr<DrainOptions> AddDrainOptions(CLI::App& command) {
+  auto options = std::make_shared<DrainOptions>();
+  AddStateDirectoryOption(command, options->state_directory);
+  CLI::Option_group* selection = command.add_option_group("Machines");
+  selection->add_option("--host", options->host, "All machines of this host of the host file");
+  selection->add_option("--machines", options->machine_ranges, "Machines, such as 12-15 or 3,7")
+      ->delimiter(',');
+  selection->require_option(1);
+  command.add_option("--timeout", options->timeout_seconds, "Seconds for the whole change")
+      ->check(CLI::Range(1.0, 86400.0));
+  return options;
+}
+
+CommandRunner DefineDrain(CLI::App& command) {
+  command.description(
+      "Move experts, copies, traffic and the root away from machines, to stop them");
+  command.footer(
+      "The exit code is 0 once it is safe to stop them.\n\n"
+      "Example:\n  hulmesh drain --state-dir /tmp/mesh --machines 12-15");
+  return [options = AddDrainOptions(command)] {
+    std::ignore = std::signal(SIGPIPE, SIG_IGN);  // For the connections to etcd.
+    Drainer(*options).Drain();
+    return 0;
+  };
+}
+
+CommandRunner DefineUndrain(CLI::App& command) {
+  command.description("Return drained machines to service, with the experts that they had");
+  command.footer("Example:\n  hulmesh undrain --state-dir /tmp/mesh --machines 12-15");
+  const std::shared_ptr<DrainOptions> options = AddDrainOptions(command);
+  command.add_flag("--keep-placement", options->keeps_placement,
+                   "Do not restore the placement from before the drain");
+  return [options] {
+    Drainer(*options).Undrain();
+    return 0;
+  };
+}
+
+const CommandRegistration kDrainRegistration("drain", DefineDrain);
+const CommandRegistration kUndrainRegistration("undrain", DefineUndrain);
+
+}  // namespace
+}  // namespace hulmesh
