@@ -6,6 +6,7 @@
 
 #include "cli/command_registry.h"
 #include "cli/output_files.h"
+#include "cli/place_from_statistics.h"
 #include "cli/workload_flags.h"
 #include "hulmesh/client.h"
 #include "monitor/snapshot.h"
@@ -22,6 +23,7 @@ constexpr const char* kExamples =
     "  hulmesh place --trace trace.npy --layers 58 --slots 1024 --output placement.json\n"
     "  hulmesh place --counts counts.json --torus 8x8x8 --slots 512 --output placement.json\n"
     "  hulmesh place --state-dir /tmp/mesh --placement placement.json --apply\n"
+    "  hulmesh place --state-dir /tmp/mesh --slots 512 --max-moves 32 --apply\n"
     "  hulmesh place --state-dir /tmp/mesh --exclude-dead --apply";
 
 class PlaceCommand {
@@ -34,7 +36,8 @@ class PlaceCommand {
     // These stay valid, so that the flags of a `plan` command can be reused, but have no effect.
     for (const char* name :
          {"--hidden", "--dispatch-dtype", "--link-rate", "--policy", "--expert-mode",
-          "--allow-faults", "--window", "--copies", "--retain-steps", "--fsync", "--compression"}) {
+          "--allow-faults", "--window", "--copies", "--retain-steps", "--retain-unclaimed",
+          "--fsync", "--compression", "--rebalance-slots"}) {
       command.get_option(name)->group("");
     }
     command
@@ -52,7 +55,14 @@ class PlaceCommand {
     command.add_option("-o,--output", output_path_, "Writes the placement to this JSON file");
     CLI::Option* const state_directory = command.add_option(
         "--state-dir", state_directory_, "Takes the topology and the model from a running cluster");
-    command.add_flag("--apply", applies_, "Installs the placement between two steps")
+    command
+        .add_option("--max-moves", max_move_count_,
+                    "Replicas of a layer that may be loaded anew, when placing for a cluster's "
+                    "recent tokens")
+        ->check(CLI::Range(0, INT_MAX))
+        ->needs(state_directory)
+        ->excludes("--workload", "--trace", "--counts", "--placement");
+    command.add_flag("--apply", applies_, "Installs the placement while the cluster serves")
         ->needs(state_directory);
     command
         .add_flag("--exclude-dead", excludes_dead_,
@@ -84,7 +94,9 @@ class PlaceCommand {
   }
 
   void PlaceExperts() {
-    const PlacementRows rows = HasDemand() ? SearchRows() : AdaptExistingRows();
+    const PlacementRows rows = HasDemand()        ? SearchRows()
+                               : UsesStatistics() ? RefineRows()
+                                                  : AdaptExistingRows();
     if (!output_path_.empty()) {
       WritePlacementFile(output_path_, rows);
       fmt::print("Wrote {} ({} x {} slots).\n", output_path_.string(), rows.size(), rows[0].size());
@@ -97,7 +109,26 @@ class PlaceCommand {
     return WasGiven("--trace") || WasGiven("--workload") || WasGiven("--counts");
   }
 
+  // With only --output, the command saves the placement in use.
+  [[nodiscard]] bool UsesStatistics() const {
+    return WasGiven("--state-dir") && !HasDemand() && !WasGiven("--placement") &&
+           (slot_count_ || WasGiven("--max-moves") ||
+            (!excludes_dead_ && (applies_ || output_path_.empty())));
+  }
+
+  [[nodiscard]] PlacementRows RefineRows() const {
+    const ClusterConfig& config = snapshot_.config;
+    const int slot_count = slot_count_.value_or(
+        std::max(config.rebalance_slot_count,
+                 CountUsableSlots(config, MachineSet::MakeFull(config.GetMachineCount()))));
+    return PlaceFromStatistics(
+        state_directory_, snapshot_,
+        {slot_count, max_move_count_, command_.get_option("--seed")->as<std::uint64_t>(),
+         Timeout(timeout_seconds_)});
+  }
+
   void ValidateFlags() const {
+    if (UsesStatistics() && !WasGiven("--replicas")) return;
     Require(applies_ || !output_path_.empty(), "give --output FILE, --apply or both");
     Require(HasDemand() || (WasGiven("--state-dir") && !slot_count_ && !WasGiven("--replicas") &&
                             (excludes_dead_ || WasGiven("--placement") || !applies_)),
@@ -192,6 +223,7 @@ class PlaceCommand {
   std::filesystem::path state_directory_;
   std::uint32_t first_step_ = 0;
   std::optional<int> slot_count_;
+  int max_move_count_ = INT_MAX;
   SearchOptions search_options_;
   bool applies_ = false;
   bool excludes_dead_ = false;

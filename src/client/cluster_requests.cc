@@ -147,6 +147,12 @@ std::vector<StoredStep> ClusterRequests::ListResults(StepId first_step,
       .steps;
 }
 
+DemandStatistics ClusterRequests::GetDemand(int layer, const RequestLimits& limits) {
+  return SendRequest<DemandReply>(DemandRequest{.layer = static_cast<std::uint16_t>(layer)},
+                                  "the statistics", kIdleTimeout, limits)
+      .statistics;
+}
+
 Outcome ClusterRequests::QueryOutcome(const CallId& call, const RequestLimits& limits) {
   const Bytes query = EncodeClientMessage(OutcomeQuery{call, /*forces_outcome=*/true});
   Outcome outcome;

@@ -5,6 +5,7 @@
 
 #include "client/memory_pool.h"
 #include "client/node_session.h"
+#include "protocol/demand_messages.h"
 
 namespace hulmesh::internal {
 
@@ -26,6 +27,7 @@ class ClusterRequests {
   [[nodiscard]] PlacementRows GetPlacement(const RequestLimits& limits,
                                            bool is_before_drain = false);
   void SetDrained(const MachineSet& machines, bool is_drained, const RequestLimits& limits);
+  [[nodiscard]] DemandStatistics GetDemand(int layer, const RequestLimits& limits);
   void ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits);
   void Release(StepId step, const RequestLimits& limits, std::uint64_t step_count = 1);
   [[nodiscard]] std::vector<StoredStep> ListResults(StepId first_step, const RequestLimits& limits);

@@ -6,13 +6,16 @@ namespace hulmesh {
 
 ClientGateway::ClientGateway(const ClusterState& state, ClientChannel& clients,
                              ControlPlane& control, JobService& jobs, Exchange& exchange,
-                             ResultStore& store)
+                             ResultStore& store, DemandRecorder& demand_recorder,
+                             DemandCollector& demand_collector)
     : state_(state),
       clients_(clients),
       control_(control),
       jobs_(jobs),
       exchange_(exchange),
-      store_(store) {}
+      store_(store),
+      demand_recorder_(demand_recorder),
+      demand_collector_(demand_collector) {}
 
 std::size_t ClientGateway::HandleBytes(ConnectionId connection, ByteView bytes) {
   ClientSessions& sessions = jobs_.GetSessions();
@@ -92,6 +95,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
       return store_.HandleRelease(connection, Decode<ReleaseRequest>(body));
     case ListResultsRequest::kType:
       return store_.HandleList(connection, Decode<ListResultsRequest>(body));
+    case DemandRequest::kType:
+      return HandleDemandRequest(connection, Decode<DemandRequest>(body));
     case StatusRequest::kType:
       return ForwardToRoot<StatusRequest>(connection, body);
     case ApplyPlacementRequest::kType:
@@ -114,7 +119,15 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
 void ClientGateway::HandleSubmit(const CallTracker::Caller& caller, Submit submit) {
   Require<CorruptData>(caller.job != 0, "submission precedes the rank's state");
   jobs_.HandleOutcomeQuery(caller.connection, {{caller.job, submit.index}});
+  demand_recorder_.AddCall({caller.job, submit.index}, submit.expert_ids);
   jobs_.GetCalls().HandleMessage(caller, std::move(submit));
+}
+
+void ClientGateway::HandleDemandRequest(ConnectionId connection, const DemandRequest& request) {
+  demand_collector_.CollectDemand(
+      request.layer, true, [this, connection, request](DemandStatistics statistics) {
+        clients_.SendMessage(connection, DemandReply{request.request_id, std::move(statistics)});
+      });
 }
 
 void ClientGateway::HandleClosed(ConnectionId connection) {

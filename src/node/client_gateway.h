@@ -3,6 +3,7 @@
 #include "control/control_plane.h"
 #include "exchange/exchange.h"
 #include "jobs/job_service.h"
+#include "rebalancer/demand_collector.h"
 #include "replication/result_store.h"
 
 namespace hulmesh {
@@ -12,7 +13,8 @@ class ClientGateway {
  public:
   // The references must outlive the gateway.
   ClientGateway(const ClusterState& state, ClientChannel& clients, ControlPlane& control,
-                JobService& jobs, Exchange& exchange, ResultStore& store);
+                JobService& jobs, Exchange& exchange, ResultStore& store,
+                DemandRecorder& demand_recorder, DemandCollector& demand_collector);
 
   // Has the contract of Node::HandleClientBytes.
   [[nodiscard]] std::size_t HandleBytes(ConnectionId connection, ByteView bytes);
@@ -24,6 +26,7 @@ class ClientGateway {
   void HandleHello(ConnectionId connection, const ClientMessageView& message);
   void HandleMessage(ConnectionId connection, const ClientMessageView& message);
   void HandleSubmit(const CallTracker::Caller& caller, Submit submit);
+  void HandleDemandRequest(ConnectionId connection, const DemandRequest& request);
   void RefuseConnection(ConnectionId connection, const FatalError& error);
   template <typename Message>
   void ForwardToRoot(ConnectionId connection, ByteView body);
@@ -34,6 +37,8 @@ class ClientGateway {
   JobService& jobs_;
   Exchange& exchange_;
   ResultStore& store_;
+  DemandRecorder& demand_recorder_;
+  DemandCollector& demand_collector_;
 };
 
 }  // namespace hulmesh

@@ -29,7 +29,10 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
                             control, storage_adapter)),
       exchange(config, options.machine, state.registry, *router, transport, *store, clients, now),
       jobs(state, transport, exchange, control, clients, now),
-      gateway(state, clients, control, jobs, exchange, *store) {
+      demand_recorder(config, options.machine),
+      demand_collector(state, transport, demand_recorder),
+      rebalancer(state, demand_collector, rebalancer_adapter),
+      gateway(state, clients, control, jobs, exchange, *store, demand_recorder, demand_collector) {
   control.SetCheckpoint(store->LoadCheckpoint());
   UpdateRoutedPlacement(*this);
 }
@@ -40,6 +43,8 @@ void TransportAdapter::HandleNeighborMessage(Port port, ByteView message) {
     const LinkId link = MakeLinkId(node_.state.machine, port);
     node_.jobs.HandleMessages(node_.state.config.topology.GetEndpoint(link).machine,
                               message.subspan(1));
+  } else if (type == ControlMessageType::kDemand) {
+    node_.demand_collector.HandleMessage(kNoMachine, message.subspan(1));
   } else if (type == ControlMessageType::kRouting) {
     if (node_.state.is_member) node_.router->HandleMessage(port, message.subspan(1), node_.now);
   } else {
@@ -52,6 +57,8 @@ void TransportAdapter::HandleUnicast(Channel channel, MachineId sender, ByteView
     node_.store->HandleMessage(sender, message);
   } else if (GetControlMessageType(message) == ControlMessageType::kJobs) {
     node_.jobs.HandleMessages(sender, message.subspan(1));
+  } else if (GetControlMessageType(message) == ControlMessageType::kDemand) {
+    node_.demand_collector.HandleMessage(sender, message.subspan(1));
   } else {
     node_.control.HandleMessage(std::nullopt, sender, message);
   }
@@ -64,6 +71,7 @@ void ControlAdapter::HandleEpochEnd() {
 
 void ControlAdapter::HandleEpochBegin() {
   const ClusterState& state = node_.state;
+  node_.demand_collector.HandleEpochBegin();
   if (!state.is_member) return node_.store->LeaveEpoch();
   node_.router->BeginEpoch(state.view, {state.parent_port, state.child_ports});
   node_.exchange.SetAvoidedHosts(state.absent_workers);
@@ -79,6 +87,8 @@ void ControlAdapter::HandleViewChanged() {
 void ControlAdapter::HandleOutcome(const Outcome& outcome) {
   node_.store->HandleOutcome(outcome);
   node_.jobs.HandleOutcome(outcome);
+  node_.demand_recorder.HandleOutcome(outcome);
+  node_.rebalancer.HandleOutcome(outcome);
 }
 
 void ControlAdapter::HandleRegistryChanged() {
@@ -86,6 +96,7 @@ void ControlAdapter::HandleRegistryChanged() {
   node_.exchange.HandleRegistryChanged();
   node_.jobs.HandleRegistryChanged();
   node_.store->HandleRegistryChanged();
+  node_.demand_recorder.DropDecidedCalls(node_.state.registry.jobs);
 }
 
 LocalFacts ControlAdapter::GetLocalFacts() const {
@@ -134,6 +145,18 @@ UnixMilliseconds ControlAdapter::GetUnixTime() const {
 }
 
 void ControlAdapter::Log(LogLevel level, std::string_view message) {
+  node_.environment.Log(level, message);
+}
+
+void RebalancerAdapter::RunInBackground(std::function<void()> task) {
+  node_.environment.RunInBackground(std::move(task));
+}
+
+void RebalancerAdapter::RequestPlacement(const ApplyPlacementRequest& request) {
+  node_.control.ForwardToRoot(0, EncodeClientMessage(request));
+}
+
+void RebalancerAdapter::Log(LogLevel level, std::string_view message) {
   node_.environment.Log(level, message);
 }
 

@@ -4,6 +4,7 @@
 
 #include "node/client_gateway.h"
 #include "node/node.h"
+#include "rebalancer/rebalancer.h"
 #include "routing/router.h"
 
 namespace hulmesh {
@@ -57,6 +58,17 @@ class StorageAdapter final : public StorageHost {
   NodeComponents& node_;
 };
 
+class RebalancerAdapter final : public RebalancerHost {
+ public:
+  explicit RebalancerAdapter(NodeComponents& node) : node_(node) {}
+  void RunInBackground(std::function<void()> task) override;
+  void RequestPlacement(const ApplyPlacementRequest& request) override;
+  void Log(LogLevel level, std::string_view message) override;
+
+ private:
+  NodeComponents& node_;
+};
+
 class ClientAdapter final : public ClientChannel, public ExchangeHost {
  public:
   explicit ClientAdapter(NodeEnvironment& environment) : environment_(environment) {}
@@ -82,6 +94,7 @@ struct NodeComponents {
   TransportAdapter transport_adapter{*this};
   ControlAdapter control_adapter{*this};
   StorageAdapter storage_adapter{*this};
+  RebalancerAdapter rebalancer_adapter{*this};
   ClientAdapter clients{environment};
   ClusterState state;
   LinkMonitor monitor;
@@ -92,6 +105,9 @@ struct NodeComponents {
   std::unique_ptr<ResultStore> store;
   Exchange exchange;
   JobService jobs;
+  DemandRecorder demand_recorder;
+  DemandCollector demand_collector;
+  Rebalancer rebalancer;
   ClientGateway gateway;
 };
 

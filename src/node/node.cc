@@ -137,14 +137,15 @@ void Node::Poll(Time now) {
     parts.jobs.Poll(scheduling_allowance);  // Reports the finished ones.
     parts.gateway.ReleaseClosedConnections();
     parts.control.Poll();
+    parts.rebalancer.Poll(now);
     parts.jobs.SendMessages();
   } while (parts.transport.HasLocalMessages());
   const Time router_deadline = PollRouter();
-  poll_time_ = std::max(
-      now,
-      std::min({now + kMaxPollInterval, parts.monitor.GetNextDeadline(),
-                parts.control.GetNextDeadline(), parts.exchange.GetNextDeadline(),
-                parts.store->GetNextDeadline(), parts.jobs.GetNextDeadline(), router_deadline}));
+  poll_time_ =
+      std::max(now, std::min({now + kMaxPollInterval, parts.monitor.GetNextDeadline(),
+                              parts.control.GetNextDeadline(), parts.exchange.GetNextDeadline(),
+                              parts.store->GetNextDeadline(), parts.jobs.GetNextDeadline(),
+                              parts.rebalancer.GetNextDeadline(), router_deadline}));
 }
 
 StepProgress Node::GetStepProgress() const { return parts_->exchange.GetProgress(); }

@@ -1,0 +1,1 @@
+hulmesh_add_module(rebalancer DEPENDS hulmesh_control hulmesh_placer)

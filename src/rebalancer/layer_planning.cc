@@ -1,0 +1,100 @@
+#include "rebalancer/layer_planning.h"
+
+#include "placer/host_lists.h"
+#include "placer/link_time_model.h"
+#include "placer/placement_repair.h"
+#include "placer/placement_search.h"
+
+namespace hulmesh {
+namespace {
+
+// One of this many sampled tokens is hidden from the search, and judges its result. The search also
+// fits the noise of its own tokens, and would otherwise never stop moving experts.
+constexpr std::size_t kValidationStride = 4;
+// The least predicted gain of a change, and of each of its moves; journal/rebalancing.md.
+constexpr double kMinGain = 0.015;
+constexpr double kMinGainPerMove = 1e-4;
+
+HostLists RemoveUnavailableHosts(HostLists hosts, const MachineSet& available_hosts) {
+  for (std::vector<MachineId>& expert_hosts : hosts) {
+    std::erase_if(expert_hosts, [&](MachineId host) { return !available_hosts.Contains(host); });
+  }
+  return hosts;
+}
+
+int GetSlotsPerMachine(const HostConstraints& constraints) {
+  const auto machine_count = static_cast<int>(constraints.slot_limits.size());
+  return (constraints.slot_count + machine_count - 1) / machine_count;
+}
+
+}  // namespace
+
+bool LayerProposal::IsWorthwhile() const {
+  return bytes_after < bytes_before * (1 - std::max(kMinGain, kMinGainPerMove * move_count));
+}
+
+HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
+                           const std::vector<double>& pick_counts,
+                           const HostConstraints& constraints) {
+  HostLists available = RemoveUnavailableHosts(hosts, constraints.available_hosts);
+  if (std::ranges::none_of(available, &std::vector<MachineId>::empty)) return hosts;
+  int slots_per_machine = GetSlotsPerMachine(constraints);
+  HostLists repaired =
+      RepairHosts(graph, std::move(available),
+                  pick_counts.empty() ? std::vector<double>(hosts.size(), 1) : pick_counts,
+                  constraints.slot_limits, slots_per_machine);
+  for (std::size_t expert = 0; expert < hosts.size(); ++expert) {
+    if (repaired[expert].empty()) repaired[expert] = hosts[expert];
+  }
+  return repaired;
+}
+
+std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const MachineGraph& graph,
+                                          const HostLists& hosts,
+                                          const DemandStatistics& statistics,
+                                          const HostConstraints& constraints, std::uint64_t seed,
+                                          const std::stop_token& stop) {
+  const HostLists available = RemoveUnavailableHosts(hosts, constraints.available_hosts);
+  if (statistics.sources.size() < kValidationStride ||
+      std::ranges::any_of(available, &std::vector<MachineId>::empty)) {
+    return std::nullopt;
+  }
+  LayerDemand training{.top_k = config.top_k};
+  for (const float count : statistics.pick_counts)
+    training.pick_rates.push_back(count / statistics.token_count);
+  LayerDemand validation = training;
+  for (std::size_t index = 0; index < statistics.sources.size(); ++index) {
+    LayerDemand& demand = index % kValidationStride == 0 ? validation : training;
+    const auto token = std::span(statistics.expert_ids).subspan(index * config.top_k, config.top_k);
+    demand.sources.push_back(statistics.sources[index]);
+    demand.expert_ids.insert(demand.expert_ids.end(), token.begin(), token.end());
+  }
+
+  RefinementOptions options{.slot_count = constraints.slot_count,
+                            .max_move_count = constraints.max_move_count,
+                            .seed = seed,
+                            .stop = stop};
+  for (const int limit : constraints.slot_limits)
+    options.capacities.push_back(std::min(limit, GetSlotsPerMachine(constraints)));
+  LayerProposal proposal{RefineHosts(graph, training, available, options)};
+  proposal.move_count = CountMoves(available, proposal.hosts);
+  if (stop.stop_requested()) return std::nullopt;
+  proposal.bytes_before = PredictBusiestLinkBytes(config, graph, validation, available);
+  proposal.bytes_after = PredictBusiestLinkBytes(config, graph, validation, proposal.hosts);
+
+  return proposal;
+}
+
+PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count) {
+  int slots_per_machine = 1;
+  for (const HostLists& hosts : layers) {
+    slots_per_machine =
+        std::max(slots_per_machine, std::ranges::max(CountHostedExperts(hosts, machine_count)));
+  }
+  PlacementRows rows;
+  for (const HostLists& hosts : layers)
+    rows.push_back(MakePlacementRow(hosts, machine_count, slots_per_machine));
+  return rows;
+}
+
+}  // namespace hulmesh

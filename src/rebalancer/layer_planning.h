@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <stop_token>
+
+#include "placer/layer_demand.h"
+#include "placer/machine_graph.h"
+#include "protocol/demand_messages.h"
+#include "topology/cluster_config.h"
+
+// Computes new hosts for one layer of a running cluster. These functions take up to seconds.
+namespace hulmesh {
+
+// Where experts may go.
+struct HostConstraints {
+  MachineSet members;
+  MachineSet available_hosts;  // The members that can serve experts now.
+  // Per machine: the experts that it can hold in one layer. With 0, it keeps those that it has.
+  std::vector<int> slot_limits;
+  int slot_count = 0;
+  int max_move_count = INT_MAX;
+};
+
+struct LayerProposal {
+  HostLists hosts;
+  int move_count = 0;
+  // PredictBusiestLinkBytes, on tokens that the search has not seen.
+  double bytes_before = 0;
+  double bytes_after = 0;
+
+  // Returns whether the gain pays for the moves.
+  [[nodiscard]] bool IsWorthwhile() const;
+};
+
+// Returns the hosts among `constraints.available_hosts` of each expert, with a new one for an
+// expert that has none. If there is no room, that expert keeps its hosts. `pick_counts` may be
+// empty.
+[[nodiscard]] HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
+                                         const std::vector<double>& pick_counts,
+                                         const HostConstraints& constraints);
+
+// Searches for better hosts than `hosts`. Returns std::nullopt if `statistics` have no samples, an
+// expert has no available host, or the search was stopped.
+[[nodiscard]] std::optional<LayerProposal> ProposeHosts(
+    const ClusterConfig& config, const MachineGraph& graph, const HostLists& hosts,
+    const DemandStatistics& statistics, const HostConstraints& constraints, std::uint64_t seed,
+    const std::stop_token& stop = {});
+
+// Returns one row per layer, as long as the longest needs.
+[[nodiscard]] PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count);
+
+}  // namespace hulmesh
