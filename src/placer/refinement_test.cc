@@ -1,0 +1,90 @@
+#include <gmock/gmock.h>
+
+#include "placer/host_lists.h"
+#include "placer/link_time_model.h"
+#include "placer/placement_repair.h"
+#include "placer/placement_search.h"
+#include "topology/topology_builders.h"
+
+namespace hulmesh {
+namespace {
+
+using testing::ElementsAre;
+
+class RefinementTest : public testing::Test {
+ protected:
+  static constexpr int kMachineCount = 64;
+  static constexpr int kExpertCount = 32;
+
+  [[nodiscard]] LayerDemand MakeDemand(int hot_expert) const {
+    std::vector<double> counts(kExpertCount, 1);
+    counts[hot_expert] = 12;
+    return SynthesizeDemands({counts}, 4, members_)[0];
+  }
+
+  const ClusterConfig config_{.topology = MakeTorus({4, 4, 4})};
+  const MachineSet members_ = MachineSet::MakeFull(kMachineCount);
+  const MachineGraph graph_{config_.topology, members_};
+  const HostLists hosts_ = Placement(MakeDefaultPlacement(config_.topology, kExpertCount, 1),
+                                     kMachineCount, kExpertCount, 1)
+                               .ListLiveHosts(0, members_);
+  RefinementOptions options_{.slot_count = kMachineCount,
+                             .capacities = std::vector<int>(kMachineCount, 1)};
+};
+
+TEST_F(RefinementTest, FollowsANewHotExpertWithinTheBudget) {
+  const HostLists first = RefineHosts(graph_, MakeDemand(3), hosts_, options_);
+  const LayerDemand demand = MakeDemand(20);
+  const HostLists second = RefineHosts(graph_, demand, first, options_);
+  EXPECT_GE(first[3].size(), 5);
+  EXPECT_GE(second[20].size(), 5);
+  EXPECT_EQ(CountReplicas(second), kMachineCount);
+  EXPECT_EQ(std::ranges::max(CountHostedExperts(second, kMachineCount)), 1);
+  EXPECT_LT(PredictBusiestLinkBytes(config_, graph_, demand, second),
+            0.7 * PredictBusiestLinkBytes(config_, graph_, demand, first));
+}
+
+TEST_F(RefinementTest, SpendsALimitedNumberOfMovesOnTheHotExpert) {
+  const HostLists first = RefineHosts(graph_, MakeDemand(3), hosts_, options_);
+  options_.max_move_count = 4;
+  const HostLists second = RefineHosts(graph_, MakeDemand(20), first, options_);
+  EXPECT_LE(CountMoves(first, second), 4);
+  EXPECT_GT(second[20].size(), first[20].size());
+}
+
+TEST_F(RefinementTest, LeavesAMachineWithoutCapacityAsItIs) {
+  for (int machine = 0; machine < kMachineCount / 2; ++machine) options_.capacities[machine] = 0;
+  const HostLists refined = RefineHosts(graph_, MakeDemand(3), hosts_, options_);
+  const MachineSet frozen = MachineSet::MakeFull(kMachineCount / 2);
+  for (int expert = 0; expert < kExpertCount; ++expert) {
+    EXPECT_EQ(MachineSet(refined[expert]) & frozen, MachineSet(hosts_[expert]) & frozen);
+  }
+  EXPECT_GT(CountMoves(hosts_, refined), 0);
+}
+
+TEST(PlanNextChangeTest, FreesTheSlotOfAFullMachineBeforeItLoads) {
+  const HostLists current = {{0, 1}, {2}};
+  const HostLists target = {{0}, {1, 2}};
+  const std::vector<int> full_limits = {1, 1, 1};
+  const HostLists first = PlanNextChange(current, target, full_limits);
+  EXPECT_EQ(first, (HostLists{{0}, {2}}));
+  EXPECT_EQ(PlanNextChange(first, target, full_limits), target);
+  EXPECT_EQ(PlanNextChange(current, target, std::vector<int>{2, 2, 2}), target);
+}
+
+TEST(PlanNextChangeTest, NeverDropsAnOnlyHost) {
+  const HostLists current = {{0}, {1}};
+  EXPECT_EQ(PlanNextChange(current, {{1}, {0}}, std::vector<int>{1, 1}), current);
+}
+
+TEST(RepairHostsTest, RespectsTheSlotLimits) {
+  const MachineGraph graph(MakeTorus({3, 1, 1}), MachineSet::MakeFull(3));
+  const std::vector<int> limits = {0, 1, 1};
+  int slots_per_machine = 1;
+  EXPECT_THAT(RepairHosts(graph, {{0, 1}, {2}, {}}, {1, 1, 1}, limits, slots_per_machine),
+              ElementsAre(ElementsAre(0), ElementsAre(2), ElementsAre(1)));
+  EXPECT_TRUE(RepairHosts(graph, {{1}, {2}, {}}, {1, 1, 1}, limits, slots_per_machine)[2].empty());
+}
+
+}  // namespace
+}  // namespace hulmesh
