@@ -44,9 +44,9 @@ PlacementRows PlaceFromStatistics(const std::filesystem::path& state_directory,
       std::ranges::any_of(statistics, [](const auto& layer) { return layer.token_count > 0; }),
       "the cluster has served no tokens since it started; give --trace, --workload or --counts");
 
-  HostConstraints constraints{status.members, status.members, std::vector<int>(machine_count),
+  HostConstraints constraints{status.members - status.drained, std::vector<int>(machine_count),
                               options.slot_count, options.max_move_count};
-  for (const MachineId machine : status.members.ToVector())
+  for (const MachineId machine : constraints.available_hosts.ToVector())
     constraints.slot_limits[machine] = INT_MAX;
   const MachineGraph graph(config.topology, status.members);
   const Placement placement = config.MakePlacement();

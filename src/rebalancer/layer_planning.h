@@ -13,7 +13,6 @@ namespace hulmesh {
 
 // Where experts may go.
 struct HostConstraints {
-  MachineSet members;
   MachineSet available_hosts;  // The members that can serve experts now.
   // Per machine: the experts that it can hold in one layer. With 0, it keeps those that it has.
   std::vector<int> slot_limits;

@@ -73,7 +73,7 @@ HostLists Rebalancer::GetHosts(int layer) const {
 
 HostConstraints Rebalancer::MakeConstraints() const {
   const ClusterConfig& config = state_.config;
-  HostConstraints constraints{state_.view.members, state_.view.members - state_.absent_workers,
+  HostConstraints constraints{state_.view.members - state_.absent_workers - state_.record.drained,
                               std::vector<int>(config.GetMachineCount()),
                               config.rebalance_slot_count};
   for (const MachineId machine : constraints.available_hosts.ToVector()) {
