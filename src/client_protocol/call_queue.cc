@@ -170,7 +170,9 @@ Time CallQueue::VerifyRanks(const CallPointer& call, Time activity_time, Time no
 }
 
 void CallQueue::RetireCall(const CallPointer& call, Time now) {
-  if (call->outcome && !call->is_stale_) {
+  // A cancelled call can retire before earlier ones that still fetch their rows.
+  if (call->outcome && !call->is_stale_ && call->serial > retired_serial_) {
+    retired_serial_ = call->serial;
     latest_failure_.reset();
     if (const std::optional<Failure>& failure = call->outcome->failure) {
       const bool was_thrown = call->failed_step_ && !undelivered_calls_.contains(call->serial);

@@ -290,6 +290,18 @@ TEST_F(ClientSessionTest, SynchronizeThrowsOnceAndContinuesAtTheNextStart) {
   EXPECT_EQ(submit.failed_end_index, 5U);
 }
 
+TEST_F(ClientSessionTest, SynchronizeSkipsAlthoughEarlierCommitRetiresAfterTheFailure) {
+  ConnectSession(1, 2);
+  const CallPointer committed = AddCall();
+  AddCall({.rejection = "bad rows"});
+  Commit(0, 0);
+  Fail(1, FailureCode::kRejected);
+  session_->HandleFetchReply(*committed, 0, {.digest = kDigest, .client = kClient}, kDigest);
+  Advance(0s);
+  EXPECT_FALSE(session_->Synchronize());
+  EXPECT_THAT(TakeSent<Skip>(0), SizeIs(1));
+}
+
 TEST_F(ClientSessionTest, FailsEveryCallOfJoinerUntilItsCallerHasNoticedTheJoin) {
   CreateSession(1, 2);
   Deliver(0, Welcome{kCluster});
