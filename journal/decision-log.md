@@ -85,3 +85,21 @@ A rejection is recorded too, although nothing was prepared. Otherwise a deposed 
 that its successor, which got the same request in the new epoch, installs. The success waits until all
 members have applied the switch: a caller that has just replaced a dead machine's experts would otherwise
 see refusals from ranks that are a few hops behind.
+
+## One epoch for a silent failure
+
+A slab of 64 machines that was cut off and returned took 26 epochs on 512 hosts. Its 128 links time out over
+about 0.2 s, and the root answered each batch of them with an epoch that still had the slab in it.
+
+| Option | Verdict |
+|---|---|
+| Wait a fixed 0.25 s after any lost link | Adds that to every crash, which the closed connections reveal at once |
+| Flood which links are overdue, and wait while any is | On an overloaded host, links are overdue all the time, and each change is a flood |
+| **Wait until the far end of each lost link confirms the loss, or is unreachable** | No new message. A killed process is unreachable at once, and a live end confirms within one flood. |
+
+For that, a machine drops a session from its link state when it sees its neighbor do so. My first version took any
+different session in the neighbor's state as that sign. The simulator found within 400 seeds that a late state of the
+neighbor's previous process also has one: the link then stayed out of every epoch, although it was up. Only states of one
+incarnation are compared now.
+
+On the way back, the root waits for 0.7 s of quiet instead of 0.1 s while links of the joining machines are still down.

@@ -23,7 +23,7 @@ bool LogReplica::IsNextBatch(const LogBatch& batch) const {
 void LogReplica::ApplyBatch(const LogBatch& batch, ByteView encoded_batch,
                             const OutcomeHandler& handle_outcome) {
   hash_ = HashBytes(encoded_batch);
-  tail_.push_back({batch.base.position, Bytes(encoded_batch.begin(), encoded_batch.end())});
+  tail_.push_back({batch.base.position, Bytes(encoded_batch.begin(), encoded_batch.end()), hash_});
   tail_bytes_ += encoded_batch.size();
   while (tail_.size() > 1 && tail_bytes_ > limits_.tail_bytes) {
     tail_bytes_ -= tail_.front().encoded_batch.size();

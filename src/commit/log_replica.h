@@ -14,6 +14,7 @@ class LogReplica {
   struct TailBatch {
     LogPosition base_position = 0;
     Bytes encoded_batch;
+    std::uint64_t hash = 0;
   };
   using OutcomeHandler = std::function<void(const Outcome&)>;
 

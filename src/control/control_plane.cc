@@ -111,9 +111,9 @@ void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, Byt
     case LogSubscription::kType:
       return follower_.HandleSubscription(port, Decode<LogSubscription>(body));
     case LogBatchMessage::kType:
-      return follower_.AdoptBatch(Decode<LogBatchMessage>(body).batch);
+      return follower_.HandleMessage(Decode<LogBatchMessage>(body));
     case LogSnapshotMessage::kType:
-      return follower_.AdoptSnapshot(Decode<LogSnapshotMessage>(body).snapshot);
+      return follower_.HandleMessage(Decode<LogSnapshotMessage>(body));
     case SubtreeReport::kType: {
       auto report = Decode<SubtreeReport>(body);
       SubtreeAggregator& aggregator =

@@ -188,6 +188,14 @@ TEST_F(DecisionLogTest, PinsOutcomesForEvictedMachineUntilItHasSynced) {
   EXPECT_FALSE(FindOutcome(2, CallId{2, 19}));
 }
 
+TEST_F(DecisionLogTest, RejectsBatchThatFailsItsHash) {
+  StartCluster();
+  const Bytes batch = Encode(LogBatch{ReadHead().cursor, {JobEnded{5}}});
+  const Bytes message = EncodeControlMessage(LogBatchMessage{batch, HashBytes(batch) + 1});
+  EXPECT_THROW(machines[1]->control.HandleMessage(1, kNoMachine, message), CorruptData);
+  ExpectEqualRegistries();
+}
+
 TEST_F(DecisionLogTest, RootStopsWhenEtcdIsRestoredUnderIt) {
   StartCluster();
   const KeyValueStore backup = store;

@@ -35,6 +35,18 @@ void LogFollower::HandleSubscription(Port port, const LogSubscription& subscript
   SendBacklogs();
 }
 
+void LogFollower::HandleMessage(const LogBatchMessage& message) {
+  Require<CorruptData>(HashBytes(message.batch) == message.hash,
+                       "a batch of the log fails its hash");
+  AdoptBatch(message.batch);
+}
+
+void LogFollower::HandleMessage(const LogSnapshotMessage& message) {
+  Require<CorruptData>(HashBytes(message.snapshot) == message.hash,
+                       "a snapshot of the log fails its hash");
+  AdoptSnapshot(message.snapshot);
+}
+
 void LogFollower::AdoptBatch(ByteView encoded_batch) {
   const auto batch = Decode<LogBatch>(encoded_batch);
   if (!replica_.IsNextBatch(batch)) return;
@@ -42,7 +54,8 @@ void LogFollower::AdoptBatch(ByteView encoded_batch) {
   Bytes message;
   for (Port port = 0; port < kPortCount; ++port) {
     if (child_positions_[port] != batch.base.position || batch.base.position == 0) continue;
-    if (message.empty()) message = EncodeControlMessage(LogBatchMessage{encoded_batch});
+    if (message.empty())
+      message = EncodeControlMessage(LogBatchMessage{encoded_batch, HashBytes(encoded_batch)});
     channel_.SendToNeighbor(port, message);
     child_positions_[port] = batch.base.position + batch.entries.size();
   }
@@ -74,11 +87,13 @@ void LogFollower::SendBacklogs() {
       for (auto batch =
                std::ranges::lower_bound(tail, *position, {}, &LogReplica::TailBatch::base_position);
            batch != tail.end(); ++batch) {
-        channel_.SendToNeighbor(port, EncodeControlMessage(LogBatchMessage{batch->encoded_batch}));
+        channel_.SendToNeighbor(
+            port, EncodeControlMessage(LogBatchMessage{batch->encoded_batch, batch->hash}));
       }
     } else if (state_.registry.epoch >= state_.record.epoch) {
       if (snapshot_message.empty()) {
-        snapshot_message = EncodeControlMessage(LogSnapshotMessage{replica_.EncodeSnapshot()});
+        const Bytes snapshot = replica_.EncodeSnapshot();
+        snapshot_message = EncodeControlMessage(LogSnapshotMessage{snapshot, HashBytes(snapshot)});
       }
       channel_.SendToNeighbor(port, snapshot_message);
     } else {

@@ -33,6 +33,8 @@ class LogFollower : public LogConsumer {
   // Applies the epoch's entry if it is the next one, and subscribes to the parent.
   void HandleEpochBegin();
   void HandleSubscription(Port port, const LogSubscription& subscription);
+  void HandleMessage(const LogBatchMessage& message);
+  void HandleMessage(const LogSnapshotMessage& message);
   void AdoptBatch(ByteView encoded_batch) override;
   void AdoptSnapshot(ByteView encoded_snapshot) override;
 

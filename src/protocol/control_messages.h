@@ -66,15 +66,17 @@ struct LogSubscription {
 
 struct LogBatchMessage {
   static constexpr auto kType = ControlMessageType::kLogBatch;
-  ByteView batch;  // An encoded LogBatch.
-  HULMESH_FIELDS(batch)
+  ByteView batch;          // An encoded LogBatch.
+  std::uint64_t hash = 0;  // Of `batch`. A frame's checksum does not cover the sender's memory.
+  HULMESH_FIELDS(batch, hash)
 };
 
 // For a child whose position is before the batches that its parent still has.
 struct LogSnapshotMessage {
   static constexpr auto kType = ControlMessageType::kLogSnapshot;
   ByteView snapshot;  // An encoded LogSnapshot.
-  HULMESH_FIELDS(snapshot)
+  std::uint64_t hash = 0;
+  HULMESH_FIELDS(snapshot, hash)
 };
 
 enum class ReportTopic : std::uint8_t { kDurability, kPlacement };
