@@ -85,8 +85,9 @@ std::vector<double> RunGroup(const Options& options, const ClusterSettings& sett
       PendingStep& step = steps.emplace_back(client.Submit(batches[layer], {.layer = layer}));
       const StepResult result = options.is_pipelined ? step.GetOutputs() : step.Wait();
       for (std::size_t index = 0; index < inputs[layer].size(); ++index) {
-        HULMESH_CHECK(std::ranges::equal(result.outputs.at(index).rows, inputs[layer][index].rows),
-                      "group={} has a wrong row in layer={}", group, layer);
+        HULMESH_CHECK(
+            std::ranges::equal(result.outputs.at(index).output, inputs[layer][index].rows),
+            "group={} has a wrong row in layer={}", group, layer);
       }
     }
     client.Synchronize();

@@ -22,7 +22,7 @@ def delay_etcd_syncs(state_directory, milliseconds):
     """Makes each fdatasync of the cluster's etcd members return that much later."""
     command = ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fdatasync"]
     command += ["-e", f"inject=fdatasync:delay_exit={1000 * milliseconds}"]
-    for path in state_directory.glob("**/etcd*.pid"):
+    for path in state_directory.glob("etcd/*/pid"):
         command += ["-p", path.read_text().split()[0]]
     with subprocess.Popen(command) as tracer:
         try:
