@@ -68,6 +68,7 @@ def test_verifies_named_workloads(run_report, workload):
         ("--hidden", 64, "--window", 2),
         ("--hidden", 64, "--back-to-back", "--buffer-mib", 0),
         ("--hidden", 64, "--expert-mode", "client"),
+        ("--expert-mode", "client", "--rebalance-slots", 288, "--expert-load-time", "1ms"),
     ],
     ids=str,
 )

@@ -9,6 +9,7 @@
 #include "bench/interval_metrics.h"
 #include "bench/link_meter.h"
 #include "bench/membership_tracker.h"
+#include "bench/weight_slots.h"
 #include "cluster/node_probe.h"
 #include "io/clock.h"
 #include "link/link_fault.h"
@@ -45,7 +46,7 @@ std::vector<Fault> FindExistingFaults(const StateDirectory& state_directory,
 }
 
 ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const MachineId> ranks,
-                                ExpertHost& experts) {
+                                ExpertHost& experts, WeightSlots& slots) {
   ClientOptions options{.ranks{ranks.begin(), ranks.end()}};
   if (static_cast<int>(ranks.size()) < config.GetMachineCount()) {
     options.world.resize(config.GetMachineCount());
@@ -53,9 +54,29 @@ ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const Mac
     options.group_name = "bench";
   }
   if (config.expert_mode == ExpertMode::kClient) {
-    options.expert_function = std::bind_front(&ExpertHost::ServeBatch, &experts);
+    options.expert_function = [&experts, &slots](const ExpertBatch& batch) {
+      slots.RequireLoaded(batch);
+      experts.ServeBatch(batch);
+    };
+    options.expert_slot_count = slots.GetSlotCount();
+    options.load_experts = std::bind_front(&WeightSlots::LoadExperts, &slots);
+    options.drop_experts = std::bind_front(&WeightSlots::DropExperts, &slots);
   }
   return options;
+}
+
+// Returns the number of hosts that `next` adds, over all layers.
+std::size_t CountMovedSlots(const ClusterConfig& config, const Placement& previous,
+                            const Placement& next) {
+  std::size_t count = 0;
+  for (int layer = 0; layer < config.layer_count && &previous != &next; ++layer) {
+    for (int expert = 0; expert < config.expert_count; ++expert) {
+      count += std::ranges::count_if(next.GetHosts(layer, expert), [&](MachineId host) {
+        return !std::ranges::binary_search(previous.GetHosts(layer, expert), host);
+      });
+    }
+  }
+  return count;
 }
 
 std::size_t GetConcurrency(const ClusterConfig& config, const BenchOptions& options) {
@@ -78,7 +99,9 @@ class BenchRun {
         probe_(state_directory),
         link_meter_(config_.GetMachineCount(), config_.link_bytes_per_second),
         report_(scenario, "bench"),
-        client_(state_directory.GetRoot(), MakeClientOptions(config_, ranks_, experts)) {}
+        weight_slots_(config_, options.expert_load_time),
+        client_(state_directory.GetRoot(),
+                MakeClientOptions(config_, ranks_, experts, weight_slots_)) {}
 
   RunReport Run() {
     for (std::uint64_t step = 0; step < scenario_.step_count && !is_stopped_;) {
@@ -131,6 +154,16 @@ class BenchRun {
     const Time start_time = ReadClock();
     auto reports = probe_.ReadReports();
     samples_.push_back({start_time, ReadClock(), std::move(reports)});
+    // An operator may install a placement between two batches, and the rebalancer at any time.
+    const bool may_have_changed = samples_.size() == 1 || config_.rebalance_slot_count > 0;
+    placements_.push_back(may_have_changed ? ReadPlacement() : placements_.back());
+  }
+
+  std::shared_ptr<const Placement> ReadPlacement() {
+    PlacementRows rows = client_.GetPlacement();
+    if (!placements_.empty() && placements_.back()->GetRows() == rows) return placements_.back();
+    return std::make_shared<Placement>(std::move(rows), config_.GetMachineCount(),
+                                       config_.expert_count, config_.layer_count);
   }
 
   void SubmitStep(BenchStep& step) {
@@ -142,9 +175,7 @@ class BenchRun {
   }
 
   void RunBatch() {
-    // An operator may have installed another placement since the cluster started.
-    placement_ = Placement(client_.GetPlacement(), config_.GetMachineCount(), config_.expert_count,
-                           config_.layer_count);
+    placements_ = {placements_.empty() ? ReadPlacement() : placements_.back()};
     samples_.clear();
     bounds_.clear();
     const double initial_cpu_seconds = MeasureNodeCpuSeconds(state_directory_);
@@ -167,6 +198,7 @@ class BenchRun {
       }
       BenchStep& step = steps_[index];
       step.Wait();
+      weight_slots_.EndStartup();
       bounds_.push_back(membership_.CompleteStep(
           step.GetStep(),
           step.IsAcknowledged() ? std::optional(step.GetLostRanks()) : std::nullopt));
@@ -189,10 +221,13 @@ class BenchRun {
     memory_bytes_.push_back(MeasureNodeMemoryBytes(state_directory_));
   }
 
-  StepRecord CheckStep(BenchStep& step, const MemberBounds& bounds) {
+  StepRecord CheckStep(BenchStep& step, const MemberBounds& bounds, std::size_t interval) {
     StepRecord record = step.MakeRecord();
-    const CheckResult check =
-        step.CheckResults(placement_, bounds, std::bind_front(&ExpertHost::GetOutput, &experts_));
+    // A source can follow a change later than the node that reported it.
+    std::vector others{placements_[interval], placements_[interval + 2]};
+    std::erase(others, placements_[interval + 1]);
+    const CheckResult check = step.CheckResults(*placements_[interval + 1], others, bounds,
+                                                std::bind_front(&ExpertHost::GetOutput, &experts_));
     record.results = check.counts;
     const auto add_error = [&](const std::string& text) {
       report_.AddError(fmt::format("step {}: {}", record.step, text));
@@ -221,7 +256,7 @@ class BenchRun {
     std::vector<float> capacities =
         membership_.GetViewBefore(steps_[first].GetStep()).link_capacities;
     for (std::size_t index = first; index < first + count; ++index) {
-      records.push_back(CheckStep(steps_[index], bounds_[index]));
+      records.push_back(CheckStep(steps_[index], bounds_[index], first));
       tokens.push_back(&steps_[index].GetTokens());
       std::ranges::copy(steps_[index].GetInjectedFaults(), std::back_inserter(faults));
       const NetworkView& next_view = membership_.GetViewBefore(steps_[index].GetStep() + 1);
@@ -236,8 +271,14 @@ class BenchRun {
     traffic.capacity_changes =
         ListCapacityChanges(first_sample, last_sample, faults,
                             membership_.GetViewBefore(steps_[first].GetStep()).link_capacities);
-    const std::vector<StepMetrics> metrics =
-        ComputeIntervalMetrics(config_, placement_, view, tokens, ranks_.size(), traffic);
+    const std::vector<StepMetrics> metrics = ComputeIntervalMetrics(
+        config_, *placements_[first + 1], view, tokens, ranks_.size(), traffic);
+    if (config_.rebalance_slot_count > 0) {
+      // A change between two batches counts for the first step after it.
+      const Placement& previous = *placements_[first == 0 ? 0 : first + 1];
+      records.back().extra_fields["moved_slot_count"] =
+          CountMovedSlots(config_, previous, *placements_[first + 2]);
+    }
     for (std::size_t index = 0; index < count; ++index) {
       records[index].metrics = metrics[index];
       if (count > 1) records[index].extra_fields["link_interval_step_count"] = count;
@@ -273,12 +314,12 @@ class BenchRun {
   const BenchOptions& options_;
   std::size_t concurrency_;  // The limit on steps in flight.
   std::vector<MachineId> ranks_;
-  Placement placement_;
   TokenValueGenerator generator_;
   MembershipTracker membership_;
   NodeProbe probe_;
   LinkMeter link_meter_;
   RunReport report_;
+  WeightSlots weight_slots_;
   Client client_;
 
   // The current batch. Its steps wait for their pending calls, so they are destroyed first.
@@ -286,6 +327,8 @@ class BenchRun {
   std::size_t step_count_ = 0;
   std::vector<MemberBounds> bounds_;
   std::vector<CounterSample> samples_;
+  // The one before the batch, and then the one in use at each sample.
+  std::vector<std::shared_ptr<const Placement>> placements_;
 
   bool is_stopped_ = false;  // A step had no outcome at its timeout.
   double timed_seconds_ = 0;

@@ -20,6 +20,7 @@ struct BenchOptions {
   // explicit `--window` allows.
   bool is_pipelined = false;
   double timeout_seconds = 600;  // For each step.
+  Duration expert_load_time{};   // Per expert and layer that moves to a client-hosted worker.
   // Called after each step of a batch, between two timed steps.
   std::function<void(std::uint64_t step)> on_step_completed;
   StepObserver on_step_checked;

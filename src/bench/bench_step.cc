@@ -116,8 +116,9 @@ StepRecord BenchStep::MakeRecord() const {
   return record;
 }
 
-CheckResult BenchStep::CheckResults(const Placement& placement, const MemberBounds& members,
-                                    const ExpertOracle& oracle) {
+CheckResult BenchStep::CheckResults(
+    const Placement& placement, std::span<const std::shared_ptr<const Placement>> other_placements,
+    const MemberBounds& members, const ExpertOracle& oracle) {
   const MachineSet lost_ranks = GetLostRanks();
   // The refusals of other hosts' ranks are not known here, so they are taken from the membership.
   StepTokens served_tokens = tokens_;
@@ -138,7 +139,8 @@ CheckResult BenchStep::CheckResults(const Placement& placement, const MemberBoun
                                             .expert_ids = tokens_.expert_ids[rank],
                                             .weights = buffers_[index].values.weights,
                                             .output = output.output,
-                                            .refused_slots = output.refused_slots},
+                                            .refused_slots = output.refused_slots,
+                                            .other_placements = other_placements},
                                            oracle);
     served_tokens.expert_ids[rank] = tokens_.expert_ids[rank];
     for (std::size_t token = 0; token < tokens_.GetTokenCount(rank); ++token) {

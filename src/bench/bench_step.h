@@ -30,8 +30,10 @@ class BenchStep {
   // Waits for the outcome and for the step's faults.
   void Wait();
   // Checks every submitted token, and then clears the refused and lost ones in GetTokens().
-  [[nodiscard]] CheckResult CheckResults(const Placement& placement, const MemberBounds& members,
-                                         const ExpertOracle& oracle);
+  [[nodiscard]] CheckResult CheckResults(
+      const Placement& placement,
+      std::span<const std::shared_ptr<const Placement>> other_placements,
+      const MemberBounds& members, const ExpertOracle& oracle);
 
   [[nodiscard]] std::uint64_t GetStep() const { return step_; }
   [[nodiscard]] const StepTokens& GetTokens() const { return tokens_; }  // Of all hosts.

@@ -34,6 +34,12 @@ class BenchCommand {
         ->check(CLI::Range(0, 1 << 20));
     command.add_option("--timeout", options_.timeout_seconds, "Seconds that one step may take")
         ->check(CLI::Range(0.001, 1e6));
+    command.add_option_function<std::string>(
+        "--expert-load-time",
+        [this](const std::string& text) {
+          options_.expert_load_time = ParseDuration("--expert-load-time", text);
+        },
+        "With --expert-mode client, the time to load a moved expert of one layer, such as 1s");
     CLI::Option* const expert = command.add_option(
         "--expert", python_.function,
         "A Python expert, module:function(layer, expert, rows); implies --expert-mode client");

@@ -63,8 +63,10 @@ CheckResult CheckRankResults(const ClusterConfig& config, const Placement& place
     const auto experts = exchange.expert_ids.subspan(token * config.top_k, config.top_k);
     const auto actual = exchange.output.subspan(token * hidden_size, hidden_size);
     const SlotMask refused = exchange.refused_slots[token];
-    const SlotMask required =
-        FindUnservedSlots(placement, exchange.layer, members.possible, experts);
+    SlotMask required = FindUnservedSlots(placement, exchange.layer, members.possible, experts);
+    for (const auto& other : exchange.other_placements) {
+      required &= FindUnservedSlots(*other, exchange.layer, members.possible, experts);
+    }
     if ((required & ~refused) != 0) {
       count_error(result.counts.mismatch_count,
                   fmt::format("slots {:#b} have no live host, but the refused slots are {:#b}",
@@ -84,8 +86,10 @@ CheckResult CheckRankResults(const ClusterConfig& config, const Placement& place
       count_error(result.counts.mismatch_count, "the row of a refused token is not NaN");
     } else {
       ++result.counts.refused_count;
-      const SlotMask allowed =
-          FindUnservedSlots(placement, exchange.layer, members.certain, experts);
+      SlotMask allowed = FindUnservedSlots(placement, exchange.layer, members.certain, experts);
+      for (const auto& other : exchange.other_placements) {
+        allowed |= FindUnservedSlots(*other, exchange.layer, members.certain, experts);
+      }
       if ((refused & ~allowed) == 0) continue;
       count_error(result.unexplained_refusal_count,
                   fmt::format("slots {:#b} are refused, but have a live host", refused & ~allowed));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -26,6 +27,8 @@ struct RankExchange {
   std::span<const float> weights;           // [token_count, top_k]
   std::span<const std::uint16_t> output;    // [token_count, hidden_size]
   std::span<const SlotMask> refused_slots;  // [token_count]
+  // Those that may also have been in use during the step.
+  std::span<const std::shared_ptr<const Placement>> other_placements;
 };
 
 struct CheckResult {
