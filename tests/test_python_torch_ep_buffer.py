@@ -121,6 +121,9 @@ def check_low_latency_calls(rank):
         out = torch.empty_like(x)
         assert buffer.low_latency_combine(outputs, ids, weights, handle, out=out)[0] is out
         assert torch.equal(out, expected)
+        buffer.get_next_low_latency_combine_buffer(handle).copy_(-outputs)
+        combined = buffer.low_latency_combine(outputs, ids, weights, handle, zero_copy=True)[0]
+        assert torch.equal(combined, -expected)
     buffer.destroy()
 
 

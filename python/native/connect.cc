@@ -2,7 +2,7 @@
 
 #include <pybind11/functional.h>
 
-#include <algorithm>
+#include <cstring>
 
 #include "bindings.h"
 #include "buffers.h"
@@ -45,7 +45,9 @@ std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callb
                  batch.dtype == Dtype::kFp8, batch.hidden_size));
     if (output.size() != batch.output.size())
       throw InvalidArgument("the output has the wrong size");
-    const auto copy_output = [&] { std::ranges::copy(output, batch.output.begin()); };
+    const auto copy_output = [&] {
+      std::memcpy(batch.output.data(), output.data(), output.size_bytes());
+    };
     // Getting the GIL back can take longer than a small copy.
     constexpr std::size_t kMaxBytesWithGil = 256 << 10;
     output.size_bytes() > kMaxBytesWithGil ? CallWithoutGil(copy_output) : copy_output();

@@ -28,6 +28,7 @@ class LowLatencyHandle:
     _handle: _calls.Handle
     layout: ExpandedLayout
     shape: tuple[int, int, int]  # Local experts, rows per expert, hidden size.
+    combine_buffer: torch.Tensor | None = None
 
 
 def _quantize_rows(x: torch.Tensor, has_power_of_two_scales: bool) -> Rows:
@@ -144,6 +145,8 @@ class LowLatencyCalls:
         """Returns the weighted sums of the experts' rows `x`, an event and a hook."""
         inner = _calls.check_handle(self._steps, handle)
         route = inner.route
+        if zero_copy and handle.combine_buffer is not None:
+            x = handle.combine_buffer
         if x.shape != handle.shape or x.dtype != torch.bfloat16:
             raise InvalidArgument(
                 f"x has shape {list(x.shape)} and dtype {x.dtype}; expected {list(handle.shape)} "
@@ -166,4 +169,7 @@ class LowLatencyCalls:
         return output, EventOverlap(), _make_hook(return_recv_hook)
 
     def get_next_low_latency_combine_buffer(self, handle: LowLatencyHandle) -> torch.Tensor:
-        return torch.empty(handle.shape, dtype=torch.bfloat16)
+        """Returns the rows that `low_latency_combine(zero_copy=True)` reads in place of its `x`."""
+        if handle.combine_buffer is None:
+            handle.combine_buffer = torch.empty(handle.shape, dtype=torch.bfloat16)
+        return handle.combine_buffer
