@@ -52,12 +52,12 @@ class Experts:
             (torch.randn(shape, generator=generator) * max(shape[1], 1) ** -0.5).bfloat16()
             for shape in shapes
         ]
-        self._weights: dict[int, list[Tensor]] = {}
+        self.weights: dict[int, list[Tensor]] = {}
 
     def run_one(self, expert: int, rows: Tensor, is_kept: bool = True) -> Tensor:
-        weights = self._weights.get(expert) or [each.roll(expert, 1) for each in self._base]
+        weights = self.weights.get(expert) or [each.roll(expert, 1) for each in self._base]
         if is_kept:
-            self._weights[expert] = weights
+            self.weights[expert] = weights
         gate, up = (rows @ weights[0].T).chunk(2, dim=-1)
         return (torch.nn.functional.silu(gate) * up) @ weights[1].T
 
@@ -99,13 +99,12 @@ def send_counts(counts: Tensor) -> Tensor:
     return received
 
 
-class Layer:
+class GlooLayer:
     """The methods of one rank. Each takes rows, ids and weights, and returns the sums."""
 
-    def __init__(self, rank: int, experts: Experts, client: hulmesh.Client) -> None:
+    def __init__(self, rank: int, experts: Experts) -> None:
         self._rank = rank
         self._experts = experts
-        self._client = client
 
     def run_gloo_slots(self, x: Tensor, ids: Tensor, weights: Tensor) -> Tensor:
         order = ids.flatten().argsort()
@@ -138,6 +137,14 @@ class Layer:
         )
         terms = send_rows(terms.contiguous(), sent, received)
         return torch.zeros(x.shape).index_add_(0, tokens, terms.float()).bfloat16()
+
+
+class Layer(GlooLayer):
+    """Adds Hulmesh's methods."""
+
+    def __init__(self, rank: int, experts: Experts, client: hulmesh.Client) -> None:
+        super().__init__(rank, experts)
+        self._client = client
 
     def run_exchange(self, *batch: Tensor) -> Tensor:
         return self._client.exchange(self._map_batch(batch))[self._rank].output
@@ -244,6 +251,18 @@ def run_rank(rank: int, options: Any, hidden_size: int, store_path: str, state_d
     dist.destroy_process_group()
 
 
+def start_cluster(**flags: Any) -> hulmesh.LocalCluster:
+    return hulmesh.LocalCluster(
+        "2x2x2",
+        experts=EXPERT_COUNT,
+        top_k=TOP_K,
+        link_rate="unlimited",
+        expert_mode="client",
+        placement=[range(EXPERT_COUNT)],
+        **flags,
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -259,16 +278,7 @@ def main() -> None:
     for hidden_size in options.hidden:
         with (
             tempfile.TemporaryDirectory() as directory,
-            hulmesh.LocalCluster(
-                "2x2x2",
-                experts=EXPERT_COUNT,
-                top_k=TOP_K,
-                hidden=hidden_size,
-                link_rate="unlimited",
-                expert_mode="client",
-                placement=[range(EXPERT_COUNT)],
-                **options.flags,
-            ) as cluster,
+            start_cluster(hidden=hidden_size, **options.flags) as cluster,
         ):
             arguments = (options, hidden_size, f"{directory}/store", cluster.state_dir)
             torch.multiprocessing.spawn(run_rank, arguments, RANK_COUNT)
