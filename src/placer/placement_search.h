@@ -33,7 +33,7 @@ struct RefinementOptions {
   int max_move_count = INT_MAX;  // A move is a replica that a machine must load.
   // What a move must gain, as a share of the predicted step time; journal/rebalancing.md.
   double relative_move_cost = 2e-4;
-  int sweep_count = 20;
+  int sweep_count = 10;
   std::uint64_t seed = 1;
   std::stop_token stop;
 };
