@@ -13,6 +13,7 @@ void BackupHolder::AddRecoveredCopy(const SealRecord& record) {
 }
 
 void BackupHolder::EndEpoch() {
+  deferred_confirmations_.clear();
   confirmations_.clear();
   for (auto& [call, copies] : copies_) {
     std::erase_if(copies, [](const PendingCopy& copy) { return !copy.number; });
@@ -39,6 +40,7 @@ void BackupHolder::HandleRegistryChanged() {
   for (const CallId& call : FindDecidedCalls(copies_, registry_.jobs)) {
     for (const CopyNumber number : TakeSealedCopies(call)) catalog_.IdentifyCopy(number);
   }
+  RequestDueSync();
 }
 
 void BackupHolder::HandleRow(MachineId rank, const BackupRow& message) {
@@ -145,7 +147,21 @@ void BackupHolder::SealIfComplete(PendingCopy& copy, const BackupId& id) {
   Require<CorruptData>(store_.HasRowsOf(number, seal),
                        "the rows of rank={} do not match their seal", copy.rank);
   if (!store_.SealCopy(number, seal, std::nullopt)) return RefuseCopy(copy, id);
-  confirmations_.push_back({store_.GetLog().RequestSync(), copy.rank, id});
+  deferred_confirmations_.push_back({.rank = copy.rank, .id = id});
+  RequestDueSync();
+}
+
+void BackupHolder::RequestDueSync() {
+  const auto is_due = [&](const Confirmation& confirmation) {
+    const Job* job = registry_.jobs.FindJob(confirmation.id.call.job);
+    return job == nullptr || confirmation.id.call.index <= job->next_index;
+  };
+  if (std::ranges::none_of(deferred_confirmations_, is_due)) return;
+  const SyncTicket ticket = store_.GetLog().RequestSync();
+  for (const Confirmation& confirmation : deferred_confirmations_) {
+    confirmations_.push_back({ticket, confirmation.rank, confirmation.id});
+  }
+  deferred_confirmations_.clear();
 }
 
 void BackupHolder::RefuseCopy(PendingCopy& copy, const BackupId& id) {

@@ -54,6 +54,7 @@ class BackupHolder {
   // Returns nullptr if the copy takes no rows.
   [[nodiscard]] PendingCopy* OpenCopy(MachineId rank, const BackupId& id, std::uint32_t row_count);
   void SealIfComplete(PendingCopy& copy, const BackupId& id);
+  void RequestDueSync();
   void RefuseCopy(PendingCopy& copy, const BackupId& id);
   void DropRows(PendingCopy& copy);
   // Returns the call's sealed copies, and drops its other ones.
@@ -64,6 +65,10 @@ class BackupHolder {
   CopyStore& store_;
   CopyCatalog& catalog_;
   std::map<CallId, std::vector<PendingCopy>> copies_;
+  // Seals of calls that cannot commit yet. They wait, so that one sync, one round of confirmations
+  // and one commit cover several calls of a pipelined job. Measurements:
+  // journal/pipelined-layers.md.
+  std::vector<Confirmation> deferred_confirmations_;
   std::deque<Confirmation> confirmations_;
   Time report_time_{};
 };

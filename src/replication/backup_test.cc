@@ -46,19 +46,35 @@ TEST(BackupTest, ConfirmsOnlyAfterEveryHolderHasSyncedAllRowsAndTheSeal) {
 
 TEST(BackupTest, SyncInProgressConfirmsNoLaterSealAndTheNextOneCoversAll) {
   TestStoreCluster cluster;
-  const JobId job = cluster.CreateJob();
+  std::vector<CallId> calls;
+  for (int count = 0; count <= 20; ++count) calls.push_back({cluster.CreateJob(), 0});
   MemoryDisk& disk = cluster.machines[0].disk;
   disk.SetSyncDelay(milliseconds(10));
-  cluster.StoreResults({job, 0}, 0, 5);
+  cluster.StoreResults(calls[0], 0, 5);
   cluster.Run(milliseconds(5));
   const std::uint64_t sync_count = disk.GetSyncCount();
-  for (CallIndex index = 1; index <= 20; ++index) cluster.StoreResults({job, index}, 0, 5);
+  for (const CallId& call : std::span(calls).subspan(1)) cluster.StoreResults(call, 0, 5);
   cluster.Run(milliseconds(14));
-  EXPECT_TRUE(cluster.GetState({job, 0}, 0).is_confirmed);
+  EXPECT_TRUE(cluster.GetState(calls[0], 0).is_confirmed);
+  EXPECT_FALSE(cluster.GetState(calls[1], 0).is_confirmed);
+  cluster.Run(milliseconds(1));
+  EXPECT_TRUE(cluster.GetState(calls[20], 0).is_confirmed);
+  EXPECT_EQ(disk.GetSyncCount(), sync_count + 1);
+}
+
+TEST(BackupTest, LaterCallsOfAJobShareOneSyncWhenTheEarlierOneIsDecided) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  for (CallIndex index = 0; index <= 20; ++index) {
+    cluster.StoreResults({job, index}, 0, 5);
+    cluster.Run(milliseconds(1));
+  }
   EXPECT_FALSE(cluster.GetState({job, 1}, 0).is_confirmed);
+  const std::uint64_t sync_count = cluster.machines[0].disk.GetSyncCount();
+  cluster.Decide({job, 0}, {0});
   cluster.Run(milliseconds(1));
   EXPECT_TRUE(cluster.GetState({job, 20}, 0).is_confirmed);
-  EXPECT_EQ(disk.GetSyncCount(), sync_count + 1);
+  EXPECT_EQ(cluster.machines[0].disk.GetSyncCount(), sync_count + 1);
 }
 
 TEST(BackupTest, PaddingCostsNoBytesAndAnEmptyBatchCanBeFetched) {
