@@ -15,6 +15,8 @@ namespace hulmesh::internal {
 struct RequestBuffer {
   std::uint64_t connection_generation = 0;
   MessageLog messages;
+  std::size_t slot_count = 0;
+  CallId call;  // Of the last request.
 };
 
 // The two-call requests of one rank that still need a reply, in the order of ReceivedTokens.

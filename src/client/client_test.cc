@@ -396,6 +396,30 @@ TEST_F(ClientTest, RefusesOnlyTheSlotsOfTheExpertThatThrows) {
               ThrowsMessage<ExpertFailed>(HasSubstr("expert 1 of layer 0")));
 }
 
+TEST_F(ClientTest, ServesOtherRankWhileUsuallyFastExpertBlocks) {
+  std::latch has_started(1);
+  std::latch may_return(1);
+  Connect({.expert_function =
+               [&](const ExpertBatch& batch) {
+                 CopyRows(batch);
+                 if (batch.expert != 1) return;
+                 has_started.count_down();
+                 may_return.wait();
+               },
+           .expert_concurrency = 2,
+           .io_thread_count = 1});
+  for (int count = 0; count < 100; ++count) {
+    SendRequest(0, count, {{0, 0, 1}});
+    nodes_[0]->Receive<ExpertReply>();
+  }
+  SendRequest(0, 100, {{0, 1, 1}});
+  has_started.wait();
+  SendRequest(1, 0, {{0, 2, 1}});
+  EXPECT_EQ(nodes_[1]->Receive<ExpertReply>().failed_slots, 0U);
+  may_return.count_down();
+  EXPECT_EQ(nodes_[0]->Receive<ExpertReply>().request_id, 100U);
+}
+
 TEST_F(ClientTest, SendsHeartbeatsDuringExpertCallAndWaitsForItOnDestruction) {
   std::latch has_started(1);
   std::atomic<bool> is_running = false;

@@ -148,12 +148,9 @@ void ConnectionPool::RunAlternatingThread(const std::stop_token& stop, EventLoop
       HandleEvents(loop, 0);
     }
     WatchDescriptor(loop.turn_epoll, EPOLL_CTL_MOD, loop.epoll, kOneShotEvents, &loop);
-    if (loop.is_calling_task.exchange(true)) {
-      RequestTaskCall();
-    } else {
-      task_(stop);
-      loop.is_calling_task = false;
-    }
+    const bool may_block = !loop.is_calling_task.exchange(true);
+    task_(stop, may_block);
+    if (may_block) loop.is_calling_task = false;
   }
 }
 
@@ -161,7 +158,7 @@ void ConnectionPool::RunTaskThread(const std::stop_token& stop) {
   // The count is read first, so that neither a request nor the stop can be missed.
   for (std::uint32_t count = task_request_count_; !stop.stop_requested();
        count = task_request_count_) {
-    task_(stop);
+    task_(stop, /*may_block=*/true);
     task_request_count_.wait(count);
   }
 }

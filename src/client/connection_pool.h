@@ -15,7 +15,8 @@ namespace hulmesh::internal {
 // The connections of a client, one per rank and the spare one, and the threads that serve them.
 class ConnectionPool {
  public:
-  using Task = std::function<void(const std::stop_token& stop)>;
+  // Without `may_block`, it only decides whether to call RequestTaskCall.
+  using Task = std::function<void(const std::stop_token& stop, bool may_block)>;
 
   // Runs on I/O threads, without the lock of the connection.
   using EventHandler = std::function<void(std::size_t connection, ConnectionEvents& events)>;

@@ -10,6 +10,9 @@ namespace {
 
 // Bounds a thread's memory and the delay of the first reply.
 constexpr std::size_t kMaxBatchBytes = 8 << 20;
+// The limit for experts whose fixed cost is worth a wait.
+constexpr std::size_t kMaxAwaitedBatchBytes = 64 << 20;
+constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kReplyBatchBytes = 128 << 10;  // Read while it is still in the cache.
 
 struct SlotTask {
@@ -30,6 +33,7 @@ struct ExpertService::Workspace {
   std::vector<ExpertRequest> requests;  // Never shrinks, so that their slots are not reallocated.
   std::size_t request_count = 0;
   std::vector<SlotTask> tasks;
+  std::size_t expert_count = 0;  // Of all layers of `tasks`.
   std::vector<std::int32_t> experts;
   std::vector<std::int32_t> row_counts;
   std::vector<std::uint16_t> outputs;
@@ -43,25 +47,34 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
       grouped_function_(options.grouped_expert_function),
       connections_(connections),
       calls_(calls),
-      requests_(group.ranks.size()),
-      leases_(group.ranks.size()),
+      ranks_(group.ranks.size()),
       free_call_count_(SelectConcurrency(group, options)) {
   if (!group.session.client.serves_experts) return;
   connections.SetTask(std::bind_front(&ExpertService::ServeRequests, this), free_call_count_);
+  if (free_call_count_ > 1)
+    watchdog_ = std::jthread([this](const std::stop_token& stop) { RunWatchdog(stop); });
 }
 
 void ExpertService::AddRequests(std::size_t rank_index, RequestBuffer requests) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (is_stopped_) return;
-  Lease& lease = leases_[rank_index];
-  if (!lease) lease = std::make_shared<std::promise<void>>();
-  requests_[rank_index].push_back({std::move(requests), lease});
-  if (requests_[rank_index].size() == 1) waiting_ranks_.push_back(rank_index);
+  Rank& rank = ranks_[rank_index];
+  if (std::exchange(rank.call, requests.call) != requests.call) {
+    rank.expected_slot_count = std::exchange(rank.call_slot_count, 0);
+  }
+  rank.call_slot_count += requests.slot_count;
+  rank.queued_slot_count += requests.slot_count;
+  if (!rank.lease) rank.lease = std::make_shared<std::promise<void>>();
+  rank.requests.push_back({std::move(requests), rank.lease});
+  if (rank.requests.size() == 1) waiting_ranks_.push_back(rank_index);
+  const bool ends_wait = !rank.is_awaited && awaited_rank_count_ > 0 && free_call_count_ == 0;
+  lock.unlock();
+  if (ends_wait) has_other_work_.notify_one();
 }
 
 std::future<void> ExpertService::AddBarrier(std::size_t rank_index) {
   const std::lock_guard lock(mutex_);
-  const Lease lease = std::exchange(leases_[rank_index], nullptr);
+  const Lease lease = std::exchange(ranks_[rank_index].lease, nullptr);
   return lease ? lease->get_future() : std::promise<void>().get_future();
 }
 
@@ -69,61 +82,110 @@ void ExpertService::Stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
   waiting_ranks_.clear();
-  for (auto& queue : requests_) queue.clear();
+  for (Rank& rank : ranks_) rank.requests.clear();
 }
 
-void ExpertService::ServeRequests(const std::stop_token& stop) {
-  thread_local Workspace workspace;
-  const auto can_run = [&] { return !waiting_ranks_.empty() && free_call_count_ > 0; };
-  while (!stop.stop_requested()) {
-    std::unique_lock lock(mutex_);
-    if (!can_run()) return;
-    --free_call_count_;
-    const std::size_t rank_index = waiting_ranks_.front();
-    waiting_ranks_.pop_front();
-    std::deque<QueuedRequests>& queue = requests_[rank_index];
-    const std::uint64_t generation = queue.front().connection_generation;
-    std::vector<QueuedRequests> buffers;
-    for (std::size_t byte_count = 0; !queue.empty() && byte_count < kMaxBatchBytes &&
-                                     queue.front().connection_generation == generation;
-         queue.pop_front()) {
-      byte_count += queue.front().messages.GetByteCount();
-      buffers.push_back(std::move(queue.front()));
-    }
-    if (!queue.empty()) waiting_ranks_.push_back(rank_index);
-    const bool needs_thread = can_run();
-    lock.unlock();
-    if (needs_thread) connections_.RequestTaskCall();
-    ProcessRequests(rank_index, buffers, workspace);
+void ExpertService::RunWatchdog(const std::stop_token& stop) {
+  std::condition_variable_any never_notified;
+  std::unique_lock lock(mutex_);
+  while (!never_notified.wait_for(lock, stop, kWatchdogInterval,
+                                  [&] { return stop.stop_requested(); })) {
+    if (CanStartCall()) connections_.RequestTaskCall();
   }
 }
 
-void ExpertService::ProcessRequests(std::size_t rank_index,
-                                    const std::vector<QueuedRequests>& buffers,
-                                    Workspace& workspace) {
-  const int rank = group_.ranks[rank_index];
-  RankConnection& connection = connections_[rank_index];
-  const std::uint64_t generation = buffers.front().connection_generation;
+void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
+  thread_local Workspace workspace;
+  std::unique_lock lock(mutex_);
+  const auto unlock_and_request_thread = [&](bool needs_thread) {
+    lock.unlock();
+    if (needs_thread) connections_.RequestTaskCall();
+  };
+  if (!may_block) return unlock_and_request_thread(CanStartCall() && fast_batch_count_ == 0);
+  while (CanStartCall() && !stop.stop_requested()) {
+    --free_call_count_;
+    const std::size_t rank_index = waiting_ranks_.front();
+    waiting_ranks_.pop_front();
+    Rank& rank = ranks_[rank_index];
+    const bool has_waited = WaitForMoreRequests(rank, lock);
+    if (is_stopped_) return;
+    std::deque<QueuedRequests>& queue = rank.requests;
+    const std::uint64_t generation = queue.front().connection_generation;
+    const std::size_t max_byte_count = has_waited ? kMaxAwaitedBatchBytes : kMaxBatchBytes;
+    std::vector<QueuedRequests> buffers;
+    std::size_t slot_count = 0;
+    for (std::size_t byte_count = 0; !queue.empty() && byte_count < max_byte_count &&
+                                     queue.front().connection_generation == generation;
+         queue.pop_front()) {
+      byte_count += queue.front().messages.GetByteCount();
+      slot_count += queue.front().slot_count;
+      buffers.push_back(std::move(queue.front()));
+    }
+    rank.queued_slot_count -= slot_count;
+    if (!queue.empty()) waiting_ranks_.push_back(rank_index);
+    const bool is_slow = policy_.IsSlow(slot_count * (1 + waiting_ranks_.size()));
+    fast_batch_count_ += is_slow ? 0 : 1;
+    unlock_and_request_thread(is_slow && CanStartCall());
+    const Duration duration = RunBatch(rank_index, buffers, workspace);
+    buffers.clear();
+
+    lock.lock();
+    if (!workspace.tasks.empty())
+      policy_.RecordBatch(workspace.expert_count, workspace.tasks.size(), duration);
+    // The next call overlaps with the weighting and sending of this one's outputs.
+    unlock_and_request_thread(free_call_count_++ == 0 && is_slow && !waiting_ranks_.empty());
+    SendTerms(connections_[rank_index], generation, workspace);
+    lock.lock();
+    fast_batch_count_ -= is_slow ? 0 : 1;
+  }
+}
+
+bool ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
+  const auto get_wait = [&] {
+    const std::size_t remaining_count =
+        std::max(rank.expected_slot_count, rank.call_slot_count) - rank.call_slot_count;
+    return policy_.GetWait(rank.queued_slot_count, remaining_count);
+  };
+  // Another rank can use the call meanwhile.
+  const auto has_other_work = [&] { return !waiting_ranks_.empty() && free_call_count_ == 0; };
+  Duration wait = get_wait();
+  if (wait == Duration()) return false;
+  rank.is_awaited = true;
+  ++awaited_rank_count_;
+  if (CanStartCall()) connections_.RequestTaskCall();
+  for (const TimePoint start = Clock::now(); Clock::now() < start + wait; wait = get_wait()) {
+    const std::size_t slot_count = rank.queued_slot_count;
+    if (has_other_work_.wait_for(lock, wait / BatchWaitPolicy::kQuietPeriodDivisor,
+                                 has_other_work) ||
+        rank.queued_slot_count == slot_count) {
+      break;
+    }
+  }
+  rank.is_awaited = false;
+  --awaited_rank_count_;
+  return true;
+}
+
+Duration ExpertService::RunBatch(std::size_t rank_index, const std::vector<QueuedRequests>& buffers,
+                                 Workspace& workspace) {
   workspace.request_count = 0;
   for (const RequestBuffer& buffer : buffers) {
-    if (generation != connection.GetGeneration()) break;  // Nobody waits for the replies.
+    // Nobody waits for the replies on an earlier connection.
+    if (buffer.connection_generation != connections_[rank_index].GetGeneration()) break;
     buffer.messages.ForEach([&](const ClientMessageView& message) {
       if (workspace.request_count == workspace.requests.size()) workspace.requests.emplace_back();
       DecodeInto(message.body, workspace.requests[workspace.request_count++]);
     });
   }
-  RunExperts(rank, workspace);
-  std::unique_lock lock(mutex_);
-  // The next call overlaps with the weighting and sending of this one's outputs.
-  const bool needs_thread = free_call_count_++ == 0 && !waiting_ranks_.empty();
-  lock.unlock();
-  if (needs_thread) connections_.RequestTaskCall();
-  SendTerms(connection, generation, workspace);
+  const TimePoint start = Clock::now();
+  RunExperts(group_.ranks[rank_index], workspace);
+  return Clock::now() - start;
 }
 
 void ExpertService::RunExperts(int rank, Workspace& workspace) {
   std::vector<SlotTask>& tasks = workspace.tasks;
   tasks.clear();
+  workspace.expert_count = 0;
   for (const ExpertRequest& request : workspace.GetRequests()) {
     for (const SlotAssignment& slot : request.slots) {
       tasks.push_back(
@@ -164,6 +226,7 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
     }
     ++workspace.row_counts.back();
   }
+  workspace.expert_count += workspace.experts.size();
   const auto accept_rows = [&](std::size_t first_row, std::size_t row_count) {
     for (std::size_t row = first_row; row < first_row + row_count; ++row) {
       workspace.slot_outputs[tasks[row].slot_index] =

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <condition_variable>
 #include <deque>
 #include <future>
 #include <mutex>
 #include <stop_token>
 #include <vector>
 
+#include "client/batch_wait_policy.h"
 #include "client/connection_pool.h"
 #include "client/worker_calls.h"
 
@@ -13,7 +15,7 @@ namespace hulmesh::internal {
 
 // Answers ExpertRequests with the caller's function, on the threads of the connection pool. A
 // thread takes all requests that wait for a rank when it may call, so batches grow when the experts
-// are slow. Thread-safe.
+// are slow, and it waits for more if that saves time. Thread-safe.
 class ExpertService {
  public:
   // The references must outlive the service. The pool starts later and stops earlier.
@@ -34,10 +36,28 @@ class ExpertService {
     Lease lease;
   };
 
-  // Returns when no request waits, or the limit on concurrent calls is reached.
-  void ServeRequests(const std::stop_token& stop);
-  void ProcessRequests(std::size_t rank_index, const std::vector<QueuedRequests>& buffers,
-                       Workspace& workspace);
+  struct Rank {
+    std::deque<QueuedRequests> requests;
+    std::size_t queued_slot_count = 0;
+    Lease lease;
+    CallId call;  // The latest one.
+    std::size_t call_slot_count = 0;
+    std::size_t expected_slot_count = 0;  // That of the call before.
+    bool is_awaited = false;              // A thread waits for more of its requests.
+  };
+
+  // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
+  void ServeRequests(const std::stop_token& stop, bool may_block);
+  // Returns whether more were worth waiting for.
+  bool WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock);
+  [[nodiscard]] bool CanStartCall() const {
+    return !waiting_ranks_.empty() && free_call_count_ > 0;
+  }
+  // Starts the calls that wait behind one that was expected to be fast.
+  void RunWatchdog(const std::stop_token& stop);
+  // Returns how long the calls took.
+  Duration RunBatch(std::size_t rank_index, const std::vector<QueuedRequests>& buffers,
+                    Workspace& workspace);
   void RunExperts(int rank, Workspace& workspace);
   void SendTerms(RankConnection& connection, std::uint64_t generation, Workspace& workspace) const;
   // Runs the tasks [begin, end) of `workspace`, which have one layer and dtype.
@@ -51,11 +71,15 @@ class ExpertService {
 
   // No thread is woken while this is held: it could preempt the holder, and stall all ranks.
   std::mutex mutex_;
-  std::vector<std::deque<QueuedRequests>> requests_;  // Per rank.
-  std::vector<Lease> leases_;                         // Per rank.
-  std::deque<std::size_t> waiting_ranks_;             // The indexes of the nonempty queues.
+  std::vector<Rank> ranks_;
+  std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
+  BatchWaitPolicy policy_;
+  std::size_t fast_batch_count_ = 0;  // Running ones, whose threads then take the next batch.
+  std::size_t awaited_rank_count_ = 0;
+  std::condition_variable has_other_work_;
   std::size_t free_call_count_ = 0;
   bool is_stopped_ = false;
+  std::jthread watchdog_;
 };
 
 }  // namespace hulmesh::internal

@@ -130,6 +130,8 @@ void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded,
   if (!request.is_two_call) {
     Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
                          "unexpected request for experts");
+    events.expert_requests.slot_count += request.slots.size();
+    events.expert_requests.call = request.call;
     return events.expert_requests.messages.Append(encoded, *group_.memory_pool);
   }
   const auto found = dispatches_.find(request.call.index);

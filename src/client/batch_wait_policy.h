@@ -1,0 +1,83 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/types.h"
+
+namespace hulmesh::internal {
+
+// Learns what a worker's calls cost, and decides how long waiting rows wait for more. An expert
+// reads all its weights whatever the number of rows, so a second call repeats that fixed cost. The
+// wait is at most the cost that it can save. Not thread-safe. Measurements:
+// journal/expert-batching.md.
+class BatchWaitPolicy {
+ public:
+  // Waking another thread, or sleeping, is not worth less than this.
+  static constexpr Duration kMinUsefulTime = std::chrono::microseconds(200);
+  static constexpr Duration kMaxWait = std::chrono::milliseconds(100);
+  // The wait ends early when nothing has arrived for this share of it.
+  static constexpr int kQuietPeriodDivisor = 4;
+
+  // Records a batch in which `expert_count` different experts had `row_count` rows in all.
+  void RecordBatch(std::size_t expert_count, std::size_t row_count, Duration duration) {
+    const auto experts = static_cast<double>(expert_count);
+    const auto rows = static_cast<double>(row_count);
+    // The error of a duration grows with it, so each sample is scaled to one row.
+    const double share = experts / rows;
+    const double seconds = ConvertToSeconds(duration) / rows;
+    const auto add_sample = [](double& sum, double value) { sum = kDecay * sum + value; };
+    add_sample(weight_, 1);
+    add_sample(share_sum_, share);
+    add_sample(share_square_sum_, share * share);
+    add_sample(seconds_sum_, seconds);
+    add_sample(product_sum_, share * seconds);
+    max_expert_count_ = std::max(kDecay * max_expert_count_, experts);
+    // Least squares for: seconds = expert_seconds_ * share + row_seconds_.
+    const double mean_share = share_sum_ / weight_;
+    const double mean_seconds = seconds_sum_ / weight_;
+    const double variance = share_square_sum_ / weight_ - mean_share * mean_share;
+    if (variance >= kMinShareVariance) {
+      expert_seconds_ = (product_sum_ / weight_ - mean_share * mean_seconds) / variance;
+    }
+    expert_seconds_ = std::clamp(expert_seconds_, 0.0, mean_seconds / mean_share);
+    row_seconds_ = mean_seconds - expert_seconds_ * mean_share;
+  }
+
+  // Returns whether a batch of `row_count` rows takes long enough to wake a thread for other work.
+  [[nodiscard]] bool IsSlow(std::size_t row_count) const {
+    return weight_ == 0 ||
+           GetFixedSeconds(row_count) + row_seconds_ * static_cast<double>(row_count) >=
+               ConvertToSeconds(kMinUsefulTime);
+  }
+
+  // Returns how long `row_count` rows wait, if `remaining_count` more are expected in their step.
+  [[nodiscard]] Duration GetWait(std::size_t row_count, std::size_t remaining_count) const {
+    if (weight_ == 0) return {};
+    const double seconds = GetFixedSeconds(row_count) + GetFixedSeconds(remaining_count) -
+                           GetFixedSeconds(row_count + remaining_count);
+    const auto wait = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+    return wait < kMinUsefulTime ? Duration() : std::min(wait, kMaxWait);
+  }
+
+ private:
+  static constexpr double kDecay = 0.99;  // Per batch.
+  static constexpr double kMinShareVariance = 0.002;
+
+  // Assumes that the rows choose their experts at random.
+  [[nodiscard]] double GetFixedSeconds(std::size_t row_count) const {
+    return expert_seconds_ * max_expert_count_ *
+           (1 - std::pow(1 - 1 / max_expert_count_, static_cast<double>(row_count)));
+  }
+
+  double weight_ = 0;
+  double share_sum_ = 0;
+  double share_square_sum_ = 0;
+  double seconds_sum_ = 0;
+  double product_sum_ = 0;
+  double max_expert_count_ = 1;
+  double expert_seconds_ = 0;
+  double row_seconds_ = 0;
+};
+
+}  // namespace hulmesh::internal
