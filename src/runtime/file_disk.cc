@@ -135,6 +135,8 @@ void FileDisk::SetWritePosition(const std::string& name, std::uint64_t offset) {
   if (staged_.size > 0) SubmitOperation(TakeStagedBytes(staged_.size));
   staged_.offset = offset;
   if (staged_.file && staged_.file->path.native().ends_with("/" + name)) return;
+  // These two are synced now, since a step is going to wait for the next StartSync.
+  SubmitOperation({.syncs_file = true, .syncs_directory = std::exchange(has_new_files_, false)});
   const std::filesystem::path path = directory_ / name;
   FileDescriptor descriptor = OpenExistingFile(path, O_WRONLY);
   if (!descriptor.IsOpen()) ThrowSystemError(ENOENT, "open " + path.string());
@@ -168,8 +170,8 @@ void FileDisk::StartWriteBack() {
 
 SyncId FileDisk::StartSync(Time /*now*/) {
   Operation operation = TakeStagedBytes(staged_.size);
-  operation.sync = ++started_sync_;
-  operation.syncs_directory = std::exchange(has_new_files_, false);
+  operation.syncs_file = true;
+  operation.completed_sync = ++started_sync_;
   SubmitOperation(std::move(operation));
   return started_sync_;
 }
@@ -231,7 +233,7 @@ void FileDisk::RunWriter() {
       error_ = std::current_exception();
       has_failed_ = true;
     }
-    if (has_failed_ || operation.sync != 0) eventfd_write(completion_event_.Get(), 1);
+    if (has_failed_ || operation.completed_sync != 0) eventfd_write(completion_event_.Get(), 1);
     if (has_failed_) return;
     lock.lock();
     operations_.pop_front();
@@ -248,16 +250,12 @@ void FileDisk::RunOperation(const Operation& operation) {
                                operation.size - size, static_cast<off_t>(operation.offset + size)),
                         "write {}", operation.file->path.native());
   }
-  if (operation.size > 0 && (written_files_.empty() || written_files_.back() != operation.file)) {
-    written_files_.push_back(operation.file);
-  }
-  if (operation.sync != 0) {
-    SyncWrittenFiles();
-    if (fsync_ && operation.syncs_directory) SyncDirectory(directory_);
-    completed_sync_ = operation.sync;
-  }
+  if (operation.size > 0) written_file_ = operation.file;
+  if (operation.syncs_file && written_file_) SyncWrittenFile();
+  if (operation.syncs_directory && fsync_) SyncDirectory(directory_);
+  if (operation.completed_sync != 0) completed_sync_ = operation.completed_sync;
   if (const std::filesystem::path& path = operation.removed_path; !path.empty()) {
-    std::erase_if(written_files_, [&](const auto& file) { return file->path == path; });
+    if (written_file_ && written_file_->path == path) written_file_.reset();
     if (unlink(path.c_str()) < 0 && errno != ENOENT) {
       ThrowSystemError(errno, "remove " + path.string());
     }
@@ -265,14 +263,13 @@ void FileDisk::RunOperation(const Operation& operation) {
 }
 
 // A write to a deleted file succeeds, so the path must still lead to the file.
-void FileDisk::SyncWrittenFiles() {
-  for (const std::shared_ptr<OpenFile>& file : std::exchange(written_files_, {})) {
-    const std::string& path = file->path.native();
-    if (fsync_) CheckSystemCall(fdatasync(file->descriptor.Get()), "sync {}", path);
-    struct stat status {};
-    Require<IoError>(stat(path.c_str(), &status) == 0 && status.st_ino == file->inode,
-                     "{} was removed or replaced while the node was writing it", path);
-  }
+void FileDisk::SyncWrittenFile() {
+  const std::shared_ptr<OpenFile> file = std::move(written_file_);
+  const std::string& path = file->path.native();
+  if (fsync_) CheckSystemCall(fdatasync(file->descriptor.Get()), "sync {}", path);
+  struct stat status {};
+  Require<IoError>(stat(path.c_str(), &status) == 0 && status.st_ino == file->inode,
+                   "{} was removed or replaced while the node was writing it", path);
 }
 
 }  // namespace hulmesh

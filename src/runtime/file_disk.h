@@ -56,8 +56,9 @@ class FileDisk final : public Disk {
     std::uint64_t offset = 0;
     Buffer buffer;
     std::size_t size = 0;
-    SyncId sync = 0;
+    bool syncs_file = false;
     bool syncs_directory = false;
+    SyncId completed_sync = 0;
     std::filesystem::path removed_path;
   };
 
@@ -69,7 +70,7 @@ class FileDisk final : public Disk {
   void SubmitOperation(Operation operation);
   void RunWriter();
   void RunOperation(const Operation& operation);
-  void SyncWrittenFiles();
+  void SyncWrittenFile();
 
   const std::filesystem::path directory_;
   const bool fsync_;
@@ -77,7 +78,7 @@ class FileDisk final : public Disk {
   Operation staged_;
   SyncId started_sync_ = 0;
   bool has_new_files_ = false;
-  std::vector<std::shared_ptr<OpenFile>> written_files_;  // Owned by the writer.
+  std::shared_ptr<OpenFile> written_file_;  // It has unsynced writes. Owned by the writer.
   std::atomic<SyncId> completed_sync_ = 0;
   std::atomic<bool> has_failed_ = false;
   std::exception_ptr error_;  // Set before `has_failed_`.
