@@ -56,6 +56,7 @@ int RunUp(const UpArguments& arguments) {
   if (!arguments.host_file.empty()) {
     const std::vector<HostEntry> hosts = LoadHostFile(arguments.host_file);
     if (hosts.size() > 1) config.host_indexes = AssignMachines(hosts, config.topology);
+    config.rack_indexes = AssignRacks(hosts, config.host_indexes);
     options.deployment = MakeDeployment(hosts, config, arguments.host_name, arguments.base_port);
   }
   if (!arguments.wiring_file.empty()) {

@@ -1,5 +1,6 @@
 #include "cluster/host_file.h"
 
+#include <map>
 #include <numeric>
 #include <span>
 #include <sstream>
@@ -20,7 +21,10 @@ HostEntry ParseHost(std::string name, std::istream& words) {
   std::string address;
   for (std::string word; words >> word;) {
     const std::size_t separator = word.find('=');
-    if (separator != word.npos) {
+    if (word.starts_with("rack=")) {
+      host.rack = word.substr(separator + 1);
+      Require(!host.rack.empty(), "'rack=' needs a name");
+    } else if (separator != word.npos) {
       const auto axis = ParseChoice<std::size_t>("range", word.substr(0, separator), kRangeNames);
       const std::string text = word.substr(separator + 1);
       const auto range = ParseRange<int>(text);
@@ -182,6 +186,23 @@ std::vector<std::uint16_t> AssignMachines(const std::vector<HostEntry>& hosts,
   std::iota(machines.begin(), machines.end(), 0);
   SplitMachines(topology, machines, 0, static_cast<int>(hosts.size()), host_indexes);
   return host_indexes;
+}
+
+std::vector<std::uint16_t> AssignRacks(const std::vector<HostEntry>& hosts,
+                                       std::span<const std::uint16_t> host_indexes) {
+  std::map<std::string, std::uint16_t> indexes_by_name;
+  std::vector<std::uint16_t> rack_indexes;
+  for (const std::uint16_t host_index : host_indexes) {
+    const HostEntry& host = hosts.at(host_index);
+    const HostEntry& first_host = hosts.at(host_indexes.front());
+    Require(host.rack.empty() == first_host.rack.empty(),
+            "only one of the hosts '{}' and '{}' has a rack; name one for every host with machines",
+            first_host.name, host.name);
+    rack_indexes.push_back(
+        indexes_by_name.emplace(host.rack, indexes_by_name.size()).first->second);
+  }
+  if (indexes_by_name.size() < 2) rack_indexes.clear();
+  return rack_indexes;
 }
 
 std::vector<std::string> ListHostIps(const std::vector<HostEntry>& hosts) {

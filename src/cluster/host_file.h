@@ -10,7 +10,7 @@
 
 // A host file has one line per host, and '#' starts a comment:
 //
-//   NAME [ADDRESS] [x=0-3] [y=0-3] [z=0-3] [machines=0-63] [etcd]
+//   NAME [ADDRESS] [x=0-3] [y=0-3] [z=0-3] [machines=0-63] [rack=NAME] [etcd]
 //
 // The address defaults to the name. The ranges are inclusive and select the host's machines. If no
 // line has any, the hosts get compact blocks of about equal size.
@@ -27,6 +27,7 @@ struct HostEntry {
   std::string ip;
   std::array<Range, 4> ranges;  // x, y, z and machine index.
   bool runs_etcd = false;
+  std::string rack;
 };
 
 // All functions throw InvalidArgument, naming the line or the machine.
@@ -36,6 +37,10 @@ struct HostEntry {
 // Returns ClusterConfig::host_indexes.
 [[nodiscard]] std::vector<std::uint16_t> AssignMachines(const std::vector<HostEntry>& hosts,
                                                         const Topology& topology);
+
+// Returns ClusterConfig::rack_indexes.
+[[nodiscard]] std::vector<std::uint16_t> AssignRacks(const std::vector<HostEntry>& hosts,
+                                                     std::span<const std::uint16_t> host_indexes);
 
 [[nodiscard]] std::vector<std::string> ListHostIps(const std::vector<HostEntry>& hosts);
 

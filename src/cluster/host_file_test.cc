@@ -28,6 +28,15 @@ TEST(HostFileTest, ReadsRangesWithByteOrderMarkAndCrlf) {
   EXPECT_THAT(deployment.etcd_host_indexes, ElementsAre(1, 1, 1));
 }
 
+TEST(HostFileTest, RacksMustBeNamedForAllHostsWithMachinesOrForNone) {
+  const auto hosts = ParseHostFile(
+      "a 127.0.0.1 rack=r2\nb 127.0.0.2 rack=r1\nc 127.0.0.3 rack=r2\nd 127.0.0.4 etcd\n");
+  using Indexes = std::vector<std::uint16_t>;
+  EXPECT_THAT(AssignRacks(hosts, Indexes{0, 1, 2, 1}), ElementsAre(0, 1, 0, 1));
+  EXPECT_THAT(AssignRacks(hosts, Indexes{0, 2}), testing::IsEmpty());
+  EXPECT_THROW(std::ignore = AssignRacks(hosts, Indexes{0, 3}), InvalidArgument);
+}
+
 TEST(HostFileTest, EightHostsGetTheOctants) {
   const Topology topology = MakeTorus({8, 8, 8});
   const auto host_indexes = AssignMachines(MakeHosts(8), topology);

@@ -1,6 +1,7 @@
 #include "registry/result_retention.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace hulmesh {
 namespace {
@@ -67,7 +68,10 @@ void ResultRetention::RemoveInactiveJobs(const JobTable& jobs) {
 
 void ResultRetention::AdvanceServingTime(std::uint64_t serving_milliseconds,
                                          std::uint64_t decided_step_count) {
-  if (!limits_.unclaimed_milliseconds) return;
+  // An entry that adds no time does not say how late it is.
+  if (std::exchange(serving_milliseconds_, serving_milliseconds) == serving_milliseconds ||
+      !limits_.unclaimed_milliseconds)
+    return;
   const std::uint64_t retention = *limits_.unclaimed_milliseconds;
   if (decided_step_count >
       (time_marks_.empty() ? first_unexpired_step_ : time_marks_.back().step_count)) {

@@ -78,6 +78,7 @@ class ResultRetention {
   StepId first_recent_step_ = 0;         // Of the cluster.
   std::vector<StepWindow> job_windows_;  // Ascending by job.
   RangeSet released_steps_;
+  std::uint64_t serving_milliseconds_ = 0;
   std::vector<TimeMark> time_marks_;  // Ascending.
   StepId first_unexpired_step_ = 0;
   std::optional<std::uint64_t> initial_step_count_;  // Decided before the log's first epoch.
@@ -85,8 +86,8 @@ class ResultRetention {
 
  public:
   HULMESH_FIELDS(limits_, update_count_, cluster_window_, first_recent_step_, job_windows_,
-                 released_steps_, time_marks_, first_unexpired_step_, initial_step_count_,
-                 removal_step_counts_)
+                 released_steps_, serving_milliseconds_, time_marks_, first_unexpired_step_,
+                 initial_step_count_, removal_step_counts_)
 };
 
 }  // namespace hulmesh

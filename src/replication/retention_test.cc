@@ -52,6 +52,7 @@ TEST(RetentionTest, UnclaimedResultExpiresByServingTimeAlone) {
   CommitSteps(cluster, job, 10);
   cluster.Run(std::chrono::hours(100));
   cluster.RestartAll();
+  cluster.Append(ServingTimeAdvanced{});
   for (int minute = 0; minute < 60; ++minute) cluster.Append(ServingTimeAdvanced{60000});
   EXPECT_EQ(cluster.GetFetchStatus(2, step, 3), FetchStatus::kOk);
   EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 0, 2}));

@@ -119,6 +119,9 @@ void ValidateClusterConfig(const ClusterConfig& config) {
       config.host_indexes.empty() || std::ssize(config.host_indexes) == config.GetMachineCount(),
       "host_indexes has {} entries for {} machines", config.host_indexes.size(),
       config.GetMachineCount());
+  Require(config.rack_indexes.empty() || config.rack_indexes.size() == config.host_indexes.size(),
+          "rack_indexes has {} entries, but host_indexes has {}", config.rack_indexes.size(),
+          config.host_indexes.size());
   Require(config.static_link_prices.empty() ||
               std::ssize(config.static_link_prices) == config.topology.GetLinkIdCount(),
           "static_link_prices has {} entries for {} links", config.static_link_prices.size(),
@@ -161,7 +164,8 @@ nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
       {"fsync", config.fsync},
       {"compression", config.compresses_rows},
       {"rebalance_slot_count", config.rebalance_slot_count},
-      {"host_indexes", config.host_indexes}};
+      {"host_indexes", config.host_indexes},
+      {"rack_indexes", config.rack_indexes}};
   if (!config.static_link_prices.empty()) json["static_link_prices"] = config.static_link_prices;
   return json;
 }
@@ -193,6 +197,7 @@ ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
     config.compresses_rows = json.value("compression", true);
     config.rebalance_slot_count = json.value("rebalance_slot_count", 0);
     json.at("host_indexes").get_to(config.host_indexes);
+    config.rack_indexes = json.value("rack_indexes", config.rack_indexes);
     config.static_link_prices = json.value("static_link_prices", Bytes{});
     if (version == 1) {
       UpgradeFromFormat1(config);

@@ -45,10 +45,17 @@ struct ClusterConfig {
   int rebalance_slot_count = 0;  // Per layer, for the rebalancer. 0 turns it off.
   // Per machine: the index of the physical host that runs it. Empty if there is only one host.
   std::vector<std::uint16_t> host_indexes;
+  // Per machine: the index of its host's rack. Empty unless the host file names several racks.
+  std::vector<std::uint16_t> rack_indexes;
   // Policy::kStaticTree: the encoded price of each LinkId. Empty means equal weights.
   Bytes static_link_prices;
 
   [[nodiscard]] int GetMachineCount() const { return topology.GetMachineCount(); }
+  // Returns, per machine, the largest unit that fails as a whole: its rack, or else its host. Empty
+  // if there is only one host.
+  [[nodiscard]] const std::vector<std::uint16_t>& GetFailureDomains() const {
+    return rack_indexes.empty() ? host_indexes : rack_indexes;
+  }
   // Returns the number of calls of one job that may be in flight: by default at least a pass.
   [[nodiscard]] int GetWindow() const {
     return window.value_or(std::max(kDefaultWindow, layer_count));

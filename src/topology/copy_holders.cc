@@ -12,17 +12,17 @@ struct Candidate {
   MachineId machine = kNoMachine;
 };
 
-// Returns the mirror image of `rank` in the first host boundary in the direction of `port`; on one
-// host, the neighbor. Mirroring is a permutation if all hosts run equal blocks of a torus, whereas
-// the nearest machine on another host would be shared by a whole line of ranks.
+// Returns the mirror image of `rank` in the first failure domain boundary in the direction of
+// `port`; on one host, the neighbor. Mirroring is a permutation if all hosts run equal blocks of a
+// torus, whereas the nearest machine on another host would be shared by a whole line of ranks.
 Candidate FindMirrorImage(const ClusterConfig& config, MachineId rank, int port) {
   const auto get_neighbor = [&](MachineId machine) {
     return config.topology.GetEndpoint(MakeLinkId(machine, port)).machine;
   };
   Candidate candidate{1, get_neighbor(rank)};
-  if (config.host_indexes.empty()) return candidate;
-  while (candidate.machine != kNoMachine &&
-         config.host_indexes[candidate.machine] == config.host_indexes[rank]) {
+  const std::vector<std::uint16_t>& domains = config.GetFailureDomains();
+  if (domains.empty()) return candidate;
+  while (candidate.machine != kNoMachine && domains[candidate.machine] == domains[rank]) {
     if (candidate.machine == rank || candidate.boundary_distance == kMaxBoundaryDistance) return {};
     candidate = {candidate.boundary_distance + 1, get_neighbor(candidate.machine)};
   }
@@ -74,11 +74,12 @@ std::vector<MachineId> ListHolderCandidates(const ClusterConfig& config, Machine
 std::vector<MachineId> SelectCopyHolders(const ClusterConfig& config, const MachineSet& members,
                                          MachineId rank) {
   const std::size_t holder_count = std::min(config.copy_count, members.GetCount());
+  const std::vector<std::uint16_t>& domains = config.GetFailureDomains();
   std::vector<MachineId> holders;
-  const auto try_add_holder = [&](MachineId machine, bool needs_distinct_host) {
+  const auto try_add_holder = [&](MachineId machine, bool needs_distinct_domain) {
     const auto conflicts_with = [&](MachineId holder) {
-      return holder == machine || (needs_distinct_host && !config.host_indexes.empty() &&
-                                   config.host_indexes[holder] == config.host_indexes[machine]);
+      return holder == machine ||
+             (needs_distinct_domain && !domains.empty() && domains[holder] == domains[machine]);
     };
     if (holders.size() < holder_count && members.Contains(machine) &&
         std::ranges::none_of(holders, conflicts_with)) {
