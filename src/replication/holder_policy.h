@@ -10,8 +10,8 @@
 
 namespace hulmesh {
 
-// Says which sets of machines may hold the copies of a result. A failure domain is a host, or a
-// machine if the cluster has one host.
+// Says which sets of machines may hold the copies of a result. They are spread over failure
+// domains of three levels: racks, hosts and machines.
 class HolderPolicy {
  public:
   explicit HolderPolicy(const ClusterConfig& config);
@@ -28,16 +28,21 @@ class HolderPolicy {
       const std::function<bool(MachineId)>& is_usable) const;
 
  private:
+  static constexpr int kLevelCount = 3;
+  using DomainCounts = std::array<int, kLevelCount>;
+
   [[nodiscard]] std::vector<MachineId> RemoveExcluded(std::span<const MachineId> holders) const;
-  [[nodiscard]] int GetDomain(MachineId machine) const;
-  [[nodiscard]] int CountDomains(std::span<const MachineId> machines) const;
+  [[nodiscard]] int GetDomain(int level, MachineId machine) const;
+  [[nodiscard]] DomainCounts CountDomains(std::span<const MachineId> machines) const;
+  // Returns the highest level at which `holders` have too few domains, or std::nullopt.
+  [[nodiscard]] std::optional<int> FindDeficientLevel(std::span<const MachineId> holders,
+                                                      const DomainCounts& expected_counts) const;
 
   const ClusterConfig& config_;
-  const int configured_domain_count_;
+  const DomainCounts configured_counts_;
   MachineSet members_;
   MachineSet excluded_;
-  int required_holder_count_ = 0;
-  int required_domain_count_ = 0;
+  DomainCounts required_counts_{};
 };
 
 }  // namespace hulmesh

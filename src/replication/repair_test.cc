@@ -55,6 +55,23 @@ TEST(RepairTest, CopiesOnOneHostAreUnderReplicatedUntilAnotherHostReturns) {
   EXPECT_EQ(cluster.GetFetchStatus(3, step, 0), FetchStatus::kOk);
 }
 
+TEST(RepairTest, CopiesAreInDifferentRacksAndThenOnDifferentHostsOfTheLastRack) {
+  ClusterConfig config = MakeTestConfig("2x2x2");
+  config.host_indexes = {0, 0, 1, 1, 2, 2, 3, 3};
+  config.rack_indexes = {0, 0, 0, 0, 1, 1, 1, 1};
+  TestStoreCluster cluster(config);
+  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0, 1, 2, 3});
+  for (const MachineId id : {0, 1, 2, 3}) cluster.Wipe(id);
+  cluster.BeginEpoch();
+  cluster.Run();
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts({4, 0, 0}));
+  for (const MachineId id : {4, 5}) cluster.Wipe(id);
+  cluster.BeginEpoch();
+  for (const MachineId rank : {0, 1, 2, 3}) {
+    EXPECT_EQ(cluster.GetFetchStatus(7, step, rank), FetchStatus::kOk);
+  }
+}
+
 TEST(RepairTest, WaitsForSpaceWhenAllOtherDisksAreFull) {
   TestStoreCluster cluster;
   cluster.CommitStep(cluster.CreateJob(), {0}, true, 3000);
