@@ -34,6 +34,7 @@ constexpr std::array kFieldMetrics = std::to_array<FieldMetric>({
     {"unhosted_experts", "unhosted_experts", "Experts without a live host."},
     {"absent_workers", "absent_workers", "Members whose worker is absent or paused."},
     {"slow_machines", "slow_machines", "Machines that send slowly on all links."},
+    {"slow_disks", "slow_disks", "Machines whose disks have recently delayed a step."},
     {"degraded_links", "degraded_links", "Directed links below their nominal rate."},
     {"down_links", "down_links", "Directed links between members that are down."},
     {"jobs", "jobs", "Jobs that the cluster records."},

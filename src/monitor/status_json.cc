@@ -171,6 +171,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"drained_machines", status.drained.ToVector()},
       {"absent_workers", status.absent_workers.ToVector()},
       {"slow_machines", FindSlowMachines(config.topology, status.links)},
+      {"slow_disks", status.slow_disks.ToVector()},
       {"hosts", DescribeHosts(snapshot, members)},
       {"jobs", DescribeJobs(status.jobs)},
       {"placement_version", status.placement_version},

@@ -88,6 +88,7 @@ struct ClusterStatus {
   std::optional<ResultCounts> result_counts;  // Empty until all members have counted.
   MachineSet available_workers;
   MachineSet absent_workers;  // Members that host experts, whose worker is absent or paused.
+  MachineSet slow_disks;      // Machines whose disks have recently delayed a step.
   std::vector<JobStatus> jobs;
   std::uint64_t failed_step_count = 0;
   std::uint64_t token_count = 0;
@@ -96,8 +97,8 @@ struct ClusterStatus {
   std::vector<LinkStatus> links;             // Ascending; without unconnected ports.
   std::vector<std::uint32_t> expert_counts;  // Token copies per expert in the latest step.
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
-                 pending_step_count, placement_version, result_counts, absent_workers, jobs,
-                 failed_step_count, token_count, refused_token_count, recent_steps, links,
+                 pending_step_count, placement_version, result_counts, absent_workers, slow_disks,
+                 jobs, failed_step_count, token_count, refused_token_count, recent_steps, links,
                  expert_counts)
 };
 
