@@ -61,6 +61,7 @@ TEST(RepairTest, CopiesAreInDifferentRacksAndThenOnDifferentHostsOfTheLastRack) 
   config.rack_indexes = {0, 0, 0, 0, 1, 1, 1, 1};
   TestStoreCluster cluster(config);
   const StepId step = cluster.CommitStep(cluster.CreateJob(), {0, 1, 2, 3});
+  cluster.Run();
   for (const MachineId id : {0, 1, 2, 3}) cluster.Wipe(id);
   cluster.BeginEpoch();
   cluster.Run();

@@ -74,6 +74,7 @@ TEST_P(FileDiskTest, RemovedFileIsAbsent) {
 }
 
 TEST_P(FileDiskTest, SyncFailsAfterTheDirectoryIsRemoved) {
+  WaitForSync(disk_);
   std::filesystem::remove_all(path_);
   disk_.Write(Bytes{1}, {});
   EXPECT_THAT([&] { WaitForSync(disk_); },
