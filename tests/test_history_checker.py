@@ -49,7 +49,13 @@ def recorded_history(hulmesh_path, tmp_path_factory):
 def test_promises_hold_with_builtin_experts(recorded_history):
     checker = HistoryChecker(recorded_history)
     assert checker.find_violations() == []
-    for name in ("faults", "rows verified", "lost ranks", "fetches fetched", "calls with early outputs"):
+    for name in (
+        "faults",
+        "rows verified",
+        "lost ranks",
+        "fetches fetched",
+        "calls with early outputs",
+    ):
         assert checker.counts[name] > 0
 
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "hulmesh/types.h"
 #include "workload/reference_sum.h"
@@ -198,13 +197,14 @@ std::optional<std::vector<Execution>> OutputChecker::FindTerms(
   for (std::size_t slot = 0; slot < token.experts.size(); ++slot) {
     if (token.experts[slot] == kNoExpert) continue;
     std::vector<Execution>& slot_choices = choices.emplace_back();
-    for (const Execution& execution : std::views::reverse(executions)) {
+    for (const Execution& execution : executions) {
       if (execution.slot == slot &&
           std::ranges::count(slot_choices, execution.variant, &Execution::variant) == 0) {
         slot_choices.push_back(execution);
       }
     }
     if (slot_choices.empty()) return std::nullopt;
+    std::reverse(slot_choices.begin(), slot_choices.end());
   }
   const std::uint8_t* input_row = &token.input.rows[token.index * config_.GetDispatchRowBytes()];
   ReferenceSum sum(config_.hidden_size);

@@ -103,11 +103,11 @@ class RandomRun {
     const auto* decision = std::get_if<CallDecided>(&entry);
     if (decision == nullptr || !decision->outcome.failure || decision->is_consequence) return;
     const Failure& failure = *decision->outcome.failure;
+    if (!history_.GetRegistry().jobs.FindJob(decision->outcome.call.job)->HasLiveClient()) return;
     // A job notices another worker only when one of its tokens reaches that machine.
     const bool is_late_effect =
-        failure.code == FailureCode::kOwnerChange || failure.code == FailureCode::kAbandoned;
-    Require<Error>(phase_ != Phase::kFinalCalls || is_late_effect ||
-                       failure.code == FailureCode::kModelMismatch,
+        failure.code == FailureCode::kOwnerChange || failure.code == FailureCode::kModelMismatch;
+    Require<Error>(phase_ != Phase::kFinalCalls || is_late_effect,
                    "progress: a step fails after all faults have ended: {}", failure.message);
     Require<Error>(
         !setup_.has_single_fault || phase_ == Phase::kStopped || faults_.CanCause(failure.code),

@@ -133,7 +133,9 @@ void SimulatedCaller::MakeCall() {
     return;
   }
   (options_.is_two_call ? handles_ : open_calls_).push_back(call);
-  if (!scheduler_.DrawBool(fault_probability_ / 2)) return;
+  // Waiting for the outcome of a dispatch would deadlock with peers that wait for the next one.
+  const bool may_cancel = !options_.overlaps_dispatches || options_.kind == CallerKind::kContinue;
+  if (!may_cancel || !scheduler_.DrawBool(fault_probability_ / 2)) return;
   client_.StartTimer(scheduler_.DrawLogUniform(10us, 20ms), [this, call] {
     if (call->is_complete || unresolved_call_ ||
         std::erase(open_calls_, call) + std::erase(handles_, call) == 0)

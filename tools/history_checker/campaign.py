@@ -62,7 +62,12 @@ STAGES: dict[str, dict[str, str]] = {
         }.items()
     },
 }
-STAGE_SECONDS = dict.fromkeys(STAGES, 30) | {"small": 100, "jobs": 60, "512": 70, "512_full_load": 60}
+STAGE_SECONDS = dict.fromkeys(STAGES, 30) | {
+    "small": 100,
+    "jobs": 60,
+    "512": 70,
+    "512_full_load": 60,
+}
 
 
 def run_campaign(stages: list[str], seed: int, program: Path, record_directory: Path) -> bool:

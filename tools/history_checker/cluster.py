@@ -102,7 +102,10 @@ class Cluster:
 
     def kill_processes(self) -> None:
         """Stops all nodes and etcd members at once, and then kills them. They must be running."""
-        paths = [*self.state_directory.glob("machines/*/pid"), *self.state_directory.glob("etcd/*/pid")]
+        paths = [
+            *self.state_directory.glob("machines/*/pid"),
+            *self.state_directory.glob("etcd/*/pid"),
+        ]
         descriptors = [os.pidfd_open(read_process_id(path)) for path in paths]
         for signal_number in (signal.SIGSTOP, signal.SIGKILL):
             for descriptor in descriptors:

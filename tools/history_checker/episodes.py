@@ -269,7 +269,7 @@ def run_etcd_loss(recorder: Recorder, episode: Episode, member_count: int) -> No
     for member in members:
         recorder.cluster.inject_etcd_fault(fault, member)
     if is_majority:
-        with recorder.record_outage(recorder.torus.machines):
+        with recorder.record_outage(recorder.torus.machines, blocks_only_commits=True):
             time.sleep(recorder.header.call_timeout + 1)
     else:
         recorder.wait_for_steps(3)

@@ -132,6 +132,7 @@ class Outage:
     sides: list[list[int]]
     start: float
     end: float
+    blocks_only_commits: bool = False  # Their experts still serve early outputs.
 
 
 @dataclass

@@ -118,13 +118,14 @@ class Recorder:
         return max(int(client.progress.acknowledged_step) for client in self.pool.clients)
 
     @contextlib.contextmanager
-    def record_outage(self, *sides: list[int]) -> Iterator[None]:
+    def record_outage(self, *sides: list[int], blocks_only_commits: bool = False) -> Iterator[None]:
         """Declares that all machines of one of `sides` are unavailable within the block."""
         start = time.monotonic()
         try:
             yield
         finally:
-            self.writer.append_event(Outage(list(sides), start, time.monotonic()))
+            outage = Outage(list(sides), start, time.monotonic(), blocks_only_commits)
+            self.writer.append_event(outage)
 
     def _connect_to_node(self, node: int) -> hulmesh.Client:
         """Returns a client that can reach only `node`. Retries, since it may be starting."""

@@ -13,7 +13,7 @@ import hulmesh
 
 from .client_pool import ClientPool
 from .cluster import Cluster, RunAborted
-from .episodes import EPISODES, UNPRIVILEGED_KINDS, run_episode
+from .episodes import UNPRIVILEGED_KINDS, run_episode
 from .history import Header, HistoryWriter
 from .loop_volume import LoopVolume
 from .recorder import Recorder

@@ -69,4 +69,7 @@ class Timeline:
     def find_dead_machines(self, start: float, end: float) -> set[int]:
         """Returns the machines that are certainly unavailable during the whole interval."""
         outages = self.find_covering_outages(start, end)
-        return {machine for item in outages if len(item.sides) == 1 for machine in item.sides[0]}
+        outages = [
+            item for item in outages if len(item.sides) == 1 and not item.blocks_only_commits
+        ]
+        return {machine for item in outages for machine in item.sides[0]}
