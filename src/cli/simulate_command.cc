@@ -18,14 +18,23 @@ struct SimulateFlags {
 
   WorkloadFlags workload;
   std::string seed_range;
+  std::string record_time = "0s";
+  std::string commit_latency = "2500us";
+  std::string sync_latency = "0s";
   int thread_count = GetAvailableCpuCount();
   bool prints_events = false;
 };
 
 int RunWorkloadMode(const SimulateFlags& flags) {
   const Scenario scenario = flags.workload.MakeScenario();
+  const Duration sync_latency = ParseDuration("--sync-latency", flags.sync_latency);
+  const SimulationOptions options{
+      .commit_latency = ParseDuration("--commit-latency", flags.commit_latency),
+      .min_sync_delay = sync_latency,
+      .max_sync_delay = sync_latency,
+      .record_time = ParseDuration("--record-time", flags.record_time)};
   return flags.workload.PublishReport(
-      SimulateWorkload(scenario, std::bind_front(PrintStep, std::cref(scenario)),
+      SimulateWorkload(scenario, options, std::bind_front(PrintStep, std::cref(scenario)),
                        flags.prints_events ? &std::cout : nullptr));
 }
 
@@ -59,6 +68,14 @@ CommandRunner DefineSimulateCommand(CLI::App& command) {
       "  hulmesh simulate --campaign 0-999\n"
       "  hulmesh simulate --campaign 417 --events");
   const auto flags = std::make_shared<SimulateFlags>(command);
+  command
+      .add_option("--record-time", flags->record_time,
+                  "The time that a node needs for each record that it sends on a link, such as 3us")
+      ->capture_default_str();
+  command.add_option("--commit-latency", flags->commit_latency, "The time of a write to etcd")
+      ->capture_default_str();
+  command.add_option("--sync-latency", flags->sync_latency, "The time of a disk's sync")
+      ->capture_default_str();
   CLI::Option* campaign = command.add_option(
       "--campaign", flags->seed_range,
       "Checks the promises on random clusters with random faults, for a seed or a range of seeds");

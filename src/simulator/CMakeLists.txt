@@ -1,2 +1,2 @@
-hulmesh_add_module(simulator PARALLEL_TESTS DEPENDS hulmesh_client_protocol hulmesh_io hulmesh_node
+hulmesh_add_module(simulator PARALLEL_TESTS DEPENDS hulmesh_client_protocol hulmesh_node
                        hulmesh_workload)

@@ -12,15 +12,17 @@
 
 namespace hulmesh {
 
-// Computation takes no virtual time; only these delays and the links do.
+// Only these delays and the links take virtual time. The defaults describe ideal machines.
 struct SimulationOptions {
-  Duration link_latency = std::chrono::microseconds(20);  // In addition to that of the config.
-  Duration link_jitter = std::chrono::microseconds(10);
-  Duration max_client_latency = std::chrono::microseconds(20);
-  Duration max_scheduling_delay = std::chrono::microseconds(50);
+  Duration link_latency{};  // In addition to that of the config.
+  Duration link_jitter{};
+  Duration max_client_latency{};
+  Duration max_scheduling_delay{};
   double split_probability = 0;  // That a frame or a client's write arrives in two parts.
   Duration commit_latency = std::chrono::microseconds(2500);  // Of a request to etcd.
+  Duration min_sync_delay{};
   Duration max_sync_delay{};
+  Duration record_time{};  // That a node needs for each record that it sends on a link.
   LogLimits log_limits;
 };
 

@@ -20,7 +20,8 @@ SimulatedNetwork::SimulatedNetwork(SimulatedCluster& cluster)
       topology_(cluster.GetConfig().topology),
       wires_(topology_.GetLinkIdCount()) {}
 
-void SimulatedNetwork::SendFrame(LinkId link, std::uint32_t session, ByteView frame) {
+void SimulatedNetwork::SendFrame(LinkId link, std::uint32_t session, Bytes bytes,
+                                 Time departure_time) {
   Wire& wire = wires_[link];
   if (session != wire.session) return;
   wire.has_lost_bytes |= wire.fraction == 0;
@@ -28,7 +29,6 @@ void SimulatedNetwork::SendFrame(LinkId link, std::uint32_t session, ByteView fr
   SimulatedProcess* receiver = cluster_.FindProcess(end.machine);
   if (wire.has_lost_bytes || receiver == nullptr) return;
 
-  Bytes bytes(frame.begin(), frame.end());
   if (cluster_.edit_frame) cluster_.edit_frame(bytes);
   if (std::exchange(wire.corrupts_next_frame, false)) {
     const std::size_t size = scheduler_.DrawBool(0.5) ? kFrameHeaderBytes : bytes.size();
@@ -36,10 +36,12 @@ void SimulatedNetwork::SendFrame(LinkId link, std::uint32_t session, ByteView fr
   }
   if (scheduler_.DrawBool(cluster_.GetOptions().split_probability)) {
     const auto middle = bytes.begin() + static_cast<int>(scheduler_.DrawIndex(bytes.size()));
-    receiver->DeliverLinkBytes(DrawArrivalTime(link), end.port, session, {bytes.begin(), middle});
+    receiver->DeliverLinkBytes(DrawArrivalTime(link, departure_time), end.port, session,
+                               {bytes.begin(), middle});
     bytes.erase(bytes.begin(), middle);
   }
-  receiver->DeliverLinkBytes(DrawArrivalTime(link), end.port, session, std::move(bytes));
+  receiver->DeliverLinkBytes(DrawArrivalTime(link, departure_time), end.port, session,
+                             std::move(bytes));
 }
 
 void SimulatedNetwork::CloseConnection(LinkId link, std::uint32_t session) {
@@ -88,11 +90,11 @@ void SimulatedNetwork::StallLink(LinkId link, Duration duration) {
   wires_[link].channel.ReserveArrivalTime(scheduler_.GetTime() + duration);
 }
 
-Time SimulatedNetwork::DrawArrivalTime(LinkId link) {
+Time SimulatedNetwork::DrawArrivalTime(LinkId link, Time departure_time) {
   const SimulationOptions& options = cluster_.GetOptions();
-  return wires_[link].channel.ReserveArrivalTime(scheduler_.GetTime() + options.link_latency +
-                                                 cluster_.GetConfig().link_latency +
-                                                 scheduler_.DrawDuration(options.link_jitter));
+  return wires_[link].channel.ReserveArrivalTime(
+      std::max(scheduler_.GetTime(), departure_time) + options.link_latency +
+      cluster_.GetConfig().link_latency + scheduler_.DrawDuration(options.link_jitter));
 }
 
 void SimulatedNetwork::SendClose(LinkId link) {

@@ -16,7 +16,7 @@ class SimulatedNetwork {
   explicit SimulatedNetwork(SimulatedCluster& cluster);
 
   // Called by the process at the sending end of `link`.
-  void SendFrame(LinkId link, std::uint32_t session, ByteView frame);
+  void SendFrame(LinkId link, std::uint32_t session, Bytes bytes, Time departure_time);
   void CloseConnection(LinkId link, std::uint32_t session);
 
   // The machine's process has started or resumed.
@@ -44,7 +44,7 @@ class SimulatedNetwork {
     bool is_connecting = false;
   };
 
-  [[nodiscard]] Time DrawArrivalTime(LinkId link);
+  [[nodiscard]] Time DrawArrivalTime(LinkId link, Time departure_time = {});
   void SendClose(LinkId link);
   void ScheduleHandshake(LinkId link);
   void AttemptHandshake(LinkId link);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/client_messages.h"
+#include "protocol/link_records.h"
 #include "simulator/simulated_cluster.h"
 
 namespace hulmesh {
@@ -24,14 +25,23 @@ Bytes ConsumeBytes(Bytes unconsumed, ByteView bytes, Consumer consume) {
   return {rest.begin(), rest.end()};
 }
 
+int CountRecords(ByteView frame) {
+  int count = 0;
+  for (ByteView records = frame.subspan(sizeof(FrameHeader)); !records.empty(); ++count) {
+    std::ignore = TakeRecord(records);
+  }
+  return count;
+}
+
 }  // namespace
 
 SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine, Disk& disk)
     : cluster_(cluster),
       scheduler_(cluster.GetScheduler()),
       machine_(machine),
-      links_(kPortCount,
-             Link{RateLimiter(cluster.GetConfig().link_bytes_per_second, scheduler_.GetTime())}),
+      links_(kPortCount, Link{SimulatedWire(
+                             cluster.GetConfig().link_bytes_per_second,
+                             cluster.GetOptions().max_scheduling_delay + 2 * kMinRoundInterval)}),
       node_(cluster.GetConfig(),
             {.machine = machine,
              .incarnation = scheduler_.GetRandom()() | 1U,
@@ -44,6 +54,7 @@ void SimulatedProcess::SetPaused(bool is_paused) {
 }
 
 void SimulatedProcess::WakeAt(Time time) {
+  time = std::max(time, busy_end_time_);
   if (time >= wake_time_ || is_paused_) return;
   wake_time_ = time;
   scheduler_.ScheduleAt(time + cluster_.DrawSchedulingDelay(), [weak = weak_from_this(), time] {
@@ -96,7 +107,7 @@ void SimulatedProcess::DeliverClientClose(Time time, ConnectionId client) {
 }
 
 void SimulatedProcess::SetLinkRate(Port port, double bytes_per_second) {
-  links_[port].limiter.SetRate(bytes_per_second, scheduler_.GetTime());
+  links_[port].wire.SetRate(bytes_per_second);
   WakeAt(scheduler_.GetTime());
 }
 
@@ -178,23 +189,24 @@ void SimulatedProcess::RunRound() {
   const NodeStatus previous_status = node_.GetStatus();
   MemoryDisk& disk = cluster_.GetDisk(machine_);
   const std::uint64_t previous_sync_count = disk.GetSyncCount();
-  disk.SetSyncDelay(scheduler_.DrawDuration(cluster_.GetOptions().max_sync_delay));
+  const SimulationOptions& options = cluster_.GetOptions();
+  disk.SetSyncDelay(options.min_sync_delay +
+                    scheduler_.DrawDuration(options.max_sync_delay - options.min_sync_delay));
   Time next_time = kNever;
   try {
     for (const Scheduler::Action& input : std::exchange(inputs_, {})) input();
     node_.Poll(now);
-    for (Port port = 0; port < kPortCount; ++port) {
-      next_time = std::min(next_time, TransmitFrames(port));
+    busy_end_time_ = now;
+    for (bool has_sent = true; std::exchange(has_sent, false);) {
+      for (Port port = 0; port < kPortCount; ++port) has_sent |= TransmitFrame(port);
     }
   } catch (const Error& error) {
     cluster_.HandleProcessError(machine_, error);
     return;
   }
   for (Port port = 0; port < kPortCount; ++port) {
-    // A detour may have given the link a backlog after its turn.
-    if (links_[port].limiter.GetNextTransmitTime() == kNever && node_.GetQueuedBytes(port) > 0) {
-      next_time = now;
-    }
+    if (node_.GetQueuedBytes(port) == 0) continue;
+    next_time = std::min(next_time, links_[port].wire.GetRefillTime());
   }
   next_time = std::min({next_time, node_.GetNextDeadline(), disk.GetNextCompletionTime()});
   WakeAt(std::max(now + kMinRoundInterval, next_time));
@@ -216,22 +228,21 @@ void SimulatedProcess::RunRound() {
   }
 }
 
-Time SimulatedProcess::TransmitFrames(Port port) {
+bool SimulatedProcess::TransmitFrame(Port port) {
   const Time now = scheduler_.GetTime();
   Link& link = links_[port];
-  bool has_sent = false;
-  while (const std::size_t budget = link.limiter.GetBudget(node_.GetQueuedBytes(port), now)) {
-    const Frame frame = node_.FillFrame(port, budget, now);
-    if (frame.size == 0) break;
-    link.limiter.RecordTransmission(frame.size);
-    cluster_.GetNetwork().SendFrame(MakeLinkId(machine_, port), link.session,
-                                    ConcatenateBytes(frame.parts));
-    has_sent = true;
+  if (link.wire.GetRefillTime() > now || node_.GetQueuedBytes(port) == 0) return false;
+  const Frame frame = node_.FillFrame(port, link.wire.GetFrameBudget(), now);
+  if (frame.size == 0) return false;
+  Bytes bytes = ConcatenateBytes(frame.parts);
+  if (const Duration record_time = cluster_.GetOptions().record_time; record_time > Duration()) {
+    busy_end_time_ += record_time * CountRecords(bytes);
   }
-  if (has_sent && !link.limiter.IsUnlimited()) {
-    node_.HandleInterfaceCounters(port, link.limiter.GetCounters());
-  }
-  return link.limiter.GetNextTransmitTime();
+  const Time departure_time = link.wire.QueueFrame(frame.size, busy_end_time_);
+  cluster_.GetNetwork().SendFrame(MakeLinkId(machine_, port), link.session, std::move(bytes),
+                                  departure_time);
+  if (!link.wire.IsUnlimited()) node_.HandleInterfaceCounters(port, link.wire.GetCounters());
+  return true;
 }
 
 }  // namespace hulmesh

@@ -6,9 +6,9 @@
 #include <memory>
 #include <vector>
 
-#include "io/rate_limiter.h"
 #include "node/node.h"
 #include "simulator/scheduler.h"
+#include "simulator/simulated_wire.h"
 
 namespace hulmesh {
 
@@ -56,7 +56,7 @@ class SimulatedProcess final : public NodeEnvironment,
 
  private:
   struct Link {
-    RateLimiter limiter;
+    SimulatedWire wire;
     std::uint32_t session = 0;  // 0 while the link is down.
     Bytes unconsumed_bytes;
   };
@@ -75,8 +75,8 @@ class SimulatedProcess final : public NodeEnvironment,
 
   void DeliverInput(Time time, Scheduler::Action input);
   void RunRound();
-  // Returns the time at which the link can send more.
-  Time TransmitFrames(Port port);
+  // Sends at most one frame, and returns whether it did.
+  bool TransmitFrame(Port port);
 
   SimulatedCluster& cluster_;
   Scheduler& scheduler_;
@@ -86,6 +86,7 @@ class SimulatedProcess final : public NodeEnvironment,
   std::vector<Scheduler::Action> inputs_;
   bool is_paused_ = false;
   Time wake_time_ = kNever;
+  Time busy_end_time_{};  // Until then, the process works on the records that it has sent.
   Node node_;
 };
 

@@ -45,7 +45,8 @@ SessionOptions MakeSessionOptions(const ClusterConfig& config) {
 
 class WorkloadRun {
  public:
-  WorkloadRun(const Scenario& scenario, const StepObserver& on_step, std::ostream* trace)
+  WorkloadRun(const Scenario& scenario, const SimulationOptions& options,
+              const StepObserver& on_step, std::ostream* trace)
       : scenario_(scenario),
         config_(scenario.config),
         on_step_(on_step),
@@ -55,7 +56,7 @@ class WorkloadRun {
         machines_(MachineSet::MakeFull(config_.GetMachineCount())),
         report_(scenario, "simulate"),
         scheduler_(scenario.spec.seed, trace),
-        cluster_(scheduler_, config_, SimulationOptions()),
+        cluster_(scheduler_, config_, options),
         requester_(cluster_),
         client_(cluster_, requester_, MakeSessionOptions(config_), ExpertOptions()),
         link_counts_(config_.topology.GetLinkIdCount()) {
@@ -288,14 +289,14 @@ class WorkloadRun {
 
 }  // namespace
 
-RunReport SimulateWorkload(const Scenario& scenario, const StepObserver& on_step,
-                           std::ostream* trace) {
+RunReport SimulateWorkload(const Scenario& scenario, const SimulationOptions& options,
+                           const StepObserver& on_step, std::ostream* trace) {
   for (const ScheduledFault& fault : scenario.faults) {
     Require(!fault.fault.etcd_member,
             "--fault {}: the simulated etcd has no members; --campaign includes its outages",
             FormatScheduledFault(fault));
   }
-  return WorkloadRun(scenario, on_step, trace).Run();
+  return WorkloadRun(scenario, options, on_step, trace).Run();
 }
 
 }  // namespace hulmesh

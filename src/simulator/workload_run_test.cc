@@ -21,9 +21,9 @@ Scenario MakeScenario(int token_count, std::uint64_t step_count,
   return scenario;
 }
 
-std::vector<StepRecord> Simulate(const Scenario& scenario) {
+std::vector<StepRecord> Simulate(const Scenario& scenario, const SimulationOptions& options = {}) {
   const RunReport report = SimulateWorkload(
-      scenario, [](const StepRecord&) {}, nullptr);
+      scenario, options, [](const StepRecord&) {}, nullptr);
   EXPECT_THAT(report.GetErrors(), ::testing::IsEmpty());
   return report.GetSteps();
 }
@@ -50,6 +50,23 @@ TEST(WorkloadRunTest, StaticTreesStallOnSlowLink) {
       {.moment = FaultMoment::kDispatch,
        .fault = {.kind = FaultKind::kSlowLink, .machine = GetSender(link), .port = GetPort(link)}});
   EXPECT_GT(Simulate(scenario).front().step_seconds, 2 * healthy.step_seconds.value_or(0));
+}
+
+TEST(WorkloadRunTest, StepTakesTimeOfItsBusiestLinkAndOfEachDelay) {
+  using std::chrono::microseconds;
+  Scenario scenario = MakeScenario(64, 2, {});
+  scenario.config.link_bytes_per_second = 1e9;
+  const auto get_seconds = [&](const SimulationOptions& options) {
+    return Simulate(scenario, options).back().step_seconds.value_or(0);
+  };
+  const SimulationOptions ideal{.commit_latency = {}};
+  const StepRecord record = Simulate(scenario, ideal).back();
+  const double seconds = record.step_seconds.value_or(0);
+  EXPECT_GT(seconds, static_cast<double>(record.metrics.busiest_link_bytes) / 1e9);
+  EXPECT_GT(get_seconds({.commit_latency = microseconds(5000)}), seconds + 0.003);
+  EXPECT_GT(get_seconds({.commit_latency = {}, .record_time = microseconds(3)}), seconds + 0.003);
+  scenario.config.link_latency = microseconds(1000);
+  EXPECT_GT(get_seconds(ideal), seconds + 0.006);
 }
 
 class RootFaultTest : public ::testing::TestWithParam<const char*> {};

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
@@ -32,6 +33,7 @@ from .timeline import Timeline
 from .workload import StepInputs, compute_expected_rows, generate_inputs, list_expert_hosts
 
 DEADLINE_SLACK_SECONDS = 5.0
+MAX_DETECTION_SECONDS = 3.0
 # A link at 10% that carries this part of the busiest link's bytes takes 2.5 times as long.
 MAX_DRAINED_BYTE_FRACTION = 0.25
 
@@ -318,23 +320,27 @@ class HistoryChecker:
             if all(served_ranks.intersection(side) for side in outage.sides):
                 yield Violation("P2", call.end, f"{name} has results of unreachable {outage.sides}")
 
+    def _find_unserved_experts(self, call: Call, layer: int, machines: set[int]) -> np.ndarray:
+        """Returns whether all hosts are in `machines`, per placement and expert id; -1 is last."""
+        placements = [None, *self.timeline.find_other_placements(call.start, call.end)]
+        host_lists = [list_expert_hosts(self._header, layer, rows) for rows in placements]
+        return np.array([[*(hosts <= machines for hosts in row), False] for row in host_lists])
+
     def _check_refusals(self, call: Call, inputs: StepInputs) -> Iterator[Violation]:
         """The refused slots include those of dead hosts, and none of healthy hosts."""
-        affected = self.timeline.find_affected_hosts(call.start, call.end)
-        dead = self.timeline.find_dead_machines(call.start, call.end)
-        placements = [None, *self.timeline.find_other_placements(call.start, call.end)]
-        # The last entries are those of expert id -1.
-        is_refusable = np.zeros(self._header.expert_count + 1, bool)
-        is_dead = np.arange(self._header.expert_count + 1) < self._header.expert_count
-        for placement in placements:
-            hosts = list_expert_hosts(self._header, inputs.layer, placement)
-            if self._header.expert_api == "two_call":
-                # After the dispatch barrier, another replica cannot run the expert for a dead host.
-                is_refusable[:-1] |= [bool(machines & affected) for machines in hosts]
-            else:
-                is_refusable[:-1] |= [machines <= affected for machines in hosts]
-            is_dead[:-1] &= [machines <= dead for machines in hosts]
-        may_refuse, must_refuse = is_refusable[inputs.expert_ids], is_dead[inputs.expert_ids]
+        timeline, ids = self.timeline, inputs.expert_ids
+        find_unserved = partial(self._find_unserved_experts, call, inputs.layer)
+        affected = timeline.find_affected_hosts(call.start, call.end)
+        may_refuse = find_unserved(affected).any(axis=0)[ids]
+        if self._header.expert_api == "two_call":
+            # After the dispatch barrier, another replica cannot run the expert for a dead host.
+            healthy = set(range(self._header.machine_count)) - affected
+            may_refuse = ~find_unserved(healthy).all(axis=0)[ids] & (ids >= 0)
+        is_dead = find_unserved(timeline.find_dead_machines(call.start, call.end)).all(axis=0)[ids]
+        # A token that is refused for one expert cannot name another whose death is undetected.
+        evicted = timeline.find_dead_machines(call.start - MAX_DETECTION_SECONDS, call.end)
+        is_evicted = find_unserved(evicted).all(axis=0)[ids]
+        hosts = list_expert_hosts(self._header, inputs.layer)
         unexplained: set[int] = set()
         missing: set[int] = set()
         for result in [*call.results, *call.early_results]:
@@ -344,7 +350,9 @@ class HistoryChecker:
                 unexplained.update(
                     inputs.expert_ids[tokens][refused & ~may_refuse[tokens]].tolist()
                 )
-                missing.update(inputs.expert_ids[tokens][~refused & must_refuse[tokens]].tolist())
+                is_served = ~refused.any(axis=1, keepdims=True)
+                is_missing = (is_served & is_dead[tokens]) | (~refused & is_evicted[tokens])
+                missing.update(ids[tokens][is_missing].tolist())
         for experts, text in ((unexplained, "refused live"), (missing, "did not refuse dead")):
             if experts:
                 listed_hosts = {expert: hosts[expert] for expert in sorted(experts)[:8]}
