@@ -43,7 +43,19 @@ That series also gave slower one-token calls than the one before it (DeepEP: 17 
 showed the host's noise and no regression: DeepEP took 7.4 and 9.4 ms with the row matching below, and 13.8 and 7.8 without; a C++
 `exchange` took 3.7 and 7.7 ms on the new nodes, and 4.0 and 18.3 on the released ones.
 
+## Tensors
+
+In a profile of one-token steps in 8 real processes, the interpreter, NumPy and PyTorch had about a quarter of all CPU time. A
+NumPy view of a tensor goes through PyTorch's dispatcher up to three times. Contiguous tensors of the usual types are now passed
+by address, and outputs are made with `torch.frombuffer`. In a loop with warm caches, the checks of a call went from 12.9 to
+5.2 microseconds, and the conversions around an expert call from 8.2 to 5.5.
+
+The larger cost was elsewhere: libstdc++ 12 runs `std::ranges::copy` from a span of const elements one element at a time. That
+was a third of the workers' CPU time at 512 tokens a rank, until `memcpy` replaced it.
+
 ## DeepEP
+
+[Pairing DeepEP's calls](deep-ep-pairing.md) has the later changes to this design.
 
 A look-alike that needs a running cluster with the right shape is not one changed import, because DeepEP
 learns the shape from the arguments of `dispatch`. So rank 0 starts a cluster per shape at the first call.
