@@ -75,6 +75,7 @@ class ExpertParallelism:
         self._cleanup = contextlib.ExitStack()
         self._weights: dict[tuple[int, int], dict[str, torch.nn.Parameter]] = {}
         self._is_connected = False
+        self._is_trained = False
 
     def __enter__(self) -> Self:
         return self
@@ -228,7 +229,9 @@ class ExpertParallelism:
         self, layer: int, x: torch.Tensor, ids: torch.Tensor, weights: torch.Tensor
     ) -> torch.Tensor:
         rank, batch = self._rank, (x.bfloat16(), ids, weights)
-        if self._modules[layer].training:
+        # Once weights change, a layer must wait until all processes have finished their updates.
+        if self._modules[layer].training and (self._is_trained or torch.is_grad_enabled()):
+            self._is_trained = True
             handle = self._group_client.dispatch({rank: batch}, layer)
             terms = {rank: run_experts(self._run_experts, layer, handle[rank])}
             step = self._group_client.submit_combine(terms, handle)
