@@ -38,6 +38,23 @@ file(RELATIVE_PATH pkg_config_to_headers ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
 configure_file(hulmesh.pc.in hulmesh.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/hulmesh.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
+# The Debian packages whose code is compiled into the programs, or bundled with the wheel.
+set(embedded_packages
+    libbrotli1 libbz2-1.0 libcli11-dev libcpp-httplib-dev libfmt-dev libhwy-dev
+    libjs-chart.js libnghttp2-dev libprotozero-dev libsodium-dev libspdlog-dev libssl-dev
+    libxxhash-dev libzip-dev nlohmann-json3-dev prometheus-cpp-dev pybind11-dev)
+
+function(install_notices destination)
+  install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
+          DESTINATION ${destination} ${ARGN})
+  foreach(package IN LISTS embedded_packages)
+    install(FILES /usr/share/doc/${package}/copyright DESTINATION ${destination}/notices
+            RENAME ${package}.txt OPTIONAL ${ARGN})
+  endforeach()
+endfunction()
+
+install_notices(${CMAKE_INSTALL_DOCDIR})
+
 if(TARGET hulmesh_python)
   set(package_directory lib/python3/dist-packages/hulmesh)
   install(TARGETS hulmesh_python DESTINATION ${package_directory})
@@ -50,6 +67,7 @@ if(TARGET hulmesh_python)
   set(wheel_only COMPONENT wheel EXCLUDE_FROM_ALL)
   install(TARGETS hulmesh_python DESTINATION hulmesh ${wheel_only})
   install(TARGETS hulmesh DESTINATION hulmesh/bin ${wheel_only})
+  install_notices(hulmesh/doc ${wheel_only})
 endif()
 
 set(CPACK_GENERATOR DEB)

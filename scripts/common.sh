@@ -18,11 +18,11 @@ get_job_count() {
   echo "${HULMESH_JOBS:-$((core_count < memory_job_count ? core_count : memory_job_count))}"
 }
 
-# install_packages build|test: installs the missing packages of scripts/packages.txt.
+# install_packages build|package|test: installs the missing packages of scripts/packages.txt.
 install_packages() {
   local package scope missing=()
   while read -r package scope; do
-    [[ -z $package || $package == \#* || ($scope == test && $1 != test) ]] && continue
+    [[ -z $package || $package == \#* || (-n $scope && $scope != "$1" && $1 != test) ]] && continue
     [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed* ]] ||
       missing+=("$package")
   done <scripts/packages.txt

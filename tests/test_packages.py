@@ -34,6 +34,8 @@ def test_installed_program_library_and_python_package_work(install, tmp_path, st
     prefix = tmp_path / "usr"
     examples = prefix / "share/doc/hulmesh/examples"
     assert (prefix / "share/doc/hulmesh/deploy/systemd/hulmesh-node@.service").is_file()
+    for name in ("README.md", "CHANGELOG.md", "notices/libjs-chart.js.txt"):
+        assert (prefix / "share/doc/hulmesh" / name).is_file()
     options = {
         "cwd": tmp_path,
         "env": os.environ | {"PYTHONPATH": str(prefix / "lib/python3/dist-packages")},
