@@ -179,7 +179,8 @@ StepStream* Exchange::FindOrOpenStream(const StepTag& tag) {
   return &OpenStep(call).OpenRelay(tag).GetStream();
 }
 
-void Exchange::HandleStepRecords(StepStream& stream, Port port, ByteView records) {
+void Exchange::HandleStepRecords(StepStream& stream, Port port,
+                                 std::span<const ReceivedRecord> records) {
   Relay::GetOwner(stream).HandleRecords(port, records);
 }
 

@@ -94,7 +94,8 @@ class Exchange final : private StepRecordHandler {
 
  private:
   [[nodiscard]] StepStream* FindOrOpenStream(const StepTag& tag) override;
-  void HandleStepRecords(StepStream& stream, Port port, ByteView records) override;
+  void HandleStepRecords(StepStream& stream, Port port,
+                         std::span<const ReceivedRecord> records) override;
 
   [[nodiscard]] Step* FindStep(const CallId& call) const;
   [[nodiscard]] Source* FindSource(const CallId& call) const;

@@ -9,7 +9,7 @@ namespace {
 constexpr std::uint16_t kDispatchLead = 32;
 // Few distinct priorities keep the records of a frame contiguous in memory.
 constexpr std::uint16_t kProgressPerPriority = 32;
-constexpr int kPrefetchDistance = 2;  // In records.
+constexpr std::size_t kPrefetchDistance = 2;  // In records.
 
 // Links send the tokens that are early in their sources' order first, so that the children of a
 // relay finish at about the same time. Dispatch runs ahead, which keeps the hot experts supplied.
@@ -67,65 +67,79 @@ void Relay::StartToken(std::uint32_t source_handle, std::uint32_t token_index,
                    .handle = source_handle,
                    .source = machine_,
                    .token_index = token_index},
-                  route, row);
+                  route, MakeHashedBytes(row));
 }
 
 // The entries and the held sums are cold, so their loads start before they are needed.
-void Relay::HandleRecords(Port port, ByteView records) {
+void Relay::HandleRecords(Port port, std::span<const ReceivedRecord> records) {
   std::size_t dispatch_count = 0;
-  for (ByteView remaining = records; !remaining.empty();) {
-    if (const Entry* entry = FindEntry(TakeRecord(remaining))) {
+  for (const ReceivedRecord& record : records) {
+    if (const Entry* entry = FindEntry(record)) {
       __builtin_prefetch(entry);
     } else {
       entries_.PrefetchInsertion(dispatch_count++);
     }
   }
-  ByteView ahead = records;
-  const auto prefetch_sums = [&] {
-    if (ahead.empty()) return;
-    const ByteView record = TakeRecord(ahead);
-    const Entry* entry = FindEntry(record);
-    if (entry != nullptr && entry->missing_slots == ReadHeader<CombineHeader>(record).slots) {
+  const auto prefetch_sums = [&](std::size_t index) {
+    const Entry* entry = index < records.size() ? FindEntry(records[index]) : nullptr;
+    if (entry != nullptr &&
+        entry->missing_slots == ReadHeader<CombineHeader>(records[index].head).slots) {
       entry->held_sums.Prefetch();
     }
   };
-  for (int count = 0; count < kPrefetchDistance; ++count) prefetch_sums();
-  while (!records.empty()) {
-    prefetch_sums();
-    HandleRecord(port, TakeRecord(records));
+  for (std::size_t index = 0; index < kPrefetchDistance; ++index) prefetch_sums(index);
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    prefetch_sums(index + kPrefetchDistance);
+    HandleRecord(port, records[index]);
   }
 }
 
-const Relay::Entry* Relay::FindEntry(ByteView record) const {
-  if (ReadHeader<RecordHeader>(record).GetType() == RecordType::kDispatch) return nullptr;
-  const std::uint32_t handle = ReadHeader<CombineHeader>(record).handle;
+const Relay::Entry* Relay::FindEntry(const ReceivedRecord& record) const {
+  if (record.GetType() == RecordType::kDispatch) return nullptr;
+  const std::uint32_t handle = ReadHeader<CombineHeader>(record.head).handle;
   return handle < entries_.GetCapacity() ? &entries_[handle] : nullptr;
 }
 
-void Relay::HandleRecord(Port port, ByteView record) {
-  const RecordType type = ReadHeader<RecordHeader>(record).GetType();
+void Relay::HandleRecord(Port port, const ReceivedRecord& record) {
+  const RecordType type = record.GetType();
+  const ByteView payload = record.payload.bytes;
   if (type == RecordType::kDispatch) {
-    const auto header = ReadHeader<DispatchHeader>(record);
-    const ByteView body = record.subspan(sizeof(header));
-    const std::size_t route_size = header.route_size;
-    Require<CorruptData>(body.size() > route_size, "dispatch size={} is too small", record.size());
-    DistributeToken(port, header, body.first(route_size), body.subspan(route_size));
+    const auto header = ReadHeader<DispatchHeader>(record.head);
+    Require<CorruptData>(!payload.empty(), "dispatch size={} is too small", record.head.size());
+    DistributeToken(port, header, record.head.subspan(sizeof(header)), record.payload);
     return;
   }
-  const auto header = ReadHeader<CombineHeader>(record);
-  const ByteView payload = record.subspan(sizeof(header));
+  const auto header = ReadHeader<CombineHeader>(record.head);
   if (type == RecordType::kDelivered) {
     AddDelivery(header.handle, header.slots);
   } else if (type == RecordType::kUnavailable) {
     AddAnswer(header.handle, header.slots,
               ParseUnavailableSlots(payload, header.slots, config_.GetMachineCount()), {});
-  } else {
+  } else if (!ForwardSum(header, record.payload)) {
     const PartialSumView sum{payload, type == RecordType::kTerm};
     AddAnswer(header.handle, header.slots, {}, {&sum, 1});
   }
 }
 
-void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView route, ByteView row) {
+bool Relay::ForwardSum(const CombineHeader& header, const HashedBytes& payload) {
+  Entry& entry = GetEntry(header.handle);
+  if (entry.parent_port == kLocalPort || header.slots != entry.slots ||
+      header.slots != entry.missing_slots || header.slots == 0) {
+    return false;
+  }
+  entry.missing_slots = 0;
+  SendToParent(entry, header.header.GetType(), entry.slots, payload);
+  CloseEntry(header.handle);
+  return true;
+}
+
+void Relay::CloseEntry(std::uint32_t handle) {
+  --open_token_count_;
+  if (entries_[handle].undelivered_count == 0) entries_.Remove(handle);
+}
+
+void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView route,
+                            const HashedBytes& row) {
   const std::uint32_t handle = entries_.Insert({header.handle, parent_port, header.progress});
   header.handle = handle;
 
@@ -139,13 +153,13 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
       const Port port = std::countr_zero(ports);
       const SlotMask earlier_slots = reader.GetSlots();
       const ByteView subtree = reader.ReadSubtree();
-      const std::size_t size = sizeof(header) + subtree.size() + row.size();
+      const std::size_t size = sizeof(header) + subtree.size() + row.bytes.size();
       header.header = {RecordType::kDispatch, size};
       header.route_size = subtree.size();
       traffic_.AddDispatch(port, reader.GetSlots() & ~earlier_slots, size);
       transport_.SendStepRecord(stream_, port, ByteCategory::kDispatch,
                                 GetDispatchPriority(header.progress),
-                                {ViewAsBytes(header), subtree, row});
+                                {ViewAsBytes(header), subtree}, row);
     }
   }
   Require<CorruptData>(reader.GetSlots() != 0, "route has no slot");
@@ -155,7 +169,9 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
         "route has slot={} expert={}", slot.slot, slot.expert);
   }
   thread_local Bytes buffer;
-  if (!local_slots.empty()) row = DecodeRow(GetTag().dtype, config_.hidden_size, row, buffer);
+  const ByteView plain_row =
+      local_slots.empty() ? ByteView()
+                          : DecodeRow(GetTag().dtype, config_.hidden_size, row.bytes, buffer);
   const bool is_two_call = GetTag().is_two_call != 0;
   Entry& entry = entries_[handle];
   entry.slots = reader.GetSlots();
@@ -164,8 +180,8 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   ++open_token_count_;
 
   const bool is_accepted =
-      !local_slots.empty() &&
-      listener_.RunExperts({this, handle, header.source, header.token_index, local_slots, row});
+      !local_slots.empty() && listener_.RunExperts({this, handle, header.source, header.token_index,
+                                                    local_slots, plain_row});
   if (is_two_call) AddDelivery(handle, is_accepted ? GetSlotMask(local_slots) : 0);
 }
 
@@ -237,8 +253,9 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
     if (entry.parent_port == kLocalPort) {
       listener_.HandleTokenComplete(*this, entry.parent_handle, all, {});
     } else {
-      SendToParent(entry, RecordType::kUnavailable, entry.slots,
-                   {ViewAsBytes(all[0]).data(), all.size() * sizeof(UnavailableSlots)});
+      SendToParent(
+          entry, RecordType::kUnavailable, entry.slots,
+          MakeHashedBytes({ViewAsBytes(all[0]).data(), all.size() * sizeof(UnavailableSlots)}));
     }
   } else {
     thread_local std::vector<PartialSumView> inputs;
@@ -253,8 +270,7 @@ void Relay::AddAnswer(std::uint32_t handle, SlotMask slots,
     }
     entry.held_sums.Clear();
   }
-  --open_token_count_;
-  if (entry.undelivered_count == 0) entries_.Remove(handle);
+  CloseEntry(handle);
 }
 
 void Relay::SendSum(const Entry& entry, std::span<const PartialSumView> sums) {
@@ -264,18 +280,19 @@ void Relay::SendSum(const Entry& entry, std::span<const PartialSumView> sums) {
     merged.resize(GetMaxPartialSumBytes(config_.hidden_size));
     sum = {{merged.data(), MergePartialSums(sums, config_.hidden_size, merged.data())}, false};
   }
-  traffic_.AddCombine(entry.slots, sizeof(CombineHeader) + sum.bytes.size());
   SendToParent(entry, sum.is_single_term ? RecordType::kTerm : RecordType::kPartialSum, entry.slots,
-               sum.bytes);
+               MakeHashedBytes(sum.bytes));
 }
 
-void Relay::SendToParent(const Entry& entry, RecordType type, SlotMask slots, ByteView payload) {
+void Relay::SendToParent(const Entry& entry, RecordType type, SlotMask slots,
+                         const HashedBytes& payload) {
   const CombineHeader header{
-      {type, sizeof(CombineHeader) + payload.size()}, entry.parent_handle, slots};
+      {type, sizeof(CombineHeader) + payload.bytes.size()}, entry.parent_handle, slots};
   const bool has_sum = type == RecordType::kTerm || type == RecordType::kPartialSum;
+  if (has_sum) traffic_.AddCombine(slots, header.header.GetSize());
   transport_.SendStepRecord(stream_, entry.parent_port, ByteCategory::kCombine,
-                            has_sum ? GetCombinePriority(entry.progress) : 0,
-                            {ViewAsBytes(header), payload});
+                            has_sum ? GetCombinePriority(entry.progress) : 0, {ViewAsBytes(header)},
+                            payload);
 }
 
 }  // namespace hulmesh

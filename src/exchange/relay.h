@@ -72,7 +72,7 @@ class Relay {
   void StartToken(std::uint32_t source_handle, std::uint32_t token_index, std::uint8_t progress,
                   ByteView route, ByteView row);
   // Takes consecutive dispatch and combine records.
-  void HandleRecords(Port port, ByteView records);
+  void HandleRecords(Port port, std::span<const ReceivedRecord> records);
   // Answers `slots` with BF16 rows whose sum stands for them: at least one, and at most one a slot.
   void AddTerms(std::uint32_t handle, SlotMask slots, ByteView terms);
   // Answers `slots` without terms, because of `failed_slots`, which are some of them.
@@ -96,17 +96,22 @@ class Relay {
   };
 
   // Returns the entry that a combine record names, or nullptr.
-  [[nodiscard]] const Entry* FindEntry(ByteView record) const;
-  void HandleRecord(Port port, ByteView record);
-  void DistributeToken(Port parent_port, DispatchHeader header, ByteView route, ByteView row);
+  [[nodiscard]] const Entry* FindEntry(const ReceivedRecord& record) const;
+  void HandleRecord(Port port, const ReceivedRecord& record);
+  void DistributeToken(Port parent_port, DispatchHeader header, ByteView route,
+                       const HashedBytes& row);
   [[nodiscard]] Entry& GetEntry(std::uint32_t handle);
   void AddDelivery(std::uint32_t handle, SlotMask accepted_slots);
   // The spans need to stay valid only during the call.
   void AddAnswer(std::uint32_t handle, SlotMask slots,
                  std::span<const UnavailableSlots> unavailable,
                  std::span<const PartialSumView> sums);
+  // Returns false unless `record` is the whole answer for a token that another machine has sent.
+  [[nodiscard]] bool ForwardSum(const CombineHeader& header, const HashedBytes& payload);
+  void CloseEntry(std::uint32_t handle);
   void SendSum(const Entry& entry, std::span<const PartialSumView> sums);
-  void SendToParent(const Entry& entry, RecordType type, SlotMask slots, ByteView payload);
+  void SendToParent(const Entry& entry, RecordType type, SlotMask slots,
+                    const HashedBytes& payload);
 
   const ClusterConfig& config_;
   const MachineId machine_;

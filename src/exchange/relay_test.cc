@@ -26,8 +26,8 @@ class RelayTest : public testing::Test, public RelayListener {
       Relay& relay = relays.emplace_back(network.config, relays.size(), StepTag{},
                                          *machine.transport, traffic, *this);
       machine.streams[{}] = &relay.GetStream();
-      machine.handle_step_record = [&relay](StepStream&, Port port, ByteView record) {
-        relay.HandleRecords(port, record);
+      machine.handle_step_record = [&relay](StepStream&, Port port, const ReceivedRecord& record) {
+        relay.HandleRecords(port, {&record, 1});
       };
     }
     Bytes route;

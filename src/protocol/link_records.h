@@ -144,6 +144,18 @@ template <typename Header>
   return LoadUnaligned<Header>(record.data());
 }
 
+// Returns the row, the sum or the other content after the header and the route of a step record. It
+// is empty for any other record, and for one that is too short.
+[[nodiscard]] inline ByteView GetPayload(ByteView record) {
+  const RecordType type = ReadHeader<RecordHeader>(record).GetType();
+  std::size_t offset = IsStepRecord(type) ? sizeof(CombineHeader) : record.size();
+  if (type == RecordType::kDispatch) {
+    offset = sizeof(DispatchHeader);
+    if (record.size() >= offset) offset += LoadUnaligned<DispatchHeader>(record.data()).route_size;
+  }
+  return record.subspan(std::min(offset, record.size()));
+}
+
 // Removes the first record from `records`. Throws CorruptData.
 [[nodiscard]] inline ByteView TakeRecord(ByteView& records) {
   const std::size_t size = ReadHeader<RecordHeader>(records).GetSize();

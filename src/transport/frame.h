@@ -15,6 +15,23 @@ struct Frame {
   bool has_control_message = false;
 };
 
+// Bytes and their HashBytes.
+struct HashedBytes {
+  ByteView bytes;
+  std::uint64_t hash = 0;
+};
+
+[[nodiscard]] inline HashedBytes MakeHashedBytes(ByteView bytes) {
+  return {bytes, HashBytes(bytes)};
+}
+
+// The payload of a step record is what follows its header and its route; other records have none.
+// It is hashed apart from that head, so one hash serves its arrival and all links that it leaves
+// on.
+[[nodiscard]] inline std::uint64_t HashRecord(ByteView head, const HashedBytes& payload) {
+  return HashBytes(head) ^ (payload.bytes.empty() ? 0 : MixBits(payload.hash));
+}
+
 // Combines the hashes of a frame's records. Each record is hashed when it is queued, because its
 // bytes have left the cache by the time it is sent.
 class FrameChecksum {
@@ -28,7 +45,7 @@ class FrameChecksum {
 
   explicit FrameChecksum(Epoch epoch) : state_(epoch) {}
 
-  // Takes HashBytes of the next record.
+  // Takes HashRecord of the next record.
   void AddRecordHash(std::uint64_t hash) { state_ = MixBits(state_ ^ hash); }
   [[nodiscard]] std::uint64_t GetValue(std::size_t frame_size) const {
     return (MixBits(state_) & ~kSizeMask) | (MixBits(frame_size) & kSizeMask);

@@ -74,14 +74,22 @@ class FrameBuilder {
   std::uint8_t* header_ = nullptr;
 };
 
+// Overwrites `records`, and returns the checksum that belongs in the frame's header.
+std::uint64_t SplitFrame(ByteView frame, std::vector<ReceivedRecord>& records) {
+  FrameChecksum checksum(ReadHeader<FrameHeader>(frame).epoch);
+  records.clear();
+  for (ByteView remaining = frame.subspan(sizeof(FrameHeader)); !remaining.empty();) {
+    const ReceivedRecord& record = records.emplace_back(SplitRecord(TakeRecord(remaining)));
+    checksum.AddRecordHash(HashRecord(record.head, record.payload));
+  }
+  return checksum.GetValue(frame.size());
+}
+
 }  // namespace
 
 std::uint64_t ComputeFrameChecksum(ByteView frame) {
-  FrameChecksum checksum(ReadHeader<FrameHeader>(frame).epoch);
-  for (ByteView records = frame.subspan(sizeof(FrameHeader)); !records.empty();) {
-    checksum.AddRecordHash(HashBytes(TakeRecord(records)));
-  }
-  return checksum.GetValue(frame.size());
+  std::vector<ReceivedRecord> records;
+  return SplitFrame(frame, records);
 }
 
 std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
@@ -96,42 +104,45 @@ std::size_t Transport::HandleLinkBytes(Port port, ByteView bytes) {
     if (bytes.size() - offset < size) break;
     const ByteView frame = bytes.subspan(offset, size);
     offset += size;
-    Require<CorruptData>(ComputeFrameChecksum(frame) == header.checksum,
+    thread_local std::vector<ReceivedRecord> records;
+    Require<CorruptData>(SplitFrame(frame, records) == header.checksum,
                          "frame of size={} fails its checksum", size);
-
-    StepStream* stream = nullptr;
-    std::uint64_t generation = closed_stream_generation_;
-    std::optional<StepTag> tag;
-    const auto resolve_stream = [&] {
-      generation = closed_stream_generation_;
-      stream = tag && step_handler_ != nullptr ? step_handler_->FindOrOpenStream(*tag) : nullptr;
-    };
-    for (ByteView records = frame.subspan(sizeof(header)); !records.empty();) {
-      const ByteView record = TakeRecord(records);
-      const RecordType type = LoadUnaligned<RecordHeader>(record.data()).GetType();
-      // The comparison is repeated because a record of this frame may start the frame's epoch.
-      const bool is_current = header.epoch == epoch_ && is_member_;
-      if (type == RecordType::kPadding || (type != RecordType::kLinkMessage && !is_current))
-        continue;
-      if (type == RecordType::kLinkMessage || type == RecordType::kEpochMessage) {
-        listener_.HandleNeighborMessage(port, record.subspan(sizeof(RecordHeader)));
-      } else if (type == RecordType::kStepTag) {
-        tag = ReadHeader<StepTagRecord>(record).tag;
-        const int layer = tag->layer;
-        Require<CorruptData>(layer < config_.layer_count && tag->dtype <= DispatchDtype::kFp8,
-                             "step tag has layer={} dtype={}", layer, static_cast<int>(tag->dtype));
-        resolve_stream();
-      } else {
-        if (generation != closed_stream_generation_) resolve_stream();
-        while (IsStepRecord(type) && !records.empty() &&
-               IsStepRecord(ReadHeader<RecordHeader>(records).GetType())) {
-          std::ignore = TakeRecord(records);
-        }
-        HandleRecords(port, {record.data(), records.data()}, stream);
-      }
-    }
+    HandleFrame(port, header.epoch, records);
   }
   return offset;
+}
+
+void Transport::HandleFrame(Port port, Epoch epoch, std::span<const ReceivedRecord> records) {
+  StepStream* stream = nullptr;
+  std::uint64_t generation = closed_stream_generation_;
+  std::optional<StepTag> tag;
+  const auto resolve_stream = [&] {
+    generation = closed_stream_generation_;
+    stream = tag && step_handler_ != nullptr ? step_handler_->FindOrOpenStream(*tag) : nullptr;
+  };
+  for (std::size_t count = 0; !records.empty(); records = records.subspan(count)) {
+    count = 1;
+    const RecordType type = records[0].GetType();
+    // The comparison is repeated because a record of this frame may start the frame's epoch.
+    const bool is_current = epoch == epoch_ && is_member_;
+    if (type == RecordType::kPadding || (type != RecordType::kLinkMessage && !is_current)) continue;
+    if (type == RecordType::kLinkMessage || type == RecordType::kEpochMessage) {
+      listener_.HandleNeighborMessage(port, records[0].head.subspan(sizeof(RecordHeader)));
+    } else if (type == RecordType::kStepTag) {
+      tag = ReadHeader<StepTagRecord>(records[0].head).tag;
+      const int layer = tag->layer;
+      Require<CorruptData>(layer < config_.layer_count && tag->dtype <= DispatchDtype::kFp8,
+                           "step tag has layer={} dtype={}", layer, static_cast<int>(tag->dtype));
+      resolve_stream();
+    } else {
+      if (generation != closed_stream_generation_) resolve_stream();
+      while (IsStepRecord(type) && count < records.size() &&
+             IsStepRecord(records[count].GetType())) {
+        ++count;
+      }
+      HandleRecords(port, records.first(count), stream);
+    }
+  }
 }
 
 bool Transport::IsWaitingForDetour(Port port) const {

@@ -16,9 +16,9 @@ constexpr std::size_t kTurnBytes = 8 << 10;
 
 // Returns a view that is valid until the next call. The buffer stays in the cache.
 ByteView JoinParts(RecordParts parts) {
+  if (parts.size() == 1) return *parts.begin();
   thread_local Bytes buffer;
   const std::size_t size = GetTotalSize(parts);
-  HULMESH_CHECK(size <= kMaxRecordBytes, "record size={}", size);
   if (buffer.size() < size) buffer.resize(size);
   std::uint8_t* end = buffer.data();
   for (const ByteView part : parts) end = CopyBytes(part, end);
@@ -27,18 +27,21 @@ ByteView JoinParts(RecordParts parts) {
 
 }  // namespace
 
-void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts) {
+void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts,
+                     const HashedBytes& payload) {
   Rank rank{attributes.traffic_class};
   if (const StepStream* stream = attributes.stream) {
     rank = {attributes.traffic_class, stream->tag.job, stream->tag.index, attributes.priority};
   }
   RankRecords& records = OpenBucket(rank, attributes.stream);
-  const ByteView record = JoinParts(parts);
-  records.entries.push_back({HashBytes(record), static_cast<std::uint32_t>(record.size()),
-                             attributes.category, attributes.outlives_epoch,
-                             attributes.allows_detour});
-  records.bytes.Append(record, bypasses_cache_);
-  byte_count_ += record.size();
+  const ByteView head = JoinParts(parts);
+  const std::uint32_t size = head.size() + payload.bytes.size();
+  HULMESH_CHECK(size <= kMaxRecordBytes, "record size={}", size);
+  records.entries.push_back({HashRecord(head, payload), size, attributes.category,
+                             attributes.outlives_epoch, attributes.allows_detour});
+  records.bytes.Append(head, bypasses_cache_);
+  records.bytes.Append(payload.bytes, bypasses_cache_);
+  byte_count_ += size;
 }
 
 RecordAttributes LinkQueue::GetFrontAttributes() const {
@@ -110,7 +113,7 @@ void LinkQueue::EndEpoch() {
     if (attributes.outlives_epoch)
       kept_records.emplace_back(attributes, ConcatenateBytes(record.parts));
   }
-  for (const auto& [attributes, record] : kept_records) Push(attributes, {record});
+  for (const auto& [attributes, record] : kept_records) Push(attributes, {record}, {});
 }
 
 std::size_t LinkQueue::GetFrontIndex() const {

@@ -8,6 +8,7 @@
 
 #include "protocol/link_records.h"
 #include "transport/byte_queue.h"
+#include "transport/frame.h"
 
 namespace hulmesh {
 
@@ -44,7 +45,7 @@ struct RecordAttributes {
   StepStream* stream = nullptr;  // Set for TrafficClass::kStep.
 };
 
-// The encoded record is the concatenation of the parts.
+// The head of a record is the concatenation of the parts.
 using RecordParts = std::initializer_list<ByteView>;
 
 // The records that wait for one link, ordered by class. Jobs take turns with equal bytes, and the
@@ -53,7 +54,8 @@ using RecordParts = std::initializer_list<ByteView>;
 // Records of one rank are stored back to back in their wire form, so a hop costs one copy.
 class LinkQueue {
  public:
-  void Push(const RecordAttributes& attributes, RecordParts parts);
+  // `payload` must be what GetPayload returns for the record.
+  void Push(const RecordAttributes& attributes, RecordParts parts, const HashedBytes& payload);
   // See ByteQueue::Append.
   void SetCacheBypass(bool bypasses_cache) { bypasses_cache_ = bypasses_cache; }
 
@@ -64,7 +66,7 @@ class LinkQueue {
   }
   // Compares the front records of two queues of one machine. Those of two jobs take turns.
   [[nodiscard]] bool IsFrontMoreUrgent(const LinkQueue& other) const;
-  // Moves the front record as ByteQueue::Take does, and returns its HashBytes.
+  // Moves the front record as ByteQueue::Take does, and returns its HashRecord.
   std::uint64_t Pop(ChunkedBytes& output);
 
   [[nodiscard]] bool IsEmpty() const { return bucket_count_ == 0; }

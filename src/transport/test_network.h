@@ -20,8 +20,9 @@ class TestNetwork {
     void HandleUnicast(Channel /*channel*/, MachineId /*sender*/, ByteView message) override {
       messages.emplace_back(message.begin(), message.end());
     }
-    void HandleStepRecords(StepStream& stream, Port port, ByteView records) override {
-      while (!records.empty()) handle_step_record(stream, port, TakeRecord(records));
+    void HandleStepRecords(StepStream& stream, Port port,
+                           std::span<const ReceivedRecord> records) override {
+      for (const ReceivedRecord& record : records) handle_step_record(stream, port, record);
     }
     [[nodiscard]] StepStream* FindOrOpenStream(const StepTag& tag) override {
       if (decided_steps.contains(tag.GetCall())) return nullptr;
@@ -32,7 +33,7 @@ class TestNetwork {
 
     std::unique_ptr<Transport> transport;
     std::vector<Bytes> messages;
-    std::function<void(StepStream&, Port, ByteView)> handle_step_record;
+    std::function<void(StepStream&, Port, const ReceivedRecord&)> handle_step_record;
     std::set<CallId> decided_steps;
     std::map<CallId, StepStream*> streams;
   };

@@ -93,22 +93,24 @@ void Transport::SendUnicast(Channel channel, MachineId destination, ByteView mes
 }
 
 void Transport::SendStepRecord(StepStream& stream, Port port, ByteCategory category,
-                               std::uint16_t priority, RecordParts parts) {
+                               std::uint16_t priority, RecordParts parts,
+                               const HashedBytes& payload) {
   Enqueue(port,
           {.traffic_class = TrafficClass::kStep,
            .category = category,
            .allows_detour = true,
            .priority = priority,
            .stream = &stream},
-          parts);
+          parts, payload);
   std::size_t& peak = stream.loads[port].peak_queue_bytes;
   peak = std::max(peak, links_[port].queue.GetByteCount());
 }
 
-void Transport::Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts) {
+void Transport::Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts,
+                        const HashedBytes& payload) {
   Link& link = links_[port];
   if (attributes.outlives_epoch ? link.is_connected : link.is_in_epoch)
-    link.queue.Push(attributes, parts);
+    link.queue.Push(attributes, parts, payload);
 }
 
 StepStream& Transport::OpenStream(const StepTag& tag) {
@@ -131,10 +133,11 @@ void Transport::DeliverLocalMessages() {
   }
 }
 
-void Transport::HandleRecords(Port port, ByteView records, StepStream* stream) {
-  const RecordType type = ReadHeader<RecordHeader>(records).GetType();
+void Transport::HandleRecords(Port port, std::span<const ReceivedRecord> records,
+                              StepStream* stream) {
+  const RecordType type = records[0].GetType();
   if (type == RecordType::kRouted) {
-    HandleRouted(records, stream);
+    HandleRouted(records[0].head, stream);
     return;
   }
   Require<CorruptData>(IsStepRecord(type), "record type={} is invalid here",
@@ -164,7 +167,7 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
   const bool is_nested = ReadHeader<RecordHeader>(inner).GetType() == RecordType::kRouted &&
                          ReadHeader<RoutedHeader>(inner).channel == Channel::kDetour;
   Require<CorruptData>(arrival_port < kPortCount && !is_nested, "detour is malformed");
-  HandleRecords(arrival_port, inner, stream);
+  HandleRecords(arrival_port, {{SplitRecord(inner)}}, stream);
 }
 
 void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView content,

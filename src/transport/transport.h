@@ -24,6 +24,22 @@ class TransportListener {
   virtual void HandleUnicast(Channel channel, MachineId sender, ByteView message) = 0;
 };
 
+// A record of a frame whose checksum is correct.
+struct ReceivedRecord {
+  [[nodiscard]] RecordType GetType() const {
+    return LoadUnaligned<RecordHeader>(head.data()).GetType();
+  }
+
+  ByteView head;  // All of the record that is not in `payload`.
+  HashedBytes payload;
+};
+
+[[nodiscard]] inline ReceivedRecord SplitRecord(ByteView record) {
+  const ByteView payload = GetPayload(record);
+  return {record.first(record.size() - payload.size()),
+          payload.empty() ? HashedBytes{} : MakeHashedBytes(payload)};
+}
+
 // Owns the streams and consumes their records. A method may send and throw CorruptData, but must
 // not close a stream or change the epoch.
 class StepRecordHandler {
@@ -33,7 +49,8 @@ class StepRecordHandler {
   // Returns nullptr if the call is decided.
   [[nodiscard]] virtual StepStream* FindOrOpenStream(const StepTag& tag) = 0;
   // Takes consecutive dispatch and combine records.
-  virtual void HandleStepRecords(StepStream& stream, Port port, ByteView records) = 0;
+  virtual void HandleStepRecords(StepStream& stream, Port port,
+                                 std::span<const ReceivedRecord> records) = 0;
 };
 
 // Queues records for the links of one machine, frames them, and forwards routed records. Within an
@@ -60,7 +77,7 @@ class Transport {
   void SendUnicast(Channel channel, MachineId destination, ByteView message,
                    std::span<const Port> path = {});
   void SendStepRecord(StepStream& stream, Port port, ByteCategory category, std::uint16_t priority,
-                      RecordParts parts);
+                      RecordParts parts, const HashedBytes& payload);
 
   // The stream is valid until CloseStream, which also drops its queued records.
   [[nodiscard]] StepStream& OpenStream(const StepTag& tag);
@@ -92,9 +109,12 @@ class Transport {
     Bytes message;
   };
 
-  void Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts);
+  void Enqueue(Port port, const RecordAttributes& attributes, RecordParts parts,
+               const HashedBytes& payload = {});
   // Takes one routed record or consecutive step records. `stream` is their step, or nullptr.
-  void HandleRecords(Port port, ByteView records, StepStream* stream);
+  void HandleRecords(Port port, std::span<const ReceivedRecord> records, StepStream* stream);
+  // Hands the records of one frame to their consumers.
+  void HandleFrame(Port port, Epoch epoch, std::span<const ReceivedRecord> records);
   void HandleRouted(ByteView record, StepStream* stream);
   void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream);
   // Returns true if only a detour may send the front record of `port`.

@@ -17,15 +17,16 @@ void SendTerm(TestNetwork& network, CallIndex index, std::uint32_t handle, std::
   TestNetwork::Machine& sender = network.machines[0];
   const CombineHeader header{{RecordType::kTerm, sizeof(CombineHeader) + 500}, handle, 1};
   sender.transport->SendStepRecord(*sender.FindOrOpenStream({.job = job, .index = index}), 0,
-                                   ByteCategory::kCombine, priority,
-                                   {ViewAsBytes(header), Bytes(500)});
+                                   ByteCategory::kCombine, priority, {ViewAsBytes(header)},
+                                   MakeHashedBytes(Bytes(500)));
 }
 
 // Records the handles that machine 1 receives from machine 0.
 void CollectHandles(TestNetwork& network, std::vector<std::uint32_t>& handles) {
-  network.machines[1].handle_step_record = [&handles](StepStream&, Port port, ByteView record) {
+  network.machines[1].handle_step_record = [&handles](StepStream&, Port port,
+                                                      const ReceivedRecord& record) {
     EXPECT_EQ(port, 1);
-    handles.push_back(std::uint32_t{ReadHeader<CombineHeader>(record).handle});
+    handles.push_back(std::uint32_t{ReadHeader<CombineHeader>(record.head).handle});
   };
 }
 
@@ -106,6 +107,7 @@ TEST(TransportTest, KeepsOnlyLinkMessagesInOrderAcrossAnEpoch) {
 TEST(TransportTest, RejectsFrameWithAnyFlippedPayloadBit) {
   TestNetwork network({3, 1, 1});
   network.machines[0].transport->SendUnicast(Channel::kControl, 1, Bytes{1, 2, 3});
+  SendTerm(network, 0, 0, 0);
   const Bytes frame = ConcatenateBytes(network.machines[0].transport->FillFrame(0, 1024).parts);
   for (std::size_t index = offsetof(FrameHeader, epoch); index < frame.size(); ++index) {
     Bytes corrupt = frame;
@@ -134,15 +136,17 @@ TEST(TransportTest, DetoursQueuedRecordsToTheSameNeighborPortWhenLinkIsDegraded)
 TEST(TransportTest, SplitsAllDispatchEvenlyAmongDetoursIfOnlyItsDirectionIsSlow) {
   TestNetwork network({4, 4, 4});
   int record_count = 0;
-  network.machines[1].handle_step_record = [&](StepStream&, Port, ByteView) { ++record_count; };
+  network.machines[1].handle_step_record = [&](StepStream&, Port, const ReceivedRecord&) {
+    ++record_count;
+  };
   Transport& sender = *network.machines[0].transport;
   NetworkView view = MakeHealthyView(network.config.topology);
   view.link_capacities[0] = 0.1F;
   sender.SetView(view);
-  const RecordHeader header(RecordType::kDispatch, 1000);
+  const DispatchHeader header{{RecordType::kDispatch, 1000}};
   for (int index = 0; index < 1000; ++index) {
     sender.SendStepRecord(*network.machines[0].FindOrOpenStream({}), 0, ByteCategory::kDispatch, 0,
-                          {ViewAsBytes(header), Bytes(1000 - sizeof(header))});
+                          {ViewAsBytes(header)}, MakeHashedBytes(Bytes(1000 - sizeof(header))));
   }
   network.DeliverFrames();
   EXPECT_EQ(record_count, 1000);
