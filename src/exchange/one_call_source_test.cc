@@ -142,6 +142,7 @@ TEST_F(OneCallSourceTest, SendsOnlyUnfinishedTokensInNewEpochAndSealsAgain) {
   EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, Result{0, 1}), Pair(1, Result{0, 3})));
   ASSERT_THAT(machines[0].seals, SizeIs(2));
   EXPECT_EQ(machines[0].seals[1].epoch, registry.epoch);
+  EXPECT_GT(GetExchange(0).GetTelemetry(kCall).links[0].step_bytes, 0);
 }
 
 TEST_F(OneCallSourceTest, SendsNothingForPadding) {

@@ -4,6 +4,19 @@
 #include "exchange/two_call_source.h"
 
 namespace hulmesh {
+namespace {
+
+void AddLinkLoads(const Relay& relay, std::array<LinkLoad, kPortCount>& links) {
+  for (int port = 0; port < kPortCount; ++port) {
+    const StepLinkLoad& load = relay.GetStream().loads[port];
+    LinkLoad& link = links[port];
+    link.step_bytes += load.dispatch_bytes + load.combine_bytes;
+    link.peak_queue_bytes =
+        std::clamp<std::size_t>(load.peak_queue_bytes, link.peak_queue_bytes, UINT32_MAX);
+  }
+}
+
+}  // namespace
 
 Step::Step(ExchangeContext& context, ExpertHost& expert_host, const CallId& call)
     : context_(context),
@@ -56,6 +69,7 @@ void Step::HandleRegistryChanged() {
 void Step::EndEpoch() {
   if (source_) source_->EndEpoch();
   if (two_call_host_) two_call_host_->EndEpoch();
+  for (const Relay& relay : relays_) AddLinkLoads(relay, earlier_link_loads_);
   CloseRelays();
 }
 
@@ -69,16 +83,8 @@ CallWait Step::DescribeWait() const {
 }
 
 StepTelemetry Step::GetTelemetry() const {
-  StepTelemetry telemetry;
-  for (const Relay& relay : relays_) {
-    for (int port = 0; port < kPortCount; ++port) {
-      const StepLinkLoad& load = relay.GetStream().loads[port];
-      LinkLoad& link = telemetry.links[port];
-      link.step_bytes += load.dispatch_bytes + load.combine_bytes;
-      link.peak_queue_bytes =
-          std::clamp<std::size_t>(load.peak_queue_bytes, link.peak_queue_bytes, UINT32_MAX);
-    }
-  }
+  StepTelemetry telemetry{earlier_link_loads_};
+  for (const Relay& relay : relays_) AddLinkLoads(relay, telemetry.links);
   for (std::size_t expert = 0; expert < expert_counts_.size(); ++expert) {
     if (expert_counts_[expert] == 0) continue;
     telemetry.experts.push_back({static_cast<ExpertId>(expert), expert_counts_[expert]});

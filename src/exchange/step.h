@@ -51,6 +51,7 @@ class Step final : private RelayListener {
   const CallId call_;
   const std::shared_ptr<StepTraffic> traffic_;
   std::list<Relay> relays_;  // Of this epoch; several if the ranks have different tags.
+  std::array<LinkLoad, kPortCount> earlier_link_loads_{};  // Of earlier epochs.
   std::unique_ptr<Source> source_;
   std::unique_ptr<TwoCallHost> two_call_host_;
   std::vector<std::uint32_t> expert_counts_;  // By expert; empty until a token needs one here.
