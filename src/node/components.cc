@@ -116,7 +116,10 @@ StepTelemetry ControlAdapter::GetTelemetry(const CallId& call) const {
 
 void ControlAdapter::AddStatus(ClusterStatus& status) const {
   node_.jobs.AddStatus(status);
-  if (node_.state.IsRoot()) status.result_counts = node_.store->GetClusterCounts();
+  if (node_.state.IsRoot()) {
+    status.result_counts = node_.store->GetClusterCounts();
+    status.slow_disks = node_.store->GetSlowDisks();
+  }
   const std::vector<float> weights = node_.router->GetLinkWeights();
   for (LinkStatus& link : status.links) link.weight = weights.at(link.link);
 }
