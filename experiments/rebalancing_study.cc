@@ -14,10 +14,12 @@
 namespace hulmesh {
 namespace {
 
-DemandStatistics MeasureStep(const Workload& workload, const ClusterConfig& config, std::uint64_t step) {
+DemandStatistics MeasureStep(const Workload& workload, const ClusterConfig& config,
+                             std::uint64_t step) {
   ClusterConfig one_layer = config;
   one_layer.layer_count = 1;
-  const LayerDemand demand = CollectDemands(workload, {step, 1}, one_layer, MachineSet::MakeFull(config.GetMachineCount()))[0];
+  const LayerDemand demand = CollectDemands(workload, {step, 1}, one_layer,
+                                            MachineSet::MakeFull(config.GetMachineCount()))[0];
   DemandStatistics statistics{1, {demand.pick_rates.begin(), demand.pick_rates.end()}};
   const std::size_t count = std::min(GetDemandSampleSize(config), demand.sources.size());
   for (std::size_t index = 0; index < count; ++index) {
@@ -31,7 +33,8 @@ DemandStatistics MeasureStep(const Workload& workload, const ClusterConfig& conf
 // EPLB's global policy: each further slot goes to the expert with the most load per replica, and
 // the replicas, heaviest first, go to the least loaded machine that has room. With one slot a
 // machine, they stay in the order of their creation.
-std::vector<ExpertId> PlaceLikeEplb(const std::vector<float>& loads, int slot_count, int machine_count) {
+std::vector<ExpertId> PlaceLikeEplb(const std::vector<float>& loads, int slot_count,
+                                    int machine_count) {
   std::vector<ExpertId> replicas(loads.size());
   std::iota(replicas.begin(), replicas.end(), 0);
   std::vector<float> counts(loads.size(), 1);
@@ -52,7 +55,8 @@ std::vector<ExpertId> PlaceLikeEplb(const std::vector<float>& loads, int slot_co
     machine.second.push_back(expert);
   }
   replicas.clear();
-  for (const auto& machine : machines) std::ranges::copy(machine.second, std::back_inserter(replicas));
+  for (const auto& machine : machines)
+    std::ranges::copy(machine.second, std::back_inserter(replicas));
   return replicas;
 }
 
@@ -60,10 +64,12 @@ int RunStudy(int argc, char** argv) {
   CLI::App command("Runs the rebalancer's search without processes");
   WorkloadSpec spec;
   int step_count = 6;
+  bool starts_quickly = false;
   int slot_count = 512;
   std::string output_prefix = "rebalanced";
   command.add_option("--workload", spec.name);
   command.add_option("--seed", spec.seed);
+  command.add_flag("--alternate", starts_quickly, "Even steps change only replica counts");
   command.add_option("--steps", step_count);
   command.add_option("--slots", slot_count, "A multiple of the machine count");
   command.add_option("--output-prefix", output_prefix);
@@ -80,14 +86,21 @@ int RunStudy(int argc, char** argv) {
     statistics = MeasureStep(*workload, config, std::uint64_t{1} * step * config.layer_count);
     const std::clock_t start = std::clock();
     const LayerProposal proposal =
-        ProposeHosts(config, graph, hosts, statistics, {members, std::vector<int>(machine_count, INT_MAX), slot_count}, step).value();
-    fmt::print("step {}: {} moves, {:.2f} to {:.2f} bytes a token, {}, {:.2f} CPU s\n", step, proposal.move_count,
-               proposal.bytes_before, proposal.bytes_after, proposal.IsWorthwhile() ? "applied" : "not applied",
+        ProposeHosts(
+            config, graph, hosts, statistics,
+            {members, std::vector<int>(machine_count, INT_MAX), slot_count},
+            step % 2 == 0 && starts_quickly ? SearchEffort::kReplicaCounts : SearchEffort::kFull,
+            step)
+            .value();
+    fmt::print("step {}: {} moves, {:.2f} to {:.2f} bytes a token, {}, {:.2f} CPU s\n", step,
+               proposal.move_count, proposal.bytes_before, proposal.bytes_after,
+               proposal.IsWorthwhile() ? "applied" : "not applied",
                static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
     if (proposal.IsWorthwhile()) hosts = proposal.hosts;
   }
   WritePlacementFile(output_prefix + ".json", MakePlacementRows({&hosts, 1}, machine_count));
-  WritePlacementFile(output_prefix + "-eplb.json", {PlaceLikeEplb(statistics.pick_counts, slot_count, machine_count)});
+  WritePlacementFile(output_prefix + "-eplb.json",
+                     {PlaceLikeEplb(statistics.pick_counts, slot_count, machine_count)});
   return 0;
 }
 

@@ -58,8 +58,8 @@ PlacementRows PlaceFromStatistics(const std::filesystem::path& state_directory,
         graph,
         placement.ListLiveHosts(static_cast<int>(layer), MachineSet::MakeFull(machine_count)),
         {counts.begin(), counts.end()}, constraints);
-    proposals[layer] =
-        ProposeHosts(config, graph, layers[layer], statistics[layer], constraints, options.seed);
+    proposals[layer] = ProposeHosts(config, graph, layers[layer], statistics[layer], constraints,
+                                    SearchEffort::kFull, options.seed);
   });
 
   const double token_count = ComputeMeanTokenCount(status);

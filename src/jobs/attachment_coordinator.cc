@@ -128,9 +128,17 @@ void AttachmentCoordinator::ValidateAttachment(const Attach& attach) const {
           "this client needs a fixed placement, but the cluster has --rebalance-slots {}",
           config_.rebalance_slot_count);
   if (!client.serves_experts || attach.attach_number == 1) return;
+  // A node's Welcome can be older than the attachment of an owner that had already left.
+  LogPosition first_position = UINT64_MAX;
   for (const MachineId machine : owned_ranks.ToVector()) {
     const WorkerRecord& worker = recorded_.workers.GetWorker(machine);
-    Require(worker.client.id == client.id || worker.attach_position <= attach.connect_position,
+    if (worker.client.id == client.id)
+      first_position = std::min(first_position, worker.attach_position);
+  }
+  if (first_position == UINT64_MAX) first_position = attach.connect_position;
+  for (const MachineId machine : owned_ranks.ToVector()) {
+    const WorkerRecord& worker = recorded_.workers.GetWorker(machine);
+    Require(worker.client.id == client.id || worker.attach_position <= first_position,
             "this client was replaced: the experts of rank={} belong to {}", machine,
             worker.client.process);
   }

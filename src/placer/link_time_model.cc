@@ -8,7 +8,7 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kTreeCount = 16384;  // The mean tree length then has an error of about 0.2%.
+constexpr std::size_t kTreeCount = 8192;  // The mean tree length then has an error of about 0.2%.
 
 }  // namespace
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
-#include <queue>
 #include <utility>
 
 #include "base/check.h"
@@ -291,47 +290,13 @@ class LayerSearch {
   std::vector<Move> moves_;
 };
 
-// Gives new replicas to the experts with the most load per replica, in random empty slots.
-void FillEmptySlots(const MachineGraph& graph, std::span<const double> pick_rates,
-                    std::span<const int> capacities, int addition_count, Random& random,
-                    HostLists& hosts) {
-  const std::vector<int> used_counts = CountHostedExperts(hosts, graph.GetMachineCount());
-  std::vector<MachineId> empty_slots;
-  for (const MachineId machine : graph.GetMembers()) {
-    empty_slots.insert(empty_slots.end(), std::max(0, capacities[machine] - used_counts[machine]),
-                       machine);
-  }
-  random.Shuffle(empty_slots);
-  std::priority_queue<std::pair<double, std::size_t>> queue;
-  const auto add_candidate = [&](std::size_t expert) {
-    queue.emplace(pick_rates[expert] / static_cast<double>(hosts[expert].size()), expert);
-  };
-  for (std::size_t expert = 0; expert < hosts.size(); ++expert) add_candidate(expert);
-  while (addition_count > 0 && !queue.empty() && queue.top().first > 0) {
-    const std::size_t expert = queue.top().second;
-    queue.pop();
-    std::vector<MachineId>& expert_hosts = hosts[expert];
-    const auto slot = std::ranges::find_if(empty_slots, [&](MachineId machine) {
-      return !std::ranges::binary_search(expert_hosts, machine);
-    });
-    if (slot == empty_slots.end()) continue;
-    expert_hosts.insert(std::ranges::lower_bound(expert_hosts, *slot), *slot);
-    *slot = empty_slots.back();
-    empty_slots.pop_back();
-    --addition_count;
-    add_candidate(expert);
-  }
-}
-
 }  // namespace
 
 HostLists RefineHosts(const MachineGraph& graph, const LayerDemand& demand,
                       const HostLists& original_hosts, const RefinementOptions& options) {
   Random random(options.seed, RandomStream::kPlacement);
-  HostLists hosts = original_hosts;
-  FillEmptySlots(graph, demand.pick_rates, options.capacities,
-                 std::min(options.slot_count - CountReplicas(hosts), options.max_move_count),
-                 random, hosts);
+  HostLists hosts =
+      AddReplicas(graph, demand.pick_rates, original_hosts, options, /*takes_replicas=*/false);
   LayerSearch search(graph, demand, std::move(hosts), original_hosts, options.capacities, random);
   const double decrease =
       options.max_move_count < options.slot_count ? kLimitedMoveCostDecrease : kMoveCostDecrease;

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <climits>
 #include <functional>
 #include <span>
 #include <stop_token>
 
 #include "placer/layer_demand.h"
-#include "placer/machine_graph.h"
+#include "placer/replica_allocation.h"
 #include "topology/placement.h"
 
 namespace hulmesh {
@@ -26,11 +25,7 @@ struct SearchOptions {
                                             std::span<const LayerDemand> demands,
                                             const SearchOptions& options);
 
-struct RefinementOptions {
-  int slot_count = 0;
-  // Per machine: the slots that the search may fill. With 0, the machine keeps its experts.
-  std::vector<int> capacities;
-  int max_move_count = INT_MAX;  // A move is a replica that a machine must load.
+struct RefinementOptions : SlotBudget {
   // What a move must gain, as a share of the predicted step time; journal/rebalancing.md.
   double relative_move_cost = 2e-4;
   int sweep_count = 10;

@@ -28,8 +28,7 @@ class RefinementTest : public testing::Test {
   const HostLists hosts_ = Placement(MakeDefaultPlacement(config_.topology, kExpertCount, 1),
                                      kMachineCount, kExpertCount, 1)
                                .ListLiveHosts(0, members_);
-  RefinementOptions options_{.slot_count = kMachineCount,
-                             .capacities = std::vector<int>(kMachineCount, 1)};
+  RefinementOptions options_{{kMachineCount, std::vector<int>(kMachineCount, 1)}};
 };
 
 TEST_F(RefinementTest, FollowsANewHotExpertWithinTheBudget) {
@@ -50,6 +49,15 @@ TEST_F(RefinementTest, SpendsALimitedNumberOfMovesOnTheHotExpert) {
   const HostLists second = RefineHosts(graph_, MakeDemand(20), first, options_);
   EXPECT_LE(CountMoves(first, second), 4);
   EXPECT_GT(second[20].size(), first[20].size());
+}
+
+TEST_F(RefinementTest, TakesReplicasForANewHotExpertWithoutASearch) {
+  const HostLists first = RefineHosts(graph_, MakeDemand(3), hosts_, options_);
+  const HostLists second = AddReplicas(graph_, MakeDemand(20).pick_rates, first, options_, true);
+  EXPECT_GE(second[20].size(), 5);
+  EXPECT_EQ(CountReplicas(second), kMachineCount);
+  EXPECT_EQ(std::ranges::max(CountHostedExperts(second, kMachineCount)), 1);
+  EXPECT_TRUE(std::ranges::none_of(second, &std::vector<MachineId>::empty));
 }
 
 TEST_F(RefinementTest, LeavesAMachineWithoutCapacityAsItIs) {

@@ -20,11 +20,12 @@ TreeCostSampler::TreeCostSampler(const MachineGraph& graph, const LayerDemand& d
     : graph_(graph),
       demand_(demand),
       random_(random),
-      pick_model_(demand, graph.GetMachineCount()),
+
       experts_(demand.pick_rates.size()) {}
 
 void TreeCostSampler::EstimateMoveCosts(const HostLists& hosts, std::size_t tree_count,
                                         MoveCosts& costs) {
+  if (!pick_model_) pick_model_.emplace(demand_, graph_.GetMachineCount());
   costs.first_replicas = UpdateHosts(hosts);
   ResizeTrees(tree_count);
   costs.tree_length = demand_.sources.empty() ? 0 : SampleTrees(costs.first_replicas);
@@ -104,7 +105,8 @@ double TreeCostSampler::SampleTrees(std::span<const std::uint32_t> first_replica
     }
     total_length += detour;
 
-    pick_model_.ComputeLikelihoodRatios(token.source, token.other_experts, ratios);
+    if (!pick_model_) continue;
+    pick_model_->ComputeLikelihoodRatios(token.source, token.other_experts, ratios);
     for (std::size_t expert = 0; expert < experts_.size(); ++expert) {
       double& credit = credits[expert];
       for (credit += sampling_rates[expert] * ratios[expert]; credit >= 1; --credit) {

@@ -70,7 +70,7 @@ class TreeCostSampler {
   const MachineGraph& graph_;
   const LayerDemand& demand_;
   Random& random_;
-  PickModel pick_model_;
+  std::optional<PickModel> pick_model_;  // Built for the first move costs.
   std::vector<Expert> experts_;
   std::vector<Tree> trees_;                            // They point into the next two arrays.
   hwy::AlignedFreeUniquePtr<std::uint8_t[]> detours_;  // NOLINT(modernize-avoid-c-arrays)

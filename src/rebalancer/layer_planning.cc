@@ -52,8 +52,8 @@ HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
 std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const MachineGraph& graph,
                                           const HostLists& hosts,
                                           const DemandStatistics& statistics,
-                                          const HostConstraints& constraints, std::uint64_t seed,
-                                          const std::stop_token& stop) {
+                                          const HostConstraints& constraints, SearchEffort effort,
+                                          std::uint64_t seed, const std::stop_token& stop) {
   const HostLists available = RemoveUnavailableHosts(hosts, constraints.available_hosts);
   if (statistics.sources.size() < kValidationStride ||
       std::ranges::any_of(available, &std::vector<MachineId>::empty)) {
@@ -70,13 +70,15 @@ std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const Mac
     demand.expert_ids.insert(demand.expert_ids.end(), token.begin(), token.end());
   }
 
-  RefinementOptions options{.slot_count = constraints.slot_count,
-                            .max_move_count = constraints.max_move_count,
-                            .seed = seed,
-                            .stop = stop};
+  RefinementOptions options{{constraints.slot_count, {}, constraints.max_move_count}};
+  options.seed = seed;
+  options.stop = stop;
   for (const int limit : constraints.slot_limits)
     options.capacities.push_back(std::min(limit, GetSlotsPerMachine(constraints)));
-  LayerProposal proposal{RefineHosts(graph, training, available, options)};
+  LayerProposal proposal{
+      effort == SearchEffort::kFull
+          ? RefineHosts(graph, training, available, options)
+          : AddReplicas(graph, training.pick_rates, available, options, /*takes_replicas=*/true)};
   proposal.move_count = CountMoves(available, proposal.hosts);
   if (stop.stop_requested()) return std::nullopt;
   proposal.bytes_before = PredictBusiestLinkBytes(config, graph, validation, available);

@@ -20,6 +20,11 @@ struct HostConstraints {
   int max_move_count = INT_MAX;
 };
 
+enum class SearchEffort : std::uint8_t {
+  kReplicaCounts,  // Takes milliseconds, and relieves a hot expert.
+  kFull,           // Also shortens the trees.
+};
+
 struct LayerProposal {
   HostLists hosts;
   int move_count = 0;
@@ -42,8 +47,8 @@ struct LayerProposal {
 // expert has no available host, or the search was stopped.
 [[nodiscard]] std::optional<LayerProposal> ProposeHosts(
     const ClusterConfig& config, const MachineGraph& graph, const HostLists& hosts,
-    const DemandStatistics& statistics, const HostConstraints& constraints, std::uint64_t seed,
-    const std::stop_token& stop = {});
+    const DemandStatistics& statistics, const HostConstraints& constraints, SearchEffort effort,
+    std::uint64_t seed, const std::stop_token& stop = {});
 
 // Returns one row per layer, as long as the longest needs.
 [[nodiscard]] PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count);

@@ -47,6 +47,7 @@ void Rebalancer::Poll(Time now) {
   if (request_id_) FinishChange(now);
   if (!state_.IsRoot()) {
     targets_.clear();
+    next_search_.reset();
     has_refusals_ = false;
   }
   if (!state_.IsRoot() || !state_.IsServing()) return;
@@ -54,11 +55,13 @@ void Rebalancer::Poll(Time now) {
   const PlacementTable& table = state_.registry.placements;
   const bool is_changing =
       request_id_ || table.FindPrepared() != nullptr || table.FindRetiring() != nullptr;
-  if (has_refusals_ && computation_ && computation_->searched_layer)
-    computation_->stop.request_stop();
+  if (has_refusals_) StopFullSearch();
   if (has_refusals_ && !computation_ && !is_changing) {
     StartRepair();
-  } else if (!computation_ && !is_collecting_ && !has_refusals_ && now >= next_check_time_) {
+  } else if (next_search_ && !computation_ && !has_refusals_) {
+    StartSearch(next_search_->layer, next_search_->effort, std::move(next_search_->statistics));
+    next_search_.reset();
+  } else if (!next_search_ && !is_collecting_ && now >= next_check_time_) {
     CheckNextLayer();
     if (is_collecting_) next_check_time_ = now + kCheckInterval;
   }
@@ -145,22 +148,32 @@ void Rebalancer::HandleCounts(int layer_index, const DemandStatistics& statistic
   layer.pick_rates.clear();
   for (const float count : statistics.pick_counts)
     layer.pick_rates.push_back(count / statistics.token_count);
-  if (ComputePeakLoad(layer_index, GetHosts(layer_index)) >
-      kPeakLoadGrowth * layer.searched_peak_load) {
-    layer.search_interval = 0;
-  }
-  if (layer.unsearched_token_count < layer.search_interval) return;
+  const bool has_new_peak = ComputePeakLoad(layer_index, GetHosts(layer_index)) >
+                            kPeakLoadGrowth * layer.searched_peak_load;
+  if (!has_new_peak && layer.unsearched_token_count < layer.search_interval) return;
+  const SearchEffort effort = has_new_peak ? SearchEffort::kReplicaCounts : SearchEffort::kFull;
+  // A full search of any layer gives way to a new peak.
+  if (computation_ && !(has_new_peak && StopFullSearch())) return;
   is_collecting_ = true;
-  collector_.CollectDemand(layer_index, true, [this, layer_index](DemandStatistics sampled) {
-    is_collecting_ = false;
-    if (!computation_ && state_.IsRoot() && !sampled.pick_counts.empty())
-      StartSearch(layer_index, std::move(sampled));
-  });
+  collector_.CollectDemand(layer_index, true,
+                           [this, layer_index, effort](DemandStatistics sampled) {
+                             is_collecting_ = false;
+                             if (!sampled.pick_counts.empty())
+                               next_search_ = {layer_index, effort, std::move(sampled)};
+                           });
 }
 
-void Rebalancer::StartSearch(int layer, DemandStatistics statistics) {
+bool Rebalancer::StopFullSearch() {
+  if (!computation_ || !computation_->searched_layer || computation_->effort != SearchEffort::kFull)
+    return false;
+  computation_->stop.request_stop();
+  return true;
+}
+
+void Rebalancer::StartSearch(int layer, SearchEffort effort, DemandStatistics statistics) {
   auto computation = std::make_shared<Computation>();
   computation->searched_layer = layer;
+  computation->effort = effort;
   computation->initial_hosts[layer] = GetHosts(layer);
   StartComputation(
       std::move(computation), [&config = state_.config, layer, statistics = std::move(statistics),
@@ -168,7 +181,7 @@ void Rebalancer::StartSearch(int layer, DemandStatistics statistics) {
                                   const MachineGraph& graph, Computation& result) {
         std::optional<LayerProposal> proposal =
             ProposeHosts(config, graph, result.initial_hosts.at(layer), statistics, constraints,
-                         seed, result.stop.get_token());
+                         result.effort, seed, result.stop.get_token());
         if (!proposal || !proposal->IsWorthwhile()) return;
         result.description = fmt::format(
             "{} moves in layer {}, for a predicted {:.0f}% fewer bytes on the busiest link",
@@ -196,7 +209,7 @@ void Rebalancer::FinishComputation() {
     const bool has_target = !computation->targets.empty();
     const double half_life = GetDemandHalfLife(state_.config);
     layer.search_interval =
-        has_target
+        has_target || computation->effort != SearchEffort::kFull
             ? 0
             : std::min(kMaxSearchInterval * half_life,
                        kSearchIntervalGrowth * std::max(half_life, layer.unsearched_token_count));

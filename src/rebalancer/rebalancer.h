@@ -48,10 +48,16 @@ class Rebalancer {
   struct Computation {
     std::stop_source stop;
     std::optional<int> searched_layer;  // Empty for the replacement of lost hosts.
+    SearchEffort effort = SearchEffort::kFull;
     std::map<int, HostLists> initial_hosts;
     std::map<int, HostLists> targets;
     std::string description;
     std::atomic<bool> is_done = false;
+  };
+  struct Search {
+    int layer = 0;
+    SearchEffort effort = SearchEffort::kFull;
+    DemandStatistics statistics;
   };
   using ComputeFunction = std::function<void(const MachineGraph& graph, Computation& computation)>;
 
@@ -61,7 +67,9 @@ class Rebalancer {
   void StartRepair();
   void CheckNextLayer();
   void HandleCounts(int layer, const DemandStatistics& statistics);
-  void StartSearch(int layer, DemandStatistics statistics);
+  // Returns whether one was running.
+  bool StopFullSearch();
+  void StartSearch(int layer, SearchEffort effort, DemandStatistics statistics);
   void StartComputation(std::shared_ptr<Computation> computation, ComputeFunction compute);
   void FinishComputation();
   void FinishChange(Time now);
@@ -74,6 +82,7 @@ class Rebalancer {
   std::vector<Layer> layers_;
   bool has_refusals_ = false;  // Since the last repair began.
   bool is_collecting_ = false;
+  std::optional<Search> next_search_;
   std::shared_ptr<Computation> computation_;
   std::map<int, HostLists> targets_;  // Per layer, until its changes are complete.
   std::optional<std::uint64_t> request_id_;
