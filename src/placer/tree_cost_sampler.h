@@ -2,6 +2,7 @@
 
 #include <hwy/aligned_allocator.h>
 
+#include <optional>
 #include <vector>
 
 #include "placer/detour_kernels.h"
