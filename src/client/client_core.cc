@@ -183,6 +183,11 @@ void ClientCore::RejectStep(const std::string& reason, const StepOptions& option
 
 bool ClientCore::WaitForStep(const ClientStep& step, bool ClientCall::*flag, TimePoint deadline) {
   RequireOwnProcess();
+  if (flag == &ClientCall::is_complete) {
+    GetDriver().Update([&](ClientSession& session, Time) {
+      if (!step.is_complete) session.AwaitAcknowledgements();
+    });
+  }
   return WaitInterruptibly(deadline, [&](TimePoint end) {
     return GetDriver().WaitUntil(end, [&](const ClientSession&) { return step.*flag; });
   });
@@ -279,8 +284,10 @@ std::vector<int> ClientCore::Synchronize(std::optional<Timeout> timeout) {
   const TimePoint deadline = MakeLimits(timeout).deadline;
   if (!driver_) return {};
   DiscardEarlierSteps(UINT64_MAX);
-  const std::uint64_t last_serial = driver_->Inspect([](const ClientSession& session) {
-    return session.GetCalls().empty() ? 0 : session.GetCalls().back()->serial;
+  std::uint64_t last_serial = 0;
+  driver_->Update([&](ClientSession& session, Time) {
+    session.AwaitAcknowledgements();
+    if (!session.GetCalls().empty()) last_serial = session.GetCalls().back()->serial;
   });
   const auto is_finished = [&](const ClientSession& session) {
     return session.GetCalls().empty() || session.GetCalls().front()->serial > last_serial;
@@ -339,6 +346,7 @@ void ClientCore::WaitForAllSteps() {
   for (const StepPointer& step : ListOpenDispatches(UINT64_MAX, /*of_all_threads=*/true)) {
     DiscardStep(*step);
   }
+  GetDriver().Update([](ClientSession& session, Time) { session.AwaitAcknowledgements(); });
   WaitInterruptibly(TimePoint::max(), [&](TimePoint end) {
     return GetDriver().WaitUntil(end, [](const ClientSession& session) {
       return std::ranges::all_of(session.GetCalls(), [](const CallPointer& call) {

@@ -70,7 +70,7 @@ class CallQueue {
   RankAttachments& ranks_;
   std::deque<CallPointer> calls_;
   std::uint64_t serial_ = 0;
-  std::uint64_t retired_serial_ = 0;  // The highest one with an outcome.
+  std::uint64_t retired_serial_ = 0;                        // The highest one with an outcome.
   std::map<std::uint64_t, CallPointer> undelivered_calls_;  // By serial.
   std::optional<Failure> delivered_failure_;
   std::optional<LatestFailure> latest_failure_;

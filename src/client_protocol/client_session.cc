@@ -24,6 +24,7 @@ ClientSession::ClientSession(SessionOptions options, SessionHost& host)
     : options_(std::move(options)),
       host_(host),
       has_peers_(options_.HasPeers()),
+      owns_first_rank_(options_.world.ToVector().front() == options_.ranks.front()),
       ranks_(options_, host),
       spare_(options_, host),
       calls_(options_, host, ranks_) {}
@@ -109,16 +110,16 @@ void ClientSession::SendCalls(Time now) {
       const bool has_space =
           call_count < options_.window &&
           (call_count == 0 || follows_open_dispatch || byte_count <= kWindowBytes);
-      if (!call->is_admitted_ && !has_space) return;
+      if (!call->is_admitted_ && !has_space) return AwaitAcknowledgements();
       ++call_count;
       follows_open_dispatch |= IsOpenDispatch(*call);
     }
     if (!std::exchange(call->is_admitted_, true)) call->admission_time = call->wait_start_ = now;
-    if (call->counts_.unsent > 0) SendCall(call, now);
+    if (call->counts_.unsent > 0) SendCall(call, /*is_pipelined=*/call_count > 1, now);
   }
 }
 
-void ClientSession::SendCall(const CallPointer& call, Time now) {
+void ClientSession::SendCall(const CallPointer& call, bool is_pipelined, Time now) {
   const CallDescription& description = call->description;
   const CallIndex call_index = call->id.value().index;
   const auto can_send = [&](std::size_t index) {
@@ -133,19 +134,23 @@ void ClientSession::SendCall(const CallPointer& call, Time now) {
     if (!call->is_sent_) return;
     calls_.SendReceipts();
   }
-  const Submit submit{.index = call_index,
-                      .layer = description.layer,
-                      .is_two_call = description.is_two_call,
-                      .dtype = description.dtype,
-                      .label = description.label,
-                      .error_end_index = call->error_end_index_,
-                      .failed_end_index = call->failed_end_index_,
-                      .timeout_milliseconds = CallQueue::GetClusterTimeout(*call, now),
-                      .rejection = call->cancellation_};
+  Submit submit{.index = call_index,
+                .layer = description.layer,
+                .is_two_call = description.is_two_call,
+                .dtype = description.dtype,
+                .label = description.label,
+                .error_end_index = call->error_end_index_,
+                .failed_end_index = call->failed_end_index_,
+                .timeout_milliseconds = CallQueue::GetClusterTimeout(*call, now),
+                .rejection = call->cancellation_};
   for (std::size_t index = 0; index < call->ranks.size(); ++index) {
     if (call->ranks[index].state != CallRank::State::kUnsent) continue;
     if (can_send(index)) {
       call->SetRankState(index, CallRank::State::kSent);
+      // One rank's delay delays the commit, and it takes only one message to end it.
+      submit.allows_delay =
+          is_pipelined && owns_first_rank_ && index == 0 && call->serial > awaited_serial_;
+      has_delayed_call_ |= submit.allows_delay;
       host_.SendSubmit(call, index, submit);
     } else if (call->is_stale_ || ranks_.GetAvailability(index) != Availability::kStarting) {
       call->SetRankState(index, CallRank::State::kExcluded);
@@ -416,6 +421,14 @@ void ClientSession::CombineCall(ClientCall& call, Duration timeout, Time now) {
 void ClientSession::DiscardCall(ClientCall& call) {
   has_input_ = true;
   call.is_discarded = true;
+}
+
+void ClientSession::AwaitAcknowledgements() {
+  if (calls_.GetCalls().empty()) return;
+  awaited_serial_ = calls_.GetCalls().back()->serial;
+  if (std::exchange(has_delayed_call_, false) && ranks_.IsWelcomed(0)) {
+    host_.SendMessage(0, EncodeClientMessage(AwaitOutcomes{}));
+  }
 }
 
 void ClientSession::RecordErrorDelivery(const CallPointer& call) {

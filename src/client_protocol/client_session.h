@@ -41,6 +41,8 @@ class ClientSession {
   void CombineCall(ClientCall& call, Duration timeout, Time now);
   // The host refuses the ExpertRequests of `call`, and nobody waits for its results.
   void DiscardCall(ClientCall& call);
+  // The caller is about to wait for acknowledgements, so none of the calls so far may be delayed.
+  void AwaitAcknowledgements();
   // Must be called whenever `call->error` reaches the caller, and only then.
   void RecordErrorDelivery(const CallPointer& call);
 
@@ -78,7 +80,7 @@ class ClientSession {
   void FollowRankStates();
   void NumberCalls();
   void SendCalls(Time now);
-  void SendCall(const CallPointer& call, Time now);
+  void SendCall(const CallPointer& call, bool is_pipelined, Time now);
   // Asks other nodes about the calls whose own nodes are gone or silent.
   [[nodiscard]] Time QueryOutcomes(Time now);
   [[nodiscard]] Time QueryMembers(std::size_t connection, Duration interval, Time now);
@@ -87,6 +89,7 @@ class ClientSession {
   const SessionOptions options_;
   SessionHost& host_;
   const bool has_peers_;
+  const bool owns_first_rank_;
   RankAttachments ranks_;
   SpareConnection spare_;
   CallNumbering numbering_;
@@ -94,6 +97,8 @@ class ClientSession {
 
   bool has_input_ = true;  // Something has changed since the previous Poll.
   bool has_left_ = false;
+  std::uint64_t awaited_serial_ = 0;
+  bool has_delayed_call_ = false;
   Time next_poll_time_{};
   Time activity_time_{};  // Of the latest input on a rank's connection.
   Time status_request_time_{};

@@ -212,6 +212,23 @@ TEST_F(ClientSessionTest, LimitsCallsInFlightByCountAndCompletesThemInOrder) {
   EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(2));
 }
 
+TEST_F(ClientSessionTest, AllowsDelayOfPipelinedCallsUntilTheCallerOrTheWindowWaits) {
+  ConnectSession(2, 2, /*window=*/3);
+  AddCall();
+  session_->AwaitAcknowledgements();
+  EXPECT_THAT(TakeSent<AwaitOutcomes>(0), IsEmpty());
+  AddCall();
+  session_->AwaitAcknowledgements();
+  EXPECT_THAT(TakeSent<AwaitOutcomes>(0), SizeIs(1));
+  AddCall();
+  AddCall();
+  EXPECT_THAT(TakeSent<AwaitOutcomes>(0), SizeIs(1));
+  const auto allows_delay = [](bool value) { return testing::Field(&Submit::allows_delay, value); };
+  EXPECT_THAT(TakeSent<Submit>(0),
+              ElementsAre(allows_delay(false), allows_delay(true), allows_delay(true)));
+  EXPECT_THAT(TakeSent<Submit>(1), testing::Each(allows_delay(false)));
+}
+
 TEST_F(ClientSessionTest, LimitsBytesInFlightUnlessAnOpenDispatchWouldBlockForever) {
   ConnectSession(1, 1);
   const CallPointer first = AddCall({.byte_count = 2 * kWindowBytes});

@@ -9,6 +9,10 @@ namespace {
 constexpr int kTimeoutsPerInquiry = 10;
 constexpr Duration kMaxInquiryTimeout = std::chrono::seconds(1);
 
+// Each commit costs etcd, every disk and every node the same CPU time, however many calls it
+// covers. Measurements: journal/pipelined-layers.md.
+constexpr Duration kMaxReportDelay = std::chrono::milliseconds(15);
+
 // A start that no one-call step has caused does not compare the clients' models.
 std::optional<Failure> FindModelMismatch(const Job& job, ClientId client) {
   const ClientDescription& description = job.FindClient(client)->description;
@@ -83,6 +87,7 @@ void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
                 submit.failed_end_index,
                 now_};
   SetTimeout(call, submit.timeout_milliseconds);
+  if (submit.allows_delay) call.report_delay = std::min(kMaxReportDelay, call.inquiry_timeout);
   exchange_.OpenSource(id, caller.connection, caller.client, std::move(submit));
   job_calls->calls.emplace(id.index, std::move(call));
   job_calls->used_end_index = std::max(job_calls->used_end_index, id.index + 1);
@@ -110,6 +115,12 @@ void CallTracker::HandleMessage(const Caller& caller, const Cancel& cancel) {
 
 void CallTracker::HandleMessage(const Caller& caller, const Skip& skip) {
   if (JobCalls* job_calls = OpenJob(caller)) job_calls->skip_index = skip.next_index;
+}
+
+void CallTracker::HandleMessage(const Caller& caller, const AwaitOutcomes& /*message*/) {
+  JobCalls* job_calls = OpenJob(caller);
+  if (job_calls == nullptr) return;
+  for (auto& [index, call] : job_calls->calls) call.report_delay = {};
 }
 
 void CallTracker::FailCall(const CallId& id, OpenCall& call, Failure failure) {
@@ -165,7 +176,8 @@ void CallTracker::DropLostCalls(const Job& job, JobCalls& job_calls) {
 void CallTracker::Poll() {
   for (const CallId& call : exchange_.TakeChangedCalls()) changed_jobs_.insert(call.job);
   for (auto& [id, job_calls] : job_calls_) {
-    if (changed_jobs_.contains(id)) UpdateJob(*jobs_.FindJob(id), job_calls);
+    if (changed_jobs_.contains(id) || now_ >= job_calls.report_time)
+      UpdateJob(*jobs_.FindJob(id), job_calls);
     if (now_ < GetInquiryTime(id, job_calls)) continue;
     auto& [index, call] = *job_calls.calls.begin();
     const bool is_expired = now_ >= call.deadline - call.inquiry_timeout;
@@ -194,7 +206,7 @@ Time CallTracker::GetInquiryTime(JobId job, const JobCalls& job_calls) const {
 Time CallTracker::GetNextDeadline() const {
   Time deadline = changed_jobs_.empty() ? kNever : now_;
   for (const auto& [id, job_calls] : job_calls_)
-    deadline = std::min(deadline, GetInquiryTime(id, job_calls));
+    deadline = std::min({deadline, job_calls.report_time, GetInquiryTime(id, job_calls)});
   return deadline;
 }
 
@@ -204,6 +216,7 @@ void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
     for (auto& [index, call] : job_calls.calls) call.sent = {};
   }
   SendSkipReport(job, job_calls);
+  job_calls.report_time = kNever;
   bool follows_open_dispatch = false;
   bool follows_join = false;
   std::optional<CallIndex> unnoticed_index;
@@ -244,7 +257,7 @@ bool CallTracker::UpdateFailure(const Job& job, const CallId& id, OpenCall& call
   return call.failure.has_value();
 }
 
-void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const CallId& id,
+void CallTracker::AdvanceCall(const Job& job, JobCalls& job_calls, const CallId& id,
                               OpenCall& call) {
   if (!job.is_running) {
     if (id.index == job.next_index) SendReport(job, id, call, ReportKind::kSubmitted);
@@ -269,7 +282,11 @@ void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const C
   if (call.shape.is_two_call && (source.is_delivered || call.stage == Stage::kAfterBarrier)) {
     SendReport(job, id, call, ReportKind::kDelivered);
   }
-  if (source.confirmed) SendReport(job, id, call, ReportKind::kFinished, *source.confirmed);
+  if (!source.confirmed) return;
+  const Time report_time = call.confirmation_time + call.report_delay;
+  if (now_ >= report_time)
+    return SendReport(job, id, call, ReportKind::kFinished, *source.confirmed);
+  job_calls.report_time = std::min(job_calls.report_time, report_time);
 }
 
 void CallTracker::RequestFailure(const Job& job, const CallId& id, OpenCall& call,

@@ -32,6 +32,7 @@ class CallTracker {
   void HandleMessage(const Caller& caller, const Combine& combine);
   void HandleMessage(const Caller& caller, const Cancel& cancel);
   void HandleMessage(const Caller& caller, const Skip& skip);
+  void HandleMessage(const Caller& caller, const AwaitOutcomes& message);
 
   void HandleBarrier(const CallId& call);
   void HandleEpochEnd();
@@ -66,6 +67,7 @@ class CallTracker {
     Duration inquiry_timeout{};
     Time slow_time = kNever;  // When the root is next told that the call is slow.
     Stage stage = Stage::kHeld;
+    Duration report_delay{};  // From the confirmation.
     bool is_combined = false;
     bool has_sent_rejection = false;
     std::optional<Failure> failure;  // Once it is set, the call has no source.
@@ -83,6 +85,7 @@ class CallTracker {
     std::optional<std::uint32_t> version;  // For which messages were sent in this epoch.
     std::optional<CallIndex> skip_index;   // Skip::next_index, until the next submission.
     std::optional<CallIndex> skipped_call;
+    Time report_time = kNever;  // Of the first delayed report.
     std::map<CallIndex, OpenCall> calls;
   };
 
@@ -95,7 +98,7 @@ class CallTracker {
   void UpdateJob(const Job& job, JobCalls& job_calls);
   // Returns whether the call must fail.
   bool UpdateFailure(const Job& job, const CallId& id, OpenCall& call, bool follows_open_dispatch);
-  void AdvanceCall(const Job& job, const JobCalls& job_calls, const CallId& id, OpenCall& call);
+  void AdvanceCall(const Job& job, JobCalls& job_calls, const CallId& id, OpenCall& call);
   void RequestFailure(const Job& job, const CallId& id, OpenCall& call, const Failure& failure,
                       bool follows_open_dispatch);
   void SendReport(const Job& job, const CallId& id, OpenCall& call, ReportKind kind,

@@ -79,6 +79,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
       return calls.HandleMessage(caller, Decode<Combine>(body));
     case Cancel::kType:
       return calls.HandleMessage(caller, Decode<Cancel>(body));
+    case AwaitOutcomes::kType:
+      return calls.HandleMessage(caller, Decode<AwaitOutcomes>(body));
     case Skip::kType:
       return calls.HandleMessage(caller, Decode<Skip>(body));
     case OutcomeQuery::kType:

@@ -43,6 +43,7 @@ enum class ClientMessageType : std::uint8_t {
   kListResultsRequest,
   kDemandRequest,
   kDrainRequest,
+  kAwaitOutcomes,
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -181,8 +182,10 @@ struct Submit {
   std::uint32_t token_count = 0;
   std::vector<ExpertId> expert_ids;  // [token_count, top_k]
   std::vector<float> weights;        // [token_count, top_k]
+  // Nobody waits for the outcome yet, so the node may delay it to share a commit with later calls.
+  bool allows_delay = false;
   HULMESH_FIELDS(index, layer, is_two_call, dtype, label, error_end_index, failed_end_index,
-                 timeout_milliseconds, rejection, token_count, expert_ids, weights)
+                 timeout_milliseconds, rejection, token_count, expert_ids, weights, allows_delay)
 };
 
 // The next whole dispatch rows of a submission, in token order.
@@ -200,6 +203,12 @@ struct Combine {
   CallIndex index = 0;
   std::uint32_t timeout_milliseconds = 0;
   HULMESH_FIELDS(index, timeout_milliseconds)
+};
+
+// Withdraws Submit::allows_delay from all earlier calls.
+struct AwaitOutcomes {
+  static constexpr auto kType = ClientMessageType::kAwaitOutcomes;
+  HULMESH_FIELDS()
 };
 
 // Stops a submitted call and fails it, unless all of this rank's tokens are finished.
