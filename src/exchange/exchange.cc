@@ -148,9 +148,7 @@ Time Exchange::GetNextDeadline() const {
 }
 
 bool Exchange::HasStepInFlight() const {
-  return !active_steps_.empty() || std::ranges::any_of(steps_, [](const auto& entry) {
-    return entry.second->GetOpenTokenCount() > 0;
-  });
+  return !active_steps_.empty() || context_->open_token_count > 0;
 }
 
 StepTelemetry Exchange::GetTelemetry(const CallId& call) const {
@@ -167,11 +165,7 @@ StepProgress Exchange::GetProgress() const {
   return first.value_or(StepProgress{});
 }
 
-std::size_t Exchange::GetOpenTokenCount() const {
-  std::size_t count = 0;
-  for (const auto& [call, step] : steps_) count += step->GetOpenTokenCount();
-  return count;
-}
+std::size_t Exchange::GetOpenTokenCount() const { return context_->open_token_count; }
 
 StepStream* Exchange::FindOrOpenStream(const StepTag& tag) {
   const CallId call = tag.GetCall();

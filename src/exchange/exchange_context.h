@@ -26,6 +26,7 @@ struct ExchangeContext {
 
   MemoryAdmission memory{host, machine};
   MachineSet avoided_hosts;
+  std::size_t open_token_count = 0;                      // Of all relays.
   std::vector<CallId> changed_calls;                     // May have duplicates.
   std::map<std::uint32_t, TwoCallHost*> two_call_hosts;  // By the number in their request ids.
   std::uint32_t two_call_host_count = 0;                 // Since the start.

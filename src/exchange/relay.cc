@@ -48,14 +48,21 @@ void DecodeTerms(std::span<PartialSumView> sums, int hidden_size) {
 }  // namespace
 
 Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
-             Transport& transport, StepTraffic& traffic, RelayListener& listener)
+             Transport& transport, StepTraffic& traffic, RelayListener& listener,
+             std::size_t& total_open_token_count)
     : config_(config),
       machine_(machine),
       transport_(transport),
       stream_(transport.OpenStream(tag)),
       traffic_(traffic),
-      listener_(listener) {
+      listener_(listener),
+      total_open_token_count_(total_open_token_count) {
   stream_.owner = this;
+}
+
+Relay::~Relay() {
+  total_open_token_count_ -= open_token_count_;
+  transport_.CloseStream(stream_);
 }
 
 void Relay::StartToken(std::uint32_t source_handle, std::uint32_t token_index,
@@ -135,6 +142,7 @@ bool Relay::ForwardSum(const CombineHeader& header, const HashedBytes& payload) 
 
 void Relay::CloseEntry(std::uint32_t handle) {
   --open_token_count_;
+  --total_open_token_count_;
   if (entries_[handle].undelivered_count == 0) entries_.Remove(handle);
 }
 
@@ -178,6 +186,7 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   entry.missing_slots = entry.slots;
   entry.undelivered_count = is_two_call ? child_count + 1 : 0;
   ++open_token_count_;
+  ++total_open_token_count_;
 
   const bool is_accepted =
       !local_slots.empty() && listener_.RunExperts({this, handle, header.source, header.token_index,

@@ -55,11 +55,12 @@ class RelayListener {
 class Relay {
  public:
   // The references must outlive the relay. Its destruction drops its queued records.
+  // `total_open_token_count` includes its open tokens.
   Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag, Transport& transport,
-        StepTraffic& traffic, RelayListener& listener);
+        StepTraffic& traffic, RelayListener& listener, std::size_t& total_open_token_count);
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
-  ~Relay() { transport_.CloseStream(stream_); }
+  ~Relay();
 
   [[nodiscard]] static Relay& GetOwner(const StepStream& stream) {
     return *static_cast<Relay*>(stream.owner);
@@ -123,6 +124,7 @@ class Relay {
   std::unordered_map<std::uint32_t, std::vector<UnavailableSlots>>
       unavailable_slots_;  // By handle.
   std::size_t open_token_count_ = 0;
+  std::size_t& total_open_token_count_;
 };
 
 }  // namespace hulmesh

@@ -10,7 +10,6 @@
 namespace hulmesh {
 namespace {
 
-using testing::Each;
 using testing::ElementsAre;
 
 constexpr int kHiddenSize = 4;
@@ -24,7 +23,7 @@ class RelayTest : public testing::Test, public RelayListener {
   RelayTest() {
     for (TestNetwork::Machine& machine : network.machines) {
       Relay& relay = relays.emplace_back(network.config, relays.size(), StepTag{},
-                                         *machine.transport, traffic, *this);
+                                         *machine.transport, traffic, *this, open_token_count);
       machine.streams[{}] = &relay.GetStream();
       machine.handle_step_record = [&relay](StepStream&, Port port, const ReceivedRecord& record) {
         relay.HandleRecords(port, {&record, 1});
@@ -68,6 +67,7 @@ class RelayTest : public testing::Test, public RelayListener {
   const std::vector<RouteNode> nodes{{1, 0}, {1, 1}, {1, 2}, {0, 4}};
   TestNetwork network{{5, 1, 1}};
   StepTraffic traffic;
+  std::size_t open_token_count = 0;
   std::deque<Relay> relays;
   std::array<std::uint32_t, 3> handles{};
   std::vector<MachineId> unavailable_hosts;
@@ -81,7 +81,7 @@ TEST_F(RelayTest, RoundsOnceWhenAllSlotsHaveContributed) {
   AddTerm(0, kOne);
   // 1 + 2^-8 is a tie, which only the exact third term breaks upwards.
   EXPECT_THAT(results, ElementsAre(kOne + 1));
-  EXPECT_THAT(relays, Each(testing::Property(&Relay::GetOpenTokenCount, 0)));
+  EXPECT_EQ(open_token_count, 0);
 }
 
 TEST_F(RelayTest, RejectsSecondContributionForSlot) {

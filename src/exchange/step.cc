@@ -92,12 +92,6 @@ StepTelemetry Step::GetTelemetry() const {
   return telemetry;
 }
 
-std::size_t Step::GetOpenTokenCount() const {
-  std::size_t count = 0;
-  for (const Relay& relay : relays_) count += relay.GetOpenTokenCount();
-  return count;
-}
-
 void Step::PollSource() {
   if (source_->CanBeginRound()) source_->BeginRound(OpenRelay(source_->GetTag()));
   source_->Poll();
@@ -109,7 +103,7 @@ Relay& Step::OpenRelay(const StepTag& tag) {
   }
   RelayListener& listener = *this;
   return relays_.emplace_back(context_.config, context_.machine, tag, context_.transport, *traffic_,
-                              listener);
+                              listener, context_.open_token_count);
 }
 
 bool Step::RunExperts(const ExpertWork& work) {

@@ -27,7 +27,6 @@ class Step final : private RelayListener {
   void EndEpoch();
   [[nodiscard]] CallWait DescribeWait() const;
   [[nodiscard]] StepTelemetry GetTelemetry() const;
-  [[nodiscard]] std::size_t GetOpenTokenCount() const;
 
   // Returns nullptr if this rank has not submitted the call.
   [[nodiscard]] Source* FindSource() const { return source_.get(); }
