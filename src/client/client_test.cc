@@ -185,7 +185,7 @@ class ClientTest : public testing::Test {
   const std::vector<float> weights_ = {1, 1, 1, 1};
   const Bytes one_row_ = MakeRow(kOne);
   const Bytes two_row_ = MakeRow(kTwo);
-  const TemporaryDirectory directory_;
+  TemporaryDirectory directory_;
   std::vector<FileDescriptor> listeners_;
   std::array<std::optional<ScriptedConnection>, kRankCount> nodes_;
   std::optional<Client> client_;
