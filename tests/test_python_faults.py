@@ -124,3 +124,20 @@ def test_unknown_outcome_is_resolved_after_other_groups_have_filled_the_history(
                 other.exchange({})
         outcome = client.get_outcome(step.ticket)
         assert (outcome.step, outcome.is_committed) == expected
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_last_machine_acknowledges_only_if_one_copy_was_requested(copies):
+    with (
+        start_small_cluster("2x1x1", replicas=2, copies=copies, allow_faults=True) as cluster,
+        cluster.connect([0]) as client,
+    ):
+        batches = make_batches(client, 5)
+        cluster.inject_fault("kill", machine=1)
+        if copies == 2:
+            with pytest.raises(hulmesh.StepFailed) as failure:
+                client.exchange(batches)
+            assert failure.value.reason == hulmesh.FailureReason.TOO_FEW_MACHINES
+            cluster.inject_fault("restart", machine=1)
+            wait_for_member_count(cluster, 2)
+        assert_results_equal(client.exchange(batches), batches)

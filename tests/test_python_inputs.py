@@ -292,3 +292,17 @@ def test_ranks_that_disagree_on_the_label_fail_the_step(cluster):
                 step.result()
             assert failure.value.reason == hulmesh.FailureReason.MISMATCH
             assert pickle.loads(pickle.dumps(failure.value)).minimum_label == 7
+
+
+def test_padding_rows_are_zeros_and_are_not_stored():
+    with start_small_cluster("2x2x1", hidden=4096) as cluster, cluster.connect([0]) as client:
+        x, ids, weights = make_batch(client.settings, 4000)
+        ids[1:] = -1
+        result = client.exchange({0: (x, ids, weights)})
+        for output in (result[0].output, client.fetch(result.step, 0).output):
+            np.testing.assert_array_equal(
+                output[:1], compute_expected((x[:1], ids[:1], weights[:1]))
+            )
+            assert output.shape == x.shape and not output[1:].any()
+        paths = [path for path in cluster.state_dir.glob("machines/*/data/**/*") if path.is_file()]
+        assert 0 < sum(np.count_nonzero(np.fromfile(path, np.uint8)) for path in paths) < 100_000

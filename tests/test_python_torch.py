@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import hulmesh
-from python_support import compute_expected, make_batch, start_small_cluster
+from python_support import compute_expected, make_batch, run_script, start_small_cluster
 
 torch = pytest.importorskip("torch")
 
@@ -65,3 +65,20 @@ def test_example_passes_its_own_check(name):
     path = Path(__file__).parent.parent / "examples" / name
     environment = os.environ | {"PYTHONPATH": str(Path(hulmesh.__file__).parent.parent)}
     subprocess.run([sys.executable, path], env=environment, check=True, timeout=300)
+
+
+def test_expert_thread_uses_the_thread_count_of_its_process():
+    script = """
+import torch
+torch.set_num_threads(1)
+matrix = torch.ones(2048, 2048).bfloat16()
+def run_expert(layer, expert, rows):
+    thread_count = len(os.listdir("/proc/self/task"))
+    torch.nn.functional.linear(matrix[:1], matrix)
+    print(len(os.listdir("/proc/self/task")) - thread_count)
+    return rows
+with hulmesh.connect(sys.argv[1], [0], expert_fn=run_expert, tensors=True) as client:
+    client.exchange({0: (torch.ones(1, 64).bfloat16(), [[0, -1, -1, -1]], torch.ones(1, 4))})
+"""
+    with start_small_cluster("1x1x1", expert_mode="client") as cluster:
+        assert run_script(script, cluster.state_dir).stdout == "0\n"

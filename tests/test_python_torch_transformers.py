@@ -118,6 +118,21 @@ def test_fine_tuning_step_has_the_plain_gradients():
     spawn_ranks(RANK_COUNT, check_fine_tuning)
 
 
+def check_lockstep(rank):
+    from hulmesh.transformers import parallelize
+
+    model = parallelize(create_model("qwen3_moe"), lockstep=True)
+    with model.expert_parallelism as parallelism, torch.no_grad():
+        actual = model(make_prompt(rank)).logits.float()
+        parallelism.lockstep = False
+        expected = model(make_prompt(rank)).logits.float()
+        assert ((actual - expected).norm(dim=-1) / expected.norm(dim=-1)).median() < 2**-6
+
+
+def test_lockstep_gives_the_results_of_independent_processes():
+    spawn_ranks(RANK_COUNT, check_lockstep)
+
+
 def check_killed_worker(rank):
     from hulmesh.transformers import parallelize
 

@@ -2,23 +2,31 @@
 
 Usage, with Transformers: PYTHONPATH=build/python taskset -c 0-7 python tools/compare_generate.py
 
-Both use the same processes and weights. The methods of gloo are those of compare_gloo.py. A figure
+Both use the same processes and weights. The methods of gloo are those of compare_gloo.py, and
+those of Hulmesh are parallelize with its defaults and with lockstep=True. A figure
 is the time of a forward pass on the slowest rank, with one new token for each sequence.
 """
 
 import argparse
 import functools
 import os
-import statistics
 import tempfile
-import time
 from pathlib import Path
 from typing import Any
 
 import torch
 import torch.distributed as dist
 import transformers
-from compare_gloo import EXPERT_COUNT, RANK_COUNT, TOP_K, Experts, GlooLayer, start_cluster
+from compare_gloo import (
+    EXPERT_COUNT,
+    RANK_COUNT,
+    TOP_K,
+    Experts,
+    GlooLayer,
+    measure_round,
+    print_case,
+    start_cluster,
+)
 
 from hulmesh.transformers import parallelize
 
@@ -50,22 +58,26 @@ def list_methods(rank: int, model: Any, options: Any) -> dict[str, list[Any]]:
     def run_on_gloo(method: Any, x: Any, ids: Any, weights: Any) -> Any:
         return method(x, ids, weights.float())
 
+    def run_on_cluster(lockstep: bool, method: Any, *batch: Any) -> Any:
+        model.expert_parallelism.lockstep = lockstep
+        return method(*batch)
+
     return {
         "gloo_slots": [functools.partial(run_on_gloo, each.run_gloo_slots) for each in layers],
         "gloo_ranks": [functools.partial(run_on_gloo, each.run_gloo_ranks) for each in layers],
-        "hulmesh": [module.run_on_cluster for module in modules],
+        "default": [
+            functools.partial(run_on_cluster, False, each.run_on_cluster) for each in modules
+        ],
+        "lockstep": [
+            functools.partial(run_on_cluster, True, each.run_on_cluster) for each in modules
+        ],
     }
 
 
-def measure_pass_seconds(model: Any, functions: list[Any], prompts: Any, count: int) -> float:
+def generate_tokens(model: Any, functions: list[Any], prompts: Any, count: int) -> None:
     for layer, function in zip(model.model.layers, functions, strict=True):
         layer.mlp.experts.run_on_cluster = function
-    dist.barrier()
-    start = time.perf_counter()
     model.generate(prompts, max_new_tokens=count, min_new_tokens=count, do_sample=False)
-    seconds = torch.tensor([time.perf_counter() - start])
-    dist.all_reduce(seconds, dist.ReduceOp.MAX)
-    return seconds.item() / count
 
 
 def run_rank(rank: int, options: Any, directory: Path, state_dir: Path) -> None:
@@ -79,19 +91,15 @@ def run_rank(rank: int, options: Any, directory: Path, state_dir: Path) -> None:
     for sequence_count in options.sequences:
         prompts = torch.randint(model.config.vocab_size, (sequence_count, 1))
         count = 24 if sequence_count < 8 else 8 if sequence_count < 128 else 3
-        times: dict[str, list[float]] = {name: [] for name in methods}
-        for _ in range(1 + options.rounds):
+        rounds: dict[str, list[list[float]]] = {name: [] for name in methods}
+        for index in range(1 + options.rounds):
             for name, functions in methods.items():
-                times[name].append(1e3 * measure_pass_seconds(model, functions, prompts, count))
-        # The first round is a warm-up.
-        medians = {name: statistics.median(values[1:]) for name, values in times.items()}
-        gloo_time = min(medians["gloo_slots"], medians["gloo_ranks"])
-        for name, (_, *values) in times.items() if rank == 0 else ():
-            print(
-                f"sequences={sequence_count:<3} {name:10} {medians[name]:7.1f} ms "
-                f"({min(values):.1f}-{max(values):.1f}) {gloo_time / medians[name]:.2f}x gloo",
-                flush=True,
-            )
+                run = functools.partial(generate_tokens, model, functions, prompts, count)
+                values = [each / count for each in measure_round(run, state_dir)]
+                if index > 0:  # The first round is a warm-up.
+                    rounds[name].append(values)
+        if rank == 0:
+            print_case(f"sequences={sequence_count:<3}", rounds)
     model.expert_parallelism.close()
     dist.destroy_process_group()
 

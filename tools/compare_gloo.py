@@ -43,9 +43,10 @@ Tensor = Any
 class Experts:
     """SwiGLU experts, or identities if `intermediate_size` is 0. Creates weights at first use."""
 
+    call_count = 0  # Of run_grouped, in this process.
+
     def __init__(self, hidden_size: int, intermediate_size: int) -> None:
         self.intermediate_size = intermediate_size
-        self.call_count = 0
         generator = torch.Generator().manual_seed(0)
         shapes = [(2 * intermediate_size, hidden_size), (hidden_size, intermediate_size)]
         self._base = [
@@ -64,7 +65,7 @@ class Experts:
     def run_grouped(
         self, layer: int, experts: list[int], counts: list[int], rows: Tensor
     ) -> Tensor:
-        self.call_count += 1
+        Experts.call_count += 1
         if self.intermediate_size == 0:
             return rows
         groups = zip(experts, rows.split(counts), strict=True)
@@ -180,15 +181,15 @@ def measure_cluster_cpu_seconds(state_dir: Path) -> float:
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
-def measure_round(run: Callable[[], None], experts: Experts, state_dir: Path) -> list[float]:
+def measure_round(run: Callable[[], None], state_dir: Path) -> list[float]:
     """Returns milliseconds of wall time, of the ranks' CPU and of the cluster's, and the calls."""
-    cluster_seconds, experts.call_count = measure_cluster_cpu_seconds(state_dir), 0
+    cluster_seconds, Experts.call_count = measure_cluster_cpu_seconds(state_dir), 0
     dist.barrier()
     cpu_start, wall_start = time.process_time(), time.perf_counter()
     run()
     wall = torch.tensor([1e3 * (time.perf_counter() - wall_start)])
-    sums = torch.tensor([1e3 * (time.process_time() - cpu_start), experts.call_count])
-    dist.all_reduce(wall, dist.ReduceOp.MAX)
+    dist.all_reduce(wall, dist.ReduceOp.MAX)  # A rank serves its experts until the last has ended.
+    sums = torch.tensor([1e3 * (time.process_time() - cpu_start), Experts.call_count])
     dist.all_reduce(sums)
     cluster_seconds = measure_cluster_cpu_seconds(state_dir) - cluster_seconds
     return [wall.item(), sums[0].item(), 1e3 * cluster_seconds, sums[1].item()]
@@ -202,7 +203,8 @@ def print_case(title: str, rounds: dict[str, list[list[float]]]) -> None:
         speedup = f"{min(gloo_times) / wall:5.2f}x gloo" if gloo_times else ""
         print(
             f"{title} {name:10} {wall:7.2f} ms ({min(times):.2f}-{max(times):.2f}) {speedup}; "
-            f"CPU ms: ranks {rank_cpu:.1f}, cluster {cluster_cpu:.1f}; {call_count:.0f} batches",
+            f"CPU ms: ranks {rank_cpu:.1f}, cluster {cluster_cpu:.1f}"
+            + (f"; {call_count:.0f} batches" if call_count else ""),
             flush=True,
         )
 
@@ -241,9 +243,7 @@ def run_rank(rank: int, options: Any, hidden_size: int, store_path: str, state_d
         for _ in range(options.rounds):
             for name, method in methods.items():
                 run = functools.partial(layer.run_layers, method, inputs, count)
-                rounds[name].append(
-                    [each / count for each in measure_round(run, experts, state_dir)]
-                )
+                rounds[name].append([each / count for each in measure_round(run, state_dir)])
         if rank == 0:
             print_case(f"hidden={hidden_size} tokens={token_count:<3}", rounds)
     dist.barrier()

@@ -79,6 +79,9 @@ class Worker:
                 # The mode belongs to a thread, so the caller's does not reach the expert threads.
                 if torch.is_grad_enabled():
                     torch.set_grad_enabled(False)
+                    # Applies the caller's thread count. Until then, matrix products on a new
+                    # thread start a thread for each core.
+                    torch.get_num_threads()
             rows = unpack_rows(packed, is_fp8, hidden_size, self.as_tensor)
             row_count = (rows[0] if is_fp8 else rows).shape[0]
             if self.expert_fn is not None:

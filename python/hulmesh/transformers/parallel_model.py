@@ -69,6 +69,7 @@ class ExpertParallelism:
 
     def __init__(self, model: Any, source: WeightSource, is_source_kept: bool) -> None:
         self.model = model
+        self.lockstep = False
         self._modules = list(find_experts_modules(model).values())
         self._source = source
         self._is_source_kept = is_source_kept
@@ -230,8 +231,9 @@ class ExpertParallelism:
     ) -> torch.Tensor:
         rank, batch = self._rank, (x.bfloat16(), ids, weights)
         # Once weights change, a layer must wait until all processes have finished their updates.
-        if self._modules[layer].training and (self._is_trained or torch.is_grad_enabled()):
-            self._is_trained = True
+        is_training = self._modules[layer].training
+        self._is_trained |= is_training and torch.is_grad_enabled()
+        if self.lockstep or (is_training and self._is_trained):
             handle = self._group_client.dispatch({rank: batch}, layer)
             terms = {rank: run_experts(self._run_experts, layer, handle[rank])}
             step = self._group_client.submit_combine(terms, handle)
@@ -256,6 +258,7 @@ def parallelize(
     checkpoint: str | os.PathLike[str] | None = None,
     group: Any = None,
     replicas: int = 1,
+    lockstep: bool = False,
     model_id: str | None = None,
     timeout: float = 600,
 ) -> Any:
@@ -273,6 +276,9 @@ def parallelize(
         group: The processes; by default all of `torch.distributed`, or else those of the variables
             RANK and WORLD_SIZE, which `torchrun` sets. Rank r is machine r.
         replicas: The number of processes with each expert, if they start the cluster.
+        lockstep: Runs each expert once a layer, for the tokens of all processes, which saves CPU
+            time (journal/whole-models.md). Off by default, since all processes must then run the
+            same number of forward passes, and the death of one refuses tokens in that layer.
         model_id: Identifies the experts' weights; by default a hash of one row of each.
         timeout: Seconds for the other processes to load their experts, and for each layer.
     """
@@ -298,6 +304,7 @@ def parallelize(
         group = torch.distributed.group.WORLD
     rank, size = _get_rank_and_size(group)
     parallelism = ExpertParallelism(model, source, checkpoint is not None)
+    parallelism.lockstep = lockstep
     del layers, source
     try:
         state_dir = state_dir or os.environ.get("HULMESH_STATE_DIR")
