@@ -1,53 +1,85 @@
-// Runs named workloads through the production planner with any RoutingOptions, over several seeds,
-// and prints one row per workload. The figures in docs/routing.md and journal/ come from it:
+// Runs scenarios through the production routers with any RoutingOptions, and prints one row per
+// scenario and a summary. The figures in docs/routing.md and journal/ come from it:
 //
 //   ninja -C build routing_study
-//   build/bin/routing_study reference many_hot --seeds 10 --set feed_forward_gain 0
+//   build/bin/routing_study reference many_hot --seeds 10 --set link_noise 0.03
+//   build/bin/routing_study random --seeds 32 --optimize
+//
+// A scenario is a named workload, or a directory with trace.npy, placement.json and scenario.json,
+// which has "torus" and may have "experts" and "achievable", a load ratio for each step.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "base/parallel.h"
+#include "io/files.h"
 #include "routing/link_graph.h"
-#include "routing/step_accounting.h"
-#include "routing_option_names.h"
+#include "topology/placement_file.h"
 #include "topology/topology_builders.h"
 #include "workload/detour_model.h"
 #include "workload/plan_runner.h"
+#include "workload/random.h"
 #include "workload/static_weights.h"
-#include "workload/step_metrics.h"
-#include "workload/workload.h"
+#include "workload/trace.h"
 
 namespace hulmesh {
 namespace {
 
-struct StudySettings {
+const std::map<std::string, float RoutingOptions::*> kOptionFields{
+    {"link_noise", &RoutingOptions::link_noise},
+    {"lookahead_weight", &RoutingOptions::lookahead_weight},
+    {"candidate_count", &RoutingOptions::candidate_count},
+    {"turn_cost", &RoutingOptions::turn_cost},
+    {"phase_rms", &RoutingOptions::phase_rms},
+    {"overlap_rms", &RoutingOptions::overlap_rms},
+    {"prior_exponent", &RoutingOptions::prior_exponent},
+    {"elasticity", &RoutingOptions::elasticity},
+    {"averaged_token_count", &RoutingOptions::averaged_token_count},
+    {"sample_size", &RoutingOptions::sample_size},
+    {"solver_gain", &RoutingOptions::solver_gain},
+    {"known_batch_count", &RoutingOptions::known_batch_count},
+    {"min_wave_milliseconds", &RoutingOptions::min_wave_milliseconds},
+    {"wave_spacing", &RoutingOptions::wave_spacing},
+    {"paced_share", &RoutingOptions::paced_share},
+};
+
+struct Settings {
   std::string topology;
   std::string policy = "adaptive";
+  std::string link_rate = "50Mbit";
   std::optional<int> token_count;
-  std::optional<int> layer_count;
   int first_seed = 1;
-  int seed_count = 2;
-  int step_count = 5;
-  int thread_count = 1;
+  int seed_count = 1;
+  int step_count = 4;
+  double hop_milliseconds = 1.5;
+  double skew_milliseconds = 0;
+  // From step 1: "random", or "both", "outbound", "inbound" or "undetected" for a slow link at the
+  // busiest host.
+  std::string fault;
+  double slow_fraction = 0.1;
   int steiner_sample_count = 0;
-  float slow_link_fraction = 0;
-  bool is_undetected = false;
-  bool is_one_way = false;
-  bool is_inbound = false;
-  bool has_equal_weights = false;
-  bool print_steps = false;
+  bool compresses_rows = false;
+  bool optimizes = false;
+  bool is_quiet = false;
   RoutingOptions options;
 };
 
 struct StepResult {
-  StepMetrics metrics;
-  PlannedTraffic traffic;
-  double other_link_ratio = 0;  // The busiest link that leaves no busy host, over the switch.
+  double load_ratio = 0;
+  double overlapped_ratio = 0;
+  double peak_over_mean = 0;
+  double achievable_ratio = kUndefined;
+  double busiest_link_seconds = 0;
   double exact_tree_size = 0;
+  PlannedTraffic traffic;
+
+  [[nodiscard]] double GetExcess() const {
+    return load_ratio / std::fmax(kPromisedLoadRatio, 1.1 * achievable_ratio);
+  }
 };
 
 // Returns the link count of the smallest tree from `source` to any host of each of `experts`
@@ -78,189 +110,232 @@ int ComputeExactTreeSize(const LinkGraph& graph, const Placement& placement, int
   return sizes.back()[source];
 }
 
+// Requires equal batches without padding.
 double SampleExactTreeSize(const LinkGraph& graph, const Placement& placement,
                            const StepTokens& tokens, int sample_count) {
   double sum = 0;
   for (int sample = 0; sample < sample_count; ++sample) {
     const auto source = static_cast<MachineId>(sample % tokens.GetMachineCount());
-    const std::size_t index = sample / tokens.GetMachineCount();
-    Require(index < tokens.GetTokenCount(source), "machine {} has too few tokens to sample",
-            source);
+    const std::size_t index = sample / tokens.GetMachineCount() % tokens.GetTokenCount(source);
     sum += ComputeExactTreeSize(graph, placement, tokens.layer, source,
                                 tokens.GetToken(source, index));
   }
   return sum / std::max(sample_count, 1);
 }
 
-// Returns the copies that each machine receives if replicas share them equally.
-std::vector<double> CountCopies(const Placement& placement, const StepTokens& tokens) {
+Fault DrawFault(const Settings& settings, const ClusterConfig& config, const Placement& placement,
+                const StepTokens& tokens, std::uint64_t seed) {
   std::vector<double> copy_counts(tokens.GetMachineCount());
   for (const std::vector<ExpertId>& batch : tokens.expert_ids) {
     for (const ExpertId expert : batch) {
+      if (expert == kNoExpert) continue;
       const std::span<const MachineId> hosts = placement.GetHosts(tokens.layer, expert);
       for (const MachineId host : hosts)
         copy_counts[host] += 1.0 / static_cast<double>(hosts.size());
     }
   }
-  return copy_counts;
-}
-
-LinkId FindBusiestPort(const Placement& placement, const StepTokens& tokens) {
-  const std::vector<double> copy_counts = CountCopies(placement, tokens);
-  return MakeLinkId(std::ranges::max_element(copy_counts) - copy_counts.begin(), 2);
-}
-
-// Returns the bytes of the busiest link whose sender's own results fill less than half of the
-// busiest such port.
-double FindOtherLinkBytes(const Placement& placement, const StepTokens& tokens,
-                          const PlannedTraffic& traffic) {
-  const std::vector<double> copy_counts = CountCopies(placement, tokens);
-  const double threshold = std::ranges::max(copy_counts) / 2;
-  std::uint64_t bytes = 0;
-  for (LinkId link = 0; link < traffic.dispatch_bytes.size(); ++link) {
-    if (copy_counts[GetSender(link)] >= threshold) continue;
-    bytes = std::max(bytes, traffic.dispatch_bytes[link] + traffic.combine_bytes[link]);
+  Fault fault{.kind = FaultKind::kSlowLink,
+              .machine = static_cast<MachineId>(std::ranges::max_element(copy_counts) -
+                                                copy_counts.begin()),
+              .port = 2,
+              .fraction = settings.slow_fraction,
+              .is_one_way = settings.fault == "outbound" || settings.fault == "inbound"};
+  if (settings.fault == "inbound") {
+    const Endpoint far_end = config.topology.GetEndpoint(MakeLinkId(fault.machine, fault.port));
+    fault.machine = far_end.machine;
+    fault.port = far_end.port;
+  } else if (settings.fault == "random") {  // Half of these are at the busiest host.
+    Random random(seed, RandomStream::kScenario, {1});
+    fault.kind = std::array{FaultKind::kSlowLink, FaultKind::kCutLink,
+                            FaultKind::kKill}[random.DrawIndex(3)];
+    fault.port = random.DrawIndex(kPortCount);
+    fault.fraction = std::array{0.1, 0.1, 0.25, 0.5}[random.DrawIndex(4)];
+    if (random.DrawIndex(2) == 0) fault.machine = random.DrawIndex(config.GetMachineCount());
   }
-  return static_cast<double>(bytes);
+  return fault;
 }
 
-std::vector<StepResult> RunWorkload(const StudySettings& settings, const WorkloadSpec& spec) {
-  ClusterConfig config = MakeWorkloadConfig(spec);
+std::vector<StepResult> RunScenario(const Settings& settings, const std::string& name,
+                                    std::uint64_t seed) {
+  ClusterConfig config;
+  std::unique_ptr<Workload> workload;
+  std::vector<double> achievable_ratios;
+  std::size_t step_count = settings.step_count;
+  if (std::filesystem::is_directory(name)) {
+    const auto scenario = nlohmann::json::parse(ReadWholeFile(name + "/scenario.json"));
+    const Trace trace(name + "/trace.npy");
+    config = {.topology = MakeTopology(scenario.at("torus").get<std::string>()),
+              .expert_count = scenario.value("experts", config.expert_count),
+              .top_k = trace.GetTopK(),
+              .layer_count = trace.GetLayerCount().value_or(1),
+              .dispatch_dtype = DispatchDtype::kFp8};
+    config.placement =
+        LoadPlacementFileFor(name + "/placement.json", config.topology, config.layer_count);
+    workload = trace.MakeWorkload(config);
+    step_count = trace.GetStepCount();
+    if (settings.fault.empty()) achievable_ratios = scenario.value("achievable", achievable_ratios);
+  } else {
+    const WorkloadSpec spec{name, settings.token_count, seed};
+    config = MakeWorkloadConfig(spec);
+    if (!settings.topology.empty()) config.topology = MakeTopology(settings.topology);
+    config.layer_count = 1;
+    config.placement = MakeWorkloadPlacement(spec, config);
+    workload = MakeWorkload(spec, config);
+  }
+  config.compresses_rows = settings.compresses_rows;
   config.policy = ParsePolicy(settings.policy);
-  if (!settings.topology.empty()) config.topology = MakeTopology(settings.topology);
-  config.layer_count = settings.layer_count.value_or(config.layer_count);
-  config.placement = MakeWorkloadPlacement(spec, config);
-  if (!settings.has_equal_weights) TuneStaticWeights(config);
+  config.link_bytes_per_second = ParseLinkRate(settings.link_rate);
+  TuneStaticWeights(config);
   const Placement placement = config.MakePlacement();
-  const std::unique_ptr<Workload> workload = MakeWorkload(spec, config);
-  StepAccounting accounting(config, EstimateSumSizes(config), settings.thread_count,
-                            settings.options);
-  NetworkView view = MakeHealthyView(config.topology);
-  std::vector<StepResult> results;
-  for (int step = 0; step < settings.step_count; ++step) {
-    if (settings.slow_link_fraction > 0 && step == settings.step_count / 3) {
-      const LinkId link = FindBusiestPort(placement, workload->GenerateStep(step));
-      if (!settings.is_inbound) view.link_capacities[link] = settings.slow_link_fraction;
-      if (!settings.is_one_way) {
-        view.link_capacities[config.topology.GetReverseLink(link)] = settings.slow_link_fraction;
-      }
-      accounting.SetView(view, settings.is_undetected);
-    } else if (settings.slow_link_fraction > 0 && step == 2 * settings.step_count / 3 &&
-               !settings.is_undetected) {
-      view = MakeHealthyView(config.topology);
-      accounting.SetView(view);
+  const auto convert_milliseconds = [](double count) {
+    return Duration(static_cast<std::int64_t>(1e6 * count));
+  };
+  StepAccounting accounting(config, {.hop_latency = convert_milliseconds(settings.hop_milliseconds),
+                                     .start_skew = convert_milliseconds(settings.skew_milliseconds),
+                                     .routing = settings.options});
+  FaultState faults(config.topology);
+  std::vector<StepResult> results(step_count);
+  for (std::size_t step = 0; step < step_count; ++step) {
+    StepTokens tokens = workload->GenerateStep(step);
+    if (step == 1 && !settings.fault.empty()) {
+      faults.ApplyFault(
+          DrawFault(settings, config, placement, tokens, seed + std::hash<std::string>()(name)));
+      accounting.SetView(faults.ComputeView(), settings.fault == "undetected");
     }
-    const StepTokens tokens = workload->GenerateStep(step);
-    StepResult& result = results.emplace_back();
+    const NetworkView view = faults.ComputeView();
+    RemoveTokensOfDeadMachines(view.members, tokens);
+    StepResult& result = results[step];
     PlannedTraffic& traffic = result.traffic = accounting.RunStep(tokens.layer, tokens.GetSpans());
-    ModelDetours(config, view, traffic);
-    result.metrics = ComputeStepMetrics(
-        config, placement, view, tokens,
-        {traffic.dispatch_bytes, traffic.combine_bytes, traffic.tree_link_count});
-    result.other_link_ratio =
-        FindOtherLinkBytes(placement, tokens, traffic) / result.metrics.switch_loads.overlapped;
+    if (settings.fault != "undetected") ModelDetours(config, view, traffic);
+    ClearRefusedTokens(placement, view.members, tokens);
+    const StepMetrics metrics = ComputeStepMetrics(config, placement, view, tokens,
+                                                   {traffic.dispatch_bytes, traffic.combine_bytes});
+    result.load_ratio = metrics.load_ratio;
+    result.overlapped_ratio = metrics.overlapped_ratio;
+    result.peak_over_mean = metrics.busiest_link_load / metrics.mean_link_bytes;
+    result.busiest_link_seconds =
+        DivideOrNan(metrics.busiest_link_load, config.link_bytes_per_second);
+    if (settings.optimizes && metrics.load_ratio > kPromisedLoadRatio) {
+      result.achievable_ratio = ComputeAchievableRatio(config, *metrics.problem);
+    } else if (step < achievable_ratios.size()) {
+      result.achievable_ratio = achievable_ratios[step];
+    }
     result.exact_tree_size = SampleExactTreeSize(LinkGraph(config.topology, view), placement,
                                                  tokens, settings.steiner_sample_count);
-    result.traffic.dispatch_bytes = result.traffic.combine_bytes = std::vector<std::uint64_t>();
   }
   return results;
 }
 
-void PrintRow(const std::string& label, std::span<const StepResult> results) {
-  // Formats the mean of `get_value` over the steps, and optionally its maximum.
-  const auto format_column = [&](int precision, bool with_maximum, auto get_value) {
-    std::vector<double> values;
-    for (const StepResult& result : results) {
-      values.push_back(static_cast<double>(get_value(result.metrics, result.traffic, result)));
-    }
-    const double mean =
-        std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
-    fmt::print(" {:5.{}f}", mean, precision);
-    if (with_maximum) fmt::print("/{:.{}f}", std::ranges::max(values), precision);
-  };
-  fmt::print("{:18}", label);
-  format_column(3, true, [](auto& metrics, auto&, auto&) { return metrics.load_ratio; });
-  format_column(3, true, [](auto& metrics, auto&, auto&) {
-    return metrics.load_ratio / metrics.bound.ratio;
-  });
-  format_column(3, true, [](auto& metrics, auto&, auto&) { return metrics.overlapped_ratio; });
-  format_column(3, false, [](auto& metrics, auto&, auto&) { return metrics.dispatch_ratio; });
-  format_column(3, false, [](auto&, auto&, auto& result) { return result.other_link_ratio; });
-  format_column(3, true, [](auto& metrics, auto&, auto&) {
-    return metrics.busiest_link_load / metrics.mean_link_bytes;
-  });
-  format_column(2, false, [](auto& metrics, auto&, auto&) { return metrics.links_per_token; });
-  format_column(2, false, [](auto&, auto&, auto& result) { return result.exact_tree_size; });
-  format_column(1, false, [](auto&, auto& traffic, auto&) {
-    return 1.0 * traffic.tree_depth_sum / traffic.token_count;
-  });
-  format_column(0, false, [](auto&, auto& traffic, auto&) { return traffic.max_tree_depth; });
-  format_column(1, false, [](auto&, auto& traffic, auto&) { return traffic.round_count; });
-  format_column(2, false, [](auto&, auto& traffic, auto&) {
-    return 1e6 * traffic.planner_seconds / traffic.token_count;
-  });
-  format_column(2, false,
-                [](auto&, auto& traffic, auto&) { return 1e3 * traffic.controller_seconds; });
-  fmt::print("\n");
+template <typename Getter>
+std::vector<double> Collect(std::span<const StepResult> results, Getter get_value) {
+  std::vector<double> values;
+  for (const StepResult& result : results)
+    values.push_back(static_cast<double>(std::invoke(get_value, result)));
+  return values;
 }
 
-void RunStudy(const StudySettings& settings, const std::vector<std::string>& workloads) {
-  const std::size_t seed_count = settings.seed_count;
-  std::vector<std::vector<StepResult>> runs(workloads.size() * seed_count);
+template <typename Getter>
+double ComputeMean(std::span<const StepResult> results, Getter get_value) {
+  const std::vector<double> values = Collect(results, get_value);
+  return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
+}
+
+std::string FormatMeans(std::span<const StepResult> results) {
+  const auto get_mean = [&](auto get_value) { return ComputeMean(results, get_value); };
+  const auto get_traffic_mean = [&](auto field) {
+    return get_mean([&](const StepResult& result) { return result.traffic.*field; });
+  };
+  const double token_count = get_traffic_mean(&PlannedTraffic::token_count);
+  return fmt::format(
+      "load {:.3f} overlapped {:.3f} peak/mean {:.3f} links {:.2f} (exact {:.2f}) depth {:.1f} "
+      "link {:.3f} s, sent {:.3f} s, waves {:.0f} control {:.1f} MB cpu {:.2f} s",
+      get_mean(&StepResult::load_ratio), get_mean(&StepResult::overlapped_ratio),
+      get_mean(&StepResult::peak_over_mean),
+      get_traffic_mean(&PlannedTraffic::tree_link_count) / token_count,
+      get_mean(&StepResult::exact_tree_size),
+      get_traffic_mean(&PlannedTraffic::tree_depth_sum) / token_count,
+      get_mean(&StepResult::busiest_link_seconds), get_traffic_mean(&PlannedTraffic::send_seconds),
+      get_traffic_mean(&PlannedTraffic::wave_count),
+      get_traffic_mean(&PlannedTraffic::control_bytes) / 1e6,
+      get_traffic_mean(&PlannedTraffic::planner_seconds));
+}
+
+// "Top" is the mean excess of the worst quarter.
+std::string FormatMisses(std::span<const StepResult> results) {
+  std::vector<double> excesses = Collect(results, &StepResult::GetExcess);
+  std::ranges::sort(excesses, std::greater());
+  const std::size_t top_count = (excesses.size() + 3) / 4;
+  return fmt::format(
+      "{} of {} above the limit, worst {:.3f}, top {:.3f}",
+      std::ranges::count_if(excesses, [](double excess) { return excess > 1; }), excesses.size(),
+      excesses.front(),
+      std::reduce(excesses.begin(), excesses.begin() + static_cast<std::ptrdiff_t>(top_count)) /
+          static_cast<double>(top_count));
+}
+
+void RunStudy(const Settings& settings, const std::vector<std::string>& names) {
+  std::vector<std::vector<StepResult>> runs(names.size() * settings.seed_count);
   RunInParallel(runs.size(), [&](std::size_t index) {
-    runs[index] = RunWorkload(settings, {workloads[index / seed_count], settings.token_count,
-                                         settings.first_seed + index % seed_count});
+    runs[index] = RunScenario(settings, names[index / settings.seed_count],
+                              settings.first_seed + index % settings.seed_count);
   });
-  fmt::print(
-      "{:18} {:>11} {:>11} {:>11} dispt other {:>11} links exact depth  max rounds us/token "
-      "root_ms\n",
-      "mean/max", "load_ratio", "load/bound", "overlapped", "busy/mean");
-  for (std::size_t workload = 0; workload < workloads.size(); ++workload) {
-    const auto seeds = std::span(runs).subspan(workload * seed_count, seed_count);
-    std::vector<StepResult> all_results;
-    for (int step = 0; step < settings.step_count; ++step) {
-      for (const std::vector<StepResult>& run : seeds) all_results.push_back(run[step]);
-      if (settings.print_steps) {
-        PrintRow(fmt::format("  step {}", step), std::span(all_results).last(seed_count));
-      }
-    }
-    PrintRow(workloads[workload], all_results);
+  std::vector<StepResult> first_steps;
+  std::vector<StepResult> later_steps;
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    const std::vector<StepResult>& run = runs[index];
+    first_steps.push_back(run.front());
+    later_steps.insert(later_steps.end(), run.begin() + 1, run.end());
+    if (settings.is_quiet) continue;
+    fmt::print("{} {}: {:.3f} excess {:.2f} {}\n", names[index / settings.seed_count],
+               settings.first_seed + index % settings.seed_count,
+               fmt::join(Collect(run, &StepResult::load_ratio), " "),
+               fmt::join(Collect(run, &StepResult::GetExcess), " "), FormatMeans(run));
+    if (settings.optimizes)
+      fmt::print("  achievable {:.3f}\n",
+                 fmt::join(Collect(run, &StepResult::achievable_ratio), " "));
   }
+  fmt::print("first steps: {}", FormatMisses(first_steps));
+  if (!later_steps.empty()) fmt::print("; later: {}", FormatMisses(later_steps));
+  later_steps.insert(later_steps.end(), first_steps.begin(), first_steps.end());
+  fmt::print("; {}\n", FormatMeans(later_steps));
 }
 
 }  // namespace
 }  // namespace hulmesh
 
 int main(int argc, char** argv) try {
-  hulmesh::StudySettings settings;
-  std::vector<std::string> workloads;
-  std::vector<std::pair<std::string, float>> overrides;
-  CLI::App app("Measures the routing policies on named workloads");
-  app.add_option("workloads", workloads)->required();
-  app.add_option("--topology", settings.topology, "Replaces the workload's torus");
+  hulmesh::Settings settings;
+  std::vector<std::string> names;
+  std::vector<std::pair<std::string, std::string>> assignments;
+  CLI::App app("Compares variants of the router");
+  app.add_option("scenarios", names)->required();
+  app.add_option("--set", assignments, "A field of RoutingOptions and its value")
+      ->allow_extra_args(false);
+  app.add_option("--topology", settings.topology);
   app.add_option("--policy", settings.policy);
+  app.add_option("--link-rate", settings.link_rate);
   app.add_option("--tokens", settings.token_count);
-  app.add_option("--layers", settings.layer_count);
   app.add_option("--first-seed", settings.first_seed);
-  app.add_option("--seeds", settings.seed_count)->check(CLI::PositiveNumber);
-  app.add_option("--steps", settings.step_count)->check(CLI::PositiveNumber);
-  app.add_option("--threads", settings.thread_count, "Threads for each workload and seed");
-  app.add_option("--steiner-samples", settings.steiner_sample_count, "Exact trees per step");
-  app.add_option("--slow-link", settings.slow_link_fraction,
-                 "Capacity of a link of the busiest host in the second third of the steps");
-  app.add_flag("--one-way", settings.is_one_way, "Slows only the link that leaves the host");
-  app.add_flag("--inbound", settings.is_inbound, "Slows only the link that enters the host")
-      ->excludes("--one-way");
-  app.add_flag("--undetected", settings.is_undetected,
-               "The slow link stays slow, and only its queue shows it");
-  app.add_flag("--equal-weights", settings.has_equal_weights, "Does not tune static_tree");
-  app.add_flag("--print-steps", settings.print_steps);
-  app.add_option("--set", overrides, "A field of RoutingOptions and its value");
+  app.add_option("--seeds", settings.seed_count);
+  app.add_option("--steps", settings.step_count);
+  app.add_option("--hop-ms", settings.hop_milliseconds, "Latency of a routing message on one hop");
+  app.add_option("--skew-ms", settings.skew_milliseconds, "Time within which the sources start");
+  app.add_option("--fault", settings.fault)
+      ->check(CLI::IsMember({"random", "both", "outbound", "inbound", "undetected"}));
+  app.add_option("--fraction", settings.slow_fraction);
+  app.add_option("--steiner-samples", settings.steiner_sample_count);
+  app.add_flag("--optimize", settings.optimizes, "Take the limit from the offline optimizer");
+  app.add_flag("--compress", settings.compresses_rows);
+  app.add_flag("--quiet", settings.is_quiet, "Print only the summary");
   CLI11_PARSE(app, argc, argv);
-  for (const auto& [name, value] : overrides) hulmesh::FindOption(settings.options, name) = value;
-  hulmesh::RunStudy(settings, workloads);
+  for (const auto& [name, value] : assignments) {
+    hulmesh::Require(hulmesh::kOptionFields.contains(name),
+                     "--set {} is not a field of RoutingOptions", name);
+    settings.options.*hulmesh::kOptionFields.at(name) = std::stof(value);
+  }
+  hulmesh::RunStudy(settings, names);
   return 0;
 } catch (const std::exception& error) {
-  fmt::print(stderr, "{}\n", error.what());
+  fmt::print(stderr, "routing_study: {}\n", error.what());
   return 1;
 }

@@ -88,9 +88,10 @@ def test_replays_trace_with_unused_and_repeated_slots(run_report, tmp_path):
     assert_all_verified(run_report("bench", *flags, "--torus", "2x2x2", "--steps", 5, *UNLIMITED))
 
 
-def test_report_is_consistent_with_kernel_link_rate_and_planner(run_report):
+@pytest.mark.parametrize("compression", ["on", "off"])
+def test_report_is_consistent_with_kernel_link_rate_and_planner(run_report, compression):
     flags = ("--torus", "4x4x2", "--experts", 16, "--top-k", 4, "--tokens", 500, "--steps", 3)
-    flags += ("--compression", "off")
+    flags += ("--compression", compression)
     report = run_report("bench", *flags, "--link-rate", "50Mbit")
     assert_all_verified(report)
     summary = report["summary"]

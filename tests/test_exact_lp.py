@@ -136,7 +136,7 @@ def test_bound_is_below_optimum_and_planner_is_above(run_hulmesh, tmp_path, case
     (tmp_path / "placement.json").write_text(json.dumps({"physical_to_logical_map": [row]}))
     capacities = np.ones(len(LINKS))
     flags = f"--torus 4x3x3 --experts {len(hosts)} --layers 1 --steps 12 --copies 1"
-    flags += f" --hidden {HIDDEN_SIZE} --dispatch-dtype bf16"
+    flags += f" --hidden {HIDDEN_SIZE} --dispatch-dtype bf16 --compression off --optimize 0"
     flags += " --trace trace.npy --placement placement.json --json report.json"
     if has_slow_link:
         capacities[[LINK_IDS[0, 1], LINK_IDS[1, 0]]] = 0.25

@@ -12,7 +12,8 @@ TRACE_FLAGS = ("--torus", "3x2x1", "--layers", 2)
 
 @pytest.fixture
 def run_plan(run_hulmesh, tmp_path):
-    def run_command(*flags):
+    def run_command(*flags, compression="off"):
+        flags += ("--compression", compression)
         run_hulmesh("plan", *flags, "--json", "report.json", cwd=tmp_path)
         return json.loads((tmp_path / "report.json").read_text())
 
@@ -48,6 +49,39 @@ def test_step_above_promise_names_its_limit(run_plan):
     step = report["steps"][0]
     assert report["summary"]["load_promise_missed_steps"] == [0]
     assert f"above 1.2: the {step['bound_limit']} limit is" in step["load_promise_note"]
+
+
+def test_miss_is_blamed_on_routing_or_on_the_placement(run_plan):
+    flags = ("--torus", "4x4x4", "--experts", 32, "--steps", 1)
+    (baseline,) = run_plan(*flags, "--policy", "dimension_order")["steps"]
+    assert baseline["bound_ratio"] <= baseline["achievable_ratio"] <= 1.1
+    assert baseline["load_promise_cause"] == "routing"
+    (uniform,) = run_plan("--workload", "uniform", "--torus", "4x4x4", "--steps", 1)["steps"]
+    assert 1.2 < uniform["achievable_ratio"] <= uniform["load_ratio"]
+    assert uniform["load_promise_cause"] == "placement"
+    assert "is achievable; cause: placement" in uniform["load_promise_note"]
+
+
+@pytest.mark.parametrize("seed", range(101, 107))
+def test_random_scenario_is_within_the_limit(run_plan, seed):
+    """The limit is 1.2, or 1.1 times the achievable ratio if that is more."""
+    for step in run_plan("--workload", "random", "--seed", seed, "--steps", 2)["steps"]:
+        assert step["load_ratio"] <= max(1.2, 1.1 * (step["achievable_ratio"] or 0))
+
+
+@pytest.mark.parametrize("kind", ["slow_link,direction=+y", "cut_link,direction=+y", "kill"])
+def test_is_within_the_limit_from_the_second_step_after_a_fault(run_plan, kind):
+    flags = ("--workload", "hot_ring", "--torus", "4x4x4", "--experts", 64, "--steps", 3)
+    step = run_plan(*flags, "--fault", f"step=1,machine=0,kind={kind}")["steps"][-1]
+    assert step["load_ratio"] <= max(1.2, 1.1 * (step["achievable_ratio"] or 0))
+
+
+def test_compression_lowers_link_bytes_and_the_bound_but_not_the_switch(run_plan):
+    flags = ("--torus", "4x4x4", "--experts", 32, "--steps", 1)
+    plain, compressed = (run_plan(*flags, compression=mode)["steps"][0] for mode in ("off", "on"))
+    assert compressed["switch_link_bytes"] == plain["switch_link_bytes"]
+    assert compressed["busiest_link_bytes"] < 0.8 * plain["busiest_link_bytes"]
+    assert compressed["bound_ratio"] <= compressed["load_ratio"] < plain["bound_ratio"]
 
 
 def test_dead_machine_has_no_tokens_or_traffic(run_plan):

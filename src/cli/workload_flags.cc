@@ -55,6 +55,8 @@ WorkloadFlags::WorkloadFlags(CLI::App& command)
           "[,wipe][,at=dispatch|combine|commit][,delay=SECONDS], with the kinds of `hulmesh fault`")
       ->default_str("")
       ->group(kGroup);
+  command.add_option("--optimize", optimized_step_count_, "Finds the achievable load ratio of this many steps above 1.2, with an offline optimizer")->check(CLI::NonNegativeNumber)->group(kGroup);
+  command.add_flag("--optimize-all", optimizes_all_steps_, "Does so for every step")->group(kGroup);
   command.add_option("--json", json_path_, "Writes the full report to this file")->group(kGroup);
 }
 
@@ -97,7 +99,7 @@ ClusterConfig WorkloadFlags::MakeTraceConfig() const {
 
 Scenario WorkloadFlags::CompleteScenario(ClusterConfig config) const {
   Require(step_count_.value_or(1) > 0, "--steps {} must be positive", step_count_.value_or(1));
-  Scenario scenario{.config = std::move(config), .spec = spec_, .trace_path = trace_path_};
+  Scenario scenario{.config = std::move(config), .spec = spec_, .trace_path = trace_path_, .optimized_step_count = optimized_step_count_, .optimizes_all_steps = optimizes_all_steps_};
   if (trace_path_.empty()) {
     scenario.workload = MakeWorkload(spec_, scenario.config);
     scenario.step_count = std::max(kMinDefaultStepCount, scenario.config.layer_count);

@@ -44,6 +44,8 @@ class WorkloadFlags {
   std::optional<int> step_count_;
   std::vector<std::string> fault_texts_;
   std::string json_path_;
+  std::uint64_t optimized_step_count_ = 4;
+  bool optimizes_all_steps_ = false;
 };
 
 // Prints the step's line at once, also to a pipe.

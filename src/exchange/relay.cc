@@ -159,12 +159,11 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
     for (unsigned ports = reader.ReadNode(local_slots); ports != 0; ports &= ports - 1) {
       ++child_count;
       const Port port = std::countr_zero(ports);
-      const SlotMask earlier_slots = reader.GetSlots();
       const ByteView subtree = reader.ReadSubtree();
       const std::size_t size = sizeof(header) + subtree.size() + row.bytes.size();
       header.header = {RecordType::kDispatch, size};
       header.route_size = subtree.size();
-      traffic_.AddDispatch(port, reader.GetSlots() & ~earlier_slots, size);
+      traffic_.AddDispatch(size);
       transport_.SendStepRecord(stream_, port, ByteCategory::kDispatch,
                                 GetDispatchPriority(header.progress),
                                 {ViewAsBytes(header), subtree}, row);

@@ -98,9 +98,7 @@ TEST_F(RelayTest, CarriesEachUnavailableHostToTheSourceWhenAllSlotsAreAnswered) 
   EXPECT_THAT(unavailable_hosts, ElementsAre(1, 3));
 }
 
-TEST_F(RelayTest, CountsDispatchRecordsByTheSlotsOfTheirSubtrees) {
-  EXPECT_THAT(std::span(traffic.ports[0].dispatch_counts).first(5), ElementsAre(0, 1, 1, 1, 0));
-}
+TEST_F(RelayTest, CountsEachDispatchRecordForTheRouter) { EXPECT_EQ(traffic.dispatch.count, 3U); }
 
 TEST_F(RelayTest, FindsHostOfEachSlot) {
   std::array<MachineId, 3> hosts{};

@@ -125,6 +125,8 @@ void Source::BeginRound(Relay& relay) {
                        .placement = placement.placement,
                        .expert_ids = round.expert_ids,
                        .backup_holders = round.backup_holders};
+  if (const Job* job = context_.registry.jobs.FindJob(tag_.job))
+    request.source_count = static_cast<int>(job->ranks.size());
   ConstrainRound(round.token_indexes, request);
   round.router = context_.router.BeginBatch({tag_.job, tag_.index}, request, tag_.is_two_call != 0,
                                             context_.now);

@@ -19,10 +19,7 @@ void AddLinkLoads(const Relay& relay, std::array<LinkLoad, kPortCount>& links) {
 }  // namespace
 
 Step::Step(ExchangeContext& context, ExpertHost& expert_host, const CallId& call)
-    : context_(context),
-      expert_host_(expert_host),
-      call_(call),
-      traffic_(context.router.OpenStep({call.job, call.index})) {}
+    : context_(context), expert_host_(expert_host), call_(call) {}
 
 void Step::OpenSource(ConnectionId connection, ClientId client, Submit submit) {
   Require<CorruptData>(source_ == nullptr || source_->IsDropped(),
@@ -102,8 +99,8 @@ Relay& Step::OpenRelay(const StepTag& tag) {
     if (relay.GetTag() == tag) return relay;
   }
   RelayListener& listener = *this;
-  return relays_.emplace_back(context_.config, context_.machine, tag, context_.transport, *traffic_,
-                              listener, context_.open_token_count);
+  return relays_.emplace_back(context_.config, context_.machine, tag, context_.transport,
+                              context_.router.GetTraffic(), listener, context_.open_token_count);
 }
 
 bool Step::RunExperts(const ExpertWork& work) {

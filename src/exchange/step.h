@@ -48,7 +48,6 @@ class Step final : private RelayListener {
   ExchangeContext& context_;
   ExpertHost& expert_host_;
   const CallId call_;
-  const std::shared_ptr<StepTraffic> traffic_;
   std::list<Relay> relays_;  // Of this epoch; several if the ranks have different tags.
   std::array<LinkLoad, kPortCount> earlier_link_loads_{};  // Of earlier epochs.
   std::unique_ptr<Source> source_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <array>
 #include <span>
 #include <vector>
 
@@ -8,36 +8,34 @@
 
 namespace hulmesh {
 
-// Index of a set of destination machines in a DistanceTable.
-using ColumnIndex = std::int32_t;
+// Path costs are integers. One hop on an idle, healthy link costs kHopCost.
+using Cost = std::int16_t;
+inline constexpr int kHopCost = 32;
+inline constexpr int kMaxLinkCost = 4000;
+inline constexpr int kUnreachedCost = 24000;
 
-struct ColumnDestination {
-  ColumnIndex column = 0;
-  MachineId machine = 0;
-};
-
-// The cost of the cheapest path from each machine to the nearest destination of each column.
-// On unequal costs, a distance may exceed it by a fraction of a hop. Each machine still has a link
-// whose cost plus its receiver's distance is at most the machine's own distance.
+// The cost from each machine to the nearest destination of each of 32 columns. A machine's
+// distances are one cache line, so the table of 512 machines is computed within the L1 cache.
 class DistanceTable {
  public:
-  // Indexed by MachineId and padded to a multiple of kLaneCount. Valid while the table exists.
-  using Column = const Cost*;
+  static constexpr int kColumnCount = 32;
+  struct alignas(kColumnCount * sizeof(Cost)) Row {
+    std::array<Cost, kColumnCount> distances;
+  };
 
-  // `link_costs` has one entry per LinkId, in [1, graph.GetMaxLinkCost()].
-  DistanceTable(const LinkGraph& graph, std::span<const Cost> link_costs, int column_count,
-                std::span<const ColumnDestination> destinations);
-  // Takes the distances to each destination from its column `machine_columns[machine]` of `known`.
-  DistanceTable(const DistanceTable& known, std::span<const ColumnIndex> machine_columns,
-                int column_count, std::span<const ColumnDestination> destinations);
-
-  [[nodiscard]] Column GetColumn(ColumnIndex column) const {
-    return &distances_[column * column_size_];
+  // Removes all destinations.
+  void Reset(int machine_count);
+  void AddDestination(int column, MachineId machine) { rows_[machine].distances[column] = 0; }
+  // Computes the distances on `link_costs`, which are in [1, kMaxLinkCost]. They may exceed the
+  // exact ones by a few times `tolerance`, and stop at kUnreachedCost. A machine with a distance in
+  // between has a neighbor with a smaller one.
+  void ComputeDistances(const LinkGraph& graph, std::span<const Cost> link_costs, Cost tolerance);
+  [[nodiscard]] const Cost* GetDistances(MachineId machine) const {
+    return rows_[machine].distances.data();
   }
 
  private:
-  std::size_t column_size_;
-  std::unique_ptr<Cost[]> distances_;  // NOLINT(*-avoid-c-arrays): allocated uninitialized.
+  std::vector<Row> rows_;
 };
 
 }  // namespace hulmesh

@@ -27,13 +27,6 @@ inline Lanes LoadLanes(const void* first) {
 
 inline void StoreLanes(Lanes lanes, void* first) { std::memcpy(first, &lanes, sizeof(lanes)); }
 
-using LaneBytes = std::uint8_t __attribute__((vector_size(kLaneCount)));
-
-// Returns the low bytes of the lanes as the bytes of an integer, lowest first.
-inline std::uint64_t PackLanes(Lanes lanes) {
-  return std::bit_cast<std::uint64_t>(__builtin_convertvector(lanes, LaneBytes));
-}
-
 // Returns the minimum of all lanes in each lane.
 inline Lanes ReduceMin(Lanes lanes) {
   lanes = Min(lanes, __builtin_shufflevector(lanes, lanes, 4, 5, 6, 7, 0, 1, 2, 3));
@@ -47,24 +40,6 @@ inline Lanes InterleaveLower(Lanes left, Lanes right) {
 
 inline Lanes InterleaveUpper(Lanes left, Lanes right) {
   return __builtin_shufflevector(left, right, 4, 12, 5, 13, 6, 14, 7, 15);
-}
-
-// Rotates the 6-bit index of each element by one bit; three rotations swap row and lane.
-[[gnu::always_inline]] inline LaneMatrix InterleaveRows(const LaneMatrix& rows) {
-  return {InterleaveLower(rows[0], rows[4]), InterleaveUpper(rows[0], rows[4]),
-          InterleaveLower(rows[1], rows[5]), InterleaveUpper(rows[1], rows[5]),
-          InterleaveLower(rows[2], rows[6]), InterleaveUpper(rows[2], rows[6]),
-          InterleaveLower(rows[3], rows[7]), InterleaveUpper(rows[3], rows[7])};
-}
-
-// Calls store_row(index, lanes) for each row of the transpose of the rows load_row(index).
-template <typename Load, typename Store>
-[[gnu::always_inline]] inline void TransposeLanes(Load load_row, Store store_row) {
-  const LaneMatrix rows = InterleaveRows(
-      InterleaveRows(InterleaveRows({load_row(0), load_row(1), load_row(2), load_row(3),
-                                     load_row(4), load_row(5), load_row(6), load_row(7)})));
-#pragma GCC unroll 8
-  for (int index = 0; index < kLaneCount; ++index) store_row(index, rows[index]);
 }
 
 // Returns the sum of the lanes of rows[index] in lane `index`.

@@ -1,23 +1,27 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
-#include "base/types.h"
-#include "routing/link_graph.h"
+#include "routing/distance_table.h"
+#include "topology/cluster_config.h"
 
-// A price, in hops, is exponential in its level. Feedback adds to the level, so it moves a high
-// price faster than a low one, as in multiplicative weights. A price is one byte on the wire.
+// An edge costs one hop plus its *surcharge*, divided by its capacity. All vectors have one entry
+// per LinkId.
 namespace hulmesh {
 
-inline constexpr float kMaxPriceLevel = 5;
-inline constexpr int kPriceCostScale = 16;
+// The surcharges of a message.
+[[nodiscard]] Bytes EncodeSurcharges(std::span<const float> surcharges);
+// Empty `encoded` gives zeros. Throws CorruptData.
+[[nodiscard]] std::vector<float> DecodeSurcharges(ByteView encoded, int link_id_count);
 
-[[nodiscard]] float ConvertPriceToLevel(float price);
-[[nodiscard]] float ConvertLevelToPrice(float level);
-// Returns the derivative of the price by the level.
-[[nodiscard]] float GetPriceSlope(float level);
-[[nodiscard]] std::uint8_t EncodePrice(float price);
-// Returns the cost of each encoded price, multiplied by kPriceCostScale.
-[[nodiscard]] std::span<const Cost> GetPriceCosts();
+// Returns `surcharges` in the format of ClusterConfig::static_link_prices.
+[[nodiscard]] Bytes EncodeStaticSurcharges(std::span<const float> surcharges);
+
+// Returns the cost of each edge. Only Policy::kAdaptive follows `surcharges`, which may be empty,
+// and the measured capacities.
+[[nodiscard]] std::vector<Cost> ComputeLinkCosts(const ClusterConfig& config,
+                                                 const LinkGraph& graph,
+                                                 std::span<const float> surcharges);
 
 }  // namespace hulmesh

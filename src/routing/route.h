@@ -49,6 +49,54 @@ struct BatchRequest {
   // Machines whose worker seems unavailable. One serves a slot only if no other host can.
   MachineSet avoided_hosts;
   std::span<const MachineId> backup_holders;  // Without the source.
+  int source_count = 0;  // The ranks that take part in the step; 0 means all members.
 };
+
+// The part of a route below one link.
+struct Subtree {
+  int node_count = 1;
+  SlotMask slots = 0;
+  int depth = 0;  // Links to its farthest machine.
+};
+
+// Calls visit(link, subtree) for each link of the tree that starts at nodes[0] on `machine`, and
+// returns that tree.
+template <typename Visitor>
+// NOLINTNEXTLINE(misc-no-recursion): the depth is that of the tree.
+Subtree VisitSubtree(const Topology& topology, MachineId machine, const RouteNode* nodes,
+                     Visitor& visit) {
+  Subtree tree{.slots = nodes->slots};
+  for (unsigned ports = nodes->child_ports; ports != 0; ports &= ports - 1) {
+    const LinkId link = MakeLinkId(machine, std::countr_zero(ports));
+    const Subtree child =
+        VisitSubtree(topology, topology.GetEndpoint(link).machine, nodes + tree.node_count, visit);
+    visit(link, child);
+    tree = {tree.node_count + child.node_count, tree.slots | child.slots,
+            std::max(tree.depth, child.depth + 1)};
+  }
+  return tree;
+}
+
+// Calls visit(link, subtree) for each link of the trees of `route`, children first.
+template <typename Visitor>
+void VisitTreeLinks(const Topology& topology, MachineId source, const TokenRoute& route,
+                    Visitor visit) {
+  for (std::size_t index = 0; index < route.nodes.size();) {
+    index += VisitSubtree(topology, source, &route.nodes[index], visit).node_count;
+  }
+}
+
+// Calls visit(link) for each link of the backup paths of `route`.
+template <typename Visitor>
+void VisitBackupLinks(const Topology& topology, MachineId source, const TokenRoute& route,
+                      Visitor visit) {
+  for (const std::vector<Port>& path : route.backup_paths) {
+    MachineId machine = source;
+    for (const Port port : path) {
+      visit(MakeLinkId(machine, port));
+      machine = topology.GetEndpoint(MakeLinkId(machine, port)).machine;
+    }
+  }
+}
 
 }  // namespace hulmesh

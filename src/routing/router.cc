@@ -1,389 +1,325 @@
 #include "routing/router.h"
 
 #include <algorithm>
+#include <climits>
 #include <cmath>
-#include <deque>
 #include <map>
 
-#include "routing/guidance.h"
-#include "routing/link_graph.h"
-#include "routing/planner.h"
-#include "routing/weight_controller.h"
+#include "routing/integer_packing.h"
+#include "routing/link_prices.h"
+#include "routing/paced_batch.h"
+#include "routing/step_controller.h"
 
-// Runs the rounds of planner.h as waves on the spanning tree. A source with a large batch asks the
-// root for a wave. Each machine passes the wave down, and answers with the sum of its own report
-// and those of its children. The root turns the total into the guidance of the next wave.
 namespace hulmesh {
 namespace {
 
-// A source plans its remaining tokens on the prices that it has if the next ones take this long.
-constexpr Duration kGuidanceTimeout = std::chrono::milliseconds(300);
-// A step's state is dropped this long after its last message.
-constexpr Duration kStepStateLifetime = std::chrono::seconds(5);
-// A source sends this share of its tokens at once, and spreads the others over kPacedShare of the
-// step's minimum duration. Measurements: journal/node-cpu-cost.md.
-constexpr double kInitialShare = 0.05;
-constexpr double kPacedShare = 0.85;
+using namespace std::chrono_literals;
 
-enum class MessageKind : std::uint8_t { kRequest, kWave, kReport };
+// The first prices of a step arrive after about this time on a large cluster. A shorter step is
+// sent at once, on the prices that its layer has.
+constexpr Duration kMinGuidedDuration = 60ms;
+// Waves are worth their bytes only if a link can carry this many messages within kControlShare.
+constexpr int kMinMessageCount = 3;
+// Short steps get waves, which update their layer's prices, after this time without any.
+constexpr Duration kRefreshInterval = 200ms;
+// A source keeps the counts of a short step for that long, in case another source has asked.
+constexpr Duration kShortStepLifetime = 500ms;
 
-struct Message {
-  MessageKind kind = MessageKind::kRequest;
-  RoutingStepId step;
-  std::uint16_t layer = 0;
-  float minimum_seconds = 0;
-  Bytes guidance;  // Empty in a step's first wave.
-  Bytes counts;    // Varints.
-  HULMESH_FIELDS(kind, step, layer, minimum_seconds, guidance, counts)
-};
+// A holder loses its rank only if its path costs this many times the best one. The backups
+// themselves raise the price of their path, and a change of holder outdates the layer's prices.
+constexpr int kMaxHolderCostRatio = 5;
 
-Bytes PackCounts(std::span<const std::uint32_t> counts) {
-  Bytes bytes;
-  for (std::uint32_t count : counts) {
-    for (; count >= 0x80; count >>= 7U) bytes.push_back(count | 0x80U);
-    bytes.push_back(count);
-  }
-  return bytes;
-}
-
-void AddPackedCounts(ByteView bytes, std::vector<std::uint32_t>& sums) {
-  std::size_t index = 0;
-  unsigned shift = 0;
-  for (const std::uint8_t byte : bytes) {
-    Require<CorruptData>(shift < 32, "count {} of a routing report exceeds 32 bits", index);
-    if (index == sums.size()) sums.push_back(0);
-    sums[index] += (byte & 0x7FU) << shift;
-    shift = byte >= 0x80 ? shift + 7 : 0;
-    if (shift == 0) ++index;
-  }
-}
-
-struct StepState {
-  Time expiry_time{};
-  bool has_requested = false;
-  Message wave;                          // The latest.
-  std::size_t missing_report_count = 0;  // Of the children.
-  std::vector<std::uint32_t> report_sum;
-  std::unique_ptr<StepController> controller;  // At the root.
-};
-
-class GuidedBatch final : public BatchRouter {
+class TreeRouter final : public Router {
  public:
-  using Registry = std::multimap<RoutingStepId, GuidedBatch*>;
-
-  GuidedBatch(const ClusterConfig& config, Planner& planner, Registry& registry,
-              const RoutingStepId& step, BatchRequest request, bool is_two_call, Time now)
-      : config_(config),
-        planner_(planner),
-        registry_(registry),
-        entry_(registry.emplace(step, this)),
-        request_(std::move(request)),
-        is_two_call_(is_two_call),
-        start_time_(now),
-        guidance_time_(now) {
-    for (std::uint32_t token = 0; token < request_.expert_ids.size() / config.top_k; ++token) {
-      const bool is_padding = IsPaddingToken(
-          request_.expert_ids.subspan(std::size_t{token} * config.top_k, config.top_k));
-      (is_padding ? padding_tokens_ : token_indexes_).push_back(token);
-    }
-    routed_token_count_ = token_indexes_.size();
-    BeginPlanning();
-  }
-  GuidedBatch(const GuidedBatch&) = delete;
-  GuidedBatch& operator=(const GuidedBatch&) = delete;
-  ~GuidedBatch() override { registry_.erase(entry_); }
-
-  [[nodiscard]] bool IsLarge() const { return routed_token_count_ > kSmallBatchTokenCount; }
-
-  // Plans the unsent tokens again, without guidance.
-  void Restart() {
-    token_indexes_.erase(token_indexes_.begin(), token_indexes_.end() - GetUnsentCount());
-    routes_.clear();
-    BeginPlanning();
-    StopWaiting();
-  }
-
-  void ApplyWave(const Message& wave, Time now) {
-    if (wave.guidance.empty() || !batch_->NeedsGuidance()) return;
-    PlanAllowedTokens();
-    batch_->ApplyGuidance(wave.guidance);
-    guidance_ = wave.guidance;
-    guidance_time_ = now;
-    double seconds = wave.minimum_seconds;
-    if (is_two_call_) {  // Its dispatch does not overlap with the larger results.
-      seconds *= static_cast<double>(config_.GetDispatchRowBytes()) /
-                 static_cast<double>(config_.GetResultRowBytes());
-    }
-    minimum_duration_ =
-        std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-  }
-
-  [[nodiscard]] std::vector<std::uint32_t> TakeReport() {
-    if (!batch_->NeedsGuidance()) return {};
-    PlanAllowedTokens();
-    return batch_->TakeReport();
-  }
-
-  [[nodiscard]] Time GetNextSendTime() const override {
-    if (!padding_tokens_.empty()) return start_time_;
-    if (GetUnsentCount() == 0) return kNever;
-    if (routes_.empty() && !batch_->CanPlanToken()) return guidance_time_ + kGuidanceTimeout;
-    const double progress =
-        static_cast<double>(sent_count_) / static_cast<double>(routed_token_count_);
-    return start_time_ + std::chrono::duration_cast<Duration>(
-                             minimum_duration_ * (progress - kInitialShare) * kPacedShare);
-  }
-
-  void RouteNextToken(Time /*now*/, TokenRoute& route) override {
-    if (!padding_tokens_.empty()) {
-      route = {.token_index = padding_tokens_.back()};
-      padding_tokens_.pop_back();
-      return;
-    }
-    if (routes_.empty()) {
-      if (!batch_->CanPlanToken()) StopWaiting();
-      batch_->PlanNextToken(route);
-    } else {
-      route = std::move(routes_.front());
-      routes_.pop_front();
-    }
-    route.token_index = token_indexes_[route.token_index];
-    ++sent_count_;
-  }
-
-  [[nodiscard]] Duration GetExpectedDuration() const override { return minimum_duration_; }
-
- private:
-  [[nodiscard]] std::ptrdiff_t GetUnsentCount() const {
-    return static_cast<std::ptrdiff_t>(routed_token_count_ - sent_count_);
-  }
-
-  template <typename Value>
-  std::vector<Value> SelectSlots(std::span<const Value> values) const {
-    std::vector<Value> selected;
-    if (values.empty()) return selected;
-    for (const std::size_t token : token_indexes_) {
-      std::ranges::copy(values.subspan(token * config_.top_k, config_.top_k),
-                        std::back_inserter(selected));
-    }
-    return selected;
-  }
-
-  void BeginPlanning() {
-    BatchRequest request = request_;
-    request.expert_ids = expert_ids_ = SelectSlots(request_.expert_ids);
-    request.pinned_hosts = pinned_hosts_ = SelectSlots(request_.pinned_hosts);
-    request.excluded_hosts = excluded_hosts_ = SelectSlots(request_.excluded_hosts);
-    batch_ = planner_.BeginBatch(request);
-  }
-
-  void PlanAllowedTokens() {
-    while (batch_->CanPlanToken()) batch_->PlanNextToken(routes_.emplace_back());
-  }
-
-  void StopWaiting() {
-    Guidance guidance = guidance_.empty() ? Guidance{} : Decode<Guidance>(guidance_);
-    guidance.progress = Guidance::kFullProgress;
-    batch_->ApplyGuidance(Encode(guidance));
-  }
-
-  const ClusterConfig& config_;
-  Planner& planner_;
-  Registry& registry_;
-  Registry::iterator entry_;
-  BatchRequest request_;
-  bool is_two_call_;
-  Time start_time_;
-  Time guidance_time_;
-  Duration minimum_duration_{};
-  Bytes guidance_;
-  std::vector<std::uint32_t> padding_tokens_;  // Unsent.
-  std::vector<std::uint32_t> token_indexes_;   // Maps the planner's indexes to the request's.
-  std::size_t routed_token_count_ = 0;
-  std::size_t sent_count_ = 0;
-  std::vector<ExpertId> expert_ids_;
-  std::vector<MachineId> pinned_hosts_;
-  std::vector<MachineSet> excluded_hosts_;
-  std::unique_ptr<BatchPlanner> batch_;
-  std::deque<TokenRoute> routes_;  // Planned and unsent.
-};
-
-class GuidedRouter final : public Router {
- public:
-  GuidedRouter(const ClusterConfig& config, MachineId machine)
-      : config_(config),
-        machine_(machine),
-        planner_(MakePlanner(config, machine)),
-        controller_(MakeWeightController(config)) {}
+  TreeRouter(const ClusterConfig& config, MachineId machine, const RoutingOptions& options)
+      : context_(config, machine, options), layers_(config.layer_count) {}
 
   void BeginEpoch(const NetworkView& view, const TreePosition& position) override {
     position_ = position;
-    steps_.clear();
     messages_.clear();
     SetView(view);
-    for (const auto& [step, batch] : batches_) batch->Restart();
-  }
-
-  void SetView(const NetworkView& view) override {
-    members_ = view.members;
-    planner_->SetView(view);
-    if (!position_.parent_port) controller_->SetView(view);
-  }
-
-  void SetPlacement(std::shared_ptr<const Placement> placement) override {
-    placement_ = placement;
-    controller_->SetPlacement(std::move(placement));
-  }
-
-  void HandleMessage(Port port, ByteView content, Time now) override {
-    auto message = Decode<Message>(content);
-    const bool is_from_parent = port == position_.parent_port;
-    Require<CorruptData>(message.layer < config_.layer_count &&
-                             message.kind <= MessageKind::kReport &&
-                             (message.kind == MessageKind::kWave) == is_from_parent,
-                         "unexpected routing message of kind={} for layer={} on port={}",
-                         static_cast<int>(message.kind), message.layer, port);
-    StepState& state = GetState(message.step, now);
-    if (message.kind == MessageKind::kRequest) {
-      RequestWave(state, message.step, message.layer, now);
-    } else if (message.kind == MessageKind::kWave) {
-      if (PassWaveDown(state, std::move(message), now)) CompleteWave(state, now);
-    } else if (state.missing_report_count > 0) {
-      AddPackedCounts(message.counts, state.report_sum);
-      if (--state.missing_report_count == 0) CompleteWave(state, now);
+    for (auto& [id, step] : steps_) {
+      step.controller.reset();
+      step.relay->Reset();
+      if (step.batch == nullptr || step.batch->GetUnsentCount() == 0) continue;
+      AnnounceBatch(step);
+      step.needs_request = !step.request.is_optional;
     }
   }
 
-  Time Poll(Time now, const std::array<LinkUsage, kPortCount>& /*links*/) override {
-    std::erase_if(steps_, [&](const auto& entry) { return now >= entry.second.expiry_time; });
-    return kNever;
+  void SetView(const NetworkView& view) override {
+    context_.graph = std::make_shared<LinkGraph>(context_.config.topology, view);
+  }
+
+  void SetPlacement(std::shared_ptr<const Placement> placement) override {
+    context_.placement = std::move(placement);
+  }
+
+  void HandleMessage(Port port, ByteView content, Time now) override {
+    const auto type = Reader(content).Take<MessageType>();
+    const bool is_from_parent = port == position_.parent_port;
+    Require<CorruptData>(
+        type <= MessageType::kReport && (type == MessageType::kWave) == is_from_parent,
+        "unexpected routing message of type={} on port={}", static_cast<int>(type), port);
+    content = content.subspan(sizeof(type));
+    if (type == MessageType::kRequest) {
+      const auto request = Decode<Request>(content);
+      RequireLayer(request.layer);
+      HandleRequest(request, now);
+    } else if (type == MessageType::kWave) {
+      const auto wave = Decode<Wave>(content);
+      RequireLayer(wave.layer);
+      ValidatePackedIntegers(wave.surcharges, context_.GetLinkIdCount());
+      HandleWave(wave, now);
+    } else {
+      auto report = Decode<Report>(content);
+      const auto step = steps_.find(report.step);
+      if (step == steps_.end()) return;
+      for (const SourceSample& sample : report.samples) {
+        if (!position_.parent_port) std::ignore = DecodeSample(context_, sample);
+      }
+      step->second.relay->HandleReport(port, std::move(report));
+    }
+  }
+
+  Time Poll(Time now, const std::array<LinkUsage, kPortCount>& links) override {
+    Time deadline = kNever;
+    for (auto entry = steps_.begin(); entry != steps_.end();) {
+      Step& step = entry->second;
+      if (std::exchange(step.needs_request, false)) HandleRequest(step.request, now);
+      SendReports(step, now, links);
+      if (step.controller) {
+        if (const std::optional<Wave> wave = step.controller->Poll(now)) {
+          if (wave->is_last) step.controller.reset();
+          HandleWave(*wave, now);
+          SendReports(step, now, links);
+        }
+      }
+      if (step.controller) deadline = std::min(deadline, step.controller->GetNextDeadline());
+      const bool is_needed = step.batch != nullptr || step.relay->IsActive() ||
+                             step.relay->HasRequested() || now < step.expiry_time;
+      entry = is_needed ? std::next(entry) : steps_.erase(entry);
+    }
+    return deadline;
   }
 
   std::vector<RouterMessage> TakeMessages() override { return std::exchange(messages_, {}); }
 
-  std::shared_ptr<StepTraffic> OpenStep(const RoutingStepId& /*step*/) override {
-    return unused_traffic_;
-  }
+  StepTraffic& GetTraffic() override { return traffic_; }
 
-  std::unique_ptr<BatchRouter> BeginBatch(const RoutingStepId& step, const BatchRequest& request,
+  std::unique_ptr<BatchRouter> BeginBatch(const RoutingStepId& id, const BatchRequest& request,
                                           bool is_two_call, Time now) override {
-    auto batch = std::make_unique<GuidedBatch>(config_, *planner_, batches_, step, request,
-                                               is_two_call, now);
-    if (batch->IsLarge()) {
-      StepState& state = GetState(step, now);
-      batch->ApplyWave(state.wave, now);
-      RequestWave(state, step, request.layer, now);
+    ValidateRequest(request);
+    auto batch = std::make_unique<PacedBatch>(context_, unpriced_costs_, request, now);
+    if (batch->IsSmall() || context_.graph->GetMemberCount() == 1) return batch;
+
+    context_.sizes.Update(traffic_);
+    // Until the root knows better, all sources are assumed to be like this one.
+    const int source_count =
+        request.source_count > 0 ? request.source_count : context_.graph->GetMemberCount();
+    DemandEstimate demand(context_);
+    demand.AddTokens(request, context_.machine, request.expert_ids.size() / context_.config.top_k,
+                     static_cast<float>(source_count), 1);
+    const std::shared_ptr<const Bytes>& surcharges = layers_[request.layer].surcharges;
+    if (IsAdaptive()) {
+      batch->SetSurcharges(
+          surcharges ? surcharges
+                     : std::make_shared<const Bytes>(EncodeSurcharges(demand.ComputeSurcharges())));
     }
+    const double peak_bytes = demand.GetPeakBytes(is_two_call);
+    const Duration expected_duration = ConvertToDuration(context_.ConvertToLinkSeconds(peak_bytes));
+    const bool is_optional = expected_duration < kMinGuidedDuration;
+    const double control_bytes = kControlShare * peak_bytes;
+    // Whatever this source concludes, it takes part in the waves for which another one asks.
+    const bool needs_waves = control_bytes >= kMinMessageCount * context_.GetLinkIdCount() &&
+                             (!is_optional || IsAdaptive());
+
+    Step& step = GetStep(id);
+    if (step.batch != nullptr) WithdrawBatch(step);
+    step.request = {id, static_cast<std::uint16_t>(request.layer), is_two_call,
+                    is_optional || !needs_waves};
+    step.expiry_time = step.request.is_optional ? now + kShortStepLifetime : now;
+    // A token of the sample has about one byte per slot, and the root has several links.
+    const double sample_size =
+        std::min<double>(context_.options.sample_size, 8 * control_bytes / context_.config.top_k);
+    step.sample_quota = static_cast<std::size_t>(std::ceil(sample_size / source_count));
+    step.batch = batch.get();
+    batch->Attach(step.relay, [this, id, own_batch = batch.get()] {
+      const auto found = steps_.find(id);
+      if (found != steps_.end() && found->second.batch == own_batch) WithdrawBatch(found->second);
+    });
+    AnnounceBatch(step);
+    // The mean link gives a rate that is rather too high, which fills the queues early.
+    if (!step.request.is_optional)
+      batch->SetPace(
+          now, ConvertToDuration(context_.ConvertToLinkSeconds(demand.GetMeanBytes(is_two_call))),
+          expected_duration);
+    if (needs_waves) HandleRequest(step.request, now);
     return batch;
   }
 
   void RouteToken(const BatchRequest& request, TokenRoute& route) override {
-    planner_->BeginBatch(request)->PlanNextToken(route);
+    ValidateRequest(request);
+    PacedBatch(context_, unpriced_costs_, request, Time{}).RouteNextToken(Time{}, route);
   }
 
-  void SortBackupHolders(int /*layer*/, std::span<MachineId> candidates) override {
-    const std::vector<int> hop_counts = ComputeHopCounts(config_.topology, machine_);
-    std::ranges::stable_sort(candidates, {}, [&](MachineId holder) { return hop_counts[holder]; });
+  void SortBackupHolders(int layer, std::span<MachineId> candidates) override {
+    CostCache cache;
+    const std::shared_ptr<const Bytes>& surcharges = layers_[layer].surcharges;
+    const std::span<const Cost> link_costs =
+        (surcharges ? cache : unpriced_costs_).GetCosts(context_, surcharges);
+    std::map<MachineId, int> costs;
+    int least_cost = INT_MAX;
+    std::vector<Port> path;
+    for (const MachineId holder : candidates) {
+      costs[holder] = context_.builder.FindBackupPath(*context_.graph, link_costs, context_.machine,
+                                                      holder, path);
+      least_cost = std::min(least_cost, costs[holder]);
+    }
+    std::ranges::stable_sort(candidates, {}, [&](MachineId holder) {
+      return std::max(costs[holder], kMaxHolderCostRatio * least_cost);
+    });
   }
 
   [[nodiscard]] std::vector<float> GetLinkWeights() const override {
-    std::vector<float> weights = controller_->GetLinkWeights(latest_layer_);
-    weights.resize(config_.topology.GetLinkIdCount());
+    std::vector<float> weights(context_.GetLinkIdCount());
+    if (!context_.graph) return weights;
+    CostCache cache;
+    const std::span<const Cost> costs = cache.GetCosts(context_, layers_[latest_layer_].surcharges);
+    for (LinkId link = 0; link < weights.size(); ++link) {
+      if (context_.graph->IsUsable(link))
+        weights[link] = static_cast<float>(costs[link]) / kHopCost;
+    }
     return weights;
   }
 
  private:
-  StepState& GetState(const RoutingStepId& step, Time now) {
-    StepState& state = steps_[step];
-    state.expiry_time = now + kStepStateLifetime;
-    return state;
+  struct Layer {
+    std::shared_ptr<const Bytes> surcharges;  // Of its latest last wave.
+    LayerLevels levels;                       // At the root.
+  };
+  struct Step {
+    std::shared_ptr<StepRelay> relay;
+    Request request;
+    PacedBatch* batch = nullptr;
+    std::size_t sample_quota = 0;
+    Time expiry_time{};
+    bool needs_request = false;
+    std::unique_ptr<StepController> controller;  // At the root.
+  };
+
+  [[nodiscard]] bool IsAdaptive() const { return context_.config.policy == Policy::kAdaptive; }
+
+  void RequireLayer(int layer) const {
+    Require<CorruptData>(layer < context_.config.layer_count,
+                         "routing message has layer={} with layer_count={}", layer,
+                         context_.config.layer_count);
   }
 
-  void RequestWave(StepState& state, const RoutingStepId& step, int layer, Time now) {
-    if (std::exchange(state.has_requested, true)) return;
-    Message message{.step = step, .layer = static_cast<std::uint16_t>(layer)};
-    if (position_.parent_port) {
-      messages_.push_back({*position_.parent_port, Encode(message)});
-      return;
+  void ValidateRequest(const BatchRequest& request) const {
+    const std::size_t slot_count = request.expert_ids.size();
+    HULMESH_CHECK(
+        context_.graph && request.placement && slot_count % context_.config.top_k == 0 &&
+            (request.pinned_hosts.empty() || request.pinned_hosts.size() == slot_count) &&
+            (request.excluded_hosts.empty() || request.excluded_hosts.size() == slot_count) &&
+            request.backup_holders.size() < kMaxCopyCount,
+        "invalid batch: {} expert ids, {} pinned hosts, {} sets of excluded hosts, {} backup "
+        "holders",
+        slot_count, request.pinned_hosts.size(), request.excluded_hosts.size(),
+        request.backup_holders.size());
+  }
+
+  Step& GetStep(const RoutingStepId& id) {
+    Step& step = steps_[id];
+    if (!step.relay) step.relay = std::make_shared<StepRelay>(context_);
+    return step;
+  }
+
+  static void AnnounceBatch(Step& step) {
+    step.relay->AddTokenCount(static_cast<std::int32_t>(step.batch->GetUnsentCount()));
+    step.relay->AddSample(step.batch->MakeSample(step.sample_quota));
+  }
+
+  static void WithdrawBatch(Step& step) {
+    step.relay->AddTokenCount(-static_cast<std::int32_t>(step.batch->GetUnsentCount()));
+    step.batch = nullptr;
+  }
+
+  template <typename Message>
+  void SendMessage(Step& step, Port port, MessageType type, const Message& message) {
+    messages_.push_back({port, Encode(type, message)});
+    step.relay->AddControlBytes(port, messages_.back().content.size());
+  }
+
+  void HandleRequest(const Request& request, Time now) {
+    if (request.is_optional) {
+      const bool is_busy = std::ranges::any_of(
+          steps_, [](const auto& entry) { return entry.second.relay->IsActive(); });
+      if (is_busy || now - message_time_ < kRefreshInterval) return;
     }
-    latest_layer_ = layer;
-    state.controller = controller_->BeginStep(layer);
-    message.kind = MessageKind::kWave;
-    if (PassWaveDown(state, std::move(message), now)) CompleteWave(state, now);
+    message_time_ = now;
+    Step& step = GetStep(request.step);
+    // No machine waits for the waves of an optional request.
+    if (!(request.is_optional && position_.parent_port) && !step.relay->TakeRequest()) return;
+    if (position_.parent_port)
+      return SendMessage(step, *position_.parent_port, MessageType::kRequest, request);
+    next_first_wave_ += kWaveNumbersPerStep;
+    step.controller = std::make_unique<StepController>(
+        context_, request, layers_[request.layer].levels, next_first_wave_, now);
   }
 
-  // Returns true if the wave needs a report, and no child's report is missing.
-  bool PassWaveDown(StepState& state, Message wave, Time now) {
-    const bool is_last = !wave.guidance.empty() &&
-                         Decode<Guidance>(wave.guidance).progress == Guidance::kFullProgress;
-    state.has_requested = true;
-    state.wave = std::move(wave);
-    state.missing_report_count = is_last ? 0 : position_.child_ports.size();
-    state.report_sum.clear();
-    for (const Port port : position_.child_ports) messages_.push_back({port, Encode(state.wave)});
-    if (GuidedBatch* batch = FindLargeBatch(state.wave.step)) batch->ApplyWave(state.wave, now);
-    return !is_last && position_.child_ports.empty();
+  void HandleWave(const Wave& wave, Time now) {
+    message_time_ = now;
+    context_.sizes.Update(traffic_);
+    Step& step = GetStep(wave.step);
+    Layer& layer = layers_[wave.layer];
+    step.request.step = wave.step;
+    step.relay->HandleWave(wave);
+    for (const Port port : position_.child_ports) SendMessage(step, port, MessageType::kWave, wave);
+    if (step.batch != nullptr && !step.request.is_optional && wave.remaining_seconds >= 0) {
+      step.batch->SetPace(now, ConvertToDuration(wave.remaining_seconds),
+                          ConvertToDuration(wave.expected_seconds));
+    }
+    if (wave.is_last && !wave.surcharges.empty()) {
+      layer.surcharges = std::make_shared<const Bytes>(wave.surcharges);
+      latest_layer_ = wave.layer;
+    }
   }
 
-  void CompleteWave(StepState& state, Time now) {
-    Message message;
-    do {
-      message = {.kind = MessageKind::kWave, .step = state.wave.step, .layer = state.wave.layer};
-      if (GuidedBatch* batch = FindLargeBatch(message.step)) {
-        AddPackedCounts(PackCounts(batch->TakeReport()), state.report_sum);
-      }
+  void SendReports(Step& step, Time now, const std::array<LinkUsage, kPortCount>& links) {
+    StepRelay& relay = *step.relay;
+    while (relay.IsReportComplete(position_.child_ports)) {
+      thread_local std::vector<std::int32_t> counters;
+      Report report = relay.TakeReport(now, links, counters);
       if (position_.parent_port) {
-        message.kind = MessageKind::kReport;
-        message.counts = PackCounts(state.report_sum);
-        messages_.push_back({*position_.parent_port, Encode(message)});
-        return;
+        report.step = step.request.step;
+        report.counters = PackIntegers(counters);
+        SendMessage(step, *position_.parent_port, MessageType::kReport, report);
+      } else if (step.controller) {
+        step.controller->HandleReport(counters, report.samples, now);
       }
-      message.guidance = state.controller->ComputeGuidance(state.report_sum);
-      message.minimum_seconds =
-          ComputeMinimumSeconds(message.layer, state.controller->GetExpertCounts());
-    } while (PassWaveDown(state, std::move(message), now));
-  }
-
-  [[nodiscard]] GuidedBatch* FindLargeBatch(const RoutingStepId& step) const {
-    const auto entry = batches_.find(step);
-    return entry != batches_.end() && entry->second->IsLarge() ? entry->second : nullptr;
-  }
-
-  // Returns the time in which the ports of the busiest expert's hosts send its results.
-  [[nodiscard]] float ComputeMinimumSeconds(int layer,
-                                            std::span<const std::uint32_t> expert_counts) const {
-    if (config_.link_bytes_per_second == 0) return 0;
-    const HostLists hosts = placement_->ListLiveHosts(layer, members_);
-    double row_count = 0;
-    for (std::size_t expert = 0; expert < expert_counts.size(); ++expert) {
-      const auto host_count = static_cast<double>(hosts[expert].size());
-      if (host_count == 0) continue;
-      const double remote_share = 1 - host_count / members_.GetCount();
-      row_count = std::max(row_count, expert_counts[expert] * remote_share / host_count);
     }
-    return static_cast<float>(row_count * static_cast<double>(config_.GetResultRowBytes()) /
-                              (kPortCount * config_.link_bytes_per_second));
   }
 
-  const ClusterConfig& config_;
-  const MachineId machine_;
-  std::unique_ptr<Planner> planner_;
-  std::unique_ptr<WeightController> controller_;
-  std::shared_ptr<const Placement> placement_;
-  MachineSet members_;
+  static constexpr std::uint32_t kWaveNumbersPerStep = 1U << 16U;
+
+  RoutingContext context_;
   TreePosition position_;
+  StepTraffic traffic_;
+  CostCache unpriced_costs_;
+  std::vector<Layer> layers_;
   int latest_layer_ = 0;
-  GuidedBatch::Registry batches_;
-  std::map<RoutingStepId, StepState> steps_;
+  std::map<RoutingStepId, Step> steps_;
+  std::uint32_t next_first_wave_ = 0;
+  Time message_time_ = Time::min() / 2;  // Of the latest request or wave.
   std::vector<RouterMessage> messages_;
-  // The rounds use the loads that the sources plan.
-  std::shared_ptr<StepTraffic> unused_traffic_ = std::make_shared<StepTraffic>();
 };
 
 }  // namespace
 
-std::unique_ptr<Router> MakeRouter(const ClusterConfig& config, MachineId machine) {
-  return std::make_unique<GuidedRouter>(config, machine);
+std::unique_ptr<Router> MakeRouter(const ClusterConfig& config, MachineId machine,
+                                   const RoutingOptions& options) {
+  return std::make_unique<TreeRouter>(config, machine, options);
 }
 
 }  // namespace hulmesh

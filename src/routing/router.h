@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "routing/route.h"
+#include "routing/routing_options.h"
 #include "topology/cluster_config.h"
 #include "topology/network_view.h"
 
@@ -45,33 +46,27 @@ struct LinkUsage {
   std::uint64_t queued_bytes = 0;  // Waiting to be sent.
 };
 
-// Counts the records of one step that this machine queues on its links, as a source or as a relay.
-// `byte_count` is the record's size on the wire, after compression.
+// The sizes on the wire of the records that this machine queues on its links, as a source or as a
+// relay. Prices follow them, and so they follow compression.
 struct StepTraffic {
-  struct PortTraffic {
-    std::uint64_t dispatch_bytes = 0;
-    // Per number of slots in the subtree behind the port, which predicts the size of its sum.
-    std::array<std::uint32_t, kMaxTopK + 1> dispatch_counts{};
-  };
-  struct SumSizes {
+  struct Sizes {
     std::uint64_t bytes = 0;
     std::uint64_t count = 0;
   };
 
-  // `slots` are those of the subtree behind `port`.
-  void AddDispatch(Port port, SlotMask slots, std::size_t byte_count) {
-    ports[port].dispatch_bytes += byte_count;
-    ++ports[port].dispatch_counts[std::popcount(slots)];
+  void AddDispatch(std::size_t byte_count) {
+    dispatch.bytes += byte_count;
+    ++dispatch.count;
   }
   // For a record with a term or a partial sum of `slots`.
   void AddCombine(SlotMask slots, std::size_t byte_count) {
-    SumSizes& sizes = sums[std::popcount(slots)];
+    Sizes& sizes = sums[std::popcount(slots)];
     sizes.bytes += byte_count;
     ++sizes.count;
   }
 
-  std::array<PortTraffic, kPortCount> ports;
-  std::array<SumSizes, kMaxTopK + 1> sums;  // Per number of terms.
+  Sizes dispatch;
+  std::array<Sizes, kMaxTopK + 1> sums;  // Per number of terms.
 };
 
 // Paces and routes the tokens of one source in one step. It always uses the router's latest view.
@@ -95,7 +90,7 @@ class Router {
   virtual ~Router() = default;
 
   // Starts an epoch in which this machine is a member. Discards the messages that have not been
-  // taken. Open batches and traffic counters stay valid. Precedes the first batch.
+  // taken. Open batches stay valid. Precedes the first batch.
   virtual void BeginEpoch(const NetworkView& view, const TreePosition& position) = 0;
   // Changes nonzero link capacities within an epoch.
   virtual void SetView(const NetworkView& view) = 0;
@@ -112,9 +107,8 @@ class Router {
   // Returns and clears the messages to send. Call it after Poll.
   [[nodiscard]] virtual std::vector<RouterMessage> TakeMessages() = 0;
 
-  // Returns this machine's counters for `step`, and creates them if nobody holds them. Every
-  // machine that queues a record of the step holds them until it closes the step.
-  [[nodiscard]] virtual std::shared_ptr<StepTraffic> OpenStep(const RoutingStepId& step) = 0;
+  // Returns the counters to which the exchange adds each record that it queues.
+  [[nodiscard]] virtual StepTraffic& GetTraffic() = 0;
   // Starts this source's batch of `step`. The spans of `request` must outlive the batch, and the
   // router must too. Batches of any number of steps may be open; a new batch for the same step,
   // with its unfinished tokens, may follow in a new epoch. `is_two_call` says that no result
@@ -134,6 +128,7 @@ class Router {
 };
 
 // Returns the router of `config.policy`. `config` must outlive it.
-[[nodiscard]] std::unique_ptr<Router> MakeRouter(const ClusterConfig& config, MachineId machine);
+[[nodiscard]] std::unique_ptr<Router> MakeRouter(const ClusterConfig& config, MachineId machine,
+                                                 const RoutingOptions& options = {});
 
 }  // namespace hulmesh

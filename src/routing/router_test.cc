@@ -300,5 +300,82 @@ INSTANTIATE_TEST_SUITE_P(AllPolicies, RouterTest,
                          ::testing::Values(Policy::kAdaptive, Policy::kStaticTree, Policy::kEcmp,
                                            Policy::kDimensionOrder));
 
+// Returns the links of each of `token_count` tokens from machine 0 of a 5x5x5 torus to `hosts`.
+std::vector<std::vector<LinkId>> RouteToHosts(Policy policy, const std::vector<MachineId>& hosts,
+                                              float first_link_capacity = 1, int token_count = 1,
+                                              const RoutingOptions& options = {}) {
+  ClusterConfig config = MakeConfig({5, 5, 5}, policy);
+  config.top_k = static_cast<int>(hosts.size());
+  NetworkView view = MakeHealthyView(config.topology);
+  view.link_capacities[0] = view.link_capacities[config.topology.GetReverseLink(0)] =
+      first_link_capacity;
+  std::vector<MachineId> pinned_hosts;
+  for (int token = 0; token < token_count; ++token)
+    std::ranges::copy(hosts, std::back_inserter(pinned_hosts));
+  const std::vector<ExpertId> expert_ids(pinned_hosts.size());
+  const auto router = MakeRouter(config, 0, options);
+  router->BeginEpoch(view, {.parent_port = 0});
+  Time now{};
+  const auto batch = router->BeginBatch({},
+                                        {.placement = MakeSharedPlacement(config),
+                                         .expert_ids = expert_ids,
+                                         .pinned_hosts = pinned_hosts},
+                                        false, now);
+  std::vector<std::vector<LinkId>> links;
+  for (const TokenRoute& route : RouteTokens(*router, *batch, now)) {
+    links.push_back(DecodeRoute(config.topology, 0, route).links);
+  }
+  return links;
+}
+
+TEST(RouteTest, DimensionOrderMovesAlongXThenYThenZ) {
+  EXPECT_THAT(RouteToHosts(Policy::kDimensionOrder, {1 + 5 * (4 + 5 * 1)})[0],
+              ElementsAre(MakeLinkId(0, 0), MakeLinkId(1, 3), MakeLinkId(21, 4)));
+}
+
+TEST(RouteTest, TreeRelaysThroughExpertHostsWhereUnicastRepeatsLinks) {
+  EXPECT_EQ(RouteToHosts(Policy::kAdaptive, {6, 12})[0].size(), 4U);
+  EXPECT_EQ(RouteToHosts(Policy::kEcmp, {6, 12})[0].size(), 6U);
+}
+
+TEST(RouteTest, OnlyAdaptivePolicyDetoursAroundSlowLink) {
+  EXPECT_EQ(RouteToHosts(Policy::kAdaptive, {1}, 0.1F)[0].size(), 3U);
+  EXPECT_THAT(RouteToHosts(Policy::kStaticTree, {1}, 0.1F)[0], ElementsAre(0));
+}
+
+TEST(RouteTest, EqualPathsTakeTurnsWithoutNoise) {
+  const auto count_x_first = [](float turn_cost) {
+    return std::ranges::count(
+        RouteToHosts(Policy::kStaticTree, {6}, 1, 400, {.link_noise = 0, .turn_cost = turn_cost}),
+        MakeLinkId(0, 0), [](const std::vector<LinkId>& links) { return links[0]; });
+  };
+  EXPECT_EQ(count_x_first(0), 400);
+  EXPECT_NEAR(count_x_first(RoutingOptions().turn_cost), 200, 8);
+}
+
+TEST(RouteTest, TreesAvoidADrainedRelay) {
+  const ClusterConfig config = MakeConfig({8, 1, 1}, Policy::kAdaptive);
+  NetworkView view = MakeHealthyView(config.topology);
+  view.drained.Insert(1);
+  const std::vector<ExpertId> token{0, kNoExpert, kNoExpert, kNoExpert};
+  const std::vector<MachineId> hosts(token.size(), 2);
+  EXPECT_EQ(
+      RouteBatch(config, view, 0, {.expert_ids = token, .pinned_hosts = hosts})[0].nodes.size(),
+      7U);
+}
+
+TEST(RouteTest, HolderBehindASlowLinkLosesItsRank) {
+  const ClusterConfig config = MakeConfig({8, 1, 1}, Policy::kAdaptive);
+  NetworkView view = MakeHealthyView(config.topology);
+  const auto sort_holders = [&] {
+    std::vector<MachineId> holders{1, 7};
+    MakeIsolatedRouter(config, view, 0, true)->SortBackupHolders(0, holders);
+    return holders;
+  };
+  EXPECT_THAT(sort_holders(), ElementsAre(1, 7));
+  view.link_capacities[0] = view.link_capacities[config.topology.GetReverseLink(0)] = 0.1F;
+  EXPECT_THAT(sort_holders(), ElementsAre(7, 1));
+}
+
 }  // namespace
 }  // namespace hulmesh

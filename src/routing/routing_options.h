@@ -2,139 +2,49 @@
 
 namespace hulmesh {
 
-// The constants of the price feedback that depend on what limits a step. Gains are changes of a
-// price level per unit of relative overload.
-struct FeedbackOptions {
-  // Rounds in a step with new demand (cold), and with known demand whose prices have not converged
-  // (warm). Very large batches get more.
-  float cold_round_count;
-  float warm_round_count;
-  // After round r of n, sources have planned (r / n)^growth of their tokens.
-  float cold_round_growth;
-  float warm_round_growth;
-  // Gain after the first round; after round r it is divided by r^gain_decay.
-  float cold_round_gain;
-  float warm_round_gain;
-  float gain_decay;
-  // Gain on the overload that the earlier rounds have accumulated, per share of remaining tokens.
-  float backlog_gain;
-  // Share of that overload which the next round is expected to make up.
-  float backlog_response;
-  // Gain after a step.
-  float step_gain;
-  // Gains are divided by 1 + level_damping * level.
-  float level_damping;
-  // Factor on the errors of a hot machine's links.
-  float hot_gain;
-  // Factors on the differences among a hot machine's ports, after a round and after a step. Sources
-  // balance those over the whole batch, so one round applies a price change to all earlier rounds.
-  float round_port_gain;
-  float step_port_gain;
-  // The inverse of the loads' response to prices. A link's correction is its error, less these
-  // shares of the errors of its reverse, of the links in line with it, and of its two machines.
-  float reverse_damping;
-  float line_damping;
-  float machine_damping;
-  // Level of a link at the reference load. Above 0, underloaded links can attract traffic.
-  float base_level;
-};
-
-// The constants of the tree policies. Costs and prices are in hops. All machines of a cluster use
-// the defaults; other values serve ablations (experiments/routing_study.cc). The measurements
-// behind them are in journal/routing-trees.md and journal/routing-prices.md.
+// The tuned constants of routing. All machines of a cluster use the defaults; other values serve
+// ablations (experiments/routing_study.cc). The measurements are in journal/routing-duals.md.
 struct RoutingOptions {
-  // A next hop's round-robin weight is exp(-cost / temperature). 0 takes the cheapest.
-  float temperature = 0.4F;
-  // Weight of a next hop's distance to the token's other experts, which steers paths past their
-  // hosts. At most 1.
+  // Deviation of the logarithm of each link's cost. It makes loads smooth in the prices; more noise
+  // lengthens trees.
+  float link_noise = 0.13F;
+  // Weighted round robin: the share of its cost that a link costs more for each recent use. More
+  // makes paths take turns that are not ties.
+  float turn_cost = 0.05F;
+  // Credit for a hop that approaches the token's other experts, so that paths pass their hosts.
   float lookahead_weight = 0.5F;
-  // Cost of each hop between the source and an attachment point, if the step is limited by the
-  // total volume, and if it is limited by hot ports.
-  float volume_depth_weight = 0.02F;
-  float port_depth_weight = 0.22F;
-  // The same for the last tokens of a batch, whose results end the step.
-  float tail_depth_weight = 0.5F;
-  float tail_fraction = 0.05F;
-  // Further trees to try for each token if experts have replicas and volume limits the step.
-  float restart_count = 4;
-  // Cost of a hot machine's port that has received twice its share of a source's tokens.
-  float port_balance_weight = 21;
-  // Weight of dispatch bytes in that share.
-  float port_dispatch_weight = 0.4F;
-  // Cost of a first hop whose link a source's backups would fill to the reference load.
-  float backup_spread_weight = 12;
-  // Share of a batch that is planned before the first guidance.
-  float early_fraction = 0.06F;
+  // Trees that are built for a token; the cheapest is sent. More exceed the CPU budget.
+  float candidate_count = 4;
 
-  // Links are priced above the reference load: the larger of the mean link load and this share of
-  // the busiest port.
-  float reference_fraction = 0.65F;
-  // A host whose own results exceed these shares of the busiest port and of the mean link is hot.
-  float hot_port_fraction = 0.585F;
-  float hot_mean_fraction = 0.75F;
-  // Price of a host's links per unit of expected load above the reference.
-  float feed_forward_gain = 6;
-  // Transit load that the feed-forward price expects on a host's links, as a share of the mean.
-  float transit_fraction = 0.42F;
-  // Relative price increase of a hot machine's outer links for each hot neighbor.
-  float cut_price_gain = 0.7F;
-  // Price of a hot replica's links, in mean distances, per unit of the overload that an even split
-  // among the replicas would give it.
-  float replica_price_gain = 1.5F;
+  // Root mean square of the surcharges for the busier phase: the weight of the load ratio against
+  // tree size.
+  float phase_rms = 1;
+  // The same for both phases together: the weight of the step time.
+  float overlap_rms = 0.5F;
+  // Before a layer has prices, those of a host's links grow with this power of their expected load.
+  float prior_exponent = 1.5F;
+  // Assumed -d log(load) / d log(price) at price 1. Prices oscillate if the true response is
+  // larger.
+  float elasticity = 3;
+  // A report with this many tokens per link moves the levels half of the way. Fewer are mostly
+  // noise.
+  float averaged_token_count = 3;
 
-  // The equilibrium level is proportional to the overload: peak_level on the busiest port, but at
-  // most max_level_slope per unit of overload.
-  float peak_level = 3.2F;
-  float max_level_slope = 50;
-  // One phase by itself is priced above the larger of these multiples of the busiest port and of
-  // the phase's mean link, with this equilibrium slope and this factor on all gains.
-  float phase_port_ratio = 1.05F;
-  float phase_mean_ratio = 1.15F;
-  float phase_slope = 30;
-  float phase_gain = 0.8F;
-  // A price moves load between the replicas of a hot expert in inverse proportion to the graph's
-  // mean distance. Such a host's price changes by at most this many mean distances per unit of gain
-  // and overload.
-  float replica_gain = 0.07F;
-  // Weight of a link's peak queue depth in its measured load.
-  float queue_weight = 0.4F;
+  // Tokens that the sources send to the root, and that its solver routes. More delay the feedback.
+  float sample_size = 8192;
+  // Size of the solver's gradient step number n, times the square root of n.
+  float solver_gain = 0.44F;
+  // A layer's earlier prices count as this many steps of the solver.
+  float known_batch_count = 32;
 
-  FeedbackOptions port = {.cold_round_count = 4,
-                          .warm_round_count = 2,
-                          .cold_round_growth = 1.2F,
-                          .warm_round_growth = 1,
-                          .cold_round_gain = 3,
-                          .warm_round_gain = 0.8F,
-                          .gain_decay = 0.5F,
-                          .backlog_gain = 1.5F,
-                          .backlog_response = 0.3F,
-                          .step_gain = 0.8F,
-                          .level_damping = 2,
-                          .hot_gain = 0.8F,
-                          .round_port_gain = 0.3F,
-                          .step_port_gain = 1.4F,
-                          .reverse_damping = 0.5F,
-                          .line_damping = 0.3F,
-                          .machine_damping = 0.1F,
-                          .base_level = 0};
-  FeedbackOptions volume = {.cold_round_count = 6,
-                            .warm_round_count = 4,
-                            .cold_round_growth = 0.9F,
-                            .warm_round_growth = 0.7F,
-                            .cold_round_gain = 4,
-                            .warm_round_gain = 1.3F,
-                            .gain_decay = 0.72F,
-                            .backlog_gain = 2.8F,
-                            .backlog_response = 0.6F,
-                            .step_gain = 0.9F,
-                            .level_damping = 1.5F,
-                            .hot_gain = 0.55F,
-                            .round_port_gain = 0.4F,
-                            .step_port_gain = 1.4F,
-                            .reverse_damping = 0.6F,
-                            .line_damping = 0.165F,
-                            .machine_damping = 0.1F,
-                            .base_level = 0.65F};
+  // Shortest interval between two waves. Each costs two messages on every machine.
+  float min_wave_milliseconds = 10;
+  // The interval is also at least this share of the time to the nearer end of the step, since only
+  // the first and the last corrections are urgent.
+  float wave_spacing = 0.2F;
+  // Sources send their tokens within this share of the busiest link's time, so that this link has a
+  // queue while the last results return.
+  float paced_share = 0.85F;
 };
 
 }  // namespace hulmesh

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "protocol/wire_sizes.h"
+#include "routing/link_loads.h"
 #include "topology/topology_builders.h"
 
 namespace hulmesh {
@@ -23,13 +24,14 @@ ClusterConfig MakeConfig(Topology topology, Policy policy = Policy::kAdaptive) {
                        .top_k = kTopK,
                        .layer_count = 2,
                        .dispatch_dtype = DispatchDtype::kFp8,
-                       .policy = policy};
+                       .policy = policy,
+                       .compresses_rows = false};
   config.placement = MakeDefaultPlacement(config.topology, kExpertCount, 1);
   return config;
 }
 
 StepAccounting MakeAccounting(const ClusterConfig& config, int thread_count = 2) {
-  return {config, {0, kRowBytes, 2100, 2240, 2340}, thread_count};
+  return {config, {.thread_count = thread_count}};
 }
 
 // Runs a step in which each token picks `hot_expert` and three random experts.
@@ -71,7 +73,8 @@ TEST(StepAccountingTest, CountsHeadersRowsAndBackupOfOneToken) {
   EXPECT_EQ(traffic.tree_link_count, 2U);
   EXPECT_EQ(traffic.max_tree_depth, 2);
   EXPECT_EQ(traffic.combine_bytes[MakeLinkId(2, 1)], kCombineHeaderBytes + 2048);
-  EXPECT_EQ(traffic.combine_bytes[MakeLinkId(1, 1)], kCombineHeaderBytes + 2100);
+  EXPECT_EQ(traffic.combine_bytes[MakeLinkId(1, 1)],
+            kCombineHeaderBytes + static_cast<std::size_t>(EstimateSumBytes(config, 2)));
   EXPECT_GT(traffic.combine_bytes[MakeLinkId(0, 0)], kRowBytes);
   EXPECT_EQ(traffic.dispatch_bytes[MakeLinkId(0, 0)] - traffic.dispatch_bytes[MakeLinkId(1, 0)],
             kRouteNodeBytes + kRouteSlotBytes);
@@ -90,7 +93,7 @@ TEST(StepAccountingTest, PaddingTokensAddNoByte) {
 }
 
 TEST(StepAccountingTest, ResultDoesNotDependOnThreadCount) {
-  const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  const ClusterConfig config = MakeConfig(MakeTorus({4, 5, 8}));
   StepAccounting serial = MakeAccounting(config, 1);
   StepAccounting parallel = MakeAccounting(config, 3);
   EXPECT_EQ(RunSkewedStep(serial, config, 0, 5).combine_bytes,
@@ -122,13 +125,48 @@ TEST(AdaptivePolicyTest, HasLessLoadedBusiestLinkThanEachBaseline) {
   }
 }
 
-TEST(AdaptivePolicyTest, NeedsOneRoundOnceConvergedAndForSmallBatches) {
+TEST(AdaptivePolicyTest, SmallStepsAndStepsOfFewBytesSendNoMessage) {
+  ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  StepAccounting accounting = MakeAccounting(config);
+  EXPECT_GT(RunSkewedStep(accounting, config, 0, 5).wave_count, 10);
+  EXPECT_EQ(RunSkewedStep(accounting, config, 1, 9, 8).control_bytes, 0U);
+  config.hidden_size = 16;
+  StepAccounting short_row_accounting = MakeAccounting(config);
+  EXPECT_EQ(RunSkewedStep(short_row_accounting, config, 0, 5, 20).control_bytes, 0U);
+}
+
+TEST(AdaptivePolicyTest, SendsWithinTheTimeOfTheBusiestLinkAlsoIfSourcesStartLate) {
+  const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  const double link_seconds =
+      63 * kTokenCount * kRowBytes / kPortCount / config.link_bytes_per_second;
+  for (const int skew_milliseconds : {0, 100}) {
+    StepAccounting accounting(config, {.start_skew = std::chrono::milliseconds(skew_milliseconds)});
+    const PlannedTraffic traffic = RunSkewedStep(accounting, config, 0, 5);
+    EXPECT_NEAR(traffic.send_seconds / link_seconds, 0.88, 0.12) << skew_milliseconds;
+    EXPECT_LT(ComputeCombineRatio(traffic, MakeHealthyView(config.topology)), 1.1)
+        << skew_milliseconds;
+  }
+}
+
+TEST(AdaptivePolicyTest, ShortStepsAreSentAtOnceAndImproveOnTheirLayersPrices) {
+  ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  config.link_bytes_per_second = 0;
+  StepAccounting accounting = MakeAccounting(config);
+  for (int step = 0; step < 4; ++step)
+    EXPECT_EQ(RunSkewedStep(accounting, config, 0, 5).send_seconds, 0);
+  EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, 0, 5),
+                                MakeHealthyView(config.topology)),
+            1.2);
+}
+
+TEST(AdaptivePolicyTest, QueueDepthDrainsALinkThatIsSlowerThanItsKnownCapacity) {
   const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
   StepAccounting accounting = MakeAccounting(config);
-  EXPECT_GT(RunSkewedStep(accounting, config, 0, 5).round_count, 1);
-  for (int step = 0; step < 4; ++step) RunSkewedStep(accounting, config, 0, 5);
-  EXPECT_EQ(RunSkewedStep(accounting, config, 0, 5).round_count, 1);
-  EXPECT_EQ(RunSkewedStep(accounting, config, 1, 9, 2).round_count, 1);
+  NetworkView view = MakeHealthyView(config.topology);
+  view.link_capacities[MakeLinkId(config.MakePlacement().GetHosts(0, 5).front(), 2)] = 0.6F;
+  accounting.SetView(view, true);
+  // An equal share on that link would give 1.6.
+  EXPECT_LT(ComputeCombineRatio(RunSkewedStep(accounting, config, 0, 5), view, 5.6), 1.2);
 }
 
 TEST(AdaptivePolicyTest, DrainsSlowPortOfHotHostInNextStepAndRefillsItAfterRecovery) {

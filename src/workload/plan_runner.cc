@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/parallel.h"
-#include "numeric/partial_sum.h"
 #include "workload/detour_model.h"
 
 namespace hulmesh {
@@ -14,27 +13,20 @@ nlohmann::ordered_json MakePlannerFields(const PlannedTraffic& traffic) {
       {"unroutable_token_count", traffic.refused_token_count},
       {"mean_tree_depth", DivideOrNan(static_cast<double>(traffic.tree_depth_sum), routed_count)},
       {"max_tree_depth", traffic.max_tree_depth},
-      {"round_count", traffic.round_count},
-      {"guidance_bytes", traffic.guidance_bytes},
+      {"round_count", traffic.wave_count},
+      {"control_bytes", traffic.control_bytes},
+      {"send_seconds", traffic.send_seconds},
       {"planner_cpu_seconds", traffic.planner_seconds},
       {"controller_cpu_seconds", traffic.controller_seconds}};
 }
 
 }  // namespace
 
-std::vector<double> EstimateSumSizes(const ClusterConfig& config) {
-  std::vector<double> sizes(config.top_k + 1);
-  for (int term_count = 1; term_count <= config.top_k; ++term_count) {
-    sizes[term_count] = EstimatePartialSumBytes(term_count, config.hidden_size);
-  }
-  return sizes;
-}
-
 RunReport RunPlan(const Scenario& scenario, const StepObserver& on_step) {
   const ClusterConfig& config = scenario.config;
   RunReport report(scenario, "plan");
   const Placement placement = config.MakePlacement();
-  StepAccounting accounting(config, EstimateSumSizes(config), GetAvailableCpuCount());
+  StepAccounting accounting(config, {.thread_count = GetAvailableCpuCount()});
   FaultState fault_state(config.topology);
   NetworkView view = fault_state.ComputeView();
   double planner_seconds = 0;

@@ -5,10 +5,7 @@
 
 namespace hulmesh {
 
-// Returns the argument `partial_sum_bytes` of StepAccounting.
-[[nodiscard]] std::vector<double> EstimateSumSizes(const ClusterConfig& config);
-
-// Runs `scenario` through the production planners and weight controller and counts bytes, with no
+// Runs `scenario` through the production routers and counts bytes, with no
 // processes. A fault applies to the whole of its step, and the routing knows of it. `scenario` must
 // outlive the result.
 [[nodiscard]] RunReport RunPlan(const Scenario& scenario, const StepObserver& on_step);

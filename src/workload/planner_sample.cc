@@ -4,8 +4,7 @@
 
 #include <algorithm>
 
-#include "routing/planner.h"
-#include "routing/weight_controller.h"
+#include "routing/router.h"
 
 namespace hulmesh {
 namespace {
@@ -40,29 +39,15 @@ PlannerSample SamplePlanner(const ClusterConfig& config, const StepTokens& token
   const NetworkView view = MakeHealthyView(config.topology);
 
   const std::size_t initial_heap_bytes = MeasureHeapBytes();
-  const auto planner = MakePlanner(config, sample.source);
-  const auto controller = MakeWeightController(config);
-  planner->SetView(view);
-  planner->SetPlacement(placement);
-  controller->SetView(view);
-  controller->SetPlacement(placement);
-  const auto batch_planner = planner->BeginBatch({.layer = tokens.layer, .expert_ids = *batch});
-  const auto step_controller = controller->BeginStep(tokens.layer);
+  const auto router = MakeRouter(config, sample.source);
+  router->BeginEpoch(view, {});
+  router->SetPlacement(placement);
+  const auto batch_router = router->BeginBatch({}, {.layer = tokens.layer, .placement = placement, .expert_ids = *batch}, false, Time{});
+  std::ignore = router->Poll(Time{}, {});
   TokenRoute route;
-  const auto plan_tokens = [&] {
-    while (batch_planner->CanPlanToken()) {
-      TokenRoute next_route;
-      batch_planner->PlanNextToken(next_route);
-      if (route.nodes.size() <= 1) route = std::move(next_route);
-    }
-  };
-  while (batch_planner->NeedsGuidance()) {
-    const Bytes guidance = step_controller->ComputeGuidance(batch_planner->TakeReport());
-    plan_tokens();
-    batch_planner->ApplyGuidance(guidance);
-    plan_tokens();
+  while (batch_router->GetNextSendTime() != kNever && route.nodes.size() <= 1) {
+    batch_router->RouteNextToken(Time{}, route);
   }
-  plan_tokens();
   sample.heap_bytes = std::max(MeasureHeapBytes(), initial_heap_bytes) - initial_heap_bytes;
 
   const auto token = tokens.GetToken(sample.source, route.token_index);

@@ -14,8 +14,7 @@ struct PlannerSample {
   std::vector<ExpertId> experts;  // Per slot.
   std::vector<MachineId> hosts;   // Per slot; kNoMachine for an unused one.
   std::vector<LinkId> links;      // Parents first.
-  // Heap memory of the planner and the root's controller, with one step open. A process may share
-  // routing tables between planners, so it is complete only if no other planner exists.
+  // Heap memory of the root's router, with one step open.
   std::size_t heap_bytes = 0;
 };
 

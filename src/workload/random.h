@@ -22,6 +22,7 @@ enum class RandomStream : std::uint8_t {
   kTokenValues,
   kBoundSample,
   kScenario,
+  kOptimizer,
 };
 
 // A SplitMix64 generator. Unlike the standard distributions, its results do not depend on the

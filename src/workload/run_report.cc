@@ -77,6 +77,7 @@ Json SummarizeLoads(const std::vector<StepRecord>& steps) {
           {"load_ratio_max", collect(&StepMetrics::load_ratio).GetMax()},
           {"overlapped_ratio_max", collect(&StepMetrics::overlapped_ratio).GetMax()},
           {"bound_ratio_max", bounds.GetMax()},
+          {"achievable_ratio_max", collect(&StepMetrics::achievable_ratio).GetMax()},
           {"links_per_token_mean", collect(&StepMetrics::links_per_token).GetMean()},
           {"busiest_link_bytes_mean", collect(&StepMetrics::busiest_link_bytes).GetMean()},
           {"load_promise_missed_steps", misses}};
@@ -141,6 +142,7 @@ RunReport::RunReport(const Scenario& scenario, std::string source)
       planner_sample_(SamplePlanner(scenario.config, scenario.workload->GenerateStep(0))) {}
 
 void RunReport::AddStep(StepRecord record, const LinkTraffic& traffic, const NetworkView& view) {
+  OptimizeStep(record);
   last_details_ = {record.step, traffic, view};
   if (steps_.empty() || record.metrics.load_ratio > worst_load_ratio_) {
     worst_load_ratio_ = std::fmax(0, record.metrics.load_ratio);
@@ -161,6 +163,15 @@ void RunReport::AddStep(StepRecord record, const LinkTraffic& traffic, const Net
     early_and_fault_details_.push_back(last_details_);
   }
   steps_.push_back(std::move(record));
+}
+
+void RunReport::OptimizeStep(StepRecord& record) {
+  StepMetrics& metrics = record.metrics;
+  const std::shared_ptr<const RoutingProblem> problem = std::move(metrics.problem);
+  const bool is_selected = scenario_.optimizes_all_steps || (record.MissesLoadPromise() && optimized_step_count_ < scenario_.optimized_step_count);
+  if (!problem || !is_selected || std::isnan(metrics.load_ratio)) return;
+  ++optimized_step_count_;
+  metrics.achievable_ratio = std::min(metrics.load_ratio, ComputeAchievableRatio(scenario_.config, *problem));
 }
 
 std::uint64_t RunReport::CountTokens() const {
@@ -268,6 +279,7 @@ std::string RunReport::FormatSummary() const {
   text += FormatItems(summary, "load ratio",
                       {{"load_ratio_p50", "p50 {:.3f}"},
                        {"load_ratio_max", "max {:.3f}"},
+                       {"achievable_ratio_max", "achievable {:.3f}"},
                        {"bound_ratio_max", "lower bound {:.3f}"},
                        {"overlapped_ratio_max", "overlapped max {:.3f}"},
                        {"links_per_token_mean", "{:.1f} links a token"}});

@@ -43,6 +43,7 @@ class RunReport {
     NetworkView view;
   };
 
+  void OptimizeStep(StepRecord& record);
   [[nodiscard]] nlohmann::ordered_json MakeConfigJson() const;
   [[nodiscard]] nlohmann::ordered_json MakeSummaryJson() const;
   [[nodiscard]] nlohmann::ordered_json MakeLinkDetailsJson() const;
@@ -60,6 +61,7 @@ class RunReport {
   double slowest_cost_ = -1;
   LinkDetails last_details_;
   double worst_load_ratio_ = 0;
+  std::uint64_t optimized_step_count_ = 0;
 };
 
 }  // namespace hulmesh

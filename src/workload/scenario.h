@@ -19,6 +19,9 @@ struct Scenario {
   std::shared_ptr<const Workload> workload;
   std::uint64_t step_count = 0;
   std::vector<ScheduledFault> faults;  // Ordered by step and moment.
+  // The offline optimizer runs on this many steps: the first ones above the promised load ratio.
+  std::uint64_t optimized_step_count = 0;
+  bool optimizes_all_steps = false;
 
   [[nodiscard]] std::vector<ScheduledFault> GetFaultsOfStep(std::uint64_t step) const {
     std::vector<ScheduledFault> step_faults;

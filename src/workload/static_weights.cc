@@ -1,70 +1,45 @@
 #include "workload/static_weights.h"
 
-#include <algorithm>
-#include <cmath>
-#include <numeric>
-
-#include "base/parallel.h"
-#include "base/split_mix.h"
-#include "routing/link_costs.h"
 #include "routing/link_prices.h"
-#include "routing/price_feedback.h"
-#include "workload/plan_runner.h"
-#include "workload/step_tokens.h"
+#include "routing/price_solver.h"
+#include "topology/copy_holders.h"
 
 namespace hulmesh {
 namespace {
 
-constexpr int kIterationCount = 20;
-constexpr int kSampleTokenCount = 32768;  // Per iteration.
-
-StepTokens DrawUniformTokens(const ClusterConfig& config, SplitMix& random) {
-  StepTokens tokens{.top_k = config.top_k};
-  tokens.expert_ids.resize(config.GetMachineCount());
-  const int batch_size = std::max(32, kSampleTokenCount / std::max(64, config.GetMachineCount()));
-  for (std::vector<ExpertId>& batch : tokens.expert_ids) {
-    for (int index = 0; index < batch_size * config.top_k; ++index) {
-      batch.push_back(static_cast<ExpertId>(random.DrawIndex(config.expert_count)));
-    }
-  }
-  return tokens;
-}
+constexpr int kSampleTokenCount = 1 << 17;
+// Only the step time counts, and the long average removes the noise of large gradient steps.
+constexpr RoutingOptions kOptions{.phase_rms = 0.01F, .overlap_rms = 1.5F, .solver_gain = 1};
 
 }  // namespace
 
-// Runs the price feedback on sampled tokens, with a gain that falls so that the noise averages out.
+// Runs the solver of the adaptive policy on uniform tokens, for much longer than a step could.
 void TuneStaticWeights(ClusterConfig& config) {
   if (config.policy != Policy::kStaticTree || config.GetMachineCount() == 1) return;
+  ClusterConfig adaptive_config = config;
+  adaptive_config.policy = Policy::kAdaptive;
+  RoutingContext context(adaptive_config, 0, kOptions);
   const NetworkView view = MakeHealthyView(config.topology);
-  const LinkGraph graph(config.topology, view);
-  config.static_link_prices.clear();
-  StepAccounting accounting(config, EstimateSumSizes(config), GetAvailableCpuCount());
-  SplitMix random(0);
-  const RoutingOptions options;
-  const FeedbackOptions& feedback = options.volume;
-  const DemandEstimate demand;
-  const MachineSet hot_machines;
-  std::vector<float> prices(graph.GetLinkIdCount());
-  LimitValues levels{std::vector(prices.size(), feedback.base_level), prices};
-  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
-    const PlannedTraffic traffic = accounting.RunStep(iteration % config.layer_count,
-                                                      DrawUniformTokens(config, random).GetSpans());
-    std::vector<std::uint64_t> bytes = traffic.dispatch_bytes;
-    std::ranges::transform(bytes, traffic.combine_bytes, bytes.begin(), std::plus());
-    const float mean_bytes =
-        static_cast<float>(std::reduce(bytes.begin(), bytes.end())) / graph.GetTotalCapacity();
-    LimitValues errors{std::vector<float>(bytes.size()), std::vector<float>(bytes.size())};
-    for (LinkId link = 0; link < bytes.size(); ++link) {
-      if (!graph.IsUsable(link)) continue;
-      errors.total[link] = static_cast<float>(bytes[link]) / mean_bytes - 1 -
-                           (levels.total[link] - feedback.base_level) / options.max_level_slope;
-    }
-    UpdateLevels({graph, options, feedback, demand, hot_machines}, std::move(errors),
-                 feedback.cold_round_gain / (1 + static_cast<float>(iteration) / 2), 1, levels);
-    std::ranges::transform(levels.total, prices.begin(), ConvertLevelToPrice);
-    config.static_link_prices = EncodeEdgePrices(config, graph, prices, prices);
-    accounting.SetView(view);  // The sources read the prices when their view changes.
+  context.graph = std::make_shared<LinkGraph>(config.topology, view);
+  context.placement = std::make_shared<Placement>(config.MakePlacement());
+
+  PriceSolver solver(context);
+  const int batch_size = kSampleTokenCount / std::max(64, config.GetMachineCount());
+  for (int source = 0; source < config.GetMachineCount(); ++source) {
+    std::vector<ExpertId> expert_ids(static_cast<std::size_t>(batch_size) * config.top_k);
+    for (ExpertId& expert : expert_ids)
+      expert = static_cast<ExpertId>(context.random.DrawIndex(config.expert_count));
+    std::vector<MachineId> holders = SelectCopyHolders(config, view.members, source);
+    std::erase(holders, source);
+    solver.AddSource(source, source % config.layer_count, std::move(expert_ids), std::move(holders),
+                     batch_size);
   }
+  const std::vector<float> zeros(context.GetLinkIdCount());
+  StepObjectives objectives(context, {zeros, zeros});
+  while (solver.GetRoutedCount() < batch_size * config.GetMachineCount())
+    solver.RunBatch(objectives, static_cast<int>(context.options.known_batch_count));
+  config.static_link_prices = EncodeStaticSurcharges(
+      objectives.CombineLevels(objectives.phase.GetLevels(), objectives.overlap.GetLevels()));
 }
 
 }  // namespace hulmesh

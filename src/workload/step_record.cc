@@ -9,9 +9,24 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+// Routing is at fault if it is more than this factor above what is achievable.
+constexpr double kRoutingTolerance = 1.1;
+
+// Returns "routing", "placement", "routing and placement", or nothing if that is not known.
+std::string FindCauseOfMiss(const StepMetrics& metrics) {
+  if (std::isnan(metrics.achievable_ratio)) {
+    return metrics.load_ratio <= kRoutingTolerance * metrics.bound.ratio ? "placement" : "";
+  }
+  if (metrics.load_ratio <= kRoutingTolerance * metrics.achievable_ratio) return "placement";
+  return metrics.achievable_ratio > kPromisedLoadRatio ? "routing and placement" : "routing";
+}
+
 std::string DescribePromiseMiss(const StepMetrics& metrics) {
-  return fmt::format("load ratio above {}: the {} limit is {:.2f}", kPromisedLoadRatio,
-                     FormatBoundLimit(metrics.bound.limit), metrics.bound.ratio);
+  std::string text = fmt::format("load ratio above {}: the {} limit is {:.2f}", kPromisedLoadRatio,
+                                 FormatBoundLimit(metrics.bound.limit), metrics.bound.ratio);
+  if (!std::isnan(metrics.achievable_ratio)) text += fmt::format(" and {:.2f} is achievable", metrics.achievable_ratio);
+  const std::string cause = FindCauseOfMiss(metrics);
+  return text + (cause.empty() ? "; --optimize-all tells the cause" : "; cause: " + cause);
 }
 
 std::string FormatResults(const StepRecord& record) {
@@ -51,6 +66,7 @@ Json ConvertStepToJson(const Scenario& scenario, const StepRecord& record) {
                {"dispatch_ratio", metrics.dispatch_ratio},
                {"combine_ratio", metrics.combine_ratio},
                {"overlapped_ratio", metrics.overlapped_ratio},
+               {"achievable_ratio", metrics.achievable_ratio},
                {"bound_ratio", metrics.bound.ratio},
                {"bound_limit", FormatBoundLimit(metrics.bound.limit)},
                {"bound_is_sampled", metrics.bound.is_sampled},
@@ -65,7 +81,11 @@ Json ConvertStepToJson(const Scenario& scenario, const StepRecord& record) {
                {"links_per_token", metrics.links_per_token},
                {"switch_dispatch_link_bytes", metrics.switch_loads.dispatch},
                {"switch_link_bytes", metrics.switch_loads.overlapped}});
-  if (record.MissesLoadPromise()) json["load_promise_note"] = DescribePromiseMiss(metrics);
+  if (record.MissesLoadPromise()) {
+    const std::string cause = FindCauseOfMiss(metrics);
+    json["load_promise_note"] = DescribePromiseMiss(metrics);
+    json["load_promise_cause"] = cause.empty() ? Json() : Json(cause);
+  }
   if (record.step_seconds) {
     json["step_seconds"] = *record.step_seconds;
     json["ideal_seconds"] = record.GetIdealSeconds(scenario.config);
@@ -91,6 +111,7 @@ std::string FormatStep(const Scenario& scenario, const StepRecord& record) {
   append_ratio("load ratio", record.metrics.load_ratio);
   if (!record.step_seconds) {
     append_ratio("overlapped", record.metrics.overlapped_ratio);
+    append_ratio("achievable", record.metrics.achievable_ratio);
     append_ratio("bound", record.metrics.bound.ratio);
     text += fmt::format("  {:.1f} links a token", record.metrics.links_per_token);
   }

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "base/parallel.h"
-#include "routing/route.h"
+#include "routing/link_loads.h"
 #include "workload/cut_bound.h"
 #include "workload/random.h"
 #include "workload/tree_size_bound.h"
@@ -75,9 +75,9 @@ TorusBound ComputeTorusBound(const ClusterConfig& config, const Placement& place
       .tokens = tokens,
       .live_hosts = placement.ListLiveHosts(tokens.layer, view.members),
       .dispatch_ratio_per_token =
-          static_cast<double>(config.GetDispatchRowBytes()) / switch_loads.dispatch,
+          EstimateDispatchRowBytes(config) / switch_loads.dispatch,
       .combine_ratio_per_token =
-          static_cast<double>(config.GetResultRowBytes()) / switch_loads.combine,
+          EstimateSumBytes(config, 1) / switch_loads.combine,
       .backup_count = std::min(config.copy_count, view.members.GetCount()) - 1};
   const TorusBound cut_bound = ComputeCutBound(problem);
   TorusBound volume_bound = ComputeVolumeBound(problem, kPilotSampleCount);

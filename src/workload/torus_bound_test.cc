@@ -28,7 +28,7 @@ class TorusBoundTest : public testing::Test {
                               .combine = static_cast<double>(config_.GetResultRowBytes())});
   }
 
-  ClusterConfig config_{.copy_count = 1};
+  ClusterConfig config_{.copy_count = 1, .compresses_rows = false};
   NetworkView view_;
   StepTokens tokens_;
 };
@@ -99,6 +99,7 @@ TEST_F(TorusBoundTest, CountsBackupsOfTokensThatAreNotPadding) {
 TEST_F(TorusBoundTest, NamesVolumeAsLimitOfUniformLoad) {
   const WorkloadSpec spec{.name = "uniform"};
   config_ = MakeWorkloadConfig(spec);
+  config_.compresses_rows = false;
   view_ = MakeHealthyView(config_.topology);
   tokens_ = MakeWorkload(spec, config_)->GenerateStep(0);
   const Placement placement = config_.MakePlacement();

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "routing/routing_context.h"
+
+namespace hulmesh {
+
+// What a sample of a step's tokens says about its loads before any of them is routed.
+class DemandEstimate {
+ public:
+  // Per machine: the records on each of its links, over those on the busiest link.
+  struct Shares {
+    std::vector<float> means;
+    std::vector<float> variances;
+  };
+
+  // `context` must outlive the estimate.
+  explicit DemandEstimate(const RoutingContext& context);
+
+  // Adds the first `token_count` tokens of `request`. Each stands for `weight` tokens of the step,
+  // of which `source_weight` are those of `source`.
+  void AddTokens(const BatchRequest& request, MachineId source, std::size_t token_count,
+                 float weight, float source_weight);
+
+  // Return the bytes of the mean link, and the least bytes of the busiest one. Those of a two-call
+  // step are only its dispatch.
+  [[nodiscard]] double GetMeanBytes(bool is_two_call) const;
+  [[nodiscard]] double GetPeakBytes(bool is_two_call) const;
+  // Returns a surcharge for each edge that keeps transit traffic off the links of busy hosts.
+  [[nodiscard]] std::vector<float> ComputeSurcharges() const;
+  [[nodiscard]] Shares GetShares() const;
+  // Returns false if some machine's share differs by more than sampling explains.
+  [[nodiscard]] bool IsSimilarTo(const Shares& other) const;
+
+ private:
+  // Returns the records on the mean link in each phase.
+  [[nodiscard]] float GetMeanLoad() const;
+  // Returns the records on each link of `machine`, less their sampling error.
+  [[nodiscard]] float GetPortLoad(MachineId machine) const;
+
+  const RoutingContext& context_;
+  // Per machine: the tokens that it receives or sends, and the variance of that count.
+  std::vector<float> counts_;
+  std::vector<float> variances_;
+  float token_count_ = 0;
+  float copy_count_ = 0;
+  float replica_count_ = 0;  // Summed over the copies.
+};
+
+}  // namespace hulmesh

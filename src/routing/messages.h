@@ -1,0 +1,95 @@
+#pragma once
+
+#include <vector>
+
+#include "routing/router.h"
+
+// The messages between routers, on the edges of the spanning tree. A source with a long step sends a
+// Request up. The root then sends Waves down, and each machine answers each with one Report, when it
+// has those of its children.
+namespace hulmesh {
+
+inline constexpr std::uint32_t kMaxWavesInFlight = 4;
+// A report counts tokens by their wave's number modulo this.
+inline constexpr std::uint32_t kCountedWaveCount = 8;
+static_assert(kCountedWaveCount >= kMaxWavesInFlight + 2);
+
+enum class MessageType : std::uint8_t { kRequest, kWave, kReport };
+
+struct Request {
+  RoutingStepId step;
+  std::uint16_t layer = 0;
+  bool is_two_call = false;
+  // The source has sent its tokens at once, and only the layer's later steps would gain. Any machine
+  // may drop such a request.
+  bool is_optional = false;
+  HULMESH_FIELDS(step, layer, is_two_call, is_optional)
+};
+
+struct Wave {
+  RoutingStepId step;
+  std::uint16_t layer = 0;
+  // Consecutive within a step. If a step's waves start again, they have higher numbers.
+  std::uint32_t number = 0;
+  // The last wave gets no report. Its surcharges are for the layer's next step.
+  bool is_last = false;
+  // The time of the busiest link, and the time in which to send the remaining tokens. Both are
+  // negative while the root has no estimate.
+  float expected_seconds = -1;
+  float remaining_seconds = -1;
+  Bytes surcharges;  // Empty, or a result of EncodeSurcharges.
+  HULMESH_FIELDS(step, layer, number, is_last, expected_seconds, remaining_seconds, surcharges)
+};
+
+// Some random tokens of one source's batch.
+struct SourceSample {
+  MachineId source = 0;
+  std::uint32_t batch_token_count = 0;
+  std::vector<MachineId> backup_holders;
+  std::uint16_t token_count = 0;
+  Bytes expert_ids;  // A result of PackIntegers for [token_count, top_k].
+  HULMESH_FIELDS(source, batch_token_count, backup_holders, token_count, expert_ids)
+};
+
+// What has happened in a subtree since its last report.
+struct Report {
+  RoutingStepId step;
+  std::uint32_t wave = 0;
+  Bytes counters;  // A result of PackIntegers for the values of CounterLayout.
+  std::vector<SourceSample> samples;  // Of the batches that have begun.
+  HULMESH_FIELDS(step, wave, counters, samples)
+};
+
+// The indexes of the counters of a Report.
+class CounterLayout {
+ public:
+  // The arrays by LinkId, after the counts of tokens.
+  enum Array : std::uint8_t {
+    kDispatch,      // Planned dispatch records, and control messages as such.
+    kExtraCombine,  // Planned combine load of the edge less kDispatch, in fractions of a term.
+    kOffered,       // Measured bytes of all traffic that the link was given, in units of terms.
+    kStalled,       // Measured bytes that the link failed to send while it had a queue, in terms.
+    kArrayCount,
+  };
+  static constexpr int kUnitsPerTerm = 4;
+  static constexpr int kTermsPerOfferedUnit = 4;
+
+  // The index of the change in the step's number of tokens.
+  static constexpr std::uint32_t kTokenCountIndex = kCountedWaveCount;
+  // Returns the index of the count of tokens that were routed on the prices of `wave`.
+  static constexpr std::uint32_t GetRoutedIndex(std::uint32_t wave) { return wave % kCountedWaveCount; }
+
+  explicit CounterLayout(int link_id_count) : link_id_count_(link_id_count) {}
+
+  [[nodiscard]] std::uint32_t GetLinkIndex(Array array, LinkId link) const {
+    return kHeaderSize + array * link_id_count_ + link;
+  }
+  [[nodiscard]] std::uint32_t GetSize() const { return GetLinkIndex(kArrayCount, 0); }
+
+ private:
+  static constexpr std::uint32_t kHeaderSize = 16;
+
+  std::uint32_t link_id_count_;
+};
+
+}  // namespace hulmesh

@@ -1,0 +1,134 @@
+#include "routing/paced_batch.h"
+
+#include <cmath>
+
+#include "routing/integer_packing.h"
+#include "routing/link_prices.h"
+
+namespace hulmesh {
+namespace {
+
+// Close to 1, which would give each expert the fewest hops, but far enough below it that a shared
+// link outweighs the noise.
+constexpr float kShallowDepthWeight = 0.75F;
+
+}  // namespace
+
+std::span<const Cost> CostCache::GetCosts(const RoutingContext& context,
+                                          const std::shared_ptr<const Bytes>& surcharges) {
+  if (graph_ != context.graph || surcharges_ != surcharges) {
+    graph_ = context.graph;
+    surcharges_ = surcharges;
+    costs_ = ComputeLinkCosts(context.config, *graph_,
+                              surcharges ? DecodeSurcharges(*surcharges, context.GetLinkIdCount())
+                                         : std::vector<float>());
+  }
+  return costs_;
+}
+
+PacedBatch::PacedBatch(RoutingContext& context, CostCache& unpriced_costs, BatchRequest request,
+                       Time now)
+    : context_(context),
+      unpriced_costs_(unpriced_costs),
+      request_(std::move(request)),
+      pace_start_time_(now),
+      pace_end_time_(now),
+      phase_(context.random.DrawIndex(1024) / 1024.0) {
+  const std::size_t top_k = context.config.top_k;
+  for (std::uint32_t token = 0; token < request_.expert_ids.size() / top_k; ++token) {
+    if (IsPaddingToken(request_.expert_ids.subspan(token * top_k, top_k))) {
+      padding_tokens_.push_back(token);
+    } else {
+      tokens_.push_back(token);
+      std::swap(tokens_.back(), tokens_[context.random.DrawIndex(tokens_.size())]);
+    }
+  }
+}
+
+PacedBatch::~PacedBatch() {
+  if (on_destruction_) on_destruction_();
+}
+
+SourceSample PacedBatch::MakeSample(std::size_t quota) const {
+  const std::size_t top_k = context_.config.top_k;
+  std::vector<std::int32_t> expert_ids;
+  for (const std::size_t token : std::span(tokens_).last(std::min(quota, GetUnsentCount()))) {
+    std::ranges::copy(request_.expert_ids.subspan(token * top_k, top_k),
+                      std::back_inserter(expert_ids));
+  }
+  return {context_.machine,
+          static_cast<std::uint32_t>(GetUnsentCount()),
+          {request_.backup_holders.begin(), request_.backup_holders.end()},
+          static_cast<std::uint16_t>(expert_ids.size() / top_k),
+          PackIntegers(expert_ids)};
+}
+
+void PacedBatch::Attach(std::shared_ptr<StepRelay> relay, std::function<void()> on_destruction) {
+  relay_ = std::move(relay);
+  on_destruction_ = std::move(on_destruction);
+}
+
+void PacedBatch::SetPace(Time now, Duration remaining_time, Duration expected_duration) {
+  pace_start_count_ =
+      expected_duration_ == Duration{} ? static_cast<double>(sent_count_) : GetDueCount(now);
+  pace_start_time_ = now;
+  pace_end_time_ = now + remaining_time;
+  expected_duration_ = expected_duration;
+}
+
+double PacedBatch::GetDueCount(Time time) const {
+  const auto token_count = static_cast<double>(tokens_.size());
+  if (time >= pace_end_time_) return token_count;
+  return std::lerp(pace_start_count_, token_count,
+                   ConvertToSeconds(time - pace_start_time_) /
+                       ConvertToSeconds(pace_end_time_ - pace_start_time_));
+}
+
+Time PacedBatch::GetNextSendTime() const {
+  if (!padding_tokens_.empty()) return pace_start_time_;
+  if (GetUnsentCount() == 0) return kNever;
+  if (sent_count_ < block_start_ + block_.size()) return pace_start_time_;
+  const auto block_size = std::min<std::size_t>(context_.builder.GetBlockSize(), GetUnsentCount());
+  const double due_count =
+      static_cast<double>(sent_count_) + phase_ * static_cast<double>(block_size);
+  if (due_count <= pace_start_count_) return pace_start_time_;
+  const double share =
+      (due_count - pace_start_count_) / (static_cast<double>(tokens_.size()) - pace_start_count_);
+  return pace_start_time_ +
+         std::chrono::duration_cast<Duration>(share * (pace_end_time_ - pace_start_time_));
+}
+
+void PacedBatch::RouteNextToken(Time /*now*/, TokenRoute& route) {
+  if (!padding_tokens_.empty()) {
+    route = {.token_index = padding_tokens_.back()};
+    padding_tokens_.pop_back();
+    return;
+  }
+  HULMESH_CHECK(GetUnsentCount() > 0, "all {} tokens of the batch are routed", tokens_.size());
+  if (sent_count_ == block_start_ + block_.size() || block_graph_ != context_.graph) RouteBlock();
+  std::swap(route, block_[sent_count_++ - block_start_]);
+  if (IsSmall()) return;
+  VisitTreeLinks(context_.config.topology, context_.machine, route,
+                 [&](LinkId edge, const Subtree& subtree) {
+                   context_.builder.TakeTurn(edge);
+                   if (relay_) relay_->AddEdge(edge, subtree.slots);
+                 });
+  if (relay_) relay_->AddToken(route);
+}
+
+void PacedBatch::RouteBlock() {
+  std::array<RouteQuery, DistanceTable::kColumnCount> queries;
+  block_start_ = sent_count_;
+  block_graph_ = context_.graph;
+  block_.resize(std::min<std::size_t>(context_.builder.GetBlockSize(), GetUnsentCount()));
+  for (std::size_t index = 0; index < block_.size(); ++index) {
+    queries[index] = {&request_, context_.machine, tokens_[block_start_ + index]};
+  }
+  const std::shared_ptr<const Bytes>& surcharges =
+      relay_ && relay_->GetSurcharges() ? relay_->GetSurcharges() : initial_surcharges_;
+  context_.builder.RouteBlock(
+      *context_.graph, (surcharges ? costs_ : unpriced_costs_).GetCosts(context_, surcharges),
+      IsSmall() ? kShallowDepthWeight : 0, std::span(queries).first(block_.size()), block_);
+}
+
+}  // namespace hulmesh

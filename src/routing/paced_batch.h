@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "routing/step_relay.h"
+
+namespace hulmesh {
+
+// The costs of one set of surcharges on one view, computed when first needed.
+class CostCache {
+ public:
+  // `surcharges` is null, or a result of EncodeSurcharges.
+  std::span<const Cost> GetCosts(const RoutingContext& context, const std::shared_ptr<const Bytes>& surcharges);
+
+ private:
+  std::shared_ptr<const LinkGraph> graph_;
+  std::shared_ptr<const Bytes> surcharges_;
+  std::vector<Cost> costs_;
+};
+
+// A source's batch. It sends its tokens in random order and at an even rate, so that each part of
+// the step has the same demand, and routes each block on the latest prices when it is due.
+class PacedBatch final : public BatchRouter {
+ public:
+  // A batch of at most this many tokens is limited by latency. It is sent at once, without prices
+  // and on shallow trees.
+  static constexpr std::size_t kSmallBatchTokenCount = 8;
+
+  // The references must outlive the batch.
+  PacedBatch(RoutingContext& context, CostCache& unpriced_costs, BatchRequest request, Time now);
+  PacedBatch(const PacedBatch&) = delete;
+  PacedBatch& operator=(const PacedBatch&) = delete;
+  ~PacedBatch() override;
+
+  [[nodiscard]] Time GetNextSendTime() const override;
+  void RouteNextToken(Time now, TokenRoute& route) override;
+  [[nodiscard]] Duration GetExpectedDuration() const override { return expected_duration_; }
+
+  [[nodiscard]] bool IsSmall() const { return tokens_.size() <= kSmallBatchTokenCount; }
+  [[nodiscard]] std::size_t GetUnsentCount() const { return tokens_.size() - sent_count_; }
+  // Returns up to `quota` of the unsent tokens.
+  [[nodiscard]] SourceSample MakeSample(std::size_t quota) const;
+  // Sets the surcharges that apply until a relay has any.
+  void SetSurcharges(std::shared_ptr<const Bytes> surcharges) { initial_surcharges_ = std::move(surcharges); }
+  // Makes the batch follow the prices of `relay` and count its routes there. The destructor calls
+  // `on_destruction`.
+  void Attach(std::shared_ptr<StepRelay> relay, std::function<void()> on_destruction);
+  // Spreads the remaining tokens over `remaining_time`.
+  void SetPace(Time now, Duration remaining_time, Duration expected_duration);
+
+ private:
+  // Returns the tokens that are due at `time`, with fractions.
+  [[nodiscard]] double GetDueCount(Time time) const;
+  void RouteBlock();
+
+  RoutingContext& context_;
+  CostCache& unpriced_costs_;
+  const BatchRequest request_;
+  std::vector<std::uint32_t> tokens_;  // In the order of sending.
+  std::vector<std::uint32_t> padding_tokens_;  // Unsent.
+  std::size_t sent_count_ = 0;
+
+  std::shared_ptr<StepRelay> relay_;
+  std::shared_ptr<const Bytes> initial_surcharges_;
+  std::function<void()> on_destruction_;
+  CostCache costs_;
+  // The routes of the tokens from `block_start_`, and the view that they are for.
+  std::vector<TokenRoute> block_;
+  std::size_t block_start_ = 0;
+  std::shared_ptr<const LinkGraph> block_graph_;
+
+  // The due count rises linearly from `pace_start_count_` to all tokens between the two times.
+  Time pace_start_time_;
+  Time pace_end_time_;
+  double pace_start_count_ = 0;
+  double phase_;  // In [0, 1): where in its interval a block is due, so that sources alternate.
+  Duration expected_duration_{};
+};
+
+}  // namespace hulmesh

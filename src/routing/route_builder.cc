@@ -1,0 +1,233 @@
+#include "routing/route_builder.h"
+
+#include <algorithm>
+#include <climits>
+#include <cmath>
+
+namespace hulmesh {
+namespace {
+
+constexpr int kNoiseWindowCount = 2048;
+constexpr unsigned kNoiseFractionBits = 12;
+
+// A use of a link delays its next turn for about 2^kTurnDecayBits blocks, and at most this many
+// uses count. So round robin decides only among paths whose costs are nearly equal.
+constexpr unsigned kTurnDecayBits = 4;
+constexpr int kMaxTurnCount = 4;
+
+// It holds nothing between calls.
+DistanceTable& GetThreadTable() {
+  thread_local DistanceTable table;
+  return table;
+}
+
+// Returns about a standard normal value: the sum of four uniform ones.
+float DrawNormal(SplitMix& random) {
+  const std::uint64_t bits = random.DrawBits();
+  const std::uint64_t sum =
+      (bits & 0xFFFFU) + ((bits >> 16U) & 0xFFFFU) + ((bits >> 32U) & 0xFFFFU) + (bits >> 48U);
+  return (static_cast<float>(sum) / 0x10000 - 2) * std::sqrt(3.0F);
+}
+
+}  // namespace
+
+RouteBuilder::RouteBuilder(const ClusterConfig& config, const RoutingOptions& options,
+                           std::uint64_t seed)
+    : config_(config),
+      is_multicast_(config.policy == Policy::kAdaptive || config.policy == Policy::kStaticTree),
+      column_stride_(std::max<int>(kLaneCount, std::bit_ceil<unsigned>(config.top_k))),
+      turn_size_(static_cast<int>(options.turn_cost * (1U << kNoiseFractionBits))),
+      random_(seed),
+      noise_(config.topology.GetLinkIdCount() + kNoiseWindowCount, 1U << kNoiseFractionBits),
+      turns_(config.topology.GetLinkIdCount()),
+      table_costs_(config.topology.GetLinkIdCount() + kLaneCount - kPortCount),
+      tree_builder_(options, config.GetMachineCount()),
+      unicast_counts_(is_multicast_ ? 0 : config.topology.GetLinkIdCount()),
+      backup_labels_(config.GetMachineCount(), {INT_MAX, 0}) {
+  if (!is_multicast_) return;
+  for (std::uint16_t& factor : noise_) {
+    factor = static_cast<std::uint16_t>(static_cast<float>(factor) *
+                                        std::exp(options.link_noise * DrawNormal(random_)));
+  }
+}
+
+void RouteBuilder::RouteBlock(const LinkGraph& graph, std::span<const Cost> link_costs,
+                              float depth_weight, std::span<const RouteQuery> queries,
+                              std::span<TokenRoute> routes) {
+  for (int max_cost = kMaxLinkCost; !ComputeTable(graph, link_costs, max_cost, queries, routes);) {
+    max_cost = std::max(1, max_cost / 8);
+  }
+  for (std::size_t index = 0; index < queries.size(); ++index) {
+    const RouteQuery& query = queries[index];
+    TokenRoute& route = routes[index];
+    route.token_index = query.token_index;
+    route.nodes.clear();
+    if (route.refused_slots == 0 && used_slots_[index] != 0) {
+      const TableToken token{graph,
+                             GetThreadTable(),
+                             table_costs_,
+                             static_cast<int>(index) * column_stride_,
+                             used_slots_[index],
+                             query.source};
+      if (is_multicast_) {
+        tree_builder_.BuildTree(token, link_costs, depth_weight, route.nodes);
+      } else {
+        BuildUnicastPaths(token, route.nodes);
+      }
+    }
+    const std::span<const MachineId> holders = query.request->backup_holders;
+    const bool repeats_paths =
+        index > 0 && queries[index - 1].request == query.request && used_slots_[index - 1] != 0;
+    for (std::size_t copy = 0; copy < route.backup_paths.size(); ++copy) {
+      std::vector<Port>& path = route.backup_paths[copy];
+      path.clear();
+      if (used_slots_[index] == 0 || copy >= holders.size() || !graph.IsMember(holders[copy]))
+        continue;
+      if (repeats_paths) {
+        path = routes[index - 1].backup_paths[copy];
+      } else {
+        FindBackupPath(graph, table_costs_, query.source, holders[copy], path);
+      }
+    }
+  }
+}
+
+void RouteBuilder::TakeTurn(LinkId edge) {
+  turns_[edge] =
+      static_cast<std::uint16_t>(turns_[edge] - turns_[edge] / kMaxTurnCount + turn_size_);
+}
+
+bool RouteBuilder::ComputeTable(const LinkGraph& graph, std::span<const Cost> link_costs,
+                                int max_link_cost, std::span<const RouteQuery> queries,
+                                std::span<TokenRoute> routes) {
+  const std::uint16_t* const noise = &noise_[random_.DrawIndex(kNoiseWindowCount)];
+  std::uint16_t* __restrict const turns = turns_.data();
+  Cost* __restrict const table_costs = table_costs_.data();
+  for (std::size_t link = 0; link < link_costs.size(); ++link) {
+    // In this form it compiles to the high half of a 16-bit product.
+    const auto scaled_cost =
+        static_cast<std::uint16_t>(link_costs[link] << (16 - kNoiseFractionBits));
+    const auto factor = static_cast<std::uint16_t>(noise[link] + turns[link]);
+    turns[link] -=
+        static_cast<std::uint16_t>(turns[link] + (1U << kTurnDecayBits) - 1) >> kTurnDecayBits;
+    const auto cost = static_cast<Cost>((std::uint32_t{scaled_cost} * factor) >> 16U);
+    table_costs[link] = std::clamp<Cost>(cost, 1, static_cast<Cost>(max_link_cost));
+  }
+
+  DistanceTable& table = GetThreadTable();
+  table.Reset(graph.GetMachineCount());
+  for (std::size_t index = 0; index < queries.size(); ++index) {
+    const BatchRequest& request = *queries[index].request;
+    used_slots_[index] = routes[index].refused_slots = 0;
+    for (int slot = 0; slot < config_.top_k; ++slot) {
+      const std::size_t slot_index = std::size_t{queries[index].token_index} * config_.top_k + slot;
+      if (request.expert_ids[slot_index] == kNoExpert) continue;
+      const int column = static_cast<int>(index) * column_stride_ + slot;
+      const int host_count = VisitCandidateHosts(
+          graph, request, slot_index, [&](MachineId host) { table.AddDestination(column, host); });
+      used_slots_[index] |= SlotMask{1} << slot;
+      if (host_count == 0) routes[index].refused_slots |= SlotMask{1} << slot;
+    }
+  }
+  // Further sweeps would only correct fractions of a hop. Equal costs stay exact.
+  table.ComputeDistances(graph, table_costs_,
+                         static_cast<Cost>(std::min(kHopCost, max_link_cost) - 1));
+
+  for (std::size_t index = 0; index < queries.size(); ++index) {
+    const Cost* const distances =
+        table.GetDistances(queries[index].source) + index * column_stride_;
+    for (SlotMask slots = used_slots_[index] & ~routes[index].refused_slots; slots != 0;
+         slots &= slots - 1) {
+      if (distances[std::countr_zero(slots)] < kUnreachedCost) continue;
+      HULMESH_CHECK(max_link_cost > 1, "source={} cannot reach a member", queries[index].source);
+      return false;
+    }
+  }
+  return true;
+}
+
+// Policy::kEcmp and Policy::kDimensionOrder: one path of the fewest hops to the nearest replica of
+// each expert.
+void RouteBuilder::BuildUnicastPaths(const TableToken& token, std::vector<RouteNode>& nodes) {
+  const Cost* const source_distances = token.table.GetDistances(token.source) + token.first_column;
+  for (SlotMask open_slots = token.slots; open_slots != 0;) {
+    const int slot = std::countr_zero(open_slots);
+    MachineId machine = token.source;
+    while (token.table.GetDistances(machine)[token.first_column + slot] > 0) {
+      const LinkId link = SelectUnicastLink(token, machine, token.first_column + slot);
+      nodes.push_back({.child_ports = static_cast<std::uint8_t>(1U << GetPort(link))});
+      machine = token.graph.GetReceiver(link);
+    }
+    // The host also serves the token's other experts of which it is a nearest replica.
+    const Cost* const distances = token.table.GetDistances(machine) + token.first_column;
+    RouteNode& host = nodes.emplace_back();
+    for (SlotMask slots = open_slots; slots != 0; slots &= slots - 1) {
+      const int other = std::countr_zero(slots);
+      if (distances[other] == 0 && source_distances[other] == source_distances[slot]) {
+        host.slots |= SlotMask{1} << other;
+      }
+    }
+    open_slots &= ~host.slots;
+  }
+}
+
+// Among the next hops that get closer, ECMP takes the one that this source has used least.
+// Dimension order does so within the lowest dimension that has one.
+LinkId RouteBuilder::SelectUnicastLink(const TableToken& token, MachineId machine, int column) {
+  const Cost own_distance = token.table.GetDistances(machine)[column];
+  std::uint64_t tie_breakers = random_.DrawBits();
+  std::uint64_t best_key = UINT64_MAX;
+  for (int port = 0; port < kPortCount; ++port, tie_breakers >>= 8U) {
+    const LinkId link = MakeLinkId(machine, port);
+    const std::uint64_t dimension = config_.policy == Policy::kDimensionOrder ? port / 2 : 0;
+    const std::uint64_t key = dimension << 48U | std::uint64_t{unicast_counts_[link]} << 16U |
+                              (tie_breakers & 0xFFU) << 8U | port;
+    const bool is_closer =
+        token.table.GetDistances(token.graph.GetReceiver(link))[column] < own_distance;
+    best_key = std::min(best_key, is_closer ? key : UINT64_MAX);
+  }
+  const LinkId link = MakeLinkId(machine, static_cast<Port>(best_key));
+  ++unicast_counts_[link];
+  return link;
+}
+
+// Dijkstra's algorithm from the holder. It mostly ends after a few machines.
+int RouteBuilder::FindBackupPath(const LinkGraph& graph, std::span<const Cost> link_costs,
+                                 MachineId source, MachineId holder, std::vector<Port>& path) {
+  const auto set_label = [&](MachineId machine, int cost, LinkId link) {
+    backup_labels_[machine] = {cost, link};
+    labeled_machines_.push_back(machine);
+    backup_queue_.emplace_back(-cost, machine);
+    std::ranges::push_heap(backup_queue_);
+  };
+  int last_hop_cost = INT_MAX;
+  for (int port = 0; port < kPortCount; ++port) {
+    last_hop_cost =
+        std::min<int>(last_hop_cost, link_costs[graph.GetReverseLink(MakeLinkId(source, port))]);
+  }
+  for (set_label(holder, 0, 0); !backup_queue_.empty();) {
+    std::ranges::pop_heap(backup_queue_);
+    const auto [negated_cost, machine] = backup_queue_.back();
+    backup_queue_.pop_back();
+    if (last_hop_cost - negated_cost >= backup_labels_[source].first) break;
+    if (-negated_cost > backup_labels_[machine].first) continue;
+    for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
+      const int cost = link_costs[link] - negated_cost;
+      if (cost < backup_labels_[graph.GetReceiver(link)].first)
+        set_label(graph.GetReceiver(link), cost, link);
+    }
+  }
+  path.clear();
+  for (MachineId machine = source; machine != holder;) {
+    const LinkId link = backup_labels_[machine].second;
+    path.push_back(GetPort(graph.GetReverseLink(link)));
+    machine = GetSender(link);
+  }
+  const int cost = backup_labels_[source].first;
+  for (const MachineId machine : labeled_machines_) backup_labels_[machine].first = INT_MAX;
+  labeled_machines_.clear();
+  backup_queue_.clear();
+  return cost;
+}
+
+}  // namespace hulmesh

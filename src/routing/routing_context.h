@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "routing/link_loads.h"
+#include "routing/route_builder.h"
+
+namespace hulmesh {
+
+// What all parts of one machine's router share.
+struct RoutingContext {
+  // `cluster_config` must outlive the context.
+  RoutingContext(const ClusterConfig& cluster_config, MachineId own_machine,
+                 const RoutingOptions& routing_options)
+      : config(cluster_config),
+        machine(own_machine),
+        options(routing_options),
+        sizes(config),
+        builder(config, options, machine),
+        random(MixBits(machine)) {}
+  RoutingContext(const RoutingContext&) = delete;
+  RoutingContext& operator=(const RoutingContext&) = delete;
+
+  [[nodiscard]] int GetLinkIdCount() const { return config.topology.GetLinkIdCount(); }
+  // Returns the time in which a healthy link sends `bytes`; 0 on unlimited links.
+  [[nodiscard]] double ConvertToLinkSeconds(double bytes) const {
+    return config.link_bytes_per_second > 0 ? bytes / config.link_bytes_per_second : 0;
+  }
+
+  const ClusterConfig& config;
+  const MachineId machine;
+  const RoutingOptions options;
+  std::shared_ptr<const LinkGraph> graph;  // Of the latest view.
+  std::shared_ptr<const Placement> placement;
+  RecordSizes sizes;
+  RouteBuilder builder;
+  SplitMix random;
+};
+
+// Routing messages may take about this share of a link's bytes. A wave or a report has about one
+// byte per LinkId.
+inline constexpr double kControlShare = 0.05;
+
+inline Duration ConvertToDuration(double seconds) {
+  constexpr double kMaxSeconds = 1e6;
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(seconds > 0 ? std::min(seconds, kMaxSeconds) : 0));
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,290 @@
+#include "routing/step_controller.h"
+
+#include <cmath>
+
+#include "routing/integer_packing.h"
+#include "routing/link_prices.h"
+
+namespace hulmesh {
+namespace {
+
+// The solver's CPU time for a token, and for each machine of its distance table. A clock on this
+// model paces it, so that it behaves alike in real and in virtual time.
+constexpr double kSolverSecondsPerToken = 4e-6;
+constexpr double kSolverSecondsPerMachine = 8e-9;
+constexpr Duration kMaxSolverTimePerPoll = std::chrono::milliseconds(12);
+// When no source waits for the result, the solver takes this share of the root's time.
+constexpr double kBackgroundSolverShare = 0.25;
+// The prior's levels count as this many batches, which bounds the first gradient steps.
+constexpr int kPriorBatchCount = 8;
+// In a step of fewer round trips, feedback has no time to remove the solver's noise.
+constexpr double kMinCorrectedRoundTripCount = 5;
+// The layer's prices are stored when no token can follow new ones, and this share is reported.
+constexpr float kMinLearnedShare = 0.75F;
+// A step whose sources send nothing during this many waves is left alone.
+constexpr int kMaxIdleReportCount = 16;
+
+}  // namespace
+
+std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSample& sample) {
+  const ClusterConfig& config = context.config;
+  std::vector<std::int32_t> values(std::size_t{sample.token_count} * config.top_k);
+  AddPackedIntegers(sample.expert_ids, values);
+  const auto is_expert = [&](std::int32_t id) {
+    return id >= kNoExpert && id < config.expert_count;
+  };
+  const auto is_machine = [&](MachineId id) { return id < config.GetMachineCount(); };
+  Require<CorruptData>(
+      !values.empty() && sample.batch_token_count > 0 && std::ranges::all_of(values, is_expert) &&
+          context.graph->IsMember(sample.source) && sample.backup_holders.size() < kMaxCopyCount &&
+          std::ranges::all_of(sample.backup_holders, is_machine),
+      "the routing sample of source={} is invalid", sample.source);
+  return {values.begin(), values.end()};
+}
+
+StepController::StepController(RoutingContext& context, const Request& request, LayerLevels& levels,
+                               std::uint32_t first_wave, Time now)
+    : context_(context),
+      request_(request),
+      levels_(levels),
+      is_priced_(context.config.policy == Policy::kAdaptive &&
+                 (levels.step != request.step || levels.graph != context.graph)),
+      earlier_batch_count_(levels.phase.empty()
+                               ? kPriorBatchCount
+                               : static_cast<int>(context.options.known_batch_count)),
+      start_time_(now),
+      next_wave_(first_wave),
+      next_report_(first_wave),
+      demand_(context),
+      solver_(context),
+      loads_(context.GetLinkIdCount()),
+      offered_terms_(context.GetLinkIdCount()),
+      stalled_terms_(context.GetLinkIdCount()) {}
+
+void StepController::HandleReport(std::span<const std::int32_t> counters,
+                                  std::span<const SourceSample> samples, Time now) {
+  const std::uint32_t wave = next_report_++;
+  round_trip_time_ = now - waves_[wave].time;
+  for (const SourceSample& sample : samples) AddSample(sample);
+  if (!samples.empty() && is_priced_) ScheduleSolver(now);
+
+  token_count_ += static_cast<float>(counters[CounterLayout::kTokenCountIndex]);
+  LinkObjective::Progress progress;
+  float report_token_count = 0;
+  // A machine reports when it has `wave`, so its earlier tokens followed the wave before.
+  for (std::uint32_t number = wave - 1; number != wave - 1 + kCountedWaveCount; ++number) {
+    const auto count = static_cast<float>(counters[CounterLayout::GetRoutedIndex(number)]);
+    if (count <= 0) continue;
+    progress.reported_counts[number] = count;
+    report_token_count += count;
+    if (waves_.contains(number)) waves_[number].reported_count += count;
+  }
+  progress.total_reported_count = reported_count_ += report_token_count;
+  idle_report_count_ = report_token_count > 0 ? 0 : idle_report_count_ + 1;
+  AddLinkCounters(counters);
+
+  if (objectives_) {
+    // A report counts by its records on a link, since few of them are mostly noise. A move of 40%
+    // is stable even if the loads respond five times as much as assumed.
+    const float noise_count = context_.options.averaged_token_count *
+                              static_cast<float>(context_.graph->GetUsableLinkCount());
+    const float weight =
+        IsSolving() ? 0 : std::min(0.4F, report_token_count / (report_token_count + noise_count));
+    auto [phase_loads, overlapped_loads] = objectives_->ScaleLoads(loads_);
+    AddUnplannedLoads(phase_loads, overlapped_loads);
+    objectives_->phase.ApplyReportedLoads(std::move(phase_loads), progress, weight);
+    objectives_->overlap.ApplyReportedLoads(std::move(overlapped_loads), progress, weight);
+  }
+  has_new_sources_ = !samples.empty();
+  if (!objectives_ || token_count_ <= 0 || idle_report_count_ >= kMaxIdleReportCount) {
+    is_sending_finished_ = true;
+  }
+}
+
+void StepController::AddSample(const SourceSample& sample) {
+  const BatchRequest& request =
+      solver_.AddSource(sample.source, request_.layer, DecodeSample(context_, sample),
+                        sample.backup_holders, sample.batch_token_count);
+  const float weight =
+      static_cast<float>(sample.batch_token_count) / static_cast<float>(sample.token_count);
+  demand_.AddTokens(request, sample.source, sample.token_count, weight, weight);
+  sampled_batch_token_count_ += sample.batch_token_count;
+}
+
+// Late sources give the solver more work, in proportion to their share of the step.
+void StepController::ScheduleSolver(Time now) {
+  if (!objectives_) {
+    LayerLevels prior;
+    if (levels_.phase.empty()) {
+      for (const float surcharge : demand_.ComputeSurcharges())
+        prior.phase.push_back(std::log1p(surcharge));
+      prior.overlap = prior.phase;
+    }
+    objectives_.emplace(context_, levels_.phase.empty() ? prior : levels_);
+  }
+  const bool is_short = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) <=
+                        kMinCorrectedRoundTripCount * ConvertToSeconds(round_trip_time_);
+  if ((is_short || request_.is_optional) && solver_token_limit_ == 0 &&
+      levels_.graph == context_.graph && levels_.placement == context_.placement &&
+      demand_.IsSimilarTo(levels_.demand)) {
+    return;
+  }
+  if (!IsSolving()) solver_time_ = now;
+  const double new_share =
+      1 - std::exchange(solved_batch_token_count_, sampled_batch_token_count_) /
+              sampled_batch_token_count_;
+  const double remaining_count = std::max(0, solver_token_limit_ - solver_.GetRoutedCount());
+  solver_token_limit_ =
+      solver_.GetRoutedCount() +
+      static_cast<int>(std::lerp(remaining_count, context_.options.sample_size, new_share));
+}
+
+void StepController::AddLinkCounters(std::span<const std::int32_t> counters) {
+  const CounterLayout layout(context_.GetLinkIdCount());
+  for (LinkId link = 0; link < offered_terms_.size(); ++link) {
+    const auto get_value = [&](CounterLayout::Array array) {
+      return static_cast<float>(counters[layout.GetLinkIndex(array, link)]);
+    };
+    loads_.dispatch[link] += get_value(CounterLayout::kDispatch);
+    loads_.combine[link] += get_value(CounterLayout::kDispatch) +
+                            get_value(CounterLayout::kExtraCombine) / CounterLayout::kUnitsPerTerm;
+    offered_terms_[link] +=
+        get_value(CounterLayout::kOffered) * CounterLayout::kTermsPerOfferedUnit;
+    stalled_terms_[link] += get_value(CounterLayout::kStalled);
+  }
+}
+
+std::optional<Wave> StepController::Poll(Time now) {
+  RunSolver(now);
+  if (now < GetNextWaveTime()) return std::nullopt;
+  return MakeWave(now);
+}
+
+Time StepController::GetNextDeadline() const {
+  return std::min(IsSolving() ? solver_time_ : kNever, GetNextWaveTime());
+}
+
+double StepController::GetMinWaveSeconds() const {
+  return std::max(context_.options.min_wave_milliseconds / 1e3,
+                  context_.ConvertToLinkSeconds(context_.GetLinkIdCount() / kControlShare));
+}
+
+Time StepController::GetNextWaveTime() const {
+  if (waves_.empty()) return start_time_;
+  if (is_sending_finished_) return IsSolving() ? kNever : start_time_;
+  // Until there are prices for tokens that are still to be sent, a wave only asks for a report.
+  const WaveRecord& last = waves_.rbegin()->second;
+  const bool has_prices = objectives_ && reported_count_ < token_count_;
+  if (next_wave_ - next_report_ >= (has_prices ? kMaxWavesInFlight : 1)) return kNever;
+  const double spaced_seconds =
+      context_.options.wave_spacing *
+      ConvertToSeconds(std::min(last.time - start_time_, last.remaining_time));
+  return last.time +
+         ConvertToDuration(std::max(GetMinWaveSeconds(), IsSolving() ? 0 : spaced_seconds));
+}
+
+void StepController::RunSolver(Time now) {
+  const double seconds =
+      solver_.GetBatchSize() *
+      (kSolverSecondsPerToken + kSolverSecondsPerMachine * context_.config.GetMachineCount());
+  const Duration batch_time =
+      ConvertToDuration(is_sending_finished_ ? seconds / kBackgroundSolverShare : seconds);
+  solver_time_ = std::max(solver_time_, now - kMaxSolverTimePerPoll);
+  for (; IsSolving() && solver_time_ <= now; solver_time_ += batch_time)
+    solver_.RunBatch(*objectives_, earlier_batch_count_);
+}
+
+// Pools the tokens that the solver and the sources have routed.
+void StepController::UpdateExpectedSeconds() {
+  const float routed_count = reported_count_ + static_cast<float>(solver_.GetRoutedCount());
+  if (!objectives_ || routed_count < std::min(token_count_, context_.options.sample_size) / 2) {
+    expected_seconds_ = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call));
+    return;
+  }
+  float bytes = 0;
+  for (const EdgeLoads* loads : std::array<const EdgeLoads*, 2>{&loads_, &solver_.GetLoads()}) {
+    const auto [phase_loads, overlapped_loads] = objectives_->ScaleLoads(*loads);
+    bytes += request_.is_two_call
+                 ? objectives_->phase.ComputeTarget(phase_loads) *
+                       context_.sizes.GetDispatchBytes() / context_.sizes.GetTermBytes()
+                 : objectives_->overlap.ComputeTarget(overlapped_loads);
+  }
+  expected_seconds_ = context_.ConvertToLinkSeconds(bytes * token_count_ / routed_count);
+}
+
+LinkObjective::Progress StepController::PredictProgress(Time now) const {
+  LinkObjective::Progress progress{.total_reported_count = reported_count_,
+                                   .remaining_count = token_count_ - reported_count_};
+  // All tokens of the waves before the last answered one have been reported.
+  for (auto wave = waves_.find(next_report_ - 1); wave != waves_.end(); ++wave) {
+    const Time end_time = std::next(wave) == waves_.end() ? now : std::next(wave)->second.time;
+    const WaveRecord& record = wave->second;
+    const float count =
+        record.tokens_per_second * static_cast<float>(ConvertToSeconds(end_time - record.time));
+    progress.remaining_count -= progress.pending_counts[wave->first] =
+        std::clamp(count - record.reported_count, 0.0F, std::max(0.0F, progress.remaining_count));
+  }
+  return progress;
+}
+
+Wave StepController::MakeWave(Time now) {
+  Wave wave{.step = request_.step, .layer = request_.layer, .number = next_wave_};
+  WaveRecord record{.time = now};
+  if (token_count_ > 0) {
+    UpdateExpectedSeconds();
+    LinkObjective::Progress progress = PredictProgress(now);
+    // Sources that are behind do not exceed their normal rate, which is already above the links'.
+    const double paced_seconds = context_.options.paced_share * expected_seconds_;
+    const double remaining_seconds =
+        std::max(paced_seconds - ConvertToSeconds(now - start_time_),
+                 objectives_ ? paced_seconds * progress.remaining_count / token_count_ : 0);
+    wave.expected_seconds = static_cast<float>(expected_seconds_);
+    wave.remaining_seconds = static_cast<float>(remaining_seconds);
+    if (!is_sending_finished_ && progress.remaining_count > 0 &&
+        remaining_seconds > GetMinWaveSeconds() / 2) {
+      record.remaining_time = ConvertToDuration(remaining_seconds);
+      record.tokens_per_second = progress.remaining_count / static_cast<float>(remaining_seconds);
+      // The last tokens cannot make up for everything.
+      progress.remaining_count +=
+          record.tokens_per_second * static_cast<float>(GetMinWaveSeconds());
+      wave.surcharges = EncodeSurcharges(
+          objectives_->CombineLevels(objectives_->phase.ComputeWaveLevels(next_wave_, progress),
+                                     objectives_->overlap.ComputeWaveLevels(next_wave_, progress)));
+    } else if (reported_count_ > kMinLearnedShare * token_count_ && !has_new_sources_) {
+      is_sending_finished_ = true;
+    }
+  }
+  wave.is_last = is_sending_finished_ && !IsSolving();
+  if (wave.is_last && objectives_) {
+    levels_ = {objectives_->phase.GetLevels(),
+               objectives_->overlap.GetLevels(),
+               request_.step,
+               demand_.GetShares(),
+               context_.graph,
+               context_.placement};
+    wave.surcharges = EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap));
+  }
+  if (waves_.size() == kCountedWaveCount) waves_.erase(waves_.begin());
+  waves_[next_wave_++] = record;
+  return wave;
+}
+
+// A link's measured load normally trails the planned one. It is larger if other traffic uses the
+// link, and a link that stalls is slower than its known capacity.
+void StepController::AddUnplannedLoads(std::vector<float>& phase_loads,
+                                       std::vector<float>& overlapped_loads) const {
+  const LinkGraph& graph = *context_.graph;
+  std::vector<float> extra_loads(offered_terms_.size());  // On the reverse of each edge.
+  for (LinkId edge = 0; edge < extra_loads.size(); ++edge) {
+    const LinkId link = graph.GetReverseLink(edge);
+    const float scale = context_.sizes.GetTermBytes() / graph.GetCapacity(link);
+    extra_loads[edge] = std::max(0.0F, offered_terms_[link] * scale - overlapped_loads[edge]) +
+                        stalled_terms_[link] * scale;
+  }
+  for (LinkId edge = 0; edge < extra_loads.size(); ++edge) {
+    overlapped_loads[edge] += extra_loads[edge];
+    phase_loads[edge] += std::max(extra_loads[edge], extra_loads[graph.GetReverseLink(edge)]);
+  }
+}
+
+}  // namespace hulmesh

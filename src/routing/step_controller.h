@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "routing/demand_estimate.h"
+#include "routing/messages.h"
+#include "routing/price_solver.h"
+
+namespace hulmesh {
+
+// Returns the expert ids of `sample`. Throws CorruptData.
+std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSample& sample);
+
+// The root's part of one step: turns reports into waves.
+//
+// While the first tokens are sent, the prices come from the solver. After that they follow the
+// reports. For the other policies than Policy::kAdaptive it only estimates the step's duration.
+class StepController {
+ public:
+  // Starts from `levels`, and stores what it has learned there with its last wave. The references
+  // must outlive the controller.
+  StepController(RoutingContext& context, const Request& request, LayerLevels& levels,
+                 std::uint32_t first_wave, Time now);
+
+  // Takes the sum of the reports for the oldest unanswered wave, with valid `samples`.
+  void HandleReport(std::span<const std::int32_t> counters, std::span<const SourceSample> samples,
+                    Time now);
+  // Does a bounded amount of work, and returns the wave that is due, if any. The controller is done
+  // after the last wave.
+  [[nodiscard]] std::optional<Wave> Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const;
+
+ private:
+  // The tokens that follow one wave.
+  struct WaveRecord {
+    Time time{};
+    Duration remaining_time{};
+    float tokens_per_second = 0;
+    float reported_count = 0;
+  };
+
+  [[nodiscard]] bool IsSolving() const {
+    return objectives_ && solver_.GetRoutedCount() < solver_token_limit_;
+  }
+  [[nodiscard]] double GetMinWaveSeconds() const;
+  // Returns kNever if the wave must wait for a report or for the solver.
+  [[nodiscard]] Time GetNextWaveTime() const;
+  void AddSample(const SourceSample& sample);
+  void ScheduleSolver(Time now);
+  void AddLinkCounters(std::span<const std::int32_t> counters);
+  void RunSolver(Time now);
+  void UpdateExpectedSeconds();
+  [[nodiscard]] LinkObjective::Progress PredictProgress(Time now) const;
+  [[nodiscard]] Wave MakeWave(Time now);
+  void AddUnplannedLoads(std::vector<float>& phase_loads,
+                         std::vector<float>& overlapped_loads) const;
+
+  RoutingContext& context_;
+  const Request request_;
+  LayerLevels& levels_;
+  // False also if the waves of a step start again for a few late sources, whose demand is not
+  // typical.
+  const bool is_priced_;
+  const int earlier_batch_count_;
+  const Time start_time_;
+  std::uint32_t next_wave_;
+  std::uint32_t next_report_;                  // The oldest unanswered wave.
+  std::map<std::uint32_t, WaveRecord> waves_;  // The latest ones.
+  Duration round_trip_time_{};
+  bool is_sending_finished_ = false;
+  bool has_new_sources_ = false;  // In the last report, so more may be about to start.
+  int idle_report_count_ = 0;
+
+  DemandEstimate demand_;
+  PriceSolver solver_;
+  double sampled_batch_token_count_ = 0;
+  double solved_batch_token_count_ =
+      0;  // The value of the above that the solver has been scheduled for.
+  int solver_token_limit_ = 0;
+  Time solver_time_{};  // When its work so far should have ended.
+  std::optional<StepObjectives> objectives_;
+
+  float token_count_ = 0;
+  float reported_count_ = 0;
+  double expected_seconds_ = -1;
+  EdgeLoads loads_;
+  std::vector<float> offered_terms_;  // Per LinkId, as is the next.
+  std::vector<float> stalled_terms_;
+};
+
+}  // namespace hulmesh

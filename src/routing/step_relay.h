@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "routing/messages.h"
+#include "routing/routing_context.h"
+
+namespace hulmesh {
+
+// One machine's part in the waves of one step: keeps the latest wave for the machine's own batch,
+// and sums the reports of its subtree.
+class StepRelay {
+ public:
+  // `context` must outlive the relay.
+  explicit StepRelay(const RoutingContext& context);
+
+  // True from a step's first wave to its last.
+  [[nodiscard]] bool IsActive() const { return is_active_; }
+  [[nodiscard]] bool HasRequested() const { return has_requested_; }
+  // Returns true if the caller must pass a Request on, which is once until the waves end.
+  [[nodiscard]] bool TakeRequest() { return !is_active_ && !std::exchange(has_requested_, true); }
+  // Forgets the waves and the subtree's unreported counts, for a new spanning tree.
+  void Reset();
+
+  void HandleWave(const Wave& wave);
+  // Ignores a report for earlier waves of the step. Throws CorruptData.
+  void HandleReport(Port port, Report report);
+  // Returns true if the oldest unanswered wave has the reports of all `child_ports`.
+  [[nodiscard]] bool IsReportComplete(std::span<const Port> child_ports) const;
+  // Counts that wave as answered, and returns its report without the step and the counters.
+  // Overwrites `counters` with those.
+  [[nodiscard]] Report TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links, std::vector<std::int32_t>& counters);
+
+  // Returns the latest surcharges, which are empty if there are none. The pointer changes with them.
+  [[nodiscard]] const std::shared_ptr<const Bytes>& GetSurcharges() const { return surcharges_; }
+  // Counts one token of this source, and each edge of its trees.
+  void AddToken(const TokenRoute& route);
+  void AddEdge(LinkId edge, SlotMask slots);
+  // Counts a message that this machine sends on `port`.
+  void AddControlBytes(Port port, std::size_t byte_count);
+  void AddTokenCount(std::int32_t count) { additions_.emplace_back(CounterLayout::kTokenCountIndex, count); }
+  void AddSample(SourceSample sample) { samples_.push_back(std::move(sample)); }
+
+ private:
+  void AddToLink(CounterLayout::Array array, LinkId link, std::int32_t value) {
+ additions_.emplace_back(layout_.GetLinkIndex(array, link), value);
+}
+  void TakeCounters(std::vector<std::int32_t>& counters);
+  void MeasureLinks(Time now, const std::array<LinkUsage, kPortCount>& links);
+
+  const RoutingContext& context_;
+  bool is_active_ = false;
+  bool has_requested_ = false;
+  std::uint32_t latest_wave_ = 0;
+  std::uint32_t next_report_ = 0;
+  std::array<std::uint32_t, kPortCount> next_child_reports_{};
+  std::shared_ptr<const Bytes> surcharges_;
+  // What the next report sums. Until then nothing touches its large, cold array.
+  const CounterLayout layout_;
+  std::vector<Bytes> packed_counters_;
+  std::vector<std::pair<std::uint32_t, std::int32_t>> additions_;  // Counter indexes and values.
+  std::int32_t unguided_token_count_ = 0;  // Routed before the first wave.
+  std::vector<SourceSample> samples_;
+
+  // What the integer counters could not take yet.
+  float extra_combine_remainder_ = 0;
+  std::array<float, kPortCount> control_remainders_{};
+  std::array<float, kPortCount> offered_remainders_{};
+  // At the previous report.
+  std::optional<Time> measurement_time_;
+  std::array<LinkUsage, kPortCount> measured_links_{};
+};
+
+}  // namespace hulmesh
