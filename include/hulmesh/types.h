@@ -158,6 +158,10 @@ struct GroupedExpertBatch {
   std::shared_ptr<void> storage;    // A copy keeps `rows` valid after the call.
   Dtype dtype = Dtype::kBf16;
   int hidden_size = 0;
+  // For a function that has the outputs in memory of its own: one call of this replaces filling
+  // `output`, and saves a copy. It does not block, and no longer reads its argument when it
+  // returns.
+  std::function<void(std::span<const std::uint16_t> output)> send_output;
 };
 
 // If one throws, the tokens of the batch go to other replicas or are refused, and the hosting

@@ -33,6 +33,14 @@ py::object ConvertExperts(const GroupedExpertBatch& batch) {
                         std::vector(batch.row_counts.begin(), batch.row_counts.end()));
 }
 
+void StoreOutput(const ExpertBatch& batch, std::span<const std::uint16_t> output) {
+  std::memcpy(batch.output.data(), output.data(), output.size_bytes());
+}
+
+void StoreOutput(const GroupedExpertBatch& batch, std::span<const std::uint16_t> output) {
+  batch.send_output(output);
+}
+
 template <typename Batch>
 std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callback) {
   if (!callback) return {};
@@ -45,9 +53,7 @@ std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callb
                  batch.dtype == Dtype::kFp8, batch.hidden_size));
     if (output.size() != batch.output.size())
       throw InvalidArgument("the output has the wrong size");
-    const auto copy_output = [&] {
-      std::memcpy(batch.output.data(), output.data(), output.size_bytes());
-    };
+    const auto copy_output = [&] { StoreOutput(batch, output); };
     // Getting the GIL back can take longer than a small copy.
     constexpr std::size_t kMaxBytesWithGil = 256 << 10;
     output.size_bytes() > kMaxBytesWithGil ? CallWithoutGil(copy_output) : copy_output();

@@ -386,6 +386,20 @@ TEST_F(ClientTest, GroupsRowsByExpert) {
   EXPECT_THAT(row_counts, ElementsAre(1, 1));
 }
 
+TEST_F(ClientTest, SendsOutputFromMemoryOfTheGroupedFunctionOnce) {
+  Connect({.grouped_expert_function = [](const GroupedExpertBatch& batch) {
+    std::vector<std::uint16_t> output(batch.output.size(), kOne);
+    batch.send_output(output);
+    std::ranges::fill(output, 0);
+  }});
+  for (const std::uint64_t request_id : {5, 6}) {
+    SendRequest(0, request_id, {{0, 1, 2}});
+    const auto reply = nodes_[0]->Receive<ExpertReply>();
+    EXPECT_EQ(reply.request_id, request_id);
+    EXPECT_THAT(reply.terms, testing::ElementsAreArray(two_row_));
+  }
+}
+
 TEST_F(ClientTest, RefusesOnlyTheSlotsOfTheExpertThatThrows) {
   Connect({.expert_function = [](const ExpertBatch& batch) {
     Require(batch.expert == 0, "no weights");

@@ -30,6 +30,8 @@ struct ExpertService::Workspace {
     return {requests.data(), request_count};
   }
 
+  RankConnection* connection = nullptr;
+  std::uint64_t generation = 0;
   std::vector<ExpertRequest> requests;  // Never shrinks, so that their slots are not reallocated.
   std::size_t request_count = 0;
   std::vector<SlotTask> tasks;
@@ -134,7 +136,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
       policy_.RecordBatch(workspace.expert_count, workspace.tasks.size(), duration);
     // The next call overlaps with the weighting and sending of this one's outputs.
     unlock_and_request_thread(free_call_count_++ == 0 && is_slow && !waiting_ranks_.empty());
-    SendTerms(connections_[rank_index], generation, workspace);
+    SendTerms(workspace);
     lock.lock();
     fast_batch_count_ -= is_slow ? 0 : 1;
   }
@@ -168,10 +170,12 @@ bool ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>
 
 Duration ExpertService::RunBatch(std::size_t rank_index, const std::vector<QueuedRequests>& buffers,
                                  Workspace& workspace) {
+  workspace.connection = &connections_[rank_index];
+  workspace.generation = buffers.front().connection_generation;
   workspace.request_count = 0;
   for (const RequestBuffer& buffer : buffers) {
     // Nobody waits for the replies on an earlier connection.
-    if (buffer.connection_generation != connections_[rank_index].GetGeneration()) break;
+    if (workspace.generation != workspace.connection->GetGeneration()) break;
     buffer.messages.ForEach([&](const ClientMessageView& message) {
       if (workspace.request_count == workspace.requests.size()) workspace.requests.emplace_back();
       DecodeInto(message.body, workspace.requests[workspace.request_count++]);
@@ -227,21 +231,32 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
     ++workspace.row_counts.back();
   }
   workspace.expert_count += workspace.experts.size();
-  const auto accept_rows = [&](std::size_t first_row, std::size_t row_count) {
+  const auto accept_rows = [&](std::span<const std::uint16_t> source, std::size_t first_row,
+                               std::size_t row_count) {
     for (std::size_t row = first_row; row < first_row + row_count; ++row) {
       workspace.slot_outputs[tasks[row].slot_index] =
-          reinterpret_cast<const std::uint8_t*>(&output[row * hidden_size]);
+          reinterpret_cast<const std::uint8_t*>(&source[row * hidden_size]);
     }
   };
   if (grouped_function_) {
+    const auto send_output = [&](std::span<const std::uint16_t> own_output) {
+      Require(own_output.size() == output.size(), "the output has {} elements; expected {}",
+              own_output.size(), output.size());
+      if (tasks.size() < workspace.tasks.size()) {
+        std::memcpy(output.data(), own_output.data(), output.size_bytes());  // Other layers follow.
+      } else {
+        accept_rows(own_output, 0, tasks.size());
+        SendTerms(workspace);
+      }
+    };
     const GroupedExpertBatch batch{
-        rank,    layer, workspace.experts, workspace.row_counts, tasks.size(), rows, output,
-        storage, dtype, hidden_size};
+        rank,    layer, workspace.experts, workspace.row_counts,  tasks.size(), rows, output,
+        storage, dtype, hidden_size,       std::cref(send_output)};
     const auto describe = [&] {
       return fmt::format("the experts of layer {} failed on rank {}", layer, rank);
     };
     if (calls_.Run([&] { grouped_function_(batch); }, describe).empty())
-      accept_rows(0, tasks.size());
+      accept_rows(output, 0, tasks.size());
     return;
   }
   std::size_t first_row = 0;
@@ -260,13 +275,12 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
       return fmt::format("expert {} of layer {} failed on rank {}", batch.expert, layer, rank);
     };
     if (calls_.Run([&] { expert_function_(batch); }, describe).empty())
-      accept_rows(first_row, row_count);
+      accept_rows(output, first_row, row_count);
     first_row += row_count;
   }
 }
 
-void ExpertService::SendTerms(RankConnection& connection, std::uint64_t generation,
-                              Workspace& workspace) const {
+void ExpertService::SendTerms(Workspace& workspace) const {
   const int hidden_size = group_.settings.hidden_size;
   const std::size_t term_bytes = std::size_t{2} * hidden_size;
   std::span<const std::uint8_t* const> outputs = workspace.slot_outputs;
@@ -288,8 +302,10 @@ void ExpertService::SendTerms(RankConnection& connection, std::uint64_t generati
       byte_count += term_count * term_bytes;
     }
   };
-  while (!requests.empty() && connection.WriteReplies(generation, append_replies)) {
+  while (!requests.empty() &&
+         workspace.connection->WriteReplies(workspace.generation, append_replies)) {
   }
+  workspace.request_count = 0;
 }
 
 }  // namespace hulmesh::internal

@@ -59,7 +59,8 @@ class ExpertService {
   Duration RunBatch(std::size_t rank_index, const std::vector<QueuedRequests>& buffers,
                     Workspace& workspace);
   void RunExperts(int rank, Workspace& workspace);
-  void SendTerms(RankConnection& connection, std::uint64_t generation, Workspace& workspace) const;
+  // Answers the requests of `workspace` that have no reply yet.
+  void SendTerms(Workspace& workspace) const;
   // Runs the tasks [begin, end) of `workspace`, which have one layer and dtype.
   void RunLayer(int rank, std::size_t begin, std::size_t end, Workspace& workspace);
 
