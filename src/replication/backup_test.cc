@@ -77,6 +77,20 @@ TEST(BackupTest, LaterCallsOfAJobShareOneSyncWhenTheEarlierOneIsDecided) {
   EXPECT_EQ(cluster.machines[0].disk.GetSyncCount(), sync_count + 1);
 }
 
+TEST(BackupTest, RegularStepsNeedNoSyncForTheirMetadata) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  const auto run_steps = [&](int step_count) {
+    for (int index = 0; index < step_count; ++index) {
+      cluster.CommitStep(job, {0, 1, 2, 3}, true, 500);
+      cluster.Run(milliseconds(200));
+    }
+    return cluster.machines[1].disk.GetSyncCount();
+  };
+  const std::uint64_t sync_count = run_steps(5);
+  EXPECT_LE(run_steps(20), sync_count + 20 * 2);  // The two copies are sealed in separate polls.
+}
+
 TEST(BackupTest, PaddingCostsNoBytesAndAnEmptyBatchCanBeFetched) {
   TestStoreCluster cluster;
   const CallId call = cluster.GetNextCall(cluster.CreateJob());

@@ -58,7 +58,7 @@ class ResultStore : public ResultWriter {
   [[nodiscard]] virtual LogPosition GetDurablePosition() const = 0;
   // Returns the value of the last SaveCheckpoint, or zeros if the disk is empty or corrupt.
   [[nodiscard]] virtual Checkpoint LoadCheckpoint() const = 0;
-  // Is cheap. The value is synced in the background, within about 50 ms.
+  // Is cheap. The value is synced in the background, with the next step or by itself.
   virtual void SaveCheckpoint(const Checkpoint& checkpoint) = 0;
 };
 

@@ -17,7 +17,7 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kBufferBytes = 256 << 10;
+constexpr std::size_t kBufferBytes = 128 << 10;
 constexpr std::size_t kMaxFreeBufferCount = 2;
 // Results leave this much of a file system to etcd, to logs and to the store's own metadata.
 constexpr std::uint64_t kMaxHeadroomBytes = 512 << 20;
@@ -164,6 +164,7 @@ void FileDisk::Write(ByteView head, ByteView tail) {
 }
 
 void FileDisk::StartWriteBack() {
+  if (!fsync_) return;
   const std::size_t size = staged_.size - staged_.size % kDiskBlockBytes;
   if (size > 0) SubmitOperation(TakeStagedBytes(size));
 }

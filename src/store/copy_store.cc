@@ -10,9 +10,11 @@ constexpr CopyNumber kStateOwner = 0;
 constexpr std::size_t kMaxReceiptRangeCount = 1024;
 constexpr std::size_t kCompactionBatchBytes = 1 << 20;
 constexpr std::size_t kSealRecordBytes = 80;
-// Metadata shares the sync of the next copy. It gets its own after the first delay, or after the
-// second while a copy is being written.
+// Metadata shares the sync of the next copy. It gets its own after kMetadataDelay, or later if
+// steps have been following each other within kMaxStepGap. While a copy is being written, it waits
+// for kBusyMetadataDelay. Measurements: journal/result-log.md.
 constexpr Duration kMetadataDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxStepGap = std::chrono::milliseconds(500);
 constexpr Duration kBusyMetadataDelay = std::chrono::seconds(2);
 
 }  // namespace
@@ -91,6 +93,7 @@ std::uint64_t CopyStore::GetRequiredBytes(std::uint32_t row_count) const {
 
 std::optional<CopyNumber> CopyStore::BeginCopy(std::uint32_t row_count) {
   if (!log_.ReserveSpace(GetRequiredBytes(row_count))) return std::nullopt;
+  has_begun_copy_ = true;
   const CopyNumber number = BeginUnreservedCopy();
   Copy& copy = copies_.at(number);
   copy.reserved_bytes = GetRequiredBytes(row_count);
@@ -219,7 +222,16 @@ void CopyStore::Poll(Time now) {
     const std::optional<ResultLog::SparseSegment> sparse = log_.ReclaimSpace(now);
     if (sparse && !CompactSegment(*sparse)) log_.PostponeCompaction();
   }
+  MeasureStepGap(now);
   FlushMetadata(now);
+}
+
+void CopyStore::MeasureStepGap(Time now) {
+  if (std::exchange(has_begun_copy_, false) && gap_begin_time_ != kNever) {
+    const Duration gap = now - std::exchange(gap_begin_time_, kNever);
+    step_gap_ = gap < kMaxStepGap ? std::max(gap, step_gap_ * 7 / 8) : Duration();
+  }
+  if (gap_begin_time_ == kNever && !log_.HasReservations()) gap_begin_time_ = now;
 }
 
 Time CopyStore::GetNextDeadline() const {
@@ -231,7 +243,9 @@ Time CopyStore::GetNextDeadline() const {
 }
 
 Time CopyStore::GetMetadataDeadline() const {
-  return metadata_change_time_ + (log_.HasReservations() ? kBusyMetadataDelay : kMetadataDelay);
+  return metadata_change_time_ + (log_.HasReservations()
+                                      ? kBusyMetadataDelay
+                                      : std::max(kMetadataDelay, step_gap_ * 3 / 2));
 }
 
 // The state's size depends on what is retained, so it is written by time and not by step.

@@ -62,7 +62,7 @@ class CopyStore {
   bool AddReceipt(const Receipt& receipt);
   [[nodiscard]] const std::optional<Checkpoint>& GetCheckpoint() const { return checkpoint_; }
   void SetCheckpoint(const Checkpoint& checkpoint);
-  // Appends the receipts, the checkpoint and the drops, which otherwise happens within about 50 ms.
+  // Appends the receipts, the checkpoint and the drops, which otherwise Poll does.
   // Returns false if the disk is full.
   bool WriteState();
 
@@ -83,6 +83,7 @@ class CopyStore {
   [[nodiscard]] bool ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location);
   [[nodiscard]] bool WriteSeal(Copy& copy);
   [[nodiscard]] Time GetMetadataDeadline() const;
+  void MeasureStepGap(Time now);
   void FlushMetadata(Time now);
   // Both return false if the disk is full.
   [[nodiscard]] bool CompactSegment(const ResultLog::SparseSegment& sparse);
@@ -101,6 +102,9 @@ class CopyStore {
   std::optional<RecordLocation> state_location_;
   bool is_state_changed_ = false;
   Time state_write_time_{};
+  bool has_begun_copy_ = false;  // Since the last Poll.
+  Time gap_begin_time_{};        // kNever while a copy is being written.
+  Duration step_gap_{};          // A decaying maximum of the times without such a copy.
   Time metadata_change_time_ = kNever;
   EncodedRecord record_;
   Bytes row_buffer_;

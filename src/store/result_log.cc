@@ -24,8 +24,9 @@ constexpr Duration kMaintenanceInterval = milliseconds(250);
 constexpr Duration kCompactionInterval = milliseconds(5);
 // After this time without a reservation, all spare space returns to the file system.
 constexpr Duration kIdleTimeout = seconds(1);
-// While steps run, a sparse segment gets this long for its records to expire by themselves.
-constexpr Duration kCompactionDelay = seconds(5);
+// While steps run, a spare segment gets this long to be reused, and a sparse one for its records to
+// expire by themselves.
+constexpr Duration kBusyReclaimDelay = seconds(5);
 
 }  // namespace
 
@@ -241,13 +242,15 @@ std::optional<ResultLog::SparseSegment> ResultLog::ReclaimSpace(Time now) {
     }
   }
   RemoveSpareSegments();
-  if (!empty_segments_.empty() && now >= sync_start_time_ + kMaintenanceInterval) RequestSync();
+  if (!empty_segments_.empty() &&
+      now >= sync_start_time_ + (HasReservations() ? kBusyReclaimDelay : kIdleTimeout / 2))
+    RequestSync();
 
   const auto sparse = std::ranges::find_if(segments_, [&](const auto& entry) {
     const auto& [id, segment] = entry;
     return id != active_segment_ && segment.live_bytes > 0 &&
            segment.live_bytes < segment.size / 2 &&
-           (is_idle || now >= segment.change_time + kCompactionDelay || id == compacted_segment_);
+           (is_idle || now >= segment.change_time + kBusyReclaimDelay || id == compacted_segment_);
   });
   if (sparse == segments_.end()) {
     maintenance_time_ = is_idle && empty_segments_.empty() ? kNever : now + kMaintenanceInterval;
@@ -312,7 +315,7 @@ void ResultLog::RemoveSpareSegments() {
   }
   while (spare_segments_.size() > 1) {
     const Segment& oldest = segments_.at(spare_segments_.front());
-    if (!IsIdle() && (now_ < oldest.change_time + kIdleTimeout ||
+    if (!IsIdle() && (now_ < oldest.change_time + kBusyReclaimDelay ||
                       GetUnusedBytes() < oldest.size + 2 * reserved_bytes_ + min_segment_bytes_)) {
       return;
     }
