@@ -1,12 +1,18 @@
 #include "replication/backup_holder.h"
 
 #include <algorithm>
-#include <ranges>
+#include <utility>
 
 #include "replication/decided_calls.h"
 #include "replication/slow_disk_list.h"
 
 namespace hulmesh {
+namespace {
+
+// A rank that is later than this must not make the others look late.
+constexpr Duration kMaxCopyWait = std::chrono::milliseconds(250);
+
+}  // namespace
 
 void BackupHolder::AddRecoveredCopy(const SealRecord& record) {
   copies_[record.seal.call].push_back({.rank = record.seal.rank, .number = record.copy});
@@ -14,10 +20,14 @@ void BackupHolder::AddRecoveredCopy(const SealRecord& record) {
 
 void BackupHolder::EndEpoch() {
   deferred_confirmations_.clear();
+  deferral_end_time_ = kNever;
   confirmations_.clear();
   for (auto& [call, copies] : copies_) {
     std::erase_if(copies, [](const PendingCopy& copy) { return !copy.number; });
-    for (PendingCopy& copy : copies) copy.awaited_seal.reset();
+    for (PendingCopy& copy : copies) {
+      copy.is_sealed = copy.is_in_epoch = false;
+      copy.awaited_seal.reset();
+    }
   }
 }
 
@@ -40,7 +50,11 @@ void BackupHolder::HandleRegistryChanged() {
   for (const CallId& call : FindDecidedCalls(copies_, registry_.jobs)) {
     for (const CopyNumber number : TakeSealedCopies(call)) catalog_.IdentifyCopy(number);
   }
-  RequestDueSync();
+  has_deferral_changed_ = true;
+}
+
+void BackupHolder::HandleReservation(MachineId rank, const BackupReservation& message) {
+  std::ignore = OpenCopy(rank, message.id, message.row_count);
 }
 
 void BackupHolder::HandleRow(MachineId rank, const BackupRow& message) {
@@ -83,12 +97,9 @@ void BackupHolder::HandleCancellation(MachineId rank, const BackupCancellation& 
 }
 
 void BackupHolder::Poll(Time now) {
-  for (Confirmation& confirmation : std::views::reverse(confirmations_)) {
-    if (confirmation.seal_time != kNever) break;
-    confirmation.seal_time = now;
-  }
+  RequestDueSync(now);
   const auto send_status = [&](const Confirmation& confirmation, BackupStatus status) {
-    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(now - confirmation.seal_time);
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(now - confirmation.request_time);
     peers_.SendBackupMessage(
         confirmation.rank,
         BackupReply{.id = confirmation.id,
@@ -100,17 +111,21 @@ void BackupHolder::Poll(Time now) {
     send_status(confirmations_.front(), BackupStatus::kConfirmed);
     report_time_ = {};
   }
-  if (now < GetNextDeadline()) return;
+  if (now < GetReportTime()) return;
   for (const Confirmation& confirmation : confirmations_) {
     send_status(confirmation, BackupStatus::kSyncing);
   }
-  report_time_ = now + (now - confirmations_.front().seal_time) / 4;
+  report_time_ = now + (now - confirmations_.front().request_time) / 4;
 }
 
 Time BackupHolder::GetNextDeadline() const {
+  if (has_deferral_changed_ && !deferred_confirmations_.empty()) return {};
+  return std::min(deferral_end_time_, GetReportTime());
+}
+
+Time BackupHolder::GetReportTime() const {
   if (confirmations_.empty()) return kNever;
-  const Time seal_time = confirmations_.front().seal_time;
-  return seal_time == kNever ? Time{} : std::max(report_time_, seal_time + kSlowSyncTime);
+  return std::max(report_time_, confirmations_.front().request_time + kSlowSyncTime);
 }
 
 BackupHolder::PendingCopy* BackupHolder::FindOrAddCopy(MachineId rank, const BackupId& id,
@@ -135,7 +150,9 @@ BackupHolder::PendingCopy* BackupHolder::OpenCopy(MachineId rank, const BackupId
     copy->number = store_.BeginCopy(row_count);
     if (!copy->number) RefuseCopy(*copy, id);
   }
-  return copy != nullptr && copy->number ? copy : nullptr;
+  if (copy == nullptr || !copy->number) return nullptr;
+  copy->is_in_epoch = true;
+  return copy;
 }
 
 // Only a sync that starts after the seal is written can confirm it.
@@ -147,19 +164,36 @@ void BackupHolder::SealIfComplete(PendingCopy& copy, const BackupId& id) {
   Require<CorruptData>(store_.HasRowsOf(number, seal),
                        "the rows of rank={} do not match their seal", copy.rank);
   if (!store_.SealCopy(number, seal, std::nullopt)) return RefuseCopy(copy, id);
+  copy.is_sealed = true;
   deferred_confirmations_.push_back({.rank = copy.rank, .id = id});
-  RequestDueSync();
+  has_deferral_changed_ = true;
 }
 
-void BackupHolder::RequestDueSync() {
-  const auto is_due = [&](const Confirmation& confirmation) {
+bool BackupHolder::HasUnsealedCopy(const CallId& call) const {
+  const auto found = copies_.find(call);
+  return found != copies_.end() && std::ranges::any_of(found->second, [](const PendingCopy& copy) {
+           return copy.number && copy.is_in_epoch && !copy.is_sealed;
+         });
+}
+
+// A call cannot commit before the earlier ones of its job, nor before its other copies here are
+// synced, so an earlier sync would only be in the way of the one that counts.
+void BackupHolder::RequestDueSync(Time now) {
+  if (!std::exchange(has_deferral_changed_, false) && now < deferral_end_time_) return;
+  bool has_next_call = false;
+  bool is_due = false;
+  for (const Confirmation& confirmation : deferred_confirmations_) {
     const Job* job = registry_.jobs.FindJob(confirmation.id.call.job);
-    return job == nullptr || confirmation.id.call.index <= job->next_index;
-  };
-  if (std::ranges::none_of(deferred_confirmations_, is_due)) return;
+    if (job != nullptr && confirmation.id.call.index > job->next_index) continue;
+    has_next_call = true;
+    is_due |= now >= deferral_end_time_ || !HasUnsealedCopy(confirmation.id.call);
+  }
+  deferral_end_time_ =
+      has_next_call && !is_due ? std::min(deferral_end_time_, now + kMaxCopyWait) : kNever;
+  if (!is_due) return;
   const SyncTicket ticket = store_.GetLog().RequestSync();
   for (const Confirmation& confirmation : deferred_confirmations_) {
-    confirmations_.push_back({ticket, confirmation.rank, confirmation.id});
+    confirmations_.push_back({ticket, confirmation.rank, confirmation.id, now});
   }
   deferred_confirmations_.clear();
 }
@@ -173,6 +207,7 @@ void BackupHolder::RefuseCopy(PendingCopy& copy, const BackupId& id) {
 void BackupHolder::DropRows(PendingCopy& copy) {
   if (copy.number) store_.DropCopy(*copy.number);
   copy.number.reset();
+  has_deferral_changed_ = true;
 }
 
 std::vector<CopyNumber> BackupHolder::TakeSealedCopies(const CallId& call) {

@@ -25,6 +25,7 @@ class BackupHolder {
   void HandleOutcome(const Outcome& outcome);
   void HandleRegistryChanged();
 
+  void HandleReservation(MachineId rank, const BackupReservation& message);
   void HandleRow(MachineId rank, const BackupRow& message);
   void HandleSeal(MachineId rank, const BackupSeal& message);
   void HandleInquiry(MachineId rank, const BackupInquiry& message);
@@ -40,13 +41,15 @@ class BackupHolder {
     std::optional<CopyNumber> number;      // Empty once it is refused or cancelled.
     std::uint32_t row_count = 0;
     Bytes token_bitmap;
+    bool is_sealed = false;            // In this epoch.
+    bool is_in_epoch = false;          // Its source has used it in this epoch.
     std::optional<Seal> awaited_seal;  // Has arrived, but is not written.
   };
   struct Confirmation {
     SyncTicket ticket = 0;
     MachineId rank = 0;
     BackupId id;
-    Time seal_time = kNever;  // Set by the next Poll.
+    Time request_time{};  // Of its sync.
   };
 
   // Returns nullptr if the call is decided.
@@ -54,7 +57,9 @@ class BackupHolder {
   // Returns nullptr if the copy takes no rows.
   [[nodiscard]] PendingCopy* OpenCopy(MachineId rank, const BackupId& id, std::uint32_t row_count);
   void SealIfComplete(PendingCopy& copy, const BackupId& id);
-  void RequestDueSync();
+  [[nodiscard]] bool HasUnsealedCopy(const CallId& call) const;
+  void RequestDueSync(Time now);
+  [[nodiscard]] Time GetReportTime() const;
   void RefuseCopy(PendingCopy& copy, const BackupId& id);
   void DropRows(PendingCopy& copy);
   // Returns the call's sealed copies, and drops its other ones.
@@ -69,6 +74,8 @@ class BackupHolder {
   // and one commit cover several calls of a pipelined job. Measurements:
   // journal/pipelined-layers.md.
   std::vector<Confirmation> deferred_confirmations_;
+  bool has_deferral_changed_ = false;
+  Time deferral_end_time_ = kNever;  // While they only wait for other copies of the same call.
   std::deque<Confirmation> confirmations_;
   Time report_time_{};
 };

@@ -118,8 +118,14 @@ void BackupSource::BeginResults(const ResultDescription& description) {
   const bool has_holders =
       AddHolders(backup, is_active_ ? HolderState::kStreaming : HolderState::kAwaitingInventory);
   HULMESH_CHECK(has_holders, "epoch={} has no holders", peers_.GetEpoch());
-  if (!is_active_ || !backup.HasAllRows()) return;
-  for (const Holder& holder : backup.holders) SendToHolder(backup, holder.machine, {}, true);
+  if (!is_active_) return;
+  for (const Holder& holder : backup.holders) {
+    if (backup.HasAllRows()) {
+      SendToHolder(backup, holder.machine, {}, true);
+    } else {
+      AnnounceBackup(backup, holder.machine);
+    }
+  }
 }
 
 std::vector<MachineId> BackupSource::GetBackupHolders(const CallId& call) const {
@@ -300,6 +306,15 @@ std::span<const Port> BackupSource::FindPath(const BackupPaths& paths, MachineId
     if (machine == holder) return path;
   }
   return {};
+}
+
+// The later calls of a pipelined job share their syncs anyway.
+void BackupSource::AnnounceBackup(const Backup& backup, MachineId holder) {
+  const Job* job = registry_.jobs.FindJob(backup.id.call.job);
+  if (!config_.fsync || job == nullptr || backup.id.call.index != job->next_index) return;
+  const BackupReservation message{backup.id, backup.description.row_count};
+  if (holder == peers_.GetMachine()) return local_holder_.HandleReservation(holder, message);
+  peers_.SendBytes(holder, StoragePriority::kBackup, {}, Encode(BackupReservation::kType, message));
 }
 
 void BackupSource::SendToHolder(Backup& backup, MachineId holder, ByteView row_message, bool seals,

@@ -86,6 +86,7 @@ class BackupSource {
   void CancelHolders(Backup& backup);
   [[nodiscard]] ByteView StoreMessage(Backup& backup, const BackupRow& message);
   [[nodiscard]] std::span<const Port> FindPath(const BackupPaths& paths, MachineId holder) const;
+  void AnnounceBackup(const Backup& backup, MachineId holder);
   // Sends the row, if it is not empty, and with `seals` the seal.
   void SendToHolder(Backup& backup, MachineId holder, ByteView row_message, bool seals,
                     std::span<const Port> path = {});

@@ -77,18 +77,47 @@ TEST(BackupTest, LaterCallsOfAJobShareOneSyncWhenTheEarlierOneIsDecided) {
   EXPECT_EQ(cluster.machines[0].disk.GetSyncCount(), sync_count + 1);
 }
 
+TEST(BackupTest, CopiesOfOneCallShareASyncUnlessARankIsLateOrCancels) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  const auto finish_first_rank = [&] {
+    const CallId call = cluster.GetNextCall(job);
+    for (const MachineId rank : {0, 1}) cluster.BeginResults(call, rank, 1);
+    cluster.Run();
+    cluster.AppendRows(call, 0, 0, 1);
+    cluster.Run(milliseconds(10));
+    EXPECT_FALSE(cluster.GetState(call, 0).is_confirmed);
+    return call;
+  };
+  CallId call = finish_first_rank();
+  cluster.AppendRows(call, 1, 0, 1);
+  cluster.Run({});
+  for (const MachineId rank : {0, 1}) EXPECT_TRUE(cluster.GetState(call, rank).is_confirmed);
+  cluster.Decide(call, {0, 1});
+
+  call = finish_first_rank();
+  cluster.machines[1].store->AbandonResults(call);
+  cluster.Run({});
+  EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+  cluster.Decide(call, {0});
+
+  call = finish_first_rank();
+  cluster.Run(milliseconds(240));
+  EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+}
+
 TEST(BackupTest, RegularStepsNeedNoSyncForTheirMetadata) {
   TestStoreCluster cluster;
   const JobId job = cluster.CreateJob();
   const auto run_steps = [&](int step_count) {
     for (int index = 0; index < step_count; ++index) {
-      cluster.CommitStep(job, {0, 1, 2, 3}, true, 500);
+      cluster.CommitStep(job, {0}, true, 500);
       cluster.Run(milliseconds(200));
     }
     return cluster.machines[1].disk.GetSyncCount();
   };
   const std::uint64_t sync_count = run_steps(5);
-  EXPECT_LE(run_steps(20), sync_count + 20 * 2);  // The two copies are sealed in separate polls.
+  EXPECT_EQ(run_steps(20), sync_count + 20);
 }
 
 TEST(BackupTest, PaddingCostsNoBytesAndAnEmptyBatchCanBeFetched) {

@@ -383,6 +383,8 @@ class ReplicatedResultStore final : public ResultStore {
         ApplyReceipt({sender, seal.received_steps});
         return holder_.HandleSeal(sender, seal);
       }
+      case StorageMessageType::kBackupReservation:
+        return holder_.HandleReservation(sender, reader.Take<BackupReservation>());
       case StorageMessageType::kBackupInquiry:
         return holder_.HandleInquiry(sender, reader.Take<BackupInquiry>());
       case StorageMessageType::kBackupCancellation:

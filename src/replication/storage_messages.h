@@ -18,6 +18,7 @@ enum class StorageMessageType : std::uint8_t {
   kBackupInquiry,
   kBackupCancellation,
   kBackupReply,
+  kBackupReservation,
   // All others.
   kReply = 32,
   kReceiptNotice,
@@ -42,7 +43,15 @@ struct BackupId {
   HULMESH_FIELDS(call, attempt)
 };
 
-// The first row, seal or inquiry that reaches a holder makes it reserve space.
+// Announces a copy, so that the holder syncs it together with its other copies of the call. It is
+// optional: the first message of a backup that reaches a holder makes it reserve the space.
+struct BackupReservation {
+  static constexpr auto kType = StorageMessageType::kBackupReservation;
+  BackupId id;
+  std::uint32_t row_count = 0;
+  HULMESH_FIELDS(id, row_count)
+};
+
 struct BackupRow {
   static constexpr auto kType = StorageMessageType::kBackupRow;
   BackupId id;
