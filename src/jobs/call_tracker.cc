@@ -79,8 +79,7 @@ void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
                        kMaxOpenCallCount, job.next_index);
   Require<CorruptData>(job_calls->calls.empty() || id.index > job_calls->calls.rbegin()->first,
                        "call {} is submitted twice or out of order", id.index);
-  Require<CorruptData>(job_calls->skipped_call != id.index || job.is_running,
-                       "call {} is submitted after it was skipped", id.index);
+
   OpenCall call{caller.connection,
                 {submit.layer, submit.is_two_call, submit.label, machine_},
                 submit.error_end_index,
