@@ -215,6 +215,8 @@ void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
     for (auto& [index, call] : job_calls.calls) call.sent = {};
   }
   SendSkipReport(job, job_calls);
+  // The client has learned of the start from another node, and this one's log will follow.
+  if (job_calls.skipped_call && job_calls.calls.contains(*job_calls.skipped_call)) return;
   job_calls.report_time = kNever;
   bool follows_open_dispatch = false;
   bool follows_join = false;
