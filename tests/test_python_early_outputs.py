@@ -33,10 +33,13 @@ def run_pass(client):
 def test_whole_pass_runs_while_nothing_can_commit(cluster):
     with cluster.connect() as client:
         client.exchange({})
-        cluster.inject_fault("pause", etcd_member=0)
+        members = [each["member"] for each in cluster.get_status()["etcd_members"]]
+        for member in members:
+            cluster.inject_fault("pause", etcd_member=member)
         steps = run_pass(client)
         assert not steps[0][0].done()
-        cluster.inject_fault("resume", etcd_member=0)
+        for member in members:
+            cluster.inject_fault("resume", etcd_member=member)
         client.synchronize()
         assert all(step.done() for step, _ in steps)
         assert np.diff([step.result().step for step, _ in steps]).tolist() == [1] * (

@@ -157,3 +157,15 @@ def test_dispatched_tokens_never_reach_the_expert_function(cluster):
             assert_step_is_exact(client, seed)
 
     run_ranks(cluster, run_rank, expert_fn=lambda layer, expert, rows: np.zeros_like(rows))
+
+
+def test_dispatch_after_a_failure_does_not_wait_for_an_earlier_open_step(cluster):
+    def run_rank(rank, client):
+        first = client.dispatch(make_batches(client, 20))
+        with pytest.raises(hulmesh.InvalidArgument if rank == 1 else hulmesh.StepFailed):
+            client.dispatch({1: None} if rank == 1 else {})
+        assert_step_is_exact(client, 1)
+        with pytest.raises(hulmesh.InvalidArgument, match="discarded"):
+            combine_slot_terms(client, first)
+
+    run_ranks(cluster, run_rank)

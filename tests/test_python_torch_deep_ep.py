@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import hulmesh
-from hulmesh._cluster_directory import PROGRAM_PATH
+from hulmesh.local_cluster import PROGRAM_PATH
 from python_support import start_small_cluster
 from torch_support import spawn_ranks, torch
 

@@ -3,7 +3,7 @@
 import os
 import sys
 
-from hulmesh._cluster_directory import PROGRAM_PATH
+from hulmesh.local_cluster import PROGRAM_PATH
 
 
 def main() -> None:

@@ -8,8 +8,10 @@ from typing import Any, Self
 
 import numpy as np
 
-from hulmesh._cluster_directory import ClusterDirectory, run_program
+from hulmesh._cluster_directory import PROGRAM_PATH, ClusterDirectory, run_program
 from hulmesh.client import Client, connect
+
+__all__ = ["PROGRAM_PATH", "LocalCluster"]
 
 
 class LocalCluster:
