@@ -162,8 +162,10 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome) {
       });
     case FailureCode::kMismatch:
       return std::ranges::any_of(calls, [&](const SimulatedCallPointer& call) {
-        return call->description.layer != calls[0]->description.layer &&
-               call->position == calls[0]->position;
+        return std::ranges::any_of(calls, [&](const SimulatedCallPointer& other) {
+          return call->description.layer != other->description.layer &&
+                 call->position == other->position;
+        });
       });
     case FailureCode::kTimeout:
       // The cluster's deadline precedes the caller's.

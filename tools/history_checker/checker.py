@@ -185,8 +185,11 @@ class HistoryChecker:
                 for link in sample.document["degraded_links"]
                 if (link["machine"], link["direction"]) == (sample.machine, sample.direction)
             ]
-            busiest_bytes = max(link["step_bytes"] for link in sample.document["busiest_links"])
-            if not links:
+            busiest_links = sample.document["busiest_links"]
+            busiest_bytes = max((link["step_bytes"] for link in busiest_links), default=0)
+            if busiest_bytes == 0:
+                yield Violation("P6", sample.time, "the status shows no bytes on any link")
+            elif not links:
                 yield Violation("P6", sample.time, f"{name} is not listed as degraded")
             elif links[0]["step_bytes"] > MAX_DRAINED_BYTE_FRACTION * busiest_bytes:
                 yield Violation(
