@@ -147,7 +147,7 @@ A spliced frame stays in the sender's pages until its neighbor reads it. Two gap
 
 The three older bugs gave their violations again. The stale epoch did so narrowly, with 2 wrong rows in 9 faults.
 
-On `d7b8400`, the runs in [the manual](../docs/guarantees.md#results) all passed at their first attempt. So
+On `d7b8400`, the runs that the manual then listed all passed at their first attempt. So
 did one with unlimited links, whose send buffers are larger: 23 faults and 448,350 rows, from
 `run --seed 73113 --seconds 30 --torus 3x3x2 --hidden 1024 --tokens 128 --link-rate unlimited --window 2
 --retain-steps 64 --kinds crash crash_wiped pause isolation cut_link`. In all, that is 336 faults and 28.7
@@ -163,3 +163,45 @@ the product.
 
 The link connector's test gained a warm-up before it sets the descriptor limit to 0, because UBSan needs a
 pipe. It still fails if the error of the dial or of the accept is rethrown, or if the redial is left out.
+
+## Jobs, workers, early outputs and power loss
+
+The checker had passed 56 faults on 8 hosts while a restarted job got another layer's results. It could not see that, for three reasons:
+inputs were a function of the group and the call's number, every restart used a new group name, and any client fault excused every
+failure and refusal.
+
+| Question | Options | Choice |
+|---|---|---|
+| What identifies a call? | The group's call number, or the client's own count | The client's count. A joiner does not know the job's number, and a check that trusts it assumes the pairing that it should test. Calls meet in the record only through their step number. |
+| How to see a wrong pairing? | Layers, which the cluster compares itself, or a position that it never sees | A position, which a caller resets after a failed step. With `--layers 1` nothing else tells two calls apart. |
+| Whose rows are in a fetch for a killed client? | Skip such fetches, or record each call before it is made | The second: the rows must be those of one of its open calls. |
+| What may a client's fault cost? | Anything, as before | An episode names the ranks that may be lost, the hosts that may refuse, and the number of joins. A join must fail a step, and at most a window of them. |
+| Weights | A function of the expert id | A worker computes wrong rows for an expert that it has not loaded, or has dropped. |
+| Power loss | Truncating files by the product's own account; intercepting `fsync` with `LD_PRELOAD`; a file system of its own | ext4 on a loop device. All processes are stopped and killed, `EXT4_IOC_SHUTDOWN` drops the dirty pages and the journal, and the mount recovers. It knows nothing of the format, and covers etcd and directory entries too. It does not model a drive that loses or reorders flushed writes. |
+
+### On the released code
+
+The checker of commit `9abfe96` against the program and package of `fbe2bc7`, with `run --torus 2x2x1 --experts 4 --top-k 2 --hidden 32 --clients 2
+--layers 1 --episodes 2`:
+
+| Flags | Report |
+|---|---|
+| `--expert-api two_call --kinds job_restart` | 9 `pairing` in 26 calls: after the first restart, one client is a position ahead in every step |
+| `--expert-api streaming --kinds competing_worker` | 2 `ownership` (the second `connect` succeeded), 19 `P1` (the other model's rows, acknowledged), and 5,482 `P3` (the first worker was never asked again) |
+
+Later versions of the checker need `load_fn`, which that package lacks.
+
+### Rules that were wrong for the new protocol
+
+- **Experts are not dead while etcd is.** The outage of `etcd_majority` meant "no machine can serve", which held while nothing was returned
+  before the commit. Early outputs are right there: 20 false `P3`. The outage now blocks only acknowledgements.
+- **A refusal cannot name a death that nobody has detected.** In `second_crash`, 3 tokens were refused for the first machine's expert, 44 ms
+  after the second machine was killed, and did not name its expert too. The old core passed because each step first waited for the root.
+  Such a token must still be refused at once, and must name every host that has been dead for 3 s.
+
+### What it found
+
+| Finding | Cause |
+|---|---|
+| Two steps after a link was slowed, `status` showed it with 45-88% of the busiest link's bytes | First guess: the router, since its weight was already 10. But 11,597 bytes at that rate take 0.19 s, and no step took over 0.11 s. The loads were those of a step before the fault: they were refreshed only every 0.46 s. |
+| `status` showed no bytes on any link | A step that spanned an epoch forgot its loads, and marking a link as slow starts an epoch. |

@@ -97,3 +97,64 @@ The last row is a weak spot of the campaign. `DropsSurplusCopyOnlyAfterHoldersHa
 
 A seed names a run only for one version of the code: any change in timing moves the faults to other moments. The cluster, the
 clients and the kind of run stay the same, so old seeds remain useful but are no proof that a bug stays fixed.
+
+## Jobs, workers and the real client
+
+500,000 seeds had passed while a restarted job got wrong results on real processes. The simulator had only machine faults, and its
+clients were a second implementation that never exited. Everything above is about that version.
+
+| Question | Options | Choice |
+|---|---|---|
+| The client | A model, or the library's state machine | The library's. Two of the bugs below are in it, one of them a wrong pairing. |
+| What is a right pairing? | Equal call numbers; equal layers; equal positions in the callers' passes | Positions, which the protocol never sees. Three quarters of the runs have one layer, so the root's own comparison cannot hide a mistake. |
+| What is a right row, when workers differ? | One model for all, or a record of executions | Each execution records its worker and a model variant. The checker recomputes the terms from the caller's own input and searches for the combination that gives the row, so it can say whose weights are in it. With random variants, a token that is computed twice differs. |
+| When may a step fail? | In any run with a client fault | Each failure code needs its own evidence: a cancelled call, a joiner, a worker with other weights, too few disks with space. |
+| When do callers stop? | After a fixed number of calls | Never. With restarts, callers no longer agree on a count. |
+
+### Bugs in the product
+
+The first 1,900 seeds on the new code had 44 violations and no wrong row. More than half were mistakes of the simulated launcher and
+callers, or of a rule.
+
+| Symptom | Cause |
+|---|---|
+| **A step pairs position 1 with position 0** (1 of 3,100 seeds) | `synchronize` skips only if the latest call has failed, and the client took the call that was retired last for the latest. A rejected call retires at once, while earlier, committed calls may still wait for a fetch. |
+| **A term from a worker that the job has not accepted** (1 of 4,100) | A machine that caught up after its eviction served with its cached worker, although the log had it detached. The job had started without it, and would have accepted a successor too. |
+| A client restarts its numbering at 0, and is then rejected for good (1 of 1,000) | While it joined through one rank, it believed the last state that another, cut-off rank had sent. |
+| A client is rejected for good by a paused and evicted root | A rejection needs no log entry, so it was sent without the write that would have failed. |
+| The root crashes | A joiner that had left one of its ranks was erased from a superseded job, while its other rank still named it. |
+| A replacement is rejected in favor of its dead predecessor | Twice: a restarted node had not yet declared the old client gone; and the position at which a worker connected came from lagging nodes. |
+| A job starts without a model id, and the next worker fails a step | No worker was attached at that moment, or the clients' ids differed. |
+| Unclaimed results expire up to an eighth too early | The serving time of a step lagged by up to one interval of the log's clock. |
+
+### Rules that had to change
+
+| Expected wrongly | Why it is no violation |
+|---|---|
+| A job never starts with another model id than a client's | A start by skipping cannot fail. The rule now is on rows: no term of another model. |
+| No needless refusal in the early outputs of a two-call step | A host whose own call fails refuses its tokens. The rule now applies if the step commits. |
+| A rank that returns into a two-call step gets its rows | It may have missed the barrier. Its tokens are refused by name; the manual states this limit. |
+| Any callers make progress without timeouts | One that waits for the outcome of a cancelled dispatch deadlocks with peers that wait for its next dispatch. |
+
+### Planted bugs
+
+The first attempt ran 600 seeds of the uniform mix, and 9 of 20 bugs escaped. Callers were idle at most faults, and two rare events seldom met in
+one job. Three changes followed.
+
+| Change | Bugs that it exposed |
+|---|---|
+| Seeds that concentrate on jobs, workers or storage, on at most 5 machines; callers that wake up at a fault; a fault at an expert's request | `run_before_start`, `timeout_announces_join`, `count_late_reply`, `retire_early`; and the real wrong pairing above |
+| Direct checks: weights at a switch, and the commit records on all disks | `switch_before_load` and `ignore_seal_epoch`. Neither changes a result: a host that is loading makes its tokens wait, and a stale seal has the same rows, since finished tokens stand. |
+| Clients that die with their machine; holders that stay away while the log is truncated | `truncate_for_absent_holder` |
+
+One bug was replaced. Resubmitting after a reconnection had no effect, because the rank's first index also prevents it; recomputing
+finished tokens in a new epoch breaks the same promise.
+
+@PLANTED@
+
+## A true wire
+
+The simulator used the rate limiter of real processes, whose burst of 4 ms is 200 MB at 400 Gbit/s: a whole step left at once. A wire now
+sends frames of at most 1 ms or 32 KiB one after another, and a frame arrives with its last byte. Frames of one record would be exact, but
+a `reference` step has 8 million record hops. The fixed random delays of workload mode (20 us a link, up to 50 us a wake-up) are gone,
+since they exceeded the whole step at that rate.

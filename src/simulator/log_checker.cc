@@ -142,7 +142,10 @@ bool LogChecker::LacksHolders(const Outcome& outcome) const {
   for (const SimulatedCallPointer& call : history_.GetCalls(outcome.call)) {
     first_epoch = std::min(first_epoch, call->first_epoch);
   }
-  const MachineSet machines = history_.GetMemberBounds(first_epoch).certain - full_disks;
+  MachineSet machines = history_.GetMemberBounds(first_epoch).certain - full_disks;
+  for (const EpochRecord& record : history_.GetEpochs()) {
+    if (record.epoch >= first_epoch) machines = machines - record.drained;
+  }
   std::set<std::uint16_t> hosts;
   for (const MachineId machine : machines.ToVector()) {
     hosts.insert(config.host_indexes.empty() ? machine : config.host_indexes[machine]);
@@ -173,7 +176,10 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome) {
         return history_.GetTime() >= call->start_time + call->description.timeout / 2;
       });
     case FailureCode::kJoin:
-      return unannounced_join_counts_[outcome.call.job]-- > 0;
+      // Each rank may reject the call behind its own open dispatch.
+      return registry.jobs.FindJob(outcome.call.job)->FindRejection(outcome.call.index) !=
+                 nullptr ||
+             unannounced_join_counts_[outcome.call.job]-- > 0;
     case FailureCode::kOwnerChange:
       return run != nullptr && run->has_other_worker;
     case FailureCode::kModelMismatch:

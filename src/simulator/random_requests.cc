@@ -5,6 +5,8 @@
 namespace hulmesh {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr double kMaxAuditCount = 100;
 
 }  // namespace
@@ -49,7 +51,7 @@ void RandomRequests::SendRequest() {
   const std::uint64_t announced_step_count = checker_.outputs.GetAnnouncedStepCount();
   const StepId step =
       announced_step_count - scheduler_.DrawIndex(std::min<StepId>(announced_step_count, 4) + 1);
-  const std::size_t choice = scheduler_.DrawIndex(8);
+  const std::size_t choice = scheduler_.DrawIndex(9);
   if (choice < 4) {
     requester_.Fetch(step, scheduler_.DrawIndex(config_.GetMachineCount()), nullptr);
   } else if (choice == 4) {
@@ -61,6 +63,8 @@ void RandomRequests::SendRequest() {
         });
   } else if (choice == 5) {
     requester_.QueryStatus();
+  } else if (choice == 6) {
+    DrainMachine();
   } else if (announced_step_count > 0) {
     QueryOutcome(scheduler_.DrawIndex(announced_step_count));
   }
@@ -71,6 +75,18 @@ void RandomRequests::QueryOutcome(StepId step) {
   requester_.QueryOutcome({expected.call}, [=, this](const std::optional<Outcome>& outcome) {
     Require<Error>(outcome ? *outcome == expected : checker_.history.IsOutcomeExpired(step),
                    "P2: a query gets another outcome than that of step={}", step);
+  });
+}
+
+void RandomRequests::DrainMachine() {
+  DrainRequest request{.is_drained = true};
+  request.machines.Insert(scheduler_.DrawIndex(config_.GetMachineCount()));
+  scheduler_.Trace("an operator drains machines {}", request.machines.ToString());
+  requester_.SendCommand(EncodeClientMessage(request), [=, this](const RequestReply&) {
+    scheduler_.ScheduleAfter(scheduler_.DrawLogUniform(1ms, 1s), [=, this] {
+      requester_.SendCommand(EncodeClientMessage(DrainRequest{.machines = request.machines}),
+                             [](const RequestReply&) {});
+    });
   });
 }
 

@@ -6,7 +6,7 @@
 namespace hulmesh {
 
 // What operators and other clients ask of the cluster in one randomized run: fetches, releases,
-// outcomes, the status and changes of the placement.
+// outcomes, the status, drains and changes of the placement.
 class RandomRequests {
  public:
   // The references must outlive this object.
@@ -20,6 +20,7 @@ class RandomRequests {
  private:
   void SendRequest();
   void QueryOutcome(StepId step);
+  void DrainMachine();
   void ApplyPlacement();
 
   Scheduler& scheduler_;

@@ -106,7 +106,9 @@ MemberBounds RunHistory::GetMemberBounds(Epoch first_epoch) const {
 }
 
 Epoch RunHistory::GetOldestEpoch(std::span<const MachineId> ranks) const {
-  Epoch oldest = registry_.epoch;
+  // A client learns of an epoch's effects a little after its nodes.
+  auto oldest = static_cast<Epoch>(
+      std::ranges::lower_bound(epoch_times_, GetTime() - kMaxLogDelay) - epoch_times_.begin());
   for (const MachineId rank : ranks) {
     const SimulatedProcess* process = cluster_.FindProcess(rank);
     if (process == nullptr) continue;
@@ -118,6 +120,7 @@ Epoch RunHistory::GetOldestEpoch(std::span<const MachineId> ranks) const {
 
 void RunHistory::AddEpoch(const EpochRecord& record) {
   epochs_.push_back(record);
+  epoch_times_.push_back(GetTime());
   members_.push_back(record.GetMembers());
 }
 

@@ -100,6 +100,7 @@ class RunHistory {
   SimulatedCluster& cluster_;
   Registry registry_;
   std::vector<EpochRecord> epochs_;
+  std::vector<Time> epoch_times_;
   std::vector<MachineSet> members_;  // Per epoch.
   std::vector<RecordedStep> steps_;
   std::map<CallId, StepId> step_ids_;

@@ -271,6 +271,11 @@ void SimulatedClient::HandleMessage(std::size_t connection, const ClientMessageV
   } else if (message.type == LoadExperts::kType) {
     experts_.at(connection).HandleLoad(Decode<LoadExperts>(message.body));
   } else {
+    if (message.type == FatalError::kType) {
+      const auto error = Decode<FatalError>(message.body);
+      Require<Error>(error.is_permanent, "availability: a node closes the connection of {}: {}",
+                     GetName(), error.reason);
+    }
     session_.HandleMessage(connection, message, scheduler_.GetTime());
   }
 }
