@@ -103,7 +103,8 @@ class RandomRun {
     const auto* decision = std::get_if<CallDecided>(&entry);
     if (decision == nullptr || !decision->outcome.failure || decision->is_consequence) return;
     const Failure& failure = *decision->outcome.failure;
-    if (!history_.GetRegistry().jobs.FindJob(decision->outcome.call.job)->HasLiveClient()) return;
+    const Job& job = *history_.GetRegistry().jobs.FindJob(decision->outcome.call.job);
+    if (job.is_superseded || !job.HasLiveClient()) return;
     // A job notices another worker only when one of its tokens reaches that machine.
     const bool is_late_effect =
         failure.code == FailureCode::kOwnerChange || failure.code == FailureCode::kModelMismatch;
