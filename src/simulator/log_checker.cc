@@ -188,7 +188,7 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome) {
                return client->GetOptions().client.model_id == kOtherModelId;
              });
     case FailureCode::kNoCapacity:
-      return LacksHolders(outcome);
+      return history_.has_lacked_memory || LacksHolders(outcome);
     case FailureCode::kTooFewMachines:
       return registry.members.GetCount() == 1;
     case FailureCode::kAbandoned:

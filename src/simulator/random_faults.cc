@@ -85,6 +85,7 @@ void RandomFaults::EndFaults() {
   scheduler_.Trace("all faults end");
   has_ended_ = true;
   client_faults_.EndFaults();
+  cluster_.slow_disks = cluster_.machines_without_memory = {};
   cluster_.GetEtcd().unknown_probability = 0;
   cluster_.GetEtcd().disconnected_machines = {};
   const Topology& topology = setup_.config.topology;
@@ -136,26 +137,14 @@ void RandomFaults::InjectFault(MachineId nearby_machine) {
   if (scheduler_.DrawBool(setup_.client_fault_share))
     return client_faults_.InjectFault(machine, duration);
   if (setup_.has_single_fault && kind <= Kind::kSlowLink && kind != Kind::kFullDisk &&
-      scheduler_.DrawBool(0.4)) {
+      kind != Kind::kSlowDisk && scheduler_.DrawBool(0.4)) {
     duration = kUntilEnd;
   }
-  static constexpr std::array kNames{"kill",
-                                     "pause",
-                                     "isolate",
-                                     "failing disk",
-                                     "full disk",
-                                     "cut link",
-                                     "reset link",
-                                     "slow link",
-                                     "stall link",
-                                     "flap link",
-                                     "corrupt frame",
-                                     "etcd errors",
-                                     "etcd outage",
-                                     "etcd unreachable",
-                                     "partition",
-                                     "restart cluster",
-                                     "corrupt live disk"};
+  static constexpr std::array kNames{
+      "kill",      "pause",           "isolate",     "failing disk",     "full disk",
+      "slow disk", "cut link",        "reset link",  "slow link",        "stall link",
+      "flap link", "corrupt frame",   "etcd errors", "etcd outage",      "etcd unreachable",
+      "partition", "restart cluster", "no memory",   "corrupt live disk"};
   scheduler_.Trace("FAULT {} at machine {} for {} ms", kNames[static_cast<int>(kind)], machine,
                    duration / 1ms);
   if (kind >= Kind::kCutLink && kind <= Kind::kCorruptFrame) {
@@ -163,7 +152,7 @@ void RandomFaults::InjectFault(MachineId nearby_machine) {
   } else if (kind >= Kind::kEtcdErrors && kind <= Kind::kEtcdUnreachable) {
     InjectEtcdFault(kind, machine, duration);
   } else {
-    if (kind != Kind::kFullDisk) faulted_machine_ = machine;
+    if (kind != Kind::kFullDisk && kind != Kind::kSlowDisk) faulted_machine_ = machine;
     InjectMachineFault(kind, machine, duration);
   }
 }
@@ -201,6 +190,15 @@ void RandomFaults::InjectMachineFault(Kind kind, MachineId machine, Duration dur
     history_.disk_faults.full_disks.Insert(machine);
     disk.SetCapacity(disk.GetUsedBytes() + scheduler_.DrawIndex(10000));
     ScheduleFault(duration, [&disk] { RepairDisk(disk); });
+  } else if (kind == Kind::kSlowDisk) {
+    cluster_.slow_disks.Insert(machine);
+    ScheduleFault(duration, [this, machine] { cluster_.slow_disks.Erase(machine); });
+  } else if (kind == Kind::kNoMemory) {
+    // A running node may have been granted enough already.
+    history_.has_lacked_memory = true;
+    cluster_.machines_without_memory.Insert(machine);
+    KillMachine(machine, 1ms);
+    ScheduleFault(duration, [this, machine] { cluster_.machines_without_memory.Erase(machine); });
   } else if (kind == Kind::kRestartCluster) {
     RestartCluster();
   } else if (kind == Kind::kCorruptLiveDisk) {

@@ -38,6 +38,7 @@ class RandomFaults {
     kIsolate,
     kFailingDisk,
     kFullDisk,
+    kSlowDisk,
     kCutLink,
     kResetLink,
     kSlowLink,
@@ -47,9 +48,10 @@ class RandomFaults {
     kEtcdErrors,
     kEtcdOutage,
     kEtcdUnreachable,
-    // The kinds from here on affect several machines.
+    // The kinds from here on affect several machines, or fail steps.
     kPartition,
     kRestartCluster,
+    kNoMemory,
     kCorruptLiveDisk,
   };
   struct Trigger {

@@ -31,6 +31,7 @@ ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape, Focus f
       scheduler.DrawChoice<int>({2, 2, 2, focus == Focus::kStorage ? 1 : 2, 1, 3, 4});
   if (scheduler.DrawBool(0.6)) config.retained_step_count = scheduler.DrawChoice<int>({1, 2, 32});
   if (scheduler.DrawBool(0.15)) config.unclaimed_retention = 2s;
+  config.compresses_rows = scheduler.DrawBool(0.8);
   config.fsync = scheduler.DrawBool(0.8);
   if (scheduler.DrawBool(0.2)) {
     for (int machine = 0; machine < machine_count; ++machine) {

@@ -89,6 +89,7 @@ class RunHistory {
   [[nodiscard]] Epoch GetOldestEpoch(std::span<const MachineId> ranks) const;
 
   DiskFaults disk_faults;
+  bool has_lacked_memory = false;
 
  private:
   void AddEpoch(const EpochRecord& record);

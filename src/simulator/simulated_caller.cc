@@ -50,7 +50,7 @@ bool SimulatedCaller::ResolveOutcome() {
 }
 
 bool SimulatedCaller::Synchronize() {
-  if (!client_.GetSession().GetCalls().empty()) return false;
+  if (!client_.GetSession().GetCalls().empty()) return AwaitAcknowledgements();
   scheduler_.Trace("{} has synchronized", client_.GetName());
   if (client_.EditSession().Synchronize()) ++error_count_;
   is_synchronizing_ = false;
@@ -97,7 +97,7 @@ bool SimulatedCaller::WaitForOpenCalls() {
     }
     if (options_.wait == CallerWait::kAcknowledgement || position_ % options_.pass_length == 0 ||
         open_calls_.size() >= options_.max_open_call_count) {
-      if (!oldest->is_complete) return false;
+      if (!oldest->is_complete) return AwaitAcknowledgements();
       open_calls_.pop_front();
       if (oldest->error) HandleError(oldest);
       return true;
@@ -116,7 +116,13 @@ bool SimulatedCaller::WaitForOpenCalls() {
   return true;
 }
 
+bool SimulatedCaller::AwaitAcknowledgements() {
+  if (!std::exchange(awaits_acknowledgements_, true)) client_.EditSession().AwaitAcknowledgements();
+  return false;
+}
+
 void SimulatedCaller::MakeCall() {
+  awaits_acknowledgements_ = false;
   has_slept_ = false;
   const SimulatedCallPointer call = make_call_(position_);
   call->position = position_++;

@@ -50,6 +50,7 @@ class SimulatedCaller {
   bool Synchronize();
   bool AdvanceHandles();
   bool WaitForOpenCalls();
+  bool AwaitAcknowledgements();
   void MakeCall();
   void HandleError(const SimulatedCallPointer& call);
   void RestartPass(bool synchronizes);
@@ -64,6 +65,7 @@ class SimulatedCaller {
   std::deque<SimulatedCallPointer> open_calls_;
   std::deque<SimulatedCallPointer> handles_;  // Dispatches that are not combined.
   SimulatedCallPointer unresolved_call_;
+  bool awaits_acknowledgements_ = false;  // Of all calls so far.
   bool is_synchronizing_ = false;
   bool has_failed_ = false;  // Its latest pass.
   std::uint64_t sleep_count_ = 0;

@@ -84,6 +84,10 @@ class SimulatedCluster {
     if (on_protocol_point) on_protocol_point(point, machine);
   }
 
+  // Faults: these machines' syncs take over a second, and these have no memory for a new batch.
+  MachineSet slow_disks;
+  MachineSet machines_without_memory;
+
   // The handler must schedule faults and not inject them directly.
   std::function<void(ProtocolPoint, MachineId)> on_protocol_point;
   // Called after a process has stopped because its node threw. By default the error is rethrown.

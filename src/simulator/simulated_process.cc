@@ -13,6 +13,7 @@ namespace {
 // Lets virtual time advance while a node has ready work.
 constexpr Duration kMinRoundInterval = std::chrono::microseconds(5);
 constexpr std::uint64_t kAvailableMemoryBytes = std::uint64_t{64} << 30U;
+constexpr Duration kSlowSyncDelay = std::chrono::milliseconds(1200);
 
 // Passes `unconsumed` followed by `bytes` to `consume`, and returns what that leaves.
 template <typename Consumer>
@@ -169,7 +170,9 @@ void SimulatedProcess::Log(LogLevel /*level*/, std::string_view message) {
   scheduler_.Trace("machine {}: {}", machine_, message);
 }
 
-std::uint64_t SimulatedProcess::GetAvailableMemory() { return kAvailableMemoryBytes; }
+std::uint64_t SimulatedProcess::GetAvailableMemory() {
+  return cluster_.machines_without_memory.Contains(machine_) ? 0 : kAvailableMemoryBytes;
+}
 
 Duration SimulatedProcess::GetWallClockTime() { return scheduler_.GetTime(); }
 
@@ -192,6 +195,7 @@ void SimulatedProcess::RunRound() {
   const SimulationOptions& options = cluster_.GetOptions();
   disk.SetSyncDelay(options.min_sync_delay +
                     scheduler_.DrawDuration(options.max_sync_delay - options.min_sync_delay));
+  if (cluster_.slow_disks.Contains(machine_)) disk.SetSyncDelay(kSlowSyncDelay);
   Time next_time = kNever;
   try {
     for (const Scheduler::Action& input : std::exchange(inputs_, {})) input();

@@ -201,6 +201,7 @@ class WorkloadRun {
       const std::vector<ScheduledFault> faults = scenario_.GetFaultsOfStep(sequence);
       step.faults.assign(faults.begin(), faults.end());
       client_.StartCall(step.call);
+      client_.EditSession().AwaitAcknowledgements();
       scheduler_.ScheduleAfter(kDispatchFaultDelay, [this, sequence] {
         if (steps_.contains(sequence)) ScheduleFaults(steps_.at(sequence), FaultMoment::kDispatch);
       });

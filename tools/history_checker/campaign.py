@@ -16,7 +16,9 @@ LARGE_FLAGS = (
 )
 # A step of up to 4 tokens a rank has too little traffic for the episode `drain`.
 SMALL_STEP_KINDS = " ".join(kind for kind in UNPRIVILEGED_KINDS if kind != "drain")
-JOB_KINDS = " ".join([*CLIENT_EPISODES, "placement_change", "placement_crash", "crash", "pause"])
+JOB_KINDS = " ".join(
+    [*CLIENT_EPISODES, "placement_change", "placement_crash", "drained_crash", "crash", "pause"]
+)
 STREAMING_FLAGS = "--expert-api streaming --replicas 2"
 DECODING_FLAGS = "--tokens 4 --layers 16 --window 16 --pipelined --link-rate unlimited"
 
@@ -40,6 +42,9 @@ STAGES: dict[str, dict[str, str]] = {
         f"--model-id model --kinds {JOB_KINDS}",
         "rank_a_process": f"--torus 2x2x1 {STREAMING_FLAGS} {DECODING_FLAGS} --clients 4 "
         f"--kinds {JOB_KINDS}",
+        "rebalancing": f"--torus 4x3x2 {STREAMING_FLAGS} --replicas 1 --rebalance-slots 24 "
+        "--hidden 512 --workers 4 --model-id model --window 4 --pipelined --kinds crash pause "
+        "worker_death worker_pause job_restart",
         "decoding": f"--torus 3x3x2 {DECODING_FLAGS} --clients 2 --kinds {SMALL_STEP_KINDS}",
     },
     "power_loss": {

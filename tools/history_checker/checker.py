@@ -343,6 +343,9 @@ class HistoryChecker:
         # A token that is refused for one expert cannot name another whose death is undetected.
         evicted = timeline.find_dead_machines(call.start - MAX_DETECTION_SECONDS, call.end)
         is_evicted = find_unserved(evicted).all(axis=0)[ids]
+        if self._header.is_rebalancing:  # Any machine may have been an expert's only host.
+            may_refuse = (ids >= 0) & bool(affected)
+            is_dead = is_evicted = np.zeros_like(may_refuse)
         hosts = list_expert_hosts(self._header, inputs.layer)
         unexplained: set[int] = set()
         missing: set[int] = set()

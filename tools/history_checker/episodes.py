@@ -318,6 +318,20 @@ def run_cluster_restart(recorder: Recorder, episode: Episode) -> None:
     recorder.cluster.run_command("up")
 
 
+def run_drained_crash(recorder: Recorder, episode: Episode) -> None:
+    """Drains a machine and wipes it. Only its rank may be lost: no token, and no result."""
+    cluster, target = recorder.cluster, select_target(recorder, episode)
+    episode.affected_ranks, episode.affected_machines = episode.affected_machines, []
+    step = recorder.get_latest_step()
+    cluster.run_command("drain", "--machines", target)
+    recorder.wait_for_random_phase()
+    cluster.inject_machine_fault("kill", target)
+    recorder.wait_for_steps(2)
+    fetch_recent_results(recorder, step, target, recorder.select_machine([target]))
+    cluster.inject_machine_fault("restart", target, "--wipe")
+    cluster.run_command("undrain", "--machines", target)
+
+
 def run_power_loss(recorder: Recorder, episode: Episode) -> None:
     """Kills all processes at an acknowledgement, and drops what they have not synced."""
     cluster, pool = recorder.cluster, recorder.pool
@@ -385,6 +399,7 @@ EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     **CLIENT_EPISODES,
     "abandoned_step": run_abandoned_step,
     "cluster_restart": run_cluster_restart,
+    "drained_crash": run_drained_crash,
     "placement_change": partial(run_placement_change, has_crash=False),
     "placement_crash": partial(run_placement_change, has_crash=True),
     "power_loss": run_power_loss,

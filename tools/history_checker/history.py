@@ -35,6 +35,7 @@ class Header:
     placement: list[list[int]]
     is_pipelined: bool = False  # A client makes its next call when it has the early outputs.
     model_id: str = ""
+    is_rebalancing: bool = False  # `placement` is then only the first one.
     has_external_faults: bool = False  # Status events then stand in for Episode events.
 
 

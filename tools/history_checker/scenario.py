@@ -49,6 +49,7 @@ class Scenario(ClientSettings):
     dispatch_dtype: str = "bf16"
     link_rate: str = "5Mbit"
     replicas: int = 1
+    rebalance_slots: int = 0
     no_fsync: bool = False
     episodes: int = 1000
     kinds: list[str] = field(default_factory=lambda: list(UNPRIVILEGED_KINDS))
@@ -57,7 +58,7 @@ class Scenario(ClientSettings):
         names = "torus experts top_k hidden layers dispatch_dtype link_rate replicas"
         flags = [
             f"--{name.replace('_', '-')}={getattr(self, name)}"
-            for name in [*names.split(), "retain_steps"]
+            for name in [*names.split(), "retain_steps", "rebalance_slots"]
         ]
         flags += ["--no-fsync"] if self.no_fsync else []
         expert_mode = "builtin" if self.expert_api == "builtin" else "client"
@@ -86,6 +87,7 @@ def open_recorder(
         placement=placement,
         is_pipelined=options.pipelined,
         model_id=options.model_id,
+        is_rebalancing=isinstance(options, Scenario) and options.rebalance_slots > 0,
         has_external_faults=has_external_faults,
     )
     cluster.writer.append_event(header)
