@@ -100,7 +100,8 @@ def select_worker(recorder: Recorder, episode: Episode) -> RunningWorker | None:
 
 def wait_for_absent_worker(recorder: Recorder) -> None:
     recorder.wait_for_steps(2)
-    recorder.wait_for_status("an absent worker", lambda status: bool(status["absent_workers"]))
+    if not recorder.header.is_rebalancing:  # It may have left that worker without experts.
+        recorder.wait_for_status("an absent worker", lambda status: bool(status["absent_workers"]))
 
 
 def run_worker_death(recorder: Recorder, episode: Episode) -> None:

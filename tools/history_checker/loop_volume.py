@@ -43,4 +43,8 @@ class LoopVolume:
         finally:
             os.close(descriptor)
         subprocess.run(["umount", self.mount_point], check=True)
+        # Another mount namespace may keep the stopped file system alive, and its image with it.
+        copy = self._image.with_suffix(".copy")
+        subprocess.run(["cp", "--sparse=always", self._image, copy], check=True)
+        copy.rename(self._image)
         self._mount()
