@@ -103,8 +103,10 @@ class RandomRun {
     const auto* decision = std::get_if<CallDecided>(&entry);
     if (decision == nullptr || !decision->outcome.failure || decision->is_consequence) return;
     const Failure& failure = *decision->outcome.failure;
-    const Job& job = *history_.GetRegistry().jobs.FindJob(decision->outcome.call.job);
-    if (job.is_superseded || !job.HasLiveClient()) return;
+    const auto has_caller = [](const SimulatedCallPointer& call) {
+      return call->client->IsAlive();
+    };
+    if (std::ranges::none_of(history_.GetCalls(decision->outcome.call), has_caller)) return;
     // A job notices another worker only when one of its tokens reaches that machine.
     const bool is_late_effect =
         failure.code == FailureCode::kOwnerChange || failure.code == FailureCode::kModelMismatch;
