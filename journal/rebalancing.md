@@ -43,7 +43,7 @@ busiest port, gave 3.23 MB where the planner counted 3.36, and 2.99 for 3.14.
 
 ## Wrong guess: that the search is the rebalancer
 
-On real processes the first version changed the placement 6 or 7 steps after the first one, on a host whose CPUs were saturated. Its thread is one among more than 512
+In one run on real processes the first version's placement took effect in step 7, on a host whose CPUs were saturated. Its thread is one among more than 512
 that want a CPU, so 0.6 CPU seconds took many seconds. Since positions hardly matter, a first stage now only adds replicas: the expert with the most
 load per replica gets the free or least useful slot that is farthest from its other hosts.
 

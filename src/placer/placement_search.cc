@@ -244,7 +244,9 @@ class LayerSearch {
   void RecordArrival(const Slot& slot) {
     if (slot.expert == kNoExpert) return;
     is_stale_[slot.expert] = 1;
-    for (Slot& other : std::ranges::equal_range(slots_, slot.machine, {}, &Slot::machine)) {
+    for (Slot& other :
+         std::span(std::ranges::lower_bound(slots_, slot.machine, {}, &Slot::machine),
+                   std::ranges::upper_bound(slots_, slot.machine, {}, &Slot::machine))) {
       other.leaving_cost += 2 * costs_.proximity_gains[slot.expert][other.replica];
     }
   }

@@ -18,7 +18,7 @@ void DemandCollector::CollectDemand(int layer, bool needs_samples, Handler handl
                        state_.config.layer_count);
   Require<CorruptData>(collections_.size() < kMaxCollectionCount,
                        "the maximum of {} requests for statistics is open", kMaxCollectionCount);
-  const Query query{
+  const DemandQuery query{
       {state_.machine, next_number_++}, static_cast<std::uint16_t>(layer), needs_samples};
   collections_[query.id.number] = {query, std::move(handler)};
   if (state_.is_member) SendMessage(state_.record.root, query);
@@ -33,36 +33,37 @@ void DemandCollector::HandleEpochBegin() {
   }
 }
 
-void DemandCollector::SendMessage(MachineId destination, const Message& message) {
+void DemandCollector::SendMessage(MachineId destination, const DemandMessage& message) {
   transport_.SendUnicast(Channel::kControl, destination,
                          Encode(ControlMessageType::kDemand, message));
 }
 
 void DemandCollector::HandleMessage(MachineId sender, ByteView message) {
   std::visit([&](const auto& content) { HandleContent(sender, content); },
-             Decode<Message>(message));
+             Decode<DemandMessage>(message));
 }
 
-void DemandCollector::HandleContent(MachineId /*sender*/, const Query& query) {
+void DemandCollector::HandleContent(MachineId /*sender*/, const DemandQuery& query) {
   Require<CorruptData>(
       query.layer < state_.config.layer_count && state_.view.members.Contains(query.id.requester),
       "machine={} asks for the statistics of layer={}", query.id.requester, query.layer);
-  const Bytes encoded = Encode(ControlMessageType::kDemand, Message(query));
+  const Bytes encoded = Encode(ControlMessageType::kDemand, DemandMessage(query));
   for (const Port port : state_.child_ports) transport_.SendToNeighbor(port, encoded, false);
   const DemandStatistics& own = recorder_.GetStatistics(query.layer);
   const bool sends_samples = query.needs_samples && !own.expert_ids.empty();
   if (sends_samples)
-    SendMessage(query.id.requester, Samples{query.id.number, own.token_count, own.expert_ids});
+    SendMessage(query.id.requester,
+                DemandSamples{query.id.number, own.token_count, own.expert_ids});
   pending_counts_[query.id] = {
       {query.id, own.token_count, own.pick_counts, sends_samples ? 1U : 0U},
       state_.child_ports.size()};
   ForwardCountsIfComplete(query.id);
 }
 
-void DemandCollector::HandleContent(MachineId /*sender*/, const Counts& counts) {
+void DemandCollector::HandleContent(MachineId /*sender*/, const DemandCounts& counts) {
   const auto pending = pending_counts_.find(counts.id);
   if (pending == pending_counts_.end()) return;
-  Counts& sums = pending->second.counts;
+  DemandCounts& sums = pending->second.counts;
   sums.token_count += counts.token_count;
   sums.sample_message_count += counts.sample_message_count;
   sums.pick_counts.resize(std::max(sums.pick_counts.size(), counts.pick_counts.size()));
@@ -72,19 +73,19 @@ void DemandCollector::HandleContent(MachineId /*sender*/, const Counts& counts) 
   ForwardCountsIfComplete(counts.id);
 }
 
-void DemandCollector::ForwardCountsIfComplete(const QueryId& id) {
+void DemandCollector::ForwardCountsIfComplete(const DemandQueryId& id) {
   if (pending_counts_.at(id).missing_child_count > 0) return;
-  const Counts counts = std::move(pending_counts_.extract(id).mapped().counts);
+  const DemandCounts counts = std::move(pending_counts_.extract(id).mapped().counts);
   if (state_.parent_port) {
     transport_.SendToNeighbor(*state_.parent_port,
-                              Encode(ControlMessageType::kDemand, Message(counts)), false);
+                              Encode(ControlMessageType::kDemand, DemandMessage(counts)), false);
   } else {
-    SendMessage(counts.id.requester, Totals{counts});
+    SendMessage(counts.id.requester, DemandTotals{counts});
   }
 }
 
-void DemandCollector::HandleContent(MachineId /*sender*/, const Totals& totals) {
-  const Counts& counts = totals.counts;
+void DemandCollector::HandleContent(MachineId /*sender*/, const DemandTotals& totals) {
+  const DemandCounts& counts = totals.counts;
   Require<CorruptData>(IsValidCount(counts.token_count) &&
                            std::ranges::all_of(counts.pick_counts, IsValidCount) &&
                            std::ssize(counts.pick_counts) ==
@@ -97,7 +98,7 @@ void DemandCollector::HandleContent(MachineId /*sender*/, const Totals& totals) 
   FinishIfComplete(counts.id.number);
 }
 
-void DemandCollector::HandleContent(MachineId sender, const Samples& samples) {
+void DemandCollector::HandleContent(MachineId sender, const DemandSamples& samples) {
   const ClusterConfig& config = state_.config;
   bool is_valid = sender < config.GetMachineCount() && IsValidCount(samples.token_count) &&
                   !samples.expert_ids.empty() && samples.expert_ids.size() % config.top_k == 0;
