@@ -153,7 +153,8 @@ TcpCounters ReadTcpCounters(const FileDescriptor& socket) {
           .unsent_bytes = info.tcpi_notsent_bytes,
           .receiver_limited_time = std::chrono::microseconds(info.tcpi_rwnd_limited),
           .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt),
-          .segment_bytes = info.tcpi_snd_mss};
+          .segment_bytes = info.tcpi_snd_mss,
+          .packet_count = info.tcpi_segs_out};
 }
 
 }  // namespace hulmesh

@@ -56,6 +56,7 @@ struct TcpCounters {
   Duration receiver_limited_time{};
   Duration min_round_trip_time{};
   std::uint64_t segment_bytes = 0;
+  std::uint32_t packet_count = 0;  // Sent ones, acknowledgements included. It wraps around.
 };
 
 [[nodiscard]] TcpCounters ReadTcpCounters(const FileDescriptor& socket);

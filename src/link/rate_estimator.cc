@@ -1,6 +1,6 @@
 #include "link/rate_estimator.h"
 
-#include "transport/link_monitor.h"
+#include <algorithm>
 
 namespace hulmesh {
 namespace {
@@ -12,6 +12,9 @@ constexpr Duration kMaxQueueingDelay = 150ms;
 // Fewer late bytes, such as a lost heartbeat, say nothing about the rate.
 constexpr std::uint64_t kMinQueuedBytes = 8 << 10;
 constexpr double kMinFraction = 0.01;
+// With traffic in both directions, acknowledgements wait behind data, and TCP does not fill a link.
+constexpr double kHealthyFraction = 0.75;
+constexpr double kPacketHeaderBytes = 66;  // Ethernet, IPv4, and TCP with timestamps.
 // A traffic shaper passes a burst at any rate, so a throughput must be clearly above the estimate.
 constexpr double kMinRecoveryFactor = 1.5;
 constexpr Duration kProbeTime = 200ms;  // At the estimated rate.
@@ -69,13 +72,17 @@ Duration RateEstimator::GetProbeInterval() const {
       GetProbeBytes() / (GetFraction() * nominal_rate_) / kMaxProbeShare));
 }
 
-bool RateEstimator::IsDegraded() const { return GetFraction() < LinkMonitor::kDegradedThreshold; }
+double RateEstimator::GetFraction() const {
+  const double fraction = std::ranges::max(samples_);
+  return fraction < kHealthyFraction ? fraction : 1;
+}
 
 double RateEstimator::ComputeFraction(const Observation& start, const Observation& end) const {
-  const auto byte_count =
-      static_cast<double>(end.counters.acknowledged_bytes - start.counters.acknowledged_bytes);
-  return std::clamp(byte_count / ConvertToSeconds(end.time - start.time) / nominal_rate_,
-                    kMinFraction, 1.0);
+  const double byte_count =
+      static_cast<double>(end.counters.acknowledged_bytes - start.counters.acknowledged_bytes) +
+      kPacketHeaderBytes * (end.counters.packet_count - start.counters.packet_count);
+  return std::max(byte_count / ConvertToSeconds(end.time - start.time) / nominal_rate_,
+                  kMinFraction);
 }
 
 // Unsent bytes show a slow interface. A slow path behind a fast one can hold seconds of traffic in
@@ -116,8 +123,8 @@ void RateEstimator::MeasureThroughput(const Observation& observation, bool has_b
   if (throughput_start_ && observation.time >= GetNextDeadline()) {
     const double fraction = ComputeFraction(*throughput_start_, observation);
     throughput_start_.reset();
-    if (!has_backlog && fraction >= std::min<double>(kMinRecoveryFactor * GetFraction(),
-                                                     LinkMonitor::kDegradedThreshold)) {
+    if (!has_backlog &&
+        fraction >= std::min(kMinRecoveryFactor * GetFraction(), kHealthyFraction)) {
       samples_ = {samples_[1], samples_[2], fraction};
       sample_time_ = probe_time_ = observation.time;
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <chrono>
 #include <optional>
@@ -30,8 +29,8 @@ class RateEstimator {
   // Says that a frame is written after the latest RecordCounters.
   void RecordWrite(Time now);
 
-  // Returns the fraction of the nominal rate, in (0, 1].
-  [[nodiscard]] double GetFraction() const { return std::ranges::max(samples_); }
+  // Returns the fraction of the nominal rate: exactly 1 unless the link is clearly slower.
+  [[nodiscard]] double GetFraction() const;
   // Returns the bytes of a probe, once, when one is due.
   [[nodiscard]] std::size_t TakeProbeBytes(Time now);
   // Returns the time for the next RecordCounters, if a slow link's recovery could be missed later.
@@ -44,7 +43,7 @@ class RateEstimator {
     std::uint64_t written_bytes = 0;
   };
 
-  [[nodiscard]] bool IsDegraded() const;
+  [[nodiscard]] bool IsDegraded() const { return GetFraction() < 1; }
   [[nodiscard]] std::uint64_t GetSampleBytes() const;
   [[nodiscard]] double GetProbeBytes() const;
   [[nodiscard]] Duration GetProbeInterval() const;

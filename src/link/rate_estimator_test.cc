@@ -46,7 +46,7 @@ class RateEstimatorTest : public testing::Test {
 
 TEST_F(RateEstimatorTest, LightAndFullLinksAreHealthy) {
   EXPECT_EQ(Run(5s, 0.05, 1), 1);
-  EXPECT_NEAR(Run(5s, 2, 0.95), 0.95, 0.01);
+  EXPECT_EQ(Run(5s, 2, 0.8), 1);
 }
 
 TEST_F(RateEstimatorTest, MeasuresSlowInterfaceWithinThreeSamples) {
@@ -79,7 +79,7 @@ TEST_F(RateEstimatorTest, ProbesKeepIdleSlowLinkSlowAndFindItsRecovery) {
     EXPECT_NEAR(estimator_.GetFraction(), 0.1, 0.005) << "second=" << second;
   }
   Run(3s, 0, 1);
-  EXPECT_GE(estimator_.GetFraction(), 0.85);
+  EXPECT_EQ(estimator_.GetFraction(), 1);
 }
 
 }  // namespace

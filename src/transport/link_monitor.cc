@@ -27,6 +27,7 @@ constexpr Duration kMaxSchedulingDelay = 2s;
 constexpr Duration kDelayHalfLife = 3s;
 // A link is silent while it pays for its largest record.
 constexpr double kLargeRecordBytes = 128 << 10;
+constexpr float kDegradedThreshold = 0.85F;
 constexpr float kMinRelativeChange = 0.1F;
 constexpr float kMinCapacity = 1e-3F;
 

@@ -17,9 +17,6 @@ class LinkMonitor {
   // The longest time between two frames on a link.
   static constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(200);
 
-  // Below this fraction of the nominal rate, a link is degraded.
-  static constexpr float kDegradedThreshold = 0.85F;
-
   // `nominal_rate` is in bytes per second, and 0 for unlimited links.
   explicit LinkMonitor(double nominal_rate) : nominal_rate_(nominal_rate) {}
 
