@@ -18,7 +18,7 @@ constexpr std::size_t kMaxPaddingRecordBytes = 64 << 10;
 Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now) : port_(port) {
   const double rate = config.link_bytes_per_second;
   if (uses_tcp) {
-    channel_ = std::make_unique<TcpChannel>(connection_, rate);
+    channel_ = std::make_unique<TcpChannel>(connection_, rate, config.emulates_links);
   } else {
     channel_ = std::make_unique<LocalChannel>(connection_, rate);
   }

@@ -73,8 +73,10 @@ Duration RateEstimator::GetProbeInterval() const {
 }
 
 double RateEstimator::GetFraction() const {
-  const double fraction = std::ranges::max(samples_);
-  return fraction < kHealthyFraction ? fraction : 1;
+  auto samples = samples_;
+  std::ranges::sort(samples);
+  // Late acknowledgements make one sample too low and the next too high.
+  return samples[2] < kHealthyFraction ? samples[1] : 1;
 }
 
 double RateEstimator::ComputeFraction(const Observation& start, const Observation& end) const {
@@ -125,7 +127,7 @@ void RateEstimator::MeasureThroughput(const Observation& observation, bool has_b
     throughput_start_.reset();
     if (!has_backlog &&
         fraction >= std::min(kMinRecoveryFactor * GetFraction(), kHealthyFraction)) {
-      samples_ = {samples_[1], samples_[2], fraction};
+      samples_.fill(fraction);
       sample_time_ = probe_time_ = observation.time;
     }
   }

@@ -1,5 +1,7 @@
 #include "link/stall_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -13,6 +15,8 @@ constexpr double kHoldShare = 0.15;
 // Consecutive ones. A pause of any length is one window.
 constexpr int kSlowWindowCount = 3;
 constexpr double kMinRatioToNeighbors = 3;
+// The more crowded a host is, the more the slowdowns of its nodes differ.
+constexpr double kRatioPerNeighborSlowdown = 0.5;
 constexpr Duration kReportLifetime = std::chrono::seconds(1);
 constexpr double kDecayFactor = 0.75;  // Per window.
 // Of the throughput during the stalls, so that the machine gets less traffic than saturates it.
@@ -61,7 +65,9 @@ std::optional<StallReport> StallMonitor::FinishWindow(Time now, const ThreadTime
 
 bool StallMonitor::IsOutlier(double slowdown, Time now) const {
   const auto is_much_faster = [&](const Neighbor& neighbor) {
-    return now < neighbor.expiry_time && kMinRatioToNeighbors * neighbor.slowdown <= slowdown;
+    const double ratio =
+        std::max(kMinRatioToNeighbors, kRatioPerNeighborSlowdown * neighbor.slowdown);
+    return now < neighbor.expiry_time && ratio * neighbor.slowdown <= slowdown;
   };
   return 2 * std::ranges::count_if(neighbors_, is_much_faster) > link_count_;
 }
@@ -72,6 +78,11 @@ void StallMonitor::UpdateFraction(double share, bool is_outlier, double seconds,
   if (is_outlier && stalled_window_count_ >= kSlowWindowCount) {
     const double sample =
         std::max(kMinFraction, kTargetUtilization * rate / (link_count_ * nominal_rate_));
+    if (fraction_ == 1) {
+      spdlog::warn(
+          "this machine was denied a CPU for {:.0f}% of the time; its links count as degraded",
+          100 * share);
+    }
     fraction_ = fraction_ == 1 ? sample : std::sqrt(fraction_ * sample);
   }
   if (is_outlier && share >= kHoldShare) hold_end_ = now + kHoldTime;

@@ -10,8 +10,9 @@ namespace hulmesh {
 // A TCP connection over a real network, whose rate and backlog come from the kernel.
 class TcpChannel final : public LinkChannel {
  public:
-  // A `nominal_rate` of 0 means unlimited; nothing is then measured.
-  TcpChannel(LinkConnection& connection, double nominal_rate);
+  // A `nominal_rate` of 0 means unlimited; nothing is then measured. `is_emulated` says that an
+  // EmulatedWire limits the rate, so that the network is normally faster.
+  TcpChannel(LinkConnection& connection, double nominal_rate, bool is_emulated);
 
   void HandleDisconnection() override;
   void Update(Time now) override;
@@ -38,6 +39,7 @@ class TcpChannel final : public LinkChannel {
 
   LinkConnection& connection_;
   double nominal_rate_;
+  bool is_emulated_;
   std::optional<RateEstimator> estimator_;
   std::uint64_t acknowledged_bytes_ = 0;
   std::size_t kernel_queue_bytes_ = 0;  // The limit that the present socket has, or 0.

@@ -30,9 +30,13 @@ class BatchingPolicy {
   static constexpr double kSufficientBatchBytes = 128 << 10;
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(20);
 
+  // An emulated wire makes up for a delay afterwards. A real link is idle once its kernel queue is.
+  static constexpr Duration kMaxRealLinkDelay = std::chrono::milliseconds(3);
+
   // A rate of 0 means unlimited.
-  explicit BatchingPolicy(double link_bytes_per_second)
-      : link_bytes_per_second_(link_bytes_per_second) {}
+  explicit BatchingPolicy(double link_bytes_per_second, bool emulates_links = true)
+      : link_bytes_per_second_(link_bytes_per_second),
+        max_delay_(emulates_links ? kMaxDelay : kMaxRealLinkDelay) {}
 
   // Records the bytes that a round received and sent on links. Returns the earliest start of the
   // next round.
@@ -47,7 +51,7 @@ class BatchingPolicy {
     const double fraction = std::clamp(
         (utilization - kLightUtilization) / (kHeavyUtilization - kLightUtilization), 0.0, 1.0);
     const Seconds limit =
-        std::min<Seconds>(kMaxDelay, Seconds(kSufficientBatchBytes / link_bytes_per_second_));
+        std::min<Seconds>(max_delay_, Seconds(kSufficientBatchBytes / link_bytes_per_second_));
     const Seconds busy_delay = fraction * std::min<Seconds>(kMaxBusyDelay, limit);
     const Seconds step_delay = std::min<Seconds>(
         {progress.elapsed_time * kElapsedShare, progress.remaining_time * kRemainingShare,
@@ -59,6 +63,7 @@ class BatchingPolicy {
   using Seconds = std::chrono::duration<double>;
 
   double link_bytes_per_second_;
+  Duration max_delay_;
   double bytes_per_second_ = 0;
   Time previous_round_start_{};
 };

@@ -43,7 +43,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
                [this](const AdminRequest& request) { return HandleAdminRequest(request); }),
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync),
-        batching_(config_.link_bytes_per_second),
+        batching_(config_.link_bytes_per_second, config_.emulates_links),
         polling_(static_cast<double>(deployment_.GetLocalMachines(config_).size()) /
                  GetAvailableCpuCount()),
         node_(config_, options_, *this, disk_, ReadClock()) {
