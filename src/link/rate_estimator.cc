@@ -122,15 +122,17 @@ void RateEstimator::MeasureBacklog(const Observation& observation) {
 
 // Without a backlog, the throughput is a lower bound on the rate.
 void RateEstimator::MeasureThroughput(const Observation& observation, bool has_backlog) {
-  if (throughput_start_ && observation.time >= GetNextDeadline()) {
-    const double fraction = ComputeFraction(*throughput_start_, observation);
-    throughput_start_.reset();
-    if (!has_backlog &&
-        fraction >= std::min(kMinRecoveryFactor * GetFraction(), kHealthyFraction)) {
-      samples_.fill(fraction);
-      sample_time_ = probe_time_ = observation.time;
-    }
+  if (!throughput_start_ || observation.time < GetNextDeadline()) return;
+  const Observation start = *throughput_start_;
+  throughput_start_.reset();
+  const double fraction = ComputeFraction(start, observation);
+  if (has_backlog || fraction < std::min(kMinRecoveryFactor * GetFraction(), kHealthyFraction) ||
+      observation.counters.acknowledged_bytes <
+          start.counters.acknowledged_bytes + GetSampleBytes()) {
+    return;
   }
+  samples_.fill(fraction);
+  sample_time_ = probe_time_ = observation.time;
 }
 
 }  // namespace hulmesh
