@@ -54,7 +54,7 @@ struct Settings {
   std::optional<int> token_count;
   int first_seed = 1;
   int seed_count = 1;
-  int step_count = 4;
+  std::optional<std::size_t> step_count;  // By default 4, or the whole trace.
   double hop_milliseconds = 1.5;
   double skew_milliseconds = 0;
   // From step 1: "random", or "both", "outbound", "inbound" or "undetected" for a slow link at the
@@ -160,7 +160,7 @@ std::vector<StepResult> RunScenario(const Settings& settings, const std::string&
   ClusterConfig config;
   std::unique_ptr<Workload> workload;
   std::vector<double> achievable_ratios;
-  std::size_t step_count = settings.step_count;
+  std::size_t step_count = settings.step_count.value_or(4);
   if (std::filesystem::is_directory(name)) {
     const auto scenario = nlohmann::json::parse(ReadWholeFile(name + "/scenario.json"));
     const Trace trace(name + "/trace.npy");
@@ -172,7 +172,7 @@ std::vector<StepResult> RunScenario(const Settings& settings, const std::string&
     config.placement =
         LoadPlacementFileFor(name + "/placement.json", config.topology, config.layer_count);
     workload = trace.MakeWorkload(config);
-    step_count = trace.GetStepCount();
+    step_count = settings.step_count.value_or(trace.GetStepCount());
     if (settings.fault.empty()) achievable_ratios = scenario.value("achievable", achievable_ratios);
   } else {
     const WorkloadSpec spec{name, settings.token_count, seed};

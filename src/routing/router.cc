@@ -142,7 +142,8 @@ class TreeRouter final : public Router {
     // A token of the sample has about one byte per slot, and the root has several links.
     const double sample_size =
         std::min<double>(context_.options.sample_size, 8 * control_bytes / context_.config.top_k);
-    step.sample_quota = static_cast<std::size_t>(std::ceil(sample_size / source_count));
+    step.sample_quota =
+        std::max<std::size_t>(1, static_cast<std::size_t>(std::ceil(sample_size / source_count)));
     step.batch = batch.get();
     batch->Attach(step.relay, [this, id, own_batch = batch.get()] {
       const auto found = steps_.find(id);

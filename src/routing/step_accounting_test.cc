@@ -92,6 +92,15 @@ TEST(StepAccountingTest, PaddingTokensAddNoByte) {
   EXPECT_EQ(run_step(500), run_step(1));
 }
 
+TEST(StepAccountingTest, SourceWhoseExpertsAreAllLocalTakesPartInTheWaves) {
+  const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  const std::vector<ExpertId> batch(std::size_t{kTokenCount} * kTopK, 0);
+  const PlannedTraffic traffic =
+      MakeAccounting(config).RunStep(0, std::vector<std::span<const ExpertId>>(64, batch));
+  EXPECT_EQ(traffic.token_count, 64U * kTokenCount);
+  EXPECT_GT(traffic.wave_count, 1);
+}
+
 TEST(StepAccountingTest, ResultDoesNotDependOnThreadCount) {
   const ClusterConfig config = MakeConfig(MakeTorus({4, 5, 8}));
   StepAccounting serial = MakeAccounting(config, 1);
