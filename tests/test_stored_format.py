@@ -1,4 +1,4 @@
-"""Data of storage format 1 opens whole. data/format_1/generate.py describes its steps."""
+"""Data of each storage format opens whole. data/generate_fixture.py describes its steps."""
 
 import base64
 import json
@@ -13,9 +13,9 @@ from history_checker.recorder import wait_until
 import hulmesh
 from python_support import assert_results_equal, make_batches
 
-FIXTURE_DIRECTORY = Path(__file__).parent / "data" / "format_1"
+DATA_DIRECTORY = Path(__file__).parent / "data"
 CLUSTER_FLAGS = (
-    *("--torus", "2x2x1", "--experts", 8, "--top-k", 2, "--hidden", 16),
+    *("--torus", "2x2x1", "--experts", 8, "--top-k", 2),
     *("--link-rate", "unlimited", "--retain-steps", 3, "--allow-faults"),
 )
 TOKEN_COUNT = 6
@@ -38,24 +38,30 @@ def read_files(directory):
     return {path.name: path.read_bytes() for path in directory.iterdir()}
 
 
+@pytest.fixture(params=["format_1", "format_2"])
+def fixture_directory(request):
+    return DATA_DIRECTORY / request.param
+
+
 @pytest.fixture
-def state_directory(start_cluster, run_hulmesh):
+def state_directory(start_cluster, run_hulmesh, fixture_directory):
     """A running cluster that was started on the fixture's data."""
     directory = start_cluster(*CLUSTER_FLAGS)
     for machine in range(4):
-        replace_data_directory(run_hulmesh, directory, FIXTURE_DIRECTORY, machine)
+        replace_data_directory(run_hulmesh, directory, fixture_directory, machine)
     post_to_etcd(directory, 0, "/v3/kv/deleterange", ALL_KEYS)
-    lines = (FIXTURE_DIRECTORY / "etcd.jsonl").read_text().splitlines()
+    lines = (fixture_directory / "etcd.jsonl").read_text().splitlines()
     puts = [{"request_put": json.loads(line)} for line in lines]
-    post_to_etcd(directory, 0, "/v3/kv/txn", {"success": puts})
+    for start in range(0, len(puts), 100):
+        post_to_etcd(directory, 0, "/v3/kv/txn", {"success": puts[start : start + 100]})
     run_hulmesh("down", "--state-dir", directory)
-    shutil.copyfile(FIXTURE_DIRECTORY / "cluster.json", directory / "cluster.json")
+    shutil.copyfile(fixture_directory / "cluster.json", directory / "cluster.json")
     run_hulmesh("up", "--state-dir", directory)
     return directory
 
 
-def test_results_outcomes_and_step_numbers_of_format_1_are_kept(state_directory):
-    expected = np.load(FIXTURE_DIRECTORY / "results.npz")
+def test_results_outcomes_and_step_numbers_are_kept(state_directory, fixture_directory):
+    expected = np.load(fixture_directory / "results.npz")
     assert len(expected) == 2 * 7
     with hulmesh.connect(state_directory, ranks=range(4)) as client:
         for name, expected_array in expected.items():
@@ -81,9 +87,27 @@ def test_results_outcomes_and_step_numbers_of_format_1_are_kept(state_directory)
 def test_format_1_directory_of_another_cluster_is_refused_and_left_unchanged(
     start_cluster, run_hulmesh
 ):
-    directory = start_cluster(*CLUSTER_FLAGS)
-    data_directory = replace_data_directory(run_hulmesh, directory, FIXTURE_DIRECTORY, 1)
+    fixture_directory = DATA_DIRECTORY / "format_1"
+    directory = start_cluster(*CLUSTER_FLAGS, "--hidden", 16)
+    data_directory = replace_data_directory(run_hulmesh, directory, fixture_directory, 1)
     run_hulmesh("fault", "restart", "--state-dir", directory, "--machine", 1, check=False)
     log_path = directory / "cluster.log"
     assert wait_until(lambda: "another cluster" in log_path.read_text())
-    assert read_files(data_directory) == read_files(FIXTURE_DIRECTORY / "machines" / "1")
+    assert read_files(data_directory) == read_files(fixture_directory / "machines" / "1")
+
+
+@pytest.mark.parametrize("fixture_directory", ["format_1"], indirect=True)
+def test_format_1_directory_whose_copy_contradicts_etcd_is_refused(
+    state_directory, fixture_directory, run_hulmesh
+):
+    data_directory = replace_data_directory(run_hulmesh, state_directory, fixture_directory, 1)
+    key = base64.b64encode(b"hulmesh/outcome/%020d" % 134).decode()
+    [entry] = post_to_etcd(state_directory, 0, "/v3/kv/range", {"key": key})["kvs"]
+    value = bytearray(base64.b64decode(entry["value"]))
+    value[-7] ^= 1  # In the digest of the last rank.
+    put = {"key": key, "value": base64.b64encode(value).decode()}
+    post_to_etcd(state_directory, 0, "/v3/kv/put", put)
+    run_hulmesh("fault", "restart", "--state-dir", state_directory, "--machine", 1, check=False)
+    log_path = state_directory / "cluster.log"
+    assert wait_until(lambda: "contradicts the recorded outcome" in log_path.read_text())
+    assert read_files(data_directory) == read_files(fixture_directory / "machines" / "1")

@@ -1,6 +1,6 @@
-"""Writes this fixture with the program at argv[1]. The committed files come from commit 51d1da9.
+"""Writes the fixture of a storage format into a new directory. format_1 comes from commit 51d1da9.
 
-Usage: PYTHONPATH=build/python:tools:tests python3 tests/data/format_1/generate.py PROGRAM
+Usage: PYTHONPATH=build/python:tools:tests python3 tests/data/generate_fixture.py PROGRAM DIRECTORY
 """
 
 import json
@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -15,10 +16,10 @@ from history_checker.etcd_gateway import post_to_etcd
 
 import hulmesh
 from python_support import make_batch
-from test_stored_format import ALL_KEYS, CLUSTER_FLAGS, FIXTURE_DIRECTORY, TOKEN_COUNT
+from test_stored_format import ALL_KEYS, CLUSTER_FLAGS, TOKEN_COUNT
 
 
-def write_fixture(program: str, state_directory: Path) -> None:
+def write_fixture(program: str, state_directory: Path, fixture_directory: Path) -> None:
     def run_program(*arguments: object) -> None:
         subprocess.run([program, *map(str, arguments), "--state-dir", state_directory], check=True)
 
@@ -27,7 +28,8 @@ def write_fixture(program: str, state_directory: Path) -> None:
             rank: make_batch(client.settings, TOKEN_COUNT, [step, rank]) for rank in client.ranks
         }
 
-    run_program("up", *CLUSTER_FLAGS)
+    fixture_directory.mkdir()
+    run_program("up", *CLUSTER_FLAGS, "--hidden", 128)  # The smallest size that is compressed.
     try:
         with hulmesh.connect(state_directory, ranks=range(4)) as client:
             for step in range(134):
@@ -41,17 +43,18 @@ def write_fixture(program: str, state_directory: Path) -> None:
                 for rank in ranks
                 for field in ("output", "refused_experts")
             }
-            np.savez(FIXTURE_DIRECTORY / "results.npz", **arrays)
+            time.sleep(3)  # The nodes sync their checkpoints and remove their spare files.
+            np.savez(fixture_directory / "results.npz", **arrays)
         entries = post_to_etcd(state_directory, 0, "/v3/kv/range", ALL_KEYS)["kvs"]
     finally:
         run_program("down")
     lines = [json.dumps({"key": entry["key"], "value": entry["value"]}) for entry in entries]
-    (FIXTURE_DIRECTORY / "etcd.jsonl").write_text("\n".join(lines) + "\n")
-    shutil.copy(state_directory / "cluster.json", FIXTURE_DIRECTORY)
+    (fixture_directory / "etcd.jsonl").write_text("\n".join(lines) + "\n")
+    shutil.copy(state_directory / "cluster.json", fixture_directory)
     for path in (state_directory / "machines").glob("*/data"):
-        shutil.copytree(path, FIXTURE_DIRECTORY / "machines" / path.parent.name)
+        shutil.copytree(path, fixture_directory / "machines" / path.parent.name)
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory:
-        write_fixture(sys.argv[1], Path(directory) / "state")
+        write_fixture(sys.argv[1], Path(directory) / "state", Path(sys.argv[2]))
