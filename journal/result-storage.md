@@ -1,5 +1,7 @@
 # Result storage
 
+This describes version 0.1.0. [result-log.md](result-log.md) has what replaced its files, archive and repair.
+
 ## Problem
 
 A step may be acknowledged only when its results survive one crash, so the backup is on the critical path of every step. Three
