@@ -47,7 +47,7 @@ Streaming is nearly all of the gain, and reuse the next largest part. The random
 within the noise here. With one token the log takes 28 to 32 ms with direct I/O and 26 to 30 ms without, so direct I/O gains nothing
 there. Both miss the goals of 20 to 30 ms and 16 ms.
 
-YARDSTICK
+The study's io_uring variant was not repeated on the same machine, so the share of the thread in that miss is unknown.
 
 A profile of the one-token case has 85% of its samples in the kernel, mostly in submitting to the device's one queue and in
 wake-ups. Without a journal, each `fdatasync` also writes the inode, whose modification time has changed. So the cost is per sync,
@@ -79,6 +79,10 @@ checks the whole path, the codec included.
 
 The source keeps the encoded rows in memory until the outcome, which is 0.4 MB a machine on `reference`. Reading them back from its
 log would save that, but a source whose own disk is full or slow could then not send them to another holder.
+
+The index has 16 bytes for each retained row, 0.5 MB a machine with the 58 steps of `reference`. Merging the entries of adjacent rows
+was built and removed: the peak memory of 4x4x4 was 0.76 GB without it, 0.79 GB with it, and 0.79 GB with only 8 steps retained (one
+run each).
 
 ## Space
 

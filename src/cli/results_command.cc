@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "base/range_set.h"
 #include "cli/command_registry.h"
@@ -74,7 +73,9 @@ void ReleaseSteps(internal::ClusterRequests& requests, const ResultsOptions& opt
   }
   // The highest steps go first, so that nothing is released if one is undecided.
   std::uint64_t step_count = 0;
-  for (const auto& [begin, end] : std::views::reverse(steps.GetRanges())) {
+  std::vector<RangeSet::Range> ranges = steps.GetRanges();
+  std::ranges::reverse(ranges);
+  for (const auto& [begin, end] : ranges) {
     requests.Release(begin, MakeLimits(options), end - begin);
     step_count += end - begin;
   }

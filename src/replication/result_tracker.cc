@@ -1,7 +1,6 @@
 #include "replication/result_tracker.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "topology/copy_holders.h"
@@ -167,8 +166,8 @@ std::vector<MachineId> ResultTracker::GetHolders(ResultId id) {
 std::vector<StoredStep> ResultTracker::ListSteps(StepId first_step) const {
   std::vector<StoredStep> steps;
   const auto& entries = results_.GetEntries();
-  for (const auto& [id, entry] :
-       std::ranges::subrange(entries.lower_bound({first_step}), entries.end())) {
+  for (auto found = entries.lower_bound({first_step}); found != entries.end(); ++found) {
+    const auto& [id, entry] = *found;
     if (steps.empty() || steps.back().step != id.step) {
       if (steps.size() == ListRequest::kMaxStepCount) break;
       steps.push_back({id.step, entry.job});

@@ -1,7 +1,6 @@
 #include "store/memory_disk.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/check.h"
@@ -112,7 +111,8 @@ void MemoryDisk::EndProcess() {
 }
 
 void MemoryDisk::LoseUnsyncedData(std::mt19937_64& random) {
-  for (const UnsyncedWrite& write : std::views::reverse(unsynced_writes_)) {
+  for (; !unsynced_writes_.empty(); unsynced_writes_.pop_back()) {
+    const UnsyncedWrite& write = unsynced_writes_.back();
     const std::size_t end_offset = write.offset + write.size;
     const std::uint64_t mode = random() % 4;  // All sectors, none, or a random half.
     for (std::size_t offset = write.offset; offset < end_offset;) {
@@ -123,7 +123,6 @@ void MemoryDisk::LoseUnsyncedData(std::mt19937_64& random) {
       offset = sector_end;
     }
   }
-  unsynced_writes_.clear();
   RemoveUnsyncedFiles([&] { return random() % 2 == 0; });
   EndProcess();
 }
