@@ -171,6 +171,9 @@ def test_place_uses_the_recent_tokens_and_limits_its_moves(run_hulmesh, tmp_path
         rows = json.loads((tmp_path / "placement.json").read_text())["physical_to_logical_map"]
         assert client.get_placement() == rows
         after = np.reshape(rows[0], (MACHINE_COUNT, -1))
-        assert sum(len(set(new) - set(old) - {-1}) for old, new in zip(before, after, strict=True)) <= 3
+        assert (
+            sum(len(set(new) - set(old) - {-1}) for old, new in zip(before, after, strict=True))
+            <= 3
+        )
         assert len(list_hosts(client, 3)) > 1
         run_step(client, hot_expert=3)
