@@ -52,9 +52,9 @@ with hulmesh.connect(directory, range(4)) as client:
         client.exchange({0: make_batch(client.settings, 30000)})
     assert_results_equal(client.exchange(batches), batches)
 run_program("down")
-# What is left holds only the nodes' pid files.
+
 with open(f"{directory}/machines/filler", "wb") as file:
-    file.write(bytes(shutil.disk_usage(file.name).free - 4 * 4096))
+    file.write(bytes(shutil.disk_usage(file.name).free))
 run_program("up")
 with hulmesh.connect(directory, range(4)) as client:
     np.testing.assert_array_equal(client.fetch(retained.step, 2).output, retained[2].output)

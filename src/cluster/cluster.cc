@@ -18,6 +18,7 @@
 #include "cluster/host_checks.h"
 #include "cluster/process.h"
 #include "cluster/readiness.h"
+#include "cluster/start_reserve.h"
 #include "deployment/credentials.h"
 #include "io/clock.h"
 #include "io/files.h"
@@ -180,6 +181,7 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
           "the cluster in {} runs with another --wiring; stop it with `hulmesh down` first",
           state_directory.GetRoot().native());
   if (!is_new) {
+    ReleaseStartReserve(state_directory);
     UpdateCredentials(state_directory, deployment, options.credentials_directory);
     UpdateSettings(state_directory, config, was_stopped);
   }
@@ -229,6 +231,7 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
                  std::min(options.timeout, ReadClock() - start) / std::chrono::seconds(1),
                  readiness.deficit, keeps_running ? "this host's processes keep running; " : "",
                  state_directory.GetLogPath().native());
+  CreateStartReserve(state_directory);
   return {missing.GetCount(), readiness.deficit};
 }
 
