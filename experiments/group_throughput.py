@@ -9,6 +9,7 @@ import json
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build"
@@ -18,7 +19,7 @@ import hulmesh  # noqa: E402
 
 
 @contextlib.contextmanager
-def delay_etcd_syncs(state_directory, milliseconds):
+def delay_etcd_syncs(state_directory: Path, milliseconds: int) -> Iterator[None]:
     """Makes each fdatasync of the cluster's etcd members return that much later."""
     command = ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fdatasync"]
     command += ["-e", f"inject=fdatasync:delay_exit={1000 * milliseconds}"]
@@ -32,7 +33,7 @@ def delay_etcd_syncs(state_directory, milliseconds):
             tracer.terminate()
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--torus", default="4x4x4")
     parser.add_argument("--groups", type=int, default=16)

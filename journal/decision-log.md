@@ -103,3 +103,6 @@ neighbor's previous process also has one: the link then stayed out of every epoc
 incarnation are compared now.
 
 On the way back, the root waits for 0.7 s of quiet instead of 0.1 s while links of the joining machines are still down.
+
+On 512 real processes of one busy host, the 128 links of a plane were cut with `hulmesh fault` within 0.2 s, and restored
+3 s later. Each of three cycles took two epochs: one evicted all 64 machines, and one admitted them.

@@ -99,7 +99,9 @@ def test_drain_survives_crash_of_root_while_experts_load(run_hulmesh):
         may_finish.wait(60)
 
     with start_small_cluster(expert_mode="client", allow_faults=True) as cluster:
-        worker = cluster.connect(expert_fn=lambda layer, expert, rows: rows, placement_fn=load_slowly)
+        worker = cluster.connect(
+            expert_fn=lambda layer, expert, rows: rows, placement_fn=load_slowly
+        )
         with worker, ThreadPoolExecutor() as executor:
             drain = executor.submit(
                 run_hulmesh, "drain", "--state-dir", cluster.state_dir, "--machines", "7"
@@ -132,10 +134,11 @@ def test_drain_is_undone_when_a_worker_cannot_load_its_new_experts(run_hulmesh):
     def fail_to_load(rank, experts):
         raise MemoryError("no room for the weights")
 
-    with start_small_cluster(expert_mode="client") as cluster:
-        with cluster.connect(expert_fn=lambda layer, expert, rows: rows, placement_fn=fail_to_load):
-            process = run_hulmesh(
-                "drain", "--state-dir", cluster.state_dir, "--machines", "3", check=False
-            )
-            assert process.returncode != 0 and "no room for the weights" in process.stderr
-            assert cluster.get_status()["drained_machines"] == []
+    with (
+        start_small_cluster(expert_mode="client") as cluster,
+        cluster.connect(expert_fn=lambda layer, expert, rows: rows, placement_fn=fail_to_load),
+    ):
+        flags = ("--state-dir", cluster.state_dir, "--machines", "3")
+        process = run_hulmesh("drain", *flags, check=False)
+        assert process.returncode != 0 and "no room for the weights" in process.stderr
+        assert cluster.get_status()["drained_machines"] == []

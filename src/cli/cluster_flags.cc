@@ -66,6 +66,10 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
           "Delay of the emulated wire in each direction, such as 1ms",
           ParseInto(&Config::link_latency,
                     [](auto& text) { return ParseDuration("--link-latency", text); }));
+  AddFlag(command, "--expert-row-time", FormatDuration(defaults.expert_row_time),
+          "Time that a machine's built-in experts wait for each row, such as 50us",
+          ParseInto(&Config::expert_row_time,
+                    [](auto& text) { return ParseDuration("--expert-row-time", text); }));
   AddFlag(command, "--link-emulation", string("on"),
           "With off, --link-rate is the nominal rate of real links, and nothing limits them",
           ParseInto(&Config::emulates_links, [](auto& text) { return text == "on"; }))

@@ -32,6 +32,7 @@ struct ExpertService::Workspace {
 
   RankConnection* connection = nullptr;
   std::uint64_t generation = 0;
+  TimePoint start_time;                 // Of running the experts.
   std::vector<ExpertRequest> requests;  // Never shrinks, so that their slots are not reallocated.
   std::size_t request_count = 0;
   std::vector<SlotTask> tasks;
@@ -181,9 +182,9 @@ Duration ExpertService::RunBatch(std::size_t rank_index, const std::vector<Queue
       DecodeInto(message.body, workspace.requests[workspace.request_count++]);
     });
   }
-  const TimePoint start = Clock::now();
+  workspace.start_time = Clock::now();
   RunExperts(group_.ranks[rank_index], workspace);
-  return Clock::now() - start;
+  return Clock::now() - workspace.start_time;
 }
 
 void ExpertService::RunExperts(int rank, Workspace& workspace) {
@@ -281,6 +282,9 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
 }
 
 void ExpertService::SendTerms(Workspace& workspace) const {
+  const Duration row_time = (Clock::now() - workspace.start_time) /
+                            std::max<std::ptrdiff_t>(1, std::ssize(workspace.tasks));
+  const std::uint32_t row_nanoseconds = std::min<std::int64_t>(row_time.count(), UINT32_MAX);
   const int hidden_size = group_.settings.hidden_size;
   const std::size_t term_bytes = std::size_t{2} * hidden_size;
   std::span<const std::uint8_t* const> outputs = workspace.slot_outputs;
@@ -289,7 +293,8 @@ void ExpertService::SendTerms(Workspace& workspace) const {
     for (std::size_t byte_count = 0; !requests.empty() && byte_count < kReplyBatchBytes;
          requests = requests.subspan(1)) {
       const std::vector<SlotAssignment>& slots = requests.front().slots;
-      ExpertReply reply{.request_id = requests.front().request_id};
+      ExpertReply reply{.request_id = requests.front().request_id,
+                        .row_nanoseconds = row_nanoseconds};
       for (std::size_t slot = 0; slot < slots.size(); ++slot) {
         if (outputs[slot] == nullptr) reply.failed_slots |= SlotMask{1} << slots[slot].slot;
       }

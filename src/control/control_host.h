@@ -23,7 +23,9 @@ struct LocalFacts {
   std::string load_error;  // Of loading the present required experts.
   // The oldest that an undecided call of this machine uses.
   std::optional<PlacementVersion> oldest_placement_version;
-  bool has_step_in_flight = false;  // On the root, it delays an epoch that only adds machines.
+  bool has_step_in_flight = false;     // On the root, it delays an epoch that only adds machines.
+  ComputeLoad compute_load;            // For the status.
+  ComputeLoad published_compute_load;  // For the link state.
 };
 
 // What the control plane needs from its node. A method may call only ControlPlane::FindOutcome.
@@ -35,7 +37,7 @@ class ControlHost {
   virtual void HandleEpochEnd() = 0;
   // The ClusterState and the transport have the new epoch. The registry follows, at once or later.
   virtual void HandleEpochBegin() = 0;
-  // The link capacities or the absent workers have changed.
+  // The link capacities, the absent workers or the compute loads have changed.
   virtual void HandleViewChanged() = 0;
   // The registry has just applied `outcome`. A snapshot skips outcomes.
   virtual void HandleOutcome(const Outcome& outcome) = 0;

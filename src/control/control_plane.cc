@@ -195,6 +195,7 @@ void ControlPlane::InstallEpoch(const EpochRecord& record, const PathTree& tree)
   state_.record = record;
   state_.view = state_.link_states.MakeView(record);
   state_.absent_workers = state_.link_states.FindAbsentWorkers(state_.view.members);
+  state_.compute_loads = state_.link_states.ListComputeLoads(state_.view.members);
   state_.is_member = record.machines[state_.machine].incarnation == state_.incarnation;
   state_.parent_port.reset();
   state_.child_ports.clear();
@@ -215,12 +216,17 @@ void ControlPlane::UpdateView() {
   if (!state_.is_member) return;
   NetworkView view = state_.link_states.MakeView(state_.record);
   MachineSet absent_workers = state_.link_states.FindAbsentWorkers(view.members);
+  std::vector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
-  if (has_same_capacities && absent_workers == state_.absent_workers) return;
+  if (has_same_capacities && absent_workers == state_.absent_workers &&
+      compute_loads == state_.compute_loads) {
+    return;
+  }
   if (state_.IsRoot()) leadership_.RecordEvents(DescribeLinkChanges(state_.view, view));
   worker_event_time_ = std::min(worker_event_time_, now_ + kWorkerEventDelay);
   state_.view = std::move(view);
   state_.absent_workers = std::move(absent_workers);
+  state_.compute_loads = std::move(compute_loads);
   if (!has_same_capacities) transport_.SetView(state_.view);
   host_.HandleViewChanged();
 }
@@ -269,7 +275,8 @@ void ControlPlane::Poll() {
   if (state_.IsServing()) PublishReports(facts);
   if (now_ >= worker_event_time_) RecordWorkerChanges();
   leadership_.Poll(facts.has_step_in_flight);
-  flooder_.PublishLocalState(leadership_.HasResigned(), facts.has_available_worker);
+  flooder_.PublishLocalState(leadership_.HasResigned(), facts);
+  telemetry_.SetComputeLoad(facts.compute_load);
   const std::uint64_t change_count = state_.link_states.GetLinkChangeCount();
   if (std::exchange(link_change_count_, change_count) != change_count) {
     leadership_.HandleLinkStatesChanged();

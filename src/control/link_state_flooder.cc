@@ -26,10 +26,11 @@ void LinkStateFlooder::RecordNeighborEpoch(Port port, Epoch epoch) {
   neighbor_epochs_[port] = std::max(neighbor_epochs_[port], epoch);
 }
 
-void LinkStateFlooder::PublishLocalState(bool has_resigned, bool has_available_worker) {
+void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& facts) {
   LinkState local{.has_resigned = has_resigned,
-                  .has_available_worker = has_available_worker,
-                  .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong())};
+                  .has_available_worker = facts.has_available_worker,
+                  .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
+                  .compute_load = facts.published_compute_load};
   for (Port port = 0; port < kPortCount; ++port) {
     local.sessions[port] = monitor_.GetSession(port);
     local.capacities[port] = monitor_.GetCapacity(port);

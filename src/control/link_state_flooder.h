@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "control/cluster_state.h"
+#include "control/control_host.h"
 #include "transport/link_monitor.h"
 #include "transport/transport.h"
 
@@ -23,7 +24,7 @@ class LinkStateFlooder {
   // The neighbor behind `port` has announced `epoch`.
   void RecordNeighborEpoch(Port port, Epoch epoch);
   // Takes the flags of this machine's link state; the monitor has the rest.
-  void PublishLocalState(bool has_resigned, bool has_available_worker);
+  void PublishLocalState(bool has_resigned, const LocalFacts& facts);
 
   // Sends the link states that the neighbors lack, and then the epoch.
   void Flood();

@@ -20,6 +20,23 @@ MachineSet FindAbsentWorkers(const ClusterState& state) {
   return machines;
 }
 
+MachineSet FindSlowWorkers(std::span<const MachineTelemetry> telemetry) {
+  constexpr std::uint64_t kSlowRatio = 2;  // To the median time per row.
+  std::vector<std::uint32_t> row_times;
+  for (const MachineTelemetry& machine : telemetry) {
+    if (machine.compute_load.row_nanoseconds != 0)
+      row_times.push_back(machine.compute_load.row_nanoseconds);
+  }
+  if (row_times.empty()) return {};
+  const auto median = row_times.begin() + (std::ssize(row_times) - 1) / 2;
+  std::ranges::nth_element(row_times, median);
+  MachineSet machines;
+  for (const auto& [machine, step, load] : telemetry) {
+    if (load.is_bound && load.row_nanoseconds >= kSlowRatio * *median) machines.Insert(machine);
+  }
+  return machines;
+}
+
 std::vector<StepStatus> ListRecentSteps(const std::deque<Outcome>& outcomes,
                                         const CommitTimes& commit_times) {
   std::vector<StepStatus> steps;
@@ -36,7 +53,7 @@ std::vector<StepStatus> ListRecentSteps(const std::deque<Outcome>& outcomes,
 void AddLoads(const ClusterState& state, std::span<const MachineTelemetry> telemetry,
               ClusterStatus& status) {
   std::vector<LinkLoad> link_loads(state.view.link_capacities.size());
-  for (const auto& [machine, step] : telemetry) {
+  for (const auto& [machine, step, compute_load] : telemetry) {
     std::ranges::copy(step.links, &link_loads[MakeLinkId(machine, 0)]);
     if (!step.experts.empty()) status.expert_counts.resize(state.config.expert_count);
     for (const ExpertLoad& load : step.experts)
@@ -72,6 +89,7 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .placement_version = registry.placements.GetCurrent().version,
                        .available_workers = state.view.members - state.absent_workers,
                        .absent_workers = FindAbsentWorkers(state),
+                       .slow_workers = FindSlowWorkers(telemetry) & state.view.members,
                        .failed_step_count = registry.totals.failed_step_count,
                        .token_count = registry.totals.token_count,
                        .refused_token_count = registry.totals.refused_token_count,

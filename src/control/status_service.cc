@@ -20,7 +20,7 @@ constexpr std::size_t kMaxRemoteQueryCount = 4;
 constexpr double kTelemetryLinkShare = 0.02;
 constexpr Duration kMinTelemetryInterval = 20ms;
 constexpr Duration kTelemetryIntervalPerMachine = 1ms;
-constexpr double kTelemetryBytesPerMachine = 90;
+constexpr double kTelemetryBytesPerMachine = 95;
 constexpr Duration kTelemetryTimeout = 500ms;
 
 Duration ComputeTransferTime(const ClusterConfig& config, double byte_count, double link_share) {

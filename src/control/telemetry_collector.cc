@@ -4,7 +4,7 @@ namespace hulmesh {
 
 void TelemetryCollector::HandleRequest(const TelemetryRequest& request) {
   channel_.SendToChildren(EncodeControlMessage(request));
-  report_ = {request.round, {{state_.machine, local_telemetry_}}};
+  report_ = {request.round, {{state_.machine, local_telemetry_, compute_load_}}};
   for (const Port port : state_.child_ports) awaited_ports_.set(port);
   FinishRoundIfComplete();
 }

@@ -22,6 +22,7 @@ class TelemetryCollector {
   // Returns the result of the latest round that this machine has completed as the root.
   [[nodiscard]] const std::vector<MachineTelemetry>& GetResult() const { return result_; }
 
+  void SetComputeLoad(const ComputeLoad& load) { compute_load_ = load; }
   void HandleEpochEnd() { awaited_ports_.reset(); }
   void HandleRequest(const TelemetryRequest& request);
   void HandleReport(Port port, TelemetryReport report);
@@ -32,6 +33,7 @@ class TelemetryCollector {
   const ClusterState& state_;
   ControlChannel& channel_;
   const StepTelemetry& local_telemetry_;
+  ComputeLoad compute_load_;
   TelemetryReport report_;
   std::bitset<kPortCount> awaited_ports_;
   std::vector<MachineTelemetry> result_;

@@ -25,7 +25,25 @@ void Exchange::EndEpoch() {
 
 void Exchange::SetAvoidedHosts(const MachineSet& hosts) { context_->avoided_hosts = hosts; }
 
+void Exchange::SetComputeLoads(std::vector<ComputeLoad> loads) {
+  context_->balancer.SetLoads(std::move(loads));
+}
+
+ComputeLoad Exchange::GetComputeLoad() const {
+  return context_->compute_meter.GetLoad(context_->now);
+}
+
+ComputeLoad Exchange::SelectPublishedComputeLoad() {
+  return context_->balancer.SelectPublishedLoad(
+      GetComputeLoad(), context_->registry.placements.GetCurrent().placement, context_->now);
+}
+
+void Exchange::HandleOutcome(const Outcome& outcome) {
+  context_->compute_meter.RecordStep(std::chrono::microseconds(outcome.timing.exchange));
+}
+
 void Exchange::HandleRegistryChanged() {
+  context_->compute_meter.EndSteps(context_->now);
   const JobTable& jobs = context_->registry.jobs;
   // A job's calls are decided in order.
   for (auto entry = steps_.begin(); entry != steps_.end();) {
@@ -139,7 +157,7 @@ void Exchange::Poll(bool is_serving) {
 }
 
 Time Exchange::GetNextDeadline() const {
-  Time deadline = expert_host_->HasPendingLoad() ? context_->now : kNever;
+  Time deadline = expert_host_->GetNextDeadline();
   if (!is_serving_) return deadline;
   for (const auto& [call, step] : active_steps_) {
     deadline = std::min(deadline, step->FindSource()->GetNextDeadline());

@@ -35,6 +35,12 @@ class Exchange final : private StepRecordHandler {
   void EndEpoch();
   // Sets the machines whose worker seems unavailable. It affects only the choice among replicas.
   void SetAvoidedHosts(const MachineSet& hosts);
+  // Takes each machine's published load, by which sources divide tokens among replicas.
+  void SetComputeLoads(std::vector<ComputeLoad> loads);
+  // Return this machine's load as measured, and as it should be published.
+  [[nodiscard]] ComputeLoad GetComputeLoad() const;
+  [[nodiscard]] ComputeLoad SelectPublishedComputeLoad();
+  void HandleOutcome(const Outcome& outcome);
   // Closes the decided calls, follows the placement, and moves the slots of two-call steps off lost
   // ranks. GetSourceState shows the effect on return.
   void HandleRegistryChanged();

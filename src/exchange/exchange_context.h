@@ -3,7 +3,9 @@
 #include <map>
 #include <vector>
 
+#include "exchange/compute_meter.h"
 #include "exchange/memory_admission.h"
+#include "exchange/replica_balancer.h"
 #include "registry/registry.h"
 #include "replication/result_writer.h"
 #include "routing/router.h"
@@ -25,6 +27,8 @@ struct ExchangeContext {
   const Time& now;
 
   MemoryAdmission memory{host, machine};
+  ComputeMeter compute_meter;
+  ReplicaBalancer balancer{machine};
   MachineSet avoided_hosts;
   std::size_t open_token_count = 0;                      // Of all relays.
   std::vector<CallId> changed_calls;                     // May have duplicates.

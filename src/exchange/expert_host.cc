@@ -40,13 +40,19 @@ void ExpertHost::HandleRegistryChanged() {
   }
 }
 
+ExpertHost::Request* ExpertHost::FindRequest(std::uint64_t request_id) {
+  const std::uint64_t index = request_id - first_request_id_;  // Wraps for an earlier id.
+  return index < requests_.size() && requests_[index].relay != nullptr ? &requests_[index]
+                                                                       : nullptr;
+}
+
 void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) {
-  const std::uint64_t index = reply.request_id - first_request_id_;  // Wraps for an earlier id.
-  if (!worker_ || worker_->connection != connection || index >= requests_.size()) return;
-  Request& request = requests_[index];
-  if (request.relay == nullptr) return;
-  ValidateExpertReply(context_.config, reply, request.slots);
-  ApplyExpertReply(reply, *std::exchange(request.relay, nullptr), request.handle, request.slots);
+  Request* request = FindRequest(reply.request_id);
+  if (!worker_ || worker_->connection != connection || request == nullptr) return;
+  ValidateExpertReply(context_.config, reply, request->slots);
+  context_.compute_meter.RecordRows(std::popcount(request->slots), Duration(reply.row_nanoseconds),
+                                    context_.now);
+  ApplyExpertReply(reply, *std::exchange(request->relay, nullptr), request->handle, request->slots);
   DiscardClosedRequests();
 }
 
@@ -91,7 +97,7 @@ void ExpertHost::RunExperts(const ExpertWork& work) {
   requests_.push_back({work.relay, work.handle, slots});
 }
 
-void ExpertHost::RunBuiltinExperts(const ExpertWork& work) const {
+void ExpertHost::RunBuiltinExperts(const ExpertWork& work) {
   const ClusterConfig& config = context_.config;
   const StepTag& tag = work.relay->GetTag();
   thread_local Bytes terms;
@@ -102,7 +108,30 @@ void ExpertHost::RunBuiltinExperts(const ExpertWork& work) const {
     ComputeTerm(slot.weight, term, config.hidden_size, term);
     term += config.GetResultRowBytes();
   }
-  work.relay->AddTerms(work.handle, GetSlotMask(work.slots), {terms.data(), term});
+  if (config.expert_row_time == Duration{}) {
+    work.relay->AddTerms(work.handle, GetSlotMask(work.slots), {terms.data(), term});
+    return;
+  }
+  // The emulated device computes one row at a time, and uses no CPU.
+  const Time start_time =
+      std::max(context_.now, delayed_terms_.empty() ? Time{} : delayed_terms_.back().ready_time);
+  delayed_terms_.push_back({start_time + std::ssize(work.slots) * config.expert_row_time,
+                            first_request_id_ + requests_.size(),
+                            {terms.data(), term}});
+  requests_.push_back({work.relay, work.handle, GetSlotMask(work.slots)});
+}
+
+void ExpertHost::ReleaseDelayedTerms() {
+  for (; !delayed_terms_.empty() && delayed_terms_.front().ready_time <= context_.now;
+       delayed_terms_.pop_front()) {
+    Request* request = FindRequest(delayed_terms_.front().request_id);
+    if (request == nullptr) continue;
+    context_.compute_meter.RecordRows(std::popcount(request->slots),
+                                      context_.config.expert_row_time, context_.now);
+    std::exchange(request->relay, nullptr)
+        ->AddTerms(request->handle, request->slots, delayed_terms_.front().terms);
+    DiscardClosedRequests();
+  }
 }
 
 std::optional<UnavailableReason> ExpertHost::FindUnavailableReason(const StepTag& tag) const {
@@ -138,7 +167,13 @@ bool ExpertHost::HasPendingLoad() const {
   return worker_ && first_request_id_ >= worker_->drop_request_id && worker_->loader.HasRequest();
 }
 
+Time ExpertHost::GetNextDeadline() const {
+  if (HasPendingLoad()) return context_.now;
+  return delayed_terms_.empty() ? kNever : delayed_terms_.front().ready_time;
+}
+
 void ExpertHost::Poll() {
+  ReleaseDelayedTerms();
   if (!worker_ || !HasPendingLoad()) return;
   context_.host.SendToClient(worker_->connection,
                              EncodeClientMessage(worker_->loader.TakeRequest()));

@@ -30,9 +30,8 @@ class ExpertHost {
   [[nodiscard]] bool HasOpenRequests(const Relay& relay) const;
   // Forgets the requests of a relay that is about to be destroyed.
   void CancelRequests(const Relay& relay);
-  // True if Poll would send a LoadExperts.
-  [[nodiscard]] bool HasPendingLoad() const;
   void Poll();
+  [[nodiscard]] Time GetNextDeadline() const;
 
  private:
   struct Worker {
@@ -50,7 +49,19 @@ class ExpertHost {
     SlotMask slots = 0;
   };
 
-  void RunBuiltinExperts(const ExpertWork& work) const;
+  // Of built-in experts with ClusterConfig::expert_row_time.
+  struct DelayedTerms {
+    Time ready_time{};
+    std::uint64_t request_id = 0;
+    Bytes terms;
+  };
+
+  void RunBuiltinExperts(const ExpertWork& work);
+  void ReleaseDelayedTerms();
+  // Returns nullptr unless the request is open.
+  [[nodiscard]] Request* FindRequest(std::uint64_t request_id);
+  // True if Poll would send a LoadExperts.
+  [[nodiscard]] bool HasPendingLoad() const;
   // Returns why the worker may serve no slot of the step, if so.
   [[nodiscard]] std::optional<UnavailableReason> FindUnavailableReason(const StepTag& tag) const;
   void FailOpenRequests();
@@ -63,6 +74,7 @@ class ExpertHost {
   // Request ids are consecutive. A closed request stays until all earlier ones are closed.
   std::deque<Request> requests_;
   std::uint64_t first_request_id_ = 1;
+  std::deque<DelayedTerms> delayed_terms_;
 };
 
 }  // namespace hulmesh

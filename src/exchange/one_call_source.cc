@@ -51,7 +51,11 @@ void OneCallSource::EndEpoch() {
 
 void OneCallSource::ConstrainRound(std::span<const std::uint32_t> /*token_indexes*/,
                                    BatchRequest& request) {
-  request.avoided_hosts = GetContext().avoided_hosts;
+  const ExchangeContext& context = GetContext();
+  request.avoided_hosts = context.avoided_hosts;
+  pinned_hosts_ = context.balancer.PinSlots(request, context.registry.members,
+                                            MixBits(MixBits(GetTag().index) + context.machine));
+  request.pinned_hosts = pinned_hosts_;
 }
 
 bool OneCallSource::IsWindowOpen() const {

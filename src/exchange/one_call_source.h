@@ -44,7 +44,8 @@ class OneCallSource final : public Source {
   [[nodiscard]] SlotMask FindUnservedSlots(std::uint32_t token_index) const;
   void FailForWorker(const UnavailableSlots& answer);
 
-  Slab<Attempt> attempts_;  // Indexed by handle.
+  std::vector<MachineId> pinned_hosts_;  // Of the round.
+  Slab<Attempt> attempts_;               // Indexed by handle.
   std::size_t attempt_count_ = 0;
   std::unordered_map<std::uint32_t, FailedHosts> failed_hosts_;  // By token index.
   std::size_t waiting_count_ = 0;  // Of tokens with a scheduled retry.

@@ -64,6 +64,7 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
   }
   previous.version = state.version;
   previous.has_available_worker = state.has_available_worker;
+  previous.compute_load = state.compute_load;
   if (previous != state) ++link_change_count_;
   MarkUpdated(state.machine, source_port);
 }
@@ -96,6 +97,13 @@ MachineSet LinkStateDatabase::FindAbsentWorkers(const MachineSet& machines) cons
     if (!states_[machine].has_available_worker) absent_workers.Insert(machine);
   }
   return absent_workers;
+}
+
+std::vector<ComputeLoad> LinkStateDatabase::ListComputeLoads(const MachineSet& machines) const {
+  std::vector<ComputeLoad> loads(states_.size());
+  for (const MachineId machine : machines.ToVector())
+    loads[machine] = states_[machine].compute_load;
+  return loads;
 }
 
 std::uint32_t LinkStateDatabase::GetLiveSession(LinkId link) const {

@@ -26,10 +26,12 @@ class LinkStateDatabase {
   // Returns and clears the states that the neighbor behind `port` has not been sent.
   [[nodiscard]] LinkStates TakeUpdates(Port port);
 
-  // Counts the changes of the states, without those that affect only `has_available_worker`.
+  // Counts the changes of the states, without those that affect only the worker.
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
+  // Returns one load per machine, which is empty outside `machines`.
+  [[nodiscard]] std::vector<ComputeLoad> ListComputeLoads(const MachineSet& machines) const;
   // Returns the session of `link` if both ends report the same one, and otherwise 0.
   [[nodiscard]] std::uint32_t GetLiveSession(LinkId link) const;
   // Returns the machines that live links connect to this one.

@@ -124,6 +124,10 @@ constexpr std::array kRules = std::to_array<Rule>({
        return DescribeList(document, "slow_machines",
                            "machines {} send slowly on all links; check their CPUs");
      }},
+    {"slow_workers", false,
+     [](const json& document) {
+       return DescribeList(document, "slow_workers", "the workers of machines {} compute slowly");
+     }},
     {"slow_disks", false,
      [](const json& document) {
        return DescribeList(document, "slow_disks", "the disks of machines {} sync slowly");

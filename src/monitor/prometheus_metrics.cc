@@ -33,6 +33,8 @@ constexpr std::array kFieldMetrics = std::to_array<FieldMetric>({
     {"placement_version", "placement_version", "Version of the placement in use."},
     {"unhosted_experts", "unhosted_experts", "Experts without a live host."},
     {"absent_workers", "absent_workers", "Members whose worker is absent or paused."},
+    {"slow_workers", "slow_workers",
+     "Workers that limit the steps and are slower than the others."},
     {"slow_machines", "slow_machines", "Machines that send slowly on all links."},
     {"slow_disks", "slow_disks", "Machines whose disks have recently delayed a step."},
     {"degraded_links", "degraded_links", "Directed links below their nominal rate."},

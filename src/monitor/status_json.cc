@@ -170,6 +170,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"unhosted_experts", FindUnhostedExperts(config, members - status.absent_workers)},
       {"drained_machines", status.drained.ToVector()},
       {"absent_workers", status.absent_workers.ToVector()},
+      {"slow_workers", status.slow_workers.ToVector()},
       {"slow_machines", FindSlowMachines(config.topology, status.links)},
       {"slow_disks", status.slow_disks.ToVector()},
       {"hosts", DescribeHosts(snapshot, members)},

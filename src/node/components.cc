@@ -75,6 +75,7 @@ void ControlAdapter::HandleEpochBegin() {
   if (!state.is_member) return node_.store->LeaveEpoch();
   node_.router->BeginEpoch(state.view, {state.parent_port, state.child_ports});
   node_.exchange.SetAvoidedHosts(state.absent_workers);
+  node_.exchange.SetComputeLoads(state.compute_loads);
   node_.store->BeginEpoch(state.cluster_id, state.record.epoch, state.record.root,
                           state.view.members);
 }
@@ -82,10 +83,12 @@ void ControlAdapter::HandleEpochBegin() {
 void ControlAdapter::HandleViewChanged() {
   node_.router->SetView(node_.state.view);
   node_.exchange.SetAvoidedHosts(node_.state.absent_workers);
+  node_.exchange.SetComputeLoads(node_.state.compute_loads);
 }
 
 void ControlAdapter::HandleOutcome(const Outcome& outcome) {
   node_.store->HandleOutcome(outcome);
+  node_.exchange.HandleOutcome(outcome);
   node_.jobs.HandleOutcome(outcome);
   node_.demand_recorder.HandleOutcome(outcome);
   node_.rebalancer.HandleOutcome(outcome);
@@ -100,14 +103,16 @@ void ControlAdapter::HandleRegistryChanged() {
 }
 
 LocalFacts ControlAdapter::GetLocalFacts() const {
-  const Exchange& exchange = node_.exchange;
+  Exchange& exchange = node_.exchange;
   ExpertLoadState load_state = exchange.GetLoadState();
   return {.has_available_worker = exchange.IsWorkerAvailable(),
           .durable_position = node_.store->GetDurablePosition(),
           .are_experts_loaded = load_state.is_loaded,
           .load_error = std::move(load_state.error),
           .oldest_placement_version = exchange.GetOldestPlacementVersion(),
-          .has_step_in_flight = exchange.HasStepInFlight()};
+          .has_step_in_flight = exchange.HasStepInFlight(),
+          .compute_load = exchange.GetComputeLoad(),
+          .published_compute_load = exchange.SelectPublishedComputeLoad()};
 }
 
 StepTelemetry ControlAdapter::GetTelemetry(const CallId& call) const {

@@ -312,7 +312,8 @@ struct ExpertReply {
   // BF16 rows, already weighted, whose sum stands for all slots of the request: one per slot, or
   // one for all. Empty if `failed_slots` is nonzero.
   ByteView terms;
-  HULMESH_FIELDS(request_id, failed_slots, terms)
+  std::uint32_t row_nanoseconds = 0;  // In the expert function, per row of the request's batch.
+  HULMESH_FIELDS(request_id, failed_slots, row_nanoseconds, terms)
 };
 
 // Names all experts that the worker must hold from now on; it may drop any other. Sent whenever the

@@ -22,6 +22,14 @@ struct ExpertLoad {
   HULMESH_FIELDS(expert, token_count)
 };
 
+// How fast one machine's experts are.
+struct ComputeLoad {
+  bool is_bound = false;              // They compute for most of the steps' time.
+  std::uint32_t row_nanoseconds = 0;  // 0 if it is unknown.
+  HULMESH_FIELDS(is_bound, row_nanoseconds)
+  bool operator==(const ComputeLoad&) const = default;
+};
+
 // What one machine has sent and computed in one step.
 struct StepTelemetry {
   std::array<LinkLoad, kPortCount> links;
@@ -88,6 +96,7 @@ struct ClusterStatus {
   std::optional<ResultCounts> result_counts;  // Empty until all members have counted.
   MachineSet available_workers;
   MachineSet absent_workers;  // Members that host experts, whose worker is absent or paused.
+  MachineSet slow_workers;    // They limit the steps, and take much longer per row than the others.
   MachineSet slow_disks;      // Machines whose disks have recently delayed a step.
   std::vector<JobStatus> jobs;
   std::uint64_t failed_step_count = 0;
@@ -97,9 +106,9 @@ struct ClusterStatus {
   std::vector<LinkStatus> links;             // Ascending; without unconnected ports.
   std::vector<std::uint32_t> expert_counts;  // Token copies per expert in the latest step.
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
-                 pending_step_count, placement_version, result_counts, absent_workers, slow_disks,
-                 jobs, failed_step_count, token_count, refused_token_count, recent_steps, links,
-                 expert_counts)
+                 pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
+                 slow_disks, jobs, failed_step_count, token_count, refused_token_count,
+                 recent_steps, links, expert_counts)
 };
 
 }  // namespace hulmesh

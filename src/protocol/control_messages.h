@@ -39,8 +39,9 @@ struct LinkState {
   std::uint8_t silent_ports = 0;  // Bit p: the link of port p is down because it was silent.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
+  ComputeLoad compute_load;
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, silent_ports,
-                 sessions, capacities)
+                 sessions, capacities, compute_load)
   bool operator==(const LinkState&) const = default;
 };
 
@@ -102,7 +103,8 @@ struct TelemetryRequest {
 struct MachineTelemetry {
   MachineId machine = 0;
   StepTelemetry step;
-  HULMESH_FIELDS(machine, step)
+  ComputeLoad compute_load;
+  HULMESH_FIELDS(machine, step, compute_load)
 };
 
 struct TelemetryReport {

@@ -25,6 +25,9 @@ ClusterConfig DrawConfig(Scheduler& scheduler, std::array<int, 3> shape, Focus f
         scheduler.DrawChoice<Policy>({Policy::kStaticTree, Policy::kEcmp, Policy::kDimensionOrder});
   }
   if (focus == Focus::kWorkers || scheduler.DrawBool(0.4)) config.expert_mode = ExpertMode::kClient;
+  if (config.expert_mode == ExpertMode::kBuiltin && scheduler.DrawBool(0.15)) {
+    config.expert_row_time = scheduler.DrawLogUniform(10us, 500us);
+  }
   config.allow_faults = true;
   if (scheduler.DrawBool(0.2)) config.window = scheduler.DrawChoice<int>({2, 3});
   config.copy_count =

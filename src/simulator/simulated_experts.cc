@@ -105,7 +105,9 @@ void SimulatedExperts::RunExperts(const ExpertRequest& request, int layer,
     term += config_.GetResultRowBytes();
     if (options_.on_execution) options_.on_execution(request, execution);
   }
-  send_message_(EncodeClientMessage(ExpertReply{request.request_id, 0, terms}));
+  // Times that are far apart make the sources divide tokens among the replicas, and exclude some.
+  const std::uint32_t row_nanoseconds = 1000U << (MixBits(request.request_id / 64) % 16);
+  send_message_(EncodeClientMessage(ExpertReply{request.request_id, 0, terms, row_nanoseconds}));
 }
 
 void SimulatedExperts::StartLoad() {

@@ -110,6 +110,11 @@ void ValidateClusterConfig(const ClusterConfig& config) {
           "link_bytes_per_second={} must be finite and not negative", config.link_bytes_per_second);
   Require(config.link_latency <= kMaxLinkLatency, "--link-latency={} exceeds {}",
           FormatDuration(config.link_latency), FormatDuration(kMaxLinkLatency));
+  Require(config.expert_row_time <= std::chrono::seconds(1), "--expert-row-time={} exceeds 1s",
+          FormatDuration(config.expert_row_time));
+  Require(config.expert_mode == ExpertMode::kBuiltin || config.expert_row_time == Duration{},
+          "--expert-row-time={} needs --expert-mode=builtin",
+          FormatDuration(config.expert_row_time));
   Require(config.emulates_links || config.link_latency == Duration{},
           "--link-latency={} needs --link-emulation=on", FormatDuration(config.link_latency));
   Require(config.policy != Policy::kDimensionOrder || config.topology.GetShape()[0] > 0,
@@ -152,6 +157,7 @@ nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
       {"dispatch_dtype", FormatDispatchDtype(config.dispatch_dtype)},
       {"link_bytes_per_second", config.link_bytes_per_second},
       {"link_latency", FormatDuration(config.link_latency)},
+      {"expert_row_time", FormatDuration(config.expert_row_time)},
       {"emulates_links", config.emulates_links},
       {"policy", FormatPolicy(config.policy)},
       {"expert_mode", FormatExpertMode(config.expert_mode)},
@@ -186,6 +192,7 @@ ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
     config.dispatch_dtype = ParseDispatchDtype(json.at("dispatch_dtype").get<std::string>());
     json.at("link_bytes_per_second").get_to(config.link_bytes_per_second);
     config.link_latency = ParseDuration("link_latency", json.value("link_latency", "0"));
+    config.expert_row_time = ParseDuration("expert_row_time", json.value("expert_row_time", "0"));
     config.emulates_links = json.value("emulates_links", true);
     config.policy = ParsePolicy(json.at("policy").get<std::string>());
     config.expert_mode = ParseExpertMode(json.at("expert_mode").get<std::string>());

@@ -34,6 +34,7 @@ struct ClusterConfig {
   bool emulates_links = true;               // Otherwise the real network limits the rate.
   Policy policy = Policy::kAdaptive;
   ExpertMode expert_mode = ExpertMode::kBuiltin;
+  Duration expert_row_time{};  // That the built-in experts of a machine emulate for each row.
   bool allow_faults = false;
   std::optional<int> window;               // See GetWindow.
   int copy_count = 2;                      // Machines that store each result, the source included.
