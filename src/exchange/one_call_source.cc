@@ -5,6 +5,12 @@ namespace {
 
 // Bounds the result bytes of one source's tokens in flight, and so the memory of all queues.
 constexpr std::size_t kWindowBytes = 1 << 20;
+// A step is long if its links need several round trips of a token. Half of its batch is then in
+// flight only if the machines are behind the router's pace, and more would only lengthen the
+// queues. Measurements: journal/data-plane-limits.md.
+constexpr Duration kLongStepDuration = std::chrono::milliseconds(250);
+constexpr int kLongStepLatencyCount = 100;
+constexpr std::uint32_t kMinWindowTokenCount = 64;
 // The wait for a worker doubles between these.
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);
@@ -59,7 +65,11 @@ void OneCallSource::ConstrainRound(std::span<const std::uint32_t> /*token_indexe
 }
 
 bool OneCallSource::IsWindowOpen() const {
-  return (attempt_count_ + waiting_count_) * GetContext().config.GetResultRowBytes() < kWindowBytes;
+  const ClusterConfig& config = GetContext().config;
+  const std::size_t count = attempt_count_ + waiting_count_;
+  if (count * config.GetResultRowBytes() >= kWindowBytes) return false;
+  return count < std::max(kMinWindowTokenCount, GetTokenCount() / 2) ||
+         GetExpectedDuration() < kLongStepDuration + kLongStepLatencyCount * config.link_latency;
 }
 
 void OneCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) {

@@ -145,6 +145,16 @@ TEST_F(OneCallSourceTest, SendsOnlyUnfinishedTokensInNewEpochAndSealsAgain) {
   EXPECT_GT(GetExchange(0).GetTelemetry(kCall).links[0].step_bytes, 0);
 }
 
+TEST_F(OneCallSourceTest, HasAtMostHalfOfTheBatchOfALongStepInFlight) {
+  config.link_bytes_per_second = 1000;
+  StartWorkers({1});
+  StartCall(0, MakeSubmit(std::vector<ExpertId>(800, 0)));
+  for (int count = 0; count < 10; ++count) AdvanceTime(1min);
+  EXPECT_THAT(machines[1].requests, SizeIs(200));
+  AnswerRequests({1});
+  EXPECT_THAT(machines[0].results[0], SizeIs(400));
+}
+
 TEST_F(OneCallSourceTest, SendsNothingForPadding) {
   StartCall(0, MakeSubmit(std::vector<ExpertId>(2000, kNoExpert)));
   EXPECT_TRUE(GetExchange(0).GetSourceState(kCall).confirmed);

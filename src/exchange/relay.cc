@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::uint16_t kDispatchLead = 32;
 // Few distinct priorities keep the records of a frame contiguous in memory.
-constexpr std::uint16_t kProgressPerPriority = 32;
+constexpr std::uint16_t kProgressPerPriority = 64;
 constexpr std::size_t kPrefetchDistance = 2;  // In records.
 
 // Links send the tokens that are early in their sources' order first, so that the children of a

@@ -210,7 +210,7 @@ std::optional<StepProgress> Source::GetProgress() const {
   // The duration of a two-call step depends on its callers.
   if (!IsRunning() || tag_.is_two_call != 0) return std::nullopt;
   const Duration elapsed_time = context_.now - round_->start_time;
-  const Duration expected_duration = round_->router->GetExpectedDuration();
+  const Duration expected_duration = GetExpectedDuration();
   const std::int64_t finished_count = std::ssize(round_->token_indexes) - unfinished_count_;
   return StepProgress{
       .elapsed_time = elapsed_time,

@@ -80,6 +80,9 @@ class Source {
   [[nodiscard]] std::span<const ExpertId> GetExpertIds(std::uint32_t token_index) const {
     return batch_->GetExpertIds(token_index);
   }
+  [[nodiscard]] Duration GetExpectedDuration() const {
+    return round_->router->GetExpectedDuration();
+  }
   [[nodiscard]] Time GetWorkerDeadline() const { return worker_deadline_; }
   // True if the router has returned each token of this round.
   [[nodiscard]] bool AreTokensRouted() const;
