@@ -115,7 +115,7 @@ every write. The settings were switched from step to step, except in the second 
 | Before the first guidance, the step's duration is estimated from the own batch | 10x10x10; 80 Mbit/s; `balanced` | 1.10 to 1.06; 1.09 to 1.08; 3.88 to 3.94 |
 
 A faster ramp (1/3 of the elapsed time), 1/10 of the remaining time, 2% of the duration, pacing over 95% and a
-window of 256 KiB each changed less than the noise or lost up to 4%. Neighbors on other hosts are not woken.
+window of 256 KiB each changed less than the noise or lost up to 4%. The datagram now goes to the heartbeats' UDP port, so it also wakes neighbors on other hosts; that gain was not measured by itself.
 
 ## Unlimited links
 

@@ -117,3 +117,19 @@ time it ran, that pair was about 1.6 times as fast, and the plain code had no re
 hosts. The patch had resets in one of its 16, 103 of them, and its throughput was 7% lower on average
 (from 13% higher to 24% lower). With a cost and no demonstrated gain, it was not adopted. A reset costs time
 only, and a link rate that the network carries avoids it.
+
+## Detecting a power loss sooner
+
+A step in which a host lost power took 0.8 s longer, nearly all of it the timeout of 0.7 s. Between hosts, heartbeats are periodic, so their lateness is a measure of
+everything that causes a false suspicion: loss, queues and the scheduling of both ends. Each heartbeat now announces its period, and the timeout is 5 periods plus 8 times
+the recent lateness above 10 ms, but never more than before. The period is 40 ms only until 10 s after a step, since 25 ms all the time had cost most of a core a host.
+
+Real processes, 64 network namespaces, one node paused during the combine phase (`experiments/host_faults.py`), three alternating runs. Normal steps took 0.45-0.50 s.
+
+| Timeout | The step of the pause, s |
+|---|---|
+| Fixed | 1.20, 1.23, 1.19 |
+| From the period | 0.72, 0.72, 0.78 |
+
+Links within a host keep the long timeout. A host cannot lose the power of one of its nodes, and periodic datagrams would be about 77,000 more wake-ups a second at 512 machines.
+The price between hosts: a stall of 0.25 s that follows punctual heartbeats now evicts a live machine, where it took 0.7 s.

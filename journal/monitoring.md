@@ -46,3 +46,12 @@ plain SVG. What the screenshots of real runs changed:
 - "Hot experts" listed the top eight even if four of them were at 0.6 times the mean. It now lists only those above the mean.
 - A link that was degraded before the page opened got a fault marker at the latest step, which was wrong. It now gets none.
 - The root's timer showed 0.55 s for a step in which a machine died, among steps of 1.5 s: it had restarted with the epoch.
+
+## One document for all views
+
+The text, the metrics and the page each derived their own facts from the root's answer, so the page could look healthy while `status` named a dead machine. They now render one JSON
+document, whose `problems` come from one table of rules; `--check` and the alert rules use the same list. etcd's health is asked directly and not through the root, since it matters most when
+no root answers. Sixteen viewers had delayed a scrape by holding all server threads with idle keep-alive connections, so a connection now ends with its response.
+
+Redrawing by `replaceChildren` closed tooltips and dropped selections every 2 s. The page now patches the existing nodes. A graph that does not follow the grid is drawn as a ring in depth-first order, which
+needs no library and puts a ring of machines on a circle; a force layout would move between refreshes.

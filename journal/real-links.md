@@ -22,14 +22,39 @@ latency of 1 ms, so those waits use `ppoll` on the epoll descriptor.
 | `tcpi_delivery_rate` | The kernel's sample spans one round trip, which a shaper's burst passes at any rate. Not built. |
 | The interface's speed and queue from sysfs | Misses a shaper and anything beyond the interface |
 | The earlier `BusyTimeMeter` ([slow-networks.md](slow-networks.md)) | It scales the limiter's time, so it needs the limiter. After a partition it kept healthy links degraded for up to 34 s, because only idle time at a weight of 5% healed it. |
-| **Acknowledged bytes while a backlog lasts, the best of three samples** | Chosen, also under the emulated wire. Recovery is found by probes, and a new connection forgets everything. |
+| **Acknowledged bytes while a backlog lasts, if three samples in a row are low** | Chosen, also under the emulated wire. Recovery is found by probes, and a new connection forgets everything. |
 
-Real processes on `tbf` corrected two guesses:
+Real processes on `tbf` corrected three guesses:
 
 - Samples of 80 ms are too coarse at low rates. A link at 0.3 Mbit/s read 0.145 instead of 0.1, since one acknowledgement covers several
-  segments and the estimate is a maximum. A sample now also needs ten segments.
+  segments and the estimate was a maximum. A sample now also needs ten segments.
 - A healthy link of 3 Mbit/s read 0.84 with traffic in both directions, under the limit of 0.85. Headers and the other direction's
   acknowledgements take about 9% at an MTU of 1,500. They are now counted, and the limit on real networks is 0.75.
+- On an overloaded host the slow link still read 0.19. Two guesses were fixed without effect: the counters' timestamp (the process can lose its CPU around the read) and lumps of
+  late acknowledgements (the estimate is now the median). The cause was the rule that raises an estimate: a window of a few kilobytes counted the shaper's burst
+  and bytes written before it. It needs ten segments too.
+
+## Step time against the emulated wire
+
+The first version was 22% slower than the emulated wire. Real processes on a quiet host, 4x4x4, `reference` at 50 Mbit/s with compression and the router of that day;
+the median of steps 1 to 3 in each of three alternating runs:
+
+| Variant | Seconds |
+|---|---|
+| Emulated wire | 0.378, 0.379, 0.384 |
+| `tbf`; frames of up to 62 KB, 20 ms in the kernel, batching delay of up to 20 ms | 0.462, 0.455, 0.475 |
+| Only frames of 8 KiB | 0.369, 0.374, 0.363 |
+| Only no batching delay | 0.326, 0.367, 0.335 |
+| Both, and 4 ms in the kernel | 0.336, 0.330, 0.344 |
+| **Frames of 8 KiB, a delay of up to 3 ms, 8 ms in the kernel** | 0.332, 0.329, 0.332 |
+
+A receiver takes only whole frames, so on a real wire a frame of 62 KB holds its first record back for 10 ms at each hop. The emulated wire delivers a frame at once and pays
+for it afterwards. A shorter kernel queue gained nothing by itself.
+
+## A returning slab
+
+With one z plane of 4x4x4 cut off by `ip link set down` for 3 s (`experiments/host_faults.py`), the return took 1 or 2 epochs in six runs, the first step after it
+0.56-0.61 s for 0.47, and no link was degraded after two steps.
 
 ## Finding a miswired cable
 

@@ -24,3 +24,17 @@ leave through those links. The status names a machine whose links are all degrad
 
 Once traffic has drained, the stalls end, and nothing tells a quota from its removal without burning CPU time. So the estimate stays while
 small stalls continue and for 5 s more, and then doubles each second. The first step after a long pause is slow again.
+
+At a load average of 500 on 32 cores, a healthy node was still named in one of three runs. The required ratio now grows with the neighbors' own slowdown.
+
+## Result
+
+Real processes on a quiet host, 512 machines, `reference`, one machine under a quota of 1.5% of a core (`experiments/slow_machine.py 1 1.5`), three alternating runs of five
+steps, before the present router and the last change above:
+
+| | First step, s | The next four, s |
+|---|---|---|
+| Stalls ignored | 4.21, 4.80, 4.46 | 2.58-3.68 |
+| Stalls count as busy time | 4.17, 4.67, 4.09 | 1.09-1.41 |
+
+The machine was named in all three runs, and no other. On 64 real hosts of one core, two of the three that also ran etcd were named under load, with stalls of 55-93%.

@@ -56,3 +56,5 @@ When the limit is a host's whole network, no route avoids it. With one host capp
 the first two variants and two kinds of averaging took 4.6-5.0 s, where the cap allows about 4.5 s. There the
 router still moves traffic off the links that measure slow, and `load_ratio`, which assumes the nominal
 rates, rises from 1.05 to 1.2-1.7. Ignoring stalls would hold it at 1.05, at the price of the first row.
+
+This meter was later replaced by one that needs no limiter and probes for recovery; see [real-links.md](real-links.md). Its two-host figures were not measured again.

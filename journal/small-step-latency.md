@@ -208,3 +208,18 @@ time. Both targets are met in the host's best minutes, and missed by 16 to 100% 
 The commit is now half of a `small_decode` step.
 Overlapping it with the transfer would need an etcd record that is written before the digests exist, and
 a recovery that decides the step from the machines' copies. That was not built.
+
+## One rule for yielding and polling
+
+The node cannot learn whose time a slow yield was, but it can tell whether the wait paid: other nodes keep the CPU for long only if they have much input, and then the next round
+is large too. A yield or a poll that exceeds a time slice and is followed by under 16 MB/s of input now suspends both, for 0.2 s and up to 3.2 s if it repeats.
+
+Real processes, 512 machines, step p50 in three alternating runs:
+
+| | One token, unlimited links, ms | 16 tokens beside four busy loops a core, s |
+|---|---|---|
+| Never suspended | 76, 65, 53 | 0.77, 0.73, 0.71 |
+| Suspended by the rule (kept) | 71, 60, 54 | 0.67, 0.46, 0.43 |
+| No yielding | 92, 62, 54 | Not run |
+
+The first of the three runs lost CPU time to the hypervisor. On the quiet host the three settings differ by less than the noise.
