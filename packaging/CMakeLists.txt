@@ -42,7 +42,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/hulmesh.pc DESTINATION ${CMAKE_INSTALL
 set(embedded_packages
     libbrotli1 libbz2-1.0 libcli11-dev libcpp-httplib-dev libfmt-dev libhwy-dev
     libjs-chart.js libnghttp2-dev libprotozero-dev libsodium-dev libspdlog-dev libssl-dev
-    libxxhash-dev libzip-dev nlohmann-json3-dev prometheus-cpp-dev pybind11-dev)
+    libxxhash-dev libyaml-cpp-dev libzip-dev nlohmann-json3-dev prometheus-cpp-dev pybind11-dev)
 
 function(install_notices destination)
   install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md

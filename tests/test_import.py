@@ -1,10 +1,11 @@
-"""`hulmesh import` on files in the formats of vLLM, SGLang, EPLB and vllm-ascend."""
+"""`hulmesh import` on files in the formats of serving frameworks."""
 
 import base64
 import io
 import json
 import re
 import shlex
+import textwrap
 
 import numpy as np
 import pytest
@@ -203,6 +204,7 @@ def test_zero_is_an_expert_when_top_k_is_one(run_import):
 SGLANG_CAPTURE = json.dumps(
     make_sglang_response(make_routes(3, 61), prompt_tokens=2, completion_tokens=2)
 ).encode()
+YAML_HEADER = b"num_slots: 2\ninitial_global_assignments:\n"
 SGLANG_CHAT_CAPTURE = json.dumps(make_sglang_chat_response(make_routes(3, 61))).encode()
 
 
@@ -229,7 +231,21 @@ SGLANG_CHAT_CAPTURE = json.dumps(make_sglang_chat_response(make_routes(3, 61))).
         ("trace", b"\x1f\x8b\x08", [], "gunzip"),
         ("placement", b'{"logical_count": [[1, 2]]}', [], "hulmesh place"),
         ("placement", b"PK\x03\x04", [], "numpy.save"),
-        ("placement", encode_npy(np.ones((2, 4, 2), np.int64)), [], "expected [layers, slots]"),
+        ("placement", encode_npy(np.full((2, 4, 2), 2)), [], "expected [layers, slots]"),
+        ("placement", encode_npy(np.ones((2, 2, 2, 2), int)), [], "expected [layers, slots]"),
+        ("placement", encode_npy(np.eye(2, 3)[:, None]), [], "no rank for expert 2 of layer 0"),
+        ("placement", encode_npy(np.zeros((2, 2, 2))), [], "has no slots"),
+        ("placement", b"num_slots: 288\nlayer_updates_per_iter: 1\n", [], "has no placement"),
+        (
+            "placement",
+            YAML_HEADER + b"  3: [0, 1, 0]",
+            [],
+            "3 slots in layer 3, but num_slots is 2",
+        ),
+        ("placement", YAML_HEADER + b"  3: [0, 1]\n  3: [1, 0]", [], "layer 3 twice"),
+        ("placement", YAML_HEADER + b"  3: [0, 1.5]", [], "line 3"),
+        ("placement", YAML_HEADER + b"  3: [0, 1", [], "as YAML"),
+        ("placement", YAML_HEADER + b"  3: [0, 1]\n  4: [1, 0]", ["--layers", 1], "3 to 4"),
         ("placement", b"[[0, 1, 3]]", [], "no slot for expert 2"),
         ("placement", b"[[0, 1, 2], [0, 1]]", [], "2 slots in row 1, but 3"),
         ("placement", b"[[0, 1, 2]]", ["--ranks", 2], "not a multiple of --ranks 2"),
@@ -276,7 +292,24 @@ def make_ascend_map(rows):
     return {"moe_layer_count": len(rows), "layer_list": layers}
 
 
+def make_tensorrt_yaml(rows, format_row=str):
+    # The layers descend, and 9 precedes 10 only as a number.
+    lines = [f"  {9 + index}: {format_row(row)}\n" for index, row in enumerate(rows.tolist())]
+    return f"initial_global_assignments:\n{''.join(lines[::-1])}num_slots: {rows.shape[1]}\n"
+
+
+def format_yaml_block(row):
+    return "".join(f"\n  - {expert}" for expert in row)
+
+
 PLACEMENT_ENCODERS = {
+    "tensorrt": lambda rows: make_tensorrt_yaml(rows).encode(),
+    "tensorrt_blocks_with_bom_and_crlf": lambda rows: (
+        make_tensorrt_yaml(rows, format_yaml_block).replace("\n", "\r\n").encode("utf-8-sig")
+    ),
+    "tensorrt_server_options": lambda rows: (
+        "moe_config:\n  load_balancer:\n" + textwrap.indent(make_tensorrt_yaml(rows), "    ")
+    ).encode(),
     "sglang": lambda rows: json.dumps({MAP_KEY: rows.tolist()}).encode(),
     "eplb_json": lambda rows: json.dumps(rows.tolist()).encode(),
     "eplb_npy": encode_npy,
@@ -302,6 +335,17 @@ def test_ranks_option_keeps_the_slots_of_a_rank_on_one_machine(run_import):
     _, path = run_import("placement", encode_npy(rows[0]), "--ranks", 144)
     machines = load_rows(path).reshape(512, 2)
     np.testing.assert_array_equal(machines[machines[:, 0] >= 0], rows.reshape(144, 2))
+
+
+@pytest.mark.parametrize("dtype", ["<i4", "u1", ">f8"])
+def test_mask_of_omni_infer_keeps_the_experts_of_each_rank(run_import, dtype):
+    mask = np.zeros((8, 3, 16), dtype)
+    for layer in range(3):
+        mask[np.random.default_rng(layer).permutation(16) // 2, layer, np.arange(16)] = 1
+    mask[:, 1, 5] = 1
+    _, path = run_import("placement", encode_npy(np.asfortranarray(mask)), "--torus", "2x2x2")
+    slots = load_rows(path).reshape(3, 8, 3).swapaxes(0, 1)
+    np.testing.assert_array_equal((slots[..., None] == np.arange(16)).sum(axis=2), mask)
 
 
 def test_rows_that_fit_are_unchanged_and_zero_rows_are_dropped(run_import):

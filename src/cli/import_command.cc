@@ -33,7 +33,8 @@ void PrintNotes(const std::vector<std::string>& notes) {
 void ImportPlacement(const ImportOptions& options, const Topology& topology) {
   const std::filesystem::path& path = options.input_paths.front();
   const MappedPlacement placement = MapPlacement(
-      ParseForeignPlacement(ReadWholeFile(path), path.string()), topology, options.mapping);
+      ParseForeignPlacement(ReadWholeFile(path), path.string(), options.mapping.layer_count),
+      topology, options.mapping);
   WritePlacementFile(options.output_path, placement.rows);
   PrintNotes(placement.notes);
   const std::size_t row_count = placement.rows.size();
@@ -76,8 +77,9 @@ void AddSharedOptions(CLI::App& command, ImportOptions& options) {
 
 CLI::App* AddPlacementCommand(CLI::App& parent, ImportOptions& options) {
   CLI::App* command = parent.add_subcommand(
-      "placement", "Map a placement of SGLang, EPLB or vllm-ascend to the machines of a topology");
-  command->add_option("file", options.input_paths, "Placement as JSON or .npy")
+      "placement",
+      "Map a placement of SGLang, EPLB, TensorRT-LLM, vllm-ascend or omni-infer to a topology");
+  command->add_option("file", options.input_paths, "Placement as JSON, YAML, .npy or .pt")
       ->required()
       ->expected(1)
       ->default_str("");

@@ -10,7 +10,7 @@
 #include "cli/workload_flags.h"
 #include "hulmesh/client.h"
 #include "monitor/snapshot.h"
-#include "placer/counts_file.h"
+#include "placer/counts_workload.h"
 #include "placer/placement_repair.h"
 #include "placer/placement_search.h"
 #include "topology/placement_file.h"
@@ -40,10 +40,6 @@ class PlaceCommand {
           "--fsync", "--compression", "--rebalance-slots"}) {
       command.get_option(name)->group("");
     }
-    command
-        .add_option("--counts", counts_path_,
-                    "Tokens per expert, [experts] or [layers, experts]: JSON, .npy or CSV")
-        ->excludes("--workload", "--trace");
     command.get_option("--placement")->excludes("--workload", "--trace", "--counts");
     command.add_option("--first-step", first_step_,
                        "The first step to read of a trace or workload");
@@ -140,13 +136,14 @@ class PlaceCommand {
   [[nodiscard]] PlacementRows SearchRows() {
     const Scenario scenario =
         snapshot_.status ? flags_.MakeScenario(snapshot_.config) : flags_.MakeScenario();
-    ClusterConfig config = scenario.config;
+    const ClusterConfig& config = scenario.config;
     const MachineSet members =
         excludes_dead_ ? snapshot_.status->members : MachineSet::MakeFull(config.GetMachineCount());
+    const auto* const counts = dynamic_cast<const CountsWorkload*>(scenario.workload.get());
     const std::vector<LayerDemand> demands =
-        counts_path_.empty() ? CollectDemands(*scenario.workload,
-                                              {first_step_, scenario.step_count}, config, members)
-                             : SynthesizeDemands(LoadCounts(config), config.top_k, members);
+        counts != nullptr ? SynthesizeDemands(counts->GetCounts(), config.top_k, members)
+                          : CollectDemands(*scenario.workload, {first_step_, scenario.step_count},
+                                           config, members);
     search_options_.slot_count = slot_count_.value_or(CountUsableSlots(config, members));
     search_options_.seed = scenario.spec.seed;
     fmt::print("Placing {} experts in {} slots on {} machines, for {} layers.\n",
@@ -157,26 +154,6 @@ class PlaceCommand {
       std::fflush(stdout);
     };
     return SearchPlacement(config.topology, members, demands, search_options_);
-  }
-
-  // The file sets the expert count of `config`, unless a flag or a running cluster has set it.
-  [[nodiscard]] ExpertCounts LoadCounts(ClusterConfig& config) const {
-    ExpertCounts counts = LoadCountsFile(counts_path_);
-    const int expert_count = static_cast<int>(counts[0].size());
-    const auto is_fixed = [&](const char* name) { return snapshot_.status || WasGiven(name); };
-    Require(!is_fixed("--experts") || expert_count == config.expert_count,
-            "--counts {} has {} experts; expected {}", counts_path_.string(), expert_count,
-            config.expert_count);
-    Require(!is_fixed("--layers") || counts.size() == 1 || std::ssize(counts) == config.layer_count,
-            "--counts {} has {} layers; expected 1 or {}, without rows for dense layers",
-            counts_path_.string(), counts.size(), config.layer_count);
-    if (expert_count != config.expert_count) {
-      config.placement =
-          MakeDefaultPlacement(config.topology, expert_count,
-                               static_cast<int>(config.MakePlacement().GetHosts(0, 0).size()));
-      config.expert_count = expert_count;
-    }
-    return counts;
   }
 
   // Returns the used slots of the current placement, as far as `members` have room for them.
@@ -218,7 +195,6 @@ class PlaceCommand {
 
   const CLI::App& command_;
   WorkloadFlags flags_;
-  std::filesystem::path counts_path_;
   std::filesystem::path output_path_;
   std::filesystem::path state_directory_;
   std::uint32_t first_step_ = 0;

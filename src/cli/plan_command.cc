@@ -14,6 +14,7 @@ CommandRunner DefinePlanCommand(CLI::App& command) {
   command.footer(
       "Examples:\n"
       "  hulmesh plan --workload many_hot --steps 20\n"
+      "  hulmesh plan --counts dump.pt --layers 58 --placement placement.json\n"
       "  hulmesh plan --trace trace.npy --layers 58 --policy ecmp --json ecmp.json");
   const auto flags = std::make_shared<WorkloadFlags>(command);
   const auto saved_trace_path = std::make_shared<std::string>();

@@ -7,6 +7,8 @@
 
 #include "base/check.h"
 #include "cli/output_files.h"
+#include "placer/counts_file.h"
+#include "placer/counts_workload.h"
 #include "workload/static_weights.h"
 #include "workload/trace.h"
 
@@ -44,6 +46,11 @@ WorkloadFlags::WorkloadFlags(CLI::App& command)
       ->excludes(workload, tokens)
       ->group(kGroup);
   command
+      .add_option("--counts", counts_path_,
+                  "Tokens per expert, [experts] or [layers, experts]: JSON, .npy, .pt or CSV")
+      ->excludes("--workload", "--trace")
+      ->group(kGroup);
+  command
       .add_option("--steps", step_count_,
                   "Steps to run (default: the whole trace, or one pass of the layers and at least "
                   "10); step s is layer s % layers")
@@ -55,15 +62,25 @@ WorkloadFlags::WorkloadFlags(CLI::App& command)
           "[,wipe][,at=dispatch|combine|commit][,delay=SECONDS], with the kinds of `hulmesh fault`")
       ->default_str("")
       ->group(kGroup);
-  command.add_option("--optimize", optimized_step_count_, "Finds the achievable load ratio of this many steps above 1.2, with an offline optimizer")->check(CLI::NonNegativeNumber)->group(kGroup);
+  command
+      .add_option(
+          "--optimize", optimized_step_count_,
+          "Finds the achievable load ratio of this many steps above 1.2, with an offline optimizer")
+      ->check(CLI::NonNegativeNumber)
+      ->group(kGroup);
   command.add_flag("--optimize-all", optimizes_all_steps_, "Does so for every step")->group(kGroup);
   command.add_option("--json", json_path_, "Writes the full report to this file")->group(kGroup);
 }
 
 Scenario WorkloadFlags::MakeScenario() const {
-  ClusterConfig config = trace_path_.empty() ? MakeNamedConfig() : MakeTraceConfig();
+  ExpertCounts counts =
+      LoadCounts(WasGiven("--layers") ? std::optional(command_.get_option("--layers")->as<int>())
+                                      : std::nullopt);
+  ClusterConfig config = !counts.empty()       ? MakeCountsConfig(counts)
+                         : trace_path_.empty() ? MakeNamedConfig()
+                                               : MakeTraceConfig();
   config.allow_faults = config.allow_faults || !fault_texts_.empty();
-  Scenario scenario = CompleteScenario(std::move(config));
+  Scenario scenario = CompleteScenario(std::move(config), std::move(counts));
   TuneStaticWeights(scenario.config);
   return scenario;
 }
@@ -72,7 +89,7 @@ Scenario WorkloadFlags::MakeScenario(const ClusterConfig& existing) const {
   cluster_flags_.RequireAgreement(existing);
   Require(existing.allow_faults || fault_texts_.empty(),
           "--fault needs a cluster that was started with --allow-faults");
-  return CompleteScenario(existing);
+  return CompleteScenario(existing, LoadCounts(existing.layer_count));
 }
 
 ClusterConfig WorkloadFlags::MakeNamedConfig() const {
@@ -97,12 +114,40 @@ ClusterConfig WorkloadFlags::MakeTraceConfig() const {
                                         .dispatch_dtype = DispatchDtype::kFp8});
 }
 
-Scenario WorkloadFlags::CompleteScenario(ClusterConfig config) const {
+ClusterConfig WorkloadFlags::MakeCountsConfig(const ExpertCounts& counts) const {
+  ClusterConfig config{.topology = MakeTorus(WorkloadDefaults{}.shape),
+                       .expert_count = static_cast<int>(counts[0].size()),
+                       .layer_count = static_cast<int>(counts.size()),
+                       .dispatch_dtype = DispatchDtype::kFp8};
+  config.top_k = std::min(config.top_k, config.expert_count);
+  return cluster_flags_.OverrideConfig(std::move(config));
+}
+
+ExpertCounts WorkloadFlags::LoadCounts(std::optional<int> layer_count) const {
+  if (command_.count("--counts") == 0) return {};
+  CountsFile file = LoadCountsFile(counts_path_, layer_count);
+  for (const std::string& note : file.notes) fmt::print("{}\n", note);
+  return std::move(file.counts);
+}
+
+Scenario WorkloadFlags::CompleteScenario(ClusterConfig config, ExpertCounts counts) const {
   Require(step_count_.value_or(1) > 0, "--steps {} must be positive", step_count_.value_or(1));
-  Scenario scenario{.config = std::move(config), .spec = spec_, .trace_path = trace_path_, .optimized_step_count = optimized_step_count_, .optimizes_all_steps = optimizes_all_steps_};
-  if (trace_path_.empty()) {
+  Scenario scenario{.config = std::move(config),
+                    .spec = spec_,
+                    .trace_path = trace_path_,
+                    .optimized_step_count = optimized_step_count_,
+                    .optimizes_all_steps = optimizes_all_steps_};
+  scenario.step_count = std::max(kMinDefaultStepCount, scenario.config.layer_count);
+  if (!counts.empty()) {
+    Require(std::ssize(counts[0]) == scenario.config.expert_count,
+            "--counts {} has {} experts; expected {}", counts_path_, counts[0].size(),
+            scenario.config.expert_count);
+    const int token_count = spec_.token_count.value_or(WorkloadDefaults{}.token_count);
+    scenario.spec = {.name = "counts", .token_count = token_count, .seed = spec_.seed};
+    scenario.workload = std::make_shared<CountsWorkload>(std::move(counts), token_count, spec_.seed,
+                                                         scenario.config);
+  } else if (trace_path_.empty()) {
     scenario.workload = MakeWorkload(spec_, scenario.config);
-    scenario.step_count = std::max(kMinDefaultStepCount, scenario.config.layer_count);
   } else {
     const Trace trace(trace_path_);
     scenario.spec.name = "trace";
@@ -125,7 +170,7 @@ Scenario WorkloadFlags::CompleteScenario(ClusterConfig config) const {
 }
 
 void WorkloadFlags::ValidateOutput(const char* option) const {
-  ValidateOutputOption(command_, option, {"--trace", "--placement", "--topology"});
+  ValidateOutputOption(command_, option, {"--trace", "--counts", "--placement", "--topology"});
 }
 
 int WorkloadFlags::PublishReport(const RunReport& report) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/cluster_flags.h"
+#include "placer/layer_demand.h"
 #include "workload/run_report.h"
 #include "workload/scenario.h"
 
@@ -35,12 +36,16 @@ class WorkloadFlags {
  private:
   [[nodiscard]] ClusterConfig MakeNamedConfig() const;
   [[nodiscard]] ClusterConfig MakeTraceConfig() const;
-  [[nodiscard]] Scenario CompleteScenario(ClusterConfig config) const;
+  [[nodiscard]] ClusterConfig MakeCountsConfig(const ExpertCounts& counts) const;
+  // Returns no rows without --counts.
+  [[nodiscard]] ExpertCounts LoadCounts(std::optional<int> layer_count) const;
+  [[nodiscard]] Scenario CompleteScenario(ClusterConfig config, ExpertCounts counts) const;
 
   const CLI::App& command_;
   ClusterFlags cluster_flags_;
   WorkloadSpec spec_;
   std::string trace_path_;
+  std::string counts_path_;
   std::optional<int> step_count_;
   std::vector<std::string> fault_texts_;
   std::string json_path_;

@@ -1,2 +1,2 @@
-pkg_check_modules(IMPORTER_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL libsodium libzip)
+pkg_check_modules(IMPORTER_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL libsodium libzip yaml-cpp)
 hulmesh_add_module(importer DEPENDS hulmesh_workload PkgConfig::IMPORTER_LIBRARIES)

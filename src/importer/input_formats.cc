@@ -52,9 +52,8 @@ bool HasIntegerType(std::string_view content) {
 
 bool IsZipArchive(std::string_view content) { return content.starts_with("PK"); }
 
-void VisitNpzArrays(std::string_view content, const std::string& name,
-                    const std::function<void(const std::string&, std::string_view)>& visit) {
-  constexpr std::string_view kSuffix = ".npy";
+void VisitZipEntries(std::string_view content, const std::string& name,
+                     const std::function<void(std::string_view, std::string)>& visit) {
   constexpr std::size_t kChunkBytes = 1 << 20;
   constexpr std::size_t kMaxArrayBytes = std::size_t{16} << 30U;
   const std::unique_ptr<zip_source_t, decltype(&zip_source_free)> source(
@@ -71,9 +70,6 @@ void VisitNpzArrays(std::string_view content, const std::string& name,
     Require(file && zip_stat_index(archive.get(), index, 0, &entry) == 0,
             "cannot read entry {} of {}: {}", index, name, zip_strerror(archive.get()));
     const std::string_view entry_name = entry.name;
-    Require(entry_name.ends_with(kSuffix),
-            "{} is not a .npz file, since it contains {:.100}; save its array with numpy.save",
-            name, entry_name);
     std::string member;
     for (zip_int64_t count = 1; count > 0;) {
       const std::size_t size = member.size();
@@ -85,20 +81,33 @@ void VisitNpzArrays(std::string_view content, const std::string& name,
               zip_file_strerror(file.get()));
       member.resize(size + count);
     }
-    visit(std::string(entry_name.substr(0, entry_name.size() - kSuffix.size())), member);
+    visit(entry_name, std::move(member));
   }
 }
 
-void RejectZipArchive(std::string_view content, const std::string& name) {
-  Require(!IsZipArchive(content),
-          "{} is a ZIP archive, such as a .pt or .npz file; save its array with numpy.save", name);
+void VisitNpzArrays(std::string_view content, const std::string& name,
+                    const std::function<void(const std::string&, std::string_view)>& visit) {
+  constexpr std::string_view kSuffix = ".npy";
+  VisitZipEntries(content, name, [&](std::string_view entry_name, const std::string& bytes) {
+    Require(entry_name.ends_with(kSuffix),
+            "{} is not a .npz file, since it contains {:.100}; save its array with numpy.save",
+            name, entry_name);
+    visit(std::string(entry_name.substr(0, entry_name.size() - kSuffix.size())), bytes);
+  });
+}
+
+void RejectBinaryFormats(std::string_view content, const std::string& name) {
+  Require(!content.starts_with("\x1f\x8b"), "{} is compressed with gzip; run gunzip on it first",
+          name);
+  Require(
+      !content.starts_with('\x80'),
+      "{} is a plain pickle, or a .pt file from before PyTorch 1.6; save its array with numpy.save",
+      name);
 }
 
 void VisitJsonDocuments(std::string_view content, const std::string& name,
                         const std::function<void(const nlohmann::json&)>& visit) {
-  RejectZipArchive(content, name);
-  Require(!content.starts_with("\x1f\x8b"), "{} is compressed with gzip; run gunzip on it first",
-          name);
+  RejectBinaryFormats(content, name);
   std::istringstream stream{std::string(content)};
   std::size_t document_number = 1;
   do {

@@ -22,11 +22,14 @@ namespace hulmesh {
 // Returns true if the .npy file's elements are integers, whether or not the rest is valid.
 [[nodiscard]] bool HasIntegerType(std::string_view content);
 [[nodiscard]] bool IsZipArchive(std::string_view content);
+// Calls `visit` with the name and the content of each entry of a ZIP archive, in order.
+void VisitZipEntries(std::string_view content, const std::string& name,
+                     const std::function<void(std::string_view, std::string)>& visit);
 // Calls `visit` with the name and the .npy file of each array of a .npz file, in order.
 void VisitNpzArrays(std::string_view content, const std::string& name,
                     const std::function<void(const std::string&, std::string_view)>& visit);
-// Rejects the ZIP archives of numpy.savez and torch.save, with advice on how to convert them.
-void RejectZipArchive(std::string_view content, const std::string& name);
+// Rejects gzip files and plain pickles, with advice on how to convert them.
+void RejectBinaryFormats(std::string_view content, const std::string& name);
 
 // Calls `visit` for each value of a JSON or JSON Lines file, in order.
 void VisitJsonDocuments(std::string_view content, const std::string& name,

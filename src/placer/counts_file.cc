@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <regex>
+#include <set>
 
 #include "base/check.h"
 #include "importer/input_formats.h"
+#include "importer/torch_file.h"
 #include "io/files.h"
 #include "topology/text_parsing.h"
 #include "topology/text_table.h"
@@ -16,8 +19,11 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr const char* kCountsKey = "logical_count";
 constexpr std::size_t kMaxAxisCount = 3;
 constexpr std::size_t kMinHeaderColumnCount = 8;  // A shorter row may be such counts by chance.
+constexpr std::size_t kMinIndexRowCount = 4;
+constexpr std::size_t kMinPlacementExpertCount = 16;
 
 // True for the line "0,1,2,..." that pandas writes above the rows.
 bool IsIndexHeader(const Json& row) {
@@ -27,7 +33,54 @@ bool IsIndexHeader(const Json& row) {
   return row.size() >= kMinHeaderColumnCount;
 }
 
+// True for a column that starts with consecutive numbers, as one of layers or experts does.
+bool IsIndexColumn(const Json& rows, std::size_t column) {
+  for (std::size_t index = 0; index < std::min(rows.size(), kMinHeaderColumnCount); ++index) {
+    if (rows[index].size() < 2 ||
+        rows[index][column] != rows[0][column].get<double>() + static_cast<double>(index))
+      return false;
+  }
+  return rows.size() >= kMinIndexRowCount;
+}
+
+// Rejects commas that may group thousands or mark decimals: those before a leading zero, those next
+// to other separators, and those that give each of several lines one more cell of three digits.
+void RejectAmbiguousCommas(std::string_view content, const std::string& name) {
+  static const std::regex kLeadingZero(R"(\d,0\d)");
+  static const std::regex kComma(R"(\d,\d)");
+  static const std::regex kSpace(R"(\d"?[ \t]{1,32}"?\d)");
+  static const std::regex kGroupedNumber(R"( {0,32}[1-9]\d{0,2},\d{3} {0,32})");
+  const std::vector<TextLine> lines = SplitLines(content, name);
+  const bool has_grouped_numbers =
+      lines.size() > 1 && std::ranges::all_of(lines, [](const TextLine& line) {
+        return std::regex_match(line.text, kGroupedNumber);
+      });
+  for (const auto& [number, text] : lines) {
+    Require(!has_grouped_numbers && !std::regex_search(text, kLeadingZero) &&
+                !(std::regex_search(text, kComma) && std::regex_search(text, kSpace)),
+            "{}:{}: a comma may separate columns, thousands or decimals; save the counts without "
+            "thousands separators and with decimal points, or as JSON or .npy",
+            name, number);
+  }
+}
+
+// Rejects tables whose cells are numbers, but probably not the counts of one expert each.
+void RejectAmbiguousTable(const std::vector<TableRow>& table, const Json& rows,
+                          const std::string& name) {
+  Require(rows.size() == 1 || !IsIndexHeader(rows.front()),
+          "{}: the line holds the column indexes; expected one line of counts per layer, with no "
+          "header",
+          table.front().location);
+  for (const std::size_t column : {0U, 1U}) {
+    Require(!IsIndexColumn(rows, column),
+            "{}: column {} holds consecutive numbers, which may be indexes of layers or experts; "
+            "remove it, or save the counts as JSON or .npy",
+            name, column + 1);
+  }
+}
+
 Json ParseTable(std::string_view content, const std::string& name) {
+  RejectAmbiguousCommas(content, name);
   const std::vector<TableRow> table = SplitTable(content, name);
   Json rows = Json::array();
   for (const auto& [location, cells] : table) {
@@ -41,10 +94,7 @@ Json ParseTable(std::string_view content, const std::string& name) {
     }
   }
   Require(!rows.empty(), "{} has no counts", name);
-  Require(rows.size() == 1 || !IsIndexHeader(rows.front()),
-          "{}: the line holds the column indexes; expected one line of counts per layer, with no "
-          "header",
-          table.front().location);
+  RejectAmbiguousTable(table, rows, name);
   // One count per line is a single layer, not a model with a single expert.
   if (std::ranges::all_of(rows, [](const Json& row) { return row.size() == 1; })) {
     for (Json& row : rows) row = Json(row.front());
@@ -52,20 +102,34 @@ Json ParseTable(std::string_view content, const std::string& name) {
   return rows;
 }
 
+Json SelectCounts(Json document, const std::string& name) {
+  if (!document.is_object()) return document;
+  if (document.contains(kCountsKey)) return std::move(document[kCountsKey]);
+  Require(!document.contains("physical_to_logical_map"),
+          "{} is a placement and has no loads; convert it with `hulmesh import placement`", name);
+  Require(!document.contains("records"),
+          "{} has records of single passes or tokens, and no {}; record with SGLang's "
+          "--expert-distribution-recorder-mode stat",
+          name, kCountsKey);
+  throw InvalidArgument(fmt::format("{} has no key {}", name, kCountsKey));
+}
+
 Json ParseDocument(std::string_view content, const std::string& name) {
   if (IsNpyFile(content)) {
     return ConvertNpyToJson(content, name, kMaxAxisCount,
                             "1 to 3 non-empty axes of counts (for expert ids, use --trace)");
   }
-  RejectZipArchive(content, name);
+  if (IsZipArchive(content)) {
+    return SelectCounts(ConvertTorchFileToJson(content, name, {kCountsKey}), name);
+  }
+  RejectBinaryFormats(content, name);
   if (content.starts_with(kByteOrderMark)) content.remove_prefix(kByteOrderMark.size());
   const std::size_t start = content.find_first_not_of(" \t\r\n");
   if (start == std::string_view::npos || (content[start] != '[' && content[start] != '{')) {
     return ParseTable(content, name);
   }
   try {
-    Json document = Json::parse(content);
-    return std::move(document.is_object() ? document.at("logical_count") : document);
+    return SelectCounts(Json::parse(content), name);
   } catch (const Json::exception& error) {
     throw InvalidArgument(fmt::format("{}: {}", name, error.what()));
   }
@@ -95,11 +159,89 @@ void AddCounts(const Json& rows, const std::string& name, ExpertCounts& counts) 
   }
 }
 
+bool HasLoad(const std::vector<double>& row) { return std::ranges::max(row) > 0; }
+
+// True if `row` has each id from 0 to its maximum, in at most 4 slots an id on average.
+bool IsPlacementRow(const std::vector<double>& row) {
+  const std::set<double> values(row.begin(), row.end());
+  double next_id = 0;
+  return values.size() >= std::max(kMinPlacementExpertCount, row.size() / 4) &&
+         std::ranges::all_of(values, [&](double value) { return value == next_id++; });
+}
+
+// True for an array of 0 and 1 that has a 1 for each layer and expert.
+bool IsRankMask(const Json& steps, const ExpertCounts& counts) {
+  for (const Json& rows : steps) {
+    for (const Json& row : rows) {
+      if (std::ranges::any_of(row, [](const Json& value) { return value != 0 && value != 1; }))
+        return false;
+    }
+  }
+  return steps.size() > 1 &&
+         std::ranges::all_of(counts, [](const auto& row) { return std::ranges::min(row) > 0; });
+}
+
+void RejectUnusableCounts(const Json& steps, const ExpertCounts& counts, const std::string& name) {
+  Require(std::ranges::any_of(counts, HasLoad),
+          "{} has no load: all counts are 0; record them while the server handles requests", name);
+  Require(!IsRankMask(steps, counts),
+          "{} has only 0 and 1, as a placement of shape [ranks, layers, experts] has; convert it "
+          "with `hulmesh import placement`, or add up the first axis if these are counts",
+          name);
+  const bool has_equal_rows = std::ranges::count(counts, counts.front()) == std::ssize(counts);
+  Require(has_equal_rows || !std::ranges::all_of(counts, IsPlacementRow),
+          "{} has every integer from 0 to the maximum in each row, as a placement has; convert it "
+          "with `hulmesh import placement`, or multiply the numbers by 2 if they are counts",
+          name);
+}
+
+// Dense layers have no load. They come first, or alternate with the MoE layers.
+CountsFile DropDenseRows(ExpertCounts counts, std::optional<int> layer_count,
+                         const std::string& name) {
+  const auto loaded_count = std::ranges::count_if(counts, HasLoad);
+  const auto leading_count = std::ranges::find_if(counts, HasLoad) - counts.begin();
+  const auto row_count = std::ssize(counts);
+  if (row_count == 1) return {.counts = std::move(counts)};
+  Require(layer_count || leading_count + loaded_count == row_count,
+          "{} has {} rows, of which {} have no load and may be dense or unrecorded layers; give "
+          "the number of MoE layers with --layers",
+          name, row_count, row_count - loaded_count);
+  const auto kept_count = layer_count ? *layer_count : loaded_count;
+  Require(kept_count == loaded_count ||
+              (kept_count <= row_count && row_count - kept_count <= leading_count),
+          "{} has {} layers; expected 1 or {}, apart from all-zero rows of dense layers, but {} "
+          "rows have load",
+          name, row_count, kept_count, loaded_count);
+
+  CountsFile file;
+  std::vector<std::ptrdiff_t> dense_indexes;
+  std::vector<std::ptrdiff_t> unrecorded_indexes;
+  for (std::ptrdiff_t index = 0; index < row_count; ++index) {
+    if (!HasLoad(counts[index])) {
+      const bool is_dense = kept_count == loaded_count || index < row_count - kept_count;
+      (is_dense ? dense_indexes : unrecorded_indexes).push_back(index);
+      if (is_dense) continue;
+    }
+    file.counts.push_back(std::move(counts[index]));
+  }
+  if (!dense_indexes.empty()) {
+    file.notes.push_back(fmt::format("Dropped the rows of dense layers, which have no load: {}.",
+                                     fmt::join(dense_indexes, ", ")));
+  }
+  if (!unrecorded_indexes.empty()) {
+    file.notes.push_back(
+        fmt::format("Warning: assuming equal loads in the rows that have none: {}.",
+                    fmt::join(unrecorded_indexes, ", ")));
+  }
+  return file;
+}
+
 }  // namespace
 
-ExpertCounts LoadCountsFile(const std::filesystem::path& path) {
+CountsFile LoadCountsFile(const std::filesystem::path& path, std::optional<int> layer_count) {
   const std::string name = path.string();
   Json steps = ParseDocument(ReadWholeFile(path), name);
+  Require(steps != Json::array(), "{} has no counts", name);
   std::size_t axis_count = 0;
   for (const Json* value = &steps; value->is_array() && !value->empty(); value = &value->front()) {
     ++axis_count;
@@ -111,7 +253,8 @@ ExpertCounts LoadCountsFile(const std::filesystem::path& path) {
   for (; axis_count < kMaxAxisCount; ++axis_count) steps = Json::array({std::move(steps)});
   ExpertCounts counts;
   for (const Json& rows : steps) AddCounts(rows, name, counts);
-  return counts;
+  RejectUnusableCounts(steps, counts, name);
+  return DropDenseRows(std::move(counts), layer_count, name);
 }
 
 }  // namespace hulmesh

@@ -83,15 +83,20 @@ std::vector<LayerDemand> CollectDemands(const Workload& workload, StepRange step
   return demands;
 }
 
+std::vector<double> ComputePopularity(std::vector<double> counts) {
+  const double mean =
+      std::accumulate(counts.begin(), counts.end(), 0.0) / static_cast<double>(counts.size());
+  for (double& value : counts) value = (mean > 0 ? value / mean : 1) + kMinPopularity;
+  return counts;
+}
+
 std::vector<LayerDemand> SynthesizeDemands(const ExpertCounts& counts, int top_k,
                                            const MachineSet& members) {
   const std::vector<MachineId> sources = members.ToVector();
   std::vector<LayerDemand> demands(counts.size());
   RunInParallel(counts.size(), [&](std::size_t layer) {
-    std::vector<double> popularity = counts[layer];
+    const std::vector<double> popularity = ComputePopularity(counts[layer]);
     const int expert_count = static_cast<int>(popularity.size());
-    const double mean = std::accumulate(popularity.begin(), popularity.end(), 0.0) / expert_count;
-    for (double& value : popularity) value = (mean > 0 ? value / mean : 1) + kMinPopularity;
     std::vector<ExpertId> token(std::min(top_k, expert_count));
     const TokenSampler sampler(popularity, static_cast<int>(token.size()), false);
     Random random(layer, RandomStream::kExpertIds);

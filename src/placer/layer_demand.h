@@ -46,6 +46,9 @@ struct StepRange {
                                                       const ClusterConfig& config,
                                                       const MachineSet& members);
 
+// Returns the positive popularity of each expert, relative to the mean of one layer's `counts`.
+[[nodiscard]] std::vector<double> ComputePopularity(std::vector<double> counts);
+
 // Returns a demand per row of `counts`, in which all `members` pick experts independently.
 [[nodiscard]] std::vector<LayerDemand> SynthesizeDemands(const ExpertCounts& counts, int top_k,
                                                          const MachineSet& members);

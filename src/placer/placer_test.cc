@@ -136,7 +136,7 @@ TEST(PlacementRepairTest, AddsSlotToAllRowsAndAvoidsHotHostsIfAllSlotsAreNeeded)
 ExpertCounts LoadCountsText(std::string_view content) {
   const TemporaryDirectory directory;
   WritePrivateFile(directory.GetPath() / "counts", content, Durability::kCached);
-  return LoadCountsFile(directory.GetPath() / "counts");
+  return LoadCountsFile(directory.GetPath() / "counts").counts;
 }
 
 TEST(CountsFileTest, LoadsJsonAndTextAsUsersSaveThem) {

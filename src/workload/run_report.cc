@@ -189,7 +189,8 @@ Json RunReport::MakeConfigJson() const {
             {"steps", scenario_.step_count},          {"faults", faults}};
   if (scenario_.trace_path.empty()) {
     json["tokens"] =
-        scenario_.spec.token_count.value_or(GetWorkloadDefaults(scenario_.spec).token_count);
+        scenario_.spec.token_count ? *scenario_.spec.token_count
+                                   : GetWorkloadDefaults(scenario_.spec).token_count;
     if (scenario_.spec.name == kRandomWorkloadName)
       json["scenario"] = DescribeRandomScenario(scenario_.spec.seed);
   } else {
