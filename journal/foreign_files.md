@@ -19,5 +19,6 @@ have exactly the given number of layers.
 all parsed and gave a placement for the wrong loads. Each is now rejected by its pattern. A true table can match a
 pattern by chance, so each message names a form of the same counts that loads.
 
-The tests write their `.pt` files with PyTorch. The YAML and omni-infer inputs follow those projects' documented
-layouts; no file from a running server was tried.
+The tests write their `.pt` files with PyTorch. Twenty placements from omni-infer's repository (4 to 256 ranks)
+were imported once by hand, and each gave back its mask exactly. The SGLang and TensorRT-LLM inputs follow those
+projects' documented layouts; no file from a running server was tried.
