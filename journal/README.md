@@ -1,0 +1,76 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of
+its time, and the [manual](../README.md#documentation) describes today's.
+
+## Jobs, commit and membership
+
+- [Jobs, and how calls pair](jobs-and-pairing.md)
+- [One decision log, with group commit](decision-log.md)
+- [Worker failover, and the shape of the exchange](worker-failover.md)
+- [The operator's history, and draining](history-and-draining.md)
+- [Telling a slow machine from a dead one](false-suspicions.md)
+- [Step identity, epochs and the commit](step-identity-and-commit.md)
+
+## Routing
+
+- [Building multicast trees at the source](routing-trees.md)
+- [Slow links and crowded ports at a hot machine](routing-slow-links.md)
+- [The link price update rule](routing-prices.md)
+- [Fewer planning rounds](routing-rounds.md)
+- [Early tokens and the epoch between two steps](early-tokens.md)
+- [The ideal switch and the workloads' skew](ideal-switch.md)
+- [A true lower bound on link load](lower-bound.md)
+
+## Placement
+
+- [Rebalancing while serving](rebalancing.md)
+- [Computing time as a resource](slow-workers.md)
+- [Placement search](placement-search.md)
+
+## Data plane
+
+- [Lossless row compression](row-compression.md)
+- [What limits a compressed step](data-plane-limits.md)
+- [Exact sums: encoding and kernels](exact-sums.md)
+- [The data path of a hop](link-data-path.md)
+- [Links without a copy on the sending side](zero-copy-links.md)
+- [The CPU cost of a loaded step](node-cpu-cost.md)
+- [The daemon's event loop](event-loop.md)
+- [The latency of small steps](small-step-latency.md)
+
+## Storage
+
+- [One synced log a machine](result-log.md)
+- [Result storage](result-storage.md)
+
+## Clients
+
+- [The client's state machine](client-state-machine.md)
+- [The client's threads and memory](client-threads-and-memory.md)
+- [Experts hosted by a client](client-experts.md)
+- [The Python binding](python-binding.md)
+- [Pairing DeepEP's calls](deep-ep-pairing.md)
+- [Gradients](gradients.md)
+- [Whole Transformers models](whole-models.md)
+
+## Hosts and operation
+
+- [Links on real cables](real-links.md)
+- [What real hosts showed](many-hosts.md)
+- [A machine that forwards slowly](slow-machines.md)
+- [Busy time when a real network is the limit](slow-networks.md)
+- [TCP under packet loss between hosts](packet-loss.md)
+- [Starting and stopping a cluster](launcher.md)
+- [Monitoring: one source, the root](monitoring.md)
+- [Input files](input-files.md)
+- [Reading dumps and placements of other frameworks](foreign-files.md)
+
+## Tests and measurements
+
+- [The history checker](history-checker.md)
+- [The simulator and what it found](simulator-findings.md)
+- [Checking every token without disturbing the measurement](result-checker.md)
+- [Fuzzing: edits to live traffic instead of a corpus](fuzzing.md)
+- [Fitting all checks into 90 minutes on 2 cores](continuous-integration.md)
+- [The baseline](baseline.md)
