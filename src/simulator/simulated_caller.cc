@@ -103,17 +103,27 @@ bool SimulatedCaller::WaitForOpenCalls() {
       return true;
     }
   }
-  if (position_ % options_.pass_length == 0 && !std::exchange(has_slept_, true)) {
-    // A caller that restarts may need a call for each one that its peers have submitted ahead.
-    const bool is_retry = std::exchange(has_failed_, false);
-    is_sleeping_ = true;
-    ++sleep_count_;
-    Wake(is_retry ? scheduler_.DrawLogUniform(10us, kMaxRetryDelay)
-                  : kMinThinkTime + scheduler_.DrawDuration(options_.max_think_time));
-    return false;
+  const std::optional<Duration> think_time =
+      std::exchange(has_slept_, true) ? std::nullopt : DrawThinkTime();
+  if (!think_time) {
+    MakeCall();
+    return true;
   }
-  MakeCall();
-  return true;
+  is_sleeping_ = true;
+  ++sleep_count_;
+  Wake(*think_time);
+  return false;
+}
+
+std::optional<Duration> SimulatedCaller::DrawThinkTime() {
+  // A caller that restarts may need a call for each one that its peers have submitted ahead.
+  if (std::exchange(has_failed_, false)) return scheduler_.DrawLogUniform(10us, kMaxRetryDelay);
+  if (position_ % options_.pass_length == 0) {
+    return kMinThinkTime + scheduler_.DrawDuration(options_.max_think_time);
+  }
+  // A slow caller has open calls whose failure it has yet to see.
+  if (scheduler_.DrawBool(2 * fault_probability_)) return scheduler_.DrawLogUniform(5ms, 300ms);
+  return std::nullopt;
 }
 
 bool SimulatedCaller::AwaitAcknowledgements() {

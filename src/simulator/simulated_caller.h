@@ -33,8 +33,8 @@ class SimulatedCaller {
   // Returns a call with its description and its inputs.
   using CallFactory = std::function<SimulatedCallPointer(std::uint64_t position)>;
 
-  // The references must outlive the caller. `fault_probability` is that of a cancelled call and of
-  // a discarded handle.
+  // The references must outlive the caller. `fault_probability` is that of a discarded handle,
+  // and scales those of a cancelled and of a late call.
   SimulatedCaller(Scheduler& scheduler, SimulatedClient& client, const CallerOptions& options,
                   const double& fault_probability, CallFactory make_call);
 
@@ -51,6 +51,8 @@ class SimulatedCaller {
   bool AdvanceHandles();
   bool WaitForOpenCalls();
   bool AwaitAcknowledgements();
+  // Returns the time before the next call, if there is any.
+  std::optional<Duration> DrawThinkTime();
   void MakeCall();
   void HandleError(const SimulatedCallPointer& call);
   void RestartPass(bool synchronizes);
