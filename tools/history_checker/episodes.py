@@ -322,6 +322,7 @@ def run_drained_crash(recorder: Recorder, episode: Episode) -> None:
     """Drains a machine and wipes it. Only its rank may be lost: no token, and no result."""
     cluster, target = recorder.cluster, select_target(recorder, episode)
     episode.affected_ranks, episode.affected_machines = episode.affected_machines, []
+    episode.announcement_count = int([target] in recorder.pool.list_client_ranks())
     step = recorder.get_latest_step()
     cluster.run_command("drain", "--machines", target)
     recorder.wait_for_random_phase()
