@@ -10,7 +10,7 @@ last 128 outcomes. That had four consequences.
 - An outcome had 24 bytes a rank: 12 KB a step on each tree link at 512 machines.
 - The root had to stop 72 steps ahead of its slowest member, which is less than two passes of a model.
 
-The options below were compared by calculation, and only the chosen ones were built. The sizes follow
+The options in this entry were compared by calculation, and only the chosen ones were built. The sizes follow
 from the encodings.
 
 ## What a transaction writes
@@ -28,6 +28,28 @@ carries the last 256 outcomes: a new root must be able to complete the open chun
 A snapshot is the encoded registry. Its parts ride on the following transactions, since a placement can
 have more bytes than one request of etcd allows. The interval is twice the snapshot's size, so a large
 registry costs at most half as many bytes as the log itself.
+
+## Measurements
+
+`experiments/group_throughput.py --seconds 2` on commit f73b278: real processes on 32 idle cores, unlimited links, client-hosted
+identity experts, one token a rank, 58 layers, every row checked. Ranges are over three runs. Group commit was not measured
+by itself, since the jobs' protocol came with it.
+
+| Case | `exchange` | Pipelined |
+|---|---|---|
+| 16 groups on 4x4x4, steps a second | 1,590 to 2,093 | 2,626 to 2,866 |
+| The same with `--no-fsync` | 2,168 to 2,451 | 3,128 to 3,250 |
+| One group on 4x4x4, median pass in ms | 397 to 424 | 207 to 239 |
+| The same with each of etcd's syncs delayed by 50 ms | | 410 to 660 |
+| One group on 8x8x8, ms a layer in its first pass | 48 to 51 | 41 to 43 |
+
+The goal of 3,000 steps a second is missed by 4 to 12%. In a profile of that case on a busy host, the kernel had 53% of the
+samples and etcd's processes 9%, and no function of the log or the registry had more than 0.6%. On 512 machines, taking the
+backup and the commit off the path saves only 7 to 8 ms a layer, so the exchange itself is what remains.
+
+With the delayed syncs, an `exchange` on 2x2x2 took 106 ms a step, so the pass is 2 to 4 such commits longer, where the design
+allows 2 transactions. I did not find out whether single transactions took longer than that mean: etcd's periodic commits of its
+database are delayed too, and the root repeats a transaction after 200 ms.
 
 ## Finding an old outcome
 
