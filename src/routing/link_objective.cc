@@ -23,7 +23,7 @@ LinkObjective::LinkObjective(const RoutingContext& context, float rms, float edg
                              Vector levels)
     : context_(context),
       rms_(rms),
-      elasticity_(context.options.elasticity * edge_weight * edge_weight),
+      elasticity_(context.options.elasticity * edge_weight),
       levels_(std::move(levels)),
       sample_loads_(levels_.size()),
       reported_loads_(levels_.size()) {

@@ -7,7 +7,7 @@ namespace hulmesh {
 struct RoutingOptions {
   // Deviation of the logarithm of each link's cost. It makes loads smooth in the prices; more noise
   // lengthens trees.
-  float link_noise = 0.13F;
+  float link_noise = 0.12F;
   // Weighted round robin: the share of its cost that a link costs more for each recent use. More
   // makes paths take turns that are not ties.
   float turn_cost = 0.05F;
@@ -20,7 +20,7 @@ struct RoutingOptions {
   // tree size.
   float phase_rms = 1;
   // The same for both phases together: the weight of the step time.
-  float overlap_rms = 0.5F;
+  float overlap_rms = 0.7F;
   // Before a layer has prices, those of a host's links grow with this power of their expected load.
   float prior_exponent = 1.5F;
   // Assumed -d log(load) / d log(price) at price 1. Prices oscillate if the true response is
@@ -38,7 +38,7 @@ struct RoutingOptions {
   float known_batch_count = 32;
 
   // Shortest interval between two waves. Each costs two messages on every machine.
-  float min_wave_milliseconds = 10;
+  float min_wave_milliseconds = 6;
   // The interval is also at least this share of the time to the nearer end of the step, since only
   // the first and the last corrections are urgent.
   float wave_spacing = 0.2F;
