@@ -1,5 +1,7 @@
 # Slow links and crowded ports at a hot machine
 
+This entry describes the router of commit fbe2bc7. `routing-duals.md` says why it was replaced.
+
 This file supersedes "Slow links at a hot machine" in `routing-rounds.md`. Planner figures are from
 `experiments/routing_study.cc`, as the mean and the worst load ratio of seeds 1-8 unless stated. Real
 figures are from `scripts/measure` on 512 processes, one run of each case.

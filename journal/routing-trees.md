@@ -1,5 +1,7 @@
 # Building multicast trees at the source
 
+This entry describes the router of commit fbe2bc7. `routing-duals.md` says why it was replaced.
+
 All figures are from the planner (`experiments/routing_study.cc`), on 8x8x8 with 293 tokens a
 machine unless stated. Tuning used seeds 1 to 9 and mostly one or two seeds per comparison, so
 differences below about 0.01 are noise. Each table compares variants of one version of the code.

@@ -25,9 +25,11 @@ constexpr Duration kRefreshInterval = 200ms;
 // A source keeps the counts of a short step for that long, in case another source has asked.
 constexpr Duration kShortStepLifetime = 500ms;
 
-// A holder loses its rank only if its path costs this many times the best one. The backups
-// themselves raise the price of their path, and a change of holder outdates the layer's prices.
-constexpr int kMaxHolderCostRatio = 5;
+// A holder loses its rank only if its path costs this many times the best one, with and without
+// prices. The backups themselves raise their path's price up to eightfold, and a change of holder
+// outdates the layer's prices.
+constexpr int kMaxPricedHolderRatio = 12;
+constexpr int kMaxUnpricedHolderRatio = 2;
 
 class TreeRouter final : public Router {
  public:
@@ -165,21 +167,10 @@ class TreeRouter final : public Router {
   }
 
   void SortBackupHolders(int layer, std::span<MachineId> candidates) override {
-    CostCache cache;
-    const std::shared_ptr<const Bytes>& surcharges = layers_[layer].surcharges;
-    const std::span<const Cost> link_costs =
-        (surcharges ? cache : unpriced_costs_).GetCosts(context_, surcharges);
-    std::map<MachineId, int> costs;
-    int least_cost = INT_MAX;
-    std::vector<Port> path;
-    for (const MachineId holder : candidates) {
-      costs[holder] = context_.builder.FindBackupPath(*context_.graph, link_costs, context_.machine,
-                                                      holder, path);
-      least_cost = std::min(least_cost, costs[holder]);
+    if (const std::shared_ptr<const Bytes>& surcharges = layers_[layer].surcharges) {
+      SortHolders(CostCache().GetCosts(context_, surcharges), kMaxPricedHolderRatio, candidates);
     }
-    std::ranges::stable_sort(candidates, {}, [&](MachineId holder) {
-      return std::max(costs[holder], kMaxHolderCostRatio * least_cost);
-    });
+    SortHolders(unpriced_costs_.GetCosts(context_, nullptr), kMaxUnpricedHolderRatio, candidates);
   }
 
   [[nodiscard]] std::vector<float> GetLinkWeights() const override {
@@ -210,6 +201,20 @@ class TreeRouter final : public Router {
   };
 
   [[nodiscard]] bool IsAdaptive() const { return context_.config.policy == Policy::kAdaptive; }
+
+  void SortHolders(std::span<const Cost> link_costs, int max_ratio, std::span<MachineId> holders) {
+    std::map<MachineId, int> costs;
+    int least_cost = INT_MAX;
+    std::vector<Port> path;
+    for (const MachineId holder : holders) {
+      costs[holder] = context_.builder.FindBackupPath(*context_.graph, link_costs, context_.machine,
+                                                      holder, path);
+      least_cost = std::min(least_cost, costs[holder]);
+    }
+    std::ranges::stable_sort(holders, {}, [&](MachineId holder) {
+      return std::max(costs[holder], max_ratio * least_cost);
+    });
+  }
 
   void RequireLayer(int layer) const {
     Require<CorruptData>(layer < context_.config.layer_count,

@@ -119,7 +119,7 @@ class Router {
   // Overwrites `route` with a route for the only token of `request`, for a retry. It is not paced.
   virtual void RouteToken(const BatchRequest& request, TokenRoute& route) = 0;
   // Sorts `candidates`, which are other members, so that the best holder for this source's backups
-  // in `layer` is first. Candidates of equal cost keep their order.
+  // in `layer` is first. Candidates of similar cost keep their order.
   virtual void SortBackupHolders(int layer, std::span<MachineId> candidates) = 0;
 
   // For the status: returns the latest cost of each LinkId in hops, or 0 for a link that is down.

@@ -161,8 +161,13 @@ function showSelectedRun() {
   stepPanel.section.hidden = timeSeries.length === 0;
   ratioPanel.section.classList.toggle("wide", timeSeries.length === 0);
   showStepTimes(timeSeries, listMarkers(run));
-  showLoadRatios(listSeries(run, "load_ratio", "bound_ratio", "lower bound of any routing"),
-    listMarkers(run));
+  const optimizedSteps = run.steps.filter((step) => Number.isFinite(step.achievable_ratio));
+  const achievableSeries = optimizedSteps.length === 0 ? [] : [{
+    label: "achievable, by the offline optimizer", color: REFERENCE_COLOR,
+    points: optimizedSteps.map((step) => ({ x: step.step, y: step.achievable_ratio })),
+  }];
+  showLoadRatios([...listSeries(run, "load_ratio", "bound_ratio", "lower bound of any routing"),
+    ...achievableSeries], listMarkers(run));
   showTree(run);
   const slowestStep = findSlowestStep(run);
   stepSelector.replaceChildren(...run.link_details.map(
