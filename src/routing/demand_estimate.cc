@@ -20,7 +20,8 @@ void DemandEstimate::AddTokens(const BatchRequest& request, MachineId source,
       if (request.expert_ids[index] == kNoExpert) continue;
       hosts.clear();
       VisitCandidateHosts(graph, request, index, [&](MachineId host) { hosts.push_back(host); });
-      if (hosts.empty() || std::ranges::find_first_of(hosts, reached_hosts) != hosts.end()) continue;
+      if (hosts.empty() || std::ranges::find_first_of(hosts, reached_hosts) != hosts.end())
+        continue;
       const float share = weight / static_cast<float>(hosts.size());
       for (const MachineId host : hosts) {
         counts_[host] += share;
@@ -35,6 +36,7 @@ void DemandEstimate::AddTokens(const BatchRequest& request, MachineId source,
     counts_[source] += source_weight;
     variances_[source] += source_weight * source_weight;
     token_count_ += weight;
+    backup_count_ += weight * static_cast<float>(request.backup_holders.size());
   }
 }
 
@@ -46,7 +48,8 @@ float DemandEstimate::GetMeanLoad() const {
   const float tree_size = context_.graph->GetMeanDistance() *
                           std::cbrt(expert_count * expert_count * copy_count_ / replica_count_);
   const auto max_tree_size = static_cast<float>(context_.graph->GetMemberCount() - 1);
-  return token_count_ * std::min(tree_size, max_tree_size) / static_cast<float>(context_.graph->GetUsableLinkCount());
+  return token_count_ * std::min(tree_size, max_tree_size) /
+         static_cast<float>(context_.graph->GetUsableLinkCount());
 }
 
 float DemandEstimate::GetPortLoad(MachineId machine) const {
@@ -59,7 +62,11 @@ float DemandEstimate::GetPortLoad(MachineId machine) const {
 
 double DemandEstimate::GetMeanBytes(bool is_two_call) const {
   const RecordSizes& sizes = context_.sizes;
-  return GetMeanLoad() * (sizes.GetDispatchBytes() + (is_two_call ? 0 : sizes.GetTermBytes()));
+  if (is_two_call || token_count_ == 0) return GetMeanLoad() * sizes.GetDispatchBytes();
+  const float backup_load =
+      backup_count_ / static_cast<float>(context_.graph->GetUsableLinkCount());
+  return GetMeanLoad() * (sizes.GetDispatchBytes() + sizes.GetTermBytes()) +
+         backup_load * sizes.GetTermBytes();
 }
 
 double DemandEstimate::GetPeakBytes(bool is_two_call) const {
@@ -85,7 +92,8 @@ bool DemandEstimate::IsSimilarTo(const Shares& other) const {
   const Shares shares = GetShares();
   for (std::size_t machine = 0; machine < other.means.size(); ++machine) {
     const float deviation = std::sqrt(shares.variances[machine] + other.variances[machine]);
-    if (std::abs(shares.means[machine] - other.means[machine]) > kMaxDeviationCount * deviation) return false;
+    if (std::abs(shares.means[machine] - other.means[machine]) > kMaxDeviationCount * deviation)
+      return false;
   }
   return true;
 }

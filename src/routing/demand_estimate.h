@@ -44,6 +44,7 @@ class DemandEstimate {
   std::vector<float> counts_;
   std::vector<float> variances_;
   float token_count_ = 0;
+  float backup_count_ = 0;
   float copy_count_ = 0;
   float replica_count_ = 0;  // Summed over the copies.
 };

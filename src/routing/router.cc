@@ -152,11 +152,13 @@ class TreeRouter final : public Router {
       if (found != steps_.end() && found->second.batch == own_batch) WithdrawBatch(found->second);
     });
     AnnounceBatch(step);
-    // The mean link gives a rate that is rather too high, which fills the queues early.
-    if (!step.request.is_optional)
-      batch->SetPace(
-          now, ConvertToDuration(context_.ConvertToLinkSeconds(demand.GetMeanBytes(is_two_call))),
-          expected_duration);
+    if (!step.request.is_optional) {
+      // The mean link gives a rate that is rather too high. That fills the queues early, which pays
+      // only if the layer has prices.
+      const double bytes = surcharges ? demand.GetMeanBytes(is_two_call) : peak_bytes;
+      batch->SetPace(now, ConvertToDuration(context_.ConvertToLinkSeconds(bytes)),
+                     expected_duration);
+    }
     if (needs_waves) HandleRequest(step.request, now);
     return batch;
   }

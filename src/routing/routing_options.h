@@ -7,7 +7,7 @@ namespace hulmesh {
 struct RoutingOptions {
   // Deviation of the logarithm of each link's cost. It makes loads smooth in the prices; more noise
   // lengthens trees.
-  float link_noise = 0.12F;
+  float link_noise = 0.1F;
   // Weighted round robin: the share of its cost that a link costs more for each recent use. More
   // makes paths take turns that are not ties.
   float turn_cost = 0.05F;
@@ -31,9 +31,9 @@ struct RoutingOptions {
   float averaged_token_count = 3;
 
   // Tokens that the sources send to the root, and that its solver routes. More delay the feedback.
-  float sample_size = 8192;
+  float sample_size = 12288;
   // Size of the solver's gradient step number n, times the square root of n.
-  float solver_gain = 0.44F;
+  float solver_gain = 0.52F;
   // A layer's earlier prices count as this many steps of the solver.
   float known_batch_count = 32;
 
