@@ -203,7 +203,7 @@ def test_trace_that_is_rewritten_during_run_has_no_effect(hulmesh_path, tmp_path
     np.save(tmp_path / "trace.npy", TRACE)
     command = [hulmesh_path, "plan", "--trace", "trace.npy", *TRACE_FLAGS, "--steps", 2000]
     with subprocess.Popen(map(str, command), cwd=tmp_path, stdout=subprocess.PIPE) as process:
-        # The rest of the output exceeds the pipe's buffer, so the run cannot end before the rewrite.
+        # The remaining output exceeds the pipe's buffer, so the run cannot end earlier.
         assert process.stdout.readline().startswith(b"step   0")
         (tmp_path / "trace.npy").write_bytes(b"")
         assert b"2000 run" in process.stdout.read()

@@ -169,6 +169,7 @@ class TreeRouter final : public Router {
   }
 
   void SortBackupHolders(int layer, std::span<MachineId> candidates) override {
+    if (!IsAdaptive()) return;  // Static weights are tuned for the default holders.
     if (const std::shared_ptr<const Bytes>& surcharges = layers_[layer].surcharges) {
       SortHolders(CostCache().GetCosts(context_, surcharges), kMaxPricedHolderRatio, candidates);
     }
