@@ -129,12 +129,12 @@ std::string FormatStatusText(const json& document) {
   }
   text += fmt::format("Links      {} degraded, {} down between members\n",
                       document["degraded_links"].size(), document["down_links"].size());
-  text += fmt::format("Steps      {} decided, {} in flight; {} failed under this root\n",
+  text += fmt::format("Steps      {} decided, {} in flight; {} failed in all\n",
                       get_text("decided_step_count"), get_text("pending_step_count"),
                       get_text("failed_step_count"));
   text += FormatStepTimes(document);
-  text += fmt::format("Tokens     {} under this root, of which {} refused\n",
-                      get_text("token_count"), get_text("refused_token_count"));
+  text += fmt::format("Tokens     {} in all, of which {} refused\n", get_text("token_count"),
+                      get_text("refused_token_count"));
   text += fmt::format("Results    {} with fewer than {} copies, {} lost, {} unclaimed\n",
                       get_text("under_replicated_result_count"), get_text("copy_count"),
                       get_text("lost_result_count"), get_text("unclaimed_result_count"));
