@@ -25,7 +25,7 @@ Sizes and times are from a prototype, on rows of 1,024 values in the cache of on
 
 The entropy is 10.50. A step has 3.2 million encodes and decodes, so every library would cost more CPU
 time than it saves in transport. The fourth level gains little on Gaussian rows, but 0.12 to 0.15 bit on
-heavy-tailed and real ones. Rows of three real models gave 10.7 to 11.3 bits.
+heavy-tailed rows and on a real residual stream. Rows of three real models gave 10.7 to 11.3 bits.
 
 ## What each kind of row gains
 
