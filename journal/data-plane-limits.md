@@ -66,6 +66,21 @@ flight. On 128 machines with idle CPUs, limits of 146 and 96 tokens changed neit
 the memory. In the simulator, the limit and the four priorities together moved `reference`, `uniform` and `balanced` on 4x4x8 by
 -3% to +1%.
 
+A step first counted as long from 250 ms on, and `balanced` still took 6.4 GB in five steps on a starved host.
+From 100 ms on, it took 4.8 GB in three steps, which is no like-for-like comparison. In the simulator on 4x4x8,
+with 150 and 293 tokens, the lower threshold changed no step by more than 1%.
+
+## Result
+
+One run each of six steps on 512 processes, at load averages of 140 to 250. They show that the CPUs are the limit, and no more.
+
+| Case | Step, s | Time ratio p50 | CPU s, with the start |
+|---|---|---|---|
+| `reference`; again | 1.05 to 1.50; 1.87 to 2.65 | 1.16; 1.89 | 175; 176 |
+| with `--no-fsync` | 0.97 to 2.09 | 0.95 | 164 |
+| with `--compression off` | 1.23 to 1.34 | 1.13 | 193 |
+| `balanced` | 1.16 to 1.93 | 7.7 | 137 |
+
 ## Wrong guesses
 
 - **Fewer rounds would save a third.** A round's fixed 120 us, times 170 rounds and 512 nodes, is 10 s.

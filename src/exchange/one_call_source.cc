@@ -8,7 +8,7 @@ constexpr std::size_t kWindowBytes = 1 << 20;
 // A step is long if its links need several round trips of a token. Half of its batch is then in
 // flight only if the machines are behind the router's pace, and more would only lengthen the
 // queues. Measurements: journal/data-plane-limits.md.
-constexpr Duration kLongStepDuration = std::chrono::milliseconds(250);
+constexpr Duration kLongStepDuration = std::chrono::milliseconds(100);
 constexpr int kLongStepLatencyCount = 100;
 constexpr std::uint32_t kMinWindowTokenCount = 64;
 // The wait for a worker doubles between these.
