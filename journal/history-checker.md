@@ -191,6 +191,10 @@ The checker of commit `9abfe96` against the program and package of `fbe2bc7`, wi
 
 Later versions of the checker need `load_fn`, which that package lacks.
 
+The power loss has its control on the new code. With `--no-fsync`, all 123 fetches after 2 power losses gave `ResultLost`; with the default, all
+347 after 5 returned the acknowledged rows. The first version mounted the same image again, and on a busy host got the stopped file system
+back, probably because another mount namespace still had it. It now mounts a copy.
+
 ### Rules that were wrong for the new protocol
 
 - **Experts are not dead while etcd is.** The outage of `etcd_majority` meant "no machine can serve", which held while nothing was returned

@@ -120,11 +120,14 @@ callers, or of a rule.
 |---|---|
 | **A step pairs position 1 with position 0** (1 of 3,100 seeds) | `synchronize` skips only if the latest call has failed, and the client took the call that was retired last for the latest. A rejected call retires at once, while earlier, committed calls may still wait for a fetch. |
 | **A term from a worker that the job has not accepted** (1 of 4,100) | A machine that caught up after its eviction served with its cached worker, although the log had it detached. The job had started without it, and would have accepted a successor too. |
+| A rank is lost with no fault at all (1 of 18) | After `synchronize`, a client learns of the start from one node and submits to all. A node whose log lagged took that for a protocol error and closed the connection. The checker had excused it in tens of thousands of seeds, since a closed connection explains a lost rank; it showed only as a hang in another run. A node may now close no valid client. |
 | A client restarts its numbering at 0, and is then rejected for good (1 of 1,000) | While it joined through one rank, it believed the last state that another, cut-off rank had sent. |
 | A client is rejected for good by a paused and evicted root | A rejection needs no log entry, so it was sent without the write that would have failed. |
+| The root stops, or a link is reset (1 of 2,000) | A source sent an empty sample to the router, which rejected it as corrupt. |
 | The root crashes | A joiner that had left one of its ranks was erased from a superseded job, while its other rank still named it. |
 | A replacement is rejected in favor of its dead predecessor | Twice: a restarted node had not yet declared the old client gone; and the position at which a worker connected came from lagging nodes. |
 | A job starts without a model id, and the next worker fails a step | No worker was attached at that moment, or the clients' ids differed. |
+| Thousands of epochs without a step (2 of 8,000) | A drain request reached the root while it wrote an epoch. The adoption of that epoch forgot the change but not the request for another epoch, during whose write the repeated request arrived. The first guess, opposing requests for one machine, was wrong. |
 | Unclaimed results expire up to an eighth too early | The serving time of a step lagged by up to one interval of the log's clock. |
 
 ### Rules that had to change
@@ -150,7 +153,34 @@ one job. Three changes followed.
 One bug was replaced. Resubmitting after a reconnection had no effect, because the rank's first index also prevents it; recomputing
 finished tokens in a new epoch breaks the same promise.
 
-@PLANTED@
+Of seeds 0-599, before callers could be late within a pass. A crash ends a campaign, so it counts once.
+
+| Bug of `bugs.toml` | Seeds | First report |
+|---|---|---|
+| `join_without_failure` | 93 | `pairing` |
+| `resume_uninformed` | 154 | `pairing` |
+| `run_before_start` | 2 | `pairing` |
+| `timeout_announces_join` | 11 | `pairing` |
+| `return_after_restart` | 0 |  |
+| `count_late_reply` | 1 | `crash` |
+| `accept_new_owner` | 29 | `P1` |
+| `accept_other_model` | 8 | `P1` |
+| `serve_before_load` | 48 | `P1` |
+| `retire_early` | 30 | `P1` |
+| `switch_before_load` | 123 | `placement` |
+| `recompute_finished_tokens` | 20 | `early outputs` |
+| `reuse_index_of_joiner` | 2 | `availability` |
+| `ignore_seal_epoch` | 35 | `P4` |
+| `seal_before_reading_log` | 19 | `P4` |
+| `confirm_with_earlier_sync` | 146 | `P4` |
+| `truncate_for_absent_holder` | 1 | `P4` |
+| `write_unconditionally` | 1 | `crash` |
+| `expire_without_receipt` | 240 | `P4` |
+| `accept_stale_epoch` | 5 | `P1` |
+
+`return_after_restart` needs a caller that has an open, failed call and has neither waited for it nor made its next one. No simulated caller
+ever paused within a pass. With such pauses, 1 of seeds 0-1999 finds it, so this remains the campaign's weakest spot, with
+`truncate_for_absent_holder`.
 
 ## A true wire
 
@@ -158,3 +188,12 @@ The simulator used the rate limiter of real processes, whose burst of 4 ms is 20
 sends frames of at most 1 ms or 32 KiB one after another, and a frame arrives with its last byte. Frames of one record would be exact, but
 a `reference` step has 8 million record hops. The fixed random delays of workload mode (20 us a link, up to 50 us a wake-up) are gone,
 since they exceeded the whole step at that rate.
+
+Against real processes, `--torus 4x4x4 --steps 6` on commit `dba9d2c`, median step time in seconds. The host had 32 cores and, from other work, a
+load average of 56 to 170, so the real steps at the higher rates waited for CPUs. The goal of 15% at three rates is shown at one only.
+
+| `--link-rate` | `bench`, three runs | `simulate` | With `--record-time 3us --sync-latency 10ms` |
+|---|---|---|---|
+| 10Mbit | 1.60, 1.60, 1.63 | 1.54 | 1.54 |
+| 50Mbit | 0.41, 0.41, 0.41 | 0.31 | 0.32 |
+| 200Mbit | 0.32, 0.30, 0.20 | 0.084 | 0.096 |
