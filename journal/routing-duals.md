@@ -68,6 +68,13 @@ The objective for both phases had its gain divided by the square of its weight i
 of 0.7, the busiest link of the recorded trace and `balanced` fell from 0.577 to 0.565 s (compression on). A root mean square of 1.5
 with almost no price for the busier phase gave the recorded trace 0.653 s against 0.688 s at 0.5, but each step towards that added misses of the limit.
 
+## Sources do not start together
+
+All tuning had assumed that they do. With the starts spread over 50 ms in rank order, 22 of 34 steps missed, with a top of 1.21 in first steps and 1.13
+later. The first report then held a quarter of the sources, all on one side of the torus. The root solved for them, and set a pace for a quarter of
+the tokens, so that these sources sent most of their batch on prices for another problem. Now waves carry no prices and no pace while sources keep
+appearing and fewer than 60% have: 3 misses, 1.013 and 0.989. A share of 95% was no better, and costs a round trip whenever some ranks are idle.
+
 ## Holders by price were a mistake
 
 The guess was that a source should back up to whichever neighbor is cheapest, with a margin of 2 against changes. The backups raise the price of
@@ -101,6 +108,27 @@ it is about 1.2 without feedback. Three ways to get that back were built:
 | Smooth weighted round robin among a hot machine's ports, with weights cost^-5 or cost^-2.5, also in the solver | Slow feedback on `reference` and `many_hot`: first steps 0.90 for 0.95, later ones 1.38 for 1.03. Normal feedback: no gain. |
 
 The strong variants change how loads respond to prices, which the controller's one gain cannot follow. Only the weak one is kept, at 5% a use.
+
+## What each part gains in the product
+
+The small set, one change at a time, before the rule for late sources.
+
+| Change | First steps: misses, top | Later steps | Links a token | Busiest link, s |
+|---|---|---|---|---|
+| None | 1, 0.985 | 1, 0.975 | 14.64 | 0.294 |
+| `solver_gain` 0 | 14, 1.285 | 22, 1.110 | 14.67 | 0.320 |
+| `overlap_rms` 0.01 | 2, 0.999 | 1, 0.978 | 14.40 | 0.329 |
+| `lookahead_weight` 0 | 3, 1.031 | 4, 0.998 | 15.13 | 0.301 |
+| `candidate_count` 1 (a quarter less CPU time) | 2, 1.009 | 1, 0.988 | 15.04 | 0.304 |
+| `prior_exponent` 0 | 3, 1.019 | 0, 0.971 | 14.64 | 0.295 |
+| Only the backlog follows reports, not the levels | 1, 0.997 | 2, 0.980 | 14.62 | 0.298 |
+| `turn_cost` 0 | 1, 0.996 | 0, 0.979 | 14.65 | 0.293 |
+| `link_noise` 0.03 | 1, 0.987 | 1, 0.981 | 14.53 | 0.292 |
+| `elasticity` 1.5; 6 | 7, 1.072; 2, 1.001 | 16, 1.068; 2, 0.982 | | 0.305; 0.297 |
+| `min_wave_milliseconds` 20 | 2, 1.007 | 0, 0.983 | 14.63 | 0.297 |
+| 4 ms a hop for 1.5 | 10, 1.131 | 23, 1.169 | 14.68 | 0.317 |
+
+Round robin and noise can replace each other here. The lag is what matters most after the solver.
 
 ## Other things that did not help
 

@@ -4,9 +4,9 @@
 
 #include "routing/router.h"
 
-// The messages between routers, on the edges of the spanning tree. A source with a long step sends a
-// Request up. The root then sends Waves down, and each machine answers each with one Report, when it
-// has those of its children.
+// The messages between routers, on the edges of the spanning tree. A source with a long step sends
+// a Request up. The root then sends Waves down, and each machine answers each with one Report, when
+// it has those of its children.
 namespace hulmesh {
 
 inline constexpr std::uint32_t kMaxWavesInFlight = 4;
@@ -20,10 +20,11 @@ struct Request {
   RoutingStepId step;
   std::uint16_t layer = 0;
   bool is_two_call = false;
-  // The source has sent its tokens at once, and only the layer's later steps would gain. Any machine
-  // may drop such a request.
+  // The source has sent its tokens at once, and only the layer's later steps would gain. Any
+  // machine may drop such a request.
   bool is_optional = false;
-  HULMESH_FIELDS(step, layer, is_two_call, is_optional)
+  std::uint16_t source_count = 0;  // The ranks of the step. Those with small batches never report.
+  HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count)
 };
 
 struct Wave {
@@ -55,7 +56,7 @@ struct SourceSample {
 struct Report {
   RoutingStepId step;
   std::uint32_t wave = 0;
-  Bytes counters;  // A result of PackIntegers for the values of CounterLayout.
+  Bytes counters;                     // A result of PackIntegers for the values of CounterLayout.
   std::vector<SourceSample> samples;  // Of the batches that have begun.
   HULMESH_FIELDS(step, wave, counters, samples)
 };
@@ -77,7 +78,9 @@ class CounterLayout {
   // The index of the change in the step's number of tokens.
   static constexpr std::uint32_t kTokenCountIndex = kCountedWaveCount;
   // Returns the index of the count of tokens that were routed on the prices of `wave`.
-  static constexpr std::uint32_t GetRoutedIndex(std::uint32_t wave) { return wave % kCountedWaveCount; }
+  static constexpr std::uint32_t GetRoutedIndex(std::uint32_t wave) {
+    return wave % kCountedWaveCount;
+  }
 
   explicit CounterLayout(int link_id_count) : link_id_count_(link_id_count) {}
 

@@ -139,7 +139,7 @@ class TreeRouter final : public Router {
     Step& step = GetStep(id);
     if (step.batch != nullptr) WithdrawBatch(step);
     step.request = {id, static_cast<std::uint16_t>(request.layer), is_two_call,
-                    is_optional || !needs_waves};
+                    is_optional || !needs_waves, static_cast<std::uint16_t>(source_count)};
     step.expiry_time = step.request.is_optional ? now + kShortStepLifetime : now;
     // A token of the sample has about one byte per slot, and the root has several links.
     const double sample_size =

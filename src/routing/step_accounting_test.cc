@@ -157,6 +157,23 @@ TEST(AdaptivePolicyTest, SendsWithinTheTimeOfTheBusiestLinkAlsoIfSourcesStartLat
   }
 }
 
+TEST(AdaptivePolicyTest, FirstSourcesToStartDoNotDecideThePrices) {
+  const ClusterConfig config = MakeConfig(MakeTorus({4, 4, 8}));
+  std::mt19937 random(1);
+  std::vector<std::vector<ExpertId>> batches(config.GetMachineCount(),
+                                             std::vector<ExpertId>(std::size_t{100} * kTopK));
+  for (std::vector<ExpertId>& batch : batches) {
+    for (ExpertId& expert : batch) expert = static_cast<ExpertId>(random() % kExpertCount);
+  }
+  const auto measure_busiest_link = [&](int skew_milliseconds) {
+    StepAccounting accounting(config, {.start_skew = std::chrono::milliseconds(skew_milliseconds)});
+    const PlannedTraffic traffic = accounting.RunStep(
+        0, std::vector<std::span<const ExpertId>>(batches.begin(), batches.end()));
+    return static_cast<double>(std::ranges::max(traffic.combine_bytes));
+  };
+  EXPECT_LT(measure_busiest_link(50), 1.08 * measure_busiest_link(0));
+}
+
 TEST(AdaptivePolicyTest, ShortStepsAreSentAtOnceAndImproveOnTheirLayersPrices) {
   ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
   config.link_bytes_per_second = 0;

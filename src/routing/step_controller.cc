@@ -21,6 +21,8 @@ constexpr int kPriorBatchCount = 8;
 constexpr double kMinCorrectedRoundTripCount = 5;
 // The layer's prices are stored when no token can follow new ones, and this share is reported.
 constexpr float kMinLearnedShare = 0.75F;
+// Waves carry no prices while sources keep starting, and fewer than this share of them have.
+constexpr float kMinStartedShare = 0.6F;
 // A step whose sources send nothing during this many waves is left alone.
 constexpr int kMaxIdleReportCount = 16;
 
@@ -66,7 +68,9 @@ void StepController::HandleReport(std::span<const std::int32_t> counters,
   const std::uint32_t wave = next_report_++;
   round_trip_time_ = now - waves_[wave].time;
   for (const SourceSample& sample : samples) AddSample(sample);
-  if (!samples.empty() && is_priced_) ScheduleSolver(now);
+  has_new_sources_ = !samples.empty();
+  source_count_ += samples.size();
+  if (is_priced_ && sampled_batch_token_count_ > solved_batch_token_count_) ScheduleSolver(now);
 
   token_count_ += static_cast<float>(counters[CounterLayout::kTokenCountIndex]);
   LinkObjective::Progress progress;
@@ -89,13 +93,14 @@ void StepController::HandleReport(std::span<const std::int32_t> counters,
     const float noise_count = context_.options.averaged_token_count *
                               static_cast<float>(context_.graph->GetUsableLinkCount());
     const float weight =
-        IsSolving() ? 0 : std::min(0.4F, report_token_count / (report_token_count + noise_count));
+        IsSolving() || IsAwaitingSources()
+            ? 0
+            : std::min(0.4F, report_token_count / (report_token_count + noise_count));
     auto [phase_loads, overlapped_loads] = objectives_->ScaleLoads(loads_);
     AddUnplannedLoads(phase_loads, overlapped_loads);
     objectives_->phase.ApplyReportedLoads(std::move(phase_loads), progress, weight);
     objectives_->overlap.ApplyReportedLoads(std::move(overlapped_loads), progress, weight);
   }
-  has_new_sources_ = !samples.empty();
   if (!objectives_ || token_count_ <= 0 || idle_report_count_ >= kMaxIdleReportCount) {
     is_sending_finished_ = true;
   }
@@ -122,6 +127,7 @@ void StepController::ScheduleSolver(Time now) {
     }
     objectives_.emplace(context_, levels_.phase.empty() ? prior : levels_);
   }
+  if (IsAwaitingSources()) return;
   const bool is_short = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) <=
                         kMinCorrectedRoundTripCount * ConvertToSeconds(round_trip_time_);
   if ((is_short || request_.is_optional) && solver_token_limit_ == 0 &&
@@ -162,6 +168,13 @@ std::optional<Wave> StepController::Poll(Time now) {
 
 Time StepController::GetNextDeadline() const {
   return std::min(IsSolving() ? solver_time_ : kNever, GetNextWaveTime());
+}
+
+// The first sources to start are often neighbors. Prices and a pace for them alone would be worse
+// than those that they have.
+bool StepController::IsAwaitingSources() const {
+  return has_new_sources_ && static_cast<float>(source_count_) <
+                                 kMinStartedShare * static_cast<float>(request_.source_count);
 }
 
 double StepController::GetMinWaveSeconds() const {
@@ -230,7 +243,7 @@ LinkObjective::Progress StepController::PredictProgress(Time now) const {
 Wave StepController::MakeWave(Time now) {
   Wave wave{.step = request_.step, .layer = request_.layer, .number = next_wave_};
   WaveRecord record{.time = now};
-  if (token_count_ > 0) {
+  if (token_count_ > 0 && (is_sending_finished_ || !IsAwaitingSources())) {
     UpdateExpectedSeconds();
     LinkObjective::Progress progress = PredictProgress(now);
     // Sources that are behind do not exceed their normal rate, which is already above the links'.

@@ -43,6 +43,7 @@ class StepController {
   [[nodiscard]] bool IsSolving() const {
     return objectives_ && solver_.GetRoutedCount() < solver_token_limit_;
   }
+  [[nodiscard]] bool IsAwaitingSources() const;
   [[nodiscard]] double GetMinWaveSeconds() const;
   // Returns kNever if the wave must wait for a report or for the solver.
   [[nodiscard]] Time GetNextWaveTime() const;
@@ -70,6 +71,7 @@ class StepController {
   Duration round_trip_time_{};
   bool is_sending_finished_ = false;
   bool has_new_sources_ = false;  // In the last report, so more may be about to start.
+  std::size_t source_count_ = 0;
   int idle_report_count_ = 0;
 
   DemandEstimate demand_;
