@@ -209,3 +209,4 @@ back, probably because another mount namespace still had it. It now mounts a cop
 |---|---|
 | Two steps after a link was slowed, `status` showed it with 45-88% of the busiest link's bytes | First guess: the router, since its weight was already 10. But 11,597 bytes at that rate take 0.19 s, and no step took over 0.11 s. The loads were those of a step before the fault: they were refreshed only every 0.46 s. |
 | `status` showed no bytes on any link | A step that spanned an epoch forgot its loads, and marking a link as slow starts an epoch. |
+| One `availability` violation in `rank_a_process`, on commit `f73b278` | The checker: `drained_crash` had not declared the join of the returning client. The same seed passes with the declaration. |
