@@ -49,6 +49,8 @@ void Leadership::HandleLinkStatesChanged() {
 }
 
 void Leadership::SetDrained(const MachineSet& machines, bool is_drained) {
+  // A request is repeated in each epoch, also in the one that is being written.
+  if (own_epoch_ > state_.record.epoch) return;
   drained_ = is_drained ? drained_ | machines : drained_ - machines;
   if (scheduler_) scheduler_->RequestEpoch(now_);
 }

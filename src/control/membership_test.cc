@@ -114,6 +114,23 @@ TEST_F(MembershipTest, DrainedRootHandsOverAndStaysDrainedAfterRestart) {
   EXPECT_EQ(machines[4]->state.view.drained, drained);
 }
 
+TEST_F(MembershipTest, AnswersDrainRequestsThatArriveDuringAnEpochChange) {
+  for (int tick_count = 0; tick_count < 40; ++tick_count) {
+    const Epoch first_epoch = machines[4]->state.record.epoch;
+    // Machine 0 is the root, so its request is repeated without a delay.
+    for (const MachineId requester : {4, 0}) {
+      const MachineSet drained(std::array{static_cast<MachineId>(requester + 1)});
+      machines[requester]->control.ForwardToRoot(
+          1, EncodeClientMessage(DrainRequest{1, drained, tick_count % 2 == 0}));
+      RunFor(tick_count * kTick);
+    }
+    RunFor(std::chrono::seconds(1));
+    ASSERT_EQ(machines[4]->replies.size(), tick_count + 1);
+    ASSERT_EQ(machines[0]->replies.size(), tick_count + 1);
+    EXPECT_LE(machines[4]->state.record.epoch - first_epoch, 2) << tick_count;
+  }
+}
+
 // The slab is the plane x=3 of a 4x4x4 torus.
 class SlabTest : public testing::Test, public TestCluster {
  protected:
