@@ -46,7 +46,7 @@ std::vector<Fault> FindExistingFaults(const StateDirectory& state_directory,
 }
 
 ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const MachineId> ranks,
-                                ExpertHost& experts, WeightSlots& slots) {
+                                BenchExperts& experts, WeightSlots& slots) {
   ClientOptions options{.ranks{ranks.begin(), ranks.end()}};
   if (static_cast<int>(ranks.size()) < config.GetMachineCount()) {
     options.world.resize(config.GetMachineCount());
@@ -85,7 +85,7 @@ std::size_t GetConcurrency(const ClusterConfig& config, const BenchOptions& opti
 
 class BenchRun {
  public:
-  BenchRun(const StateDirectory& state_directory, const Scenario& scenario, ExpertHost& experts,
+  BenchRun(const StateDirectory& state_directory, const Scenario& scenario, BenchExperts& experts,
            const BenchOptions& options)
       : state_directory_(state_directory),
         scenario_(scenario),
@@ -226,8 +226,9 @@ class BenchRun {
     // A source can follow a change later than the node that reported it.
     std::vector others{placements_[interval], placements_[interval + 2]};
     std::erase(others, placements_[interval + 1]);
-    const CheckResult check = step.CheckResults(*placements_[interval + 1], others, bounds,
-                                                std::bind_front(&ExpertHost::GetOutput, &experts_));
+    const CheckResult check =
+        step.CheckResults(*placements_[interval + 1], others, bounds,
+                          std::bind_front(&BenchExperts::GetOutput, &experts_));
     record.results = check.counts;
     const auto add_error = [&](const std::string& text) {
       report_.AddError(fmt::format("step {}: {}", record.step, text));
@@ -310,7 +311,7 @@ class BenchRun {
   const StateDirectory& state_directory_;
   const Scenario& scenario_;
   const ClusterConfig& config_;
-  ExpertHost& experts_;
+  BenchExperts& experts_;
   const BenchOptions& options_;
   std::size_t concurrency_;  // The limit on steps in flight.
   std::vector<MachineId> ranks_;
@@ -340,7 +341,7 @@ class BenchRun {
 }  // namespace
 
 RunReport RunBench(const StateDirectory& state_directory, const Scenario& scenario,
-                   ExpertHost& experts, const BenchOptions& options) {
+                   BenchExperts& experts, const BenchOptions& options) {
   return BenchRun(state_directory, scenario, experts, options).Run();
 }
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "bench/expert_host.h"
+#include "bench/bench_experts.h"
 #include "io/state_directory.h"
 #include "workload/run_report.h"
 
@@ -30,6 +30,6 @@ struct BenchOptions {
 // checks every token. On a cluster of several hosts, each host runs the same scenario for its own
 // ranks. `scenario` must outlive the result. Throws Error if the cluster cannot be used.
 [[nodiscard]] RunReport RunBench(const StateDirectory& state_directory, const Scenario& scenario,
-                                 ExpertHost& experts, const BenchOptions& options);
+                                 BenchExperts& experts, const BenchOptions& options);
 
 }  // namespace hulmesh

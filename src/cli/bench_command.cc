@@ -63,7 +63,7 @@ class BenchCommand {
     if (!python_.function.empty() && !flags_.WasGiven("--expert-mode")) {
       scenario.config.expert_mode = ExpertMode::kClient;
     }
-    const std::unique_ptr<ExpertHost> experts = MakeExpertHost(scenario.config);
+    const std::unique_ptr<BenchExperts> experts = MakeExpertHost(scenario.config);
     ShowProgress(fmt::format("starting {} machines", scenario.config.GetMachineCount()));
     const Time start_time = ReadClock();
     const TemporaryCluster cluster(scenario.config);
@@ -72,18 +72,18 @@ class BenchCommand {
   }
 
  private:
-  [[nodiscard]] std::unique_ptr<ExpertHost> MakeExpertHost(const ClusterConfig& config) const {
-    if (python_.function.empty()) return MakeBuiltinExpertHost(config);
+  [[nodiscard]] std::unique_ptr<BenchExperts> MakeExpertHost(const ClusterConfig& config) const {
+    if (python_.function.empty()) return MakeBuiltinExperts(config);
     Require(config.expert_mode == ExpertMode::kClient,
             "--expert {} needs a cluster with --expert-mode client", python_.function);
     Require(config.host_indexes.empty(),
             "--expert {} needs a cluster on one host, where its outputs can be recorded",
             python_.function);
-    return MakePythonExpertHost(config, python_);
+    return MakePythonExperts(config, python_);
   }
 
   int RunOnCluster(const StateDirectory& state_directory, const Scenario& scenario,
-                   ExpertHost& experts, double start_seconds) {
+                   BenchExperts& experts, double start_seconds) {
     const ClusterConfig& config = scenario.config;
     ShowProgress("");
     fmt::print("{} on {}: {} machines, policy {}, link rate {}, hidden size {}\n",

@@ -14,7 +14,7 @@ constexpr CallIndex kCallCount = 3;
 constexpr std::uint32_t kTokenCount = 40;
 
 // Interleaves single frames, polls, replies and faults at random.
-class ExchangeTest : public testing::TestWithParam<int>, public TestCluster {
+class ExchangeTest : public testing::TestWithParam<int>, public ExchangeCluster {
  public:
   ExchangeTest() { runs_automatically = false; }
 

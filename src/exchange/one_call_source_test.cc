@@ -14,9 +14,9 @@ using testing::Pair;
 using testing::SizeIs;
 using Result = TestMachine::Result;
 
-constexpr CallId kCall{TestCluster::kJob, 0};
+constexpr CallId kCall{ExchangeCluster::kJob, 0};
 
-class OneCallSourceTest : public testing::Test, public TestCluster {
+class OneCallSourceTest : public testing::Test, public ExchangeCluster {
  public:
   void ExpectResult(const Result& result) {
     EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, result)));

@@ -87,14 +87,14 @@ class TestMachine final : public ExchangeHost, public ResultWriter {
 // For tests: a ring of 8 machines that share one registry, with a job on all of them. Expert e is
 // on machines 2e + 1 and 2e + 2, so machine 0 prefers 1 for expert 0, and 3 for expert 1. Its term
 // is the weight times the index of its host, so a sum shows which hosts served it.
-class TestCluster {
+class ExchangeCluster {
  public:
   static constexpr ConnectionId kCaller = 1;
   static constexpr ConnectionId kWorker = 2;
   static constexpr JobId kJob = 1;
   static constexpr int kMachineCount = 8;
 
-  TestCluster() {
+  ExchangeCluster() {
     config.expert_count = 2;
     config.top_k = 2;
     config.policy = Policy::kDimensionOrder;

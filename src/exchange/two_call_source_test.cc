@@ -11,10 +11,10 @@ using testing::Pair;
 using testing::SizeIs;
 using Result = TestMachine::Result;
 
-constexpr CallId kCall{TestCluster::kJob, 0};
+constexpr CallId kCall{ExchangeCluster::kJob, 0};
 
 // Rank 0 has one token for both experts.
-class TwoCallSourceTest : public testing::Test, public TestCluster {
+class TwoCallSourceTest : public testing::Test, public ExchangeCluster {
  public:
   TwoCallSourceTest() {
     StartWorkers({1, 3});

@@ -102,7 +102,7 @@ bool HeartbeatChannel::SleepUntil(Time deadline) {
 
 void HeartbeatChannel::ReceiveDatagrams(const FileDescriptor& socket) {
   for (int count = 0; count < kMaxReceiveCount; ++count) {
-    Heartbeat heartbeat;
+    LinkHeartbeat heartbeat;
     const ssize_t size = recv(socket.Get(), &heartbeat, sizeof(heartbeat), MSG_TRUNC);
     if (size < 0) return;
     if (size != sizeof(heartbeat) || heartbeat.session == 0) continue;
@@ -114,7 +114,7 @@ void HeartbeatChannel::ReceiveDatagrams(const FileDescriptor& socket) {
   }
 }
 
-void HeartbeatChannel::SendHeartbeat(Port port, Heartbeat heartbeat) const {
+void HeartbeatChannel::SendHeartbeat(Port port, LinkHeartbeat heartbeat) const {
   const LinkState& link = links_[port];
   heartbeat.session = link.session;
   if (heartbeat.session == 0 || !link.addresses) return;

@@ -13,7 +13,7 @@
 namespace hulmesh {
 
 // The content of a datagram between neighbors.
-struct Heartbeat {
+struct LinkHeartbeat {
   std::uint32_t session = 0;  // Of the link. It tells the port, and keeps strangers out.
   std::uint8_t interval_milliseconds = 0;  // Until the next one; 0 unless they are periodic.
   std::uint8_t is_wake_up = 0;
@@ -34,7 +34,7 @@ class HeartbeatChannel {
   static constexpr Duration kActiveInterval = std::chrono::milliseconds(40);
   static constexpr Duration kIdleInterval = std::chrono::milliseconds(100);
 
-  using Handler = std::function<void(Port, const Heartbeat&)>;
+  using Handler = std::function<void(Port, const LinkHeartbeat&)>;
 
   // Binds the UDP ports with the numbers of the node's TCP ports. Throws IoError.
   HeartbeatChannel(const PortAddresses& addresses, Handler handler);
@@ -70,7 +70,7 @@ class HeartbeatChannel {
 
   void ReceiveDatagrams(const FileDescriptor& socket);
   // Fills in the session. Called by both threads.
-  void SendHeartbeat(Port port, Heartbeat heartbeat) const;
+  void SendHeartbeat(Port port, LinkHeartbeat heartbeat) const;
   // Returns the time from which the link needs heartbeats.
   [[nodiscard]] Time GetDueTime(Port port) const;
   // Called by both threads. Neither passes a time after that of the next due heartbeat.

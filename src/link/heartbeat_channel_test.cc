@@ -27,7 +27,7 @@ class HeartbeatChannelTest : public testing::Test {
   }
   [[nodiscard]] HeartbeatChannel MakeSender(bool uses_tcp) const {
     const LinkAddresses link{MakeAddress(2), MakeAddress(1), uses_tcp};
-    return {{link, link}, [](Port, const Heartbeat&) {}};
+    return {{link, link}, [](Port, const LinkHeartbeat&) {}};
   }
 
   // Returns the ports of at least `count` heartbeats, unless the test's timeout comes first.
@@ -44,9 +44,9 @@ class HeartbeatChannelTest : public testing::Test {
 
   const std::uint64_t bits_ = DrawRandomBits();
   std::vector<Port> ports_;
-  Heartbeat latest_heartbeat_;
+  LinkHeartbeat latest_heartbeat_;
   HeartbeatChannel receiver_{{LinkAddresses{MakeAddress(1), MakeAddress(2)}},
-                             [this](Port port, const Heartbeat& heartbeat) {
+                             [this](Port port, const LinkHeartbeat& heartbeat) {
                                ports_.push_back(port);
                                latest_heartbeat_ = heartbeat;
                              }};
@@ -84,7 +84,7 @@ TEST_F(HeartbeatChannelTest, IgnoresDatagramsWithoutTheSessionOfALink) {
        {Bytes{}, Bytes{5, 0, 0, 0}, Bytes(8, 0), Bytes(8, 2), Bytes(100, 1)}) {
     SendDatagram(socket, MakeAddress(1), datagram);
   }
-  SendDatagram(socket, MakeAddress(1), ViewAsBytes(Heartbeat{.session = 7}));
+  SendDatagram(socket, MakeAddress(1), ViewAsBytes(LinkHeartbeat{.session = 7}));
   EXPECT_THAT(ReceivePorts(1), testing::ElementsAre(1));
 }
 

@@ -166,7 +166,7 @@ LinkConnector::Demands LinkSet::GetDemands() const {
   return demands;
 }
 
-void LinkSet::HandleHeartbeat(Port port, const Heartbeat& heartbeat) {
+void LinkSet::HandleHeartbeat(Port port, const LinkHeartbeat& heartbeat) {
   const Time now = ReadClock();
   node_.GetLinkMonitor().RecordHeartbeat(heartbeat.session, now,
                                          heartbeat.interval_milliseconds * 1ms);

@@ -46,7 +46,7 @@ class LinkSet {
 
  private:
   [[nodiscard]] LinkConnector::Demands GetDemands() const;
-  void HandleHeartbeat(Port port, const Heartbeat& heartbeat);
+  void HandleHeartbeat(Port port, const LinkHeartbeat& heartbeat);
   void PublishSessions();
   void WakeNeighbors();
   // Returns false if a socket is full, which only the next round can wait for.

@@ -33,7 +33,7 @@ class NodeConnection {
   SimulatedCluster& cluster_;
   const MachineId machine_;
   MessageHandler handle_message_;
-  std::shared_ptr<ClientSocket> socket_;
+  std::shared_ptr<SimulatedSocket> socket_;
   bool is_closed_ = false;
 };
 

@@ -121,7 +121,7 @@ Time SimulatedClient::GetServingTime(std::size_t rank_index) const {
 }
 
 bool SimulatedClient::OpenConnection(std::size_t connection, MachineId machine) {
-  const std::shared_ptr<ClientSocket> socket = cluster_.ConnectClient(machine);
+  const std::shared_ptr<SimulatedSocket> socket = cluster_.ConnectClient(machine);
   if (!socket) return false;
   connections_[connection].socket = socket;
   connections_[connection].open_time = scheduler_.GetTime();

@@ -59,7 +59,7 @@ class SimulatedClient final : private SessionHost {
 
  private:
   struct Connection {
-    std::shared_ptr<ClientSocket> socket;
+    std::shared_ptr<SimulatedSocket> socket;
     OrderedChannel closed_channel;  // A local socket's close is visible before the next connection.
     Time open_time = kNever;
     bool has_sent = false;

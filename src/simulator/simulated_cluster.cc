@@ -83,16 +83,16 @@ void SimulatedCluster::SetDisk(MachineId machine, MemoryDisk disk) {
   disks_[machine].SetSyncsDurable(config_.fsync);
 }
 
-std::shared_ptr<ClientSocket> SimulatedCluster::ConnectClient(MachineId machine) {
+std::shared_ptr<SimulatedSocket> SimulatedCluster::ConnectClient(MachineId machine) {
   if (!processes_[machine]) return nullptr;
-  auto socket = std::make_shared<ClientSocket>();
+  auto socket = std::make_shared<SimulatedSocket>();
   socket->id = ++client_count_;
   socket->machine = machine;
   processes_[machine]->AcceptClient(socket);
   return socket;
 }
 
-void SimulatedCluster::SendToNode(ClientSocket& socket, Bytes bytes) {
+void SimulatedCluster::SendToNode(SimulatedSocket& socket, Bytes bytes) {
   SimulatedProcess* process = FindProcess(socket.machine);
   if (process == nullptr) return;
   TraceMessages(socket, bytes, /*is_from_node=*/false);
@@ -106,7 +106,7 @@ void SimulatedCluster::SendToNode(ClientSocket& socket, Bytes bytes) {
   process->DeliverClientBytes(DrawClientArrivalTime(socket.to_node), socket.id, std::move(bytes));
 }
 
-void SimulatedCluster::CloseSocket(ClientSocket& socket) {
+void SimulatedCluster::CloseSocket(SimulatedSocket& socket) {
   socket.is_closed_by_client = true;
   if (SimulatedProcess* process = FindProcess(socket.machine)) {
     process->DeliverClientClose(DrawClientArrivalTime(socket.to_node), socket.id);
@@ -122,7 +122,7 @@ Time SimulatedCluster::DrawClientArrivalTime(OrderedChannel& channel) {
                                     scheduler_.DrawDuration(options_.max_client_latency));
 }
 
-void SimulatedCluster::TraceMessages(const ClientSocket& socket, ByteView bytes,
+void SimulatedCluster::TraceMessages(const SimulatedSocket& socket, ByteView bytes,
                                      bool is_from_node) {
   if (!scheduler_.IsTracing()) return;
   while (const std::optional<ClientMessageView> message = TakeClientMessage(bytes)) {

@@ -71,14 +71,14 @@ class SimulatedCluster {
   void SetDisk(MachineId machine, MemoryDisk disk);
 
   // Returns nullptr if the machine is down.
-  [[nodiscard]] std::shared_ptr<ClientSocket> ConnectClient(MachineId machine);
-  void SendToNode(ClientSocket& socket, Bytes bytes);
-  void CloseSocket(ClientSocket& socket);
+  [[nodiscard]] std::shared_ptr<SimulatedSocket> ConnectClient(MachineId machine);
+  void SendToNode(SimulatedSocket& socket, Bytes bytes);
+  void CloseSocket(SimulatedSocket& socket);
 
   // For the parts of the simulation.
   [[nodiscard]] Duration DrawSchedulingDelay();
   [[nodiscard]] Time DrawClientArrivalTime(OrderedChannel& channel);
-  void TraceMessages(const ClientSocket& socket, ByteView bytes, bool is_from_node);
+  void TraceMessages(const SimulatedSocket& socket, ByteView bytes, bool is_from_node);
   void HandleProcessError(MachineId machine, const Error& error);
   void ReachPoint(ProtocolPoint point, MachineId machine) const {
     if (on_protocol_point) on_protocol_point(point, machine);

@@ -112,7 +112,7 @@ void SimulatedProcess::SetLinkRate(Port port, double bytes_per_second) {
   WakeAt(scheduler_.GetTime());
 }
 
-void SimulatedProcess::AcceptClient(const std::shared_ptr<ClientSocket>& socket) {
+void SimulatedProcess::AcceptClient(const std::shared_ptr<SimulatedSocket>& socket) {
   clients_.emplace(socket->id, Client{socket});
 }
 
@@ -123,7 +123,7 @@ void SimulatedProcess::CloseAllClients() {
 void SimulatedProcess::SendToClient(ConnectionId client, ByteView bytes) {
   const auto found = clients_.find(client);
   if (found == clients_.end()) return;
-  const std::shared_ptr<ClientSocket>& socket = found->second.socket;
+  const std::shared_ptr<SimulatedSocket>& socket = found->second.socket;
   cluster_.TraceMessages(*socket, bytes, /*is_from_node=*/true);
   scheduler_.ScheduleAt(cluster_.DrawClientArrivalTime(socket->to_client),
                         [socket, messages = Bytes(bytes.begin(), bytes.end())] {
@@ -134,7 +134,7 @@ void SimulatedProcess::SendToClient(ConnectionId client, ByteView bytes) {
 void SimulatedProcess::CloseClient(ConnectionId client) {
   const auto entry = clients_.extract(client);
   if (entry.empty()) return;
-  const std::shared_ptr<ClientSocket>& socket = entry.mapped().socket;
+  const std::shared_ptr<SimulatedSocket>& socket = entry.mapped().socket;
   socket->is_closed_by_node = true;
   scheduler_.ScheduleAt(cluster_.DrawClientArrivalTime(socket->to_client), [socket] {
     if (!socket->is_closed_by_client) socket->on_close();

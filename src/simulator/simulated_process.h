@@ -15,7 +15,7 @@ namespace hulmesh {
 class SimulatedCluster;
 
 // Both ends of one client connection.
-struct ClientSocket {
+struct SimulatedSocket {
   ConnectionId id = 0;
   MachineId machine = 0;
   std::string client_name;
@@ -51,7 +51,7 @@ class SimulatedProcess final : public NodeEnvironment,
   void DeliverClientClose(Time time, ConnectionId client);
 
   void SetLinkRate(Port port, double bytes_per_second);
-  void AcceptClient(const std::shared_ptr<ClientSocket>& socket);
+  void AcceptClient(const std::shared_ptr<SimulatedSocket>& socket);
   void CloseAllClients();
 
  private:
@@ -61,7 +61,7 @@ class SimulatedProcess final : public NodeEnvironment,
     Bytes unconsumed_bytes;
   };
   struct Client {
-    std::shared_ptr<ClientSocket> socket;
+    std::shared_ptr<SimulatedSocket> socket;
     Bytes unconsumed_bytes;
   };
 

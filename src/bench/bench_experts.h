@@ -10,9 +10,9 @@ namespace hulmesh {
 
 // The experts of a benchmark: what the client serves with `--expert-mode client`, and what the
 // checker expects. All methods are thread-safe.
-class ExpertHost {
+class BenchExperts {
  public:
-  virtual ~ExpertHost() = default;
+  virtual ~BenchExperts() = default;
 
   virtual void ServeBatch(const ExpertBatch& batch) = 0;
   // See ExpertOracle.
@@ -30,10 +30,10 @@ struct PythonExpertOptions {
 };
 
 // `config` must outlive the host.
-[[nodiscard]] std::unique_ptr<ExpertHost> MakeBuiltinExpertHost(const ClusterConfig& config);
+[[nodiscard]] std::unique_ptr<BenchExperts> MakeBuiltinExperts(const ClusterConfig& config);
 
 // Throws Error if the function cannot be imported.
-[[nodiscard]] std::unique_ptr<ExpertHost> MakePythonExpertHost(const ClusterConfig& config,
-                                                               const PythonExpertOptions& options);
+[[nodiscard]] std::unique_ptr<BenchExperts> MakePythonExperts(const ClusterConfig& config,
+                                                              const PythonExpertOptions& options);
 
 }  // namespace hulmesh

@@ -4,7 +4,7 @@
 #include <unordered_map>
 
 #include "base/hash.h"
-#include "bench/expert_host.h"
+#include "bench/bench_experts.h"
 #include "bench/python_process.h"
 #include "numeric/float_formats.h"
 
@@ -13,10 +13,9 @@ namespace {
 
 // A function's output may depend on the other rows of its batch, so it cannot be run again for the
 // check. The host records each output instead.
-class PythonExpertHost : public ExpertHost {
+class PythonExperts : public BenchExperts {
  public:
-  PythonExpertHost(const ClusterConfig& config, const PythonExpertOptions& options)
-      : config_(config) {
+  PythonExperts(const ClusterConfig& config, const PythonExpertOptions& options) : config_(config) {
     for (int index = 0; index < options.process_count; ++index) {
       workers_.emplace_back(options, config);
     }
@@ -82,9 +81,9 @@ class PythonExpertHost : public ExpertHost {
 
 }  // namespace
 
-std::unique_ptr<ExpertHost> MakePythonExpertHost(const ClusterConfig& config,
-                                                 const PythonExpertOptions& options) {
-  return std::make_unique<PythonExpertHost>(config, options);
+std::unique_ptr<BenchExperts> MakePythonExperts(const ClusterConfig& config,
+                                                const PythonExpertOptions& options) {
+  return std::make_unique<PythonExperts>(config, options);
 }
 
 }  // namespace hulmesh

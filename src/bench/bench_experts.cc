@@ -1,13 +1,13 @@
-#include "bench/expert_host.h"
+#include "bench/bench_experts.h"
 
 #include "workload/result_checker.h"
 
 namespace hulmesh {
 namespace {
 
-class BuiltinExpertHost : public ExpertHost {
+class BuiltinExperts : public BenchExperts {
  public:
-  explicit BuiltinExpertHost(const ClusterConfig& config)
+  explicit BuiltinExperts(const ClusterConfig& config)
       : config_(config), run_expert_(MakeBuiltinOracle(config)) {}
 
   void ServeBatch(const ExpertBatch& batch) override {
@@ -30,8 +30,8 @@ class BuiltinExpertHost : public ExpertHost {
 
 }  // namespace
 
-std::unique_ptr<ExpertHost> MakeBuiltinExpertHost(const ClusterConfig& config) {
-  return std::make_unique<BuiltinExpertHost>(config);
+std::unique_ptr<BenchExperts> MakeBuiltinExperts(const ClusterConfig& config) {
+  return std::make_unique<BuiltinExperts>(config);
 }
 
 }  // namespace hulmesh
