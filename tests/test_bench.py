@@ -103,8 +103,11 @@ def test_report_is_consistent_with_kernel_link_rate_and_planner(run_report, comp
         assert 0 < measured["bound_ratio"] <= measured["load_ratio"]
         assert measured["overlapped_ratio"] <= measured["time_ratio"]
         assert measured["time_ratio"] == measured["step_seconds"] / measured["ideal_seconds"]
-        for field in ("load_ratio", "overlapped_ratio", "mean_link_bytes", "links_per_token"):
+        for field in ("mean_link_bytes", "links_per_token"):
             assert measured[field] == pytest.approx(planned[field], rel=0.03), field
+        # The busiest link depends on when the prices arrive, and thus on the host's scheduler.
+        for field in ("load_ratio", "overlapped_ratio"):
+            assert measured[field] == pytest.approx(planned[field], rel=0.1), field
 
 
 @pytest.mark.parametrize("moment", ["dispatch", "combine", "commit"])
