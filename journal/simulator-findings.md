@@ -130,6 +130,15 @@ callers, or of a rule.
 | Thousands of epochs without a step (2 of 8,000) | A drain request reached the root while it wrote an epoch. The adoption of that epoch forgot the change but not the request for another epoch, during whose write the repeated request arrived. The first guess, opposing requests for one machine, was wrong. |
 | Unclaimed results expire up to an eighth too early | The serving time of a step lagged by up to one interval of the log's clock. |
 
+### Open violations
+
+Both are on commit `d7f073b`. The causes are read from the traces; no fix has been tried.
+
+| Seed | Report | Probable cause |
+|---|---|---|
+| 200467 | `progress`: the cluster does not become healthy | A paused and evicted root confirms an undrain request from its stale epoch record, which needs no write. The machine stays drained. |
+| 201231 | `P1`: a term from a worker that the job has not accepted | The checker. An evicted machine resumes and gives early outputs from the worker of the run that it knows, with the same model id. The job has meanwhile started again at that call without it, and the step has failed. The checker selects the run by the call's index alone. |
+
 ### Rules that had to change
 
 | Expected wrongly | Why it is no violation |
