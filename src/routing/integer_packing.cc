@@ -70,9 +70,10 @@ void ValidatePackedIntegers(ByteView packed, std::size_t value_count) {
     const bool is_zero_run = header >= kZeroRun;
     const unsigned width = is_zero_run ? 0 : header & ~kZigzag;
     if (is_zero_run) first += (header - kZeroRun) * kBlockSize;
-    Require<CorruptData>(width <= kMaxWidth && width * kBlockSize / 8 < packed.size() && first < value_count,
-                         "packed block at value {} of {} has width={} with {} bytes left", first,
-                         value_count, width, packed.size());
+    Require<CorruptData>(
+        width <= kMaxWidth && width * kBlockSize / 8 < packed.size() && first < value_count,
+        "packed block at value {} of {} has width={} with {} bytes left", first, value_count, width,
+        packed.size());
     packed = packed.subspan(1 + width * kBlockSize / 8);
   }
 }
@@ -98,7 +99,8 @@ void AddPackedIntegers(ByteView packed, std::span<std::int32_t> sums) {
     packed = packed.subspan(byte_count);
     for (std::size_t index = 0; index < std::min(kBlockSize, sums.size() - first); ++index) {
       const std::uint64_t word = LoadUnaligned<std::uint64_t>(bytes + index * width / 8);
-      auto value = static_cast<std::uint32_t>((word >> (index * width % 8)) & ((1ULL << width) - 1));
+      auto value =
+          static_cast<std::uint32_t>((word >> (index * width % 8)) & ((1ULL << width) - 1));
       if ((header & kZigzag) != 0) value = (value >> 1U) ^ (0U - (value & 1U));
       sums[first + index] = static_cast<std::int32_t>(sums[first + index] + value);
     }

@@ -26,7 +26,8 @@ LinkGraph::LinkGraph(const Topology& topology, const NetworkView& view)
     ++usable_link_count_;
     capacities_[link] = ComputeDetouredCapacity(view.link_capacities[link],
                                                 view.link_capacities[GetReverseLink(link)]);
-    if (std::min(view.link_capacities[link], view.link_capacities[GetReverseLink(link)]) < 1) slow_edges_.push_back(link);
+    if (std::min(view.link_capacities[link], view.link_capacities[GetReverseLink(link)]) < 1)
+      slow_edges_.push_back(link);
   }
 
   const std::vector<LinkId> tree = BuildSpanningTree();

@@ -26,15 +26,19 @@ double EstimateDispatchRowBytes(const ClusterConfig& config) {
 }
 
 double EstimateSumBytes(const ClusterConfig& config, int term_count) {
-  return config.compresses_rows && term_count == 1 ? EstimateEncodedRowBytes(DispatchDtype::kBf16, config.hidden_size)
-                                                   : EstimatePartialSumBytes(term_count, config.hidden_size);
+  return config.compresses_rows && term_count == 1
+             ? EstimateEncodedRowBytes(DispatchDtype::kBf16, config.hidden_size)
+             : EstimatePartialSumBytes(term_count, config.hidden_size);
 }
 
 RecordSizes::RecordSizes(const ClusterConfig& config)
-    : dispatch_bytes_(static_cast<float>(kDispatchHeaderBytes + kTypicalRouteBytes + EstimateDispatchRowBytes(config))),
+    : dispatch_bytes_(static_cast<float>(kDispatchHeaderBytes + kTypicalRouteBytes +
+                                         EstimateDispatchRowBytes(config))),
       term_bytes_(static_cast<float>(kCombineHeaderBytes + EstimateSumBytes(config, 1))) {
   for (int term_count = 1; term_count <= config.top_k; ++term_count) {
-    sum_factors_[term_count] = static_cast<float>(kCombineHeaderBytes + EstimateSumBytes(config, term_count)) / term_bytes_;
+    sum_factors_[term_count] =
+        static_cast<float>(kCombineHeaderBytes + EstimateSumBytes(config, term_count)) /
+        term_bytes_;
   }
 }
 

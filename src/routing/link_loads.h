@@ -54,8 +54,9 @@ class LoadScale {
   // Returns the load of the busier phase, which sets the load ratio. Dispatch is scaled as if its
   // payload were that of combine.
   [[nodiscard]] float GetPhaseLoad(const EdgeLoads& loads, LinkId edge) const {
-    return std::max(loads.dispatch[edge] * scaled_dispatch_bytes_ / graph_.GetCapacity(edge),
-                    loads.combine[edge] * term_bytes_ / graph_.GetCapacity(graph_.GetReverseLink(edge)));
+    return std::max(
+        loads.dispatch[edge] * scaled_dispatch_bytes_ / graph_.GetCapacity(edge),
+        loads.combine[edge] * term_bytes_ / graph_.GetCapacity(graph_.GetReverseLink(edge)));
   }
   // Returns the load of both phases on the reverse of `edge`, which sets the step time.
   [[nodiscard]] float GetOverlappedLoad(const EdgeLoads& loads, LinkId edge) const {

@@ -12,7 +12,8 @@ namespace hulmesh {
 class CostCache {
  public:
   // `surcharges` is null, or a result of EncodeSurcharges.
-  std::span<const Cost> GetCosts(const RoutingContext& context, const std::shared_ptr<const Bytes>& surcharges);
+  std::span<const Cost> GetCosts(const RoutingContext& context,
+                                 const std::shared_ptr<const Bytes>& surcharges);
 
  private:
   std::shared_ptr<const LinkGraph> graph_;
@@ -43,7 +44,9 @@ class PacedBatch final : public BatchRouter {
   // Returns up to `quota` of the unsent tokens.
   [[nodiscard]] SourceSample MakeSample(std::size_t quota) const;
   // Sets the surcharges that apply until a relay has any.
-  void SetSurcharges(std::shared_ptr<const Bytes> surcharges) { initial_surcharges_ = std::move(surcharges); }
+  void SetSurcharges(std::shared_ptr<const Bytes> surcharges) {
+    initial_surcharges_ = std::move(surcharges);
+  }
   // Makes the batch follow the prices of `relay` and count its routes there. The destructor calls
   // `on_destruction`.
   void Attach(std::shared_ptr<StepRelay> relay, std::function<void()> on_destruction);
@@ -58,7 +61,7 @@ class PacedBatch final : public BatchRouter {
   RoutingContext& context_;
   CostCache& unpriced_costs_;
   const BatchRequest request_;
-  std::vector<std::uint32_t> tokens_;  // In the order of sending.
+  std::vector<std::uint32_t> tokens_;          // In the order of sending.
   std::vector<std::uint32_t> padding_tokens_;  // Unsent.
   std::size_t sent_count_ = 0;
 

@@ -29,7 +29,8 @@ struct StepObjectives {
   [[nodiscard]] std::vector<float> CombineLevels(const std::vector<float>& phase_levels,
                                                  const std::vector<float>& overlap_levels) const;
   // Returns the loads of `phase` and of `overlap`.
-  [[nodiscard]] std::pair<std::vector<float>, std::vector<float>> ScaleLoads(const EdgeLoads& loads) const;
+  [[nodiscard]] std::pair<std::vector<float>, std::vector<float>> ScaleLoads(
+      const EdgeLoads& loads) const;
 
   const RoutingContext& context;
   LinkObjective phase;
@@ -40,11 +41,13 @@ struct StepObjectives {
 class PriceSolver {
  public:
   // `context` must outlive the solver.
-  explicit PriceSolver(RoutingContext& context) : context_(context), loads_(context.GetLinkIdCount()) {}
+  explicit PriceSolver(RoutingContext& context)
+      : context_(context), loads_(context.GetLinkIdCount()) {}
 
   // Adds tokens of a source whose batch has `batch_token_count`. Returns their request.
   const BatchRequest& AddSource(MachineId source, int layer, std::vector<ExpertId> expert_ids,
-                                std::vector<MachineId> backup_holders, std::uint32_t batch_token_count);
+                                std::vector<MachineId> backup_holders,
+                                std::uint32_t batch_token_count);
   // Routes one batch of sampled tokens and updates `objectives`, whose initial levels count as
   // `earlier_batch_count` batches. Requires a source.
   void RunBatch(StepObjectives& objectives, int earlier_batch_count);

@@ -17,7 +17,8 @@ std::int32_t TakeIntegerPart(float value, float& remainder) {
 
 }  // namespace
 
-StepRelay::StepRelay(const RoutingContext& context) : context_(context), layout_(context.GetLinkIdCount()) {}
+StepRelay::StepRelay(const RoutingContext& context)
+    : context_(context), layout_(context.GetLinkIdCount()) {}
 
 void StepRelay::Reset() {
   is_active_ = has_requested_ = false;
@@ -29,7 +30,8 @@ void StepRelay::Reset() {
 
 void StepRelay::HandleWave(const Wave& wave) {
   if (!is_active_) {
-    additions_.emplace_back(CounterLayout::GetRoutedIndex(wave.number - 1), std::exchange(unguided_token_count_, 0));
+    additions_.emplace_back(CounterLayout::GetRoutedIndex(wave.number - 1),
+                            std::exchange(unguided_token_count_, 0));
     next_child_reports_.fill(next_report_ = wave.number);
     measurement_time_.reset();
   }
@@ -52,10 +54,12 @@ void StepRelay::HandleReport(Port port, Report report) {
 
 bool StepRelay::IsReportComplete(std::span<const Port> child_ports) const {
   return is_active_ && next_report_ != latest_wave_ + 1 &&
-         std::ranges::none_of(child_ports, [&](Port port) { return next_child_reports_[port] == next_report_; });
+         std::ranges::none_of(child_ports,
+                              [&](Port port) { return next_child_reports_[port] == next_report_; });
 }
 
-Report StepRelay::TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links, std::vector<std::int32_t>& counters) {
+Report StepRelay::TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links,
+                             std::vector<std::int32_t>& counters) {
   if (measurement_time_) MeasureLinks(now, links);
   measurement_time_ = now;
   measured_links_ = links;
@@ -73,19 +77,26 @@ void StepRelay::TakeCounters(std::vector<std::int32_t>& counters) {
 
 void StepRelay::MeasureLinks(Time now, const std::array<LinkUsage, kPortCount>& links) {
   const float term_bytes = context_.sizes.GetTermBytes();
-  const double nominal_bytes = context_.config.link_bytes_per_second * ConvertToSeconds(now - measurement_time_.value_or(now));
+  const double nominal_bytes = context_.config.link_bytes_per_second *
+                               ConvertToSeconds(now - measurement_time_.value_or(now));
   for (Port port = 0; port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(context_.machine, port);
     const LinkUsage& before = measured_links_[port];
-    const auto sent_bytes = static_cast<double>(links[port].sent_bytes) - static_cast<double>(before.sent_bytes);
-    const double offered_bytes = sent_bytes + static_cast<double>(links[port].queued_bytes) - static_cast<double>(before.queued_bytes);
-    AddToLink(CounterLayout::kOffered, link, TakeIntegerPart(
-        static_cast<float>(offered_bytes) / term_bytes / CounterLayout::kTermsPerOfferedUnit, offered_remainders_[port]));
+    const auto sent_bytes =
+        static_cast<double>(links[port].sent_bytes) - static_cast<double>(before.sent_bytes);
+    const double offered_bytes = sent_bytes + static_cast<double>(links[port].queued_bytes) -
+                                 static_cast<double>(before.queued_bytes);
+    AddToLink(CounterLayout::kOffered, link,
+              TakeIntegerPart(static_cast<float>(offered_bytes) / term_bytes /
+                                  CounterLayout::kTermsPerOfferedUnit,
+                              offered_remainders_[port]));
     // The link could have sent its whole earlier queue, as far as its known capacity allows.
-    const double sendable_bytes = std::min(static_cast<double>(before.queued_bytes),
-                                           nominal_bytes * context_.graph->GetView().link_capacities[link]);
+    const double sendable_bytes =
+        std::min(static_cast<double>(before.queued_bytes),
+                 nominal_bytes * context_.graph->GetView().link_capacities[link]);
     if (static_cast<double>(before.queued_bytes) > sent_bytes) {
-      AddToLink(CounterLayout::kStalled, link, static_cast<std::int32_t>((sendable_bytes - sent_bytes) / term_bytes));
+      AddToLink(CounterLayout::kStalled, link,
+                static_cast<std::int32_t>((sendable_bytes - sent_bytes) / term_bytes));
     }
   }
 }
@@ -99,10 +110,12 @@ void StepRelay::AddToken(const TokenRoute& route) {
   const Topology& topology = context_.config.topology;
   VisitBackupLinks(topology, context_.machine, route, [&](LinkId link) {
     if (route.refused_slots != 0) return;  // Its backup has no row.
-    AddToLink(CounterLayout::kExtraCombine, topology.GetReverseLink(link), CounterLayout::kUnitsPerTerm);
+    AddToLink(CounterLayout::kExtraCombine, topology.GetReverseLink(link),
+              CounterLayout::kUnitsPerTerm);
   });
   if (additions_.size() < layout_.GetSize()) return;
-  std::vector<std::int32_t> counters;  // A large batch is summed from time to time, to bound its memory.
+  std::vector<std::int32_t>
+      counters;  // A large batch is summed from time to time, to bound its memory.
   TakeCounters(counters);
   packed_counters_.push_back(PackIntegers(counters));
 }
@@ -110,13 +123,15 @@ void StepRelay::AddToken(const TokenRoute& route) {
 void StepRelay::AddEdge(LinkId edge, SlotMask slots) {
   AddToLink(CounterLayout::kDispatch, edge, 1);
   const float extra_terms = context_.sizes.GetSumFactor(std::popcount(slots)) - 1;
-  const std::int32_t units = TakeIntegerPart(extra_terms * CounterLayout::kUnitsPerTerm, extra_combine_remainder_);
+  const std::int32_t units =
+      TakeIntegerPart(extra_terms * CounterLayout::kUnitsPerTerm, extra_combine_remainder_);
   if (units != 0) AddToLink(CounterLayout::kExtraCombine, edge, units);
 }
 
 void StepRelay::AddControlBytes(Port port, std::size_t byte_count) {
   const std::int32_t record_count =
-      TakeIntegerPart(static_cast<float>(byte_count) / context_.sizes.GetDispatchBytes(), control_remainders_[port]);
+      TakeIntegerPart(static_cast<float>(byte_count) / context_.sizes.GetDispatchBytes(),
+                      control_remainders_[port]);
   const LinkId link = MakeLinkId(context_.machine, port);
   AddToLink(CounterLayout::kDispatch, link, record_count);
   AddToLink(CounterLayout::kExtraCombine, link, -record_count * CounterLayout::kUnitsPerTerm);

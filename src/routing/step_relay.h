@@ -30,22 +30,26 @@ class StepRelay {
   [[nodiscard]] bool IsReportComplete(std::span<const Port> child_ports) const;
   // Counts that wave as answered, and returns its report without the step and the counters.
   // Overwrites `counters` with those.
-  [[nodiscard]] Report TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links, std::vector<std::int32_t>& counters);
+  [[nodiscard]] Report TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links,
+                                  std::vector<std::int32_t>& counters);
 
-  // Returns the latest surcharges, which are empty if there are none. The pointer changes with them.
+  // Returns the latest surcharges, which are empty if there are none. The pointer changes with
+  // them.
   [[nodiscard]] const std::shared_ptr<const Bytes>& GetSurcharges() const { return surcharges_; }
   // Counts one token of this source, and each edge of its trees.
   void AddToken(const TokenRoute& route);
   void AddEdge(LinkId edge, SlotMask slots);
   // Counts a message that this machine sends on `port`.
   void AddControlBytes(Port port, std::size_t byte_count);
-  void AddTokenCount(std::int32_t count) { additions_.emplace_back(CounterLayout::kTokenCountIndex, count); }
+  void AddTokenCount(std::int32_t count) {
+    additions_.emplace_back(CounterLayout::kTokenCountIndex, count);
+  }
   void AddSample(SourceSample sample) { samples_.push_back(std::move(sample)); }
 
  private:
   void AddToLink(CounterLayout::Array array, LinkId link, std::int32_t value) {
- additions_.emplace_back(layout_.GetLinkIndex(array, link), value);
-}
+    additions_.emplace_back(layout_.GetLinkIndex(array, link), value);
+  }
   void TakeCounters(std::vector<std::int32_t>& counters);
   void MeasureLinks(Time now, const std::array<LinkUsage, kPortCount>& links);
 
@@ -60,7 +64,7 @@ class StepRelay {
   const CounterLayout layout_;
   std::vector<Bytes> packed_counters_;
   std::vector<std::pair<std::uint32_t, std::int32_t>> additions_;  // Counter indexes and values.
-  std::int32_t unguided_token_count_ = 0;  // Routed before the first wave.
+  std::int32_t unguided_token_count_ = 0;                          // Routed before the first wave.
   std::vector<SourceSample> samples_;
 
   // What the integer counters could not take yet.

@@ -30,7 +30,9 @@ Lanes ExpandSlots(SlotMask slots, int group) {
 }  // namespace
 
 TreeBuilder::TreeBuilder(const RoutingOptions& options, int machine_count)
-    : options_(options), node_indexes_(machine_count, -1), lookahead_quarters_(static_cast<int>(4 * options.lookahead_weight)) {}
+    : options_(options),
+      node_indexes_(machine_count, -1),
+      lookahead_quarters_(static_cast<int>(4 * options.lookahead_weight)) {}
 
 void TreeBuilder::BuildTree(const TableToken& token, std::span<const Cost> link_costs,
                             float depth_weight, std::vector<RouteNode>& nodes) {
@@ -54,7 +56,9 @@ void TreeBuilder::SelectTree(const TableToken& token, std::span<const Cost> link
   tree_.swap(best_tree_);
   SlotMask untried_slots = token.slots;
   const int candidate_count =
-      depth_weight > 0 ? 1 : std::min(static_cast<int>(options_.candidate_count), std::popcount(token.slots));
+      depth_weight > 0
+          ? 1
+          : std::min(static_cast<int>(options_.candidate_count), std::popcount(token.slots));
   for (int candidate = 1; candidate < candidate_count; ++candidate) {
     int key = 0;
     for (SlotMask slots = untried_slots; slots != 0; slots &= slots - 1) {
@@ -97,7 +101,10 @@ int TreeBuilder::GrowTree(const TableToken& token, std::span<const Cost> link_co
       const std::int16_t parent = std::exchange(index, node_indexes_[machine]);
       if (index >= 0) continue;
       index = node_indexes_[machine] = static_cast<std::int16_t>(tree_.size());
-      const int depth_cost = depth_quarters == 0 ? 0 : std::min(kMaxDepthCost, tree_[parent].depth_cost + link_costs[link] * depth_quarters / 4);
+      const int depth_cost =
+          depth_quarters == 0 ? 0
+                              : std::min(kMaxDepthCost, tree_[parent].depth_cost +
+                                                            link_costs[link] * depth_quarters / 4);
       Node& node = tree_.emplace_back();
       node.machine = machine;
       node.parent = parent;
@@ -147,8 +154,11 @@ inline LinkId TreeBuilder::SelectNextLink(const TableToken& token, MachineId mac
   const Lanes own_distance = Broadcast(token.table.GetDistances(machine)[column]);
   const Lanes is_closer = distances < own_distance;
   const Lanes credit = (SumRows(credits) >> 2) * Broadcast(lookahead_quarters_);
-  const Lanes path_costs = Max(distances - own_distance, Broadcast(-kMaxLinkCost)) + LoadLanes(&token.table_costs[first_link]);
-  const Lanes scores = is_closer ? Min(Max(path_costs - credit, Broadcast(-kMaxKey)), Broadcast(kMaxKey - 1)) : Broadcast(kMaxKey);
+  const Lanes path_costs = Max(distances - own_distance, Broadcast(-kMaxLinkCost)) +
+                           LoadLanes(&token.table_costs[first_link]);
+  const Lanes scores =
+      is_closer ? Min(Max(path_costs - credit, Broadcast(-kMaxKey)), Broadcast(kMaxKey - 1))
+                : Broadcast(kMaxKey);
   return first_link + (ReduceMin(scores * kLaneCount + kLaneIndexes)[0] & (kLaneCount - 1));
 }
 

@@ -42,7 +42,8 @@ PlannerSample SamplePlanner(const ClusterConfig& config, const StepTokens& token
   const auto router = MakeRouter(config, sample.source);
   router->BeginEpoch(view, {});
   router->SetPlacement(placement);
-  const auto batch_router = router->BeginBatch({}, {.layer = tokens.layer, .placement = placement, .expert_ids = *batch}, false, Time{});
+  const auto batch_router = router->BeginBatch(
+      {}, {.layer = tokens.layer, .placement = placement, .expert_ids = *batch}, false, Time{});
   std::ignore = router->Poll(Time{}, {});
   TokenRoute route;
   while (batch_router->GetNextSendTime() != kNever && route.nodes.size() <= 1) {

@@ -168,10 +168,13 @@ void RunReport::AddStep(StepRecord record, const LinkTraffic& traffic, const Net
 void RunReport::OptimizeStep(StepRecord& record) {
   StepMetrics& metrics = record.metrics;
   const std::shared_ptr<const RoutingProblem> problem = std::move(metrics.problem);
-  const bool is_selected = scenario_.optimizes_all_steps || (record.MissesLoadPromise() && optimized_step_count_ < scenario_.optimized_step_count);
+  const bool is_selected =
+      scenario_.optimizes_all_steps ||
+      (record.MissesLoadPromise() && optimized_step_count_ < scenario_.optimized_step_count);
   if (!problem || !is_selected || std::isnan(metrics.load_ratio)) return;
   ++optimized_step_count_;
-  metrics.achievable_ratio = std::min(metrics.load_ratio, ComputeAchievableRatio(scenario_.config, *problem));
+  metrics.achievable_ratio =
+      std::min(metrics.load_ratio, ComputeAchievableRatio(scenario_.config, *problem));
 }
 
 std::uint64_t RunReport::CountTokens() const {
@@ -188,9 +191,8 @@ Json RunReport::MakeConfigJson() const {
             {"workload", scenario_.spec.name},        {"seed", scenario_.spec.seed},
             {"steps", scenario_.step_count},          {"faults", faults}};
   if (scenario_.trace_path.empty()) {
-    json["tokens"] =
-        scenario_.spec.token_count ? *scenario_.spec.token_count
-                                   : GetWorkloadDefaults(scenario_.spec).token_count;
+    json["tokens"] = scenario_.spec.token_count ? *scenario_.spec.token_count
+                                                : GetWorkloadDefaults(scenario_.spec).token_count;
     if (scenario_.spec.name == kRandomWorkloadName)
       json["scenario"] = DescribeRandomScenario(scenario_.spec.seed);
   } else {

@@ -99,8 +99,8 @@ StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& pla
       static_cast<double>(traffic.dispatch_record_count) /
       static_cast<double>(std::max<std::size_t>(1, CountRoutedTokens(view.members, tokens)));
   const PlacementRows& rows = placement.GetRows();
-  metrics.problem = std::make_shared<const RoutingProblem>(
-      RoutingProblem{rows[tokens.layer % rows.size()], std::move(mean_view), tokens, metrics.switch_loads});
+  metrics.problem = std::make_shared<const RoutingProblem>(RoutingProblem{
+      rows[tokens.layer % rows.size()], std::move(mean_view), tokens, metrics.switch_loads});
   return metrics;
 }
 

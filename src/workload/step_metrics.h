@@ -58,7 +58,8 @@ struct StepMetrics {
   double overlapped_ratio = 0;
   TorusBound bound;
   double achievable_ratio = kUndefined;  // If the offline optimizer has run; at most `load_ratio`.
-  std::shared_ptr<const RoutingProblem> problem;  // The optimizer's input, until it has had its turn.
+  std::shared_ptr<const RoutingProblem>
+      problem;              // The optimizer's input, until it has had its turn.
   LinkId busiest_link = 0;  // By load, with both phases added up.
   double busiest_link_load = 0;
   std::uint64_t busiest_link_bytes = 0;  // The most bytes on any link.

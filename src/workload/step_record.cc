@@ -24,7 +24,8 @@ std::string FindCauseOfMiss(const StepMetrics& metrics) {
 std::string DescribePromiseMiss(const StepMetrics& metrics) {
   std::string text = fmt::format("load ratio above {}: the {} limit is {:.2f}", kPromisedLoadRatio,
                                  FormatBoundLimit(metrics.bound.limit), metrics.bound.ratio);
-  if (!std::isnan(metrics.achievable_ratio)) text += fmt::format(" and {:.2f} is achievable", metrics.achievable_ratio);
+  if (!std::isnan(metrics.achievable_ratio))
+    text += fmt::format(" and {:.2f} is achievable", metrics.achievable_ratio);
   const std::string cause = FindCauseOfMiss(metrics);
   return text + (cause.empty() ? "; --optimize-all tells the cause" : "; cause: " + cause);
 }

@@ -74,10 +74,8 @@ TorusBound ComputeTorusBound(const ClusterConfig& config, const Placement& place
       .view = view,
       .tokens = tokens,
       .live_hosts = placement.ListLiveHosts(tokens.layer, view.members),
-      .dispatch_ratio_per_token =
-          EstimateDispatchRowBytes(config) / switch_loads.dispatch,
-      .combine_ratio_per_token =
-          EstimateSumBytes(config, 1) / switch_loads.combine,
+      .dispatch_ratio_per_token = EstimateDispatchRowBytes(config) / switch_loads.dispatch,
+      .combine_ratio_per_token = EstimateSumBytes(config, 1) / switch_loads.combine,
       .backup_count = std::min(config.copy_count, view.members.GetCount()) - 1};
   const TorusBound cut_bound = ComputeCutBound(problem);
   TorusBound volume_bound = ComputeVolumeBound(problem, kPilotSampleCount);
