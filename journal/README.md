@@ -14,6 +14,7 @@ its time, and the [manual](../README.md#documentation) describes today's.
 
 ## Routing
 
+- [A router on dual prices](routing-duals.md)
 - [Building multicast trees at the source](routing-trees.md)
 - [Slow links and crowded ports at a hot machine](routing-slow-links.md)
 - [The link price update rule](routing-prices.md)
@@ -38,6 +39,7 @@ its time, and the [manual](../README.md#documentation) describes today's.
 - [The CPU cost of a loaded step](node-cpu-cost.md)
 - [The daemon's event loop](event-loop.md)
 - [The latency of small steps](small-step-latency.md)
+- [The cost of a pipelined layer](pipelined-layers.md)
 
 ## Storage
 

@@ -129,14 +129,14 @@ callers, or of a rule.
 | A job starts without a model id, and the next worker fails a step | No worker was attached at that moment, or the clients' ids differed. |
 | Thousands of epochs without a step (2 of 8,000) | A drain request reached the root while it wrote an epoch. The adoption of that epoch forgot the change but not the request for another epoch, during whose write the repeated request arrived. The first guess, opposing requests for one machine, was wrong. |
 | Unclaimed results expire up to an eighth too early | The serving time of a step lagged by up to one interval of the log's clock. |
+| `undrain` succeeds, but the machine stays drained (1 of 1,500) | A paused and evicted root confirmed the request from its stale epoch record, which needed no write. Now only an epoch that the root wrote after it first saw the request confirms it. |
 
-### Open violations
+### Open violation
 
-Both are on commit `d7f073b`. The causes are read from the traces; no fix has been tried.
+It is on commit `d7f073b`. The cause is read from the trace; no fix has been tried.
 
 | Seed | Report | Probable cause |
 |---|---|---|
-| 200467 | `progress`: the cluster does not become healthy | A paused and evicted root confirms an undrain request from its stale epoch record, which needs no write. The machine stays drained. |
 | 201231 | `P1`: a term from a worker that the job has not accepted | The checker. An evicted machine resumes and gives early outputs from the worker of the run that it knows, with the same model id. The job has meanwhile started again at that call without it, and the step has failed. The checker selects the run by the call's index alone. |
 
 ### Rules that had to change

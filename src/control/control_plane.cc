@@ -144,11 +144,18 @@ void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& reques
   }
 }
 
-// Success is reported in the epoch that records the change, when the request is repeated.
+// Success is reported when the request is repeated in an epoch that this machine has written since
+// it first saw the request. The current record alone proves nothing: this root may be evicted.
 void ControlPlane::HandleDrainRequest(const Requester& requester, const DrainRequest& request) {
   const MachineSet machines =
       request.machines & MachineSet::MakeFull(state_.config.GetMachineCount());
-  if ((machines & state_.record.drained) == (request.is_drained ? machines : MachineSet())) {
+  const Epoch epoch = state_.record.epoch;
+  std::erase_if(drain_epochs_,
+                [&](const auto& entry) { return entry.second + kDrainEpochCount < epoch; });
+  const Epoch first_epoch =
+      drain_epochs_.try_emplace({requester.machine, requester.request_id}, epoch).first->second;
+  if (first_epoch < epoch && leadership_.IsLeading() &&
+      (machines & state_.record.drained) == (request.is_drained ? machines : MachineSet())) {
     channel_.SendReply(requester, EncodeClientMessage(RequestReply{request.request_id}));
   } else {
     leadership_.SetDrained(machines, request.is_drained);

@@ -131,6 +131,19 @@ TEST_F(MembershipTest, AnswersDrainRequestsThatArriveDuringAnEpochChange) {
   }
 }
 
+TEST_F(MembershipTest, EvictedRootDoesNotConfirmUndrainFromItsOldEpoch) {
+  const MachineSet drained(std::array<MachineId, 1>{5});
+  CloseLinkEnd(config.topology.GetReverseLink(MakeLinkId(0, 0)));
+  std::unique_ptr<Machine> paused_root = std::move(machines[0]);
+  machines[4]->control.ForwardToRoot(1, EncodeClientMessage(DrainRequest{1, drained, true}));
+  RunFor(std::chrono::seconds(3));
+  ASSERT_EQ(machines[4]->state.record.drained, drained);
+  machines[0] = std::move(paused_root);
+  machines[0]->control.ForwardToRoot(1, EncodeClientMessage(DrainRequest{1, drained, false}));
+  RunFor(std::chrono::seconds(1));
+  EXPECT_TRUE(machines[0]->replies.empty());
+}
+
 // The slab is the plane x=3 of a 4x4x4 torus.
 class SlabTest : public testing::Test, public TestCluster {
  protected:
