@@ -1,6 +1,7 @@
 # What real hosts showed
 
-All runs: real processes on 8 or 16 virtual machines of 8 cores. docs/multi-host.md has the final figures.
+All runs but those of the last section: real processes on virtual machines of 8 cores. Their final figures are in
+docs/multi-host.md as of commit `8013f3c`.
 
 ## Status requests starved the steps
 
@@ -117,3 +118,17 @@ and 1.36, and the final code 1.60, 1.38 and 1.52. The hosts explain most of the 
 
 One mistake of the method: a fresh cluster that was started on the ports of one that other hosts were still stopping linked to those old
 nodes. Its root stopped with "etcd was restored from an old disk", and the start failed. Consecutive runs need different ports.
+
+## One machine a host
+
+With the rewritten router and commit path, 64, 512 and 1,000 virtual machines each ran one machine of the torus.
+docs/multi-host.md now has these figures, one run each. The tables for 8-core hosts described the old router and were
+removed. The runs with a capped network were not repeated with the new rate estimator.
+
+What missed its target at 512 hosts: the slowest `reference` step (1.08 of the switch), `balanced` (1.7 times the busiest
+link), and one pipelined token (52 ms a layer, with acknowledgements up to 2 s behind).
+
+35 of 64 histories failed P3 in the fault run on 512 hosts. `status` gave no answer within 5 s for up to 20 s around
+membership changes, and `check-history attach` recorded that as "no machine is dead". Both need a fix, and then a repeat.
+
+One mistake of the method: the `static_tree` and pipelined runs on 512 hosts overlapped with the start of the other 488.
