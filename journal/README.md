@@ -33,6 +33,8 @@ its time, and the [manual](../README.md#documentation) describes today's.
 
 - [Lossless row compression](row-compression.md)
 - [What limits a compressed step](data-plane-limits.md)
+- [Shared memory between a client and its node](shared-memory.md)
+- [Waiting for a batch of expert rows](expert-batching.md)
 - [Exact sums: encoding and kernels](exact-sums.md)
 - [The data path of a hop](link-data-path.md)
 - [Links without a copy on the sending side](zero-copy-links.md)
