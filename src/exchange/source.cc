@@ -36,7 +36,7 @@ void Source::AdmitBatch(Submit submit) {
       (GetDispatchRowBytes(tag_.dtype, config.hidden_size) + config.GetResultRowBytes());
   failure_ = context_.memory.AdmitBytes(byte_count, "its batch and the results");
   if (failure_) return;
-  batch_ = std::make_unique<TokenBatch>(config, std::move(submit));
+  batch_ = std::make_unique<SourceBatch>(config, std::move(submit));
   is_finished_.resize(token_count_);
   for (std::uint32_t token_index = 0; token_index < token_count_; ++token_index) {
     const bool is_padding = IsPaddingToken(batch_->GetExpertIds(token_index));

@@ -6,8 +6,8 @@
 #include "exchange/call_state.h"
 #include "exchange/exchange_context.h"
 #include "exchange/relay.h"
+#include "exchange/source_batch.h"
 #include "exchange/step_progress.h"
-#include "exchange/token_batch.h"
 
 namespace hulmesh {
 
@@ -127,8 +127,8 @@ class Source {
   const std::uint32_t token_count_;
   StepTag tag_;
   Time worker_deadline_{};
-  std::unique_ptr<TokenBatch> batch_;  // Until the tokens are finished, or the source stops.
-  std::vector<bool> is_finished_;      // Padding is finished from the start.
+  std::unique_ptr<SourceBatch> batch_;  // Until the tokens are finished, or the source stops.
+  std::vector<bool> is_finished_;       // Padding is finished from the start.
   std::uint32_t unfinished_count_ = 0;
   Phase phase_ = Phase::kHeld;
   bool is_dropped_ = false;

@@ -13,10 +13,10 @@ namespace hulmesh {
                                                     const Submit& submit);
 
 // The node's private copy of one rank's input in one call.
-class TokenBatch {
+class SourceBatch {
  public:
   // Takes the tokens of a valid `submit`.
-  TokenBatch(const ClusterConfig& config, Submit submit);
+  SourceBatch(const ClusterConfig& config, Submit submit);
 
   // Throws CorruptData if `rows` are not whole rows within the token count.
   void AppendRows(ByteView rows);

@@ -1,4 +1,4 @@
-#include "exchange/token_batch.h"
+#include "exchange/source_batch.h"
 
 #include "protocol/limits.h"
 
@@ -45,13 +45,13 @@ std::optional<Failure> ValidateSubmit(const ClusterConfig& config, MachineId ran
   return Failure{FailureCode::kRejected, std::move(error)};
 }
 
-TokenBatch::TokenBatch(const ClusterConfig& config, Submit submit)
+SourceBatch::SourceBatch(const ClusterConfig& config, Submit submit)
     : submit_(std::move(submit)),
       top_k_(config.top_k),
       row_bytes_(GetDispatchRowBytes(submit_.dtype, config.hidden_size)),
       rows_(std::make_unique_for_overwrite<std::uint8_t[]>(submit_.token_count * row_bytes_)) {}
 
-void TokenBatch::AppendRows(ByteView rows) {
+void SourceBatch::AppendRows(ByteView rows) {
   const std::size_t row_count = row_count_ + rows.size() / row_bytes_;
   Require<CorruptData>(rows.size() % row_bytes_ == 0 && row_count <= submit_.token_count,
                        "{} bytes of rows do not fit token_count={} with {} bytes a row",
