@@ -118,3 +118,19 @@ def run_script(script, *arguments, **options):
     prelude = f"import sys; sys.path.insert(0, {package_parent!r}); import hulmesh, os, signal\n"
     command = [sys.executable, "-c", prelude + script, *map(str, arguments)]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=50, **options)
+
+
+def connect_slot_worker(cluster, rank, worker):
+    """Serves `rank` from `worker`'s slots. An expert that is not loaded raises."""
+
+    def run_expert(layer, expert, rows):
+        assert expert in worker.experts[rank]
+        return run_scaling_expert(layer, expert, rows)
+
+    return cluster.connect(
+        [rank],
+        expert_fn=run_expert,
+        load_fn=worker.load_experts,
+        drop_fn=worker.drop_experts,
+        expert_slot_count=worker.slot_count,
+    )

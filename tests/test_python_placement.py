@@ -8,6 +8,7 @@ import pytest
 import hulmesh
 from python_support import (
     assert_results_equal,
+    connect_slot_worker,
     define_cluster_fixture,
     make_batches,
     run_scaling_expert,
@@ -31,19 +32,6 @@ class SlotWorker:
         self.may_load = threading.Event()
         self.may_load.set()
 
-    def connect(self, cluster, rank):
-        def run_expert(layer, expert, rows):
-            assert expert in self.experts[rank]
-            return run_scaling_expert(layer, expert, rows)
-
-        return cluster.connect(
-            [rank],
-            expert_fn=run_expert,
-            load_fn=self.load_experts,
-            drop_fn=self.drop_experts,
-            expert_slot_count=self.slot_count,
-        )
-
     def load_experts(self, rank, experts):
         assert self.may_load.wait(120)
         self.experts[rank] |= set(experts[0])
@@ -59,7 +47,7 @@ class SlotWorker:
 @pytest.fixture
 def worker(cluster, request):
     worker = SlotWorker(getattr(request, "param", 3))
-    clients = [worker.connect(cluster, rank) for rank in range(4)]
+    clients = [connect_slot_worker(cluster, rank, worker) for rank in range(4)]
     yield worker
     worker.may_load.set()
     for client in clients:

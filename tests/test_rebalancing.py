@@ -13,6 +13,7 @@ from hulmesh import reference
 from python_support import (
     assert_results_equal,
     compute_expected,
+    connect_slot_worker,
     make_batch,
     run_scaling_expert,
     start_small_cluster,
@@ -73,20 +74,7 @@ class SlotWorkers:
         self.slot_count = slot_count
         self.experts = [set() for _ in range(MACHINE_COUNT)]
         self.overflowed = threading.Event()
-        self.clients = [self.connect(cluster, rank) for rank in range(MACHINE_COUNT)]
-
-    def connect(self, cluster, rank):
-        def run_expert(layer, expert, rows):
-            assert expert in self.experts[rank]
-            return run_scaling_expert(layer, expert, rows)
-
-        return cluster.connect(
-            [rank],
-            expert_fn=run_expert,
-            load_fn=self.load_experts,
-            drop_fn=self.drop_experts,
-            expert_slot_count=self.slot_count,
-        )
+        self.clients = [connect_slot_worker(cluster, rank, self) for rank in range(MACHINE_COUNT)]
 
     def load_experts(self, rank, experts):
         time.sleep(0.05)
