@@ -130,6 +130,7 @@ callers, or of a rule.
 | Thousands of epochs without a step (2 of 8,000) | A drain request reached the root while it wrote an epoch. The adoption of that epoch forgot the change but not the request for another epoch, during whose write the repeated request arrived. The first guess, opposing requests for one machine, was wrong. |
 | Unclaimed results expire up to an eighth too early | The serving time of a step lagged by up to one interval of the log's clock. |
 | `undrain` succeeds, but the machine stays drained (1 of 1,500) | A paused and evicted root confirmed the request from its stale epoch record, which needed no write. Now only an epoch that the root wrote after it first saw the request confirms it. |
+| Two ranks with overlapping dispatches wait until the timeout (1 of 1,000) | One rank cancelled a dispatch without tokens. Its node ignored that, since all its tokens were finished, so the peer awaited a combine. A dispatch can now be cancelled until its barrier. |
 
 ### Open violation
 

@@ -1,5 +1,6 @@
 """Steps between `dispatch` and `combine` block nothing else, and end in whole sums or refusals."""
 
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -78,6 +79,23 @@ def test_invalid_dispatch_fails_at_once_while_an_earlier_step_is_open(cluster):
         assert_step_is_exact(client, 1)
 
     run_ranks(cluster, run_rank)
+
+
+def test_interrupted_dispatch_without_tokens_fails_its_step_on_the_other_rank(cluster):
+    with (
+        cluster.connect([0], world=[0, 1]) as client,
+        cluster.connect([1], world=[0, 1]) as peer,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        list(pool.map(lambda c: combine_slot_terms(c, c.dispatch({})), (client, peer)))
+        previous_handler = signal.signal(signal.SIGALRM, signal.default_int_handler)
+        signal.setitimer(signal.ITIMER_REAL, 1)
+        with pytest.raises(KeyboardInterrupt):
+            client.dispatch({})
+        signal.signal(signal.SIGALRM, previous_handler)
+        time.sleep(1)  # For the cancellation to reach the root before the peer's call.
+        with pytest.raises(hulmesh.StepFailed):
+            peer.dispatch({})
 
 
 def test_open_steps_can_be_combined_in_any_order(cluster):
