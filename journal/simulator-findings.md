@@ -132,13 +132,14 @@ callers, or of a rule.
 | `undrain` succeeds, but the machine stays drained (1 of 1,500) | A paused and evicted root confirmed the request from its stale epoch record, which needed no write. Now only an epoch that the root wrote after it first saw the request confirms it. |
 | Two ranks with overlapping dispatches wait until the timeout (1 of 1,000) | One rank cancelled a dispatch without tokens. Its node ignored that, since all its tokens were finished, so the peer awaited a combine. A dispatch can now be cancelled until its barrier. |
 
-### Open violation
+### Open violations
 
-It is on commit `d7f073b`. The cause is read from the trace; no fix has been tried.
+The first is on commit `d7f073b`, and the second is the only one in 2,000 seeds on `b0e2d8b`. The causes are read from the traces; no fix has been tried.
 
 | Seed | Report | Probable cause |
 |---|---|---|
 | 201231 | `P1`: a term from a worker that the job has not accepted | The checker. An evicted machine resumes and gives early outputs from the worker of the run that it knows, with the same model id. The job has meanwhile started again at that call without it, and the step has failed. The checker selects the run by the call's index alone. |
+| 401990 | `pairing`: position 0 pairs with position 4 | The simulated caller. This seed keeps 8 outcomes and no minimum time, so that of a timed-out call expires. The caller takes that for a failure and restarts alone, although the step was committed. It should connect anew. A real cluster keeps outcomes for 10 minutes or more. |
 
 ### Rules that had to change
 
