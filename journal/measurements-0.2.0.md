@@ -51,6 +51,6 @@ It is published as it is. Small steps suffer most: 89 s of steal took a pass of 
 
 ## Mistakes
 
-- The run with hidden size 7168 wrote its report only at the end and its output was discarded, so it is unknown whether it was slow or stalled. It also did not exit within 5 s of SIGTERM.
+- The run with hidden size 7168 wrote its report only at the end and its output was discarded, so it is unknown whether it was slow or stalled. It also did not exit within 5 s of SIGTERM. A repetition found a [cascade of replacement copies](result-log.md#replacing-slow-holders-on-a-shared-disk).
   Its 195 s displaced the baselines, `layer_cycle` with rebalancing and `hulmesh roofline`.
 - The long run came first and only once. Three runs of 50 steps, spread among the other cases, would not all have met the same burst of steal.

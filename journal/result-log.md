@@ -125,3 +125,12 @@ until its replacement has confirmed. A small sync says nothing about a disk whos
 recovery, at growing intervals. With disks in memory, a disk that takes 10 s for a sync delays one step by 0.2 s.
 
 Still on the event loop are reads for fetch, repair and compaction, and the creation of segments.
+
+## Replacing slow holders on a shared disk
+
+We guessed that a saturated shared disk delays all copies equally, so that none would count as slow. It does not. With hidden size 7168
+at 100 Mbit/s on 512 processes, the second step ran for 49 s, took 49 GB of memory and the 50 GB that were free on the disk, and failed.
+So did the ten steps after it. A replacement that was slow too got a replacement of its own, and each added to the load.
+
+A result now gets one further holder at most. In one run, beside a build, four steps then took 6.0, 26.7, 7.0 and 8.0 s, all were
+verified, and the disk use peaked at 23 GB. Not tried: no replacement by a holder on the same device, which may remove the slow step.

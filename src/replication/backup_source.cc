@@ -233,7 +233,9 @@ void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState stat
 }
 
 void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder) {
-  if (std::exchange(holder.is_replaced, true)) return;
+  // One replacement at a time: on a shared device, each further copy would slow all the others.
+  if (std::ranges::any_of(backup.holders, &Holder::is_replaced)) return;
+  holder.is_replaced = true;
   if (const std::optional<MachineId> machine =
           SelectHolder(backup, SortNearbyCandidates(backup), /*accepts_slow_disk=*/false)) {
     AddHolder(backup, *machine, HolderState::kAwaitingInventory);

@@ -372,6 +372,19 @@ TEST(BackupTest, EquallySlowDisksGetNoFurtherCopies) {
     EXPECT_THAT(ListDurableCopies(cluster.machines[id].disk), IsEmpty());
 }
 
+TEST(BackupTest, SlowReplacementIsNotReplacedAgain) {
+  TestStoreCluster cluster;
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  for (const MachineId id : {1, 2, 3}) {
+    cluster.machines[id].disk.SetSyncDelay(std::chrono::seconds(10));
+  }
+  cluster.StoreResults(call, 0, 50);
+  cluster.Run(std::chrono::seconds(9));
+  EXPECT_EQ(cluster.GetState(call, 0).awaited_holders.GetCount(), 2);
+  cluster.Run(std::chrono::seconds(1));
+  EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
+}
+
 TEST(BackupTest, CheckpointIsDurableSoonAfterItIsSaved) {
   TestStoreCluster cluster;
   cluster.machines[1].store->SaveCheckpoint({kTestCluster, 1, 2, 3, 4});
