@@ -78,3 +78,4 @@ its time, and the [manual](../README.md#documentation) describes today's.
 - [Fuzzing: edits to live traffic instead of a corpus](fuzzing.md)
 - [Fitting all checks into 90 minutes on 2 cores](continuous-integration.md)
 - [The baseline](baseline.md)
+- [Measuring version 0.2.0](measurements-0.2.0.md)
