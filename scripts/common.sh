@@ -10,11 +10,14 @@ readonly PYTHON=/usr/bin/python3
 
 print_stage() { printf '\n== %s [%d s]\n' "$1" "$SECONDS"; }
 
-# Prints HULMESH_JOBS, or else the core count limited to one job per 1.5 GiB of available memory.
+# get_job_count [STAGE_COUNT]: prints HULMESH_JOBS, or else the core count limited to one job per
+# 1.5 GiB of the available memory, which STAGE_COUNT concurrent stages share.
+# shellcheck disable=SC2120 # Only scripts/test passes the argument.
 get_job_count() {
   local core_count memory_job_count
   core_count=$(nproc)
-  memory_job_count=$(awk '/^MemAvailable:/ { print int($2 / 1572864) + ($2 < 1572864) }' /proc/meminfo)
+  memory_job_count=$(awk -v job_kib=$((1572864 * ${1:-1})) \
+    '/^MemAvailable:/ { print int($2 / job_kib) + ($2 < job_kib) }' /proc/meminfo)
   echo "${HULMESH_JOBS:-$((core_count < memory_job_count ? core_count : memory_job_count))}"
 }
 
@@ -53,5 +56,5 @@ configure_build() {
     --no-warn-unused-cli "${@:2}" >/dev/null
 }
 
-# run_build DIRECTORY [TARGET...]
-run_build() { ninja -C "$1" -j "$(get_job_count)" "${@:2}"; }
+# run_build DIRECTORY [TARGET...]: compiles at a low priority, since tests may run concurrently.
+run_build() { nice -n 19 ninja -C "$1" -j "$(get_job_count)" "${@:2}"; }

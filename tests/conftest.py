@@ -1,6 +1,7 @@
 """Fixtures that run the built program and start real clusters."""
 
 import contextlib
+import fcntl
 import os
 import random
 import subprocess
@@ -32,6 +33,14 @@ def run_hulmesh(hulmesh_path):
         return process
 
     return run_program
+
+
+@pytest.fixture
+def large_cluster_lock():
+    """Serializes the tests that start over 128 processes, across all concurrent pytest processes."""
+    with open(BUILD_DIRECTORY / "large_cluster.lock", "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
 
 
 @pytest.fixture

@@ -267,6 +267,7 @@ def test_dashboard_names_hosts_and_etcd_members(
     assert "etcd runs without member 0 on a" in get_text(browser, "problems")
 
 
+@pytest.mark.usefixtures("large_cluster_lock")
 def test_dashboard_draws_512_live_machines(browser, run_hulmesh, start_cluster, start_dashboard):
     state_directory = start_cluster("--torus=8x8x8", "--hidden=64", "--allow-faults")
     run_hulmesh("fault", "--state-dir", state_directory, "kill", "--machine=300")
