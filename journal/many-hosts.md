@@ -122,7 +122,7 @@ nodes. Its root stopped with "etcd was restored from an old disk", and the start
 ## One machine a host
 
 With the rewritten router and commit path, 64, 512 and 1,000 virtual machines each ran one machine of the torus.
-docs/multi-host.md now has these figures, one run each. The tables for 8-core hosts described the old router and were
+figures-0.2.0.md has these figures, one run each. The tables for 8-core hosts described the old router and were
 removed. The runs with a capped network were not repeated with the new rate estimator.
 
 What missed its target at 512 hosts: the slowest `reference` step (1.08 of the switch), `balanced` (1.7 times the busiest

@@ -4,7 +4,7 @@
 
 The new core was tuned on a host with a load average of 40 to 280, where timings say little. Its published figures therefore come from two
 series on an otherwise idle virtual machine, all with real processes: three alternating runs of `fbe2bc7` and `63b3bdc`, then one run of each further
-case on `c644d1e`. [Performance](../docs/performance.md) and [Performance under faults](../docs/fault-performance.md) have the results.
+case on `c644d1e`. [All figures of version 0.2.0](figures-0.2.0.md) has the results.
 That machine has no AVX-512, unlike the development host; the effect was not measured.
 
 ## Steal

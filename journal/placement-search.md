@@ -7,7 +7,7 @@ tree size. The goal was 20% fewer bytes on the busiest link than with replicas i
 (`balanced`), and at most half of the best unicast baseline. With few slots, hot ports and cuts limit a step instead,
 and one search should serve both cases.
 
-**The search misses the first goal by more than half and meets the second.** `docs/placement.md` has the run on 10 other seeds.
+**The search misses the first goal by more than half and meets the second.** `figures-0.2.0.md` has the run on 10 other seeds.
 All figures below are from `plan`, on seed 1, one layer unless stated, and steps that the search did not see. They are single runs: links a
 token vary by about 0.03 between similar settings, and the busiest link by about 1%. The planner changed during the work, so
 compare only within a table. CPU times are from a host that was heavily loaded.

@@ -4,7 +4,7 @@ Figures are from the planner (`experiments/routing_study.cc`) with compression o
 times what an offline optimizer achieves if that is more, and its *excess* is its load ratio over that limit. "Top" is the mean excess
 of the worst quarter of steps. Constants were tuned on 32 generated scenarios and on one recorded trace (Inkling 2 Mini). "Small" is
 the 14 hardest of these with at most 256 machines: 14 first steps and 50 later ones. Differences in top below 0.01 are noise.
-Each table compares variants of one version of the code. `docs/routing.md` has the final figures on other seeds. Seed 102 of
+Each table compares variants of one version of the code. `figures-0.2.0.md` has the final figures on other seeds. Seed 102 of
 `--workload random` also took part in the last choice of constants.
 
 ## The problem

@@ -3,7 +3,7 @@
 This entry describes the router of commit fbe2bc7. `routing-duals.md` says why it was replaced.
 
 Figures are from the planner (`experiments/routing_study.cc`), on one to four tuning seeds. Each
-table compares variants of one version of the code. `docs/routing.md` has the current figures and
+table compares variants of one version of the code. `figures-0.2.0.md` has the current figures and
 the ablation of each part.
 
 `routing-rounds.md` describes the later changes to this rule.

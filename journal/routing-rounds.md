@@ -3,7 +3,7 @@
 This entry describes the router of commit fbe2bc7. `routing-duals.md` says why it was replaced.
 
 Figures are from the planner (`experiments/routing_study.cc`) on seed 1 with `--layers 1`, unless
-stated. `docs/routing.md` has the current figures on other seeds. This file supersedes the round
+stated. `figures-0.2.0.md` has the current figures on other seeds. This file supersedes the round
 counts and `dispatch_weight` of `routing-prices.md`.
 
 ## The problem

@@ -5,7 +5,7 @@ This entry describes the router of commit fbe2bc7. `routing-duals.md` says why i
 All figures are from the planner (`experiments/routing_study.cc`), on 8x8x8 with 293 tokens a
 machine unless stated. Tuning used seeds 1 to 9 and mostly one or two seeds per comparison, so
 differences below about 0.01 are noise. Each table compares variants of one version of the code.
-`docs/routing.md` has the current figures and the ablation of each part.
+`figures-0.2.0.md` has the current figures and the ablation of each part.
 
 ## The problem
 
@@ -103,7 +103,7 @@ default placement, apart from the backups. Tuning on the root would block it for
 weights are now tuned before any node starts, with the adaptive policy's update rule on 20 samples of
 32,768 uniform tokens, and stored in the configuration. On `random:64`, plain multiplicative weights on
 24 samples of 4,096 tokens left the busiest link at 1.20 times the mean, and the adaptive rule on 20
-such samples at 1.15. `docs/routing.md` compares tuned and equal weights.
+such samples at 1.15. `figures-0.2.0.md` compares tuned and equal weights.
 
 ## CPU time
 

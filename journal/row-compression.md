@@ -55,5 +55,5 @@ That simulation charged no CPU time. [The limits of the data plane](data-plane-l
   token index, so the header did not grow.
 - A term that is added where it is computed is never encoded. That is 30% of the terms of `reference`.
 
-The product's kernels take [271 + 197 ns](../docs/compression.md), measured on a busy host. They are
+The product's kernels take [271 + 197 ns](figures-0.2.0.md#row-compression), measured on a busy host. They are
 2.9% of the nodes' profile in `reference`.

@@ -37,7 +37,7 @@ def run_hulmesh(hulmesh_path):
 
 @pytest.fixture
 def large_cluster_lock():
-    """Serializes the tests that start over 128 processes, across all concurrent pytest processes."""
+    """Serializes the tests that start over 128 processes, across concurrent pytest processes."""
     with open(BUILD_DIRECTORY / "large_cluster.lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         yield
