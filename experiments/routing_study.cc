@@ -1,5 +1,5 @@
 // Runs scenarios through the production routers with any RoutingOptions, and prints one row per
-// scenario and a summary. The figures in docs/routing.md and journal/ come from it:
+// scenario and a summary. The figures in the journal come from it:
 //
 //   ninja -C build routing_study
 //   build/bin/routing_study reference many_hot --seeds 10 --set link_noise 0.03

@@ -2,7 +2,7 @@
 
 #include "base/types.h"
 
-// Lossless compression of BF16 and FP8 rows; docs/compression.md has the format. It is exact for
+// Lossless compression of BF16 and FP8 rows; README.md has the format. It is exact for
 // every bit pattern, and every processor writes the same bytes. A row that would not shrink stays
 // as it is, so an encoding is plain if and only if it has the size of a plain row, and DecodeRow
 // also accepts rows that were never encoded. All functions are thread-safe.

@@ -9,7 +9,7 @@
 #include "format/stored_row.h"
 #include "protocol/checkpoint.h"
 
-// Version 2 of the data directory, as described in docs/storage.md: one log in segment files.
+// Version 2 of the data directory, as described in store/README.md: one log in segment files.
 namespace hulmesh {
 
 inline constexpr std::uint32_t kStorageFormatVersion = 2;

@@ -2,7 +2,7 @@
 
 #include "base/types.h"
 
-// The wire encoding of a sum of two or more terms; docs/exact-sums.md explains it.
+// The wire encoding of a sum of two or more terms; README.md explains it.
 //
 //   row exponent   1 byte: the largest float32 exponent field of the row
 //   headers        1 byte per block of kBlockSize elements: a BlockHeader
