@@ -4,6 +4,7 @@
 
 #include "commit/checkpoint_checks.h"
 #include "commit/outcome_archive.h"
+#include "membership/root_election.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -79,6 +80,13 @@ ControlPlane::ControlPlane(ClusterState& state, Transport& transport, LinkMonito
                 limits.recent_outcome_count, limits.archive_chunk_length);
 }
 
+bool ControlPlane::IsNeighborCutOff(Port port) const {
+  const Topology& topology = state_.config.topology;
+  const MachineSet component = state_.link_states.FindUnsuspectedComponent();
+  return !component.Contains(topology.GetEndpoint(MakeLinkId(state_.machine, port)).machine) &&
+         HasQuorum(component, state_.view.members, topology.GetMachineCount());
+}
+
 void ControlPlane::HandleMessage(std::optional<Port> port, MachineId sender, ByteView message) {
   if (Reader(message).Take<ControlMessageType>() != Fragment::kType) {
     HandleWholeMessage(port, sender, message);
@@ -124,6 +132,10 @@ void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, Byt
       return telemetry_.HandleRequest(Decode<TelemetryRequest>(body));
     case TelemetryReport::kType:
       return telemetry_.HandleReport(port, Decode<TelemetryReport>(body));
+    case StatusQuery::kType:
+      return status_.HandleQuery(port, Decode<StatusQuery>(body));
+    case StatusUpdate::kType:
+      return status_.HandleUpdate(Decode<StatusUpdate>(body));
     default:
       throw CorruptData(fmt::format("control message has type={}", static_cast<int>(type)));
   }
@@ -134,9 +146,7 @@ void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& reques
   ByteView bytes = request.client_message;
   const std::optional<ClientMessageView> message = TakeClientMessage(bytes);
   if (!message) throw CorruptData("request for the root is truncated");
-  if (message->type == StatusRequest::kType) {
-    status_.AddRequest(requester, Decode<StatusRequest>(message->body), now_);
-  } else if (message->type == DrainRequest::kType) {
+  if (message->type == DrainRequest::kType) {
     HandleDrainRequest(requester, Decode<DrainRequest>(message->body));
   } else {
     placement_coordinator_.AddRequest(requester, Decode<ApplyPlacementRequest>(message->body),
@@ -287,7 +297,6 @@ void ControlPlane::Poll() {
   const std::uint64_t change_count = state_.link_states.GetLinkChangeCount();
   if (std::exchange(link_change_count_, change_count) != change_count) {
     leadership_.HandleLinkStatesChanged();
-    forwarder_.HandleLinkStatesChanged();
   }
   if (now_ >= flooder_.GetNextDeadline()) {
     flooder_.Flood();

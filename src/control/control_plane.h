@@ -24,17 +24,24 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   void HandleLinkUp(Port port) { flooder_.HandleLinkUp(port); }
   // The link is being reset because nothing has arrived on it.
   void HandleLinkSilent(Port port) { flooder_.HandleLinkSilent(port); }
+  // Returns whether all paths to the neighbor are down or suspected, while this machine's side
+  // can continue without it.
+  [[nodiscard]] bool IsNeighborCutOff(Port port) const;
   // `port` is set for a message from a neighbor; otherwise `sender` sent it by unicast.
   void HandleMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleStoreResponse(const StoreResponse& response);
 
-  // Takes an encoded StatusRequest, ApplyPlacementRequest or DrainRequest, and answers it with
-  // SendToClient.
+  // Answers with SendToClient.
+  void RequestStatus(ConnectionId connection, const StatusRequest& request) {
+    status_.AddRequest(connection, request, now_);
+  }
+  // Takes an encoded ApplyPlacementRequest or DrainRequest, and answers it with SendToClient.
   void ForwardToRoot(ConnectionId connection, Bytes client_message) {
     forwarder_.AddRequest(connection, std::move(client_message));
   }
   void HandleConnectionClosed(ConnectionId connection) {
     forwarder_.HandleConnectionClosed(connection);
+    status_.HandleConnectionClosed(connection);
   }
 
   // A call or a step that the registry has not decided gets nullptr, as does one of format 1.

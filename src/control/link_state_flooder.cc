@@ -34,6 +34,7 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
   for (Port port = 0; port < kPortCount; ++port) {
     local.sessions[port] = monitor_.GetSession(port);
     local.capacities[port] = monitor_.GetCapacity(port);
+    if (monitor_.IsSuspected(port)) local.suspected_ports |= 1U << port;
   }
   if (state_.link_states.SetLocalState(local)) ScheduleFlood();
 }

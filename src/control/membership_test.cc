@@ -25,7 +25,7 @@ class MembershipTest : public testing::Test, public TestCluster {
     ASSERT_TRUE(RunUntilSettled());
   }
   std::optional<ClusterStatus> QueryStatus(MachineId machine) {
-    machines[machine]->control.ForwardToRoot(1, EncodeClientMessage(StatusRequest{}));
+    machines[machine]->control.RequestStatus(1, {});
     RunFor(100ms);
     const std::vector<Bytes> replies = std::exchange(machines[machine]->replies, {});
     if (replies.empty()) return std::nullopt;
@@ -183,6 +183,45 @@ TEST_F(SlabTest, LinkThatOnlyOneEndHasLostLeavesEpochAtOnce) {
   CloseLinkEnd(boundary_links_[5]);
   RunFor(100ms);
   EXPECT_FALSE(machines[0]->state.record.IsLive(boundary_links_[5]));
+}
+
+// A torus with periodic heartbeats, of which the test withholds some.
+class SuspicionTest : public testing::Test, public TestCluster {
+ protected:
+  SuspicionTest() : TestCluster(MakeTorus({3, 3, 3})) {
+    StartAllMachines();
+    EXPECT_TRUE(RunUntilSettled());
+  }
+
+  void SuspectNeighbor(LinkId link) {
+    LinkMonitor& monitor = machines[GetSender(link)]->monitor;
+    monitor.RecordHeartbeat(monitor.GetSession(GetPort(link)), now, 40ms);
+    std::ignore = monitor.ConfirmSuspicion(GetPort(link), now + 1s);
+    RunFor(20ms);
+  }
+  [[nodiscard]] bool IsNeighborCutOff(LinkId link) const {
+    return machines[GetSender(link)]->control.IsNeighborCutOff(GetPort(link));
+  }
+  [[nodiscard]] LinkId GetInboundLink(Port port) const {
+    return config.topology.GetReverseLink(MakeLinkId(13, port));
+  }
+};
+
+TEST_F(SuspicionTest, MachineIsCutOffOnlyWhileNoNeighborHearsIt) {
+  for (Port port = 0; port < kPortCount; ++port) {
+    EXPECT_FALSE(IsNeighborCutOff(GetInboundLink(0)));
+    SuspectNeighbor(GetInboundLink(port));
+  }
+  EXPECT_TRUE(IsNeighborCutOff(GetInboundLink(0)));
+  machines[GetSender(GetInboundLink(5))]->monitor.RecordReceive(GetPort(GetInboundLink(5)), now);
+  RunFor(20ms);
+  EXPECT_FALSE(IsNeighborCutOff(GetInboundLink(0)));
+  EXPECT_EQ(ReadHead().epoch, 1);
+}
+
+TEST_F(SuspicionTest, MachineThatHearsNobodyCutsOffNoNeighbor) {
+  for (Port port = 0; port < kPortCount; ++port) SuspectNeighbor(MakeLinkId(13, port));
+  EXPECT_FALSE(IsNeighborCutOff(MakeLinkId(13, 0)));
 }
 
 }  // namespace

@@ -1,30 +1,15 @@
 #include "control/request_forwarder.h"
 
-#include "control/status_builder.h"
-
 namespace hulmesh {
-namespace {
-
-bool IsStatusRequest(ByteView client_message) {
-  const std::optional<ClientMessageView> message = TakeClientMessage(client_message);
-  return message && message->type == StatusRequest::kType;
-}
-
-}  // namespace
 
 void RequestForwarder::AddRequest(ConnectionId connection, Bytes client_message) {
   const std::uint64_t request_id = next_request_id_++;
   SendRequest(request_id, requests_[request_id] = {connection, std::move(client_message)});
 }
 
-void RequestForwarder::SendRequest(std::uint64_t request_id, Request& request) {
-  const MachineId destination =
-      IsStatusRequest(request.client_message) && !FindSuspectedMembers(state_).IsEmpty()
-          ? state_.machine
-          : state_.record.root;
-  if (!state_.is_member || destination == request.destination) return;
-  request.destination = destination;
-  channel_.SendToMachine(destination,
+void RequestForwarder::SendRequest(std::uint64_t request_id, const Request& request) {
+  if (!state_.is_member) return;
+  channel_.SendToMachine(state_.record.root,
                          EncodeControlMessage(RootRequest{request_id, request.client_message}));
 }
 
@@ -39,14 +24,7 @@ void RequestForwarder::HandleConnectionClosed(ConnectionId connection) {
 }
 
 void RequestForwarder::HandleEpochBegin() {
-  for (auto& [request_id, request] : requests_) {
-    request.destination = kNoMachine;
-    SendRequest(request_id, request);
-  }
-}
-
-void RequestForwarder::HandleLinkStatesChanged() {
-  for (auto& [request_id, request] : requests_) SendRequest(request_id, request);
+  for (const auto& [request_id, request] : requests_) SendRequest(request_id, request);
 }
 
 }  // namespace hulmesh

@@ -7,8 +7,7 @@
 
 namespace hulmesh {
 
-// Sends its clients' requests to the root, in each epoch until they are
-// answered. While the root or the path to it may be dead, a status request goes to this machine.
+// Sends its clients' requests to the root, in each epoch until they are answered.
 class RequestForwarder {
  public:
   // The references must outlive the forwarder.
@@ -19,17 +18,14 @@ class RequestForwarder {
   void HandleReply(const RootReply& reply);
   void HandleConnectionClosed(ConnectionId connection);
   void HandleEpochBegin();
-  // Redirects the status requests if members have become suspected.
-  void HandleLinkStatesChanged();
 
  private:
   struct Request {
     ConnectionId connection = 0;
     Bytes client_message;
-    MachineId destination = kNoMachine;  // In this epoch.
   };
 
-  void SendRequest(std::uint64_t request_id, Request& request);
+  void SendRequest(std::uint64_t request_id, const Request& request);
 
   const ClusterState& state_;
   ControlChannel& channel_;

@@ -72,10 +72,6 @@ void AddLoads(const ClusterState& state, std::span<const MachineTelemetry> telem
 
 }  // namespace
 
-MachineSet FindSuspectedMembers(const ClusterState& state) {
-  return state.view.members - state.link_states.FindComponent();
-}
-
 ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                           const CommitTimes& commit_times,
                           std::span<const MachineTelemetry> telemetry, const ControlHost& host) {
@@ -83,7 +79,7 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
   ClusterStatus status{.epoch = state.record.epoch,
                        .root = state.record.root,
                        .members = state.view.members,
-                       .suspected = FindSuspectedMembers(state),
+                       .suspected = state.view.members - state.link_states.FindComponent(),
                        .drained = state.record.drained,
                        .decided_step_count = registry.decided_step_count,
                        .placement_version = registry.placements.GetCurrent().version,

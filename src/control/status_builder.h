@@ -7,9 +7,6 @@
 
 namespace hulmesh {
 
-// Returns the members that this machine's link states do not reach.
-[[nodiscard]] MachineSet FindSuspectedMembers(const ClusterState& state);
-
 // Returns the cluster's status as this machine knows it. Requires ClusterState::IsServing.
 [[nodiscard]] ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                                         const CommitTimes& commit_times,

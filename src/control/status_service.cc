@@ -10,18 +10,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A status reply is large and has control priority, so clients that poll would otherwise starve the
-// steps on the root's links. Replies use at most this share of one link; see journal/many-hosts.md.
-constexpr double kStatusLinkShare = 0.5;
-// Clients repeat a request that has no reply, so a long queue would hold only abandoned ones.
-constexpr std::size_t kMaxRemoteQueryCount = 4;
+constexpr Duration kMinUpdateInterval = 10ms;  // Bounds the root's CPU time on fast links.
 // A round of telemetry uses at most this share of one link, and starts at most once in the
 // interval.
 constexpr double kTelemetryLinkShare = 0.02;
 constexpr Duration kMinTelemetryInterval = 20ms;
 constexpr Duration kTelemetryIntervalPerMachine = 1ms;
 constexpr double kTelemetryBytesPerMachine = 95;
-constexpr Duration kTelemetryTimeout = 500ms;
+constexpr Duration kTelemetryTimeout = 400ms;
 
 Duration ComputeTransferTime(const ClusterConfig& config, double byte_count, double link_share) {
   if (config.link_bytes_per_second == 0) return {};
@@ -29,22 +25,75 @@ Duration ComputeTransferTime(const ClusterConfig& config, double byte_count, dou
       std::chrono::duration<double>(byte_count / (link_share * config.link_bytes_per_second)));
 }
 
+// Exchanges the fields that each machine derives from its link states and the telemetry.
+void SwapLoads(ClusterStatus& first, ClusterStatus& second) {
+  std::swap(first.links, second.links);
+  std::swap(first.expert_counts, second.expert_counts);
+}
+
 }  // namespace
 
-void StatusService::AddRequest(const Requester& requester, const StatusRequest& request, Time now) {
+void StatusService::AddRequest(ConnectionId connection, const StatusRequest& request, Time now) {
+  requests_.push_back({connection, request.request_id, RequestQuery(), now + kRootTimeout});
+}
+
+void StatusService::HandleConnectionClosed(ConnectionId connection) {
+  std::erase_if(requests_,
+                [&](const ClientRequest& request) { return request.connection == connection; });
+}
+
+void StatusService::HandleQuery(Port port, const StatusQuery& query) {
+  Child& child = children_[port];
+  if (!child.telemetry_version) child.telemetry_version = query.telemetry_version;
+  const std::uint64_t sequence = RequestQuery();
+  if (!child.queries.empty() && child.queries.back().sequence == sequence) child.queries.pop_back();
+  child.queries.push_back({query.sequence, sequence});
+}
+
+void StatusService::HandleUpdate(StatusUpdate update) {
+  if (update.telemetry) telemetry_.SetResult(*std::move(update.telemetry));
+  AnswerChildren(update.sequence, update.root_status);
+  const std::size_t request_count =
+      std::ranges::upper_bound(requests_, update.sequence, {}, &ClientRequest::sequence) -
+      requests_.begin();
+  if (request_count == 0 || !state_.IsServing()) return;
+  auto status = Decode<ClusterStatus>(update.root_status);
+  ClusterStatus local_status = BuildLocalStatus();
+  SwapLoads(status, local_status);
+  AnswerClients(request_count, std::move(status));
+}
+
+void StatusService::HandleEpochEnd() {
+  if (telemetry_.IsRoundOpen()) round_step_count_ = 0;
+  children_ = {};
+  needs_query_ = !requests_.empty();
+}
+
+void StatusService::Poll(Time now) {
+  deadline_ = kNever;
+  if (!state_.IsServing() || (requests_.empty() && !HasChildQuery())) return;
   // The status of a side that cannot continue would contradict that of the cluster.
   const MachineSet component = state_.link_states.FindComponent();
-  if (!state_.IsServing() ||
-      !HasQuorum(component, state_.view.members, state_.config.GetMachineCount())) {
-    return;
-  }
-  new_queries_.push_back({requester, request});
-  if (state_.IsRoot() && state_.view.members.IsSubsetOf(component) && IsTelemetryStale(now)) {
-    round_time_ = now;
-    round_step_count_ = state_.registry.decided_step_count;
-    telemetry_.StartRound();
-  }
-  Poll(now);
+  if (!HasQuorum(component, state_.view.members, state_.config.GetMachineCount())) return;
+  const bool has_suspected_members = !state_.view.members.IsSubsetOf(component);
+  if (std::exchange(needs_query_, false)) StartQuery(has_suspected_members, now);
+  if (state_.IsRoot()) return AnswerAsRoot(has_suspected_members, now);
+
+  // While members are suspected, the root or the path to it may be dead.
+  const std::size_t late_count =
+      std::ranges::upper_bound(requests_, has_suspected_members ? kNever : now, {},
+                               &ClientRequest::deadline) -
+      requests_.begin();
+  if (late_count > 0) AnswerClients(late_count, BuildLocalStatus());
+  if (!requests_.empty()) deadline_ = requests_.front().deadline;
+}
+
+bool StatusService::HasChildQuery() const {
+  return std::ranges::any_of(children_, [](const Child& child) { return !child.queries.empty(); });
+}
+
+ClusterStatus StatusService::BuildLocalStatus() const {
+  return BuildStatus(state_, replica_, commit_times_, telemetry_.GetResult().machines, host_);
 }
 
 bool StatusService::IsTelemetryStale(Time now) const {
@@ -53,54 +102,72 @@ bool StatusService::IsTelemetryStale(Time now) const {
   }
   const int member_count = state_.view.members.GetCount();
   // Earlier loads must not appear next to a link's new rate, nor hide the first traffic.
-  const bool has_degraded_link = std::ranges::any_of(
-      state_.view.link_capacities, [](float capacity) { return capacity > 0 && capacity < 1; });
-  const bool has_loads =
-      std::ranges::any_of(telemetry_.GetResult(), [](const MachineTelemetry& machine) {
-        return std::ranges::max(machine.step.links, {}, &LinkLoad::step_bytes).step_bytes > 0;
-      });
-  return round_step_count_ == 0 || has_degraded_link || !has_loads ||
+  return round_step_count_ == 0 || round_capacities_ != state_.view.link_capacities ||
+         (round_token_count_ == 0 && state_.registry.totals.token_count > 0) ||
          now - round_time_ >=
              std::max({kMinTelemetryInterval, member_count * kTelemetryIntervalPerMachine,
                        ComputeTransferTime(state_.config, member_count * kTelemetryBytesPerMachine,
                                            kTelemetryLinkShare)});
 }
 
-void StatusService::HandleEpochEnd() {
-  if (telemetry_.IsRoundOpen()) round_step_count_ = 0;
-  new_queries_.clear();
-  remote_queries_.clear();
-}
-
-std::size_t StatusService::SendReply(const Query& query) {
-  const Bytes client_message = EncodeClientMessage(
-      StatusReply{query.request.request_id,
-                  BuildStatus(state_, replica_, commit_times_, telemetry_.GetResult(), host_)});
-  channel_.SendReply(query.requester, client_message);
-  return client_message.size();
-}
-
-void StatusService::Poll(Time now) {
-  if (!new_queries_.empty() &&
-      (!telemetry_.IsRoundOpen() || now >= round_time_ + kTelemetryTimeout)) {
-    for (const Query& query : std::exchange(new_queries_, {})) {
-      if (query.requester.machine == state_.machine || state_.config.link_bytes_per_second == 0) {
-        SendReply(query);
-      } else {
-        if (remote_queries_.size() == kMaxRemoteQueryCount) remote_queries_.pop_front();
-        remote_queries_.push_back(query);
-      }
-    }
+void StatusService::StartQuery(bool has_suspected_members, Time now) {
+  ++sequence_;
+  if (state_.parent_port) {
+    channel_.SendToNeighbor(*state_.parent_port, EncodeControlMessage(StatusQuery{
+                                                     sequence_, telemetry_.GetResult().version}));
+  } else if (!has_suspected_members && IsTelemetryStale(now)) {
+    round_time_ = now;
+    round_step_count_ = state_.registry.decided_step_count;
+    round_token_count_ = state_.registry.totals.token_count;
+    round_capacities_ = state_.view.link_capacities;
+    telemetry_.StartRound();
   }
-  if (remote_queries_.empty() || now < next_reply_time_) return;
-  const auto reply_bytes = static_cast<double>(SendReply(remote_queries_.front()));
-  remote_queries_.pop_front();
-  next_reply_time_ = now + ComputeTransferTime(state_.config, reply_bytes, kStatusLinkShare);
 }
 
-Time StatusService::GetNextDeadline() const {
-  return std::min(new_queries_.empty() ? kNever : round_time_ + kTelemetryTimeout,
-                  remote_queries_.empty() ? kNever : next_reply_time_);
+void StatusService::AnswerAsRoot(bool has_suspected_members, Time now) {
+  if (!has_suspected_members && telemetry_.IsRoundOpen() && now < round_time_ + kTelemetryTimeout) {
+    deadline_ = round_time_ + kTelemetryTimeout;
+    return;
+  }
+  if (!requests_.empty()) AnswerClients(requests_.size(), BuildLocalStatus());
+  if (!HasChildQuery()) return;
+  if (now < next_update_time_) {
+    deadline_ = next_update_time_;
+    return;
+  }
+  ClusterStatus status = BuildLocalStatus();
+  ClusterStatus loads;
+  SwapLoads(status, loads);
+  const Bytes root_status = Encode(status);
+  AnswerChildren(sequence_, root_status);
+  next_update_time_ =
+      now + std::max(kMinUpdateInterval,
+                     ComputeTransferTime(state_.config, static_cast<double>(root_status.size()),
+                                         kUpdateLinkShare));
+}
+
+void StatusService::AnswerChildren(std::uint64_t sequence, ByteView root_status) {
+  const TelemetryResult& telemetry = telemetry_.GetResult();
+  for (Port port = 0; port < kPortCount; ++port) {
+    auto& [queries, telemetry_version] = children_[port];
+    const auto end = std::ranges::upper_bound(queries, sequence, {}, &ChildQuery::sequence);
+    if (end == queries.begin()) continue;
+    StatusUpdate update{std::prev(end)->child_sequence, root_status};
+    if (std::exchange(telemetry_version, telemetry.version) != telemetry.version) {
+      update.telemetry = telemetry;
+    }
+    queries.erase(queries.begin(), end);
+    channel_.SendToNeighbor(port, EncodeControlMessage(update));
+  }
+}
+
+void StatusService::AnswerClients(std::size_t request_count, ClusterStatus status) {
+  StatusReply reply{.status = std::move(status)};
+  for (; request_count > 0; --request_count) {
+    reply.request_id = requests_.front().request_id;
+    host_.SendToClient(requests_.front().connection, EncodeClientMessage(reply));
+    requests_.pop_front();
+  }
 }
 
 }  // namespace hulmesh

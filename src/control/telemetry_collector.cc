@@ -1,6 +1,25 @@
 #include "control/telemetry_collector.h"
 
 namespace hulmesh {
+namespace {
+
+void ValidateTelemetry(const ClusterConfig& config, std::span<const MachineTelemetry> machines) {
+  for (const MachineTelemetry& telemetry : machines) {
+    const bool has_valid_experts =
+        std::ranges::all_of(telemetry.step.experts, [&](const ExpertLoad& load) {
+          return load.expert >= 0 && load.expert < config.expert_count;
+        });
+    Require<CorruptData>(telemetry.machine < config.GetMachineCount() && has_valid_experts,
+                         "the telemetry of machine={} is malformed", telemetry.machine);
+  }
+}
+
+}  // namespace
+
+void TelemetryCollector::SetResult(TelemetryResult result) {
+  ValidateTelemetry(state_.config, result.machines);
+  result_ = std::move(result);
+}
 
 void TelemetryCollector::HandleRequest(const TelemetryRequest& request) {
   channel_.SendToChildren(EncodeControlMessage(request));
@@ -11,16 +30,8 @@ void TelemetryCollector::HandleRequest(const TelemetryRequest& request) {
 
 void TelemetryCollector::HandleReport(Port port, TelemetryReport report) {
   if (report.round != report_.round || !awaited_ports_[port]) return;
-  const ClusterConfig& config = state_.config;
-  for (MachineTelemetry& telemetry : report.machines) {
-    const bool has_valid_experts =
-        std::ranges::all_of(telemetry.step.experts, [&](const ExpertLoad& load) {
-          return load.expert >= 0 && load.expert < config.expert_count;
-        });
-    Require<CorruptData>(telemetry.machine < config.GetMachineCount() && has_valid_experts,
-                         "the telemetry of machine={} is malformed", telemetry.machine);
-    report_.machines.push_back(std::move(telemetry));
-  }
+  ValidateTelemetry(state_.config, report.machines);
+  std::ranges::move(report.machines, std::back_inserter(report_.machines));
   awaited_ports_.reset(port);
   FinishRoundIfComplete();
 }
@@ -30,7 +41,8 @@ void TelemetryCollector::FinishRoundIfComplete() {
   if (state_.parent_port) {
     channel_.SendToNeighbor(*state_.parent_port, EncodeControlMessage(report_));
   } else {
-    result_ = std::move(report_.machines);
+    result_ = {(std::uint64_t{state_.record.epoch} << 32U) | report_.round,
+               std::move(report_.machines)};
   }
   report_.machines = {};
 }

@@ -7,6 +7,12 @@
 
 namespace hulmesh {
 
+struct TelemetryResult {
+  std::uint64_t version = 0;  // The root's epoch and round. 0 before the first round.
+  std::vector<MachineTelemetry> machines;
+  HULMESH_FIELDS(version, machines)
+};
+
 // Collects all members' loads in the latest committed step, in rounds that the root starts. A round
 // follows the log down the spanning tree, so all members describe the same step.
 class TelemetryCollector {
@@ -19,8 +25,10 @@ class TelemetryCollector {
   // On the root. Supersedes an incomplete round.
   void StartRound() { HandleRequest({report_.round + 1}); }
   [[nodiscard]] bool IsRoundOpen() const { return awaited_ports_.any(); }
-  // Returns the result of the latest round that this machine has completed as the root.
-  [[nodiscard]] const std::vector<MachineTelemetry>& GetResult() const { return result_; }
+  // Returns the latest result that this machine has completed as the root, or has been sent.
+  [[nodiscard]] const TelemetryResult& GetResult() const { return result_; }
+  // Throws CorruptData.
+  void SetResult(TelemetryResult result);
 
   void SetComputeLoad(const ComputeLoad& load) { compute_load_ = load; }
   void HandleEpochEnd() { awaited_ports_.reset(); }
@@ -36,7 +44,7 @@ class TelemetryCollector {
   ComputeLoad compute_load_;
   TelemetryReport report_;
   std::bitset<kPortCount> awaited_ports_;
-  std::vector<MachineTelemetry> result_;
+  TelemetryResult result_;
 };
 
 }  // namespace hulmesh

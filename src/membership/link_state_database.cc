@@ -65,6 +65,7 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
   previous.version = state.version;
   previous.has_available_worker = state.has_available_worker;
   previous.compute_load = state.compute_load;
+  previous.suspected_ports = state.suspected_ports;
   if (previous != state) ++link_change_count_;
   MarkUpdated(state.machine, source_port);
 }
@@ -117,19 +118,33 @@ float LinkStateDatabase::GetCapacity(LinkId link) const {
   return states_[GetSender(link)].capacities[GetPort(link)];
 }
 
-MachineSet LinkStateDatabase::FindComponent() const {
+template <typename Predicate>
+MachineSet LinkStateDatabase::SearchComponent(Predicate is_usable) const {
   std::vector<MachineId> machines{machine_};
   MachineSet component(machines);
   for (std::size_t index = 0; index < machines.size(); ++index) {
     for (int port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(machines[index], port);
       const MachineId neighbor = topology_.GetEndpoint(link).machine;
-      if (GetLiveSession(link) == 0 || component.Contains(neighbor)) continue;
+      if (GetLiveSession(link) == 0 || component.Contains(neighbor) || !is_usable(link)) continue;
       component.Insert(neighbor);
       machines.push_back(neighbor);
     }
   }
   return component;
+}
+
+MachineSet LinkStateDatabase::FindComponent() const {
+  return SearchComponent([](LinkId /*link*/) { return true; });
+}
+
+MachineSet LinkStateDatabase::FindUnsuspectedComponent() const {
+  const auto is_suspected = [&](LinkId link) {
+    return ((states_[GetSender(link)].suspected_ports >> GetPort(link)) & 1U) != 0;
+  };
+  return SearchComponent([&](LinkId link) {
+    return !is_suspected(link) && !is_suspected(topology_.GetReverseLink(link));
+  });
 }
 
 std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet& component) const {

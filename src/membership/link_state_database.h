@@ -26,7 +26,7 @@ class LinkStateDatabase {
   // Returns and clears the states that the neighbor behind `port` has not been sent.
   [[nodiscard]] LinkStates TakeUpdates(Port port);
 
-  // Counts the changes of the states, without those that affect only the worker.
+  // Counts the changes of the states, without those that affect only the worker or suspicions.
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
@@ -36,12 +36,16 @@ class LinkStateDatabase {
   [[nodiscard]] std::uint32_t GetLiveSession(LinkId link) const;
   // Returns the machines that live links connect to this one.
   [[nodiscard]] MachineSet FindComponent() const;
+  // Returns those that it still reaches if all suspected links have failed.
+  [[nodiscard]] MachineSet FindUnsuspectedComponent() const;
   // Returns what an epoch with the members `component` would record.
   [[nodiscard]] std::vector<MemberRecord> MakeMemberRecords(const MachineSet& component) const;
   // Returns the links of an epoch with their latest measured capacities.
   [[nodiscard]] NetworkView MakeView(const EpochRecord& record) const;
 
  private:
+  template <typename Predicate>
+  [[nodiscard]] MachineSet SearchComponent(Predicate is_usable) const;
   [[nodiscard]] float GetCapacity(LinkId link) const;
   void ReplaceState(const LinkState& state, std::optional<Port> source_port);
   void MarkUpdated(MachineId machine, std::optional<Port> source_port);

@@ -100,7 +100,7 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
     case DemandRequest::kType:
       return HandleDemandRequest(connection, Decode<DemandRequest>(body));
     case StatusRequest::kType:
-      return ForwardToRoot<StatusRequest>(connection, body);
+      return control_.RequestStatus(connection, Decode<StatusRequest>(body));
     case ApplyPlacementRequest::kType:
       return ForwardToRoot<ApplyPlacementRequest>(connection, body);
     case DrainRequest::kType:

@@ -96,7 +96,8 @@ void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
 void Node::PollLinks() {
   LinkMonitor& monitor = parts_->monitor;
   for (Port port = 0; port < kPortCount; ++port) {
-    if (monitor.DetectSilence(port, parts_->now)) {
+    if (monitor.DetectSilence(port, parts_->now) ||
+        (monitor.ConfirmSuspicion(port, parts_->now) && parts_->control.IsNeighborCutOff(port))) {
       parts_->control.HandleLinkSilent(port);
       ResetLink(port, LogLevel::kDebug, "the neighbor is silent");
     }

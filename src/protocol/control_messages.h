@@ -24,6 +24,9 @@ enum class ControlMessageType : std::uint8_t {
   kRootRequest,
   kRootReply,
   kFragment,
+  kStatusQuery,
+  kStatusUpdate,
+  kAdmin,    // The node passes it to its environment.
   kJobs,     // The node passes it to the job layer.
   kRouting,  // The node passes it to the router.
   kDemand,   // The node passes it to the collector of statistics.
@@ -36,12 +39,13 @@ struct LinkState {
   std::uint64_t version = 0;  // 0 means that nothing is known about the machine.
   bool has_resigned = false;  // The machine could not reach etcd and should not be the root.
   bool has_available_worker = false;
-  std::uint8_t silent_ports = 0;  // Bit p: the link of port p is down because it was silent.
+  std::uint8_t silent_ports = 0;     // Bit p: the link of port p is down because it was silent.
+  std::uint8_t suspected_ports = 0;  // Bit p: that link is still up, but has fallen silent.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   ComputeLoad compute_load;
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, silent_ports,
-                 sessions, capacities, compute_load)
+                 suspected_ports, sessions, capacities, compute_load)
   bool operator==(const LinkState&) const = default;
 };
 

@@ -13,10 +13,16 @@ using namespace std::chrono_literals;
 constexpr Duration kHeartbeatSlack = LinkMonitor::kHeartbeatInterval / 2;
 constexpr Duration kBaseSilenceTimeout = 600ms;
 constexpr Duration kConfirmationTime = 100ms;
-// With periodic heartbeats, the timeout is this many intervals and a multiple of the recent delays,
-// if that is less.
-constexpr int kSilentIntervalCount = 5;
-constexpr Duration kNormalLateness = 10ms;
+// A congested network delays and drops periodic heartbeats. The timeout is at least a multiple of
+// their recent lateness.
+constexpr int kSilenceLatenessFactor = 8;
+constexpr Duration kMaxLateness = 400ms;
+// With periodic heartbeats, a suspicion is confirmed after their interval and this stall, or after
+// a multiple of the recent delays if that is more.
+constexpr Duration kToleratedStall = 260ms;
+constexpr int kSuspicionDelayFactor = 6;
+// From the start of a suspicion to its confirmation. It covers a flood of link states.
+constexpr Duration kSuspicionTime = 60ms;
 // Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
 // hung, or the network passes only small packets.
 constexpr Duration kMaxStallTime = 30s;
@@ -30,10 +36,6 @@ constexpr double kLargeRecordBytes = 128 << 10;
 constexpr float kDegradedThreshold = 0.85F;
 constexpr float kMinRelativeChange = 0.1F;
 constexpr float kMinCapacity = 1e-3F;
-
-Duration ComputeAllowance(Duration delay, Duration normal_delay) {
-  return kSchedulingDelayFactor * std::max(Duration{}, delay - normal_delay);
-}
 
 }  // namespace
 
@@ -56,17 +58,18 @@ void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
 
 void LinkMonitor::RecordReceive(Port port, Time now) {
   links_[port].last_receive_time = now;
-  links_[port].confirmation_time = kNever;
+  links_[port].ClearSilence();
 }
 
 void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration interval) {
   for (Link& link : links_) {
     if (link.session != session || now > link.last_receive_time + kMaxStallTime) continue;
     link.last_heartbeat_time = now;
-    link.confirmation_time = kNever;
+    link.ClearSilence();
     if (interval == Duration{}) continue;
     if (link.announced_interval != Duration{}) {
-      link.heartbeat_lateness.Record(now - link.announcement_time - link.announced_interval, now);
+      link.heartbeat_lateness.Record(
+          std::min(now - link.announcement_time - link.announced_interval, kMaxLateness), now);
     }
     link.announced_interval = interval;
     link.announcement_time = now;
@@ -93,7 +96,8 @@ void LinkMonitor::RecordCounters(Port port, const InterfaceCounters& counters) {
 }
 
 Duration LinkMonitor::GetSchedulingAllowance() const {
-  return ComputeAllowance(scheduling_delay_.Get(), kNormalSchedulingDelay);
+  return kSchedulingDelayFactor *
+         std::max(Duration{}, scheduling_delay_.Get() - kNormalSchedulingDelay);
 }
 
 void LinkMonitor::RecordSchedulingDelay(Duration delay, Time now) {
@@ -106,10 +110,18 @@ bool LinkMonitor::DetectSilence(Port port, Time now) {
     link.confirmation_time = kNever;
     return false;
   }
-  const bool is_short = GetSilenceTimeout(link) < kBaseSilenceTimeout;
-  link.confirmation_time =
-      std::min(link.confirmation_time, now + kConfirmationTime / (is_short ? 4 : 1));
+  link.confirmation_time = std::min(link.confirmation_time, now + kConfirmationTime);
   return now >= link.confirmation_time;
+}
+
+bool LinkMonitor::ConfirmSuspicion(Port port, Time now) {
+  Link& link = links_[port];
+  if (now >= GetSuspicionDeadline(link)) {
+    link.suspicion =
+        link.suspicion == Suspicion::kNone ? Suspicion::kPending : Suspicion::kConfirmed;
+    link.suspicion_time = now;
+  }
+  return link.session != 0 && link.suspicion == Suspicion::kConfirmed;
 }
 
 bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
@@ -121,23 +133,28 @@ bool LinkMonitor::TakeHeartbeat(Port port, Time now) {
   return true;
 }
 
-Duration LinkMonitor::GetSilenceTimeout(const Link& link) const {
-  const Duration timeout = kBaseSilenceTimeout + GetSchedulingAllowance();
-  if (link.announced_interval == Duration{}) return timeout;
+// Returns the time at which the link's suspicion reaches its next state.
+Time LinkMonitor::GetSuspicionDeadline(const Link& link) const {
+  if (link.session == 0 || link.announced_interval == Duration{} ||
+      link.suspicion == Suspicion::kConfirmed) {
+    return kNever;
+  }
+  if (link.suspicion == Suspicion::kPending) return link.suspicion_time + kSuspicionTime;
   const Duration delay = std::max(scheduling_delay_.Get(), link.heartbeat_lateness.Get());
-  return std::min(timeout, kSilentIntervalCount * link.announced_interval +
-                               2 * ComputeAllowance(delay, kNormalLateness));
+  return link.GetLastInputTime() - kSuspicionTime +
+         std::max(link.announced_interval + kToleratedStall, kSuspicionDelayFactor * delay);
 }
 
 Time LinkMonitor::GetSilenceDeadline(Port port) const {
   const Link& link = links_[port];
   if (link.session == 0) return kNever;
-  Duration timeout = GetSilenceTimeout(link);
+  Duration timeout = std::max(kBaseSilenceTimeout + GetSchedulingAllowance(),
+                              kSilenceLatenessFactor * link.heartbeat_lateness.Get());
   if (nominal_rate_ > 0) {
     const double seconds = kLargeRecordBytes / (nominal_rate_ * link.inbound_capacity);
     timeout += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
   }
-  return timeout + std::max(link.last_receive_time, link.last_heartbeat_time);
+  return link.GetLastInputTime() + timeout;
 }
 
 Time LinkMonitor::GetNextDeadline() const {
@@ -146,7 +163,7 @@ Time LinkMonitor::GetNextDeadline() const {
     const Link& link = links_[port];
     if (link.session == 0) continue;
     deadline = std::min(
-        {deadline, link.GetHeartbeatDeadline(),
+        {deadline, link.GetHeartbeatDeadline(), GetSuspicionDeadline(link),
          link.confirmation_time == kNever ? GetSilenceDeadline(port) : link.confirmation_time});
   }
   return deadline;

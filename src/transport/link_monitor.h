@@ -10,6 +10,10 @@ namespace hulmesh {
 
 // Measures the rate and the liveness of one machine's links. A link needs no echo: the receiver of
 // a silent direction closes the connection, and a new one needs a two-way handshake.
+//
+// One silent link may be a congested one, so its timeout is long. A link with periodic heartbeats
+// is suspected sooner. The link states spread that, and a machine that no neighbor hears is evicted
+// without the long timeout. Measurements: journal/false-suspicions.md.
 class LinkMonitor {
  public:
   // The smallest transmission from which a rate is computed, and so the size of a probe.
@@ -24,7 +28,7 @@ class LinkMonitor {
   void HandleLinkDown(Port port) { links_[port].session = 0; }
   void RecordReceive(Port port, Time now);
   // Records a heartbeat that has bypassed the connection. Ignores an unknown session. A nonzero
-  // `interval` announces the next one, which lets the timeout be a few intervals.
+  // `interval` announces the next one, which lets the link be suspected.
   void RecordHeartbeat(std::uint32_t session, Time now, Duration interval = {});
   void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }
   void RecordCounters(Port port, const InterfaceCounters& counters);
@@ -40,9 +44,15 @@ class LinkMonitor {
   // Returns the measured fraction of the nominal rate: exactly 1 unless the link is degraded.
   [[nodiscard]] float GetCapacity(Port port) const { return links_[port].capacity; }
   [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
-  // Returns true if the link has failed. The first call after the timeout only starts a suspicion,
-  // because the caller may have been descheduled since it read its input.
+  // Returns true if the link has failed. The first call after the timeout does not, because the
+  // caller may have been descheduled since it read its input.
   [[nodiscard]] bool DetectSilence(Port port, Time now);
+  // Starts a suspicion if one is due. Returns true if it has lasted long enough for the neighbor's
+  // other neighbors to have reported theirs.
+  [[nodiscard]] bool ConfirmSuspicion(Port port, Time now);
+  [[nodiscard]] bool IsSuspected(Port port) const {
+    return links_[port].session != 0 && links_[port].suspicion != Suspicion::kNone;
+  }
   // Returns true, once, when a heartbeat or a probe is due.
   [[nodiscard]] bool TakeHeartbeat(Port port, Time now);
   [[nodiscard]] Time GetNextDeadline() const;
@@ -59,7 +69,16 @@ class LinkMonitor {
     Time decay_time_{};
   };
 
+  enum class Suspicion : std::uint8_t { kNone, kPending, kConfirmed };
+
   struct Link {
+    void ClearSilence() {
+      confirmation_time = kNever;
+      suspicion = Suspicion::kNone;
+    }
+    [[nodiscard]] Time GetLastInputTime() const {
+      return std::max(last_receive_time, last_heartbeat_time);
+    }
     [[nodiscard]] Time GetHeartbeatDeadline() const {
       return std::max(last_send_time, last_padding_time) + kHeartbeatInterval;
     }
@@ -72,13 +91,15 @@ class LinkMonitor {
     Time last_heartbeat_time{};
     Time last_send_time{};
     Time last_padding_time{};         // When TakeHeartbeat last returned true.
-    Time confirmation_time = kNever;  // Of a suspicion.
+    Time confirmation_time = kNever;  // Of an expired silence timeout.
+    Suspicion suspicion = Suspicion::kNone;
+    Time suspicion_time{};
     InterfaceCounters sample_start;
     float capacity = 1;
     float inbound_capacity = 1;
   };
 
-  [[nodiscard]] Duration GetSilenceTimeout(const Link& link) const;
+  [[nodiscard]] Time GetSuspicionDeadline(const Link& link) const;
   [[nodiscard]] Time GetSilenceDeadline(Port port) const;
 
   double nominal_rate_;

@@ -64,22 +64,62 @@ void RecordPeriodicHeartbeats(LinkMonitor& monitor, Time start, Time end, Durati
   }
 }
 
-TEST(LinkMonitorTest, DetectsSilenceSoonAfterPunctualPeriodicHeartbeats) {
-  LinkMonitor monitor = MakeConnectedMonitor();
-  RecordPeriodicHeartbeats(monitor, 0s, 2s, 40ms);
-  EXPECT_EQ(FindDetectionTime(monitor, 2s, kSession + 2), 2s + 230ms);
+// Polls at the monitor's own deadlines, as a node does.
+Time FindSuspicionTime(LinkMonitor& monitor, Time now) {
+  while (!monitor.ConfirmSuspicion(0, now)) {
+    monitor.RecordSend(0, now);
+    now = monitor.GetNextDeadline();
+  }
+  return now;
 }
 
-TEST(LinkMonitorTest, KeepsLongTimeoutForAWhileAfterLostOrLateHeartbeats) {
+TEST(LinkMonitorTest, SuspectsLinkWithPunctualHeartbeatsLongBeforeItsTimeout) {
   LinkMonitor monitor = MakeConnectedMonitor();
-  RecordPeriodicHeartbeats(monitor, 0s, 120ms, 120ms);
-  RecordPeriodicHeartbeats(monitor, 160ms, 2s, 40ms);
-  EXPECT_EQ(FindDetectionTime(monitor, 2s, kSession + 2), 2s + 700ms);
+  RecordPeriodicHeartbeats(monitor, 0s, 2s, 40ms);
+  EXPECT_EQ(FindSuspicionTime(monitor, 2s), 2s + 300ms);
+  EXPECT_TRUE(monitor.IsSuspected(0));
+  EXPECT_EQ(FindDetectionTime(monitor, 2s + 300ms, kSession + 2), 2s + 700ms);
+}
+
+TEST(LinkMonitorTest, ConfirmsNoSuspicionInQuarterSecondStallBeforeNextHeartbeat) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(monitor, 0s, 2s, 40ms);
+  const Time stall_end = 2s + 40ms + 250ms;
+  for (Time now = 2s; now <= stall_end; now += 1ms) ASSERT_FALSE(monitor.ConfirmSuspicion(0, now));
+  monitor.RecordHeartbeat(kSession, stall_end, 40ms);
+  EXPECT_FALSE(monitor.IsSuspected(0));
+}
+
+TEST(LinkMonitorTest, ConfirmsNoSuspicionBeforeLateProcessHasReadItsInput) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(monitor, 0s, 2s, 40ms);
+  EXPECT_FALSE(monitor.ConfirmSuspicion(0, 5s));
+  monitor.RecordReceive(0, 6s);
+  EXPECT_FALSE(monitor.ConfirmSuspicion(0, 7s));
+}
+
+TEST(LinkMonitorTest, SuspectsNoLinkWithoutPeriodicHeartbeats) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  EXPECT_FALSE(monitor.ConfirmSuspicion(0, 5s));
+  EXPECT_FALSE(monitor.IsSuspected(0));
+}
+
+TEST(LinkMonitorTest, ExtendsTimeoutsForAWhileAfterLostOrLateHeartbeats) {
+  LinkMonitor monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(monitor, 0s, 240ms, 240ms);
+  RecordPeriodicHeartbeats(monitor, 280ms, 2s, 40ms);
+  EXPECT_EQ(FindSuspicionTime(monitor, 2s), 2s + 1200ms);
+  EXPECT_EQ(FindDetectionTime(monitor, 2s, kSession + 2), 2s + 1700ms);
+
+  LinkMonitor recovered_monitor = MakeConnectedMonitor();
+  RecordPeriodicHeartbeats(recovered_monitor, 0s, 240ms, 240ms);
+  RecordPeriodicHeartbeats(recovered_monitor, 280ms, 10s, 40ms);
+  EXPECT_EQ(FindSuspicionTime(recovered_monitor, 10s), 10s + 300ms);
 
   LinkMonitor overloaded_monitor = MakeConnectedMonitor();
   RecordPeriodicHeartbeats(overloaded_monitor, 0s, 2s, 40ms);
-  overloaded_monitor.RecordSchedulingDelay(70ms, 2s);
-  EXPECT_EQ(FindDetectionTime(overloaded_monitor, 2s, kSession + 2), 2s + 700ms);
+  overloaded_monitor.RecordSchedulingDelay(100ms, 2s);
+  EXPECT_EQ(FindSuspicionTime(overloaded_monitor, 2s), 2s + 600ms);
 }
 
 }  // namespace
