@@ -132,14 +132,19 @@ callers, or of a rule.
 | `undrain` succeeds, but the machine stays drained (1 of 1,500) | A paused and evicted root confirmed the request from its stale epoch record, which needed no write. Now only an epoch that the root wrote after it first saw the request confirms it. |
 | Two ranks with overlapping dispatches wait until the timeout (1 of 1,000) | One rank cancelled a dispatch without tokens. Its node ignored that, since all its tokens were finished, so the peer awaited a combine. A dispatch can now be cancelled until its barrier. |
 
-### Open violations
+### Two late violations that were not the product's
 
-The first is on commit `d7f073b`, and the second is the only one in 2,000 seeds on `b0e2d8b`. The causes are read from the traces; no fix has been tried.
+| Seed, on `9509c5c` | Report | Cause | Now |
+|---|---|---|---|
+| 201231 | `P1`: a term from a worker that the job has not accepted | The checker chose the job's run by the call's index alone. An evicted machine resumed, and gave early outputs from its own worker, which the run that it knew had accepted. The job had since started again at that index without the machine, and the step failed. | Rows may also be judged by the latest run at whose start the source was a member. They then count as a violation if the step commits with them. |
+| 401990 | `pairing`: position 0 with position 4 | The simulated caller broke the manual's rule. The outcome of its timed-out call had expired, and it restarted alone, although the step was committed. | It exits, and its successor joins. The pairing rule is unchanged. |
 
-| Seed | Report | Probable cause |
-|---|---|---|
-| 201231 | `P1`: a term from a worker that the job has not accepted | The checker. An evicted machine resumes and gives early outputs from the worker of the run that it knows, with the same model id. The job has meanwhile started again at that call without it, and the step has failed. The checker selects the run by the call's index alone. |
-| 401990 | `pairing`: position 0 pairs with position 4 | The simulated caller. This seed keeps 8 outcomes and no minimum time, so that of a timed-out call expires. The caller takes that for a failure and restarts alone, although the step was committed. It should connect anew. A real cluster keeps outcomes for 10 minutes or more. |
+Choosing the run by the time of the execution would have been simpler, but would let a machine commit such rows after it has rejoined.
+
+### Scripted scenarios
+
+A seed replays another run after any change of timing, so `fault_scenario_test.cc` scripts each schedule that once lost a result or gave a wrong one. A script waits for
+a protocol event, such as the moment at which etcd has a commit that no machine knows yet, and runs under all of the campaign's checkers with four seeds for the delays.
 
 ### Rules that had to change
 

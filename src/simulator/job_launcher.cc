@@ -177,8 +177,9 @@ void JobLauncher::HandlePoll(Process& process) {
   if (process.client->GetSession().GetFatalError()) {
     CheckFatalError(process);
   } else if (!process.has_expired_call) {
-    if (process.caller) process.caller->Advance();
-    return;
+    if (!process.caller) return;
+    process.caller->Advance();
+    if (!process.caller->HasExpiredOutcome()) return;
   }
   process.client->Kill();
   if (slot_processes_[process.slot] != &process) return;

@@ -49,6 +49,10 @@ void OutputChecker::CheckOutcome(const Outcome& outcome) const {
   const auto violation = pending_violations_.find(outcome.call);
   if (violation != pending_violations_.end() && outcome.IsCommitted())
     throw Error(violation->second);
+  for (const auto& [rank, call] : history_.GetSteps()[outcome.step].calls) {
+    const auto stale_rows = stale_run_violations_.find({call.get(), rank});
+    if (stale_rows != stale_run_violations_.end()) throw Error(stale_rows->second);
+  }
 }
 
 void OutputChecker::CheckAcknowledgement(const SimulatedCall& call) {
@@ -116,7 +120,13 @@ void OutputChecker::CheckRows(const SimulatedCall& call, std::size_t rank_index,
   if (!is_new) return;
   const MemberBounds members = history_.GetMemberBounds(call.first_epoch);
   for (std::uint32_t index = 0; index < input.token_count; ++index) {
-    const Token token{call, rank, index, input, input.GetExperts(index, config_.top_k), members};
+    const Token token{call,
+                      rank,
+                      index,
+                      input,
+                      input.GetExperts(index, config_.top_k),
+                      members,
+                      call.id ? history_.FindRun(*call.id) : nullptr};
     Require<Error>(rows.HasRow(index) != input.IsPadding(index, config_.top_k),
                    "P1: a row is missing, or padding has one: {}", token.Describe());
     const SlotMask refused_slots = rows.GetRefusedSlots()[index];
@@ -142,7 +152,19 @@ void OutputChecker::CheckRows(const SimulatedCall& call, std::size_t rank_index,
   }
 }
 
-void OutputChecker::CheckSum(const Token& token, std::span<const std::uint16_t> row) const {
+void OutputChecker::CheckSum(const Token& token, std::span<const std::uint16_t> row) {
+  const std::string violation = FindSumViolation(token, row);
+  if (violation.empty()) return;
+  Token stale_token = token;
+  stale_token.run = history_.FindRunWithMember(token.call.id.value(), token.rank);
+  if (!FindSumViolation(stale_token, row).empty()) throw Error(violation);
+  stale_run_violations_.try_emplace({&token.call, token.rank}, violation);
+  if (const RecordedStep* step = history_.FindStep(token.call.id.value()))
+    CheckOutcome(step->outcome);
+}
+
+std::string OutputChecker::FindSumViolation(const Token& token,
+                                            std::span<const std::uint16_t> row) const {
   std::vector<Execution> executions;
   if (config_.expert_mode == ExpertMode::kClient) {
     const auto recorded = history_.GetExecutions({token.call.id.value(), token.rank, token.index});
@@ -161,14 +183,15 @@ void OutputChecker::CheckSum(const Token& token, std::span<const std::uint16_t> 
   std::vector<Execution> valid_executions = executions;
   std::erase_if(valid_executions,
                 [&](const Execution& execution) { return !FindDefect(token, execution).empty(); });
-  if (FindTerms(token, valid_executions, row)) return;
+  if (FindTerms(token, valid_executions, row)) return "";
   for (const Execution& term :
        FindTerms(token, executions, row).value_or(std::vector<Execution>())) {
     const std::string defect = FindDefect(token, term);
-    Require<Error>(defect.empty(), "P1: a term comes from {}: {} slot={} machine={} of {}", defect,
-                   token.Describe(), term.slot, term.machine, term.client->process);
+    if (defect.empty()) continue;
+    return fmt::format("P1: a term comes from {}: {} slot={} machine={} of {}", defect,
+                       token.Describe(), term.slot, term.machine, term.client->process);
   }
-  throw Error(fmt::format("P1: wrong result: {}", token.Describe()));
+  return fmt::format("P1: wrong result: {}", token.Describe());
 }
 
 std::string OutputChecker::FindDefect(const Token& token, const Execution& execution) const {
@@ -177,7 +200,7 @@ std::string OutputChecker::FindDefect(const Token& token, const Execution& execu
     return execution.position == token.call.position ? "" : "a call at another position";
   }
   if (!execution.has_weights) return "weights that are not loaded";
-  const JobRun* run = history_.FindRun(token.call.id.value());
+  const JobRun* run = token.run;
   if (run == nullptr) return "a job that has not started";
   const std::string& model_id = execution.client->model_id;
   const std::string& caller_model_id = token.call.client->GetOptions().client.model_id;

@@ -32,13 +32,17 @@ class OutputChecker {
     const RankInput& input;
     std::span<const ExpertId> experts;
     const MemberBounds& members;
+    const JobRun* run = nullptr;  // Whose workers may serve the token.
 
     [[nodiscard]] std::string Describe() const;
   };
 
   void CheckAcknowledgement(const SimulatedCall& call);
   void CheckError(const SimulatedCall& call) const;
-  void CheckSum(const Token& token, std::span<const std::uint16_t> row) const;
+  void CheckSum(const Token& token, std::span<const std::uint16_t> row);
+  // Returns why `row` is not the token's result, or an empty string.
+  [[nodiscard]] std::string FindSumViolation(const Token& token,
+                                             std::span<const std::uint16_t> row) const;
   // Returns why the token's result may not contain the execution, or an empty string.
   [[nodiscard]] std::string FindDefect(const Token& token, const Execution& execution) const;
   // Returns the executions, one per slot, whose sum is `row`; or std::nullopt if there are none.
@@ -56,6 +60,9 @@ class OutputChecker {
   std::map<const SimulatedClient*, const SimulatedCall*> latest_acknowledgements_;
   // A host whose two-call step fails refuses its tokens, so these count only if the step commits.
   std::map<CallId, std::string> pending_violations_;
+  // An evicted source gives early outputs in the run that it knows, although the job may have
+  // started again without it. These count only if the step commits with those rows.
+  std::map<std::pair<const SimulatedCall*, MachineId>, std::string> stale_run_violations_;
   std::uint64_t announced_step_count_ = 0;
   std::uint64_t early_output_count_ = 0;
   TokenCounts counts_;

@@ -2,45 +2,38 @@
 
 #include <algorithm>
 
+#include "simulator/checked_run.h"
 #include "simulator/random_faults.h"
-#include "simulator/random_requests.h"
 
 namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRecoveryTimeout = 60s;
-constexpr Duration kCheckInterval = 20ms;
-
 class RandomRun {
  public:
   RandomRun(Scheduler& scheduler, const RandomSetup& setup)
       : scheduler_(scheduler),
         setup_(setup),
-        cluster_(scheduler, setup.config, setup.options),
-        requester_(cluster_),
-        checker_(cluster_, requester_),
-        history_(checker_.history),
-        launcher_(cluster_, requester_, setup, checker_),
-        requests_(cluster_, requester_, checker_),
-        faults_(cluster_, setup, checker_.history, launcher_) {
-    checker_.on_entry = [this](const LogEntry& entry) {
+        run_(scheduler, setup),
+        history_(run_.checker.history),
+        faults_(run_.cluster, setup, run_.checker.history, run_.launcher) {
+    run_.checker.on_entry = [this](const LogEntry& entry) {
       CheckEntry(entry);
       const bool is_change = std::holds_alternative<PlacementPrepared>(entry) ||
                              std::holds_alternative<PlacementSwitched>(entry) ||
                              std::holds_alternative<ClientAttached>(entry);
-      if (is_change && scheduler_.DrawBool(0.5)) launcher_.WakeCallers();
+      if (is_change && scheduler_.DrawBool(0.5)) run_.launcher.WakeCallers();
     };
   }
 
   // Throws Error at the first violation.
   void Run() {
-    if (setup_.has_single_fault || scheduler_.DrawBool(0.9)) AwaitHealthyCluster();
-    launcher_.StartMissingProcesses();
-    if (setup_.has_single_fault || scheduler_.DrawBool(0.5)) AwaitProcesses();
+    if (setup_.has_single_fault || scheduler_.DrawBool(0.9)) run_.AwaitHealthyCluster();
+    run_.launcher.StartMissingProcesses();
+    if (setup_.has_single_fault || scheduler_.DrawBool(0.5)) run_.AwaitProcesses();
     faults_.Start();
-    requests_.ScheduleRequests(setup_.fault_time, setup_.placement_count);
+    run_.requests.ScheduleRequests(setup_.fault_time, setup_.placement_count);
     scheduler_.RunFor(setup_.fault_time);
     if (setup_.has_single_fault) {
       RunWithSingleFault();
@@ -50,22 +43,16 @@ class RandomRun {
 
     faults_.StopStarting();
     faults_.EndFaults();
-    AwaitHealthyCluster();
-    AwaitProcesses();
-    AwaitCompleteSteps();
+    run_.AwaitHealthyCluster();
+    run_.AwaitProcesses();
+    run_.AwaitCompleteSteps();
     scheduler_.Trace("the final calls start");
     phase_ = Phase::kFinalCalls;
-    AwaitCompleteSteps();
-    AwaitAnswers("requests get no answer after all faults have ended");
-    if (scheduler_.DrawBool(0.5)) AuditResults();
+    run_.AwaitCompleteSteps();
+    run_.AwaitAnswers("requests get no answer after all faults have ended");
+    if (scheduler_.DrawBool(0.5)) run_.AuditResults();
     phase_ = Phase::kStopped;
-    launcher_.StopProcesses();
-    AwaitCondition("a client cannot leave", [&] { return !launcher_.HasLiveProcess(); });
-    AwaitCondition("relays keep tokens after all steps", [&] { return CountOpenTokens() == 0; });
-    AwaitHealthyCluster();
-    AuditResults();
-    CheckLostCount();
-    checker_.storage.CheckCommitRecords();
+    run_.CheckShutdown();
   }
 
   void FillResult(RandomRunResult& result) const {
@@ -76,8 +63,8 @@ class RandomRun {
     result.committed_step_count = std::ranges::count_if(
         history_.GetSteps(), [](const RecordedStep& step) { return step.outcome.IsCommitted(); });
     result.failed_step_count = history_.GetSteps().size() - result.committed_step_count;
-    result.early_output_count = checker_.outputs.GetEarlyOutputCount();
-    result.tokens = checker_.outputs.GetCounts();
+    result.early_output_count = run_.checker.outputs.GetEarlyOutputCount();
+    result.tokens = run_.checker.outputs.GetCounts();
   }
 
  private:
@@ -87,10 +74,11 @@ class RandomRun {
   void RunWithSingleFault() {
     faults_.StopStarting();
     const Time time = scheduler_.GetTime();
-    AwaitCondition("the survivors of a single fault complete no step",
-                   [&] { return launcher_.HasProgress(time, faults_.GetFaultedMachine()); });
-    requests_.AuditResults();
-    AwaitAnswers("requests get no answer during a single fault");
+    run_.AwaitCondition("the survivors of a single fault complete no step", [&] {
+      return run_.launcher.HasProgress(time, faults_.GetFaultedMachine());
+    });
+    run_.requests.AuditResults();
+    run_.AwaitAnswers("requests get no answer during a single fault");
   }
 
   void CheckEntry(const LogEntry& entry) const {
@@ -117,69 +105,10 @@ class RandomRun {
         "availability: a single fault fails a step: {}", failure.message);
   }
 
-  void AuditResults() {
-    requests_.AuditResults();
-    AwaitAnswers("fetches get no answer after all faults have ended");
-  }
-
-  void CheckLostCount() const {
-    const MachineId root = history_.GetEpochs().back().root;
-    const auto counts = cluster_.FindProcess(root)->GetNode().GetStatus().result_counts;
-    Require<Error>(!counts || counts->lost_count == 0, "P4: the status counts {} lost results",
-                   counts ? counts->lost_count : 0);
-  }
-
-  [[nodiscard]] std::size_t CountOpenTokens() const {
-    std::size_t count = 0;
-    for (int machine = 0; machine < setup_.config.GetMachineCount(); ++machine) {
-      const SimulatedProcess* process = cluster_.FindProcess(machine);
-      if (process != nullptr) count += process->GetNode().GetStatus().open_token_count;
-    }
-    return count;
-  }
-
-  // Evaluates `condition` at intervals, since it may be more expensive than an event.
-  bool RunUntil(const std::function<bool()>& condition, Duration timeout) {
-    for (const Time deadline = scheduler_.GetTime() + timeout; !condition();) {
-      if (scheduler_.GetTime() >= deadline) return false;
-      scheduler_.RunFor(kCheckInterval);
-    }
-    return true;
-  }
-
-  void AwaitCondition(std::string_view failure, const std::function<bool()>& condition) {
-    Require<Error>(RunUntil(condition, kRecoveryTimeout), "progress: {}", failure);
-  }
-
-  // Waits for all requests that exist now.
-  void AwaitAnswers(std::string_view failure) {
-    const std::size_t request_count = requester_.GetRequestCount();
-    AwaitCondition(failure, [&] { return requester_.GetAnsweredCount() >= request_count; });
-  }
-
-  void AwaitHealthyCluster() {
-    AwaitCondition("the cluster does not become healthy", [&] { return cluster_.IsHealthy(); });
-  }
-
-  void AwaitProcesses() {
-    AwaitCondition("clients or workers do not connect",
-                   [&] { return launcher_.AreProcessesConnected(); });
-  }
-
-  void AwaitCompleteSteps() {
-    const Time time = scheduler_.GetTime();
-    AwaitCondition("a job completes no step with all its ranks after all faults have ended",
-                   [&] { return launcher_.HasCompleteProgress(time); });
-  }
-
   Scheduler& scheduler_;
   const RandomSetup& setup_;
-  SimulatedCluster cluster_;
-  SimulatedRequester requester_;
-  PromiseChecker checker_;
+  CheckedRun run_;
   const RunHistory& history_;
-  JobLauncher launcher_;
-  RandomRequests requests_;
   RandomFaults faults_;
   Phase phase_ = Phase::kFaults;
 };

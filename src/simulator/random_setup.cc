@@ -55,14 +55,7 @@ SimulationOptions DrawOptions(Scheduler& scheduler, Focus focus) {
                             .commit_latency = scheduler.DrawLogUniform(500us, 20ms),
                             .max_sync_delay = scheduler.DrawLogUniform(10us, 30ms)};
   if (focus == Focus::kStorage || scheduler.DrawBool(0.5)) {
-    // Short runs then reach snapshots, the archive and the truncation of the log.
-    options.log_limits = {.fragment_bytes = 200,
-                          .tail_bytes = 500,
-                          .snapshot_interval_bytes = 500,
-                          .snapshot_part_bytes = 400,
-                          .archive_chunk_length = 4,
-                          .recent_outcome_count = 4,
-                          .retention_interval_steps = 8};
+    options.log_limits = kSmallLogLimits;
     if (focus == Focus::kStorage && scheduler.DrawBool(0.7)) {
       options.log_limits.retained_step_count = 8;
       options.log_limits.retention_time = 0s;

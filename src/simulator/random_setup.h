@@ -8,6 +8,15 @@
 
 namespace hulmesh {
 
+// With these, short runs reach snapshots, the archive and the truncation of the log.
+inline constexpr LogLimits kSmallLogLimits{.fragment_bytes = 200,
+                                           .tail_bytes = 500,
+                                           .snapshot_interval_bytes = 500,
+                                           .snapshot_part_bytes = 400,
+                                           .archive_chunk_length = 4,
+                                           .recent_outcome_count = 4,
+                                           .retention_interval_steps = 8};
+
 struct GroupSetup {
   MachineSet world;
 };

@@ -92,6 +92,14 @@ const JobRun* RunHistory::FindRun(const CallId& call) const {
   return next == runs->second.begin() ? nullptr : &next[-1];
 }
 
+const JobRun* RunHistory::FindRunWithMember(const CallId& call, MachineId machine) const {
+  const JobRun* run = FindRun(call);
+  while (run != nullptr && !run->members.Contains(machine)) {
+    run = run == runs_.at(call.job).data() ? nullptr : run - 1;
+  }
+  return run;
+}
+
 Time RunHistory::GetReturnTime(JobId job, MachineId rank) const {
   const auto found = return_times_.find({job, rank});
   return found == return_times_.end() ? Time::min() : found->second;
@@ -134,7 +142,7 @@ void RunHistory::AddOutcome(const Outcome& outcome) {
 }
 
 void RunHistory::AddStart(const JobStarted& entry) {
-  JobRun run{registry_.jobs.FindJob(entry.job)->next_index, entry.model_id};
+  JobRun run{registry_.jobs.FindJob(entry.job)->next_index, registry_.members, entry.model_id};
   for (const MachineId machine : registry_.workers.GetAttachedMachines().ToVector()) {
     const ClientDescription& worker = registry_.workers.GetWorker(machine).client;
     run.workers[machine] = GetWorkerIdentity(worker);

@@ -21,6 +21,7 @@ using WorkerIdentity = std::pair<std::string, ClientId>;
 // The calls of a job from one start to the next.
 struct JobRun {
   CallIndex first_index = 0;
+  MachineSet members;  // Of the cluster, at the start.
   std::string model_id;
   // Per machine: its worker at the start or, if it had none, its first one after that.
   std::map<MachineId, WorkerIdentity> workers;
@@ -81,6 +82,8 @@ class RunHistory {
   [[nodiscard]] std::span<const Execution> GetExecutions(const TokenKey& token) const;
   // Returns the job's latest run that starts at or before the call, or nullptr.
   [[nodiscard]] const JobRun* FindRun(const CallId& call) const;
+  // The same among the runs at whose start `machine` was a member.
+  [[nodiscard]] const JobRun* FindRunWithMember(const CallId& call, MachineId machine) const;
   // Returns when the log last recorded that the rank, having been lost, is back in the job.
   [[nodiscard]] Time GetReturnTime(JobId job, MachineId rank) const;
   // Returns the machines that are members in all epochs from `first_epoch` on, or in any of them.

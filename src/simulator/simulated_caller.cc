@@ -44,6 +44,9 @@ bool SimulatedCaller::TakeStep() {
 
 bool SimulatedCaller::ResolveOutcome() {
   if (!unresolved_call_->outcome && !unresolved_call_->is_retired) return false;
+  has_expired_outcome_ = !unresolved_call_->outcome &&
+                         std::ranges::any_of(unresolved_call_->rank_data, &RankData::is_sent);
+  if (has_expired_outcome_) return false;
   const std::optional<Outcome> outcome = std::exchange(unresolved_call_, nullptr)->outcome;
   if (!outcome || !outcome->IsCommitted()) RestartPass(options_.kind == CallerKind::kSynchronize);
   return true;

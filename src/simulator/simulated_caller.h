@@ -42,6 +42,9 @@ class SimulatedCaller {
   void Advance();
   // Ends its think time after `delay`.
   void Wake(Duration delay);
+  // Returns whether the outcome of a call that has timed out has expired. The caller then stops,
+  // and its process must connect again.
+  [[nodiscard]] bool HasExpiredOutcome() const { return has_expired_outcome_; }
 
  private:
   // Each returns false if the caller is blocked.
@@ -67,6 +70,7 @@ class SimulatedCaller {
   std::deque<SimulatedCallPointer> open_calls_;
   std::deque<SimulatedCallPointer> handles_;  // Dispatches that are not combined.
   SimulatedCallPointer unresolved_call_;
+  bool has_expired_outcome_ = false;
   bool awaits_acknowledgements_ = false;  // Of all calls so far.
   bool is_synchronizing_ = false;
   bool has_failed_ = false;  // Its latest pass.

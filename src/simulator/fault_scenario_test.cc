@@ -1,0 +1,337 @@
+// Scripted schedules of the faults that once lost results or gave wrong ones. Unlike a campaign's
+// seed, a script keeps its meaning when the timing changes. All checkers judge each run.
+
+#include <gtest/gtest.h>
+
+#include "simulator/checked_run.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kMachineCount = 7;
+constexpr MachineId kRank = 4;  // Far from the root, machine 0.
+constexpr std::array<MachineId, 3> kPossibleHolders{3, 4, 5};
+constexpr std::size_t kRankSlot = 0;  // The process of `kRank`.
+constexpr std::size_t kOtherSlot = 1;
+// More than a node keeps in memory, and than the log retains.
+constexpr StepId kLongAbsenceStepCount = 200;
+
+// A ring on which each machine has all experts, with a log that is truncated after 8 steps.
+RandomSetup MakeSetup(ExpertMode expert_mode) {
+  RandomSetup setup;
+  setup.config = {.topology = MakeTorus({kMachineCount, 1, 1}),
+                  .placement = {{0, 1, 1, 0, 0, 1, 1, 0, 0, 1, 1, 0, 0, 1}},
+                  .expert_count = 2,
+                  .top_k = 2,
+                  .hidden_size = 8,
+                  .link_bytes_per_second = 0,
+                  .expert_mode = expert_mode};
+  setup.options = {.link_latency = 20us,
+                   .link_jitter = 100us,
+                   .max_client_latency = 100us,
+                   .max_scheduling_delay = 100us,
+                   .commit_latency = 500us,
+                   .max_sync_delay = 1ms,
+                   .log_limits = kSmallLogLimits};
+  setup.options.log_limits.retained_step_count = 8;
+  setup.options.log_limits.retention_time = 0s;
+  setup.max_token_count = 4;
+  setup.call_timeout = 4s;
+  setup.max_expert_time = 100us;
+  setup.max_load_time = 5ms;
+  return setup;
+}
+
+// Adds a job with one process for each entry of `rank_lists`.
+void AddJob(RandomSetup& setup, const std::vector<std::vector<MachineId>>& rank_lists,
+            const CallerOptions& caller) {
+  GroupSetup& group = setup.groups.emplace_back();
+  for (const std::vector<MachineId>& ranks : rank_lists) {
+    group.world = group.world | MachineSet(ranks);
+    setup.processes.push_back(
+        {ranks, setup.groups.size() - 1, setup.config.expert_mode == ExpertMode::kClient, caller});
+  }
+}
+
+// A slow job on `kRank`, and a fast one on the root.
+RandomSetup MakeStorageSetup() {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  AddJob(setup, {{kRank}}, {.max_think_time = 100ms});
+  AddJob(setup, {{0}},
+         {.wait = CallerWait::kNothing,
+          .max_open_call_count = 8,
+          .pass_length = 8,
+          .max_think_time = 50ms});
+  return setup;
+}
+
+// One job with a process on `kRank` and one on all other machines. Both serve experts.
+RandomSetup MakeWorkerSetup(const CallerOptions& caller) {
+  RandomSetup setup = MakeSetup(ExpertMode::kClient);
+  AddJob(setup, {{kRank}, {0, 1, 2, 3, 5, 6}}, caller);
+  return setup;
+}
+
+// The parameter is the seed of the delays and the inputs.
+class FaultScenarioTest : public testing::TestWithParam<int> {
+ protected:
+  void StartRun(RandomSetup setup) {
+    setup_ = std::move(setup);
+    run_ = std::make_unique<CheckedRun>(scheduler_, setup_);
+    run_->AwaitHealthyCluster();
+    run_->launcher.StartMissingProcesses();
+    run_->AwaitCompleteSteps();
+  }
+
+  SimulatedCluster& GetCluster() { return run_->cluster; }
+  SimulatedClient& GetClient(std::size_t slot) { return *run_->launcher.FindProcess(slot)->client; }
+  const std::vector<RecordedStep>& GetSteps() { return run_->checker.history.GetSteps(); }
+
+  // Returns as soon as etcd has committed a step with tokens of `kRank`, before any machine knows.
+  StepId RunUntilCommit() {
+    std::optional<StepId> step;
+    run_->checker.on_entry = [&](const LogEntry& entry) {
+      const auto* decision = std::get_if<CallDecided>(&entry);
+      if (decision != nullptr && decision->outcome.IsCommitted() &&
+          decision->outcome.ranks.Contains(kRank) && decision->outcome.totals.token_count > 0) {
+        step = decision->outcome.step;
+      }
+    };
+    scheduler_.RunUntil([&] { return step.has_value(); }, 60s);
+    run_->checker.on_entry = nullptr;
+    return step.value();
+  }
+
+  void RunUntilPoint(ProtocolPoint expected_point, MachineId expected_machine) {
+    bool is_reached = false;
+    GetCluster().on_protocol_point = [&](ProtocolPoint point, MachineId machine) {
+      is_reached |= point == expected_point && machine == expected_machine;
+    };
+    EXPECT_TRUE(scheduler_.RunUntil([&] { return is_reached; }, 60s));
+    GetCluster().on_protocol_point = nullptr;
+  }
+
+  void RunSteps(StepId step_count) {
+    const StepId end_step = GetSteps().size() + step_count;
+    run_->AwaitCondition("no steps are decided", [&] { return GetSteps().size() >= end_step; });
+  }
+
+  void AwaitEviction(MachineId machine) {
+    run_->AwaitCondition("a machine is not evicted", [&] {
+      return !run_->checker.history.GetRegistry().members.Contains(machine);
+    });
+  }
+
+  void CutPower(MachineId machine) {
+    GetCluster().KillMachine(machine, /*is_silent=*/true);
+    GetCluster().GetDisk(machine).LoseAllUnsyncedData();
+  }
+
+  // Returns the links between `kPossibleHolders` and the other machines.
+  std::vector<LinkId> ListBoundaryLinks() {
+    const Topology& topology = setup_.config.topology;
+    const MachineSet holders(kPossibleHolders);
+    std::vector<LinkId> links;
+    for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
+      if (topology.HasLink(link) && holders.Contains(GetSender(link)) !=
+                                        holders.Contains(topology.GetEndpoint(link).machine)) {
+        links.push_back(link);
+      }
+    }
+    return links;
+  }
+
+  FetchStatus FetchResult(StepId step) {
+    std::optional<FetchStatus> status;
+    run_->requester.Fetch(step, kRank,
+                          [&](const FetchRecord& fetch) { status = fetch.reply.status; });
+    run_->AwaitAnswers("a fetch gets no answer");
+    return status.value();
+  }
+
+  void RestartMachines() {
+    for (int machine = 0; machine < setup_.config.GetMachineCount(); ++machine) {
+      GetCluster().StartMachine(machine);
+      GetCluster().SetPaused(machine, false);
+    }
+    run_->AwaitHealthyCluster();
+  }
+
+  void CheckRecovery() {
+    run_->launcher.EndFaults();
+    RestartMachines();
+    run_->AwaitCompleteSteps();
+    run_->CheckShutdown();
+  }
+
+  void CheckRecoveryOfResult(StepId step) {
+    RestartMachines();
+    EXPECT_EQ(FetchResult(step), FetchStatus::kOk);
+    CheckRecovery();
+  }
+
+  Scheduler scheduler_{static_cast<std::uint64_t>(GetParam()), nullptr};
+  RandomSetup setup_;
+  std::unique_ptr<CheckedRun> run_;
+};
+
+TEST_P(FaultScenarioTest, KeepsResultWhoseHoldersMissOutcomeAndOutlastLog) {
+  StartRun(MakeStorageSetup());
+  const StepId step = RunUntilCommit();
+  GetClient(kRankSlot).Kill();
+  for (const MachineId machine : kPossibleHolders) CutPower(machine);
+  AwaitEviction(kRank);
+  RunSteps(kLongAbsenceStepCount);
+  EXPECT_EQ(FetchResult(step), FetchStatus::kUnreachable);
+  CheckRecoveryOfResult(step);
+}
+
+TEST_P(FaultScenarioTest, KeepsResultWhoseHoldersLosePowerJustAfterOutcome) {
+  StartRun(MakeStorageSetup());
+  const StepId step = RunUntilCommit();
+  GetClient(kRankSlot).Kill();
+  scheduler_.RunFor(2ms + scheduler_.DrawDuration(30ms));
+  for (const MachineId machine : kPossibleHolders) CutPower(machine);
+  AwaitEviction(kRank);
+  RunSteps(kLongAbsenceStepCount);
+  CheckRecoveryOfResult(step);
+}
+
+TEST_P(FaultScenarioTest, KeepsResultWhoseHoldersAreCutOffWhileOtherJobCommits) {
+  StartRun(MakeStorageSetup());
+  const StepId step = RunUntilCommit();
+  GetClient(kRankSlot).Kill();
+  for (const LinkId link : ListBoundaryLinks()) GetCluster().GetNetwork().SetFraction(link, 0);
+  // Some seeds end the outage before it is detected.
+  RunSteps(50);
+  if (GetParam() % 2 == 1) AwaitEviction(kRank);
+  for (const LinkId link : ListBoundaryLinks()) GetCluster().GetNetwork().SetFraction(link, 1);
+  RunSteps(kLongAbsenceStepCount);
+  CheckRecoveryOfResult(step);
+}
+
+TEST_P(FaultScenarioTest, KeepsResultWhenAllMachinesLosePowerAtCommit) {
+  StartRun(MakeStorageSetup());
+  const StepId step = RunUntilCommit();
+  GetClient(kRankSlot).Kill();
+  for (int machine = 0; machine < kMachineCount; ++machine) CutPower(machine);
+  CheckRecoveryOfResult(step);
+}
+
+TEST_P(FaultScenarioTest, KeepsResultWhenSourceLosesDiskAtCommit) {
+  StartRun(MakeStorageSetup());
+  const StepId step = RunUntilCommit();
+  GetClient(kRankSlot).Kill();
+  run_->checker.history.disk_faults.has_lost_data = true;
+  GetCluster().KillMachine(kRank);
+  GetCluster().SetDisk(kRank, MemoryDisk());
+  EXPECT_EQ(FetchResult(step), FetchStatus::kOk);
+  CheckRecoveryOfResult(step);
+}
+
+TEST_P(FaultScenarioTest, CountsNoCopyWhoseSyncFailedBeforeRestart) {
+  StartRun(MakeStorageSetup());
+  GetCluster().on_process_error = [](MachineId machine, const Error&) { EXPECT_EQ(machine, 3); };
+  GetCluster().GetDisk(3).SetSyncFailure(true);
+  AwaitEviction(3);
+  GetCluster().GetDisk(3).SetSyncFailure(false);
+  RestartMachines();
+  const StepId step = RunUntilCommit();
+  GetClient(kRankSlot).Kill();
+  run_->checker.history.disk_faults.has_lost_data = true;
+  for (int machine = 0; machine < kMachineCount; ++machine) CutPower(machine);
+  GetCluster().SetDisk(kRank, MemoryDisk());
+  CheckRecoveryOfResult(step);
+}
+
+TEST_P(FaultScenarioTest, KeepsResultWhenEachHolderIsCorruptedAfterRepairOfPreviousOne) {
+  StartRun(MakeStorageSetup());
+  const StepId step = RunUntilCommit();
+  GetClient(kRankSlot).Kill();
+  run_->checker.history.disk_faults.has_lost_data = true;
+  for (const MachineId machine : kPossibleHolders) {
+    GetCluster().KillMachine(machine);
+    for (int index = 0; index < 100; ++index) {
+      GetCluster().GetDisk(machine).CorruptFiles(1, scheduler_.GetRandom());
+    }
+    AwaitEviction(machine);
+    RestartMachines();
+  }
+  CheckRecoveryOfResult(step);
+}
+
+TEST_P(FaultScenarioTest, TakesNoCopyOfEvictedSourceForCommittedOne) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  AddJob(setup, {{0, kRank}}, {.max_think_time = 20ms});
+  StartRun(std::move(setup));
+  RunUntilPoint(ProtocolPoint::kResultReturned, kRank);
+  scheduler_.RunFor(scheduler_.DrawDuration(1ms));
+  GetCluster().SetPaused(kRank, true);
+  AwaitEviction(kRank);
+  RunSteps(2);
+  CheckRecovery();
+}
+
+TEST_P(FaultScenarioTest, PairsNoCallOfRestartedJobWithOpenCallOfOldOne) {
+  StartRun(MakeWorkerSetup({.pass_length = 4, .is_two_call = true}));
+  RunUntilCommit();
+  GetClient(kOtherSlot).SetPaused(true);
+  RunUntilPoint(ProtocolPoint::kSubmitted, kRank);
+  scheduler_.RunFor(5ms);
+  GetClient(kRankSlot).Kill();
+  GetClient(kOtherSlot).Kill();
+  CheckRecovery();
+}
+
+TEST_P(FaultScenarioTest, SendsTwoCallClientOnlyItsExpertsWhilePlacementAndRootChange) {
+  StartRun(MakeWorkerSetup({.pass_length = 4, .is_two_call = true}));
+  run_->requests.ScheduleRequests(100ms, /*placement_count=*/10);
+  RunUntilPoint(ProtocolPoint::kJobEntryProposed, 0);
+  scheduler_.RunFor(scheduler_.DrawDuration(10ms));
+  GetCluster().KillMachine(0);
+  scheduler_.RunFor(200ms);
+  CheckRecovery();
+  EXPECT_GT(run_->checker.history.GetPlacements().size(), 1);
+}
+
+// The paused machine finishes its calls with its own worker, which the restarted job does not have.
+TEST_P(FaultScenarioTest, CommitsNoOutputsThatEvictedMachineComputedForEarlierRun) {
+  RandomSetup setup = MakeSetup(ExpertMode::kClient);
+  setup.config.topology = MakeTorus({2, 1, 1});
+  setup.config.placement = {{0, 1, 0, 1}};
+  AddJob(setup, {{0}},
+         {.wait = CallerWait::kNothing, .max_open_call_count = 12, .pass_length = 12});
+  setup.groups[0].world.Insert(1);
+  setup.processes.push_back({{1}, 0, true, {.kind = CallerKind::kRestart, .pass_length = 12}});
+  setup.processes[0].caller.kind = CallerKind::kSynchronize;
+  StartRun(std::move(setup));
+  RunUntilPoint(ProtocolPoint::kSubmitted, 0);
+  RunUntilPoint(ProtocolPoint::kExpertRequested, 0);
+  GetCluster().SetPaused(0, true);
+  AwaitEviction(0);
+  RunSteps(20);
+  CheckRecovery();
+}
+
+TEST_P(FaultScenarioTest, PairsNoCallOfClientWhoseUnknownOutcomeHasExpired) {
+  RandomSetup setup = MakeStorageSetup();
+  setup.call_timeout = 1500ms;
+  setup.groups[0].world.Insert(1);
+  setup.processes[kRankSlot].caller = {.kind = CallerKind::kSynchronize, .pass_length = 6};
+  setup.processes.push_back({{1}, 0, false, setup.processes[kRankSlot].caller});
+  StartRun(std::move(setup));
+  RunUntilCommit();
+  GetClient(kRankSlot).SetPaused(true);
+  GetCluster().KillMachine(kRank);
+  scheduler_.RunFor(1600ms);
+  GetClient(kRankSlot).SetPaused(false);
+  scheduler_.RunFor(100ms);
+  CheckRecovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));
+
+}  // namespace
+}  // namespace hulmesh
