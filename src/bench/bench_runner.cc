@@ -7,8 +7,9 @@
 #include "base/check.h"
 #include "bench/bench_step.h"
 #include "bench/interval_metrics.h"
-#include "bench/link_meter.h"
+#include "bench/measurement_exchange.h"
 #include "bench/membership_tracker.h"
+#include "bench/usage_summary.h"
 #include "bench/weight_slots.h"
 #include "cluster/node_probe.h"
 #include "io/clock.h"
@@ -83,6 +84,18 @@ std::size_t GetConcurrency(const ClusterConfig& config, const BenchOptions& opti
   return options.is_pipelined ? config.layer_count : config.window.value_or(1);
 }
 
+// Returns the lowest of `machines` that the scenario's faults leave in the cluster, if there is
+// one.
+MachineId SelectReportingMachine(const Scenario& scenario, MachineSet machines) {
+  FaultState state(scenario.config.topology);
+  for (const ScheduledFault& fault : scenario.faults) {
+    state.ApplyFault(fault.fault);
+    const MachineSet survivors = machines & state.ComputeView().members;
+    if (!survivors.IsEmpty()) machines = survivors;
+  }
+  return machines.ToVector().at(0);
+}
+
 class BenchRun {
  public:
   BenchRun(const StateDirectory& state_directory, const Scenario& scenario, BenchExperts& experts,
@@ -93,6 +106,7 @@ class BenchRun {
         experts_(experts),
         options_(options),
         concurrency_(GetConcurrency(config_, options)),
+        deployment_(LoadDeployment(state_directory)),
         ranks_(ListLocalMachines(state_directory)),
         generator_(config_, scenario.spec.seed),
         membership_(scenario, FindExistingFaults(state_directory, config_, ranks_), concurrency_),
@@ -115,6 +129,8 @@ class BenchRun {
         break;
       }
       CheckBatch();
+      ExchangeMeasurements();
+      ReportBatch();
       step += step_count_;
     }
     Summarize();
@@ -123,6 +139,13 @@ class BenchRun {
 
  private:
   [[nodiscard]] bool IsBackToBack() const { return options_.is_back_to_back || concurrency_ > 1; }
+
+  [[nodiscard]] bool HasOtherHosts() const {
+    return std::ssize(ranks_) < config_.GetMachineCount();
+  }
+  [[nodiscard]] bool IsReportingHost() const {
+    return reporting_host_.value_or(deployment_.local_host_index) == deployment_.local_host_index;
+  }
 
   [[nodiscard]] Timeout GetStepTimeout() const { return Timeout(options_.timeout_seconds); }
 
@@ -153,9 +176,9 @@ class BenchRun {
   void SampleCounters() {
     const Time start_time = ReadClock();
     auto reports = probe_.ReadReports();
-    samples_.push_back({start_time, ReadClock(), std::move(reports)});
+    batch_.samples.push_back({start_time, ReadClock(), std::move(reports)});
     // An operator may install a placement between two batches, and the rebalancer at any time.
-    const bool may_have_changed = samples_.size() == 1 || config_.rebalance_slot_count > 0;
+    const bool may_have_changed = batch_.samples.size() == 1 || config_.rebalance_slot_count > 0;
     placements_.push_back(may_have_changed ? ReadPlacement() : placements_.back());
   }
 
@@ -174,16 +197,23 @@ class BenchRun {
                     : std::make_unique<FaultInjector>(state_directory_, config_, faults));
   }
 
+  // An empty step keeps the other hosts' preparation out of the first timed step.
+  void SynchronizeHosts() {
+    const StepResult result = client_.Exchange({}, {.timeout = GetStepTimeout()});
+    empty_step_ = result.step;
+    if (reporting_host_) return;
+    MachineSet machines = MachineSet::MakeFull(config_.GetMachineCount());
+    for (const int rank : result.lost_ranks) machines.Erase(rank);
+    reporting_host_ = GetHostIndex(config_, SelectReportingMachine(scenario_, machines));
+  }
+
   void RunBatch() {
     placements_ = {placements_.empty() ? ReadPlacement() : placements_.back()};
-    samples_.clear();
+    batch_ = {};
     bounds_.clear();
     const double initial_cpu_seconds = MeasureNodeCpuSeconds(state_directory_);
     const double initial_client_cpu_seconds = MeasureOwnCpuSeconds();
-    // An empty step keeps the other hosts' preparation out of the first timed step.
-    if (static_cast<int>(ranks_.size()) < config_.GetMachineCount()) {
-      client_.Exchange({}, {.timeout = GetStepTimeout()});
-    }
+    if (HasOtherHosts()) SynchronizeHosts();
     SampleCounters();
 
     const Time start_time = ReadClock();
@@ -207,18 +237,22 @@ class BenchRun {
         step_count_ = submitted_count;
       }
       if (options_.is_pipelined && index + 1 == first_in_flight + concurrency_) {
-        report_.AddPass(ConvertToSeconds(step.GetTimes().acknowledged -
-                                         steps_[first_in_flight].GetTimes().submitted));
+        batch_.pass_seconds.push_back(ConvertToSeconds(
+            step.GetTimes().acknowledged - steps_[first_in_flight].GetTimes().submitted));
       }
       const bool is_last = index + 1 == step_count_;
-      if (is_last) timed_seconds_ += ConvertToSeconds(ReadClock() - start_time);
+      if (is_last) batch_.timed_seconds = ConvertToSeconds(ReadClock() - start_time);
       if (is_last || !IsBackToBack()) SampleCounters();
       options_.on_step_completed(step.GetStep());
     }
 
-    client_cpu_seconds_ += MeasureOwnCpuSeconds() - initial_client_cpu_seconds;
-    cpu_seconds_ += std::max(0.0, MeasureNodeCpuSeconds(state_directory_) - initial_cpu_seconds);
-    memory_bytes_.push_back(MeasureNodeMemoryBytes(state_directory_));
+    batch_.hosts = {
+        {.host_index = deployment_.local_host_index,
+         .node_cpu_seconds =
+             std::max(0.0, MeasureNodeCpuSeconds(state_directory_) - initial_cpu_seconds),
+         .client_cpu_seconds = MeasureOwnCpuSeconds() - initial_client_cpu_seconds,
+         .memory_bytes = MeasureNodeMemoryBytes(state_directory_),
+         .control_bytes = CountControlBytes(batch_.samples.front(), batch_.samples.back())}};
   }
 
   StepRecord CheckStep(BenchStep& step, const MemberBounds& bounds, std::size_t interval) {
@@ -231,7 +265,7 @@ class BenchRun {
                           std::bind_front(&BenchExperts::GetOutput, &experts_));
     record.results = check.counts;
     const auto add_error = [&](const std::string& text) {
-      report_.AddError(fmt::format("step {}: {}", record.step, text));
+      batch_.errors.push_back(fmt::format("step {}: {}", record.step, text));
     };
     if (!check.first_error.empty()) {
       add_error(fmt::format("{} mismatches and {} unexplained refusals; {}",
@@ -248,18 +282,62 @@ class BenchRun {
     return record;
   }
 
+  void CheckBatch() {
+    for (std::size_t index = 0; index < step_count_; ++index) {
+      batch_.records.push_back(
+          CheckStep(steps_[index], bounds_[index], IsBackToBack() ? 0 : index));
+      std::vector<LinkFaultSample>& link_faults = batch_.link_faults.emplace_back();
+      for (const InjectedFault& fault : steps_[index].GetInjectedFaults()) {
+        std::ranges::copy(fault.link_samples, std::back_inserter(link_faults));
+      }
+    }
+    experts_.ForgetOutputs();
+  }
+
+  void ExchangeMeasurements() {
+    if (!HasOtherHosts()) return;
+    if (!IsReportingHost()) return PublishMeasurements(state_directory_, empty_step_, batch_);
+    for (StepRecord& record : batch_.records) {
+      record.extra_fields["slowest_host"] = deployment_.GetHostName(deployment_.local_host_index);
+    }
+    MachineSet missing_ranks = MachineSet::MakeFull(config_.GetMachineCount()) - MachineSet(ranks_);
+    try {
+      missing_ranks =
+          CollectMeasurements(state_directory_, empty_step_, steps_[step_count_ - 1].GetLostRanks(),
+                              std::chrono::ceil<Duration>(GetStepTimeout()), batch_);
+    } catch (const Error& error) {
+      batch_.errors.emplace_back(error.what());
+    }
+    CountUncheckedTokens(missing_ranks);
+  }
+
+  // Counts the tokens of ranks whose hosts have not reported as lost.
+  void CountUncheckedTokens(const MachineSet& ranks) {
+    for (std::size_t index = 0; index < step_count_; ++index) {
+      StepRecord& record = batch_.records[index];
+      for (const MachineId rank : ranks.ToVector()) {
+        const std::size_t token_count = steps_[index].GetTokens().GetTokenCount(rank);
+        record.token_count += token_count;
+        record.results = record.results.value_or(TokenCounts{}) += {.lost_count = token_count};
+      }
+    }
+    if (const MachineSet unexplained = ranks & bounds_.back().certain; !unexplained.IsEmpty()) {
+      batch_.errors.push_back(fmt::format("the results of ranks {} were not reported",
+                                          DescribeMachines(config_, deployment_, unexplained)));
+    }
+  }
+
   // Reports the steps [first, first + count) of the batch, which lie between two samples.
-  void CheckInterval(std::size_t first, std::size_t count, const CounterSample& first_sample,
-                     const CounterSample& last_sample) {
-    std::vector<StepRecord> records;
+  void ReportInterval(std::size_t first, std::size_t count, const CounterSample& first_sample,
+                      const CounterSample& last_sample) {
+    const std::span records = std::span(batch_.records).subspan(first, count);
     std::vector<const StepTokens*> tokens;
-    std::vector<InjectedFault> faults;
+    std::vector<LinkFaultSample> faults;
     std::vector<float> capacities =
         membership_.GetViewBefore(steps_[first].GetStep()).link_capacities;
     for (std::size_t index = first; index < first + count; ++index) {
-      records.push_back(CheckStep(steps_[index], bounds_[index], first));
       tokens.push_back(&steps_[index].GetTokens());
-      std::ranges::copy(steps_[index].GetInjectedFaults(), std::back_inserter(faults));
+      std::ranges::copy(batch_.link_faults[index], std::back_inserter(faults));
       const NetworkView& next_view = membership_.GetViewBefore(steps_[index].GetStep() + 1);
       for (LinkId link = 0; link < capacities.size(); ++link) {
         capacities[link] = std::max(capacities[link], next_view.link_capacities[link]);
@@ -272,8 +350,10 @@ class BenchRun {
     traffic.capacity_changes =
         ListCapacityChanges(first_sample, last_sample, faults,
                             membership_.GetViewBefore(steps_[first].GetStep()).link_capacities);
-    const std::vector<StepMetrics> metrics = ComputeIntervalMetrics(
-        config_, *placements_[first + 1], view, tokens, ranks_.size(), traffic);
+    const std::vector<StepMetrics> metrics =
+        IsReportingHost()
+            ? ComputeIntervalMetrics(config_, *placements_[first + 1], view, tokens, traffic)
+            : std::vector(count, MakeUndefinedMetrics());
     if (config_.rebalance_slot_count > 0) {
       // A change between two batches counts for the first step after it.
       const Placement& previous = *placements_[first == 0 ? 0 : first + 1];
@@ -288,23 +368,27 @@ class BenchRun {
     }
   }
 
-  void CheckBatch() {
+  void ReportBatch() {
     const std::size_t interval_step_count = IsBackToBack() ? step_count_ : 1;
-    for (std::size_t index = 0; index + 1 < samples_.size(); ++index) {
-      CheckInterval(index, interval_step_count, samples_[index], samples_[index + 1]);
+    for (std::size_t index = 0; index + 1 < batch_.samples.size(); ++index) {
+      ReportInterval(index, interval_step_count, batch_.samples[index], batch_.samples[index + 1]);
     }
-    experts_.ForgetOutputs();
+    for (const double seconds : batch_.pass_seconds) report_.AddPass(seconds);
+    for (std::string& error : batch_.errors) report_.AddError(std::move(error));
+    timed_seconds_ += batch_.timed_seconds;
+    usage_.AddBatch(batch_.hosts);
   }
 
   void Summarize() {
     const auto token_count = static_cast<double>(report_.CountTokens());
-    report_.SetSummaryFields({{"tokens_per_second", token_count / timed_seconds_},
-                              {"batch_count", memory_bytes_.size()},
-                              {"local_rank_count", ranks_.size()},
-                              {"peak_memory_bytes", std::ranges::max(memory_bytes_)},
-                              {"memory_bytes_by_batch", memory_bytes_},
-                              {"cpu_seconds", cpu_seconds_},
-                              {"client_cpu_seconds", client_cpu_seconds_}});
+    report_.SetSummaryFields(
+        {{"tokens_per_second", token_count / timed_seconds_}, {"local_rank_count", ranks_.size()}});
+    report_.SetSummaryFields(usage_.Summarize());
+    if (reporting_host_) {
+      report_.SetSummaryFields({{"reporting_host", deployment_.GetHostName(*reporting_host_)},
+                                {"covers_all_hosts", IsReportingHost()},
+                                {"hosts", usage_.ListHosts(deployment_)}});
+    }
     report_.SetSummaryFields(link_meter_.Summarize());
   }
 
@@ -314,6 +398,7 @@ class BenchRun {
   BenchExperts& experts_;
   const BenchOptions& options_;
   std::size_t concurrency_;  // The limit on steps in flight.
+  Deployment deployment_;
   std::vector<MachineId> ranks_;
   TokenValueGenerator generator_;
   MembershipTracker membership_;
@@ -327,15 +412,15 @@ class BenchRun {
   std::deque<BenchStep> steps_;
   std::size_t step_count_ = 0;
   std::vector<MemberBounds> bounds_;
-  std::vector<CounterSample> samples_;
+  StepId empty_step_ = 0;  // With several hosts, the one before the batch.
+  BatchMeasurements batch_;
   // The one before the batch, and then the one in use at each sample.
   std::vector<std::shared_ptr<const Placement>> placements_;
 
   bool is_stopped_ = false;  // A step had no outcome at its timeout.
   double timed_seconds_ = 0;
-  double cpu_seconds_ = 0;
-  double client_cpu_seconds_ = 0;
-  std::vector<std::uint64_t> memory_bytes_;  // After each batch.
+  UsageSummary usage_;
+  std::optional<int> reporting_host_;  // Only with several hosts.
 };
 
 }  // namespace

@@ -28,7 +28,8 @@ struct BenchOptions {
 
 // Runs `scenario` through the client library on the running cluster of `state_directory`, and
 // checks every token. On a cluster of several hosts, each host runs the same scenario for its own
-// ranks. `scenario` must outlive the result. Throws Error if the cluster cannot be used.
+// ranks, and the first host's report covers them all. `scenario` must outlive the result. Throws
+// Error if the cluster cannot be used.
 [[nodiscard]] RunReport RunBench(const StateDirectory& state_directory, const Scenario& scenario,
                                  BenchExperts& experts, const BenchOptions& options);
 

@@ -5,7 +5,7 @@ namespace hulmesh {
 std::vector<StepMetrics> ComputeIntervalMetrics(const ClusterConfig& config,
                                                 const Placement& placement, const NetworkView& view,
                                                 std::span<const StepTokens* const> steps,
-                                                std::size_t local_machine_count,
+
                                                 LinkTraffic& traffic) {
   StepTokens merged = *steps.front();
   for (const StepTokens* tokens : steps.subspan(1)) {
@@ -16,9 +16,6 @@ std::vector<StepMetrics> ComputeIntervalMetrics(const ClusterConfig& config,
     }
   }
   StepMetrics metrics = ComputeStepMetrics(config, placement, view, merged, traffic);
-  const double host_factor = config.GetMachineCount() / static_cast<double>(local_machine_count);
-  metrics.mean_link_bytes *= host_factor;
-  metrics.links_per_token *= host_factor;
   if (steps.size() == 1) return {metrics};
 
   if (placement.GetRows().size() > 1) {
@@ -37,6 +34,18 @@ std::vector<StepMetrics> ComputeIntervalMetrics(const ClusterConfig& config,
     step_metrics.push_back(metrics);
   }
   return step_metrics;
+}
+
+StepMetrics MakeUndefinedMetrics() {
+  return {.switch_loads = {kUndefined, kUndefined, kUndefined},
+          .dispatch_ratio = kUndefined,
+          .combine_ratio = kUndefined,
+          .load_ratio = kUndefined,
+          .overlapped_ratio = kUndefined,
+          .bound = {.ratio = kUndefined},
+          .busiest_link_load = kUndefined,
+          .mean_link_bytes = kUndefined,
+          .links_per_token = kUndefined};
 }
 
 }  // namespace hulmesh

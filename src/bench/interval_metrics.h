@@ -11,11 +11,11 @@ namespace hulmesh {
 // `traffic` into that of the mean step. With several steps, each has its own switch loads and the
 // ratios and mean bytes of the interval, as if its steps were one. They cannot be treated so if
 // their placements differ, and then the ratios are NaN.
-//
-// `traffic` covers the links that leave `local_machine_count` of the machines.
 [[nodiscard]] std::vector<StepMetrics> ComputeIntervalMetrics(
     const ClusterConfig& config, const Placement& placement, const NetworkView& view,
-    std::span<const StepTokens* const> steps, std::size_t local_machine_count,
-    LinkTraffic& traffic);
+    std::span<const StepTokens* const> steps, LinkTraffic& traffic);
+
+// Returns the metrics of a host that knows only its own links.
+[[nodiscard]] StepMetrics MakeUndefinedMetrics();
 
 }  // namespace hulmesh

@@ -7,21 +7,33 @@ namespace hulmesh {
 
 std::vector<CapacityChange> ListCapacityChanges(const CounterSample& first,
                                                 const CounterSample& last,
-                                                std::span<const InjectedFault> faults,
+                                                std::span<const LinkFaultSample> faults,
                                                 std::vector<float> capacities) {
   std::vector<CapacityChange> changes;
-  for (const InjectedFault& fault : faults) {
-    for (const LinkFaultSample& sample : fault.link_samples) {
-      const std::optional<NodeReport>& start = first.reports[GetSender(sample.link)];
-      if (!start) continue;
-      const double step_fraction = ConvertToSeconds(sample.time - first.end_time) /
-                                   ConvertToSeconds(last.start_time - first.end_time);
-      changes.push_back(MakeCapacityChange(
-          sample.link, std::exchange(capacities[sample.link], sample.capacity), step_fraction,
-          start->ports[GetPort(sample.link)].counts, sample.counts));
-    }
+  for (const LinkFaultSample& sample : faults) {
+    const std::optional<NodeReport>& start = first.reports[GetSender(sample.link)];
+    if (!start) continue;
+    const double step_fraction = ConvertToSeconds(sample.time - first.end_time) /
+                                 ConvertToSeconds(last.start_time - first.end_time);
+    changes.push_back(MakeCapacityChange(
+        sample.link, std::exchange(capacities[sample.link], sample.capacity), step_fraction,
+        start->ports[GetPort(sample.link)].counts, sample.counts));
   }
   return changes;
+}
+
+std::uint64_t CountControlBytes(const CounterSample& first, const CounterSample& last) {
+  std::uint64_t byte_count = 0;
+  for (std::size_t machine = 0; machine < first.reports.size(); ++machine) {
+    const std::optional<NodeReport>& earlier = first.reports[machine];
+    const std::optional<NodeReport>& later = last.reports[machine];
+    if (!earlier || !later || earlier->incarnation != later->incarnation) continue;
+    for (Port port = 0; port < kPortCount; ++port) {
+      byte_count +=
+          later->ports[port].counts.control_bytes - earlier->ports[port].counts.control_bytes;
+    }
+  }
+  return byte_count;
 }
 
 LinkMeter::LinkMeter(int machine_count, double link_bytes_per_second)

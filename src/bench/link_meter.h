@@ -20,10 +20,13 @@ struct CounterSample {
 
 // Returns the changes that `faults` made between two samples. `capacities` has, per LinkId, the
 // fraction of the nominal rate at the first one.
-[[nodiscard]] std::vector<CapacityChange> ListCapacityChanges(const CounterSample& first,
-                                                              const CounterSample& last,
-                                                              std::span<const InjectedFault> faults,
-                                                              std::vector<float> capacities);
+[[nodiscard]] std::vector<CapacityChange> ListCapacityChanges(
+    const CounterSample& first, const CounterSample& last, std::span<const LinkFaultSample> faults,
+    std::vector<float> capacities);
+
+// Returns the control bytes of the machines that ran from the first sample to the last.
+[[nodiscard]] std::uint64_t CountControlBytes(const CounterSample& first,
+                                              const CounterSample& last);
 
 // Turns the nodes' cumulative counters into the traffic of intervals, and compares them with the
 // kernel's socket counters and the link rate.

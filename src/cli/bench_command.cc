@@ -18,6 +18,17 @@ void ShowProgress(std::string_view text) {
   if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "\r\033[K{}", text);
 }
 
+void PrintReportScope(const RunReport& report) {
+  const nlohmann::ordered_json& fields = report.GetSummaryFields();
+  if (!fields.contains("reporting_host")) return;
+  if (fields["covers_all_hosts"]) {
+    fmt::print("This report covers {} hosts.\n", fields["hosts"].size());
+  } else {
+    fmt::print("These are this host's ranks. Host {} prints the report of all hosts.\n",
+               fields["reporting_host"].get<std::string>());
+  }
+}
+
 class BenchCommand {
  public:
   explicit BenchCommand(CLI::App& command) : flags_(command) {
@@ -102,6 +113,7 @@ class BenchCommand {
     RunReport report = RunBench(state_directory, scenario, experts, options_);
     report.SetSummaryFields({{"cluster_start_seconds", start_seconds}});
     const int exit_code = flags_.PublishReport(report);
+    PrintReportScope(report);
     if (!log_path_.empty()) {
       std::filesystem::copy_file(state_directory.GetLogPath(), log_path_,
                                  std::filesystem::copy_options::overwrite_existing);

@@ -63,8 +63,8 @@ int RunMeasure(const MeasureArguments& arguments) {
 CommandRunner DefineLinks(CLI::App& command) {
   command.description("Measure the links of a running cluster");
   command.require_subcommand(1);
-  CLI::App& measure = *command.add_subcommand(
-      "measure", "Fill all links that leave this host's machines at once, and suggest a rate");
+  CLI::App& measure =
+      *command.add_subcommand("measure", "Fill the links of all hosts at once, and suggest a rate");
   measure.footer("Example:\n  hulmesh links measure --state-dir /srv/mesh");
   const auto arguments = std::make_shared<MeasureArguments>();
   AddStateDirectoryOption(measure, arguments->state_directory);

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/check.h"
-#include "cluster/node_probe.h"
+#include "cluster/remote_probe.h"
 
 namespace hulmesh {
 namespace {
@@ -14,8 +14,22 @@ using namespace std::chrono_literals;
 
 constexpr double kOutlierFraction = 0.7;
 
-bool IsMeasuring(const std::optional<NodeReport>& report) {
-  return report && std::ranges::any_of(report->ports, &PortReport::is_measuring);
+// Replaces the reports of `machines`. Returns those of them that still measure.
+std::vector<MachineId> UpdateReports(const StateDirectory& state_directory,
+                                     const AdminRequest& request,
+                                     std::span<const MachineId> machines,
+                                     std::vector<NodeReport>& reports) {
+  const auto replies = SendRemoteRequests(state_directory, request, machines);
+  std::vector<MachineId> measuring_machines;
+  for (const MachineId machine : machines) {
+    const Bytes reply = replies[machine].value_or(Bytes());
+    reports[machine] =
+        reply.size() == sizeof(NodeReport) ? LoadUnaligned<NodeReport>(reply.data()) : NodeReport{};
+    if (std::ranges::any_of(reports[machine].ports, &PortReport::is_measuring)) {
+      measuring_machines.push_back(machine);
+    }
+  }
+  return measuring_machines;
 }
 
 std::vector<double> ListLiveRates(const std::vector<MeasuredLink>& links) {
@@ -31,24 +45,23 @@ std::vector<double> ListLiveRates(const std::vector<MeasuredLink>& links) {
 
 std::vector<MeasuredLink> MeasureLinks(const StateDirectory& state_directory, Duration duration) {
   const Topology topology = LoadClusterConfig(state_directory).topology;
-  const std::vector<MachineId> machines = ListLocalMachines(state_directory);
-  NodeProbe probe(state_directory);
-  auto reports = probe.StartLinkMeasurement(duration);
-  Require<Error>(std::ranges::any_of(reports, IsMeasuring), "no node of {} runs with a link",
+  std::vector<NodeReport> reports(topology.GetMachineCount());
+  std::vector<MachineId> machines =
+      UpdateReports(state_directory, {.command = AdminCommand::kMeasureLinks, .duration = duration},
+                    MachineSet::MakeFull(topology.GetMachineCount()).ToVector(), reports);
+  Require<Error>(!machines.empty(), "no node of {} runs with a link",
                  state_directory.GetRoot().native());
   std::this_thread::sleep_for(duration);
-  do {
+  while (!machines.empty()) {
     std::this_thread::sleep_for(50ms);
-    reports = probe.ReadReports();
-  } while (std::ranges::any_of(reports, IsMeasuring));
+    machines = UpdateReports(state_directory, {}, machines, reports);
+  }
   std::vector<MeasuredLink> links;
-  for (const MachineId machine : machines) {
-    const NodeReport report = reports[machine].value_or(NodeReport{});
-    for (Port port = 0; port < kPortCount; ++port) {
-      const LinkId link = MakeLinkId(machine, port);
-      if (topology.HasLink(link))
-        links.push_back({link, report.ports[port].measured_bytes_per_second});
-    }
+  for (int index = 0; index < topology.GetLinkIdCount(); ++index) {
+    const auto link = static_cast<LinkId>(index);
+    if (!topology.HasLink(link)) continue;
+    links.push_back(
+        {link, reports[GetSender(link)].ports[GetPort(link)].measured_bytes_per_second});
   }
   return links;
 }

@@ -11,9 +11,9 @@ struct MeasuredLink {
   double bytes_per_second = 0;  // 0 if the link or its sender is down.
 };
 
-// Fills all links that leave the machines of this host at once for `duration`, and returns what
-// each carried. The nodes' own records go first, so steps continue. Throws Error if no node
-// answers.
+// Fills all links of the cluster, on all hosts, at once for `duration`, and returns what each
+// carried. The nodes' own records go first, so steps continue. Throws Error if no node of this host
+// serves.
 [[nodiscard]] std::vector<MeasuredLink> MeasureLinks(const StateDirectory& state_directory,
                                                      Duration duration);
 

@@ -39,11 +39,6 @@ class NodeProbe {
                                                      Duration timeout = std::chrono::seconds(5)) {
     return ExchangeMessages({.command = command}, machines, timeout);
   }
-  // Like ReadReports, but sends kMeasureLinks.
-  std::vector<std::optional<NodeReport>> StartLinkMeasurement(Duration duration) {
-    return ExchangeMessages({.command = AdminCommand::kMeasureLinks, .duration = duration},
-                            local_machines_, std::chrono::seconds(5));
-  }
 
  private:
   std::vector<std::optional<NodeReport>> ExchangeMessages(AdminRequest request,

@@ -102,6 +102,9 @@ void ControlPlane::HandleWholeMessage(std::optional<Port> port, MachineId sender
   const ByteView body = message.subspan(1);
   if (port) return HandleNeighborMessage(*port, type, body);
   if (type == RootReply::kType) return forwarder_.HandleReply(Decode<RootReply>(body));
+  if (type == AdminMessage::kType) {
+    return admin_messages_.push_back({sender, Decode<AdminMessage>(body)});
+  }
   Require<CorruptData>(type == RootRequest::kType, "unicast message has type={}",
                        static_cast<int>(type));
   HandleRootRequest(sender, Decode<RootRequest>(body));
@@ -170,6 +173,12 @@ void ControlPlane::HandleDrainRequest(const Requester& requester, const DrainReq
   } else {
     leadership_.SetDrained(machines, request.is_drained);
   }
+}
+
+bool ControlPlane::SendAdminMessage(MachineId destination, const AdminMessage& message) {
+  if (!state_.is_member || !state_.view.members.Contains(destination)) return false;
+  channel_.SendToMachine(destination, EncodeControlMessage(message));
+  return true;
 }
 
 void ControlPlane::HandleStoreResponse(const StoreResponse& response) {

@@ -7,6 +7,7 @@
 #include "control/request_forwarder.h"
 #include "control/status_service.h"
 #include "control/subtree_aggregator.h"
+#include "protocol/admin_message.h"
 
 namespace hulmesh {
 
@@ -42,6 +43,12 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   void HandleConnectionClosed(ConnectionId connection) {
     forwarder_.HandleConnectionClosed(connection);
     status_.HandleConnectionClosed(connection);
+  }
+
+  // These two are as in Node.
+  bool SendAdminMessage(MachineId destination, const AdminMessage& message);
+  [[nodiscard]] std::vector<ReceivedAdminMessage> TakeAdminMessages() {
+    return std::exchange(admin_messages_, {});
   }
 
   // A call or a step that the registry has not decided gets nullptr, as does one of format 1.
@@ -92,6 +99,7 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   TelemetryCollector telemetry_;
   StatusService status_;
   RequestForwarder forwarder_;
+  std::vector<ReceivedAdminMessage> admin_messages_;
   // The epoch in which each recent drain request first arrived, by requester and request id.
   std::map<std::pair<MachineId, std::uint64_t>, Epoch> drain_epochs_;
   static constexpr Epoch kDrainEpochCount = 16;  // For which such an entry is kept.

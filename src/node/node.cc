@@ -93,6 +93,14 @@ void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
   }
 }
 
+bool Node::SendAdminMessage(MachineId destination, const AdminMessage& message) {
+  return parts_->control.SendAdminMessage(destination, message);
+}
+
+std::vector<ReceivedAdminMessage> Node::TakeAdminMessages() {
+  return parts_->control.TakeAdminMessages();
+}
+
 void Node::PollLinks() {
   LinkMonitor& monitor = parts_->monitor;
   for (Port port = 0; port < kPortCount; ++port) {

@@ -9,6 +9,7 @@
 #include "base/types.h"
 #include "commit/log_limits.h"
 #include "exchange/step_progress.h"
+#include "protocol/admin_message.h"
 #include "protocol/cluster_status.h"
 #include "protocol/store_messages.h"
 #include "store/disk.h"
@@ -102,6 +103,10 @@ class Node {
   void HandleClientClosed(ConnectionId connection, Time now);
 
   void HandleStoreResponse(const StoreResponse& response, Time now);
+
+  // Returns false unless both machines are members. A new epoch drops the message.
+  bool SendAdminMessage(MachineId destination, const AdminMessage& message);
+  [[nodiscard]] std::vector<ReceivedAdminMessage> TakeAdminMessages();
 
   // Runs timers and deferred work. The driver must first deliver the input that is ready.
   void Poll(Time now);

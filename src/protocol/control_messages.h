@@ -26,7 +26,7 @@ enum class ControlMessageType : std::uint8_t {
   kFragment,
   kStatusQuery,
   kStatusUpdate,
-  kAdmin,    // The node passes it to its environment.
+  kAdmin,
   kJobs,     // The node passes it to the job layer.
   kRouting,  // The node passes it to the router.
   kDemand,   // The node passes it to the collector of statistics.

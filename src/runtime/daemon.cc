@@ -39,7 +39,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         options_{.machine = machine, .incarnation = DrawRandomBits() | 1U},
         links_(state_directory_, config_, deployment_, machine, node_),
         clients_(state_directory.GetClientSocketPath(machine)),
-        admin_(state_directory.GetAdminSocketPath(machine),
+        admin_(state_directory_, machine, node_,
                [this](const AdminRequest& request) { return HandleAdminRequest(request); }),
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync),

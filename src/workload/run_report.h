@@ -30,6 +30,7 @@ class RunReport {
 
   [[nodiscard]] const std::vector<StepRecord>& GetSteps() const { return steps_; }
   [[nodiscard]] const std::vector<std::string>& GetErrors() const { return errors_; }
+  [[nodiscard]] const nlohmann::ordered_json& GetSummaryFields() const { return summary_fields_; }
   [[nodiscard]] std::uint64_t CountTokens() const;
   [[nodiscard]] const PlannerSample& GetPlannerSample() const { return planner_sample_; }
   [[nodiscard]] nlohmann::ordered_json ConvertToJson() const;
