@@ -11,12 +11,10 @@
 
 namespace hulmesh::internal {
 
-// ExpertRequest messages of one rank. A reply is valid only on the connection that carried them.
+// Two-call requests of one rank. A reply is valid only on the connection that carried them.
 struct RequestBuffer {
   std::uint64_t connection_generation = 0;
   MessageLog messages;
-  std::size_t slot_count = 0;
-  CallId call;  // Of the last request.
 };
 
 // The two-call requests of one rank that still need a reply, in the order of ReceivedTokens.

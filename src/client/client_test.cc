@@ -142,6 +142,7 @@ class ClientTest : public testing::Test {
                                      .is_two_call = dispatch_index.has_value(),
                                      .slots = std::move(slots),
                                      .row = one_row_});
+    if (!dispatch_index) nodes_[rank]->Send(ExpertBatchEnd{});
   }
   [[nodiscard]] std::array<TokenBatch, 1> MakeBatches(std::span<std::uint16_t> output = {}) const {
     return {{{1, 2, std::as_bytes(std::span(input_)), {}, expert_ids_, weights_, output}}};
@@ -384,6 +385,29 @@ TEST_F(ClientTest, GroupsRowsByExpert) {
   client_->Close();
   EXPECT_THAT(experts, ElementsAre(0, 1));
   EXPECT_THAT(row_counts, ElementsAre(1, 1));
+}
+
+TEST_F(ClientTest, RunsRequestsOfSeveralReadsAsOneBatchAtItsEndOrAtALoad) {
+  std::atomic<int> call_count = 0;
+  Connect({.grouped_expert_function = [&](const GroupedExpertBatch& batch) {
+    ++call_count;
+    EXPECT_THAT(batch.row_counts, ElementsAre(1, 2));
+    std::memcpy(batch.output.data(), batch.rows.data(), batch.rows.size());
+  }});
+  for (const bool is_load : {false, true}) {
+    nodes_[0]->Send(
+        ExpertRequest{.request_id = 5, .slots = {{0, 1, 1}, {1, 0, 2}}, .row = one_row_});
+    // The refusal shows that the client has read the first request, whose memory is then reused.
+    SendRequest(0, 9, {{0, 0, 1}}, /*dispatch_index=*/7);
+    EXPECT_EQ(nodes_[0]->Receive<ExpertReply>().request_id, 9U);
+    nodes_[0]->Send(ExpertRequest{.request_id = 6, .slots = {{0, 1, 1}}, .row = two_row_});
+    is_load ? nodes_[0]->Send(LoadExperts{2, true, {{0, 1}}}) : nodes_[0]->Send(ExpertBatchEnd{});
+    EXPECT_THAT(
+        nodes_[0]->Receive<ExpertReply>().terms,
+        testing::ElementsAreArray(ConcatenateBytes(std::array<ByteView, 2>{one_row_, two_row_})));
+    EXPECT_THAT(nodes_[0]->Receive<ExpertReply>().terms, testing::ElementsAreArray(two_row_));
+  }
+  EXPECT_EQ(call_count, 2);
 }
 
 TEST_F(ClientTest, SendsOutputFromMemoryOfTheGroupedFunctionOnce) {

@@ -18,7 +18,6 @@ constexpr std::size_t kMaxThreadCount = 16;
 constexpr int kOtherDescriptorCount = 192;
 // The counter of an edge-triggered eventfd never has to be read.
 constexpr std::uint32_t kEdgeEvents = EPOLLIN | EPOLLET;
-constexpr std::uint32_t kOneShotEvents = EPOLLIN | EPOLLONESHOT;
 
 FileDescriptor CreateEpoll() {
   return FileDescriptor(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "create an epoll"));
@@ -28,10 +27,10 @@ FileDescriptor CreateEvent() {
   return FileDescriptor(CheckSystemCall(eventfd(0, EFD_CLOEXEC), "create an eventfd"));
 }
 
-void WatchDescriptor(const FileDescriptor& epoll, int operation, const FileDescriptor& descriptor,
+void WatchDescriptor(const FileDescriptor& epoll, const FileDescriptor& descriptor,
                      std::uint32_t events, void* tag) {
   epoll_event event{.events = events, .data = {.ptr = tag}};
-  CheckSystemCall(epoll_ctl(epoll.Get(), operation, descriptor.Get(), &event),
+  CheckSystemCall(epoll_ctl(epoll.Get(), EPOLL_CTL_ADD, descriptor.Get(), &event),
                   "watch descriptor={}", descriptor.Get());
 }
 
@@ -45,13 +44,16 @@ std::size_t SelectThreadCount(std::size_t rank_count, int requested_count) {
 
 ConnectionPool::ConnectionPool(const GroupDescription& group, int thread_count,
                                EventHandler handler)
-    : handler_(std::move(handler)), loops_(SelectThreadCount(group.ranks.size(), thread_count)) {
+    : handler_(std::move(handler)),
+      loops_(SelectThreadCount(group.ranks.size(), thread_count)),
+      stop_event_(CreateEvent()) {
   if (group.ranks.empty()) return;
   RaiseDescriptorLimit(static_cast<int>(group.ranks.size()) + kOtherDescriptorCount);
   for (EventLoop& loop : loops_) {
     loop.epoll = CreateEpoll();
     loop.wakeup = CreateEvent();
-    WatchDescriptor(loop.epoll, EPOLL_CTL_ADD, loop.wakeup, kEdgeEvents, &loop.wakeup);
+    WatchDescriptor(loop.epoll, loop.wakeup, kEdgeEvents, &loop.wakeup);
+    WatchDescriptor(loop.epoll, stop_event_, EPOLLIN, nullptr);
   }
   for (std::size_t index = 0; index <= group.ranks.size(); ++index) {
     EventLoop& loop = loops_[index % loops_.size()];
@@ -63,12 +65,6 @@ ConnectionPool::ConnectionPool(const GroupDescription& group, int thread_count,
 void ConnectionPool::SetTask(Task task, std::size_t concurrency) {
   task_ = std::move(task);
   task_concurrency_ = concurrency;
-  stop_event_ = CreateEvent();
-  for (EventLoop& loop : loops_) {
-    loop.turn_epoll = CreateEpoll();
-    WatchDescriptor(loop.turn_epoll, EPOLL_CTL_ADD, stop_event_, EPOLLIN, nullptr);
-    WatchDescriptor(loop.turn_epoll, EPOLL_CTL_ADD, loop.epoll, kOneShotEvents, &loop);
-  }
 }
 
 void ConnectionPool::RequestTaskCall() {
@@ -78,16 +74,11 @@ void ConnectionPool::RequestTaskCall() {
 
 void ConnectionPool::Start() {
   for (EventLoop& loop : loops_) {
-    if (!task_) {
-      threads_.emplace_back(
-          [this, &loop](const std::stop_token& stop) { RunDedicatedThread(stop, loop); });
-      continue;
-    }
     const auto run_thread = [this, &loop](const std::stop_token& stop) {
-      RunAlternatingThread(stop, loop);
+      RunLoopThread(stop, loop);
     };
     threads_.emplace_back(run_thread);
-    threads_.emplace_back(run_thread);
+    if (task_) threads_.emplace_back(run_thread);
   }
   for (std::size_t index = 0; index < task_concurrency_; ++index) {
     threads_.emplace_back([this](const std::stop_token& stop) { RunTaskThread(stop); });
@@ -96,12 +87,9 @@ void ConnectionPool::Start() {
 
 void ConnectionPool::Stop() {
   for (std::jthread& thread : threads_) thread.request_stop();
-  WakeLoops();
-  if (task_) {
-    eventfd_write(stop_event_.Get(), 1);
-    ++task_request_count_;
-    task_request_count_.notify_all();
-  }
+  eventfd_write(stop_event_.Get(), 1);
+  ++task_request_count_;
+  task_request_count_.notify_all();
   threads_.clear();
   for (const auto& connection : connections_) connection->Close();
 }
@@ -119,35 +107,25 @@ void ConnectionPool::CopyBorrowedBytes() {
   for (const auto& connection : connections_) connection->CopyBorrowedBytes();
 }
 
-void ConnectionPool::HandleEvents(EventLoop& loop, int timeout_milliseconds) {
-  std::array<epoll_event, 64> events{};
-  const int event_count =
-      epoll_wait(loop.epoll.Get(), events.data(), events.size(), timeout_milliseconds);
+void ConnectionPool::HandleEvents(EventLoop& loop) {
+  std::array<epoll_event, 64> events;
+  const int event_count = epoll_wait(loop.epoll.Get(), events.data(), events.size(), -1);
+  const std::lock_guard lock(loop.mutex);
   for (int index = 0; index < event_count; ++index) {
     void* const tag = events[index].data.ptr;
     if (tag == &loop.wakeup) {
       for (RankConnection* connection : loop.connections) connection->StartWriting();
-    } else {
-      auto* const connection = static_cast<RankConnection*>(tag);
-      ConnectionEvents received = connection->HandleEvents();
+    } else if (auto* const connection = static_cast<RankConnection*>(tag)) {
+      ConnectionEvents received = connection->HandleEvents(events[index].events != EPOLLIN);
       handler_(connection->GetIndex(), received);
     }
   }
 }
 
-void ConnectionPool::RunDedicatedThread(const std::stop_token& stop, EventLoop& loop) {
-  while (!stop.stop_requested()) HandleEvents(loop, -1);
-}
-
-void ConnectionPool::RunAlternatingThread(const std::stop_token& stop, EventLoop& loop) {
+void ConnectionPool::RunLoopThread(const std::stop_token& stop, EventLoop& loop) {
   while (!stop.stop_requested()) {
-    epoll_event event{};
-    if (epoll_wait(loop.turn_epoll.Get(), &event, 1, -1) != 1 || event.data.ptr != &loop) continue;
-    {
-      const std::lock_guard lock(loop.mutex);
-      HandleEvents(loop, 0);
-    }
-    WatchDescriptor(loop.turn_epoll, EPOLL_CTL_MOD, loop.epoll, kOneShotEvents, &loop);
+    HandleEvents(loop);
+    if (!task_) continue;
     const bool may_block = !loop.is_calling_task.exchange(true);
     task_(stop, may_block);
     if (may_block) loop.is_calling_task = false;

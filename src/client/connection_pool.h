@@ -51,17 +51,14 @@ class ConnectionPool {
     FileDescriptor wakeup;
     std::vector<RankConnection*> connections;
 
-    // With a task, two threads take turns: `turn_epoll` reports `epoll` to one of them, and at most
-    // one calls the task.
-    FileDescriptor turn_epoll;
-    std::mutex mutex;  // Never contended; it orders the memory accesses of the two threads.
+    // With a task, two threads wait for events, and at most one calls the task.
+    std::mutex mutex;  // Held while events are handled.
     std::atomic<bool> is_calling_task = false;
   };
 
-  void HandleEvents(EventLoop& loop, int timeout_milliseconds);
+  void HandleEvents(EventLoop& loop);
   void WakeLoops();
-  void RunDedicatedThread(const std::stop_token& stop, EventLoop& loop);
-  void RunAlternatingThread(const std::stop_token& stop, EventLoop& loop);
+  void RunLoopThread(const std::stop_token& stop, EventLoop& loop);
   void RunTaskThread(const std::stop_token& stop);
 
   const EventHandler handler_;

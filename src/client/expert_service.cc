@@ -1,7 +1,6 @@
 #include "client/expert_service.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "numeric/partial_sum.h"
 
@@ -13,34 +12,21 @@ constexpr std::size_t kMaxBatchBytes = 8 << 20;
 // The limit for experts whose fixed cost is worth a wait.
 constexpr std::size_t kMaxAwaitedBatchBytes = 64 << 20;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
-constexpr std::size_t kReplyBatchBytes = 128 << 10;  // Read while it is still in the cache.
-
-struct SlotTask {
-  std::uint16_t layer;
-  DispatchDtype dtype;
-  ExpertId expert;
-  const std::uint8_t* row;
-  std::size_t slot_index;  // Counts the slots of all requests, in order.
-};
+constexpr std::size_t kReplyBatchBytes = 512 << 10;  // The node reads while more is written.
 
 }  // namespace
 
 struct ExpertService::Workspace {
-  [[nodiscard]] std::span<const ExpertRequest> GetRequests() const {
-    return {requests.data(), request_count};
-  }
-
   RankConnection* connection = nullptr;
   std::uint64_t generation = 0;
-  TimePoint start_time;                 // Of running the experts.
-  std::vector<ExpertRequest> requests;  // Never shrinks, so that their slots are not reallocated.
-  std::size_t request_count = 0;
-  std::vector<SlotTask> tasks;
-  std::size_t expert_count = 0;  // Of all layers of `tasks`.
+  TimePoint start_time;  // Of running the experts.
+  ExpertRequests requests;
+  bool has_replied = false;
+  std::size_t expert_count = 0;  // Of all layers of `requests`.
   std::vector<std::int32_t> experts;
   std::vector<std::int32_t> row_counts;
   std::vector<std::uint16_t> outputs;
-  std::vector<const std::uint8_t*> slot_outputs;  // By slot_index; null if the expert failed.
+  std::vector<const std::uint8_t*> slot_outputs;  // By slot index; null if the expert failed.
 };
 
 ExpertService::ExpertService(const GroupDescription& group, const ClientOptions& options,
@@ -58,17 +44,15 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
     watchdog_ = std::jthread([this](const std::stop_token& stop) { RunWatchdog(stop); });
 }
 
-void ExpertService::AddRequests(std::size_t rank_index, RequestBuffer requests) {
+void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
+                                ExpertRequests requests, std::size_t remaining_slot_count) {
   std::unique_lock lock(mutex_);
   if (is_stopped_) return;
   Rank& rank = ranks_[rank_index];
-  if (std::exchange(rank.call, requests.call) != requests.call) {
-    rank.expected_slot_count = std::exchange(rank.call_slot_count, 0);
-  }
-  rank.call_slot_count += requests.slot_count;
-  rank.queued_slot_count += requests.slot_count;
+  rank.remaining_slot_count = remaining_slot_count;
+  rank.queued_slot_count += requests.GetSlots().size();
   if (!rank.lease) rank.lease = std::make_shared<std::promise<void>>();
-  rank.requests.push_back({std::move(requests), rank.lease});
+  rank.requests.push_back({connection_generation, std::move(requests), rank.lease});
   if (rank.requests.size() == 1) waiting_ranks_.push_back(rank_index);
   const bool ends_wait = !rank.is_awaited && awaited_rank_count_ > 0 && free_call_count_ == 0;
   lock.unlock();
@@ -113,31 +97,32 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     const bool has_waited = WaitForMoreRequests(rank, lock);
     if (is_stopped_) return;
     std::deque<QueuedRequests>& queue = rank.requests;
-    const std::uint64_t generation = queue.front().connection_generation;
+    workspace.connection = &connections_[rank_index];
+    workspace.generation = queue.front().connection_generation;
     const std::size_t max_byte_count = has_waited ? kMaxAwaitedBatchBytes : kMaxBatchBytes;
-    std::vector<QueuedRequests> buffers;
-    std::size_t slot_count = 0;
-    for (std::size_t byte_count = 0; !queue.empty() && byte_count < max_byte_count &&
-                                     queue.front().connection_generation == generation;
+    std::vector<Lease> leases;
+    for (; !queue.empty() && workspace.requests.GetByteCount() < max_byte_count &&
+           queue.front().connection_generation == workspace.generation;
          queue.pop_front()) {
-      byte_count += queue.front().messages.GetByteCount();
-      slot_count += queue.front().slot_count;
-      buffers.push_back(std::move(queue.front()));
+      workspace.requests.Append(std::move(queue.front().requests));
+      leases.push_back(std::move(queue.front().lease));
     }
+    const std::size_t slot_count = workspace.requests.GetSlots().size();
     rank.queued_slot_count -= slot_count;
     if (!queue.empty()) waiting_ranks_.push_back(rank_index);
     const bool is_slow = policy_.IsSlow(slot_count * (1 + waiting_ranks_.size()));
     fast_batch_count_ += is_slow ? 0 : 1;
     unlock_and_request_thread(is_slow && CanStartCall());
-    const Duration duration = RunBatch(rank_index, buffers, workspace);
-    buffers.clear();
+    const Duration duration = RunExperts(group_.ranks[rank_index], workspace);
+    leases.clear();
 
     lock.lock();
-    if (!workspace.tasks.empty())
-      policy_.RecordBatch(workspace.expert_count, workspace.tasks.size(), duration);
+    if (workspace.expert_count > 0)
+      policy_.RecordBatch(workspace.expert_count, slot_count, duration);
     // The next call overlaps with the weighting and sending of this one's outputs.
     unlock_and_request_thread(free_call_count_++ == 0 && is_slow && !waiting_ranks_.empty());
     SendTerms(workspace);
+    workspace.requests = {};
     lock.lock();
     fast_batch_count_ -= is_slow ? 0 : 1;
   }
@@ -145,9 +130,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
 
 bool ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
   const auto get_wait = [&] {
-    const std::size_t remaining_count =
-        std::max(rank.expected_slot_count, rank.call_slot_count) - rank.call_slot_count;
-    return policy_.GetWait(rank.queued_slot_count, remaining_count);
+    return policy_.GetWait(rank.queued_slot_count, rank.remaining_slot_count);
   };
   // Another rank can use the call meanwhile.
   const auto has_other_work = [&] { return !waiting_ranks_.empty() && free_call_count_ == 0; };
@@ -169,64 +152,45 @@ bool ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>
   return true;
 }
 
-Duration ExpertService::RunBatch(std::size_t rank_index, const std::vector<QueuedRequests>& buffers,
-                                 Workspace& workspace) {
-  workspace.connection = &connections_[rank_index];
-  workspace.generation = buffers.front().connection_generation;
-  workspace.request_count = 0;
-  for (const RequestBuffer& buffer : buffers) {
-    // Nobody waits for the replies on an earlier connection.
-    if (workspace.generation != workspace.connection->GetGeneration()) break;
-    buffer.messages.ForEach([&](const ClientMessageView& message) {
-      if (workspace.request_count == workspace.requests.size()) workspace.requests.emplace_back();
-      DecodeInto(message.body, workspace.requests[workspace.request_count++]);
-    });
-  }
-  workspace.start_time = Clock::now();
-  RunExperts(group_.ranks[rank_index], workspace);
-  return Clock::now() - workspace.start_time;
-}
-
-void ExpertService::RunExperts(int rank, Workspace& workspace) {
-  std::vector<SlotTask>& tasks = workspace.tasks;
-  tasks.clear();
+Duration ExpertService::RunExperts(int rank, Workspace& workspace) {
   workspace.expert_count = 0;
-  for (const ExpertRequest& request : workspace.GetRequests()) {
-    for (const SlotAssignment& slot : request.slots) {
-      tasks.push_back(
-          {request.layer, request.dtype, slot.expert, request.row.data(), tasks.size()});
-    }
-  }
-  std::ranges::sort(tasks, {}, [](const SlotTask& task) {
-    return std::tuple(task.layer, task.dtype, task.expert, task.slot_index);
-  });
-  const std::size_t element_count = tasks.size() * group_.settings.hidden_size;
-  workspace.outputs.resize(std::max(workspace.outputs.size(), element_count));
-  workspace.slot_outputs.assign(tasks.size(), nullptr);
-  for (std::size_t begin = 0, end = 0; begin < tasks.size(); begin = end) {
-    while (end < tasks.size() && tasks[end].layer == tasks[begin].layer &&
-           tasks[end].dtype == tasks[begin].dtype) {
+  // Nobody waits for the replies on an earlier connection.
+  workspace.has_replied = workspace.generation != workspace.connection->GetGeneration();
+  if (workspace.has_replied) return {};
+  workspace.requests.GroupRows(group_);
+  const auto slots = workspace.requests.GetSlots();
+  const auto indexes = workspace.requests.GetSlotIndexes();
+  workspace.outputs.resize(
+      std::max(workspace.outputs.size(), slots.size() * group_.settings.hidden_size));
+  workspace.slot_outputs.assign(slots.size(), nullptr);
+  workspace.start_time = Clock::now();
+  for (std::size_t begin = 0, end = 0; begin < indexes.size(); begin = end) {
+    const ExpertRequests::Slot& first = slots[indexes[begin]];
+    while (end < indexes.size() && slots[indexes[end]].layer == first.layer &&
+           slots[indexes[end]].dtype == first.dtype) {
       ++end;
     }
     RunLayer(rank, begin, end, workspace);
   }
+  return Clock::now() - workspace.start_time;
 }
 
 void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Workspace& workspace) {
-  const auto tasks = std::span(workspace.tasks).subspan(begin, end - begin);
-  const int layer = tasks.front().layer;
-  const Dtype dtype = ConvertDtype(tasks.front().dtype);
+  const auto slots = workspace.requests.GetSlots();
+  const auto indexes = workspace.requests.GetSlotIndexes().subspan(begin, end - begin);
+  const ExpertRequests::Slot& first = slots[indexes.front()];
+  const int layer = first.layer;
+  const Dtype dtype = ConvertDtype(first.dtype);
   const int hidden_size = group_.settings.hidden_size;
   const std::size_t row_bytes = group_.settings.GetRowBytes(dtype);
-  const auto storage = group_.memory_pool->Allocate(tasks.size() * row_bytes);
-  const std::span rows(static_cast<std::byte*>(storage.get()), tasks.size() * row_bytes);
-  const std::span output(&workspace.outputs[begin * hidden_size], tasks.size() * hidden_size);
+  const std::shared_ptr<void>& storage = workspace.requests.GetStorage();
+  const auto rows = std::as_bytes(std::span(first.row, indexes.size() * row_bytes));
+  const std::span output(&workspace.outputs[begin * hidden_size], indexes.size() * hidden_size);
   workspace.experts.clear();
   workspace.row_counts.clear();
-  for (std::size_t row = 0; row < tasks.size(); ++row) {
-    std::memcpy(&rows[row * row_bytes], tasks[row].row, row_bytes);
-    if (row == 0 || tasks[row].expert != workspace.experts.back()) {
-      workspace.experts.push_back(tasks[row].expert);
+  for (const std::uint32_t index : indexes) {
+    if (workspace.experts.empty() || slots[index].expert != workspace.experts.back()) {
+      workspace.experts.push_back(slots[index].expert);
       workspace.row_counts.push_back(0);
     }
     ++workspace.row_counts.back();
@@ -235,7 +199,7 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
   const auto accept_rows = [&](std::span<const std::uint16_t> source, std::size_t first_row,
                                std::size_t row_count) {
     for (std::size_t row = first_row; row < first_row + row_count; ++row) {
-      workspace.slot_outputs[tasks[row].slot_index] =
+      workspace.slot_outputs[indexes[row]] =
           reinterpret_cast<const std::uint8_t*>(&source[row * hidden_size]);
     }
   };
@@ -243,21 +207,21 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
     const auto send_output = [&](std::span<const std::uint16_t> own_output) {
       Require(own_output.size() == output.size(), "the output has {} elements; expected {}",
               own_output.size(), output.size());
-      if (tasks.size() < workspace.tasks.size()) {
+      if (indexes.size() < slots.size()) {
         std::memcpy(output.data(), own_output.data(), output.size_bytes());  // Other layers follow.
       } else {
-        accept_rows(own_output, 0, tasks.size());
+        accept_rows(own_output, 0, indexes.size());
         SendTerms(workspace);
       }
     };
     const GroupedExpertBatch batch{
-        rank,    layer, workspace.experts, workspace.row_counts,  tasks.size(), rows, output,
+        rank,    layer, workspace.experts, workspace.row_counts,  indexes.size(), rows, output,
         storage, dtype, hidden_size,       std::cref(send_output)};
     const auto describe = [&] {
       return fmt::format("the experts of layer {} failed on rank {}", layer, rank);
     };
     if (calls_.Run([&] { grouped_function_(batch); }, describe).empty())
-      accept_rows(output, 0, tasks.size());
+      accept_rows(output, 0, indexes.size());
     return;
   }
   std::size_t first_row = 0;
@@ -282,35 +246,36 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
 }
 
 void ExpertService::SendTerms(Workspace& workspace) const {
-  const Duration row_time = (Clock::now() - workspace.start_time) /
-                            std::max<std::ptrdiff_t>(1, std::ssize(workspace.tasks));
+  if (std::exchange(workspace.has_replied, true)) return;
+  std::span requests = workspace.requests.GetRequests();
+  std::span slots = workspace.requests.GetSlots();
+  std::span<const std::uint8_t* const> outputs = workspace.slot_outputs;
+  const Duration row_time =
+      (Clock::now() - workspace.start_time) / std::max<std::ptrdiff_t>(1, std::ssize(slots));
   const std::uint32_t row_nanoseconds = std::min<std::int64_t>(row_time.count(), UINT32_MAX);
   const int hidden_size = group_.settings.hidden_size;
   const std::size_t term_bytes = std::size_t{2} * hidden_size;
-  std::span<const std::uint8_t* const> outputs = workspace.slot_outputs;
-  std::span<const ExpertRequest> requests = workspace.GetRequests();
   const auto append_replies = [&](MessageStream& stream) {
     for (std::size_t byte_count = 0; !requests.empty() && byte_count < kReplyBatchBytes;
          requests = requests.subspan(1)) {
-      const std::vector<SlotAssignment>& slots = requests.front().slots;
-      ExpertReply reply{.request_id = requests.front().request_id,
-                        .row_nanoseconds = row_nanoseconds};
-      for (std::size_t slot = 0; slot < slots.size(); ++slot) {
+      const auto [request_id, slot_count] = requests.front();
+      ExpertReply reply{.request_id = request_id, .row_nanoseconds = row_nanoseconds};
+      for (std::size_t slot = 0; slot < slot_count; ++slot) {
         if (outputs[slot] == nullptr) reply.failed_slots |= SlotMask{1} << slots[slot].slot;
       }
-      const std::size_t term_count = reply.failed_slots != 0 ? 0 : slots.size();
+      const std::size_t term_count = reply.failed_slots != 0 ? 0 : slot_count;
       stream.AppendHeader(reply, term_count * term_bytes);
       for (std::size_t slot = 0; slot < term_count; ++slot) {
         ComputeTerm(slots[slot].weight, outputs[slot], hidden_size, stream.AppendSpace(term_bytes));
       }
-      outputs = outputs.subspan(slots.size());
+      slots = slots.subspan(slot_count);
+      outputs = outputs.subspan(slot_count);
       byte_count += term_count * term_bytes;
     }
   };
   while (!requests.empty() &&
          workspace.connection->WriteReplies(workspace.generation, append_replies)) {
   }
-  workspace.request_count = 0;
 }
 
 }  // namespace hulmesh::internal

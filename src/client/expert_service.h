@@ -22,7 +22,9 @@ class ExpertService {
   ExpertService(const GroupDescription& group, const ClientOptions& options,
                 ConnectionPool& connections, WorkerCalls& calls);
 
-  void AddRequests(std::size_t rank_index, RequestBuffer requests);
+  // `remaining_slot_count` is that of the ExpertBatchEnd.
+  void AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
+                   ExpertRequests requests, std::size_t remaining_slot_count);
   // The result is ready when no expert call is left for the rank's requests so far.
   [[nodiscard]] std::future<void> AddBarrier(std::size_t rank_index);
   // Drops the requests that wait, and later ones.
@@ -32,7 +34,9 @@ class ExpertService {
   struct Workspace;
   // Its destruction breaks the promise, which makes the future of a barrier ready.
   using Lease = std::shared_ptr<std::promise<void>>;
-  struct QueuedRequests : RequestBuffer {
+  struct QueuedRequests {
+    std::uint64_t connection_generation = 0;  // A reply is valid only on that connection.
+    ExpertRequests requests;
     Lease lease;
   };
 
@@ -40,10 +44,8 @@ class ExpertService {
     std::deque<QueuedRequests> requests;
     std::size_t queued_slot_count = 0;
     Lease lease;
-    CallId call;  // The latest one.
-    std::size_t call_slot_count = 0;
-    std::size_t expected_slot_count = 0;  // That of the call before.
-    bool is_awaited = false;              // A thread waits for more of its requests.
+    std::size_t remaining_slot_count = 0;
+    bool is_awaited = false;  // A thread waits for more of its requests.
   };
 
   // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
@@ -56,12 +58,10 @@ class ExpertService {
   // Starts the calls that wait behind one that was expected to be fast.
   void RunWatchdog(const std::stop_token& stop);
   // Returns how long the calls took.
-  Duration RunBatch(std::size_t rank_index, const std::vector<QueuedRequests>& buffers,
-                    Workspace& workspace);
-  void RunExperts(int rank, Workspace& workspace);
+  Duration RunExperts(int rank, Workspace& workspace);
   // Answers the requests of `workspace` that have no reply yet.
   void SendTerms(Workspace& workspace) const;
-  // Runs the tasks [begin, end) of `workspace`, which have one layer and dtype.
+  // Runs the rows [begin, end) of `workspace`, which have one layer and dtype.
   void RunLayer(int rank, std::size_t begin, std::size_t end, Workspace& workspace);
 
   const GroupDescription& group_;

@@ -34,12 +34,13 @@ MemoryPool::Mapping MemoryPool::TakeMapping(std::size_t byte_count) {
   const std::lock_guard lock(mutex_);
   used_bytes_ += byte_count;
   peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes_);
+  // The latest one is most likely in the cache.
   const auto found = std::find_if(
-      free_mappings_.begin(), free_mappings_.end(),
+      free_mappings_.rbegin(), free_mappings_.rend(),
       [&](const Mapping& mapping) { return mapping.get_deleter().byte_count == byte_count; });
-  if (found != free_mappings_.end()) {
+  if (found != free_mappings_.rend()) {
     Mapping mapping = std::move(*found);
-    free_mappings_.erase(found);
+    free_mappings_.erase(std::next(found).base());
     free_bytes_ -= byte_count;
     return mapping;
   }

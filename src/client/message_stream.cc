@@ -6,6 +6,8 @@ namespace hulmesh::internal {
 namespace {
 
 constexpr std::size_t kSegmentBytes = 64 << 10;
+// The node sends at most two wake-ups for each Receive, and its socket holds hundreds.
+constexpr std::uint64_t kWakeupsPerRead = 16;
 
 }  // namespace
 
@@ -59,22 +61,25 @@ void MessageStream::Flush() {
   } while (shared_.Flush(/*has_more=*/HasOutput()));
 }
 
-void MessageStream::Receive(const Handler& handler) {
+void MessageStream::Receive(bool may_have_hung_up, const Handler& handler,
+                            const std::function<void()>& release_views) {
   const SharedStream::Consumer consume = [&](ByteView input) {
     ByteView remaining = input;
     for (ByteView start = input; const auto message = TakeClientMessage(remaining);
          start = remaining) {
       handler(*message, start.first(start.size() - remaining.size()));
     }
+    release_views();
     return input.size() - remaining.size();
   };
-  if (!std::exchange(has_input_, true)) {
+  if (receive_count_++ == 0) {
     // A node that has no space for another client says so on the socket. A wake-up is a zero.
     std::array<std::uint8_t, 256> bytes{};
     const ssize_t size = recv(socket_.Get(), bytes.data(), bytes.size(), MSG_PEEK);
     if (size > 0 && bytes[0] != 0) consume(ByteView(bytes).first(size));
   }
-  const bool is_open = shared_.ReadWakeups();
+  const bool is_open = (!may_have_hung_up && receive_count_ % kWakeupsPerRead != 0) ||
+                       shared_.ReadWakeups(/*until_empty=*/may_have_hung_up);
   // What the node writes from now on comes with another wake-up, so one rank cannot keep the
   // thread.
   std::ignore = shared_.PrepareToWait();

@@ -40,10 +40,13 @@ class MessageStream {
   // Lets the node read the output. If some is left, the socket becomes readable when there is
   // space.
   void Flush();
-  // Passes whole messages to `handler`, together with their encoding. The views are valid during
-  // that call. Throws IoError after the last message of the stream, or CorruptData.
+  // Passes whole messages to `handler`, together with their encoding. The views are valid until the
+  // next call of `release_views` returns. Throws IoError after the last message of the stream, or
+  // CorruptData. Must be called whenever the socket receives something, with `may_have_hung_up` if
+  // the node has closed it.
   using Handler = std::function<void(const ClientMessageView& message, ByteView encoded)>;
-  void Receive(const Handler& handler);
+  void Receive(bool may_have_hung_up, const Handler& handler,
+               const std::function<void()>& release_views);
 
  private:
   struct Segment {
@@ -55,7 +58,7 @@ class MessageStream {
 
   FileDescriptor socket_;
   ForkGuard fork_guard_{socket_.Get()};
-  bool has_input_ = false;
+  std::uint64_t receive_count_ = 0;
   SharedStream shared_;
   Bytes header_;
   std::deque<Segment> output_;  // What waits for space.

@@ -40,7 +40,7 @@ bool RankConnection::Open(const std::filesystem::path& socket_path) {
   if (!socket.IsOpen()) return false;
   stream_.emplace(std::move(socket));
   ++generation_;
-  epoll_event event{.events = EPOLLIN, .data = {.ptr = this}};
+  epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
   CheckSystemCall(epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, stream_->GetDescriptor(), &event),
                   "watch the socket of connection={}", index_);
   return true;
@@ -59,19 +59,23 @@ void RankConnection::CloseSocket() {
   uploads_.clear();
   downloads_.clear();
   dispatches_.clear();
+  expert_requests_ = {};
 }
 
-ConnectionEvents RankConnection::HandleEvents() {
+ConnectionEvents RankConnection::HandleEvents(bool may_have_hung_up) {
   ConnectionEvents events{.time = Clock::now()};
   std::vector<RowCount> row_counts;
   {
     const std::lock_guard lock(mutex_);
-    events.generation = events.expert_requests.connection_generation = generation_;
+    events.generation = generation_;
     if (!stream_) return events;
     try {
-      stream_->Receive([&](const ClientMessageView& message, ByteView encoded) {
-        HandleMessage(message, encoded, events, row_counts);
-      });
+      stream_->Receive(
+          may_have_hung_up,
+          [&](const ClientMessageView& message, ByteView encoded) {
+            HandleMessage(message, encoded, events, row_counts);
+          },
+          [&] { CopyRequests(events); });
       Write();
     } catch (const Error& error) {
       events.close_error = dynamic_cast<const IoError*>(&error) == nullptr ? error.what() : "";
@@ -88,8 +92,12 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
     case ClientMessageType::kResultRow:
       return HandleResultRow(Decode<ResultRow>(message.body), events, row_counts);
     case ClientMessageType::kExpertRequest:
-      return HandleExpertRequest(message.body, encoded, events);
+      return HandleExpertRequest(message.body, encoded);
+    case ClientMessageType::kExpertBatchEnd:
+      events.batch_end = Decode<ExpertBatchEnd>(message.body);
+      return;
     case ClientMessageType::kLoadExperts:
+      events.batch_end.emplace();
       Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
                            "unexpected request to load experts");
       return events.load_requests.push_back(Decode<LoadExperts>(message.body));
@@ -124,19 +132,22 @@ void RankConnection::HandleResultRow(const ResultRow& row, ConnectionEvents& eve
   downloads_.erase(found);
 }
 
-void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded,
-                                         ConnectionEvents& events) {
+void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded) {
   const ExpertRequest& request = DecodeExpertRequest(body, group_.settings);
   if (!request.is_two_call) {
     Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
                          "unexpected request for experts");
-    events.expert_requests.slot_count += request.slots.size();
-    events.expert_requests.call = request.call;
-    return events.expert_requests.messages.Append(encoded, *group_.memory_pool);
+    return expert_requests_.Add(request);
   }
   const auto found = dispatches_.find(request.call.index);
   if (found == dispatches_.end()) return stream_->Append(EncodeClientMessage(MakeRefusal(request)));
   found->second.requests.Append(encoded, *group_.memory_pool);
+}
+
+void RankConnection::CopyRequests(ConnectionEvents& events) {
+  if (!events.batch_end) return expert_requests_.CopyBorrowedRows(group_);
+  expert_requests_.GroupRows(group_);
+  events.expert_requests.Append(std::exchange(expert_requests_, {}));
 }
 
 void RankConnection::RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch) {

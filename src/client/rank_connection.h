@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "client/client_step.h"
+#include "client/expert_requests.h"
 #include "client/message_stream.h"
 
 namespace hulmesh::internal {
@@ -17,7 +18,8 @@ struct ConnectionEvents {
   TimePoint time;
   std::vector<StepPointer> completed_steps;  // The rank now has all their result rows.
   Bytes messages;                            // For the session.
-  RequestBuffer expert_requests;
+  ExpertRequests expert_requests;
+  std::optional<ExpertBatchEnd> batch_end;  // Set if there are `expert_requests`.
   std::vector<LoadExperts> load_requests;
   std::optional<std::string> close_error;  // Set if the connection has closed; may be empty.
 };
@@ -36,8 +38,8 @@ class RankConnection {
   // Changes with each Open and Close.
   [[nodiscard]] std::uint64_t GetGeneration() const { return generation_; }
   [[nodiscard]] std::size_t GetIndex() const { return index_; }
-  // Reads and writes, after the socket has become readable.
-  [[nodiscard]] ConnectionEvents HandleEvents();
+  // Reads and writes, after an edge-triggered event of the socket.
+  [[nodiscard]] ConnectionEvents HandleEvents(bool may_have_hung_up);
 
   // The calls that queue output leave the writing to StartWriting.
   void QueueMessage(ByteView message);
@@ -92,7 +94,9 @@ class RankConnection {
                      std::vector<RowCount>& row_counts);
   void HandleResultRow(const ResultRow& row, ConnectionEvents& events,
                        std::vector<RowCount>& row_counts);
-  void HandleExpertRequest(ByteView body, ByteView encoded, ConnectionEvents& events);
+  void HandleExpertRequest(ByteView body, ByteView encoded);
+  // Copies the rows of the requests out of the shared memory.
+  void CopyRequests(ConnectionEvents& events);
   void RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch);
   void CopyUnsentRows(RankStep& rank);
   void CloseSocket();
@@ -110,6 +114,7 @@ class RankConnection {
   std::deque<AttachedStep> uploads_;    // Those with unsent rows.
   std::deque<AttachedStep> downloads_;  // Those with missing result rows.
   std::map<CallIndex, Dispatch> dispatches_;
+  ExpertRequests expert_requests_;  // Those that wait for their ExpertBatchEnd.
 };
 
 [[nodiscard]] ExpertReply MakeRefusal(const ExpertRequest& request);

@@ -95,6 +95,7 @@ void ExpertHost::RunExperts(const ExpertWork& work) {
   context_.host.SendToClient(worker_->connection,
                              EncodeExpertRequest(first_request_id_ + requests_.size(), work));
   requests_.push_back({work.relay, work.handle, slots});
+  batcher_.AddRequest(work.source, tag.GetCall(), work.slots.size(), work.row.size(), context_.now);
 }
 
 void ExpertHost::RunBuiltinExperts(const ExpertWork& work) {
@@ -169,11 +170,15 @@ bool ExpertHost::HasPendingLoad() const {
 
 Time ExpertHost::GetNextDeadline() const {
   if (HasPendingLoad()) return context_.now;
-  return delayed_terms_.empty() ? kNever : delayed_terms_.front().ready_time;
+  return delayed_terms_.empty() ? batcher_.GetDeadline() : delayed_terms_.front().ready_time;
 }
 
 void ExpertHost::Poll() {
   ReleaseDelayedTerms();
+  if (context_.now >= batcher_.GetDeadline()) {
+    context_.host.SendToClient(worker_ ? worker_->connection : 0,
+                               EncodeClientMessage(ExpertBatchEnd{batcher_.EndBatch()}));
+  }
   if (!worker_ || !HasPendingLoad()) return;
   context_.host.SendToClient(worker_->connection,
                              EncodeClientMessage(worker_->loader.TakeRequest()));

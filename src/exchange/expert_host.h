@@ -4,6 +4,7 @@
 
 #include "exchange/call_state.h"
 #include "exchange/exchange_context.h"
+#include "exchange/expert_batcher.h"
 #include "exchange/expert_loader.h"
 #include "exchange/relay.h"
 
@@ -74,6 +75,7 @@ class ExpertHost {
   // Request ids are consecutive. A closed request stays until all earlier ones are closed.
   std::deque<Request> requests_;
   std::uint64_t first_request_id_ = 1;
+  ExpertBatcher batcher_;
   std::deque<DelayedTerms> delayed_terms_;
 };
 

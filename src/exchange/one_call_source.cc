@@ -5,6 +5,8 @@ namespace {
 
 // Bounds the result bytes of one source's tokens in flight, and so the memory of all queues.
 constexpr std::size_t kWindowBytes = 1 << 20;
+// A worker reads an expert's weights once for each window, so small clusters have larger ones.
+constexpr std::size_t kWorkerClusterWindowBytes = 128 << 20;
 // A step is long if its links need several round trips of a token. Half of its batch is then in
 // flight only if the machines are behind the router's pace, and more would only lengthen the
 // queues. Measurements: journal/data-plane-limits.md.
@@ -67,7 +69,12 @@ void OneCallSource::ConstrainRound(std::span<const std::uint32_t> /*token_indexe
 bool OneCallSource::IsWindowOpen() const {
   const ClusterConfig& config = GetContext().config;
   const std::size_t count = attempt_count_ + waiting_count_;
-  if (count * config.GetResultRowBytes() >= kWindowBytes) return false;
+  const std::size_t byte_count = count * config.GetResultRowBytes();
+  if (byte_count >= kWindowBytes &&
+      (config.expert_mode == ExpertMode::kBuiltin ||
+       byte_count * config.GetMachineCount() >= kWorkerClusterWindowBytes)) {
+    return false;
+  }
   return count < std::max(kMinWindowTokenCount, GetTokenCount() / 2) ||
          GetExpectedDuration() < kLongStepDuration + kLongStepLatencyCount * config.link_latency;
 }

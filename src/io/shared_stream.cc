@@ -189,9 +189,12 @@ void SharedStream::WakePeer() const {
   if (send(socket_, &byte, 1, MSG_NOSIGNAL) < 0 && errno != EAGAIN) shutdown(socket_, SHUT_RDWR);
 }
 
-bool SharedStream::ReadWakeups() const {
+bool SharedStream::ReadWakeups(bool until_empty) const {
   std::array<std::uint8_t, 256> bytes;
-  const ssize_t result = recv(socket_, bytes.data(), bytes.size(), 0);
+  ssize_t result = 0;
+  do {
+    result = recv(socket_, bytes.data(), bytes.size(), 0);
+  } while (result > 0 && until_empty);
   return result > 0 || (result < 0 && (errno == EAGAIN || errno == EINTR));
 }
 

@@ -19,7 +19,7 @@ class SharedStream {
   // Returns how many of the bytes it has consumed.
   using Consumer = std::function<std::size_t(ByteView)>;
 
-  static constexpr std::size_t kRingBytes = 1 << 20;
+  static constexpr std::size_t kRingBytes = 2 << 20;
 
   // Creates the memory, and sends it as the first byte on `socket`. Throws IoError.
   [[nodiscard]] static SharedStream Offer(int socket);
@@ -45,8 +45,8 @@ class SharedStream {
   [[nodiscard]] bool PrepareToWait();
   // Spares the peer the wake-up until the next PrepareToWait.
   void StopWaiting();
-  // Reads the wake-ups from the socket. Returns false at the end of the stream.
-  [[nodiscard]] bool ReadWakeups() const;
+  // Reads wake-ups from the socket. Returns false at the end of the stream.
+  [[nodiscard]] bool ReadWakeups(bool until_empty = false) const;
 
  private:
   struct Control;

@@ -64,6 +64,7 @@ enum class ClientMessageType : std::uint8_t {
   kFatalError,
   kListResultsReply,
   kDemandReply,
+  kExpertBatchEnd,
 };
 
 // The first message. The node answers with Welcome once it is a member and has caught up, or with
@@ -303,6 +304,13 @@ struct ExpertRequest {
   std::vector<SlotAssignment> slots;
   ByteView row;
   HULMESH_FIELDS(request_id, call, layer, is_two_call, dtype, source, token_index, slots, row)
+};
+
+// The worker runs the one-call requests so far. A LoadExperts has that effect too.
+struct ExpertBatchEnd {
+  static constexpr auto kType = ClientMessageType::kExpertBatchEnd;
+  std::uint32_t remaining_slot_count = 0;  // An estimate of the requests that the step still sends.
+  HULMESH_FIELDS(remaining_slot_count)
 };
 
 struct ExpertReply {

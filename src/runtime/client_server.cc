@@ -15,7 +15,7 @@ namespace {
 constexpr mode_t kSocketMode = 0666;
 // Holds the fetched results of a typical step.
 constexpr int kSendBufferBytes = 1 << 20;
-constexpr std::size_t kBacklogBytes = SharedStream::kRingBytes / 2;
+constexpr std::size_t kBacklogBytes = 512 << 10;
 
 // Returns a pidfd of the peer. A peer in another pid namespace has pid 0 and is not watched.
 FileDescriptor WatchPeerProcess(ClientSocket& socket) {

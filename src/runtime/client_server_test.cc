@@ -9,6 +9,7 @@
 #include "io/clock.h"
 #include "io/temporary_directory.h"
 #include "io/unix_socket.h"
+#include "protocol/client_messages.h"
 
 namespace hulmesh {
 namespace {
@@ -101,6 +102,27 @@ TEST_F(ClientServerTest, ExchangesBytesThroughSharedMemoryUntilTheSocketEnds) {
   socket.Close();
   EXPECT_TRUE(RunUntil([&] { return is_closed_; }));
   EXPECT_EQ(input_, "ab");
+}
+
+TEST_F(ClientServerTest, DefersRowsUntilAnotherMessageFollowsOrManyHaveCollected) {
+  const FileDescriptor socket = ConnectToUnixSocket(path_);
+  SharedStream stream = SharedStream::Offer(socket.Get());
+  ASSERT_EQ(stream.Write(ViewAsBytes('x')), 1U);
+  ASSERT_FALSE(stream.Flush(/*has_more=*/false));
+  ASSERT_TRUE(RunUntil([&] { return !input_.empty(); }));
+  const auto count_visible_bytes = [&](const Bytes& messages) {
+    server_.SendToClient(client_, messages);
+    RunRound();
+    return stream.Receive([](ByteView bytes) { return bytes.size(); }).value();
+  };
+  const Bytes request = EncodeClientMessage(ExpertRequest{});
+  Bytes results = EncodeClientMessage(ResultRow{});
+  EXPECT_EQ(count_visible_bytes(request), 0U);
+  AppendClientMessage(Sealed{}, results);
+  EXPECT_EQ(count_visible_bytes(results), request.size() + results.size());
+  const Bytes row(SharedStream::kRingBytes / 2);
+  EXPECT_GT(count_visible_bytes(EncodeClientMessage(ExpertRequest{.row = row})), row.size());
+  EXPECT_GT(count_visible_bytes(EncodeClientMessage(ResultRow{0, {.row = row}})), row.size());
 }
 
 TEST_F(ClientServerTest, DisconnectsClientThatDoesNotReadItsSharedMemory) {

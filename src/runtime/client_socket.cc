@@ -2,7 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/client_messages.h"
+
 namespace hulmesh {
+namespace {
+
+constexpr std::size_t kMaxDeferredRequestBytes = SharedStream::kRingBytes / 2;
+// The client copies results while later ones are computed, and reports their progress.
+constexpr std::size_t kMaxDeferredResultBytes = 160 << 10;
+
+}  // namespace
 
 void ClientSocket::AddTo(PollSet& poll_set) const {
   socket_.AddTo(poll_set);
@@ -38,8 +47,22 @@ void ClientSocket::EndWithError(const Error& error) {
 void ClientSocket::Queue(ByteView bytes) {
   if (!shared_) return socket_.Queue(bytes);
   if (is_shut_down_) return;
+  UpdateWakeup(bytes);
   if (overflow_.empty()) bytes = bytes.subspan(shared_->Write(bytes));
   overflow_.insert(overflow_.end(), bytes.begin(), bytes.end());
+}
+
+void ClientSocket::UpdateWakeup(ByteView messages) {
+  const auto starts_with = [&](ClientMessageType type) {
+    return messages.size() > sizeof(std::uint32_t) &&
+           ClientMessageType{messages[sizeof(std::uint32_t)]} == type;
+  };
+  while (starts_with(ExpertRequest::kType))
+    deferred_request_bytes_ += TakeClientMessage(messages).value().body.size();
+  while (starts_with(ResultRow::kType))
+    deferred_result_bytes_ += TakeClientMessage(messages).value().body.size();
+  needs_wakeup_ |= !messages.empty() || deferred_request_bytes_ >= kMaxDeferredRequestBytes ||
+                   deferred_result_bytes_ >= kMaxDeferredResultBytes;
 }
 
 bool ClientSocket::Flush(const PollSet& poll_set) {
@@ -49,6 +72,8 @@ bool ClientSocket::Flush(const PollSet& poll_set) {
     is_blocked_ = socket_.HasOutput();
     return true;
   }
+  if (!std::exchange(needs_wakeup_, false) && overflow_.empty()) return true;
+  deferred_request_bytes_ = deferred_result_bytes_ = 0;
   const std::size_t previous_offset = overflow_offset_;
   do {
     if (!overflow_.empty())

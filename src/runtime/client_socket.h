@@ -22,6 +22,8 @@ class ClientSocket {
   void AddTo(PollSet& poll_set) const;
   // Returns the number of new bytes.
   std::size_t Receive(const PollSet& poll_set, const BufferedSocket::Consumer& consumer);
+  // Takes whole messages. Rows alone wake the client only when many have collected, since the
+  // message that lets it act on them follows.
   void Queue(ByteView bytes);
   // Returns whether the client has accepted any of the output that waited, or none did.
   [[nodiscard]] bool Flush(const PollSet& poll_set);
@@ -30,6 +32,7 @@ class ClientSocket {
 
  private:
   void EndWithError(const Error& error);
+  void UpdateWakeup(ByteView messages);
 
   BufferedSocket socket_;
   bool has_received_ = false;
@@ -39,6 +42,10 @@ class ClientSocket {
   std::unique_ptr<SharedStream> shared_;
   Bytes overflow_;  // The output that did not fit the shared memory.
   std::size_t overflow_offset_ = 0;
+  // Of the output that the client cannot see yet.
+  bool needs_wakeup_ = false;
+  std::size_t deferred_request_bytes_ = 0;
+  std::size_t deferred_result_bytes_ = 0;
 };
 
 }  // namespace hulmesh

@@ -268,7 +268,10 @@ void SimulatedClient::HandleMessage(std::size_t connection, const ClientMessageV
     HandleResultRow(connection, Decode<ResultRow>(message.body));
   } else if (message.type == ExpertRequest::kType) {
     HandleExpertRequest(connection, message.body);
+  } else if (message.type == ExpertBatchEnd::kType) {
+    RunExpertBatch(connection);
   } else if (message.type == LoadExperts::kType) {
+    RunExpertBatch(connection);
     experts_.at(connection).HandleLoad(Decode<LoadExperts>(message.body));
   } else {
     if (message.type == FatalError::kType) {
@@ -294,6 +297,12 @@ void SimulatedClient::HandleResultRow(std::size_t rank_index, const ResultRow& r
   }
 }
 
+void SimulatedClient::RunExpertBatch(std::size_t rank_index) {
+  for (const Bytes& body : std::exchange(connections_[rank_index].expert_requests, {})) {
+    experts_.at(rank_index).HandleRequest(body);
+  }
+}
+
 void SimulatedClient::HandleExpertRequest(std::size_t rank_index, ByteView body) {
   const auto request = Decode<ExpertRequest>(body);
   SimulatedExperts& experts = experts_.at(rank_index);
@@ -301,7 +310,8 @@ void SimulatedClient::HandleExpertRequest(std::size_t rank_index, ByteView body)
   if (!request.is_two_call) {
     Require<Error>(options_.client.serves_experts, "P1: {} is no worker, but gets a token",
                    GetName());
-    return experts.HandleRequest(body);
+    connections_[rank_index].expert_requests.emplace_back(body.begin(), body.end());
+    return;
   }
   const auto found = connections_[rank_index].calls.find(request.call.index);
   SimulatedCall* call = found == connections_[rank_index].calls.end() ? nullptr : &*found->second;

@@ -64,6 +64,7 @@ class SimulatedClient final : private SessionHost {
     Time open_time = kNever;
     bool has_sent = false;
     std::map<CallIndex, SimulatedCallPointer> calls;
+    std::vector<Bytes> expert_requests;  // Those that wait for their ExpertBatchEnd.
   };
 
   bool OpenConnection(std::size_t connection, MachineId machine) override;
@@ -82,6 +83,7 @@ class SimulatedClient final : private SessionHost {
   void RunRound();
   void HandleMessage(std::size_t connection, const ClientMessageView& message);
   void HandleResultRow(std::size_t rank_index, const ResultRow& row);
+  void RunExpertBatch(std::size_t rank_index);
   void HandleExpertRequest(std::size_t rank_index, ByteView body);
   void HandleFetchReply(const SimulatedCallPointer& call, std::size_t rank_index,
                         const FetchReply& reply, const ReceivedRows& rows);

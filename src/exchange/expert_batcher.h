@@ -1,0 +1,50 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/outcome.h"
+
+namespace hulmesh {
+
+// Decides when the requests that are queued for a worker become a batch. Each batch costs two
+// wake-ups and a call of the worker's function, and its replies travel in frames of their own. So
+// the requests wait for those of the other sources that send many rows in every call.
+//
+// A cycle has at most one call of each source; it is one step if they all belong to one job.
+// Measurements: journal/expert-batching.md.
+class ExpertBatcher {
+ public:
+  // A batch of this size and its outputs still fit the cache of a core.
+  static constexpr std::size_t kMaxBatchBytes = 768 << 10;
+  // A source that had this many slots in each of the last two cycles rarely has none in the next.
+  static constexpr std::uint32_t kMinAwaitedSlotCount = 8;
+  // The delay is also limited to half of the previous cycle.
+  static constexpr Duration kMaxDelay = std::chrono::milliseconds(10);
+
+  void AddRequest(MachineId source, const CallId& call, std::uint32_t slot_count,
+                  std::size_t byte_count, Time now);
+  // Returns when to call EndBatch, or kNever if no request is queued.
+  [[nodiscard]] Time GetDeadline() const;
+  // Returns by how many slots this cycle is still smaller than the previous one.
+  std::uint32_t EndBatch();
+
+ private:
+  struct SourceHistory {
+    CallId call;
+    std::uint32_t slot_count = 0;  // In this cycle.
+    std::uint32_t previous_slot_count = 0;
+    bool is_awaited = false;
+  };
+
+  void BeginCycle(Time now);
+
+  std::unordered_map<MachineId, SourceHistory> sources_;
+  std::size_t awaited_source_count_ = 0;
+  std::uint32_t remaining_slot_count_ = 0;
+  Time cycle_start_{};
+  Duration max_delay_{};
+  Time batch_start_ = kNever;
+  std::size_t batch_bytes_ = 0;
+};
+
+}  // namespace hulmesh
