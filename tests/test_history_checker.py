@@ -75,10 +75,18 @@ def test_promises_hold_with_failing_workers(hulmesh_path, tmp_path, model_id):
 
 
 @pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="needs a loop device")
-def test_acknowledged_results_survive_power_loss(hulmesh_path, tmp_path):
-    checker = HistoryChecker(record_episodes(hulmesh_path, tmp_path, ["power_loss"]))
+def test_acknowledged_results_survive_power_loss_and_full_disks(hulmesh_path, tmp_path):
+    kinds = ["power_loss", "full_disks", "full_host"]
+    checker = HistoryChecker(record_episodes(hulmesh_path, tmp_path, kinds, distinct_tokens=64))
     assert checker.find_violations() == []
     assert checker.counts["fetches fetched"] > 0
+
+
+def test_promises_hold_when_one_of_four_hosts_loses_its_disk(hulmesh_path, tmp_path):
+    history = record_episodes(hulmesh_path, tmp_path, ["host_wiped", "cut_link"], hosts=4)
+    checker = HistoryChecker(history)
+    assert checker.find_violations() == []
+    assert checker.counts["faults"] == 2 and checker.counts["fetches fetched"] > 0
 
 
 def test_status_shows_the_drain_of_a_slow_link_in_small_steps(hulmesh_path, tmp_path):
@@ -99,8 +107,7 @@ def test_attached_run_passes_on_healthy_cluster(hulmesh_path, start_cluster, tmp
 
 def flip_bit(results):
     result = next(result for result in results if not decode_array(result.refused, bool).all())
-    rows = decode_array(result.output, np.uint16) ^ np.uint16(1)
-    result.output = encode_array(rows)
+    result.row_digests = encode_array(decode_array(result.row_digests, np.uint32) ^ np.uint32(1))
 
 
 def find_fetch(history):
@@ -129,7 +136,7 @@ def reorder_steps(history, calls):
 
 
 def refuse_live_expert(history, calls):
-    result = next(result for result in calls[0].results if result.output)
+    result = next(result for result in calls[0].results if result.row_digests)
     result.refused_experts = encode_array(~decode_array(result.refused_experts, bool))
 
 

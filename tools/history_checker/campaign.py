@@ -9,10 +9,13 @@ from .client_episodes import CLIENT_EPISODES
 from .episodes import UNPRIVILEGED_KINDS
 
 MACHINE_FAULTS = "crash crash_wiped crash_old crash_corrupt second_crash pause isolation storm"
+PROCESS_FAULTS = "job_restart rolling_restart worker_death worker_pause"
+HOST_FAULTS = "host_wiped host_power_loss power_loss full_host full_disks split"
 LARGE_FLAGS = (
-    "--experts 256 --top-k 8 --hidden 32 --clients 4 --link-rate 5Mbit --call-timeout 30 "
-    f"--retain-steps 64 --kinds {MACHINE_FAULTS} receive_only slow_link cut_link etcd_member "
-    "job_restart rolling_restart worker_death worker_pause placement_crash"
+    "--experts 256 --top-k 8 --hidden 1024 --dispatch-dtype fp8 --distinct-tokens 2048 --clients 4 "
+    "--link-rate 50Mbit --call-timeout 30 --retain-steps 12 "
+    f"--kinds {MACHINE_FAULTS} {PROCESS_FAULTS} receive_only slow_link cut_link split etcd_member "
+    "placement_crash full_disks power_loss"
 )
 # A step of up to 4 tokens a rank has too little traffic for the episode `drain`.
 SMALL_STEP_KINDS = " ".join(kind for kind in UNPRIVILEGED_KINDS if kind != "drain")
@@ -20,6 +23,8 @@ JOB_KINDS = " ".join(
     [*CLIENT_EPISODES, "placement_change", "placement_crash", "drained_crash", "crash", "pause"]
 )
 STREAMING_FLAGS = "--expert-api streaming --replicas 2"
+WORKER_FLAGS = f"{STREAMING_FLAGS} --workers 4 --model-id model --window 2 --pipelined"
+REBALANCING_KINDS = f"crash pause rehosting split {PROCESS_FAULTS}"
 DECODING_FLAGS = "--tokens 4 --layers 16 --window 16 --pipelined --link-rate unlimited"
 
 # The runs of a stage are concurrent. Stages follow each other.
@@ -43,36 +48,35 @@ STAGES: dict[str, dict[str, str]] = {
         "rank_a_process": f"--torus 2x2x1 {STREAMING_FLAGS} {DECODING_FLAGS} --clients 4 "
         f"--kinds {JOB_KINDS}",
         "rebalancing": f"--torus 4x3x2 {STREAMING_FLAGS} --replicas 1 --rebalance-slots 24 "
-        "--hidden 512 --workers 4 --model-id model --window 4 --pipelined --kinds crash pause "
-        "worker_death worker_pause job_restart",
+        "--hidden 512 --workers 4 --model-id model --window 4 --pipelined "
+        f"--kinds {REBALANCING_KINDS}",
         "decoding": f"--torus 3x3x2 {DECODING_FLAGS} --clients 2 --kinds {SMALL_STEP_KINDS}",
     },
-    "power_loss": {
-        "power_loss": "--torus 3x2x2 --clients 2 --window 4 --pipelined --kinds power_loss crash",
+    "hosts": {
+        "one_host": "--torus 3x2x2 --clients 2 --window 4 --pipelined "
+        "--kinds power_loss full_host full_disks crash",
+        "four_hosts": f"--torus 4x3x2 --hosts 4 --kinds {HOST_FAULTS} {MACHINE_FAULTS} cut_link "
+        "slow_link etcd_member cluster_restart drained_crash",
+        "three_hosts_decoding": f"--torus 3x3x2 --hosts 3 {STREAMING_FLAGS} {DECODING_FLAGS} "
+        f"--workers 1 --model-id model --kinds {HOST_FAULTS} {PROCESS_FAULTS} crash pause",
     },
     **{
         name: {name: f"{LARGE_FLAGS} {flags}"}
         for name, flags in {
-            "512": "--torus 8x8x8 --tokens 8",
-            "512_full_load": "--torus 8x8x8 --tokens 293 --window 2",
-            "512_streaming": f"--torus 8x8x8 --tokens 8 --window 2 {STREAMING_FLAGS}",
-            "512_streaming_full_load": f"--torus 8x8x8 --tokens 293 {STREAMING_FLAGS}",
-            "512_decoding": f"--torus 8x8x8 {STREAMING_FLAGS} {DECODING_FLAGS} --workers 4",
+            "512": "--torus 8x8x8 --tokens 293 --window 2",
+            "512_workers": f"--torus 8x8x8 --tokens 293 {WORKER_FLAGS}",
+            "512_rebalancing": f"--torus 8x8x8 --tokens 293 {WORKER_FLAGS} --replicas 1 "
+            f"--rebalance-slots 512 --kinds {REBALANCING_KINDS}",
+            "512_decoding": f"--torus 8x8x8 {WORKER_FLAGS} {DECODING_FLAGS} --retain-steps 64",
             "512_two_call": "--torus 8x8x8 --tokens 32 --expert-api two_call",
-            "1000": "--torus 10x10x10 --tokens 8 --window 2",
-            "1000_full_load": "--torus 10x10x10 --tokens 150",
-            "1000_streaming": f"--torus 10x10x10 --tokens 32 {STREAMING_FLAGS}",
-            "1000_streaming_full_load": "--torus 10x10x10 --tokens 150 --window 2 "
-            + STREAMING_FLAGS,
+            "512_hosts": "--torus 8x8x8 --tokens 293 --hosts 4 --clients 2 "
+            f"--kinds {HOST_FAULTS} crash pause",
+            "1000": "--torus 10x10x10 --tokens 293 --clients 8",
+            "1000_workers": f"--torus 10x10x10 --tokens 150 {WORKER_FLAGS}",
         }.items()
     },
 }
-STAGE_SECONDS = dict.fromkeys(STAGES, 30) | {
-    "small": 100,
-    "jobs": 60,
-    "512": 70,
-    "512_full_load": 60,
-}
+STAGE_SECONDS = dict.fromkeys(STAGES, 80) | {"small": 100, "jobs": 60}
 
 
 def run_campaign(stages: list[str], seed: int, program: Path, record_directory: Path) -> bool:

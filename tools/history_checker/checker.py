@@ -7,7 +7,7 @@ from functools import partial
 
 import numpy as np
 
-from .exact_sum import widen_bf16
+from .exact_sum import CANONICAL_NAN
 from .history import (
     ACKNOWLEDGED,
     FAILED,
@@ -27,10 +27,11 @@ from .history import (
     Resolution,
     Status,
     Submission,
+    compute_row_digests,
     decode_array,
 )
 from .timeline import Timeline
-from .workload import StepInputs, compute_expected_rows, generate_inputs, list_expert_hosts
+from .workload import StepInputs, compute_expected_digests, generate_inputs, list_expert_hosts
 
 DEADLINE_SLACK_SECONDS = 5.0
 MAX_DETECTION_SECONDS = 3.0
@@ -82,11 +83,17 @@ class HistoryChecker:
         self._resolved_keys = {
             get_key(item) for item in resolutions if item.status in (ACKNOWLEDGED, FAILED)
         }
+        nan_rows = np.full((1, self._header.hidden_size), CANONICAL_NAN, np.uint16)
+        [self._nan_digest] = compute_row_digests(nan_rows)
         self._ended_keys = {get_key(call) for call in self._calls}
         self._client_ranks = {item.client: set(item.ranks) for item in self._submissions.values()}
 
     def find_violations(self) -> list[Violation]:
         self.counts["faults"] = sum(item.fault_count for item in self._history.get_events(Episode))
+        statuses = self._history.get_events(Status)
+        self.counts["unanswered statuses"] = sum(
+            item.document["state"] != "serving" for item in statuses
+        )
         violations = [*self._check_order(), *self._check_progress(), *self._check_drains()]
         violations += [*self._check_announcements(), *self._check_ownership()]
         for command in self._history.get_events(Command):
@@ -232,10 +239,10 @@ class HistoryChecker:
         if not call.results and not call.early_results:
             return
         inputs = generate_inputs(self._header, call)
-        expected_rows = compute_expected_rows(self._header, inputs)
+        expected_digests = compute_expected_digests(self._header, inputs)
         yield from self._check_refusals(call, inputs)
         for result in [*call.results, *call.early_results]:
-            if error := self._compare_rows(result, inputs, expected_rows):
+            if error := self._compare_rows(result, inputs, expected_digests):
                 yield Violation("P1", call.end, f"{describe_call(call)} {error}")
         served_ranks = {result.rank for result in call.results}
         if changed_ranks := served_ranks & {result.rank for result in call.early_results}:
@@ -296,8 +303,8 @@ class HistoryChecker:
             is_in_step = self._steps.get(key) == fetch.step
             if fetch.rank in submission.ranks and (is_in_step or key not in self._ended_keys):
                 inputs = generate_inputs(self._header, submission)
-                expected_rows = compute_expected_rows(self._header, inputs)
-                if not self._compare_rows(fetch.results[0], inputs, expected_rows):
+                expected_digests = compute_expected_digests(self._header, inputs)
+                if not self._compare_rows(fetch.results[0], inputs, expected_digests):
                     return True
         return False
 
@@ -331,7 +338,7 @@ class HistoryChecker:
 
     def _check_refusals(self, call: Call, inputs: StepInputs) -> Iterator[Violation]:
         """The refused slots include those of dead hosts, and none of healthy hosts."""
-        timeline, ids = self.timeline, inputs.expert_ids
+        timeline, ids = self.timeline, inputs.tokens.expert_ids[inputs.token_indexes]
         find_unserved = partial(self._find_unserved_experts, call, inputs.layer)
         affected = timeline.find_affected_hosts(call.start, call.end)
         may_refuse = find_unserved(affected).any(axis=0)[ids]
@@ -353,9 +360,7 @@ class HistoryChecker:
             tokens = inputs.get_token_slice(result.rank)
             refused = decode_array(result.refused_experts, bool).reshape(-1, self._header.top_k)
             if refused.shape == may_refuse[tokens].shape:  # _compare_rows reports other shapes.
-                unexplained.update(
-                    inputs.expert_ids[tokens][refused & ~may_refuse[tokens]].tolist()
-                )
+                unexplained.update(ids[tokens][refused & ~may_refuse[tokens]].tolist())
                 is_served = ~refused.any(axis=1, keepdims=True)
                 is_missing = (is_served & is_dead[tokens]) | (~refused & is_evicted[tokens])
                 missing.update(ids[tokens][is_missing].tolist())
@@ -366,20 +371,19 @@ class HistoryChecker:
                     "P3", call.end, f"{describe_call(call)} {text} experts, hosts={listed_hosts}"
                 )
 
-    def _compare_rows(self, result: RankResult, inputs: StepInputs, all_rows: np.ndarray) -> str:
+    def _compare_rows(self, result: RankResult, inputs: StepInputs, all_digests: np.ndarray) -> str:
         """Returns a description of the first defect of `result`, or an empty string."""
-        expected = all_rows[inputs.get_token_slice(result.rank)]
-        rows = decode_array(result.output, np.uint16)
+        expected = all_digests[inputs.get_token_slice(result.rank)]
+        digests = decode_array(result.row_digests, np.uint32)
         refused = decode_array(result.refused, bool)
         refused_slots = decode_array(result.refused_experts, bool).reshape(-1, self._header.top_k)
-        if rows.size != expected.size or len(refused) != len(expected):
+        if len(digests) != len(expected) or len(refused) != len(expected):
             return f"rank={result.rank} has token_count={len(refused)}, expected {len(expected)}"
-        rows = rows.reshape(expected.shape)
         if not np.array_equal(refused, refused_slots.any(axis=1)):
             return f"rank={result.rank} has a refusal that names no expert, or the reverse"
-        if not np.isnan(widen_bf16(rows[refused])).all():
+        if (digests[refused] != self._nan_digest).any():
             return f"rank={result.rank} has a refused row that is not NaN"
-        wrong_tokens = np.flatnonzero((rows != expected).any(axis=1) & ~refused)
+        wrong_tokens = np.flatnonzero((digests != expected) & ~refused)
         if len(wrong_tokens) > 0:
             return f"rank={result.rank} has wrong rows for tokens={wrong_tokens.tolist()}"
         self.counts["rows verified"] += int((~refused).sum())

@@ -133,7 +133,7 @@ def run_competing_worker(recorder: Recorder, episode: Episode) -> None:
     ranks, process = recorder.random.choice(owners)
     attempt = CompetingWorker(process.pid or 0, time.monotonic(), "")
     try:
-        with hulmesh.connect(pool.state_directory, ranks, expert_fn=run_other_model):
+        with recorder.cluster.connect(ranks, expert_fn=run_other_model):
             recorder.wait_for_steps(2)
     except hulmesh.Error as error:
         attempt.error = str(error)

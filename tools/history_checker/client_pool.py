@@ -9,7 +9,8 @@ from pathlib import Path
 from typing import Any
 
 from .client_process import RESOLUTION_TIMEOUT_SECONDS, ClientProgress, ClientSpec, run_client
-from .history import Command, Episode, Header, HistoryWriter
+from .cluster import Cluster
+from .history import Command, Episode, Header
 from .worker_process import run_worker
 
 CONTEXT = multiprocessing.get_context("spawn")
@@ -37,15 +38,15 @@ def start_process(target: Callable[..., None], *arguments: Any) -> BaseProcess:
 @dataclass
 class ClientPool:
     header: Header
-    state_directory: Path
+    cluster: Cluster
     record_directory: Path
-    writer: HistoryWriter
-    ranks: list[int]
     client_count: int
     shares_group: bool  # Otherwise each client is a group by itself.
     worker_count: int  # If 0, streaming clients are the workers of their ranks.
 
     def __post_init__(self) -> None:
+        self.writer = self.cluster.writer
+        self.ranks = sorted(self.cluster.machine_hosts)
         self.clients: list[RunningClient] = []
         self.workers: list[RunningWorker] = []
         self._started_count = 0
@@ -68,25 +69,37 @@ class ClientPool:
             serves_experts=self.header.expert_api == "streaming" and self.worker_count == 0,
         )
         progress = CONTEXT.RawValue(ClientProgress, 0, 0, 0, -1, -1)
+        state_directory = self.cluster.machine_hosts[ranks[0]].state_directory
         process = start_process(
-            run_client, self.header, spec, progress, self.state_directory, self.record_directory
+            run_client, self.header, spec, progress, state_directory, self.record_directory
         )
         self.clients.append(RunningClient(spec, progress, process))
 
+    def _divide_ranks(self, process_count: int) -> list[list[int]]:
+        """Returns the ranks of `process_count` processes on each host."""
+        host_ranks = [
+            [rank for rank in self.ranks if self.cluster.machine_hosts[rank] is host]
+            for host in self.cluster.hosts
+        ]
+        return [
+            ranks[index::process_count] for ranks in host_ranks for index in range(process_count)
+        ]
+
     def list_client_ranks(self) -> list[list[int]]:
-        return [self.ranks[index :: self.client_count] for index in range(self.client_count)]
+        return self._divide_ranks(self.client_count)
 
     def start_clients(self) -> None:
         for ranks in self.list_client_ranks():
             self.start_client(ranks)
 
     def start_worker(self, ranks: list[int]) -> None:
-        process = start_process(run_worker, self.header, ranks, self.state_directory)
+        state_directory = self.cluster.machine_hosts[ranks[0]].state_directory
+        process = start_process(run_worker, self.header, ranks, state_directory)
         self.workers.append(RunningWorker(ranks, process))
 
     def start_workers(self) -> None:
-        for index in range(self.worker_count):
-            self.start_worker(self.ranks[index :: self.worker_count])
+        for ranks in self._divide_ranks(self.worker_count):
+            self.start_worker(ranks)
 
     def _kill_process(self, name: str, process: BaseProcess) -> None:
         start = time.monotonic()

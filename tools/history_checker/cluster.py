@@ -1,18 +1,22 @@
 """Controls a cluster through the `hulmesh` command line."""
 
+import functools
 import json
 import math
 import os
 import re
 import resource
 import select
-import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+import hulmesh
 
 from .history import Command, HistoryWriter, LinkReset
 from .loop_volume import LoopVolume
@@ -55,6 +59,9 @@ class Torus:
         distance = (coordinate + (1 if sign == "+" else -1)) % self.shape[axis] - coordinate
         return machine + distance * math.prod(self.shape[:axis])
 
+    def get_reverse_link(self, link: Link) -> Link:
+        return self.get_neighbor(link), DIRECTIONS[DIRECTIONS.index(link[1]) ^ 1]
+
     def list_boundary_links(self, machines: list[int]) -> list[Link]:
         """Returns the links that lead from `machines` to the other machines."""
         links = [(machine, direction) for machine in machines for direction in DIRECTIONS]
@@ -64,41 +71,15 @@ class Torus:
         return sorted({self.get_neighbor(link) for link in self.list_boundary_links([machine])})
 
 
-class Cluster:
-    def __init__(self, program: Path, state_directory: Path, writer: HistoryWriter) -> None:
-        self.state_directory = state_directory
-        self._program = program
-        self.writer = writer
-        self.volume: LoopVolume | None = None  # Set if the state directory is on one.
+@dataclass
+class Host:
+    state_directory: Path
+    creation_flags: list[str] = field(default_factory=list)  # Those of its first `up`.
+    volume: LoopVolume | None = None  # Set if the state directory is on one.
 
-    def _run_program(self, command: str, *arguments: object) -> subprocess.CompletedProcess[str]:
-        words = [self._program, command, "--state-dir", self.state_directory, *arguments]
-        return subprocess.run(
-            list(map(str, words)), capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
-        )
-
-    def run_command(self, command: str, *arguments: object) -> None:
-        """Runs and records a command. Raises RunAborted if it fails."""
-        start = time.monotonic()
-        process = self._run_program(command, *arguments)
-        error = f"exit code {process.returncode}: {process.stderr}" if process.returncode else ""
-        text = " ".join(map(str, [command, *arguments]))
-        self.writer.append_event(Command(text, start, time.monotonic(), error))
-        if error:
-            raise RunAborted(f"{text}: {error}")
-
-    def inject_machine_fault(self, kind: str, machine: int, *flags: object) -> None:
-        self.run_command("fault", kind, "--machine", machine, *flags)
-
-    def inject_link_faults(self, kind: str, links: list[Link], *flags: object) -> None:
-        def inject_link_fault(link: Link) -> None:
-            self.inject_machine_fault(kind, link[0], f"--direction={link[1]}", *flags)
-
-        with ThreadPoolExecutor(PARALLEL_COMMAND_COUNT) as executor:
-            list(executor.map(inject_link_fault, links))
-
-    def inject_etcd_fault(self, kind: str, member: int, *flags: object) -> None:
-        self.run_command("fault", kind, "--etcd-member", member, *flags)
+    def list_indexes(self, kind: str) -> list[int]:
+        """Returns the host's "machines" or its "etcd" members."""
+        return sorted(int(path.name) for path in self.state_directory.glob(f"{kind}/*"))
 
     def kill_processes(self) -> None:
         """Stops all nodes and etcd members at once, and then kills them. They must be running."""
@@ -116,26 +97,101 @@ class Cluster:
             poller.poll()
             os.close(descriptor)
 
+
+class Cluster:
+    def __init__(self, program: Path, hosts: list[Host], writer: HistoryWriter) -> None:
+        self.hosts = hosts
+        self.admin_host = hosts[0]  # Runs the commands that any host can run.
+        self.writer = writer
+        self._program = program
+
+    @functools.cached_property
+    def machine_hosts(self) -> dict[int, Host]:
+        return {machine: host for host in self.hosts for machine in host.list_indexes("machines")}
+
+    @functools.cached_property
+    def torus(self) -> Torus:
+        return Torus(self.get_status()["shape"])
+
+    def connect(self, ranks: list[int], **options: Any) -> hulmesh.Client:
+        """`ranks` must be of one host, and may be empty."""
+        host = self.machine_hosts[ranks[0]] if ranks else self.admin_host
+        return hulmesh.connect(host.state_directory, ranks, **options)
+
+    def _run_program(
+        self, host: Host, command: str, *arguments: object
+    ) -> subprocess.CompletedProcess[str]:
+        words = [self._program, command, "--state-dir", host.state_directory, *arguments]
+        return subprocess.run(
+            list(map(str, words)), capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
+        )
+
+    def run_command(self, command: str, *arguments: object, host: Host | None = None) -> None:
+        """Runs and records a command. Raises RunAborted if it fails."""
+        start = time.monotonic()
+        process = self._run_program(host or self.admin_host, command, *arguments)
+        error = f"exit code {process.returncode}: {process.stderr}" if process.returncode else ""
+        text = " ".join(map(str, [command, *arguments]))
+        self.writer.append_event(Command(text, start, time.monotonic(), error))
+        if error:
+            raise RunAborted(f"{text}: {error}")
+
+    def run_on_all_hosts(self, action: Callable[[Host], None]) -> None:
+        with ThreadPoolExecutor(len(self.hosts)) as executor:
+            list(executor.map(action, self.hosts))
+
+    def create_host(self, host: Host) -> None:
+        self.run_command("up", *host.creation_flags, host=host)
+
+    def start_hosts(self) -> None:
+        self.run_on_all_hosts(lambda host: self.run_command("up", host=host))
+
+    def stop_hosts(self) -> None:
+        self.run_on_all_hosts(lambda host: self.run_command("down", host=host))
+
+    def inject_machine_fault(self, kind: str, machine: int, *flags: object) -> None:
+        host = self.machine_hosts[machine]
+        self.run_command("fault", kind, "--machine", machine, *flags, host=host)
+
+    def inject_link_faults(self, kind: str, links: list[Link], *flags: object) -> None:
+        def inject_link_fault(link: Link) -> None:
+            ends, end_flags = [link], flags
+            reverse = self.torus.get_reverse_link(link)
+            is_local = self.machine_hosts[link[0]] is self.machine_hosts[reverse[0]]
+            if not is_local and "--one-way" not in flags:
+                ends, end_flags = [link, reverse], (*flags, "--one-way")
+            for machine, direction in ends:
+                self.inject_machine_fault(kind, machine, f"--direction={direction}", *end_flags)
+
+        with ThreadPoolExecutor(PARALLEL_COMMAND_COUNT) as executor:
+            list(executor.map(inject_link_fault, links))
+
+    def inject_etcd_fault(self, kind: str, member: int, *flags: object) -> None:
+        host = next(host for host in self.hosts if member in host.list_indexes("etcd"))
+        self.run_command("fault", kind, "--etcd-member", member, *flags, host=host)
+
     def get_status(self) -> dict[str, Any]:
-        document: dict[str, Any] = json.loads(self._run_program("status", "--json").stdout)
+        document: dict[str, Any] = json.loads(
+            self._run_program(self.admin_host, "status", "--json").stdout
+        )
         document.pop("recent_steps", None)
         return document
 
-    def save_log(self, record_directory: Path) -> None:
-        """Copies the cluster's log, and records its link resets."""
-        path = Path(shutil.copy(self.state_directory / "cluster.log", record_directory))
-        for line in LINK_RESET_PATTERN.findall(path.read_text(errors="replace")):
+    def save_logs(self, record_directory: Path) -> None:
+        """Copies the logs of the hosts, and records their link resets."""
+        paths = [host.state_directory / "cluster.log" for host in self.hosts]
+        text = "".join(path.read_text(errors="replace") for path in paths if path.exists())
+        (record_directory / "cluster.log").write_text(text)
+        for line in LINK_RESET_PATTERN.findall(text):
             self.writer.append_event(LinkReset(line, time.monotonic()))
 
     def get_data_directory(self, machine: int) -> Path:
-        return self.state_directory / "machines" / str(machine) / "data"
-
-    def list_local_machines(self) -> list[int]:
-        return sorted(int(path.name) for path in (self.state_directory / "machines").iterdir())
+        return self.machine_hosts[machine].state_directory / "machines" / str(machine) / "data"
 
     def create_single_node_view(self, machine: int, parent: Path) -> Path:
         """Returns a state directory like that of a host which runs only `machine`."""
-        view, root = parent / f"view{machine}", self.state_directory.resolve()
+        view = parent / f"view{machine}"
+        root = self.machine_hosts[machine].state_directory.resolve()
         if not view.exists():
             (view / "machines").mkdir(parents=True)
             for name in ("cluster.json", f"machines/{machine}"):

@@ -7,15 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-import hulmesh
-
 from .client_episodes import CLIENT_EPISODES
 from .client_process import begin_call, complete_call, resolve_call
 from .cluster import Link, limit_file_size
-from .etcd_gateway import is_etcd_healthy
 from .history import DrainSample, Episode, PlacementChange, Submission
+from .host_episodes import HOST_EPISODES, PRIVILEGED_KINDS
 from .recorder import Recorder
-from .workload import generate_inputs, list_expert_hosts, select_hot_experts
+from .timeline import EVICTION_DELAY_SECONDS
+from .workload import generate_inputs, list_expert_hosts
 
 ETCD_MEMBER_COUNT = 3
 FLIPPED_BYTE_COUNT = 16
@@ -26,22 +25,8 @@ MAX_CRASH_DELAY_SECONDS = 0.1
 ABANDONED_STEP_AGE = 12  # More than the default of --retain-steps.
 
 
-def select_target(recorder: Recorder, episode: Episode) -> int:
-    """Returns the root, a hot host or any machine; every machine is a relay and holds backups."""
-    hosts = list_expert_hosts(recorder.header, 0)[select_hot_experts(recorder.header)[0]]
-    candidates = {
-        "root": recorder.record_status()["root"],
-        "hot_host": min(hosts),
-        "random": recorder.select_machine(),
-    }
-    role = recorder.random.choice(["root", "hot_host", "random", "random"])
-    episode.kind += f" {role}"
-    episode.affected_machines.append(candidates[role])
-    return int(candidates[role])
-
-
 def select_link(recorder: Recorder, episode: Episode) -> Link:
-    machine = select_target(recorder, episode)
+    machine = recorder.select_target(episode)
     episode.affected_machines.clear()  # The loss of one link evicts nobody.
     return recorder.random.choice(recorder.torus.list_boundary_links([machine]))
 
@@ -64,7 +49,7 @@ def corrupt_files(recorder: Recorder, directory: Path) -> None:
 
 def run_crash(recorder: Recorder, episode: Episode, disk: str) -> None:
     """Kills a machine and restarts it with a `disk` that is current, wiped, old or corrupt."""
-    cluster, target = recorder.cluster, select_target(recorder, episode)
+    cluster, target = recorder.cluster, recorder.select_target(episode)
     data_directory = cluster.get_data_directory(target)
     snapshot_directory = recorder.scratch_directory / "snapshot"
     if disk == "old":
@@ -85,7 +70,7 @@ def run_crash(recorder: Recorder, episode: Episode, disk: str) -> None:
             fetch_recent_results(recorder, step, target, recorder.select_machine([target]))
     if disk == "old":
         shutil.rmtree(data_directory)
-        snapshot_directory.rename(data_directory)
+        shutil.move(snapshot_directory, data_directory)
     elif disk == "corrupt":
         corrupt_files(recorder, data_directory)
     cluster.inject_machine_fault("restart", target, *(["--wipe"] if disk == "wiped" else []))
@@ -94,10 +79,10 @@ def run_crash(recorder: Recorder, episode: Episode, disk: str) -> None:
 
 def run_disk_error(recorder: Recorder, episode: Episode) -> None:
     """Makes a machine's writes fail, so that it stops."""
-    cluster, target = recorder.cluster, select_target(recorder, episode)
+    cluster, target = recorder.cluster, recorder.select_target(episode)
     recorder.wait_for_random_phase()
     step = recorder.get_latest_step()
-    limit_file_size(cluster.state_directory, target, FAILING_FILE_BYTES)
+    limit_file_size(cluster.machine_hosts[target].state_directory, target, FAILING_FILE_BYTES)
     recorder.wait_for_status("the eviction", lambda status: target in status["dead_machines"])
     with recorder.record_outage([target]):
         recorder.wait_for_steps(2)
@@ -108,7 +93,7 @@ def run_disk_error(recorder: Recorder, episode: Episode) -> None:
 
 def run_second_crash(recorder: Recorder, episode: Episode) -> None:
     """Kills a machine and, after the repair, a neighbor; both lose their disks."""
-    cluster, first = recorder.cluster, select_target(recorder, episode)
+    cluster, first = recorder.cluster, recorder.select_target(episode)
     second = recorder.random.choice(recorder.torus.list_neighbors(first))
     episode.affected_machines.append(second)
     episode.fault_count = 2
@@ -138,7 +123,7 @@ def run_blocked_backup(recorder: Recorder, episode: Episode) -> None:
     links = recorder.torus.list_boundary_links([target])
     links = recorder.random.sample(links, len(links) // 2)
     number = recorder.pool.allocate_client_number()
-    with hulmesh.connect(cluster.state_directory, ranks=[target]) as client:
+    with cluster.connect([target]) as client:
         cluster.inject_link_faults("cut_link", links, "--one-way")
         submission = Submission(number, -1, 0, 0, [target], time.monotonic(), only_expert=expert)
         call = begin_call(recorder.writer, submission)
@@ -163,7 +148,7 @@ def hold_outage(recorder: Recorder, target: int, step: int) -> None:
 
 
 def run_pause(recorder: Recorder, episode: Episode) -> None:
-    target = select_target(recorder, episode)
+    target = recorder.select_target(episode)
     recorder.wait_for_random_phase()
     step = recorder.get_latest_step()
     recorder.cluster.inject_machine_fault("pause", target)
@@ -174,7 +159,7 @@ def run_pause(recorder: Recorder, episode: Episode) -> None:
 
 def run_isolation(recorder: Recorder, episode: Episode, flags: list[str]) -> None:
     """Cuts all links of a machine; with --one-way, it still receives."""
-    target = select_target(recorder, episode)
+    target = recorder.select_target(episode)
     links = recorder.torus.list_boundary_links([target])
     recorder.wait_for_random_phase()
     step = recorder.get_latest_step()
@@ -240,7 +225,7 @@ def run_storm(recorder: Recorder, episode: Episode) -> None:
     """Overlaps faults, so that they hit elections, repairs and joins. At most one disk is wiped."""
     cluster, generator = recorder.cluster, recorder.random
     targets = episode.affected_machines
-    select_target(recorder, episode)
+    recorder.select_target(episode)
     while len(targets) < STORM_MACHINE_COUNT:
         targets.append(recorder.select_machine(targets))
     removals = {"kill": "restart", "pause": "resume"}
@@ -276,10 +261,7 @@ def run_etcd_loss(recorder: Recorder, episode: Episode, member_count: int) -> No
     wipes_disk = removal == "restart" and not is_majority and recorder.random.random() < 0.5
     for member in members:
         recorder.cluster.inject_etcd_fault(removal, member, *(["--wipe"] if wipes_disk else []))
-    for member in members:  # Until it has rejoined, the next loss would be that of a majority.
-        recorder.wait_for_condition(
-            "etcd", partial(is_etcd_healthy, recorder.cluster.state_directory, member)
-        )
+    recorder.wait_for_etcd()
 
 
 def run_abandoned_step(recorder: Recorder, episode: Episode) -> None:
@@ -291,7 +273,7 @@ def run_abandoned_step(recorder: Recorder, episode: Episode) -> None:
     number = recorder.pool.allocate_client_number()
     call = begin_call(recorder.writer, Submission(number, -1, 0, 0, [rank], time.monotonic()))
     inputs = generate_inputs(recorder.header, call)
-    with hulmesh.connect(cluster.state_directory, ranks=[rank]) as client:
+    with cluster.connect([rank]) as client:
         for member in range(ETCD_MEMBER_COUNT):
             cluster.inject_etcd_fault("pause", member)
         pending_step = client.submit({rank: inputs.get_batch(rank)}, inputs.layer)
@@ -300,7 +282,7 @@ def run_abandoned_step(recorder: Recorder, episode: Episode) -> None:
         client.close(wait=False)
     for member in range(ETCD_MEMBER_COUNT):
         cluster.inject_etcd_fault("resume", member)
-    with hulmesh.connect(cluster.state_directory) as client:
+    with cluster.connect([]) as client:
         resolution = resolve_call(client, call, ticket)
     resolution.is_abandoned = True
     recorder.writer.append_event(resolution)
@@ -314,13 +296,13 @@ def run_cluster_restart(recorder: Recorder, episode: Episode) -> None:
     episode.permits_failed_steps = episode.permits_unknown_outcomes = True
     episode.affected_machines = recorder.torus.machines
     recorder.wait_for_random_phase()
-    recorder.cluster.run_command("down")
-    recorder.cluster.run_command("up")
+    recorder.cluster.stop_hosts()
+    recorder.cluster.start_hosts()
 
 
 def run_drained_crash(recorder: Recorder, episode: Episode) -> None:
     """Drains a machine and wipes it. Only its rank may be lost: no token, and no result."""
-    cluster, target = recorder.cluster, select_target(recorder, episode)
+    cluster, target = recorder.cluster, recorder.select_target(episode)
     episode.affected_ranks, episode.affected_machines = episode.affected_machines, []
     episode.announcement_count = int([target] in recorder.pool.list_client_ranks())
     step = recorder.get_latest_step()
@@ -333,22 +315,23 @@ def run_drained_crash(recorder: Recorder, episode: Episode) -> None:
     cluster.run_command("undrain", "--machines", target)
 
 
-def run_power_loss(recorder: Recorder, episode: Episode) -> None:
-    """Kills all processes at an acknowledgement, and drops what they have not synced."""
-    cluster, pool = recorder.cluster, recorder.pool
-    assert cluster.volume is not None
-    episode.permits_failed_steps = episode.permits_unknown_outcomes = True
-    episode.affected_machines = recorder.torus.machines
-    step = recorder.wait_for_acknowledgement()
-    cluster.kill_processes()
-    pool.kill_clients()
-    pool.kill_workers()
-    cluster.volume.drop_unsynced_writes()
-    cluster.run_command("up")
-    recorder.wait_for_status("all members", lambda status: not status["dead_machines"])
-    steps = range(max(step - recorder.header.window, 0), step + 1)
-    recorder.fetch_results(steps, pool.ranks, recorder.select_machine())
-    recorder.start_job()
+def run_rehosting(recorder: Recorder, episode: Episode) -> None:
+    """Kills a machine for long. The rebalancer must end the refusals while it is dead."""
+    if not recorder.header.is_rebalancing:
+        episode.fault_count = 0
+        return
+    with recorder.record_episode("kill") as death:
+        target = recorder.select_target(death)
+        episode.affected_ranks.append(target)
+        recorder.wait_for_random_phase()
+        recorder.cluster.inject_machine_fault("kill", target)
+        recorder.wait_for_steps(2)
+        recorder.wait_for_status("new hosts", lambda status: not status["unhosted_experts"])
+    time.sleep(EVICTION_DELAY_SECONDS)
+    recorder.wait_for_steps(2)
+    with recorder.record_episode("restart", affected_machines=[target]):
+        recorder.cluster.inject_machine_fault("restart", target)
+        recorder.wait_for_recovery()
 
 
 def run_placement_change(recorder: Recorder, episode: Episode, has_crash: bool) -> None:
@@ -362,7 +345,7 @@ def run_placement_change(recorder: Recorder, episode: Episode, has_crash: bool) 
     ]
     change = PlacementChange(shifted, time.monotonic(), 0)
     try:
-        target = select_target(recorder, episode) if has_crash else None
+        target = recorder.select_target(episode) if has_crash else None
         recorder.wait_for_random_phase()
         with ThreadPoolExecutor(1) as executor:
             installation = executor.submit(recorder.apply_placement, shifted)
@@ -403,21 +386,18 @@ EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     "drained_crash": run_drained_crash,
     "placement_change": partial(run_placement_change, has_crash=False),
     "placement_crash": partial(run_placement_change, has_crash=True),
-    "power_loss": run_power_loss,
+    "rehosting": run_rehosting,
+    **HOST_EPISODES,
 }
-UNPRIVILEGED_KINDS = [kind for kind in EPISODES if kind != "power_loss"]
+UNPRIVILEGED_KINDS = [kind for kind in EPISODES if kind not in PRIVILEGED_KINDS]
 
 
 def run_episode(recorder: Recorder, kind: str) -> None:
     """Runs an episode, awaits the recovery, and fetches the steps from before and during it."""
     step_before = recorder.get_latest_step()
-    episode = Episode(kind, time.monotonic(), fault_count=1)
-    try:
+    with recorder.record_episode(kind, fault_count=1) as episode:
         EPISODES[kind](recorder, episode)
         recorder.wait_for_recovery()
-    finally:
-        episode.end = time.monotonic()
-        recorder.writer.append_event(episode)
     resolved_steps = {client.progress.resolved_step for client in recorder.pool.clients}
     steps = {step_before, recorder.random.randint(step_before, recorder.get_latest_step())}
     steps.update(step for step in resolved_steps if step > step_before)

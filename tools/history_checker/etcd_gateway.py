@@ -18,15 +18,6 @@ def _connect(state_directory: Path, member: int, timeout: float) -> HTTPSConnect
     return HTTPSConnection(*address, timeout=timeout, context=context)
 
 
-def is_etcd_healthy(state_directory: Path, member: int) -> bool:
-    """Asks a member whether it is part of a quorum."""
-    connection = _connect(state_directory, member, timeout=2)
-    with contextlib.closing(connection), contextlib.suppress(OSError, HTTPException):
-        connection.request("GET", "/health")
-        return connection.getresponse().status == HTTPStatus.OK
-    return False
-
-
 def post_to_etcd(state_directory: Path, member: int, path: str, request: dict[str, Any]) -> Any:
     """Calls the JSON gateway. Raises HTTPException unless the status is 200."""
     with contextlib.closing(_connect(state_directory, member, timeout=60)) as connection:

@@ -3,6 +3,7 @@
 import base64
 import dataclasses
 import json
+import zlib
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
@@ -16,7 +17,7 @@ RANK_LOST = "RankLost"
 FETCHED = "fetched"
 
 
-@dataclass
+@dataclass(eq=False)  # Hashable, as a key of caches.
 class Header:
     """What is needed to regenerate the inputs and to interpret the other events."""
 
@@ -33,6 +34,7 @@ class Header:
     retained_step_count: int
     call_timeout: float
     placement: list[list[int]]
+    distinct_token_count: int = 0  # If not 0, all calls draw from this many tokens.
     is_pipelined: bool = False  # A client makes its next call when it has the early outputs.
     model_id: str = ""
     is_rebalancing: bool = False  # `placement` is then only the first one.
@@ -44,7 +46,7 @@ class RankResult:
     """The arrays that a client received for one rank, as base64."""
 
     rank: int
-    output: str
+    row_digests: str
     refused: str
     refused_experts: str
 
@@ -215,8 +217,12 @@ def decode_array(text: str, dtype: type) -> np.ndarray:
     return np.frombuffer(base64.b64decode(text), dtype)
 
 
+def compute_row_digests(rows: np.ndarray) -> np.ndarray:
+    return np.fromiter(map(zlib.crc32, np.ascontiguousarray(rows)), np.uint32, len(rows))
+
+
 def encode_result(rank: int, result: Any) -> RankResult:
-    arrays = (result.output, result.refused, result.refused_experts)
+    arrays = (compute_row_digests(result.output), result.refused, result.refused_experts)
     return RankResult(rank, *map(encode_array, arrays))
 
 

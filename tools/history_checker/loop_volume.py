@@ -14,15 +14,15 @@ EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 class LoopVolume:
-    def __init__(self, parent: Path) -> None:
-        self._image = parent / "volume.img"
-        self.mount_point = parent / "volume"
+    def __init__(self, mount_point: Path) -> None:
+        self._image = mount_point.with_suffix(".img")
+        self.mount_point = mount_point
 
     def __enter__(self) -> Self:
         self.mount_point.mkdir()
         with self._image.open("wb") as image:
             image.truncate(IMAGE_BYTES)
-        subprocess.run(["mkfs.ext4", "-q", self._image], check=True)
+        subprocess.run(["mkfs.ext4", "-q", "-m", "0", self._image], check=True)
         self._mount()
         return self
 

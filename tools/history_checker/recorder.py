@@ -10,8 +10,9 @@ from typing import Any
 import hulmesh
 
 from .client_pool import ClientPool
-from .cluster import Cluster, RunAborted, Torus
+from .cluster import Cluster, RunAborted
 from .history import Command, Episode, Fetch, Outage, ProgressWindow, Status, encode_result
+from .workload import list_expert_hosts, select_hot_experts
 
 # Bounds every wait for progress. It detects a hang and is not a speed target.
 PROGRESS_TIMEOUT_SECONDS = 40
@@ -37,7 +38,7 @@ class Recorder:
         self.header = pool.header
         self.writer = pool.writer
         self.random = random.Random(self.header.seed)
-        self.torus = Torus(cluster.get_status()["shape"])
+        self.torus = cluster.torus
 
     def record_status(self) -> dict[str, Any]:
         document = self.cluster.get_status()
@@ -61,6 +62,12 @@ class Recorder:
 
     def wait_for_repair(self) -> None:
         self.wait_for_status("repair", lambda status: status["under_replicated_result_count"] == 0)
+
+    def wait_for_etcd(self) -> None:
+        """Until all members have rejoined, the next loss would be that of a majority."""
+        self.wait_for_status(
+            "etcd", lambda status: all(member["is_healthy"] for member in status["etcd_members"])
+        )
 
     def wait_for_steps(self, step_count: int = 1, requires_all_machines: bool = False) -> None:
         """Waits until each client has an acknowledgement of its `step_count`-th next call."""
@@ -86,13 +93,11 @@ class Recorder:
         self.pool.start_workers()
         if self.pool.workers:
             self.wait_for_status("the workers", lambda status: not status.get("absent_workers"))
-        episode = Episode("job start", time.monotonic())
-        self.pool.start_clients()
-        if self.pool.are_clients_hosts and not self.pool.shares_group:
-            episode.affected_hosts = self.pool.ranks
-            self.wait_for_steps(requires_all_machines=True)
-        episode.end = time.monotonic()
-        self.writer.append_event(episode)
+        with self.record_episode("job start") as episode:
+            self.pool.start_clients()
+            if self.pool.are_clients_hosts and not self.pool.shares_group:
+                episode.affected_hosts = self.pool.ranks
+                self.wait_for_steps(requires_all_machines=True)
 
     def wait_for_recovery(self) -> None:
         self.wait_for_status("all members", lambda status: not status["dead_machines"])
@@ -127,6 +132,16 @@ class Recorder:
             outage = Outage(list(sides), start, time.monotonic(), blocks_only_commits)
             self.writer.append_event(outage)
 
+    @contextlib.contextmanager
+    def record_episode(self, kind: str, **effects: Any) -> Iterator[Episode]:
+        """Declares `effects`, which are fields of Episode, for the duration of the block."""
+        episode = Episode(kind, time.monotonic(), **effects)
+        try:
+            yield episode
+        finally:
+            episode.end = time.monotonic()
+            self.writer.append_event(episode)
+
     def _connect_to_node(self, node: int) -> hulmesh.Client:
         """Returns a client that can reach only `node`. Retries, since it may be starting."""
         state_directory = self.cluster.create_single_node_view(node, self.scratch_directory)
@@ -160,13 +175,26 @@ class Recorder:
     def apply_placement(self, placement: list[list[int]]) -> None:
         start, message = time.monotonic(), ""
         try:
-            with hulmesh.connect(self.cluster.state_directory) as client:
+            with self.cluster.connect([]) as client:
                 client.apply_placement(placement, timeout=PROGRESS_TIMEOUT_SECONDS)
         except hulmesh.Error as error:
             message = str(error)
         self.writer.append_event(Command("apply placement", start, time.monotonic(), message))
         if message:
             raise RunAborted
+
+    def select_target(self, episode: Episode) -> int:
+        """Returns the root, a hot host or any machine; each is also a relay and holds backups."""
+        hosts = list_expert_hosts(self.header, 0)[select_hot_experts(self.header)[0]]
+        candidates = {
+            "root": self.record_status()["root"],
+            "hot_host": min(hosts),
+            "random": self.select_machine(),
+        }
+        role = self.random.choice(["root", "hot_host", "random", "random"])
+        episode.kind += f" {role}"
+        episode.affected_machines.append(candidates[role])
+        return int(candidates[role])
 
     def select_machine(self, excluded: Iterable[int] = ()) -> int:
         return self.random.choice(sorted(set(self.torus.machines) - set(excluded)))

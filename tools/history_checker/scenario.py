@@ -2,6 +2,8 @@
 
 import contextlib
 import copy
+import random
+import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
@@ -9,12 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import hulmesh
-
 from .client_pool import ClientPool
-from .cluster import Cluster, RunAborted
+from .cluster import Cluster, Host, RunAborted
 from .episodes import UNPRIVILEGED_KINDS, run_episode
 from .history import Header, HistoryWriter
+from .host_episodes import VOLUME_KINDS
 from .loop_volume import LoopVolume
 from .recorder import Recorder
 
@@ -27,6 +28,7 @@ MIN_SAMPLE_SECONDS = 0.25
 class ClientSettings:
     seed: int = 1
     tokens: int = 32
+    distinct_tokens: int = 0
     clients: int = 1
     separate_groups: bool = False
     expert_api: str = "builtin"
@@ -42,6 +44,7 @@ class ClientSettings:
 @dataclass
 class Scenario(ClientSettings):
     torus: str = "4x3x2"
+    hosts: int = 1
     experts: int = 12
     top_k: int = 4
     hidden: int = 128
@@ -69,7 +72,7 @@ class Scenario(ClientSettings):
 def open_recorder(
     options: ClientSettings, cluster: Cluster, record_directory: Path, has_external_faults: bool
 ) -> Iterator[Recorder]:
-    with hulmesh.connect(cluster.state_directory) as client:
+    with cluster.connect([]) as client:
         settings, placement = client.settings, client.get_placement()
     header = Header(
         seed=options.seed,
@@ -85,6 +88,7 @@ def open_recorder(
         retained_step_count=options.retain_steps,
         call_timeout=options.call_timeout,
         placement=placement,
+        distinct_token_count=options.distinct_tokens,
         is_pipelined=options.pipelined,
         model_id=options.model_id,
         is_rebalancing=isinstance(options, Scenario) and options.rebalance_slots > 0,
@@ -93,10 +97,8 @@ def open_recorder(
     cluster.writer.append_event(header)
     pool = ClientPool(
         header,
-        cluster.state_directory,
+        cluster,
         record_directory,
-        cluster.writer,
-        cluster.list_local_machines(),
         options.clients,
         shares_group=not options.separate_groups,
         worker_count=options.workers if options.expert_api == "streaming" else 0,
@@ -126,17 +128,37 @@ def run_schedule(scenario: Scenario, recorder: Recorder) -> None:
     recorder.pool.stop_clients()
 
 
+def create_host_flags(program: Path, parent: Path, host_count: int) -> list[list[str]]:
+    """Returns each host's own flags of `up`. Several hosts get loopback addresses."""
+    if host_count == 1:
+        return [[]]
+    network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+    names = [f"host{index}" for index in range(host_count)]
+    host_file, keys = parent / "hosts.txt", parent / "keys"
+    host_file.write_text(
+        "".join(f"{name} {network}.{index + 1}\n" for index, name in enumerate(names))
+    )
+    command = [str(program), "credentials", f"--host-file={host_file}", f"--output={keys}"]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    return [
+        [f"--host-file={host_file}", f"--credentials={keys}", f"--host={name}"] for name in names
+    ]
+
+
 def record_scenario(scenario: Scenario, program: Path, record_directory: Path) -> None:
-    """Starts a cluster, records it under faults, saves its log and removes it."""
+    """Starts a cluster, records it under faults, saves its logs and removes it."""
     with contextlib.ExitStack() as cleanup:
         parent = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="hulmesh-")))
-        cluster = Cluster(program, parent / "state", HistoryWriter(record_directory, "recorder"))
-        if "power_loss" in scenario.kinds:
-            cluster.volume = cleanup.enter_context(LoopVolume(parent))
-            cluster.state_directory = cluster.volume.mount_point / "state"
-        cluster.run_command("up", *scenario.list_up_flags())
-        cleanup.callback(cluster.run_command, "down")
-        cleanup.callback(cluster.save_log, record_directory)
+        hosts = []
+        for index, flags in enumerate(create_host_flags(program, parent, scenario.hosts)):
+            directory, volume = parent / str(index), None
+            if VOLUME_KINDS.intersection(scenario.kinds):
+                volume = cleanup.enter_context(LoopVolume(directory))
+            hosts.append(Host(directory / "state", [*scenario.list_up_flags(), *flags], volume))
+        cluster = Cluster(program, hosts, HistoryWriter(record_directory, "recorder"))
+        cleanup.callback(cluster.stop_hosts)
+        cleanup.callback(cluster.save_logs, record_directory)
+        cluster.run_on_all_hosts(cluster.create_host)
         with open_recorder(
             scenario, cluster, record_directory, has_external_faults=False
         ) as recorder:
@@ -147,7 +169,7 @@ def record_attached(
     options: ClientSettings, program: Path, state_directory: Path, record_directory: Path
 ) -> None:
     """Drives the local ranks of a running cluster. Faults come from elsewhere, if at all."""
-    cluster = Cluster(program, state_directory, HistoryWriter(record_directory, "recorder"))
+    cluster = Cluster(program, [Host(state_directory)], HistoryWriter(record_directory, "recorder"))
     with open_recorder(options, cluster, record_directory, has_external_faults=True) as recorder:
         recorder.record_status()
         recorder.start_job()

@@ -10,13 +10,16 @@ EVICTION_DELAY_SECONDS = 1.5
 EXTERNAL_FAULT_MARGIN_SECONDS = 5.0
 
 
-def infer_episodes(statuses: list[Status]) -> list[Episode]:
-    """Returns an episode for each status sample that shows a fault or a new epoch."""
+def infer_episodes(statuses: list[Status], machine_count: int) -> list[Episode]:
+    """Returns an episode for each status sample that shows a fault or a new epoch.
+
+    While the root does not answer, any machine may be dead.
+    """
     episodes = []
     for previous, current in itertools.pairwise([*statuses[:1], *statuses]):
         document = current.document
         is_serving = document["state"] == "serving"
-        dead_machines = document.get("dead_machines", [])
+        dead_machines = document["dead_machines"] if is_serving else list(range(machine_count))
         if is_serving and not dead_machines and document["epoch"] == previous.document.get("epoch"):
             continue
         episodes.append(
@@ -39,7 +42,9 @@ class Timeline:
         self._episodes = history.get_events(Episode)
         self._placement_changes = history.get_events(PlacementChange)
         if history.header.has_external_faults:
-            self._episodes += infer_episodes(history.get_events(Status))
+            self._episodes += infer_episodes(
+                history.get_events(Status), history.header.machine_count
+            )
 
     def find_episodes(self, start: float, end: float) -> list[Episode]:
         return [item for item in self._episodes if item.start <= end and start <= item.end]
