@@ -11,11 +11,32 @@ HWY_BEFORE_NAMESPACE();
 namespace hulmesh::HWY_NAMESPACE {
 namespace {
 
-void CopyNonTemporal(ByteView lines, std::uint8_t* destination) {
+HWY_INLINE void StreamLine(const std::uint8_t* source, std::uint8_t* line) {
   namespace hn = hwy::HWY_NAMESPACE;
   const hn::CappedTag<std::uint8_t, kCacheLineBytes> tag;
-  for (std::size_t offset = 0; offset < lines.size(); offset += hn::Lanes(tag)) {
-    hn::Stream(hn::LoadU(tag, &lines[offset]), tag, destination + offset);
+  for (std::size_t offset = 0; offset < kCacheLineBytes; offset += hn::Lanes(tag)) {
+    hn::Stream(hn::LoadU(tag, source + offset), tag, line + offset);
+  }
+}
+
+void WriteNonTemporal(ByteView bytes, std::uint8_t* destination, std::uint8_t* history) {
+  const std::size_t line_offset = reinterpret_cast<std::uintptr_t>(destination) % kCacheLineBytes;
+  std::uint8_t* line = destination - line_offset;
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only written bytes are read.
+  std::array<std::uint8_t, 2 * kCacheLineBytes> window;
+  std::memcpy(window.data(), history, kCacheLineBytes);
+  if (bytes.size() < kCacheLineBytes) {
+    CopyBytes(bytes, &window[kCacheLineBytes]);
+    std::memcpy(history, &window[bytes.size()], kCacheLineBytes);
+    if (line_offset + bytes.size() < kCacheLineBytes) return;
+  } else {
+    std::memcpy(&window[kCacheLineBytes], bytes.data(), kCacheLineBytes);
+    std::memcpy(history, bytes.last(kCacheLineBytes).data(), kCacheLineBytes);
+  }
+  std::size_t offset = kCacheLineBytes - line_offset;
+  StreamLine(&window[offset], line);
+  for (; offset + kCacheLineBytes <= bytes.size(); offset += kCacheLineBytes) {
+    StreamLine(&bytes[offset], destination + offset);
   }
 }
 
@@ -26,10 +47,16 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace hulmesh {
 
-HWY_EXPORT(CopyNonTemporal);
+HWY_EXPORT(WriteNonTemporal);
 
-void CopyNonTemporal(ByteView lines, std::uint8_t* destination) {
-  HWY_DYNAMIC_DISPATCH(CopyNonTemporal)(lines, destination);
+void NonTemporalWriter::Write(ByteView bytes, std::uint8_t* destination) {
+  HWY_DYNAMIC_DISPATCH(WriteNonTemporal)(bytes, destination, history_.data());
+}
+
+void NonTemporalWriter::Flush(std::uint8_t* end) const {
+  const std::size_t line_offset = reinterpret_cast<std::uintptr_t>(end) % kCacheLineBytes;
+  constexpr std::array<std::uint8_t, kCacheLineBytes> kPadding{};
+  if (line_offset > 0) NonTemporalWriter(*this).Write(ByteView(kPadding).subspan(line_offset), end);
 }
 
 void FinishNonTemporalCopies() { hwy::FlushStream(); }

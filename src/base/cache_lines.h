@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/types.h"
 
 // Hundreds of nodes share one cache, so nearly all memory is cold after a wake-up. An ordinary
@@ -9,9 +11,21 @@ namespace hulmesh {
 
 inline constexpr std::size_t kCacheLineBytes = 64;
 
-// Copies whole cache lines to an aligned `destination`. Other processors are sure to see the bytes
-// only after FinishNonTemporalCopies.
-void CopyNonTemporal(ByteView lines, std::uint8_t* destination);
+// Writes consecutive bytes with non-temporal stores, which take whole lines. Other processors are
+// sure to see the bytes only after FinishNonTemporalCopies.
+class NonTemporalWriter {
+ public:
+  // `destination` is the start of a line or the end of the previous write. Keeps back an incomplete
+  // last line.
+  void Write(ByteView bytes, std::uint8_t* destination);
+  // Writes the incomplete line before `end`, and unspecified bytes in the rest of that line.
+  void Flush(std::uint8_t* end) const;
+
+ private:
+  // The latest bytes. They end with the array, so that most copies have a constant size.
+  std::array<std::uint8_t, kCacheLineBytes> history_{};
+};
+
 void FinishNonTemporalCopies();
 
 }  // namespace hulmesh

@@ -1,15 +1,15 @@
 #include "exchange/relay.h"
 
 #include "codec/row_codec.h"
+#include "exchange/return_handle.h"
 #include "exchange/route_codec.h"
 
 namespace hulmesh {
 namespace {
 
-constexpr std::uint16_t kDispatchLead = 32;
+constexpr std::uint16_t kDispatchLead = RecordHeader::kProgressCount / 8;
 // Few distinct priorities keep the records of a frame contiguous in memory.
-constexpr std::uint16_t kProgressPerPriority = 64;
-constexpr std::size_t kPrefetchDistance = 2;  // In records.
+constexpr std::uint16_t kProgressPerPriority = RecordHeader::kProgressCount / 4;
 
 // Links send the tokens that are early in their sources' order first, so that the children of a
 // relay finish at about the same time. Dispatch runs ahead, which keeps the hot experts supplied.
@@ -61,7 +61,7 @@ Relay::Relay(const ClusterConfig& config, MachineId machine, const StepTag& tag,
 }
 
 Relay::~Relay() {
-  total_open_token_count_ -= open_token_count_;
+  total_open_token_count_ -= open_token_count_ + transit_token_count_;
   transport_.CloseStream(stream_);
 }
 
@@ -70,74 +70,108 @@ void Relay::StartToken(std::uint32_t source_handle, std::uint32_t token_index,
   thread_local Bytes buffer;
   if (config_.compresses_rows) row = EncodeRow(GetTag().dtype, config_.hidden_size, row, buffer);
   DistributeToken(kLocalPort,
-                  {.progress = progress,
+                  {.header = {RecordType::kDispatch, 0, progress},
                    .handle = source_handle,
                    .source = machine_,
                    .token_index = token_index},
                   route, MakeHashedBytes(row));
 }
 
-// The entries and the held sums are cold, so their loads start before they are needed.
+// The entries and the held sums are cold, and a miss costs as much as forwarding two records. So
+// the records that need neither are forwarded while those load.
 void Relay::HandleRecords(Port port, std::span<const ReceivedRecord> records) {
+  for (const ReceivedRecord& record : records) {
+    if (const Entry* entry = FindEntry(record)) __builtin_prefetch(entry);
+  }
+  thread_local std::vector<const ReceivedRecord*> remaining_records;
+  remaining_records.clear();
   std::size_t dispatch_count = 0;
   for (const ReceivedRecord& record : records) {
+    if (ForwardTransitRecord(port, record)) continue;
+    remaining_records.push_back(&record);
     if (const Entry* entry = FindEntry(record)) {
-      __builtin_prefetch(entry);
+      entry->held_sums.PrefetchPages();
     } else {
       entries_.PrefetchInsertion(dispatch_count++);
     }
   }
-  const auto prefetch_sums = [&](std::size_t index) {
-    const Entry* entry = index < records.size() ? FindEntry(records[index]) : nullptr;
-    if (entry != nullptr &&
-        entry->missing_slots == ReadHeader<CombineHeader>(records[index].head).slots) {
-      entry->held_sums.Prefetch();
+  for (std::size_t index = 0; index < remaining_records.size(); ++index) {
+    if (index + 1 < remaining_records.size()) {
+      const ReceivedRecord& next = *remaining_records[index + 1];
+      const Entry* entry = FindEntry(next);
+      if (entry != nullptr && entry->missing_slots == ReadHeader<CombineHeader>(next.head).slots)
+        entry->held_sums.Prefetch();
     }
-  };
-  for (std::size_t index = 0; index < kPrefetchDistance; ++index) prefetch_sums(index);
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    prefetch_sums(index + kPrefetchDistance);
-    HandleRecord(port, records[index]);
+    HandleRecord(port, *remaining_records[index]);
   }
 }
 
 const Relay::Entry* Relay::FindEntry(const ReceivedRecord& record) const {
   if (record.GetType() == RecordType::kDispatch) return nullptr;
-  const std::uint32_t handle = ReadHeader<CombineHeader>(record.head).handle;
-  return handle < entries_.GetCapacity() ? &entries_[handle] : nullptr;
+  const ReturnHandle handle(ReadHeader<CombineHeader>(record.head).handle);
+  return !handle.HasPort() && handle.GetEntryIndex() < entries_.GetCapacity()
+             ? &entries_[handle.GetEntryIndex()]
+             : nullptr;
+}
+
+bool Relay::ForwardTransitRecord(Port port, const ReceivedRecord& record) {
+  if (record.GetType() == RecordType::kDispatch) {
+    auto header = ReadHeader<DispatchHeader>(record.head);
+    Require<CorruptData>(!record.payload.bytes.empty(), "dispatch size={} is too small",
+                         record.head.size());
+    const ByteView route = record.head.subspan(sizeof(header));
+    const std::optional<Port> child_port = FindTransitPort(route);
+    const ReturnHandle handle(header.handle);
+    if (!child_port || !handle.CanPushPort()) return false;
+    header.handle = handle.PushPort(port).GetBits();
+    SendDispatch(*child_port, header, route.subspan(kRouteNodeBytes), record.payload);
+    ++transit_token_count_;
+    ++total_open_token_count_;
+    return true;
+  }
+  auto header = ReadHeader<CombineHeader>(record.head);
+  const ReturnHandle handle(header.handle);
+  if (!handle.HasPort()) return false;
+  if (record.GetType() != RecordType::kDelivered) {
+    Require<CorruptData>(transit_token_count_ > 0, "answer with handle={:#x} has no open token",
+                         handle.GetBits());
+    --transit_token_count_;
+    --total_open_token_count_;
+  }
+  header.handle = handle.PopPort().GetBits();
+  SendAnswer(handle.GetPort(), header, record.payload);
+  return true;
 }
 
 void Relay::HandleRecord(Port port, const ReceivedRecord& record) {
   const RecordType type = record.GetType();
   const ByteView payload = record.payload.bytes;
   if (type == RecordType::kDispatch) {
-    const auto header = ReadHeader<DispatchHeader>(record.head);
-    Require<CorruptData>(!payload.empty(), "dispatch size={} is too small", record.head.size());
-    DistributeToken(port, header, record.head.subspan(sizeof(header)), record.payload);
+    DistributeToken(port, ReadHeader<DispatchHeader>(record.head),
+                    record.head.subspan(sizeof(DispatchHeader)), record.payload);
     return;
   }
   const auto header = ReadHeader<CombineHeader>(record.head);
+  const std::uint32_t handle = ReturnHandle(header.handle).GetEntryIndex();
   if (type == RecordType::kDelivered) {
-    AddDelivery(header.handle, header.slots);
+    AddDelivery(handle, header.slots);
   } else if (type == RecordType::kUnavailable) {
-    AddAnswer(header.handle, header.slots,
+    AddAnswer(handle, header.slots,
               ParseUnavailableSlots(payload, header.slots, config_.GetMachineCount()), {});
-  } else if (!ForwardSum(header, record.payload)) {
+  } else {
     const PartialSumView sum{payload, type == RecordType::kTerm};
-    AddAnswer(header.handle, header.slots, {}, {&sum, 1});
+    AddAnswer(handle, header.slots, {}, {&sum, 1});
   }
 }
 
-bool Relay::ForwardSum(const CombineHeader& header, const HashedBytes& payload) {
-  Entry& entry = GetEntry(header.handle);
-  if (entry.parent_port == kLocalPort || header.slots != entry.slots ||
-      header.slots != entry.missing_slots || header.slots == 0) {
-    return false;
-  }
-  entry.missing_slots = 0;
-  SendToParent(entry, header.header.GetType(), entry.slots, payload);
-  CloseEntry(header.handle);
-  return true;
+void Relay::SendDispatch(Port port, DispatchHeader header, ByteView route, const HashedBytes& row) {
+  const std::size_t size = sizeof(header) + route.size() + row.bytes.size();
+  const std::uint8_t progress = header.header.GetProgress();
+  header.header = {RecordType::kDispatch, size, progress};
+  header.route_size = route.size();
+  traffic_.AddDispatch(size);
+  transport_.SendStepRecord(stream_, port, ByteCategory::kDispatch, GetDispatchPriority(progress),
+                            {ViewAsBytes(header), route}, row);
 }
 
 void Relay::CloseEntry(std::uint32_t handle) {
@@ -148,8 +182,10 @@ void Relay::CloseEntry(std::uint32_t handle) {
 
 void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView route,
                             const HashedBytes& row) {
-  const std::uint32_t handle = entries_.Insert({header.handle, parent_port, header.progress});
-  header.handle = handle;
+  const std::uint32_t handle =
+      entries_.Insert({header.handle, parent_port, header.header.GetProgress()});
+  HULMESH_CHECK(handle <= ReturnHandle::kMaxValue, "relay handle={}", handle);
+  header.handle = ReturnHandle::MakeForEntry(handle).GetBits();
 
   thread_local std::vector<SlotAssignment> local_slots;
   local_slots.clear();
@@ -158,15 +194,7 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   while (!reader.IsAtEnd()) {
     for (unsigned ports = reader.ReadNode(local_slots); ports != 0; ports &= ports - 1) {
       ++child_count;
-      const Port port = std::countr_zero(ports);
-      const ByteView subtree = reader.ReadSubtree();
-      const std::size_t size = sizeof(header) + subtree.size() + row.bytes.size();
-      header.header = {RecordType::kDispatch, size};
-      header.route_size = subtree.size();
-      traffic_.AddDispatch(size);
-      transport_.SendStepRecord(stream_, port, ByteCategory::kDispatch,
-                                GetDispatchPriority(header.progress),
-                                {ViewAsBytes(header), subtree}, row);
+      SendDispatch(std::countr_zero(ports), header, reader.ReadSubtree(), row);
     }
   }
   Require<CorruptData>(reader.GetSlots() != 0, "route has no slot");
@@ -294,13 +322,20 @@ void Relay::SendSum(const Entry& entry, std::span<const PartialSumView> sums) {
 
 void Relay::SendToParent(const Entry& entry, RecordType type, SlotMask slots,
                          const HashedBytes& payload) {
-  const CombineHeader header{
-      {type, sizeof(CombineHeader) + payload.bytes.size()}, entry.parent_handle, slots};
+  SendAnswer(entry.parent_port,
+             {{type, sizeof(CombineHeader) + payload.bytes.size(), entry.progress},
+              entry.parent_handle,
+              slots},
+             payload);
+}
+
+void Relay::SendAnswer(Port port, const CombineHeader& header, const HashedBytes& payload) {
+  const RecordType type = header.header.GetType();
   const bool has_sum = type == RecordType::kTerm || type == RecordType::kPartialSum;
-  if (has_sum) traffic_.AddCombine(slots, header.header.GetSize());
-  transport_.SendStepRecord(stream_, entry.parent_port, ByteCategory::kCombine,
-                            has_sum ? GetCombinePriority(entry.progress) : 0, {ViewAsBytes(header)},
-                            payload);
+  if (has_sum) traffic_.AddCombine(header.slots, header.header.GetSize());
+  transport_.SendStepRecord(stream_, port, ByteCategory::kCombine,
+                            has_sum ? GetCombinePriority(header.header.GetProgress()) : 0,
+                            {ViewAsBytes(header)}, payload);
 }
 
 }  // namespace hulmesh

@@ -83,7 +83,7 @@ class Relay {
  private:
   static constexpr Port kLocalPort = kPortCount;
 
-  // One token that passes through this machine.
+  // One token that starts here, has a slot here or branches here.
   struct alignas(kCacheLineBytes) Entry {
     std::uint32_t parent_handle = 0;
     Port parent_port = 0;
@@ -98,7 +98,10 @@ class Relay {
 
   // Returns the entry that a combine record names, or nullptr.
   [[nodiscard]] const Entry* FindEntry(const ReceivedRecord& record) const;
+  // Forwards a record that needs no entry, or returns false.
+  [[nodiscard]] bool ForwardTransitRecord(Port port, const ReceivedRecord& record);
   void HandleRecord(Port port, const ReceivedRecord& record);
+  void SendDispatch(Port port, DispatchHeader header, ByteView route, const HashedBytes& row);
   void DistributeToken(Port parent_port, DispatchHeader header, ByteView route,
                        const HashedBytes& row);
   [[nodiscard]] Entry& GetEntry(std::uint32_t handle);
@@ -107,12 +110,11 @@ class Relay {
   void AddAnswer(std::uint32_t handle, SlotMask slots,
                  std::span<const UnavailableSlots> unavailable,
                  std::span<const PartialSumView> sums);
-  // Returns false unless `record` is the whole answer for a token that another machine has sent.
-  [[nodiscard]] bool ForwardSum(const CombineHeader& header, const HashedBytes& payload);
   void CloseEntry(std::uint32_t handle);
   void SendSum(const Entry& entry, std::span<const PartialSumView> sums);
   void SendToParent(const Entry& entry, RecordType type, SlotMask slots,
                     const HashedBytes& payload);
+  void SendAnswer(Port port, const CombineHeader& header, const HashedBytes& payload);
 
   const ClusterConfig& config_;
   const MachineId machine_;
@@ -122,8 +124,9 @@ class Relay {
   RelayListener& listener_;
   Slab<Entry> entries_;  // Indexed by handle.
   std::unordered_map<std::uint32_t, std::vector<UnavailableSlots>>
-      unavailable_slots_;  // By handle.
-  std::size_t open_token_count_ = 0;
+      unavailable_slots_;                // By handle.
+  std::size_t open_token_count_ = 0;     // With an entry.
+  std::size_t transit_token_count_ = 0;  // Without one.
   std::size_t& total_open_token_count_;
 };
 

@@ -48,6 +48,11 @@ void FindSlotHosts(const Topology& topology, MachineId source, std::span<const R
   }
 }
 
+std::optional<Port> FindTransitPort(ByteView route) {
+  if (route.empty() || route[0] > kPortBits || !std::has_single_bit(route[0])) return std::nullopt;
+  return std::countr_zero(route[0]);
+}
+
 template <typename SlotHandler>
 std::uint8_t RouteReader::ParseNode(SlotHandler handle_slot) {
   const auto flags = reader_.Take<std::uint8_t>();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "base/serialization.h"
@@ -20,6 +21,10 @@ void EncodeRoute(std::span<const RouteNode> nodes, std::span<const ExpertId> exp
 // Writes the machine that serves each slot of `nodes` into `hosts`.
 void FindSlotHosts(const Topology& topology, MachineId source, std::span<const RouteNode> nodes,
                    MachineId* hosts);
+
+// Returns the port of the only child of the first node, if that node has no slot. The child's
+// subtree is then the route without its first kRouteNodeBytes.
+[[nodiscard]] std::optional<Port> FindTransitPort(ByteView route);
 
 // Reads an encoded route. All methods throw CorruptData.
 class RouteReader {

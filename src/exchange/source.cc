@@ -238,7 +238,8 @@ void Source::SendToken(std::uint32_t handle, std::uint32_t token_index,
                        std::span<const RouteNode> nodes) {
   thread_local Bytes route;
   EncodeRoute(nodes, GetExpertIds(token_index), batch_->GetWeights(token_index), route);
-  const std::uint8_t progress = (round_->routed_count - 1) * 256 / round_->token_indexes.size();
+  const std::uint8_t progress =
+      (round_->routed_count - 1) * RecordHeader::kProgressCount / round_->token_indexes.size();
   round_->relay->StartToken(handle, token_index, progress, route, batch_->GetRow(token_index));
 }
 

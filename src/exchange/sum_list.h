@@ -17,6 +17,13 @@ class SumList {
   // Appends views, of the latest sum first, that are valid until Clear.
   void AppendTo(std::vector<PartialSumView>& sums) const;
   void Clear() { *this = {}; }
+  // Starts the address translation of the latest sum, which takes longer than a cache miss.
+  void PrefetchPages() const {
+    if (block_.bytes == nullptr) return;
+    __builtin_prefetch(block_.bytes);
+    __builtin_prefetch(block_.bytes + size_ - 1);
+    __builtin_prefetch(earlier_sums_.get());
+  }
   // Starts to load the sums into the cache.
   void Prefetch() const;
 

@@ -56,13 +56,18 @@ struct FrameHeader {
   Epoch epoch = 0;
 };
 
-// The type, and the size of the record with its header.
+// The type, the size of the record with its header, and the progress of a step record: its token's
+// position in the source's send order, scaled to kProgressCount values.
 class RecordHeader {
  public:
+  static constexpr unsigned kProgressCount = 16;
+
   RecordHeader() = default;
-  RecordHeader(RecordType type, std::size_t size)
-      : bits_(static_cast<std::uint32_t>(size << 8U) | static_cast<std::uint8_t>(type)) {}
-  [[nodiscard]] RecordType GetType() const { return static_cast<RecordType>(bits_ & 0xFFU); }
+  RecordHeader(RecordType type, std::size_t size, std::uint8_t progress = 0)
+      : bits_(static_cast<std::uint32_t>(size << 8U) | (progress % kProgressCount) << 4U |
+              static_cast<std::uint8_t>(type)) {}
+  [[nodiscard]] RecordType GetType() const { return static_cast<RecordType>(bits_ & 0xFU); }
+  [[nodiscard]] std::uint8_t GetProgress() const { return (bits_ >> 4U) % kProgressCount; }
   [[nodiscard]] std::size_t GetSize() const { return bits_ >> 8U; }
 
  private:
@@ -91,8 +96,7 @@ struct StepTagRecord {
 // Followed by the encoded subtree and the row, which may be compressed.
 struct DispatchHeader {
   RecordHeader header;
-  std::uint8_t progress = 0;  // The token's position in its source's send order, scaled to 0-255.
-  std::uint32_t handle = 0;   // The sender's relay entry; the combine record returns it.
+  std::uint32_t handle = 0;  // A ReturnHandle, which the combine record returns.
   MachineId source = 0;
   std::uint32_t token_index : 17 = 0;
   std::uint32_t route_size : 15 = 0;

@@ -8,7 +8,7 @@ namespace hulmesh {
 
 // Between a client and its node, and between two nodes. Both ends must have the same.
 inline constexpr std::uint32_t kProtocolVersion = 2;
-inline constexpr std::uint32_t kLinkProtocolVersion = 5;
+inline constexpr std::uint32_t kLinkProtocolVersion = 6;
 
 inline constexpr std::size_t kFrameHeaderBytes = 16;
 inline constexpr std::size_t kMaxFrameBytes = 4 << 20;
@@ -17,7 +17,7 @@ inline constexpr std::size_t kMaxRecordBytes = 3 * kMaxFrameBytes / 4 - (16 << 1
 inline constexpr std::size_t kStepTagRecordBytes = 40;
 
 // A dispatch record is the header, the subtree below the link, and the row.
-inline constexpr std::size_t kDispatchHeaderBytes = 15;
+inline constexpr std::size_t kDispatchHeaderBytes = 14;
 inline constexpr std::size_t kRouteNodeBytes = 1;
 inline constexpr std::size_t kRouteSlotBytes = 7;
 // A combine record is the header and the encoded partial sum.

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace hulmesh {
+namespace {
+
+constexpr std::size_t kPageBytes = 4 << 10;
+
+}  // namespace
 
 ChunkPool& ByteQueue::GetPool() {
   // A splice takes a reference to each page, which is cheap if many pages share one counter.
@@ -12,38 +17,30 @@ ChunkPool& ByteQueue::GetPool() {
 
 void ByteQueue::Append(ByteView bytes, bool bypasses_cache) {
   while (!bytes.empty()) {
-    if (tail_size_ == kChunkBytes) {
-      ChunkReference& chunk = tail_ == nullptr ? head_ : tail_->next;
-      chunk = GetPool().AllocateChunk();
-      tail_ = chunk.Get();
-      tail_size_ = 0;
-      tail_bypasses_cache_ = bypasses_cache;
-    }
+    if (tail_size_ == kChunkBytes) AddTailChunk(bypasses_cache);
     const ByteView part = bytes.first(std::min(bytes.size(), kChunkBytes - tail_size_));
     if (tail_bypasses_cache_) {
-      AppendNonTemporal(part);
+      writer_.Write(part, tail_bytes_ + tail_size_);
     } else {
-      CopyBytes(part, tail_->bytes + tail_size_);
+      CopyBytes(part, tail_bytes_ + tail_size_);
     }
     tail_size_ += part.size();
     bytes = bytes.subspan(part.size());
   }
 }
 
-void ByteQueue::AppendNonTemporal(ByteView bytes) {
-  const std::size_t line_offset = tail_size_ % kCacheLineBytes;
-  std::uint8_t* line = tail_->bytes + tail_size_ - line_offset;
-  if (line_offset > 0) {
-    const std::size_t size = std::min(bytes.size(), kCacheLineBytes - line_offset);
-    CopyBytes(bytes.first(size), &last_line_[line_offset]);
-    if (line_offset + size < kCacheLineBytes) return;
-    CopyNonTemporal(last_line_, line);
-    line += kCacheLineBytes;
-    bytes = bytes.subspan(size);
+void ByteQueue::AddTailChunk(bool bypasses_cache) {
+  ChunkReference& chunk = tail_ == nullptr ? head_ : tail_->next;
+  chunk = GetPool().AllocateChunk();
+  tail_ = chunk.Get();
+  tail_bytes_ = tail_->bytes;
+  tail_size_ = 0;
+  tail_bypasses_cache_ = bypasses_cache;
+  if (!bypasses_cache) return;
+  // A store waits for its address translation, and all later stores wait for that store.
+  for (std::size_t offset = kPageBytes; offset <= kChunkBytes; offset += kPageBytes) {
+    __builtin_prefetch(tail_bytes_ + offset - 1, 0, 0);
   }
-  const std::size_t remainder = bytes.size() % kCacheLineBytes;
-  CopyNonTemporal(bytes.first(bytes.size() - remainder), line);
-  CopyBytes(bytes.last(remainder), last_line_.data());
 }
 
 void ByteQueue::Take(std::size_t size, ChunkedBytes& output) {
@@ -56,7 +53,7 @@ void ByteQueue::Take(std::size_t size, ChunkedBytes& output) {
     head_offset_ += part.size();
     const std::size_t last_line_offset = end - end % kCacheLineBytes;
     if (is_tail && tail_bypasses_cache_ && head_offset_ > last_line_offset) {
-      CopyNonTemporal(last_line_, head_->bytes + last_line_offset);
+      writer_.Flush(tail_bytes_ + end);
     }
     if (head_offset_ == end) RemoveHeadChunk();
   }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "base/cache_lines.h"
 #include "base/chunk_pool.h"
 
@@ -29,17 +27,16 @@ class ByteQueue {
   void Clear();
 
  private:
-  // `bytes` must fit into the tail chunk.
-  void AppendNonTemporal(ByteView bytes);
+  void AddTailChunk(bool bypasses_cache);
   void RemoveHeadChunk();
 
   ChunkReference head_;
   Chunk* tail_ = nullptr;
+  std::uint8_t* tail_bytes_ = nullptr;
   std::uint32_t head_offset_ = 0;
   std::uint32_t tail_size_ = kChunkBytes;
   bool tail_bypasses_cache_ = false;
-  // With `tail_bypasses_cache_`, the last line of the tail until it is complete or taken.
-  std::array<std::uint8_t, kCacheLineBytes> last_line_{};
+  NonTemporalWriter writer_;
 };
 
 }  // namespace hulmesh
