@@ -55,9 +55,14 @@ Time Link::GetNextDeadline(const Node& node) const {
   return std::min(measurement_.end_time, channel_->GetNextDeadline(GetQueuedBytes(node)));
 }
 
+void Link::AddTo(PollSet& poll_set, bool expects_input) {
+  is_watched_ = !expects_input || HasOutput();
+  if (is_watched_) connection_.socket.AddTo(poll_set);
+}
+
 std::size_t Link::Receive(const PollSet& poll_set, Node& node) {
   BufferedSocket& socket = connection_.socket;
-  if (!IsUp() || !poll_set.IsReadable(socket.GetDescriptor())) return 0;
+  if (!IsUp() || (is_watched_ && !poll_set.IsReadable(socket.GetDescriptor()))) return 0;
   const std::size_t size =
       socket.Receive([&](ByteView bytes) { return DeliverBytes(bytes, node); });
   if (socket.HasEnded()) Disconnect(node, ReadClock());

@@ -26,7 +26,9 @@ class Link {
   // Fills the link with padding for `duration`. The report then has the rate that it carried.
   void StartMeasurement(Duration duration, Time now);
 
-  void AddTo(PollSet& poll_set) const { connection_.socket.AddTo(poll_set); }
+  // With `expects_input`, the next Receive reads without asking `poll_set`, which then does not
+  // watch the socket. That saves a callback in the kernel for each write and each read.
+  void AddTo(PollSet& poll_set, bool expects_input);
   [[nodiscard]] Time GetNextDeadline(const Node& node) const;
   // Both return the number of bytes moved. The interface counts as busy for at least the time that
   // the bytes take at `forwarding_rate`, in bytes per second, unless that is 0.
@@ -71,6 +73,7 @@ class Link {
   std::unique_ptr<LinkChannel> channel_;
   EmulatedWire* wire_ = nullptr;  // `channel_`, if links are emulated.
   bool is_reset_requested_ = false;
+  bool is_watched_ = true;
   InterfaceCounters counters_;
   std::size_t padding_bytes_ = 0;
   Measurement measurement_;

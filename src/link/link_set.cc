@@ -91,8 +91,8 @@ void LinkSet::SleepUntil(Time deadline) {
   }
 }
 
-void LinkSet::AddTo(PollSet& poll_set) const {
-  for (const Link& link : links_) link.AddTo(poll_set);
+void LinkSet::AddTo(PollSet& poll_set, bool expects_input) {
+  for (Link& link : links_) link.AddTo(poll_set, expects_input);
   connector_.AddTo(poll_set);
   heartbeats_.AddTo(poll_set);
 }

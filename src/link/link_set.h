@@ -28,7 +28,7 @@ class LinkSet {
 
   // Ignores all connections until `deadline`, or until a neighbor's wake-up.
   void SleepUntil(Time deadline);
-  void AddTo(PollSet& poll_set) const;
+  void AddTo(PollSet& poll_set, bool expects_input);  // As in Link.
   // Returns the latest time for the next round.
   [[nodiscard]] Time GetNextDeadline() const;
   // Returns the latest time for the next SleepUntil, WaitUntil or round.

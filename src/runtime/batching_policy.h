@@ -33,6 +33,9 @@ class BatchingPolicy {
   // An emulated wire makes up for a delay afterwards. A real link is idle once its kernel queue is.
   static constexpr Duration kMaxRealLinkDelay = std::chrono::milliseconds(3);
 
+  // From this delay on, nearly each round has input on each link.
+  static constexpr Duration kMinPeriod = std::chrono::milliseconds(2);
+
   // A rate of 0 means unlimited.
   explicit BatchingPolicy(double link_bytes_per_second, bool emulates_links = true)
       : link_bytes_per_second_(link_bytes_per_second),

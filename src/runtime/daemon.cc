@@ -64,6 +64,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     clients_.Flush(poll_set_);
     next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
     links_.FinishRound(link_bytes, next_round_time_ - start);
+    is_periodic_ = next_round_time_ - start >= BatchingPolicy::kMinPeriod && link_bytes > 0;
     if (has_client_backlog_) next_round_time_ = start;
     idle_action_ = polling_.FinishRound(link_bytes, start, node_.GetDecidedStepCount());
     trimmer_.FinishRound(link_bytes, start);
@@ -95,14 +96,26 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
  private:
   void PreparePollSet() {
     poll_set_.Clear();
-    links_.AddTo(poll_set_);
+    links_.AddTo(poll_set_, is_periodic_);
     clients_.AddTo(poll_set_);
     admin_.AddTo(poll_set_);
     poll_set_.Add(etcd_.GetEventDescriptor());
     poll_set_.Add(disk_.GetCompletionDescriptor());
   }
 
+  // Under load, each round finds input on most links, so only the clock starts it.
+  void WaitForNextPeriod() {
+    if (node_.GetNextDeadline() > poll_time_ && next_round_time_ > ReadClock()) {
+      links_.SleepUntil(next_round_time_);
+    } else {
+      sched_yield();
+    }
+    PreparePollSet();
+    links_.WaitUntil(poll_set_, Time::zero());
+  }
+
   void WaitForEvents() {
+    if (is_periodic_) return WaitForNextPeriod();
     const Time node_deadline = node_.GetNextDeadline();
     const Time start = ReadClock();
     if (idle_action_ != IdleAction::kSleep) sched_yield();
@@ -158,6 +171,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   BatchingPolicy batching_;
   PollingPolicy polling_;
   bool has_client_backlog_ = false;
+  bool is_periodic_ = false;
   Time poll_time_{};
   Time next_round_time_{};
   IdleAction idle_action_ = IdleAction::kSleep;
