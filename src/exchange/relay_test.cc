@@ -29,8 +29,12 @@ class RelayTest : public testing::Test, public RelayListener {
         relay.HandleRecords(port, {&record, 1});
       };
     }
+    StartToken(nodes);
+  }
+
+  void StartToken(std::span<const RouteNode> route_nodes) {
     Bytes route;
-    EncodeRoute(nodes, std::vector<ExpertId>{7, 8, 9}, std::vector<float>{1, 1, 1}, route);
+    EncodeRoute(route_nodes, std::vector<ExpertId>{7, 8, 9}, std::vector<float>{1, 1, 1}, route);
     relays[0].StartToken(42, 0, 0, route, Bytes(std::size_t{2} * kHiddenSize));
     network.DeliverFrames();
   }
@@ -82,6 +86,20 @@ TEST_F(RelayTest, RoundsOnceWhenAllSlotsHaveContributed) {
   // 1 + 2^-8 is a tie, which only the exact third term breaks upwards.
   EXPECT_THAT(results, ElementsAre(kOne + 1));
   EXPECT_EQ(open_token_count, 0);
+}
+
+// The handle has space for nine ports, so these routes also need entries at transit machines.
+TEST_F(RelayTest, ReturnsSumAlongTransitMachinesOfAnyCount) {
+  for (const std::size_t lap_count : {0, 1, 2, 7}) {
+    if (lap_count > 0) {
+      std::vector<RouteNode> long_nodes = nodes;
+      long_nodes.insert(long_nodes.begin() + 1, 5 * lap_count, {1, 0});
+      StartToken(long_nodes);
+    }
+    for (unsigned slot = 0; slot < 3; ++slot) AddTerm(slot, slot == 1 ? kOne : 0);
+    EXPECT_THAT(std::exchange(results, {}), ElementsAre(kOne));
+    EXPECT_EQ(open_token_count, 0);
+  }
 }
 
 TEST_F(RelayTest, RejectsSecondContributionForSlot) {

@@ -1,4 +1,6 @@
 // The methods of Transport that turn queued records into frames, and frames into records.
+#include <numeric>
+
 #include "base/hash.h"
 #include "transport/transport.h"
 
@@ -22,9 +24,9 @@ class FrameBuilder {
     header_ = AddBytes(ViewAsBytes(FrameHeader{}));
   }
   [[nodiscard]] std::size_t GetSize() const { return size_; }
-  // A record has up to two prefixes and a part in each chunk that it touches.
-  [[nodiscard]] bool HasSpaceForRecord() const {
-    return bytes_.parts.size() + kMaxRecordBytes / ByteQueue::kChunkBytes + 4 <=
+  // A run has up to two prefixes and a part in each chunk that it touches.
+  [[nodiscard]] bool HasSpaceForRun() const {
+    return bytes_.parts.size() + kMaxFrameBytes / ByteQueue::kChunkBytes + 4 <=
            Frame::kMaxPartCount;
   }
   void AddStepTag(const StepTag& tag) {
@@ -32,22 +34,26 @@ class FrameBuilder {
     AddBytes(ViewAsBytes(record));
     checksum_.AddRecordHash(HashBytes(ViewAsBytes(record)));
   }
-  void AddFrontRecord(LinkQueue& queue) {
-    size_ += queue.GetFrontSize();
-    checksum_.AddRecordHash(queue.Pop(bytes_));
+  RecordRun AddRun(LinkQueue& queue, std::size_t budget_bytes) {
+    const std::size_t queued_bytes = queue.GetByteCount();
+    const RecordRun run = queue.PopRun(budget_bytes, bytes_, checksum_);
+    size_ += queued_bytes - queue.GetByteCount();
+    return run;
   }
   // Adds one record that consists of `prefix` and the front record.
-  void AddWrappedRecord(Bytes prefix, LinkQueue& queue) {
+  RecordRun AddWrappedRecord(Bytes prefix, LinkQueue& queue) {
     AddBytes(prefix);
     size_ += queue.GetFrontSize();
     ChunkedBytes inner;
-    queue.Pop(inner);
+    FrameChecksum unused_checksum(0);
+    const RecordRun run = queue.PopRun(0, inner, unused_checksum);
     for (std::size_t index = 0; index < inner.parts.size(); ++index) {
       const ByteView part = inner.parts[index];
       bytes_.Append(inner.chunks[index], part);  // A record has one part in each of its chunks.
       prefix.insert(prefix.end(), part.begin(), part.end());
     }
     checksum_.AddRecordHash(HashBytes(prefix));
+    return run;
   }
   [[nodiscard]] Frame Seal(bool has_control_message) {
     StoreUnaligned(
@@ -224,43 +230,38 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
       tagged_stream = record.stream;
       builder.AddStepTag(tagged_stream->tag);
     }
-    if (detour == nullptr) {
-      builder.AddFrontRecord(queue);
-    } else {
-      builder.AddWrappedRecord(MakeDetourPrefix(*detour), queue);
-      if (record.category == ByteCategory::kDispatch) {
-        links_[port].detoured_dispatch_bytes += builder.GetSize() - counted_bytes;
-      }
+    // A detour may become more urgent after any record.
+    const std::size_t run_budget =
+        detours_.empty() ? size_limit - std::min(size_limit, builder.GetSize()) : 0;
+    RecordRun run = detour == nullptr ? builder.AddRun(queue, run_budget)
+                                      : builder.AddWrappedRecord(MakeDetourPrefix(*detour), queue);
+    const std::size_t size = builder.GetSize() - std::exchange(counted_bytes, builder.GetSize());
+    // Headers and prefixes count with the record that follows them.
+    run.GetByteCount(record.category) +=
+        size - std::reduce(run.byte_counts.begin(), run.byte_counts.end());
+    if (detour != nullptr) {
+      links_[port].detoured_dispatch_bytes += run.GetByteCount(ByteCategory::kDispatch);
     }
-    has_control_message |= record.category == ByteCategory::kControl && !record.outlives_epoch;
-    CountSentBytes(port, record, builder.GetSize() - counted_bytes);
-    counted_bytes = builder.GetSize();
-  } while (counted_bytes < size_limit && builder.HasSpaceForRecord());
+    has_control_message |= run.has_epoch_control_record;
+    CountSentBytes(port, record, run);
+  } while (counted_bytes < size_limit && builder.HasSpaceForRun());
   return counted_bytes == 0 ? Frame{} : builder.Seal(has_control_message);
 }
 
-void Transport::CountSentBytes(Port port, const RecordAttributes& record, std::size_t size) {
+void Transport::CountSentBytes(Port port, const RecordAttributes& first_record, RecordRun run) {
   LinkByteCounts& counts = links_[port].counts;
-  switch (record.category) {
-    case ByteCategory::kControl:
-      counts.control_bytes += size;
-      return;
-    case ByteCategory::kStorage:
-      counts.storage_bytes += size;
-      // Backups carry no step tag; they mostly belong to the oldest step.
-      if (record.traffic_class == TrafficClass::kBackup && !streams_.empty()) {
-        streams_.front().loads[port].combine_bytes += size;
-      }
-      return;
-    case ByteCategory::kDispatch:
-      counts.dispatch_bytes += size;
-      ++counts.dispatch_record_count;
-      record.stream->loads[port].dispatch_bytes += size;
-      break;
-    case ByteCategory::kCombine:
-      counts.combine_bytes += size;
-      record.stream->loads[port].combine_bytes += size;
-      break;
+  counts.control_bytes += run.GetByteCount(ByteCategory::kControl);
+  counts.dispatch_bytes += run.GetByteCount(ByteCategory::kDispatch);
+  counts.combine_bytes += run.GetByteCount(ByteCategory::kCombine);
+  counts.storage_bytes += run.GetByteCount(ByteCategory::kStorage);
+  counts.dispatch_record_count += run.dispatch_record_count;
+  if (first_record.stream != nullptr) {
+    StepLinkLoad& load = first_record.stream->loads[port];
+    load.dispatch_bytes += run.GetByteCount(ByteCategory::kDispatch);
+    load.combine_bytes += run.GetByteCount(ByteCategory::kCombine);
+  } else if (first_record.traffic_class == TrafficClass::kBackup && !streams_.empty()) {
+    // Backups carry no step tag; they mostly belong to the oldest step.
+    streams_.front().loads[port].combine_bytes += run.GetByteCount(ByteCategory::kStorage);
   }
 }
 

@@ -2,10 +2,11 @@
 
 #include <array>
 #include <compare>
+#include <forward_list>
 #include <list>
-#include <memory>
 #include <vector>
 
+#include "base/compact_queue.h"
 #include "protocol/link_records.h"
 #include "transport/byte_queue.h"
 #include "transport/frame.h"
@@ -45,6 +46,17 @@ struct RecordAttributes {
   StepStream* stream = nullptr;  // Set for TrafficClass::kStep.
 };
 
+// Consecutive records that have left a queue. They have one traffic class and one stream.
+struct RecordRun {
+  [[nodiscard]] std::size_t& GetByteCount(ByteCategory category) {
+    return byte_counts[static_cast<std::size_t>(category)];
+  }
+
+  std::array<std::size_t, 4> byte_counts{};  // By ByteCategory.
+  std::size_t dispatch_record_count = 0;
+  bool has_epoch_control_record = false;
+};
+
 // The head of a record is the concatenation of the parts.
 using RecordParts = std::initializer_list<ByteView>;
 
@@ -54,6 +66,8 @@ using RecordParts = std::initializer_list<ByteView>;
 // Records of one rank are stored back to back in their wire form, so a hop costs one copy.
 class LinkQueue {
  public:
+  LinkQueue() { order_.reserve(kInlineBucketCount); }
+
   // `payload` must be what GetPayload returns for the record.
   void Push(const RecordAttributes& attributes, RecordParts parts, const HashedBytes& payload);
   // See ByteQueue::Append.
@@ -62,14 +76,15 @@ class LinkQueue {
   // The next four require a queue that is not empty.
   [[nodiscard]] RecordAttributes GetFrontAttributes() const;
   [[nodiscard]] std::size_t GetFrontSize() const {
-    return buckets_[GetFrontIndex()].records->GetFront().size;
+    return order_[GetFrontIndex()]->entries.GetFront().size;
   }
   // Compares the front records of two queues of one machine. Those of two jobs take turns.
   [[nodiscard]] bool IsFrontMoreUrgent(const LinkQueue& other) const;
-  // Moves the front record as ByteQueue::Take does, and returns its HashRecord.
-  std::uint64_t Pop(ChunkedBytes& output);
+  // Moves the front record as ByteQueue::Take does, and then others of its rank while it is their
+  // turn and fewer than `budget_bytes` are moved. Adds their hashes to `checksum`.
+  RecordRun PopRun(std::size_t budget_bytes, ChunkedBytes& output, FrameChecksum& checksum);
 
-  [[nodiscard]] bool IsEmpty() const { return bucket_count_ == 0; }
+  [[nodiscard]] bool IsEmpty() const { return order_.empty(); }
   [[nodiscard]] std::size_t GetByteCount() const { return byte_count_; }
 
   void Clear();
@@ -92,35 +107,36 @@ class LinkQueue {
     bool outlives_epoch;
     bool allows_detour;
   };
-  // The records of one rank, oldest first.
-  struct RankRecords {
-    [[nodiscard]] const Entry& GetFront() const { return entries[front_index]; }
-
-    StepStream* stream = nullptr;
-    std::vector<Entry> entries;
-    std::uint32_t front_index = 0;
-    ByteQueue bytes;
-  };
+  // The records of one rank and stream, oldest first.
   struct Bucket {
     Rank rank;
-    std::unique_ptr<RankRecords> records = std::make_unique<RankRecords>();
+    StepStream* stream = nullptr;
+    CompactQueue<Entry> entries;  // Empty if the bucket is not in use.
+    ByteQueue bytes;
   };
+  // Control, backups and the priorities of one step.
+  static constexpr std::size_t kInlineBucketCount = 7;
 
   [[nodiscard]] std::size_t GetFrontIndex() const;
+  // Returns how many bytes the bucket at `index`, which has the turn, may send before another.
+  [[nodiscard]] std::size_t GetTurnBytes(std::size_t index) const;
   // Returns the index of the first bucket whose rank is not below `rank`.
   [[nodiscard]] std::size_t FindBucket(const Rank& rank) const;
-  [[nodiscard]] RankRecords& OpenBucket(const Rank& rank, StepStream* stream);
+  [[nodiscard]] Bucket& OpenBucket(const RecordAttributes& attributes);
+  [[nodiscard]] Bucket& AllocateBucket();
   void RemoveBucket(std::size_t index);
 
-  // The first `bucket_count_` have records and ascend by rank. The others are kept for reuse.
-  std::vector<Bucket> buckets_;
-  std::size_t bucket_count_ = 0;
+  std::vector<Bucket*> order_;  // The buckets in use, by ascending rank.
   std::size_t byte_count_ = 0;
   std::size_t popped_count_ = 0;
   std::size_t bulk_debt_bytes_ = 0;  // Of other records that go before the next bulk record.
   JobId turn_job_ = 0;               // The first job from this one on has the turn.
   std::size_t turn_bytes_ = 0;       // Sent in this turn.
   bool bypasses_cache_ = false;
+  // Each separate allocation would cost an address translation in each round.
+  std::array<Bucket, kInlineBucketCount> inline_buckets_;
+  std::forward_list<Bucket> extra_buckets_;
+  std::vector<Bucket*> free_extra_buckets_;
 };
 
 }  // namespace hulmesh

@@ -124,7 +124,7 @@ class Transport {
   [[nodiscard]] const Detour* SelectDetour(Port port) const;
   // Returns the bytes that turn the front record of the degraded link into a routed record.
   [[nodiscard]] Bytes MakeDetourPrefix(const Detour& detour) const;
-  void CountSentBytes(Port port, const RecordAttributes& record, std::size_t size);
+  void CountSentBytes(Port port, const RecordAttributes& first_record, RecordRun run);
 
   const ClusterConfig& config_;
   const MachineId machine_;
