@@ -7,7 +7,7 @@
 namespace hulmesh {
 
 // Between a client and its node, and between two nodes. Both ends must have the same.
-inline constexpr std::uint32_t kProtocolVersion = 2;
+inline constexpr std::uint32_t kProtocolVersion = 3;
 inline constexpr std::uint32_t kLinkProtocolVersion = 6;
 
 inline constexpr std::size_t kFrameHeaderBytes = 16;
