@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "topology/placement_file.h"
+#include "topology/redundancy_rule.h"
 #include "topology/topology_builders.h"
 
 namespace hulmesh {
@@ -20,6 +21,17 @@ auto AssignTo(Value ClusterConfig::*member) {
 template <typename Value, typename Parser>
 auto ParseInto(Value ClusterConfig::*member, Parser parse) {
   return [=](ClusterConfig& config, const std::string& text) { config.*member = parse(text); };
+}
+
+bool HaveEqualReplicaCounts(const ClusterConfig& left, const ClusterConfig& right) {
+  const auto list_replicas = [](PlacementRows rows) {
+    for (std::vector<ExpertId>& row : rows) {
+      std::erase(row, kNoExpert);
+      std::ranges::sort(row);
+    }
+    return rows;
+  };
+  return list_replicas(left.placement) == list_replicas(right.placement);
 }
 
 }  // namespace
@@ -74,13 +86,14 @@ ClusterFlags::ClusterFlags(CLI::App& command, DispatchDtype default_dtype)
           "With off, --link-rate is the nominal rate of real links, and nothing limits them",
           ParseInto(&Config::emulates_links, [](auto& text) { return text == "on"; }))
       ->check(CLI::IsMember({"on", "off"}));
+  AddFlag(command, "--min-replicas", defaults.min_replica_count,
+          "Racks, or else hosts, in which each expert has a replica",
+          AssignTo(&Config::min_replica_count))
+      ->check(CLI::Range(1, kMaxMachineCount));
   CLI::Option* replicas =
       command.add_option("--replicas", replica_count_, "Hosts per expert in the default placement")
           ->group(kGroup);
-  flags_.push_back({replicas, [this](Config& config) {
-                      config.placement = MakeDefaultPlacement(config.topology, config.expert_count,
-                                                              replica_count_);
-                    }});
+  flags_.push_back({replicas, [this](Config& config) { SetDefaultPlacement(config); }});
   AddFlag(command, "--placement", string(), "JSON file with a physical_to_logical_map",
           [](Config& config, const string& path) {
             config.placement = LoadPlacementFileFor(path, config.topology, config.layer_count);
@@ -142,12 +155,27 @@ ClusterConfig ClusterFlags::OverrideConfig(ClusterConfig base) const {
   if (config.placement.empty()) {
     const bool keeps_placement = !base.placement.empty() && config.topology == base.topology &&
                                  config.expert_count == base.expert_count;
-    config.placement = keeps_placement ? std::move(base.placement)
-                                       : MakeDefaultPlacement(config.topology, config.expert_count,
-                                                              replica_count_);
+    if (keeps_placement) {
+      config.placement = std::move(base.placement);
+    } else {
+      SetDefaultPlacement(config);
+    }
   }
   ValidateClusterConfig(config);
   return config;
+}
+
+void ClusterFlags::SetDefaultPlacement(ClusterConfig& config) const {
+  // A --min-replicas that exceeds the machines is reported by ValidateClusterConfig.
+  const int replica_count = WasGiven("--replicas")
+                                ? replica_count_
+                                : std::min(config.min_replica_count, config.GetMachineCount());
+  config.placement = MakeDefaultPlacement(config.topology, config.expert_count, replica_count);
+}
+
+void ClusterFlags::FitPlacementToDomains(ClusterConfig& config) const {
+  if (!WasGiven("--placement")) config.placement = SpreadPlacementOverDomains(config);
+  RequireRedundantPlacement(config);
 }
 
 void ClusterFlags::RequireAgreement(const ClusterConfig& existing) const {
@@ -156,6 +184,8 @@ void ClusterFlags::RequireAgreement(const ClusterConfig& existing) const {
     if (flag.option->count() == 0) continue;
     ClusterConfig config = existing;
     flag.apply(config);
+    // The default placement of a new cluster also depends on its hosts at that time.
+    if (flag.option->check_name("--replicas") && HaveEqualReplicaCounts(config, existing)) continue;
     const nlohmann::json actual = ConvertConfigToJson(config);
     for (const auto& [key, value] : expected.items()) {
       if (actual.at(key) == value || !IsFixedSetting(key)) continue;

@@ -26,6 +26,9 @@ class ClusterFlags {
   // Returns `base` with the flags that were given, validated. It gets the default placement if
   // `base` has none, or the flags set --replicas or change the topology or the expert count.
   [[nodiscard]] ClusterConfig OverrideConfig(ClusterConfig base) const;
+  // Spreads a default placement over the failure domains of `config`. Throws InvalidArgument if the
+  // placement then violates --min-replicas.
+  void FitPlacementToDomains(ClusterConfig& config) const;
   // Throws InvalidArgument, naming the flag, if a given flag contradicts a fixed setting.
   void RequireAgreement(const ClusterConfig& existing) const;
 
@@ -39,6 +42,8 @@ class ClusterFlags {
   template <typename Value, typename Apply>
   CLI::Option* AddFlag(CLI::App& command, const std::string& name, Value default_value,
                        const std::string& description, Apply apply);
+
+  void SetDefaultPlacement(ClusterConfig& config) const;
 
   std::vector<Flag> flags_;
   DispatchDtype default_dtype_;

@@ -148,13 +148,11 @@ class Drainer {
   // Installs `rows`, with as few changes as keep experts off `drained`.
   void MoveExperts(PlacementRows rows, const MachineSet& drained) {
     if (!(ListHosts(rows) & drained).IsEmpty()) {
-      const ClusterConfig& config = snapshot_.config;
       const MachineSet hosts = ListUsableHosts() - drained;
       Require<Error>(!hosts.IsEmpty(), "no other machine has a worker");
-      rows =
-          RepairPlacement(config.topology, hosts,
-                          {rows, config.GetMachineCount(), config.expert_count, config.layer_count},
-                          {std::vector<double>(config.expert_count, 1)});
+      ClusterConfig config = snapshot_.config;
+      config.placement = std::move(rows);
+      rows = RepairPlacement(config, hosts, {std::vector<double>(config.expert_count, 1)});
     }
     requests_.ApplyPlacement(rows, limits_);
   }

@@ -8,6 +8,7 @@
 #include "cli/output_files.h"
 #include "cli/place_from_statistics.h"
 #include "cli/workload_flags.h"
+#include "cluster/host_file.h"
 #include "hulmesh/client.h"
 #include "monitor/snapshot.h"
 #include "placer/counts_workload.h"
@@ -51,6 +52,8 @@ class PlaceCommand {
     command.add_option("-o,--output", output_path_, "Writes the placement to this JSON file");
     CLI::Option* const state_directory = command.add_option(
         "--state-dir", state_directory_, "Takes the topology and the model from a running cluster");
+    command.add_option("--host-file", host_file_, "Gives the hosts and racks for --min-replicas")
+        ->excludes(state_directory);
     command
         .add_option("--max-moves", max_move_count_,
                     "Replicas of a layer that may be loaded anew, when placing for a cluster's "
@@ -86,6 +89,10 @@ class PlaceCommand {
     snapshot_ = TakeSnapshot(state_directory_, Timeout(timeout_seconds_));
     Require<Error>(snapshot_.status.has_value(), "the cluster of --state-dir {} does not serve: {}",
                    state_directory_.string(), snapshot_.error);
+    if (WasGiven("--min-replicas")) {
+      snapshot_.config.min_replica_count = command_.get_option("--min-replicas")->as<int>();
+      ValidateClusterConfig(snapshot_.config);
+    }
     return !members.IsSubsetOf(snapshot_.status->members);
   }
 
@@ -100,6 +107,9 @@ class PlaceCommand {
     if (applies_) ApplyRows(rows);
   }
 
+  [[nodiscard]] MachineSet GetUsableMachines() const {
+    return snapshot_.status->members - snapshot_.status->drained;
+  }
   [[nodiscard]] bool WasGiven(const char* name) const { return command_.count(name) > 0; }
   [[nodiscard]] bool HasDemand() const {
     return WasGiven("--trace") || WasGiven("--workload") || WasGiven("--counts");
@@ -130,15 +140,17 @@ class PlaceCommand {
                             (excludes_dead_ || WasGiven("--placement") || !applies_)),
             "give --trace, --workload or --counts; or --state-dir with --placement or "
             "--exclude-dead, and without --slots and --replicas");
-    ValidateOutputOption(command_, "--output", {"--trace", "--counts", "--topology"});
+    ValidateOutputOption(command_, "--output",
+                         {"--trace", "--counts", "--topology", "--host-file"});
   }
 
   [[nodiscard]] PlacementRows SearchRows() {
     const Scenario scenario =
         snapshot_.status ? flags_.MakeScenario(snapshot_.config) : flags_.MakeScenario();
-    const ClusterConfig& config = scenario.config;
+    ClusterConfig config = scenario.config;
+    if (!host_file_.empty()) AssignFailureDomains(LoadHostFile(host_file_), config);
     const MachineSet members =
-        excludes_dead_ ? snapshot_.status->members : MachineSet::MakeFull(config.GetMachineCount());
+        excludes_dead_ ? GetUsableMachines() : MachineSet::MakeFull(config.GetMachineCount());
     const auto* const counts = dynamic_cast<const CountsWorkload*>(scenario.workload.get());
     const std::vector<LayerDemand> demands =
         counts != nullptr ? SynthesizeDemands(counts->GetCounts(), config.top_k, members)
@@ -153,7 +165,7 @@ class PlaceCommand {
       fmt::print("Placed layer {}.\n", layer);
       std::fflush(stdout);
     };
-    return SearchPlacement(config.topology, members, demands, search_options_);
+    return SearchPlacement(config, members, demands, search_options_);
   }
 
   // Returns the used slots of the current placement, as far as `members` have room for them.
@@ -162,7 +174,8 @@ class PlaceCommand {
     const std::vector<ExpertId>& row = config.placement[0];
     const auto used_count = std::ssize(row) - std::ranges::count(row, kNoExpert);
     const auto capacity = std::ssize(row) / config.GetMachineCount() * members.GetCount();
-    return std::max(config.expert_count, static_cast<int>(std::min(used_count, capacity)));
+    return std::max(config.expert_count * config.min_replica_count,
+                    static_cast<int>(std::min(used_count, capacity)));
   }
 
   [[nodiscard]] PlacementRows AdaptExistingRows() const {
@@ -171,15 +184,17 @@ class PlaceCommand {
       config.placement = LoadPlacementFileFor(command_.get_option("--placement")->as<std::string>(),
                                               config.topology, config.layer_count);
     }
-    const Placement placement = config.MakePlacement();
-    if (!excludes_dead_) return config.placement;
+    if (!excludes_dead_) {
+      if (WasGiven("--placement")) RequireRedundantPlacement(config);
+      return config.placement;
+    }
     // The cluster reports the counts of the latest step, which say nothing about other layers.
     std::vector<double> counts(config.expert_count, 1);
     const std::vector<std::uint32_t>& latest_counts = snapshot_.status->expert_counts;
     if (config.layer_count == 1 && latest_counts.size() == counts.size()) {
       std::ranges::transform(latest_counts, counts.begin(), [](double count) { return count + 1; });
     }
-    return RepairPlacement(config.topology, snapshot_.status->members, placement, {counts});
+    return RepairPlacement(config, GetUsableMachines(), {counts});
   }
 
   void ApplyRows(const PlacementRows& rows) const {
@@ -197,6 +212,7 @@ class PlaceCommand {
   WorkloadFlags flags_;
   std::filesystem::path output_path_;
   std::filesystem::path state_directory_;
+  std::filesystem::path host_file_;
   std::uint32_t first_step_ = 0;
   std::optional<int> slot_count_;
   int max_move_count_ = INT_MAX;

@@ -33,7 +33,7 @@ PlacementRows PlaceFromStatistics(const std::filesystem::path& state_directory,
   const ClusterConfig& config = snapshot.config;
   const ClusterStatus& status = snapshot.status.value();
   const int machine_count = config.GetMachineCount();
-  ValidateSlotCount("--slots", options.slot_count, config.expert_count, machine_count);
+  ValidateSlotCount("--slots", options.slot_count, config);
   internal::ClusterRequests requests{StateDirectory(state_directory)};
   std::vector<DemandStatistics> statistics;
   statistics.reserve(config.layer_count);
@@ -44,10 +44,10 @@ PlacementRows PlaceFromStatistics(const std::filesystem::path& state_directory,
       std::ranges::any_of(statistics, [](const auto& layer) { return layer.token_count > 0; }),
       "the cluster has served no tokens since it started; give --trace, --workload or --counts");
 
-  HostConstraints constraints{status.members - status.drained, std::vector<int>(machine_count),
-                              options.slot_count, options.max_move_count};
-  for (const MachineId machine : constraints.available_hosts.ToVector())
-    constraints.slot_limits[machine] = INT_MAX;
+  const MachineSet hosts = status.members - status.drained;
+  HostConstraints constraints{hosts, std::vector<int>(machine_count), options.slot_count,
+                              RedundancyRule(config, hosts), options.max_move_count};
+  for (const MachineId machine : hosts.ToVector()) constraints.slot_limits[machine] = INT_MAX;
   const MachineGraph graph(config.topology, status.members);
   const Placement placement = config.MakePlacement();
   std::vector<HostLists> layers(config.layer_count);

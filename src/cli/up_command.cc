@@ -28,15 +28,20 @@ struct UpArguments {
   bool only_prepares = false;
 };
 
-ClusterConfig ResolveConfig(const StateDirectory& state_directory, const ClusterFlags& flags) {
+ClusterConfig ResolveConfig(const StateDirectory& state_directory, const ClusterFlags& flags,
+                            const std::vector<HostEntry>& hosts) {
   if (!std::filesystem::exists(state_directory.GetConfigPath())) {
     ClusterConfig config = flags.MakeConfig();
+    AssignFailureDomains(hosts, config);
+    flags.FitPlacementToDomains(config);
     TuneStaticWeights(config);
     return config;
   }
   const ClusterConfig existing = LoadClusterConfig(state_directory);
   flags.RequireAgreement(existing);
   ClusterConfig config = flags.OverrideConfig(existing);
+  config.placement = existing.placement;
+  AssignFailureDomains(hosts, config);
   if (config.policy != existing.policy) {
     config.static_link_prices.clear();
     TuneStaticWeights(config);
@@ -47,16 +52,15 @@ ClusterConfig ResolveConfig(const StateDirectory& state_directory, const Cluster
 int RunUp(const UpArguments& arguments) {
   const Time start = ReadClock();
   const StateDirectory state_directory(arguments.state_directory);
-  ClusterConfig config = ResolveConfig(state_directory, arguments.cluster_flags);
+  const std::vector<HostEntry> hosts =
+      arguments.host_file.empty() ? std::vector<HostEntry>() : LoadHostFile(arguments.host_file);
+  const ClusterConfig config = ResolveConfig(state_directory, arguments.cluster_flags, hosts);
   LaunchOptions options{.client_group = arguments.client_group,
                         .credentials_directory = arguments.credentials_directory,
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
   if (arguments.skips_wait) options.last_stage = LaunchStage::kSpawned;
   if (arguments.only_prepares) options.last_stage = LaunchStage::kPrepared;
-  if (!arguments.host_file.empty()) {
-    const std::vector<HostEntry> hosts = LoadHostFile(arguments.host_file);
-    if (hosts.size() > 1) config.host_indexes = AssignMachines(hosts, config.topology);
-    config.rack_indexes = AssignRacks(hosts, config.host_indexes);
+  if (!hosts.empty()) {
     options.deployment = MakeDeployment(hosts, config, arguments.host_name, arguments.base_port);
   }
   if (!arguments.wiring_file.empty()) {

@@ -97,7 +97,8 @@ ClusterConfig WorkloadFlags::MakeNamedConfig() const {
   ClusterConfig config = cluster_flags_.OverrideConfig({.topology = MakeTorus(defaults.shape),
                                                         .layer_count = defaults.layer_count,
                                                         .dispatch_dtype = DispatchDtype::kFp8});
-  if (!cluster_flags_.WasGiven("--placement") && !cluster_flags_.WasGiven("--replicas")) {
+  if (!cluster_flags_.WasGiven("--placement") && !cluster_flags_.WasGiven("--replicas") &&
+      config.min_replica_count == 1) {
     config.placement = MakeWorkloadPlacement(spec_, config);
   }
   return config;

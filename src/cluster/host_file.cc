@@ -205,6 +205,13 @@ std::vector<std::uint16_t> AssignRacks(const std::vector<HostEntry>& hosts,
   return rack_indexes;
 }
 
+void AssignFailureDomains(const std::vector<HostEntry>& hosts, ClusterConfig& config) {
+  if (hosts.empty()) return;
+  if (hosts.size() > 1) config.host_indexes = AssignMachines(hosts, config.topology);
+  config.rack_indexes = AssignRacks(hosts, config.host_indexes);
+  ValidateClusterConfig(config);
+}
+
 std::vector<std::string> ListHostIps(const std::vector<HostEntry>& hosts) {
   std::vector<std::string> ips;
   for (const HostEntry& host : hosts) ips.push_back(host.ip);

@@ -42,6 +42,9 @@ struct HostEntry {
 [[nodiscard]] std::vector<std::uint16_t> AssignRacks(const std::vector<HostEntry>& hosts,
                                                      std::span<const std::uint16_t> host_indexes);
 
+// Sets both in `config`, unless `hosts` is empty.
+void AssignFailureDomains(const std::vector<HostEntry>& hosts, ClusterConfig& config);
+
 [[nodiscard]] std::vector<std::string> ListHostIps(const std::vector<HostEntry>& hosts);
 
 // The etcd members go to the hosts marked `etcd` in turn. Without marks, they go to three hosts

@@ -36,7 +36,7 @@ std::vector<int> CountHostedExperts(const HostLists& hosts, int machine_count) {
 }
 
 HostLists PlanNextChange(const HostLists& current, const HostLists& target,
-                         std::span<const int> limits) {
+                         std::span<const int> limits, const RedundancyRule& rule) {
   std::vector<int> used_counts = CountHostedExperts(current, static_cast<int>(limits.size()));
   std::vector<bool> needs_slot(limits.size());
   HostLists next = current;
@@ -47,13 +47,13 @@ HostLists PlanNextChange(const HostLists& current, const HostLists& target,
         continue;
       }
       ++used_counts[host];
-      next[expert].insert(std::ranges::lower_bound(next[expert], host), host);
+      ReplaceHost(next[expert], kNoMachine, host);
     }
   }
   for (std::size_t expert = 0; expert < next.size(); ++expert) {
     const bool has_all_targets = std::ranges::includes(next[expert], target[expert]);
     for (const MachineId host : SubtractHosts(current[expert], target[expert])) {
-      if (next[expert].size() > 1 && (has_all_targets || needs_slot[host]))
+      if (has_all_targets || (needs_slot[host] && rule.PermitsChange(next[expert], host)))
         std::erase(next[expert], host);
     }
   }

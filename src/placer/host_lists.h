@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "topology/placement.h"
+#include "topology/redundancy_rule.h"
 
 // Operations on the hosts of one layer's experts. Each expert's list is ascending.
 namespace hulmesh {
@@ -32,8 +32,10 @@ template <typename GetLinkCount>
 
 // Returns the hosts that are closest to `target` and can follow `current` in one change, in which a
 // machine holds its old and its new experts together in at most its entry of `limits` slots. A full
-// machine first drops a replica that has another host. Returns `current` if no change is possible.
+// machine first drops a replica that `rule` does not need. Returns `current` if no change is
+// possible.
 [[nodiscard]] HostLists PlanNextChange(const HostLists& current, const HostLists& target,
-                                       std::span<const int> limits);
+                                       std::span<const int> limits,
+                                       const RedundancyRule& rule = {});
 
 }  // namespace hulmesh

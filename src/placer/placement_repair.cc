@@ -1,18 +1,20 @@
 #include "placer/placement_repair.h"
 
 #include <algorithm>
-#include <climits>
-#include <limits>
+#include <numeric>
 
 #include "placer/port_load_model.h"
 
 namespace hulmesh {
 namespace {
 
-class RowRepair {
+// The least loaded machines for which the port penalty of a new replica is computed.
+constexpr std::size_t kComparedMachineCount = 8;
+
+class LayerRepair {
  public:
-  RowRepair(const MachineGraph& graph, HostLists live_hosts, const std::vector<double>& counts,
-            std::span<const int> limits)
+  LayerRepair(const MachineGraph& graph, HostLists live_hosts, const std::vector<double>& counts,
+              RepairLimits& limits)
       : graph_(graph),
         limits_(limits),
         counts_(counts),
@@ -24,69 +26,94 @@ class RowRepair {
     }
   }
 
-  [[nodiscard]] const HostLists& GetHosts() const { return hosts_; }
-
-  // Increases `slots_per_machine` if necessary. An expert that fits nowhere gets no host.
-  void PlaceLostExperts(int& slots_per_machine) {
-    std::vector<std::size_t> lost_experts;
-    for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
-      if (hosts_[expert].empty()) lost_experts.push_back(expert);
-    }
-    std::ranges::stable_sort(lost_experts, {},
-                             [&](std::size_t expert) { return -counts_[expert]; });
-    for (const std::size_t expert : lost_experts) {
-      const auto has_empty_slot = [&](MachineId machine) {
-        return used_slot_counts_[machine] < std::min(slots_per_machine, limits_[machine]);
-      };
-      const auto is_below_limit = [&](MachineId machine) {
-        return used_slot_counts_[machine] < limits_[machine];
-      };
-      while (std::ranges::none_of(graph_.GetMembers(), has_empty_slot)) {
-        if (TryRemoveReplica(slots_per_machine)) continue;
-        if (std::ranges::none_of(graph_.GetMembers(), is_below_limit)) return;
-        ++slots_per_machine;
+  // Every expert gets its first host before any gets its second.
+  HostLists AddMissingReplicas() {
+    std::vector<std::size_t> experts(hosts_.size());
+    std::iota(experts.begin(), experts.end(), 0);
+    std::ranges::stable_sort(experts, {}, [&](std::size_t expert) { return -counts_[expert]; });
+    for (int count = 1; count <= limits_.redundancy.GetRequiredCount(); ++count) {
+      for (const std::size_t expert : experts) {
+        if (limits_.redundancy.CountDomains(hosts_[expert]) < count) AddReplica(expert);
       }
-      const MachineId host = std::ranges::min(graph_.GetMembers(), {}, [&](MachineId machine) {
-        if (!has_empty_slot(machine)) return std::numeric_limits<double>::infinity();
-        PortLoadModel trial = ports_;
-        trial.AddLoad(machine, counts_[expert]);
-        return trial.ComputePenalty();
-      });
-      hosts_[expert] = {host};
-      ++used_slot_counts_[host];
-      ports_.AddLoad(host, counts_[expert]);
     }
+    return std::move(hosts_);
   }
 
  private:
-  // Frees a slot by removing a replica of the expert whose other replicas then have the least load.
-  bool TryRemoveReplica(int slots_per_machine) {
-    const auto frees_slot = [&](MachineId machine) {
-      return used_slot_counts_[machine] <= std::min(slots_per_machine, limits_[machine]);
-    };
-    std::vector<std::pair<double, std::size_t>> candidates;
-    for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
-      const double remaining_count = static_cast<double>(hosts_[expert].size()) - 1;
-      if (remaining_count > 0 && std::ranges::any_of(hosts_[expert], frees_slot)) {
-        candidates.emplace_back(counts_[expert] / remaining_count, expert);
-      }
-    }
-    if (candidates.empty()) return false;
-    const std::size_t expert = std::ranges::min(candidates).second;
-    std::vector<MachineId>& hosts = hosts_[expert];
-    const std::vector<double> prices = ports_.ComputePrices();
-    const MachineId host = std::ranges::min(hosts, {}, [&](MachineId machine) {
-      return std::pair(!frees_slot(machine), prices[machine]);
+  [[nodiscard]] int CountEmptySlots(MachineId machine) const {
+    return std::min(limits_.slots_per_machine, limits_.slot_limits[machine]) -
+           used_slot_counts_[machine];
+  }
+
+  // Gives `expert` a host in a new domain, if there is room.
+  void AddReplica(std::size_t expert) {
+    std::vector<MachineId> machines = graph_.GetMembers();
+    std::erase_if(machines, [&](MachineId machine) {
+      return limits_.redundancy.CountInDomain(hosts_[expert], machine) > 0;
     });
-    ports_.SpreadLoad(hosts, -counts_[expert]);
-    std::erase(hosts, host);
-    --used_slot_counts_[host];
-    ports_.SpreadLoad(hosts, counts_[expert]);
+    if (!MakeEmptySlot(machines, hosts_[expert].empty())) return;
+    if (std::reduce(used_slot_counts_.begin(), used_slot_counts_.end()) >= limits_.slot_count)
+      TryRemoveReplica(limits_.redundancy, MachineSet(graph_.GetMembers()));
+
+    std::erase_if(machines, [&](MachineId machine) { return CountEmptySlots(machine) <= 0; });
+    const std::size_t count = std::min(kComparedMachineCount, machines.size());
+    std::ranges::partial_sort(
+        machines, machines.begin() + static_cast<std::ptrdiff_t>(count), {},
+        [&](MachineId machine) { return std::pair(ports_.GetUtilization(machine), machine); });
+    const double load = counts_[expert] / static_cast<double>(hosts_[expert].size() + 1);
+    const MachineId host =
+        std::ranges::min(std::span(machines).first(count), {}, [&](MachineId machine) {
+          PortLoadModel trial = ports_;
+          trial.AddLoad(machine, load);
+          return trial.ComputePenalty();
+        });
+    ChangeHost(expert, kNoMachine, host);
+  }
+
+  // Returns whether one of `machines` has an empty slot. As the last resort, an expert without any
+  // host takes a replica that the redundancy of another needs.
+  bool MakeEmptySlot(const std::vector<MachineId>& machines, bool is_first_host) {
+    const auto has_empty_slot = [&](MachineId machine) { return CountEmptySlots(machine) > 0; };
+    const auto is_below_limit = [&](MachineId machine) {
+      return used_slot_counts_[machine] < limits_.slot_limits[machine];
+    };
+    while (std::ranges::none_of(machines, has_empty_slot)) {
+      if (TryRemoveReplica(limits_.redundancy, MachineSet(machines))) continue;
+      if (std::ranges::none_of(machines, is_below_limit))
+        return is_first_host && TryRemoveReplica(RedundancyRule(), MachineSet(machines));
+      ++limits_.slots_per_machine;
+    }
     return true;
   }
 
+  // Frees a slot of `machines` by removing a replica of the expert whose other replicas then have
+  // the least load.
+  bool TryRemoveReplica(const RedundancyRule& rule, const MachineSet& machines) {
+    std::optional<std::tuple<double, double, std::size_t, MachineId>> best;
+    for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
+      const std::vector<MachineId>& hosts = hosts_[expert];
+      for (const MachineId host : hosts) {
+        if (!machines.Contains(host) || CountEmptySlots(host) < 0) continue;
+        if (!rule.PermitsChange(hosts, host)) continue;
+        const std::tuple candidate(counts_[expert] / static_cast<double>(hosts.size() - 1),
+                                   ports_.GetUtilization(host), expert, host);
+        best = std::min(best.value_or(candidate), candidate);
+      }
+    }
+    if (best) ChangeHost(std::get<std::size_t>(*best), std::get<MachineId>(*best), kNoMachine);
+    return best.has_value();
+  }
+
+  void ChangeHost(std::size_t expert, MachineId removed, MachineId added) {
+    ports_.SpreadLoad(hosts_[expert], -counts_[expert]);
+    ReplaceHost(hosts_[expert], removed, added);
+    ports_.SpreadLoad(hosts_[expert], counts_[expert]);
+    if (removed != kNoMachine) --used_slot_counts_[removed];
+    if (added != kNoMachine) ++used_slot_counts_[added];
+  }
+
   const MachineGraph& graph_;
-  std::span<const int> limits_;
+  RepairLimits& limits_;
   const std::vector<double>& counts_;
   PortLoadModel ports_;
   HostLists hosts_;
@@ -96,30 +123,28 @@ class RowRepair {
 }  // namespace
 
 HostLists RepairHosts(const MachineGraph& graph, HostLists live_hosts,
-                      const std::vector<double>& counts, std::span<const int> limits,
-                      int& slots_per_machine) {
-  RowRepair repair(graph, std::move(live_hosts), counts, limits);
-  repair.PlaceLostExperts(slots_per_machine);
-  return repair.GetHosts();
+                      const std::vector<double>& counts, RepairLimits& limits) {
+  return LayerRepair(graph, std::move(live_hosts), counts, limits).AddMissingReplicas();
 }
 
-PlacementRows RepairPlacement(const Topology& topology, const MachineSet& members,
-                              const Placement& placement, const ExpertCounts& counts) {
-  const MachineGraph graph(topology, members);
-  const int machine_count = topology.GetMachineCount();
-  int slots_per_machine = 0;
-  for (const std::vector<ExpertId>& row : placement.GetRows()) {
-    slots_per_machine = std::max(slots_per_machine, static_cast<int>(row.size()) / machine_count);
+PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& members,
+                              const ExpertCounts& counts) {
+  const MachineGraph graph(config.topology, members);
+  const int machine_count = config.GetMachineCount();
+  const Placement placement = config.MakePlacement();
+  RepairLimits limits{RedundancyRule(config, members), std::vector<int>(machine_count, INT_MAX)};
+  for (const std::vector<ExpertId>& row : config.placement) {
+    limits.slots_per_machine =
+        std::max(limits.slots_per_machine, static_cast<int>(row.size()) / machine_count);
   }
   std::vector<HostLists> layers;
-  for (int layer = 0; layer < std::ssize(placement.GetRows()); ++layer) {
+  for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
     layers.push_back(RepairHosts(graph, placement.ListLiveHosts(layer, members),
-                                 counts[layer % counts.size()],
-                                 std::vector<int>(machine_count, INT_MAX), slots_per_machine));
+                                 counts[layer % counts.size()], limits));
   }
   PlacementRows rows(layers.size());
   std::ranges::transform(layers, rows.begin(), [&](const HostLists& hosts) {
-    return MakePlacementRow(hosts, machine_count, slots_per_machine);
+    return MakePlacementRow(hosts, machine_count, limits.slots_per_machine);
   });
   return rows;
 }

@@ -1,23 +1,32 @@
 #pragma once
 
+#include <climits>
+
 #include "base/machine_set.h"
 #include "placer/layer_demand.h"
 #include "placer/machine_graph.h"
-#include "topology/placement.h"
+#include "topology/redundancy_rule.h"
 
 namespace hulmesh {
 
-// Returns `placement` without the machines that are not `members`. Moves as few weights as
-// possible: only an expert that lost all hosts gets a new one, where it adds least to the port
-// loads. It takes an empty slot, or else that of a redundant replica; if there is neither, every
-// machine gets one more slot. `counts` has one row, or one per row of the placement.
-[[nodiscard]] PlacementRows RepairPlacement(const Topology& topology, const MachineSet& members,
-                                            const Placement& placement, const ExpertCounts& counts);
+// Returns `config.placement` without the machines that are not `members`. Moves as few weights as
+// possible: only an expert that has lost all hosts, or violates --min-replicas, gets a new one,
+// where it adds least to the port loads. It takes an empty slot, or else that of a redundant
+// replica; if there is neither, every machine gets one more slot. `counts` has one row, or one per
+// row of the placement.
+[[nodiscard]] PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& members,
+                                            const ExpertCounts& counts);
 
-// The same for one layer. A machine gets no further expert once it has its entry of `limits`, so an
-// expert may stay without a host.
+struct RepairLimits {
+  RedundancyRule redundancy;
+  // A machine gets no further expert once it has its entry, so an expert may stay without a host.
+  std::vector<int> slot_limits;
+  int slots_per_machine = 1;  // Grows if necessary.
+  int slot_count = INT_MAX;   // Is exceeded only if no replica is redundant.
+};
+
+// The same for one layer.
 [[nodiscard]] HostLists RepairHosts(const MachineGraph& graph, HostLists live_hosts,
-                                    const std::vector<double>& counts, std::span<const int> limits,
-                                    int& slots_per_machine);
+                                    const std::vector<double>& counts, RepairLimits& limits);
 
 }  // namespace hulmesh

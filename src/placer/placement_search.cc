@@ -23,13 +23,17 @@ namespace {
 constexpr double kFirstTreesPerSlot = 2;
 constexpr double kLastTreesPerSlot = 16;
 constexpr int kMinSampledSlotCount = 256;
-constexpr int kMaxSampledSlotCount = 2048;
+constexpr int kMaxSampledSlotCount = 512;
+// The mean number of replicas that use one tree, for each kMaxSampledSlotCount slots.
+constexpr double kUsesPerTree = 64;
+// A sweep divides the experts into random groups of about this many replicas, and exchanges slots
+// only within a group. So its time and its tables grow no faster than the number of slots.
+constexpr int kGroupSlotCount = 1024;
 // The moves of one slot for which the port penalty is computed exactly.
 constexpr std::size_t kExactMoveCount = 8;
 
-// A refinement starts with less noise than a new search, which would move everything. The cost of a
-// move falls by this factor during it, so that a limited number of moves goes to the best ones.
-constexpr double kFirstRefinementProgress = 0.3;
+// The cost of a move falls by this factor during a refinement, so that a limited number of moves
+// goes to the best ones.
 constexpr double kMoveCostDecrease = 4;
 constexpr double kLimitedMoveCostDecrease = 100;
 
@@ -39,64 +43,61 @@ class LayerSearch {
  public:
   // Starts from `hosts`, and counts a move for each replica that is not among `original_hosts`.
   LayerSearch(const MachineGraph& graph, const LayerDemand& demand, HostLists hosts,
-              const HostLists& original_hosts, std::span<const int> capacities, Random& random)
+              const HostLists& original_hosts, const SlotBudget& budget, Random& random)
       : graph_(graph),
         pick_rates_(demand.pick_rates),
         original_hosts_(original_hosts),
+        budget_(budget),
         random_(random),
         sampler_(graph, demand, random),
         hosts_(std::move(hosts)),
-        is_stale_(pick_rates_.size()),
+        used_counts_(CountHostedExperts(hosts_, graph.GetMachineCount())),
+        experts_(hosts_.size()),
         slot_count_(CountReplicas(hosts_)),
-        move_count_(CountMoves(original_hosts, hosts_)) {
-    std::vector<std::vector<ExpertId>> hosted_experts(graph.GetMachineCount());
-    for (ExpertId expert = 0; expert < std::ssize(hosts_); ++expert) {
-      for (const MachineId host : hosts_[expert]) hosted_experts[host].push_back(expert);
-    }
-    for (const MachineId machine : graph.GetMembers()) {
-      if (capacities[machine] == 0) continue;
-      std::vector<ExpertId>& experts = hosted_experts[machine];
-      experts.resize(std::max<std::size_t>(experts.size(), capacities[machine]), kNoExpert);
-      for (const ExpertId expert : experts)
-        slots_.push_back({.machine = machine, .expert = expert});
-    }
-  }
+        move_count_(CountMoves(original_hosts, hosts_)) {}
 
   [[nodiscard]] const HostLists& GetHosts() const { return hosts_; }
-  // A move must then shorten the mean tree by `relative_cost` of its length, or be worth as much.
-  void LimitMoves(int max_move_count, double relative_cost) {
-    max_move_count_ = max_move_count;
-    relative_move_cost_ = relative_cost;
-  }
 
-  // Samples the costs of all moves, then applies improving ones, at most one per expert.
-  // `progress` is in (0, 1].
-  void RunSweep(double progress) {
-    const double tree_count = std::clamp(slot_count_, kMinSampledSlotCount, kMaxSampledSlotCount) *
+  // Samples the costs of all moves, then applies improving ones, at most one per expert. `progress`
+  // is in (0, 1]. A move must shorten the mean tree by `relative_move_cost` of its length, or be
+  // worth as much.
+  void RunSweep(double progress, double relative_move_cost) {
+    const int sampled_slot_count = std::min(slot_count_, kMaxSampledSlotCount);
+    const double tree_count = std::max(sampled_slot_count, kMinSampledSlotCount) *
                               kFirstTreesPerSlot *
                               std::pow(kLastTreesPerSlot / kFirstTreesPerSlot, progress);
-    sampler_.EstimateMoveCosts(hosts_, static_cast<std::size_t>(tree_count), costs_);
-    std::ranges::fill(is_stale_, 0);
-    RefreshPortCosts();
-    RefreshSlots();
-    for (const int index : DrawPermutation(static_cast<int>(slots_.size()), random_)) {
-      Slot& slot = slots_[index];
-      if (slot.expert == kNoExpert || is_stale_[slot.expert] != 0) continue;
-      moves_.clear();
-      ListSwaps(slot);
-      ListReplacements(slot);
-      ApplyBestMove(slot);
+    const std::vector<int> order = DrawPermutation(static_cast<int>(hosts_.size()), random_);
+    const double tree_length =
+        std::max(1.0, sampler_.SampleTrees(hosts_, order, static_cast<std::size_t>(tree_count),
+                                           kUsesPerTree / sampled_slot_count));
+    ports_.emplace(MakePortLoadModel(graph_, hosts_, pick_rates_, tree_length));
+    move_cost_ = relative_move_cost * tree_length;
+    port_weight_ =
+        tree_length / static_cast<double>(PortLoadModel::kExponent * graph_.GetMembers().size());
+    const std::size_t group_count =
+        std::min<std::size_t>(order.size(), (slot_count_ + kGroupSlotCount - 1) / kGroupSlotCount);
+    for (std::size_t group = 0; group < group_count; ++group) {
+      const std::size_t first = group * order.size() / group_count;
+      ImproveGroup(
+          std::span(order).subspan(first, (group + 1) * order.size() / group_count - first));
     }
   }
 
  private:
+  // Valid for the experts of the current group.
+  struct Expert {
+    std::size_t position = 0;  // In the group.
+    double mean_host_price = 0;
+    bool is_stale = false;  // Its hosts have changed since its costs were estimated.
+  };
+
   struct Slot {
     MachineId machine = 0;
     ExpertId expert = kNoExpert;
     // Valid while the expert is not stale; 0 for an empty slot.
     double load = 0;
     std::size_t replica = 0;
-    double leaving_cost = 0;  // What the sweep's earlier moves add to the cost of leaving.
+    double leaving_cost = 0;  // What the group's earlier moves add to the cost of leaving.
   };
 
   // Puts `expert` into a slot, and the slot's expert into `partner` if that is set.
@@ -108,32 +109,44 @@ class LayerSearch {
     int added_move_count = 0;
   };
 
-  void RefreshPortCosts() {
-    const double tree_length = std::max(1.0, costs_.tree_length);
-    ports_.emplace(MakePortLoadModel(graph_, hosts_, pick_rates_, tree_length));
-    move_cost_ = relative_move_cost_ * tree_length;
-    port_weight_ =
-        tree_length / static_cast<double>(PortLoadModel::kExponent * graph_.GetMembers().size());
-
+  void ImproveGroup(std::span<const int> group) {
+    sampler_.EstimateMoveCosts(group, costs_);
     prices_ = ports_->ComputePrices();
     for (double& price : prices_) price *= port_weight_;
-    mean_host_prices_.assign(hosts_.size(), 0);
-    for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
-      for (const MachineId host : hosts_[expert]) {
-        mean_host_prices_[expert] += prices_[host] / static_cast<double>(hosts_[expert].size());
-      }
+    ListSlots(group);
+    for (const int index : DrawPermutation(static_cast<int>(slots_.size()), random_)) {
+      Slot& slot = slots_[index];
+      if (slot.expert == kNoExpert || experts_[slot.expert].is_stale) continue;
+      moves_.clear();
+      ListSwaps(slot);
+      ListReplacements(slot, group);
+      ApplyBestMove(slot);
     }
   }
 
-  void RefreshSlots() {
-    for (Slot& slot : slots_) {
-      slot = {.machine = slot.machine, .expert = slot.expert};
-      if (slot.expert == kNoExpert) continue;
-      const std::vector<MachineId>& hosts = hosts_[slot.expert];
-      slot.load = pick_rates_[slot.expert] / static_cast<double>(hosts.size());
-      slot.replica = costs_.first_replicas[slot.expert] +
-                     (std::ranges::lower_bound(hosts, slot.machine) - hosts.begin());
+  // Lists the group's slots that may change, and one empty slot of each machine that has any.
+  void ListSlots(std::span<const int> group) {
+    slots_.clear();
+    std::size_t replica = 0;
+    for (std::size_t position = 0; position < group.size(); ++position) {
+      const auto expert = static_cast<ExpertId>(group[position]);
+      const auto host_count = static_cast<double>(hosts_[expert].size());
+      experts_[expert] = {.position = position};
+      for (const MachineId host : hosts_[expert]) {
+        experts_[expert].mean_host_price += prices_[host] / host_count;
+        if (budget_.capacities[host] > 0)
+          slots_.push_back({host, expert, pick_rates_[expert] / host_count, replica});
+        ++replica;
+      }
     }
+    for (const MachineId machine : graph_.GetMembers()) {
+      if (used_counts_[machine] < budget_.capacities[machine]) slots_.push_back({machine});
+    }
+    std::ranges::stable_sort(slots_, {}, &Slot::machine);
+  }
+
+  [[nodiscard]] const std::vector<float>& GetProximityGains(ExpertId expert) const {
+    return costs_.proximity_gains[experts_[expert].position];
   }
 
   [[nodiscard]] bool IsHost(ExpertId expert, MachineId machine) const {
@@ -157,15 +170,25 @@ class LayerSearch {
       move.tree_cost += move_cost_ * move.added_move_count;
       move.estimated_cost += move_cost_ * move.added_move_count;
     }
-    if (move.estimated_cost < 0 && move.added_move_count <= max_move_count_ - move_count_)
+    if (move.estimated_cost < 0 && move.added_move_count <= budget_.max_move_count - move_count_ &&
+        KeepsRedundancy(slot, move)) {
       moves_.push_back(move);
+    }
+  }
+
+  [[nodiscard]] bool KeepsRedundancy(const Slot& slot, const Move& move) const {
+    const RedundancyRule& rule = budget_.redundancy;
+    if (move.partner == nullptr) return rule.PermitsChange(hosts_[slot.expert], slot.machine);
+    return rule.PermitsChange(hosts_[slot.expert], slot.machine, move.partner->machine) &&
+           (move.expert == kNoExpert ||
+            rule.PermitsChange(hosts_[move.expert], move.partner->machine, slot.machine));
   }
 
   // Returns the tree cost of moving the replica of `slot` into `destination`, whose replica leaves.
   [[nodiscard]] double GetMoveCost(const Slot& slot, const Slot& destination) const {
     const double cost = slot.leaving_cost + costs_.moves[slot.replica][destination.machine];
     if (destination.expert == kNoExpert) return cost;
-    return cost + costs_.proximity_gains[slot.expert][destination.replica];
+    return cost + GetProximityGains(slot.expert)[destination.replica];
   }
 
   // Lists the swaps that benefit the slot's own replica; the partner's slot lists the others.
@@ -175,7 +198,7 @@ class LayerSearch {
       const double price_change = prices_[partner.machine] - prices_[slot.machine];
       if (tree_cost + slot.load * price_change >= 0) continue;
       if (partner.expert != kNoExpert) {
-        if (is_stale_[partner.expert] != 0) continue;
+        if (experts_[partner.expert].is_stale) continue;
         tree_cost += GetMoveCost(partner, slot);
       }
       const double cost = tree_cost + (slot.load - partner.load) * price_change;
@@ -187,19 +210,20 @@ class LayerSearch {
   }
 
   // Lists the moves that take a replica from the slot's expert and give one to another.
-  void ListReplacements(const Slot& slot) {
+  void ListReplacements(const Slot& slot, std::span<const int> group) {
     const auto compute_port_cost = [&](ExpertId expert, double new_host_count) {
       return pick_rates_[expert] / new_host_count *
-             (prices_[slot.machine] - mean_host_prices_[expert]);
+             (prices_[slot.machine] - experts_[expert].mean_host_price);
     };
     const auto host_count = static_cast<double>(hosts_[slot.expert].size());
     if (host_count == 1) return;
     const double removal_port_cost = -compute_port_cost(slot.expert, host_count - 1);
-    for (ExpertId expert = 0; expert < std::ssize(hosts_); ++expert) {
-      if (is_stale_[expert] != 0) continue;
+    for (std::size_t position = 0; position < group.size(); ++position) {
+      const auto expert = static_cast<ExpertId>(group[position]);
+      if (experts_[expert].is_stale) continue;
       const double tree_cost = slot.leaving_cost + costs_.removals[slot.replica] +
-                               costs_.additions[expert][slot.machine] +
-                               costs_.proximity_gains[expert][slot.replica];
+                               costs_.additions[position][slot.machine] +
+                               costs_.proximity_gains[position][slot.replica];
       const double cost = tree_cost + removal_port_cost +
                           compute_port_cost(expert, static_cast<double>(hosts_[expert].size() + 1));
       if (cost < 0 && !IsHost(expert, slot.machine)) {
@@ -234,7 +258,7 @@ class LayerSearch {
     if (best_move == nullptr) return;
     ReassignSlot(slot, best_move->expert, best_move->partner);
     move_count_ += best_move->added_move_count;
-    is_stale_[previous_expert] = 1;
+    experts_[previous_expert].is_stale = true;
     RecordArrival(slot);
     if (best_move->partner != nullptr) RecordArrival(*best_move->partner);
   }
@@ -243,11 +267,11 @@ class LayerSearch {
   // the machine that the new expert came from, they would lose one gain and not get the other.
   void RecordArrival(const Slot& slot) {
     if (slot.expert == kNoExpert) return;
-    is_stale_[slot.expert] = 1;
+    experts_[slot.expert].is_stale = true;
     for (Slot& other :
          std::span(std::ranges::lower_bound(slots_, slot.machine, {}, &Slot::machine),
                    std::ranges::upper_bound(slots_, slot.machine, {}, &Slot::machine))) {
-      other.leaving_cost += 2 * costs_.proximity_gains[slot.expert][other.replica];
+      other.leaving_cost += 2 * GetProximityGains(slot.expert)[other.replica];
     }
   }
 
@@ -266,29 +290,29 @@ class LayerSearch {
     const bool keeps_count = removed != kNoMachine && added != kNoMachine;
     const double load = pick_rates_[expert] / (keeps_count ? static_cast<double>(hosts.size()) : 1);
     ports_->SpreadLoad(keeps_count ? std::span(&removed, 1) : hosts, -load);
-    std::erase(hosts, removed);
-    if (added != kNoMachine) hosts.insert(std::ranges::lower_bound(hosts, added), added);
+    ReplaceHost(hosts, removed, added);
+    if (removed != kNoMachine) --used_counts_[removed];
+    if (added != kNoMachine) ++used_counts_[added];
     ports_->SpreadLoad(keeps_count ? std::span(&added, 1) : hosts, load);
   }
 
   const MachineGraph& graph_;
   const std::vector<double>& pick_rates_;
   const HostLists& original_hosts_;
+  const SlotBudget& budget_;
   Random& random_;
   TreeCostSampler sampler_;
-  std::vector<Slot> slots_;
-  HostLists hosts_;  // Each list is ascending.
-  MoveCosts costs_;
-  std::vector<std::uint8_t> is_stale_;  // Per expert: its hosts changed in this sweep.
+  HostLists hosts_;               // Each list is ascending.
+  std::vector<int> used_counts_;  // Per machine.
+  std::vector<Expert> experts_;
+  std::vector<Slot> slots_;  // Of the current group, by machine.
+  MoveCosts costs_;          // Of the current group.
   const int slot_count_;
   int move_count_;
-  int max_move_count_ = INT_MAX;
-  double relative_move_cost_ = 0;
   double move_cost_ = 0;  // In links per token.
   std::optional<PortLoadModel> ports_;
-  double port_weight_ = 0;                // Converts the port penalty to links per token.
-  std::vector<double> prices_;            // Per machine: the cost of one more unit of load.
-  std::vector<double> mean_host_prices_;  // Per expert.
+  double port_weight_ = 0;      // Converts the port penalty to links per token.
+  std::vector<double> prices_;  // Per machine: the cost of one more unit of load.
   std::vector<Move> moves_;
 };
 
@@ -299,41 +323,42 @@ HostLists RefineHosts(const MachineGraph& graph, const LayerDemand& demand,
   Random random(options.seed, RandomStream::kPlacement);
   HostLists hosts =
       AddReplicas(graph, demand.pick_rates, original_hosts, options, /*takes_replicas=*/false);
-  LayerSearch search(graph, demand, std::move(hosts), original_hosts, options.capacities, random);
+  LayerSearch search(graph, demand, std::move(hosts), original_hosts, options, random);
   const double decrease =
       options.max_move_count < options.slot_count ? kLimitedMoveCostDecrease : kMoveCostDecrease;
   for (int sweep = 1; sweep <= options.sweep_count && !options.stop.stop_requested(); ++sweep) {
     const double progress = static_cast<double>(sweep) / options.sweep_count;
-    search.LimitMoves(options.max_move_count,
-                      options.relative_move_cost * std::pow(decrease, 1 - progress));
-    search.RunSweep(std::lerp(kFirstRefinementProgress, 1.0, progress));
+    search.RunSweep(std::lerp(options.first_progress, 1.0, progress),
+                    options.relative_move_cost * std::pow(decrease, 1 - progress));
   }
   return search.GetHosts();
 }
 
-PlacementRows SearchPlacement(const Topology& topology, const MachineSet& members,
+PlacementRows SearchPlacement(const ClusterConfig& config, const MachineSet& members,
                               std::span<const LayerDemand> demands, const SearchOptions& options) {
-  const auto expert_count = std::ssize(demands.front().pick_rates);
-  ValidateSlotCount("--slots", options.slot_count, static_cast<int>(expert_count),
-                    topology.GetMachineCount());
-  const MachineGraph graph(topology, members);
+  ValidateSlotCount("--slots", options.slot_count, config);
+  const MachineGraph graph(config.topology, members);
+  const RedundancyRule rule(config, members);
   PlacementRows rows(demands.size());
   RunInParallel(demands.size(), [&](std::size_t layer) {
     Random random(options.seed, RandomStream::kPlacement, {layer});
-    const std::vector<ExpertId> row = DrawRandomRow(
-        AllocateReplicas(demands[layer].pick_rates, options.slot_count, members.GetCount()),
-        members.GetCount(), random);
+    const std::vector<ExpertId> row =
+        DrawRandomRow(AllocateReplicas(demands[layer].pick_rates, options.slot_count,
+                                       members.GetCount(), rule.GetRequiredCount()),
+                      members.GetCount(), random);
     const std::size_t slots_per_machine = row.size() / members.GetCount();
-    HostLists hosts(expert_count);
+    HostLists hosts(config.expert_count);
     for (std::size_t index = 0; index < row.size(); ++index) {
       if (row[index] != kNoExpert)
         hosts[row[index]].push_back(graph.GetMembers()[index / slots_per_machine]);
     }
-    LayerSearch search(
-        graph, demands[layer], hosts, hosts,
-        std::vector<int>(graph.GetMachineCount(), static_cast<int>(slots_per_machine)), random);
+    SpreadOverDomains(rule, graph.GetMembers(), hosts);
+    const SlotBudget budget{.capacities = std::vector<int>(graph.GetMachineCount(),
+                                                           static_cast<int>(slots_per_machine)),
+                            .redundancy = rule};
+    LayerSearch search(graph, demands[layer], hosts, hosts, budget, random);
     for (int sweep = 1; sweep <= options.sweep_count; ++sweep) {
-      search.RunSweep(static_cast<double>(sweep) / options.sweep_count);
+      search.RunSweep(static_cast<double>(sweep) / options.sweep_count, 0);
     }
     rows[layer] = MakePlacementRow(search.GetHosts(), graph.GetMachineCount(), slots_per_machine);
     if (options.on_layer_placed) options.on_layer_placed(layer);

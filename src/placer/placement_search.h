@@ -20,8 +20,9 @@ struct SearchOptions {
 
 // Returns one row per demand, with hosts among `members` only and as few slots on a machine as
 // `slot_count` allows. Chooses replica counts and positions that make trees small and keep the
-// busiest ports near the mean link load. Deterministic. Throws InvalidArgument.
-[[nodiscard]] PlacementRows SearchPlacement(const Topology& topology, const MachineSet& members,
+// busiest ports near the mean link load, within `config.min_replica_count`. Deterministic. Throws
+// InvalidArgument.
+[[nodiscard]] PlacementRows SearchPlacement(const ClusterConfig& config, const MachineSet& members,
                                             std::span<const LayerDemand> demands,
                                             const SearchOptions& options);
 
@@ -29,6 +30,8 @@ struct RefinementOptions : SlotBudget {
   // What a move must gain, as a share of the predicted step time; journal/rebalancing.md.
   double relative_move_cost = 2e-4;
   int sweep_count = 10;
+  // In [0, 1). An early start has more sampling noise, which reorganizes the whole layer.
+  double first_progress = 0.3;
   std::uint64_t seed = 1;
   std::stop_token stop;
 };

@@ -19,7 +19,8 @@ using testing::ThrowsMessage;
 
 Placement SearchForCounts(const Topology& topology, const MachineSet& members,
                           const std::vector<double>& counts, int slot_count) {
-  return {SearchPlacement(topology, members, SynthesizeDemands({counts}, 2, members),
+  return {SearchPlacement({.topology = topology, .expert_count = static_cast<int>(counts.size())},
+                          members, SynthesizeDemands({counts}, 2, members),
                           {.slot_count = slot_count, .sweep_count = 20}),
           topology.GetMachineCount(), static_cast<int>(counts.size()), 1};
 }
@@ -69,7 +70,8 @@ TEST(PlacementSearchTest, PutsExpertsThatArePickedTogetherOnOneMachine) {
     }
   }
   const auto search = [&] {
-    return SearchPlacement(MakeTorus({3, 3, 3}), MachineSet::MakeFull(27), {&demand, 1},
+    return SearchPlacement({.topology = MakeTorus({3, 3, 3}), .expert_count = kExpertCount},
+                           MachineSet::MakeFull(27), {&demand, 1},
                            {.slot_count = kExpertCount, .sweep_count = 100});
   };
   const PlacementRows rows = search();
@@ -91,15 +93,16 @@ TEST(PlacementSearchTest, PutsExpertsNearTheSourcesThatPickThem) {
     demand.sources.insert(demand.sources.end(), 50, source);
     demand.expert_ids.insert(demand.expert_ids.end(), 50, expected_row.back());
   }
-  EXPECT_THAT(SearchPlacement(MakeTorus({4, 4, 1}), MachineSet::MakeFull(kMachineCount),
-                              {&demand, 1}, {.slot_count = kMachineCount, .sweep_count = 20}),
+  EXPECT_THAT(SearchPlacement({.topology = MakeTorus({4, 4, 1}), .expert_count = kMachineCount},
+                              MachineSet::MakeFull(kMachineCount), {&demand, 1},
+                              {.slot_count = kMachineCount, .sweep_count = 20}),
               ElementsAre(expected_row));
 }
 
 TEST(PlacementSearchTest, PlacesAllExpertsOfLayerWithoutTokens) {
   const LayerDemand demand{.pick_rates = {0, 0, 0}, .top_k = 2};
-  EXPECT_THAT(SearchPlacement(MakeTorus({3, 1, 1}), MachineSet::MakeFull(3), {&demand, 1},
-                              {.slot_count = 3}),
+  EXPECT_THAT(SearchPlacement({.topology = MakeTorus({3, 1, 1}), .expert_count = 3},
+                              MachineSet::MakeFull(3), {&demand, 1}, {.slot_count = 3}),
               ElementsAre(testing::UnorderedElementsAre(0, 1, 2)));
 }
 
@@ -115,9 +118,11 @@ PlacementRows RepairWithoutMachineZero(const PlacementRows& rows,
                                        const std::vector<double>& counts) {
   MachineSet members = MachineSet::MakeFull(4);
   members.Erase(0);
-  const Placement placement(rows, 4, static_cast<int>(counts.size()),
-                            static_cast<int>(rows.size()));
-  return RepairPlacement(MakeTorus({4, 1, 1}), members, placement, {counts});
+  return RepairPlacement({.topology = MakeTorus({4, 1, 1}),
+                          .placement = rows,
+                          .expert_count = static_cast<int>(counts.size()),
+                          .layer_count = static_cast<int>(rows.size())},
+                         members, {counts});
 }
 
 TEST(PlacementRepairTest, PrefersEmptySlotThenRedundantReplicaAndMovesNothingElse) {

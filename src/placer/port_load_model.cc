@@ -60,7 +60,7 @@ void PortLoadModel::SpreadLoad(std::span<const MachineId> machines, double load)
 double PortLoadModel::ComputePenalty() const {
   double penalty = 0;
   for (std::size_t machine = 0; machine < loads_.size(); ++machine) {
-    const double utilization = loads_[machine] * scales_[machine];
+    const double utilization = GetUtilization(machine);
     penalty += RaiseToSeventhPower(utilization) * utilization;
   }
   return penalty;
@@ -69,8 +69,7 @@ double PortLoadModel::ComputePenalty() const {
 std::vector<double> PortLoadModel::ComputePrices() const {
   std::vector<double> prices(loads_.size());
   for (const MachineId target : graph_.GetMembers()) {
-    const double slope =
-        kExponent * RaiseToSeventhPower(loads_[target] * scales_[target]) * scales_[target];
+    const double slope = kExponent * RaiseToSeventhPower(GetUtilization(target)) * scales_[target];
     const std::uint8_t* distances = graph_.GetDistances(target);
     for (std::size_t machine = 0; machine < prices.size(); ++machine) {
       prices[machine] += slope * shares_[distances[machine]];

@@ -24,6 +24,9 @@ class PortLoadModel {
   void AddLoad(MachineId machine, double load);
   // Divides `load` equally among `machines`.
   void SpreadLoad(std::span<const MachineId> machines, double load);
+  [[nodiscard]] double GetUtilization(MachineId machine) const {
+    return loads_[machine] * scales_[machine];
+  }
   [[nodiscard]] double ComputePenalty() const;
   // Returns, per machine, the derivative of the penalty with respect to its load.
   [[nodiscard]] std::vector<double> ComputePrices() const;

@@ -70,6 +70,82 @@ TEST_F(RefinementTest, LeavesAMachineWithoutCapacityAsItIs) {
   EXPECT_GT(CountMoves(hosts_, refined), 0);
 }
 
+// Three hosts, each with a slab of 16 machines. Sources of the first one pick only the first
+// experts, so shorter trees would put all of their replicas there.
+class RedundancyTest : public testing::Test {
+ protected:
+  static constexpr int kMachineCount = 48;
+  static constexpr int kExpertCount = 18;
+
+  RedundancyTest() {
+    for (MachineId machine = 0; machine < kMachineCount; ++machine) {
+      config_.host_indexes.push_back(machine / 16);
+      for (int token = 0; token < 60; ++token) {
+        demand_.sources.push_back(machine);
+        demand_.expert_ids.push_back(static_cast<ExpertId>(machine / 16 * 6 + token % 6));
+      }
+    }
+    config_.placement = MakeDefaultPlacement(config_.topology, kExpertCount, 2);
+    config_.placement = SpreadPlacementOverDomains(config_);
+  }
+
+  [[nodiscard]] int CountViolations(const HostLists& hosts) const {
+    const RedundancyRule rule(config_, members_);
+    return static_cast<int>(std::ranges::count_if(
+        hosts, [&](const auto& expert_hosts) { return !rule.IsSatisfiedBy(expert_hosts); }));
+  }
+  [[nodiscard]] HostLists ListHosts(PlacementRows rows) const {
+    return Placement(std::move(rows), kMachineCount, kExpertCount, 1).ListLiveHosts(0, members_);
+  }
+
+  ClusterConfig config_{
+      .topology = MakeTorus({2, 2, 12}), .expert_count = kExpertCount, .min_replica_count = 2};
+  const MachineSet members_ = MachineSet::MakeFull(kMachineCount);
+  LayerDemand demand_{.pick_rates = std::vector(kExpertCount, 1.0 / kExpertCount), .top_k = 1};
+};
+
+TEST_F(RedundancyTest, SearchKeepsTheDomainsThatShorterTreesWouldGiveUp) {
+  const auto search = [&](const ClusterConfig& config) {
+    return ListHosts(
+        SearchPlacement(config, members_, {&demand_, 1}, {.slot_count = 48, .sweep_count = 20}));
+  };
+  EXPECT_EQ(CountViolations(search(config_)), 0);
+  ClusterConfig unconstrained = config_;
+  unconstrained.min_replica_count = 1;
+  EXPECT_GT(CountViolations(search(unconstrained)), 0);
+}
+
+TEST_F(RedundancyTest, RefinementAndNewPeakKeepTheDomains) {
+  const MachineGraph graph(config_.topology, members_);
+  const RefinementOptions options{{.slot_count = 40,
+                                   .capacities = std::vector<int>(kMachineCount, 1),
+                                   .redundancy = RedundancyRule(config_, members_)}};
+  const HostLists refined = RefineHosts(graph, demand_, ListHosts(config_.placement), options);
+  EXPECT_EQ(CountViolations(refined), 0);
+  demand_.pick_rates[0] = 10;
+  const HostLists replicated = AddReplicas(graph, demand_.pick_rates, refined, options, true);
+  EXPECT_EQ(replicated[0].size(), 6);
+  EXPECT_EQ(CountViolations(replicated), 0);
+}
+
+TEST_F(RedundancyTest, RepairRestoresTheDomainsOfALostHostAndMovesNothingElse) {
+  const MachineSet survivors = MachineSet::MakeFull(32);
+  const HostLists before = config_.MakePlacement().ListLiveHosts(0, survivors);
+  const HostLists repaired =
+      ListHosts(RepairPlacement(config_, survivors, {std::vector<double>(kExpertCount, 1)}));
+  EXPECT_EQ(CountViolations(repaired), 0);
+  EXPECT_EQ(CountMoves(before, repaired), CountViolations(before));
+  EXPECT_GT(CountViolations(before), 0);
+}
+
+TEST(RepairHostsTest, PrefersAFirstHostToAnotherExpertsRedundancy) {
+  const ClusterConfig config{.topology = MakeTorus({2, 1, 1}), .min_replica_count = 2};
+  const MachineSet members = MachineSet::MakeFull(2);
+  RepairLimits limits{RedundancyRule(config, members), {1, 1}};
+  EXPECT_THAT(RepairHosts(MachineGraph(config.topology, members), {{0, 1}, {}}, {1, 1}, limits),
+              testing::UnorderedElementsAre(ElementsAre(0), ElementsAre(1)));
+}
+
 TEST(PlanNextChangeTest, FreesTheSlotOfAFullMachineBeforeItLoads) {
   const HostLists current = {{0, 1}, {2}};
   const HostLists target = {{0}, {1, 2}};
@@ -87,11 +163,10 @@ TEST(PlanNextChangeTest, NeverDropsAnOnlyHost) {
 
 TEST(RepairHostsTest, RespectsTheSlotLimits) {
   const MachineGraph graph(MakeTorus({3, 1, 1}), MachineSet::MakeFull(3));
-  const std::vector<int> limits = {0, 1, 1};
-  int slots_per_machine = 1;
-  EXPECT_THAT(RepairHosts(graph, {{0, 1}, {2}, {}}, {1, 1, 1}, limits, slots_per_machine),
+  RepairLimits limits{.slot_limits = {0, 1, 1}};
+  EXPECT_THAT(RepairHosts(graph, {{0, 1}, {2}, {}}, {1, 1, 1}, limits),
               ElementsAre(ElementsAre(0), ElementsAre(2), ElementsAre(1)));
-  EXPECT_TRUE(RepairHosts(graph, {{1}, {2}, {}}, {1, 1, 1}, limits, slots_per_machine)[2].empty());
+  EXPECT_TRUE(RepairHosts(graph, {{1}, {2}, {}}, {1, 1, 1}, limits)[2].empty());
 }
 
 }  // namespace

@@ -43,7 +43,9 @@ MachineId TakeReplica(const MachineGraph& graph, std::span<const double> pick_ra
     const auto remaining_count = static_cast<double>(hosts[expert].size()) - 1;
     if (remaining_count < 1 || pick_rates[expert] >= least_load * remaining_count) continue;
     std::vector<MachineId> candidates = hosts[expert];
-    std::erase_if(candidates, [&](MachineId host) { return budget.capacities[host] == 0; });
+    std::erase_if(candidates, [&](MachineId host) {
+      return budget.capacities[host] == 0 || !budget.redundancy.PermitsChange(hosts[expert], host);
+    });
     const MachineId farthest = FindFarthestMachine(graph, candidates, hosts[receiver]);
     if (farthest == kNoMachine) continue;
     least_load = pick_rates[expert] / remaining_count;
@@ -58,12 +60,12 @@ MachineId TakeReplica(const MachineGraph& graph, std::span<const double> pick_ra
 
 HostLists AddReplicas(const MachineGraph& graph, std::span<const double> pick_rates,
                       HostLists hosts, const SlotBudget& budget, bool takes_replicas) {
-  const std::vector<int> used_counts = CountHostedExperts(hosts, graph.GetMachineCount());
-  std::vector<MachineId> empty_slots;
-  for (const MachineId machine : graph.GetMembers()) {
-    empty_slots.insert(empty_slots.end(),
-                       std::max(0, budget.capacities[machine] - used_counts[machine]), machine);
-  }
+  std::vector<int> used_counts = CountHostedExperts(hosts, graph.GetMachineCount());
+  const auto is_full = [&](MachineId machine) {
+    return used_counts[machine] >= budget.capacities[machine];
+  };
+  std::vector<MachineId> open_machines = graph.GetMembers();
+  std::erase_if(open_machines, is_full);
   std::priority_queue<std::pair<double, std::size_t>> queue;
   const auto add_candidate = [&](std::size_t expert) {
     queue.emplace(pick_rates[expert] / static_cast<double>(hosts[expert].size()), expert);
@@ -75,15 +77,16 @@ HostLists AddReplicas(const MachineGraph& graph, std::span<const double> pick_ra
     const std::size_t expert = queue.top().second;
     queue.pop();
     MachineId machine =
-        free_count > 0 ? FindFarthestMachine(graph, empty_slots, hosts[expert]) : kNoMachine;
+        free_count > 0 ? FindFarthestMachine(graph, open_machines, hosts[expert]) : kNoMachine;
     if (machine != kNoMachine) {
-      empty_slots.erase(std::ranges::find(empty_slots, machine));
+      ++used_counts[machine];
+      if (is_full(machine)) std::erase(open_machines, machine);
       --free_count;
     } else if (takes_replicas) {
       machine = TakeReplica(graph, pick_rates, budget, expert, hosts);
     }
     if (machine == kNoMachine) continue;
-    hosts[expert].insert(std::ranges::lower_bound(hosts[expert], machine), machine);
+    ReplaceHost(hosts[expert], kNoMachine, machine);
     add_candidate(expert);
     ++move_count;
   }

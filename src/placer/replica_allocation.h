@@ -3,7 +3,7 @@
 #include <climits>
 
 #include "placer/machine_graph.h"
-#include "topology/placement.h"
+#include "topology/redundancy_rule.h"
 
 namespace hulmesh {
 
@@ -13,6 +13,7 @@ struct SlotBudget {
   // Per machine: the slots that may be filled. With 0, the machine keeps its experts.
   std::vector<int> capacities;
   int max_move_count = INT_MAX;  // A move is a replica that a machine must load.
+  RedundancyRule redundancy;
 };
 
 // Gives further replicas to the experts with the most load per replica, each as far from its others

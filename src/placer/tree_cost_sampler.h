@@ -14,16 +14,15 @@
 
 namespace hulmesh {
 
-// How a change of one expert's hosts changes the mean number of links in a token's tree. Replicas
-// are numbered by expert, then in the order of its hosts.
+// How a change of one expert's hosts changes the mean number of links in a token's tree, for the
+// experts of one group. The group's replicas are numbered by expert, then in the order of its
+// hosts.
 struct MoveCosts {
-  double tree_length = 0;                     // The mean before any change.
-  std::vector<std::uint32_t> first_replicas;  // Per expert, and the replica count at the end.
-  std::vector<std::vector<float>> additions;  // Per expert and machine.
+  std::vector<std::vector<float>> additions;  // Per expert of the group and machine.
   std::vector<float> removals;                // Per replica; meaningless for an only replica.
   std::vector<std::vector<float>> moves;      // Per replica and destination machine.
-  // Per expert and replica of another expert: the part of the expert's gain on that replica's
-  // machine that exists only while the replica stays there.
+  // Per expert of the group and replica of another expert: the part of the expert's gain on that
+  // replica's machine that exists only while the replica stays there.
   std::vector<std::vector<float>> proximity_gains;
 };
 
@@ -35,49 +34,56 @@ class TreeCostSampler {
   // The arguments must outlive the sampler.
   TreeCostSampler(const MachineGraph& graph, const LayerDemand& demand, Random& random);
 
-  // Overwrites `costs` with an estimate from `tree_count` new trees.
-  void EstimateMoveCosts(const HostLists& hosts, std::size_t tree_count, MoveCosts& costs);
-  // Returns only MoveCosts::tree_length.
+  // Returns the mean number of links in `tree_count` new trees.
   [[nodiscard]] double EstimateTreeLength(const HostLists& hosts, std::size_t tree_count);
+  // The same, and keeps the trees for EstimateMoveCosts. Each replica uses `sampled_share` of them.
+  // `expert_order` lists each expert once, and `tree_count` is at most 65,536.
+  [[nodiscard]] double SampleTrees(const HostLists& hosts, std::span<const int> expert_order,
+                                   std::size_t tree_count, double sampled_share);
+  // Overwrites `costs`, for the hosts of the latest SampleTrees. `group` is a nonempty range of its
+  // `expert_order`.
+  void EstimateMoveCosts(std::span<const int> group, MoveCosts& costs);
 
  private:
-  struct Tree {
-    std::uint8_t* detours = nullptr;  // Per machine.
-    // The replicas that are the only reason for the tree to visit their machines.
-    std::uint32_t* sole_replicas = nullptr;
-    std::uint8_t sole_replica_count = 0;
-    std::uint8_t max_detour = 0;
-  };
-
   struct Expert {
     std::vector<MachineId> hosts;
+    std::uint32_t first_replica = 0;           // Replicas are numbered in `expert_order`.
     std::vector<std::uint8_t> host_distances;  // Per machine.
     std::vector<std::uint16_t> nearest_hosts;  // Per machine: an index into `hosts`.
-    std::vector<std::uint32_t> tree_indexes;   // Its samples, with repeats.
+    std::vector<std::uint16_t> tree_indexes;   // Its samples, with repeats.
   };
 
-  // Returns MoveCosts::first_replicas.
-  std::vector<std::uint32_t> UpdateHosts(const HostLists& hosts);
+  void UpdateHosts(const HostLists& hosts);
   void ResizeTrees(std::size_t tree_count);
-  void SetHosts(Expert& expert, std::span<const MachineId> hosts) const;
-  // Fills `trees_` and the experts' samples. Returns the mean length of a whole token's tree.
-  double SampleTrees(std::span<const std::uint32_t> first_replicas);
-  // Builds a nearest-first spanning tree of `source` and one host of each of `experts`. Returns
-  // its length.
-  int BuildSpanningTree(MachineId source, std::span<const ExpertId> experts,
-                        std::span<const std::uint32_t> first_replicas, Tree& tree);
-  void EstimateExpertCosts(ExpertId expert, MoveCosts& costs);
+  // Draws `token_` and builds tree `index` for it. Returns the length with the omitted expert.
+  int SampleTree(std::size_t index);
+  // Builds a nearest-first spanning tree of the source and one host of each other expert of
+  // `token_`. Returns its length.
+  int BuildSpanningTree(std::size_t tree_index);
+  // Fills `samples_by_host_` and adds to `proximity_sums_`. Returns the sum of the detours.
+  std::int32_t CollectSamples(const Expert& expert);
+  [[nodiscard]] std::uint8_t* GetDetours(std::size_t index) const {
+    return &detours_[index * graph_.GetRowLength()];
+  }
 
   const MachineGraph& graph_;
   const LayerDemand& demand_;
   Random& random_;
-  std::optional<PickModel> pick_model_;  // Built for the first move costs.
+  std::optional<PickModel> pick_model_;  // Built by the first SampleTrees.
   std::vector<Expert> experts_;
-  std::vector<Tree> trees_;                            // They point into the next two arrays.
+  std::uint32_t replica_count_ = 0;
+  SplitToken token_;
+
+  // The next three arrays describe the trees.
   hwy::AlignedFreeUniquePtr<std::uint8_t[]> detours_;  // NOLINT(modernize-avoid-c-arrays)
+  std::vector<std::uint8_t> max_detours_;
+  // [tree, top_k]: the replicas that are the only reason for the tree to visit their machines.
+  // Unused entries are at least `replica_count_`.
   std::vector<std::uint32_t> sole_replicas_;
+
   std::vector<TreeEdge> edges_;
   std::vector<std::vector<DetourSample>> samples_by_host_;  // Of one expert, by nearest host.
+  std::vector<std::uint32_t> proximity_sums_;               // Of one expert, per replica.
 };
 
 }  // namespace hulmesh

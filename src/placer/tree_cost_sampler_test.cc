@@ -10,7 +10,6 @@ namespace hulmesh {
 namespace {
 
 using testing::DoubleNear;
-using testing::ElementsAre;
 using testing::FloatNear;
 using testing::Pointwise;
 
@@ -48,9 +47,10 @@ TEST(PickModelTest, LearnsPairsAndSourcesButNotSamplingNoise) {
       demand.expert_ids.push_back(first);
       demand.expert_ids.push_back(2 + select_second_expert(source, first, random.DrawIndex(2)));
     }
-    std::vector<double> ratios(4);
-    PickModel(demand, 2).ComputeLikelihoodRatios(1, std::vector<ExpertId>{0}, ratios);
-    return ratios;
+    const PickModel model(demand, 2);
+    std::vector<float> ratios(model.GetRowLength());
+    const double scale = model.ComputeLikelihoodRatios(1, std::vector<ExpertId>{0}, ratios);
+    return std::vector{scale * ratios[0], scale * ratios[1], scale * ratios[2], scale * ratios[3]};
   };
   const auto is_near = [](std::vector<double> expected) {
     return Pointwise(DoubleNear(0.1), std::move(expected));
@@ -71,9 +71,9 @@ TEST(PickModelTest, CountsEvidenceOnceWhenAllExpertsOfTokenFollowFromOneTopic) {
       demand.expert_ids.push_back(static_cast<ExpertId>(2 * pair + member));
     }
   }
-  std::vector<double> ratios(16);
-  PickModel(demand, 1).ComputeLikelihoodRatios(0, std::vector<ExpertId>{0, 2, 4, 6, 8, 10, 12},
-                                               ratios);
+  std::vector<float> ratios(16);
+  std::ignore = PickModel(demand, 1).ComputeLikelihoodRatios(
+      0, std::vector<ExpertId>{0, 2, 4, 6, 8, 10, 12}, ratios);
   // The true odds are 9. The plain product of the lifts gives 40,000.
   EXPECT_THAT(ratios[14] / ratios[15], testing::AllOf(testing::Gt(3), testing::Lt(50)));
 }
@@ -85,13 +85,14 @@ TEST(TreeCostSamplerTest, ComputesExactCostsForOneTokenOnLine) {
       .pick_rates = {1, 1}, .top_k = 3, .sources = {0}, .expert_ids = {0, 1, kNoExpert}};
   Random random(1, RandomStream::kPlacement);
   MoveCosts costs;
-  TreeCostSampler(graph, demand, random).EstimateMoveCosts({{2}, {4, 5}}, 100, costs);
+  TreeCostSampler sampler(graph, demand, random);
+  const std::vector<int> experts = {0, 1};
+  EXPECT_EQ(sampler.SampleTrees({{2}, {4, 5}}, experts, 100, 1), 4);
+  sampler.EstimateMoveCosts(experts, costs);
   const auto expect_costs = [](const std::vector<float>& row, const std::vector<float>& expected) {
     EXPECT_THAT(std::vector(row.begin(), row.begin() + std::ssize(expected)),
                 Pointwise(FloatNear(1e-4F), expected));
   };
-  EXPECT_EQ(costs.tree_length, 4);
-  EXPECT_THAT(costs.first_replicas, ElementsAre(0, 1, 3));
   expect_costs(costs.moves[0], {0, 0, 0, 0, 0, 1});
   expect_costs(costs.moves[1], {-2, -2, -2, -1, 0, 1});
   expect_costs(costs.moves[2], {-2, -2, -2, -1, 0, 0});

@@ -36,13 +36,14 @@ bool LayerProposal::IsWorthwhile() const {
 HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
                            const std::vector<double>& pick_counts,
                            const HostConstraints& constraints) {
-  HostLists available = RemoveUnavailableHosts(hosts, constraints.available_hosts);
-  if (std::ranges::none_of(available, &std::vector<MachineId>::empty)) return hosts;
-  int slots_per_machine = GetSlotsPerMachine(constraints);
+  const HostLists available = RemoveUnavailableHosts(hosts, constraints.available_hosts);
+  RepairLimits limits{constraints.redundancy, constraints.slot_limits,
+                      GetSlotsPerMachine(constraints),
+                      std::max(constraints.slot_count, CountReplicas(hosts))};
   HostLists repaired =
-      RepairHosts(graph, std::move(available),
-                  pick_counts.empty() ? std::vector<double>(hosts.size(), 1) : pick_counts,
-                  constraints.slot_limits, slots_per_machine);
+      RepairHosts(graph, available,
+                  pick_counts.empty() ? std::vector<double>(hosts.size(), 1) : pick_counts, limits);
+  if (repaired == available) return hosts;
   for (std::size_t expert = 0; expert < hosts.size(); ++expert) {
     if (repaired[expert].empty()) repaired[expert] = hosts[expert];
   }
@@ -70,7 +71,8 @@ std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const Mac
     demand.expert_ids.insert(demand.expert_ids.end(), token.begin(), token.end());
   }
 
-  RefinementOptions options{{constraints.slot_count, {}, constraints.max_move_count}};
+  RefinementOptions options{
+      {constraints.slot_count, {}, constraints.max_move_count, constraints.redundancy}};
   options.seed = seed;
   options.stop = stop;
   for (const int limit : constraints.slot_limits)

@@ -6,7 +6,7 @@
 #include "placer/layer_demand.h"
 #include "placer/machine_graph.h"
 #include "protocol/demand_messages.h"
-#include "topology/cluster_config.h"
+#include "topology/redundancy_rule.h"
 
 // Computes new hosts for one layer of a running cluster. These functions take up to seconds.
 namespace hulmesh {
@@ -17,6 +17,7 @@ struct HostConstraints {
   // Per machine: the experts that it can hold in one layer. With 0, it keeps those that it has.
   std::vector<int> slot_limits;
   int slot_count = 0;
+  RedundancyRule redundancy;  // Of `available_hosts`.
   int max_move_count = INT_MAX;
 };
 

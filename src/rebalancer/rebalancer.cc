@@ -79,6 +79,7 @@ HostConstraints Rebalancer::MakeConstraints() const {
   HostConstraints constraints{state_.view.members - state_.absent_workers - state_.record.drained,
                               std::vector<int>(config.GetMachineCount()),
                               config.rebalance_slot_count};
+  constraints.redundancy = RedundancyRule(config, constraints.available_hosts);
   for (const MachineId machine : constraints.available_hosts.ToVector()) {
     const WorkerRecord& worker = state_.registry.workers.GetWorker(machine);
     const int worker_limit = worker.is_attached ? worker.client.expert_slot_count : 0;

@@ -4,6 +4,7 @@
 #include <cctype>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/check.h"
 #include "topology/text_parsing.h"
@@ -19,9 +20,9 @@ constexpr int kMaxRetainedStepCount = 65536;
 constexpr int kFormatVersion = 2;
 constexpr Duration kMaxLinkLatency = std::chrono::milliseconds(100);
 
-// The placement search's tables have one float per slot and machine, and one per slot and expert.
-constexpr std::int64_t kMaxMachineTableEntryCount = std::int64_t{1} << 26;
-constexpr std::int64_t kMaxExpertTableEntryCount = std::int64_t{1} << 27;
+// Bounds the placement search, whose time grows with the slots times the machines.
+constexpr int kMaxSlotMachineProduct = 1 << 26;
+
 struct RateUnit {
   std::string_view name;
   double bytes_per_second;
@@ -86,15 +87,15 @@ Topology ParseTopology(const nlohmann::json& json) {
 
 }  // namespace
 
-void ValidateSlotCount(std::string_view option, int slot_count, int expert_count,
-                       int machine_count) {
-  const std::int64_t max_slot_count = std::min(kMaxMachineTableEntryCount / machine_count,
-                                               kMaxExpertTableEntryCount / expert_count);
-  Require(slot_count >= expert_count && slot_count <= max_slot_count,
-          "{} {} is outside [{}, {}]: each expert needs a slot, slots times machines is at "
-          "most {}, and slots times experts at most {}",
-          option, slot_count, expert_count, max_slot_count, kMaxMachineTableEntryCount,
-          kMaxExpertTableEntryCount);
+void ValidateSlotCount(std::string_view option, int slot_count, const ClusterConfig& config) {
+  const int min_slot_count = config.expert_count * config.min_replica_count;
+  const int max_slot_count =
+      std::min(kMaxSlotCount, kMaxSlotMachineProduct / config.GetMachineCount());
+  Require(slot_count >= min_slot_count && slot_count <= max_slot_count,
+          "{} {} is outside [{}, {}]: each of {} experts needs --min-replicas={} slots, and slots "
+          "times machines is at most {}",
+          option, slot_count, min_slot_count, max_slot_count, config.expert_count,
+          config.min_replica_count, kMaxSlotMachineProduct);
 }
 
 void ValidateClusterConfig(const ClusterConfig& config) {
@@ -131,11 +132,22 @@ void ValidateClusterConfig(const ClusterConfig& config) {
               std::ssize(config.static_link_prices) == config.topology.GetLinkIdCount(),
           "static_link_prices has {} entries for {} links", config.static_link_prices.size(),
           config.topology.GetLinkIdCount());
-  if (config.rebalance_slot_count != 0) {
-    ValidateSlotCount("--rebalance-slots", config.rebalance_slot_count, config.expert_count,
-                      config.GetMachineCount());
-  }
+  const int domain_count = config.host_indexes.empty()
+                               ? config.GetMachineCount()
+                               : static_cast<int>(std::set(config.GetFailureDomains().begin(),
+                                                           config.GetFailureDomains().end())
+                                                      .size());
+  Require(config.min_replica_count >= 1 && config.min_replica_count <= domain_count,
+          "--min-replicas={} is outside [1, {}], the number of {}", config.min_replica_count,
+          domain_count, GetFailureDomainName(config));
+  if (config.rebalance_slot_count != 0)
+    ValidateSlotCount("--rebalance-slots", config.rebalance_slot_count, config);
   static_cast<void>(config.MakePlacement());
+}
+
+std::string_view GetFailureDomainName(const ClusterConfig& config) {
+  if (!config.rack_indexes.empty()) return "racks";
+  return config.host_indexes.empty() ? "machines" : "hosts";
 }
 
 bool IsFixedSetting(std::string_view key) {
@@ -170,6 +182,7 @@ nlohmann::json ConvertConfigToJson(const ClusterConfig& config) {
       {"fsync", config.fsync},
       {"compression", config.compresses_rows},
       {"rebalance_slot_count", config.rebalance_slot_count},
+      {"min_replica_count", config.min_replica_count},
       {"host_indexes", config.host_indexes},
       {"rack_indexes", config.rack_indexes}};
   if (!config.static_link_prices.empty()) json["static_link_prices"] = config.static_link_prices;
@@ -203,6 +216,7 @@ ClusterConfig ParseClusterConfig(const nlohmann::json& json) {
     json.at("fsync").get_to(config.fsync);
     config.compresses_rows = json.value("compression", true);
     config.rebalance_slot_count = json.value("rebalance_slot_count", 0);
+    config.min_replica_count = json.value("min_replica_count", 1);
     json.at("host_indexes").get_to(config.host_indexes);
     config.rack_indexes = json.value("rack_indexes", config.rack_indexes);
     config.static_link_prices = json.value("static_link_prices", Bytes{});

@@ -44,6 +44,7 @@ struct ClusterConfig {
   bool fsync = true;
   bool compresses_rows = true;   // Without loss, on links and on disks.
   int rebalance_slot_count = 0;  // Per layer, for the rebalancer. 0 turns it off.
+  int min_replica_count = 1;     // Of each expert, in distinct failure domains.
   // Per machine: the index of the physical host that runs it. Empty if there is only one host.
   std::vector<std::uint16_t> host_indexes;
   // Per machine: the index of its host's rack. Empty unless the host file names several racks.
@@ -79,8 +80,10 @@ struct ClusterConfig {
 // Throws InvalidArgument, naming the option and its value.
 void ValidateClusterConfig(const ClusterConfig& config);
 // The same for the number of slots in a layer that a placement search may use.
-void ValidateSlotCount(std::string_view option, int slot_count, int expert_count,
-                       int machine_count);
+void ValidateSlotCount(std::string_view option, int slot_count, const ClusterConfig& config);
+
+// Returns "racks", "hosts" or, on one host, "machines".
+[[nodiscard]] std::string_view GetFailureDomainName(const ClusterConfig& config);
 
 // Returns whether stored data depends on the setting with this key of ConvertConfigToJson. All
 // others can change while the cluster is stopped.

@@ -10,8 +10,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr int kMaxSlotCount = 1 << 20;
-
 void ValidateExpertCount(int expert_count) {
   Require(expert_count >= 1 && expert_count <= kMaxExpertCount, "experts={} is outside [1, {}]",
           expert_count, kMaxExpertCount);
@@ -90,6 +88,11 @@ HostLists Placement::ListLiveHosts(int layer, const MachineSet& members) const {
     }
   }
   return live_hosts;
+}
+
+void ReplaceHost(std::vector<MachineId>& hosts, MachineId removed, MachineId added) {
+  std::erase(hosts, removed);
+  if (added != kNoMachine) hosts.insert(std::ranges::lower_bound(hosts, added), added);
 }
 
 std::vector<ExpertId> MakePlacementRow(const HostLists& hosts_by_expert, int machine_count,

@@ -14,6 +14,8 @@ namespace hulmesh {
 using PlacementRows = std::vector<std::vector<ExpertId>>;
 using HostLists = std::vector<std::vector<MachineId>>;  // Per expert.
 
+inline constexpr int kMaxSlotCount = 1 << 20;  // Of a row that is computed here.
+
 // Says which machines host each expert in each layer. Immutable.
 class Placement {
  public:
@@ -37,6 +39,9 @@ class Placement {
   std::vector<std::uint32_t> host_offsets_;
   std::vector<MachineId> hosts_;
 };
+
+// Keeps `hosts` ascending. Either machine may be kNoMachine.
+void ReplaceHost(std::vector<MachineId>& hosts, MachineId removed, MachineId added);
 
 // Returns one row with `replica_count` hosts per expert that keeps hosts apart: the checkerboard
 // for 256 experts on 8x8x8.

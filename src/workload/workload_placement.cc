@@ -60,13 +60,13 @@ std::vector<ExpertId> DrawRandomRow(std::span<const int> replica_counts, int mac
 }
 
 std::vector<int> AllocateReplicas(std::span<const double> loads, int slot_count,
-                                  int max_replica_count) {
-  std::vector<int> replica_counts(loads.size(), 1);
+                                  int max_replica_count, int min_replica_count) {
+  std::vector<int> replica_counts(loads.size(), min_replica_count);
   std::priority_queue<std::pair<double, std::size_t>> replica_loads;
   for (std::size_t expert = 0; expert < loads.size(); ++expert) {
-    replica_loads.emplace(loads[expert], expert);
+    replica_loads.emplace(loads[expert] / min_replica_count, expert);
   }
-  int free_slot_count = slot_count - static_cast<int>(loads.size());
+  int free_slot_count = slot_count - min_replica_count * static_cast<int>(loads.size());
   while (free_slot_count > 0 && !replica_loads.empty()) {
     const std::size_t expert = replica_loads.top().second;
     replica_loads.pop();

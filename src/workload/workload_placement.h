@@ -18,8 +18,8 @@ namespace hulmesh {
                                                   int machine_count, Random& random);
 
 // Divides `slot_count` slots among the experts so that the largest load per replica is minimal.
-// Each expert gets between 1 and `max_replica_count` replicas.
+// Each expert gets between `min_replica_count` and `max_replica_count` replicas.
 [[nodiscard]] std::vector<int> AllocateReplicas(std::span<const double> loads, int slot_count,
-                                                int max_replica_count);
+                                                int max_replica_count, int min_replica_count = 1);
 
 }  // namespace hulmesh
