@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstdio>
 
 #include "base/check.h"
@@ -38,6 +39,11 @@ WorkloadFlags::WorkloadFlags(CLI::App& command)
   command
       .add_option("--seed", spec_.seed,
                   "Selects the hot experts and the tokens, and all of --workload random")
+      ->group(kGroup);
+  command
+      .add_option("--shift-period", spec_.shift_period,
+                  "Steps after which --workload shifting has new hot experts")
+      ->check(CLI::Range(1, INT_MAX))
       ->group(kGroup);
   command
       .add_option("--trace", trace_path_,

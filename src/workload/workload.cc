@@ -20,7 +20,7 @@ enum class Skew : std::uint8_t {
   kNone,
   kRandomHot,    // Random experts are hot.
   kFirstHot,     // The first experts are hot.
-  kShiftingHot,  // Other random experts are hot every kShiftPeriod steps.
+  kShiftingHot,  // Other random experts are hot every shift_period steps.
   kRegionalHot,  // The extra load of each hot expert comes from half of the machines.
   kLongTailed,   // Log-normal in each layer, with group-limited choice.
   kIncast,       // All tokens pick the same experts.
@@ -38,7 +38,6 @@ struct Definition {
 };
 
 constexpr int kModelLayerCount = 58;
-constexpr int kShiftPeriod = 5;
 constexpr int kProportionalSlotsPerExpert = 4;
 
 constexpr auto kDefinitions = std::to_array<Definition>({
@@ -83,6 +82,7 @@ class NamedWorkload : public Workload {
   NamedWorkload(const WorkloadSpec& spec, const ClusterConfig& config)
       : definition_(FindDefinition(spec.name)),
         seed_(spec.seed),
+        shift_period_(spec.shift_period),
         token_count_(spec.token_count.value_or(definition_.defaults.token_count)),
         machine_count_(config.GetMachineCount()),
         expert_count_(config.expert_count),
@@ -123,7 +123,7 @@ class NamedWorkload : public Workload {
   }
 
   [[nodiscard]] std::vector<int> SelectHotExperts(std::uint64_t step) const {
-    const std::uint64_t period = definition_.skew == Skew::kShiftingHot ? step / kShiftPeriod : 0;
+    const std::uint64_t period = definition_.skew == Skew::kShiftingHot ? step / shift_period_ : 0;
     Random random(seed_, RandomStream::kPopularity, {period});
     std::vector<int> experts = DrawPermutation(expert_count_, random);
     experts.resize(GetHotExpertCount());
@@ -165,6 +165,7 @@ class NamedWorkload : public Workload {
 
   const Definition& definition_;
   std::uint64_t seed_;
+  int shift_period_;
   int token_count_;
   int machine_count_;
   int expert_count_;

@@ -28,6 +28,7 @@ struct WorkloadSpec {
   // Tokens a machine, or their maximum if the workload varies the count. Empty for its default.
   std::optional<int> token_count;
   std::uint64_t seed = 1;
+  int shift_period = 5;  // The steps after which `shifting` has new hot experts.
 };
 
 // The settings that a named workload has unless the user gives others.
