@@ -6,18 +6,16 @@ reader's files, or by `file=NAME` if the reader saves it.
 
 import os
 import re
-import shlex
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
-from typing import NamedTuple
 
 import pytest
 
 import hulmesh
+from manual_support import BLOCK_PATTERN, SOURCE_DIRECTORY, assert_flags_exist, list_blocks
 
-SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 MANUAL_PAGES = [SOURCE_DIRECTORY / "README.md", *sorted(SOURCE_DIRECTORY.glob("docs/*.md"))]
 DESIGN_PAGES = sorted(
     page for name in ("src", "tools") for page in (SOURCE_DIRECTORY / name).rglob("*.md")
@@ -30,21 +28,12 @@ ALL_PAGES = sorted(
         *SOURCE_DIRECTORY.glob("journal/*.md"),
     }
 )
-BLOCK_PATTERN = re.compile(r"^```(\w*) ?(.*)\n((?:.*\n)*?)```$", re.MULTILINE)
-
-
-class CodeBlock(NamedTuple):
-    language: str
-    option: str
-    text: str
-
-
-def read_blocks(page):
-    return [CodeBlock(*groups) for groups in BLOCK_PATTERN.findall(page.read_text())]
 
 
 def join_runnable_blocks(page, language):
-    return "".join(block.text for block in read_blocks(page) if block[:2] == (language, ""))
+    return "".join(
+        block.text for block in list_blocks(page.read_text()) if block[:2] == (language, "")
+    )
 
 
 def get_page_name(page):
@@ -68,7 +57,7 @@ def run_in_reader_directory(hulmesh_path, run_hulmesh):
         }
 
         def run_command(page, *command):
-            for block in read_blocks(page):
+            for block in list_blocks(page.read_text()):
                 if block.option.startswith("file="):
                     (directory / block.option.removeprefix("file=")).write_text(block.text)
             # A pipe would stay open while a background process of a failed script runs.
@@ -100,7 +89,7 @@ def test_python_blocks_run_in_order(page, run_in_reader_directory):
 
 
 def test_cpp_block_compiles():
-    [block] = read_blocks(SOURCE_DIRECTORY / "docs/cpp.md")
+    [block] = list_blocks((SOURCE_DIRECTORY / "docs/cpp.md").read_text())
     include, statements = block.text.split("\n", 1)
     source = f"""{include}
         void Run(const char* state_directory, std::size_t token_count, std::span<std::uint16_t> x,
@@ -110,22 +99,9 @@ def test_cpp_block_compiles():
     subprocess.run(command, input=source, text=True, check=True)
 
 
-def list_hulmesh_commands(page):
-    """Returns the arguments of each `hulmesh` command in a block or in inline code."""
-    text = page.read_text().replace("\\\n", " ")
-    return [
-        shlex.split(line) for line in re.findall(r"(?:^|`|bin/)hulmesh ([a-z][^`#\n]*)", text, re.M)
-    ]
-
-
 @pytest.mark.parametrize("page", MANUAL_PAGES + DESIGN_PAGES, ids=get_page_name)
 def test_commands_have_only_existing_flags(page, run_hulmesh):
-    for arguments in list_hulmesh_commands(page):
-        word_count = 2 if arguments[0] in ("import", "results", "links") else 1
-        help_text = run_hulmesh(*arguments[:word_count], "--help").stdout
-        assert f"Usage: hulmesh {arguments[0]}" in help_text
-        flags = {argument for argument in arguments if argument.startswith("--")}
-        assert flags <= set(re.findall(r"--[\w-]+", help_text)), arguments
+    assert_flags_exist(run_hulmesh, page.read_text())
 
 
 def list_anchors(page):
