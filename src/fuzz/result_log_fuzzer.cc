@@ -48,11 +48,17 @@ void FuzzResultLog(FuzzedDataProvider& input) {
   WriteCopy(store, 7);
   for (const SealRecord& record : store.ListSealedCopies()) {
     HULMESH_CHECK(record.step >= 5 && record.step <= 7, "a damaged seal was accepted");
-    const auto row_count =
-        store.ReadRows(record.copy, 0, SIZE_MAX, [](const StoredRow&, const TokenResult& result) {
-          HULMESH_CHECK(std::ranges::equal(result.row, MakeRow(result.token_index)),
-                        "a damaged row was accepted");
-        });
+    std::size_t row_count = 0;
+    store.StartRead(record.copy, 0, SIZE_MAX, [&](std::optional<std::span<const StoredRow>> rows) {
+      Bytes buffer;
+      for (const StoredRow& row : rows.value_or(std::span<const StoredRow>())) {
+        const std::optional<TokenResult> result = DecodeStoredRow(row, kRowBytes, buffer);
+        HULMESH_CHECK(result && std::ranges::equal(result->row, MakeRow(result->token_index)),
+                      "a damaged row was accepted");
+        ++row_count;
+      }
+    });
+    store.GetLog().CompleteReads();
     HULMESH_CHECK(row_count == kRowCount, "a recovered copy is incomplete");
   }
 }

@@ -4,13 +4,16 @@
 #include <utility>
 
 #include "replication/decided_calls.h"
-#include "replication/slow_disk_list.h"
 
 namespace hulmesh {
 namespace {
 
 // A rank that is later than this must not make the others look late.
 constexpr Duration kMaxCopyWait = std::chrono::milliseconds(250);
+
+std::uint32_t CountMilliseconds(Duration duration) {
+  return std::chrono::ceil<std::chrono::milliseconds>(duration).count();
+}
 
 }  // namespace
 
@@ -63,11 +66,11 @@ void BackupHolder::HandleRow(MachineId rank, const BackupRow& message) {
                        token_index, kMaxBatchTokenCount);
   PendingCopy* copy = OpenCopy(rank, message.id, message.row_count);
   if (copy == nullptr || ContainsToken(copy->token_bitmap, token_index)) return;
-  const CopyNumber number = copy->number.value();
-  Require<CorruptData>(store_.GetRowCount(number) < copy->row_count,
+  Require<CorruptData>(copy->stored_row_count < copy->row_count,
                        "the backup of rank={} has more than row_count={} rows", rank,
                        copy->row_count);
-  if (!store_.AppendRow(number, message.row)) return RefuseCopy(*copy, message.id);
+  if (!store_.AppendRow(copy->number.value(), message.row)) return RefuseCopy(*copy, message.id);
+  ++copy->stored_row_count;
   if (token_index / 8 >= copy->token_bitmap.size()) copy->token_bitmap.resize(token_index / 8 + 1);
   copy->token_bitmap[token_index / 8] |= 1U << (token_index % 8);
   SealIfComplete(*copy, message.id);
@@ -85,7 +88,7 @@ void BackupHolder::HandleSeal(MachineId rank, const BackupSeal& message) {
 }
 
 void BackupHolder::HandleInquiry(MachineId rank, const BackupInquiry& message) {
-  if (const PendingCopy* copy = OpenCopy(rank, message.id, message.row_count)) {
+  if (const PendingCopy* copy = OpenCopy(rank, message.id, message.row_count, &message)) {
     peers_.SendBackupMessage(rank,
                              BackupReply{message.id, BackupStatus::kAccepted, copy->token_bitmap});
   }
@@ -93,18 +96,22 @@ void BackupHolder::HandleInquiry(MachineId rank, const BackupInquiry& message) {
 
 void BackupHolder::HandleCancellation(MachineId rank, const BackupCancellation& message) {
   bool is_new = false;
-  if (PendingCopy* copy = FindOrAddCopy(rank, message.id, is_new)) DropRows(*copy);
+  PendingCopy* copy = FindOrAddCopy(rank, message.id, is_new);
+  if (copy == nullptr) return;
+  if (message.is_slow) health_.MarkSlow(copy->row_count);
+  DropRows(*copy);
 }
 
 void BackupHolder::Poll(Time now) {
   RequestDueSync(now);
   const auto send_status = [&](const Confirmation& confirmation, BackupStatus status) {
-    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(now - confirmation.request_time);
+    const Duration busy_time = store_.GetLog().GetDiskBusyTime() - confirmation.initial_busy_time;
     peers_.SendBackupMessage(
         confirmation.rank,
         BackupReply{.id = confirmation.id,
                     .status = status,
-                    .sync_milliseconds = static_cast<std::uint32_t>(wait.count())});
+                    .sync_milliseconds = CountMilliseconds(now - confirmation.request_time),
+                    .disk_milliseconds = CountMilliseconds(busy_time)});
   };
   for (; !confirmations_.empty() && store_.GetLog().IsSynced(confirmations_.front().ticket);
        confirmations_.pop_front()) {
@@ -130,8 +137,12 @@ Time BackupHolder::GetReportTime() const {
 
 BackupHolder::PendingCopy* BackupHolder::FindOrAddCopy(MachineId rank, const BackupId& id,
                                                        bool& is_new) {
-  if (!copies_.contains(id.call) && registry_.jobs.IsDecided(id.call)) return nullptr;
-  std::vector<PendingCopy>& copies = copies_[id.call];
+  auto entry = copies_.find(id.call);
+  if (entry == copies_.end()) {
+    if (registry_.jobs.IsDecided(id.call)) return nullptr;
+    entry = copies_.try_emplace(id.call).first;
+  }
+  std::vector<PendingCopy>& copies = entry->second;
   const auto found = std::ranges::find_if(copies, [&](const PendingCopy& copy) {
     return copy.rank == rank && copy.attempt == id.attempt;
   });
@@ -140,32 +151,44 @@ BackupHolder::PendingCopy* BackupHolder::FindOrAddCopy(MachineId rank, const Bac
 }
 
 BackupHolder::PendingCopy* BackupHolder::OpenCopy(MachineId rank, const BackupId& id,
-                                                  std::uint32_t row_count) {
+                                                  std::uint32_t row_count,
+                                                  const BackupInquiry* inquiry) {
   Require<CorruptData>(row_count <= kMaxBatchTokenCount, "row_count={} is above {}", row_count,
                        kMaxBatchTokenCount);
   bool is_new = false;
   PendingCopy* copy = FindOrAddCopy(rank, id, is_new);
-  if (is_new) {
+  if (copy == nullptr) return nullptr;
+  if (is_new || (inquiry != nullptr && copy->is_refused_as_slow)) {
     copy->row_count = row_count;
-    copy->number = store_.BeginCopy(row_count);
-    if (!copy->number) RefuseCopy(*copy, id);
+    BeginCopy(*copy, id, inquiry != nullptr && inquiry->accepts_slow_disk);
   }
-  if (copy == nullptr || !copy->number) return nullptr;
+  if (!copy->number) return nullptr;
   copy->is_in_epoch = true;
   return copy;
+}
+
+void BackupHolder::BeginCopy(PendingCopy& copy, const BackupId& id, bool accepts_slow_disk) {
+  copy.is_refused_as_slow = health_.IsSlow() && !accepts_slow_disk;
+  if (copy.is_refused_as_slow) {
+    return peers_.SendBackupMessage(copy.rank, BackupReply{id, BackupStatus::kDiskSlow});
+  }
+  copy.initial_busy_time = store_.GetLog().GetDiskBusyTime();
+  copy.number = store_.BeginCopy(copy.row_count);
+  if (!copy.number) RefuseCopy(copy, id);
 }
 
 // Only a sync that starts after the seal is written can confirm it.
 void BackupHolder::SealIfComplete(PendingCopy& copy, const BackupId& id) {
   const CopyNumber number = copy.number.value();
-  if (!copy.awaited_seal || store_.GetRowCount(number) < copy.row_count) return;
+  if (!copy.awaited_seal || copy.stored_row_count < copy.row_count) return;
   const Seal seal = *copy.awaited_seal;
   copy.awaited_seal.reset();
   Require<CorruptData>(store_.HasRowsOf(number, seal),
                        "the rows of rank={} do not match their seal", copy.rank);
   if (!store_.SealCopy(number, seal, std::nullopt)) return RefuseCopy(copy, id);
   copy.is_sealed = true;
-  deferred_confirmations_.push_back({.rank = copy.rank, .id = id});
+  deferred_confirmations_.push_back(
+      {.rank = copy.rank, .id = id, .initial_busy_time = copy.initial_busy_time});
   has_deferral_changed_ = true;
 }
 
@@ -192,8 +215,10 @@ void BackupHolder::RequestDueSync(Time now) {
       has_next_call && !is_due ? std::min(deferral_end_time_, now + kMaxCopyWait) : kNever;
   if (!is_due) return;
   const SyncTicket ticket = store_.GetLog().RequestSync();
-  for (const Confirmation& confirmation : deferred_confirmations_) {
-    confirmations_.push_back({ticket, confirmation.rank, confirmation.id, now});
+  for (Confirmation& confirmation : deferred_confirmations_) {
+    confirmation.ticket = ticket;
+    confirmation.request_time = now;
+    confirmations_.push_back(confirmation);
   }
   deferred_confirmations_.clear();
 }

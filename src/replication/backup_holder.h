@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/copy_catalog.h"
+#include "replication/disk_health.h"
 #include "replication/store_peers.h"
 
 namespace hulmesh {
@@ -12,8 +13,9 @@ namespace hulmesh {
 // Writes the copies of undecided calls, this machine's own included, and confirms their seals.
 class BackupHolder {
  public:
-  BackupHolder(const Registry& registry, StorePeers& peers, CopyStore& store, CopyCatalog& catalog)
-      : registry_(registry), peers_(peers), store_(store), catalog_(catalog) {}
+  BackupHolder(const Registry& registry, StorePeers& peers, CopyStore& store, CopyCatalog& catalog,
+               DiskHealth& health)
+      : registry_(registry), peers_(peers), store_(store), catalog_(catalog), health_(health) {}
 
   // Takes a sealed copy of an earlier process. It is never confirmed.
   void AddRecoveredCopy(const SealRecord& record);
@@ -40,7 +42,10 @@ class BackupHolder {
     std::optional<std::uint32_t> attempt;  // Empty for a recovered copy.
     std::optional<CopyNumber> number;      // Empty once it is refused or cancelled.
     std::uint32_t row_count = 0;
+    std::uint32_t stored_row_count = 0;
     Bytes token_bitmap;
+    Duration initial_busy_time{};  // Of the disk.
+    bool is_refused_as_slow = false;
     bool is_sealed = false;            // In this epoch.
     bool is_in_epoch = false;          // Its source has used it in this epoch.
     std::optional<Seal> awaited_seal;  // Has arrived, but is not written.
@@ -49,13 +54,16 @@ class BackupHolder {
     SyncTicket ticket = 0;
     MachineId rank = 0;
     BackupId id;
+    Duration initial_busy_time{};
     Time request_time{};  // Of its sync.
   };
 
   // Returns nullptr if the call is decided.
   [[nodiscard]] PendingCopy* FindOrAddCopy(MachineId rank, const BackupId& id, bool& is_new);
   // Returns nullptr if the copy takes no rows.
-  [[nodiscard]] PendingCopy* OpenCopy(MachineId rank, const BackupId& id, std::uint32_t row_count);
+  [[nodiscard]] PendingCopy* OpenCopy(MachineId rank, const BackupId& id, std::uint32_t row_count,
+                                      const BackupInquiry* inquiry = nullptr);
+  void BeginCopy(PendingCopy& copy, const BackupId& id, bool accepts_slow_disk);
   void SealIfComplete(PendingCopy& copy, const BackupId& id);
   [[nodiscard]] bool HasUnsealedCopy(const CallId& call) const;
   void RequestDueSync(Time now);
@@ -69,6 +77,7 @@ class BackupHolder {
   StorePeers& peers_;
   CopyStore& store_;
   CopyCatalog& catalog_;
+  DiskHealth& health_;
   std::map<CallId, std::vector<PendingCopy>> copies_;
   // Seals of calls that cannot commit yet. They wait, so that one sync, one round of confirmations
   // and one commit cover several calls of a pipelined job. Measurements:

@@ -80,18 +80,21 @@ void BackupSource::HandleReply(MachineId sender, const BackupReply& reply) {
   const auto holder = std::ranges::find(backup.holders, sender, &Holder::machine);
   if (holder == backup.holders.end() || holder->state == HolderState::kConfirmed) return;
 
-  if (reply.status == BackupStatus::kDiskFull) {
+  if (reply.status == BackupStatus::kDiskFull || reply.status == BackupStatus::kDiskSlow) {
     backup.holders.erase(holder);
-    ReplaceFullHolder(backup, sender, reply.free_bytes);
+    ReplaceRefusingHolder(backup, sender, reply);
   } else if (reply.status == BackupStatus::kAccepted &&
              holder->state == HolderState::kAwaitingInventory) {
     holder->state = HolderState::kStreaming;
     SendMissingRows(backup, sender, reply.token_bitmap);
   } else if (holder->state == HolderState::kStreaming && backup.HasAllRows()) {
     const Duration wait = std::chrono::milliseconds(reply.sync_milliseconds);
-    const bool is_slow = slow_disks_.RecordSyncWait(sender, wait, backup.shortest_sync_wait);
+    const bool is_slow = slow_disks_.RecordSyncWait(sender, wait, backup.shortest_disk_time);
     if (reply.status == BackupStatus::kConfirmed) {
-      backup.shortest_sync_wait = std::min(wait, backup.shortest_sync_wait.value_or(wait));
+      const Duration disk_time =
+          std::max<Duration>(wait, std::chrono::milliseconds(reply.disk_milliseconds));
+      backup.shortest_disk_time =
+          std::min(disk_time, backup.shortest_disk_time.value_or(disk_time));
       ConfirmHolder(backup, *holder);
     } else if (reply.status == BackupStatus::kSyncing && is_slow) {
       ReplaceSlowHolder(backup, *holder);
@@ -149,11 +152,17 @@ void BackupSource::AppendResult(const CallId& call, const TokenResult& result,
   ++backup.row_count;
   backup.summary.refused_count += row.refused_slots == 0 ? 0 : 1;
   backup.summary.digest += row.hash;
-  const ByteView message = StoreMessage(backup, {backup.id, backup.description.row_count, row});
+  const BackupRow row_message{backup.id, backup.description.row_count, row};
+  const ByteView message = StoreMessage(backup, row_message);
   for (const Holder& holder : backup.holders) {
     if (holder.state != HolderState::kStreaming) continue;
-    SendToHolder(backup, holder.machine, message, backup.HasAllRows(),
-                 FindPath(paths, holder.machine));
+    if (holder.machine == peers_.GetMachine()) {
+      local_holder_.HandleRow(holder.machine, row_message);
+      if (backup.HasAllRows()) SendToHolder(backup, holder.machine, {}, true);
+    } else {
+      SendToHolder(backup, holder.machine, message, backup.HasAllRows(),
+                   FindPath(paths, holder.machine));
+    }
   }
 }
 
@@ -228,7 +237,8 @@ void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState stat
   }
   backup.holders.push_back({machine, state});
   if (is_active_ && state == HolderState::kAwaitingInventory) {
-    peers_.SendBackupMessage(machine, BackupInquiry{backup.id, backup.description.row_count});
+    peers_.SendBackupMessage(machine, BackupInquiry{backup.id, backup.description.row_count,
+                                                    slow_disks_.IsAvoided(machine)});
   }
 }
 
@@ -253,14 +263,21 @@ void BackupSource::ConfirmHolder(Backup& backup, Holder& holder) {
   if (!policy_.IsSufficient(confirmed_holders)) return;
   std::erase_if(backup.holders, [&](const Holder& other) {
     if (other.state == HolderState::kConfirmed) return false;
-    peers_.SendBackupMessage(other.machine, BackupCancellation{backup.id});
+    peers_.SendBackupMessage(other.machine, BackupCancellation{backup.id, other.is_replaced});
     return true;
   });
   changed_calls_.push_back(backup.id.call);
 }
 
-void BackupSource::ReplaceFullHolder(Backup& backup, MachineId machine, std::uint64_t free_bytes) {
-  backup.full_disks.Insert(machine);
+void BackupSource::ReplaceRefusingHolder(Backup& backup, MachineId machine,
+                                         const BackupReply& reply) {
+  if (reply.status == BackupStatus::kDiskSlow) {
+    slow_disks_.AvoidDisk(machine);
+  } else {
+    backup.full_disks.Insert(machine);
+    backup.last_full_disk = machine;
+    backup.free_bytes = reply.free_bytes;
+  }
   if (backup.full_disks.GetCount() < kMaxFullDiskCount &&
       AddHolders(backup, HolderState::kAwaitingInventory)) {
     return;
@@ -273,7 +290,7 @@ void BackupSource::ReplaceFullHolder(Backup& backup, MachineId machine, std::uin
                   "only {} bytes free, and machines {} all lack the space; free some with "
                   "`hulmesh results release`, or submit fewer tokens",
                   peers_.GetMachine(), store_.GetRequiredBytes(backup.description.row_count),
-                  machine, free_bytes, backup.full_disks.ToString())};
+                  backup.last_full_disk, backup.free_bytes, backup.full_disks.ToString())};
   changed_calls_.push_back(backup.id.call);
 }
 

@@ -60,7 +60,9 @@ class BackupSource {
     ResultSummary summary;
     std::vector<Holder> holders;
     MachineSet full_disks;
-    std::optional<Duration> shortest_sync_wait;
+    MachineId last_full_disk = kNoMachine;
+    std::uint64_t free_bytes = 0;                // Of `last_full_disk`.
+    std::optional<Duration> shortest_disk_time;  // Among the holders that have confirmed.
     std::optional<Epoch> seal_epoch;
     std::optional<Failure> failure;
     bool is_abandoned = false;
@@ -80,7 +82,7 @@ class BackupSource {
                                                       std::span<const MachineId> first_candidates,
                                                       bool accepts_slow_disk) const;
   void AddHolder(Backup& backup, MachineId machine, HolderState state);
-  void ReplaceFullHolder(Backup& backup, MachineId machine, std::uint64_t free_bytes);
+  void ReplaceRefusingHolder(Backup& backup, MachineId machine, const BackupReply& reply);
   void ReplaceSlowHolder(Backup& backup, Holder& holder);
   void ConfirmHolder(Backup& backup, Holder& holder);
   void CancelHolders(Backup& backup);

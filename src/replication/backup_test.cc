@@ -345,6 +345,68 @@ TEST(BackupTest, SlowDiskDelaysOneStepAndIsNamedUntilItRecovers) {
               ElementsAre(1));
 }
 
+// Makes the disk of machine 1 lose against a replacement, and lets the sources forget that.
+JobId DetectSlowDisk(TestStoreCluster& cluster) {
+  const JobId job = cluster.CreateJob();
+  cluster.machines[1].disk.SetSyncDelay(std::chrono::seconds(1));
+  const CallId call = cluster.GetNextCall(job);
+  cluster.StoreResults(call, 0, 50);
+  cluster.Run(milliseconds(300));
+  cluster.Decide(call, {0});
+  cluster.Run(std::chrono::seconds(10));
+  return job;
+}
+
+TEST(BackupTest, KnownSlowDiskDelaysNoRankAndStaysNamed) {
+  TestStoreCluster cluster;
+  const JobId job = DetectSlowDisk(cluster);
+  for (int index = 0; index < 30; ++index) {
+    cluster.CommitStep(job, {0, 1, 2, 3});
+    cluster.Run(std::chrono::seconds(7));
+    ASSERT_THAT(cluster.machines[0].store->GetSlowDisks().ToVector(), ElementsAre(1));
+  }
+  EXPECT_EQ(cluster.GetCounts().value().under_replicated_count, 0U);
+}
+
+TEST(BackupTest, KnownSlowDiskTakesACopyWhenTheOthersAreFull) {
+  TestStoreCluster cluster;
+  const CallId call = cluster.GetNextCall(DetectSlowDisk(cluster));
+  for (const MachineId id : {2, 3}) cluster.machines[id].disk.SetCapacity(0);
+  cluster.StoreResults(call, 0, 5000);
+  cluster.Run(std::chrono::seconds(3));
+  ASSERT_TRUE(cluster.GetState(call, 0).is_confirmed);
+  const StepId step = cluster.Decide(call, {0});
+  cluster.Wipe(0);
+  cluster.BeginEpoch();
+  cluster.Run(std::chrono::seconds(3));
+  EXPECT_EQ(cluster.GetFetchStatus(2, step, 0), FetchStatus::kOk);
+}
+
+TEST(BackupTest, RepairAvoidsAKnownSlowDisk) {
+  TestStoreCluster cluster;
+  DetectSlowDisk(cluster);
+  cluster.Kill(0);
+  cluster.BeginEpoch();
+  cluster.Run(milliseconds(100));
+  EXPECT_EQ(cluster.GetCounts().value().under_replicated_count, 0U);
+  cluster.Run(std::chrono::seconds(5));
+  EXPECT_THAT(ListDurableCopies(cluster.machines[1].disk), IsEmpty());
+}
+
+TEST(BackupTest, WaitThatIsShortBesideTheDiskTimeOfACopyGetsNoFurtherCopy) {
+  TestStoreCluster cluster;
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.BeginResults(call, 0, 50);
+  cluster.machines[0].disk.SetSyncDelay(std::chrono::seconds(2));
+  cluster.machines[0].store->SaveCheckpoint({kTestCluster, 1, 2, 3, 4});
+  cluster.Run(std::chrono::seconds(5));
+  cluster.machines[0].disk.SetSyncDelay({});
+  cluster.machines[1].disk.SetSyncDelay(std::chrono::seconds(1));
+  cluster.AppendRows(call, 0, 0, 50);
+  cluster.Run(milliseconds(999));
+  EXPECT_THAT(cluster.GetState(call, 0).awaited_holders.ToVector(), ElementsAre(1));
+}
+
 TEST(BackupTest, SlowDiskOfTheOnlyOtherHostIsAwaitedAndNamed) {
   ClusterConfig config = MakeTestConfig();
   config.host_indexes = {0, 1, 0, 0};

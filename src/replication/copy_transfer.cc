@@ -36,25 +36,19 @@ void CopyTransfer::DiscardCorruptCopy(ResultId id) {
 }
 
 void CopyTransfer::HandleReadRequest(const ReplyAddress& address, const ReadRequest& request) {
-  ReadRequest::Reply reply;
-  if (const std::optional<CopyNumber> number = catalog_.FindCopy(request.id)) {
-    const Seal& seal = *store_.FindSeal(*number);
-    Bytes rows;
-    const auto send_chunk = [&] {
-      peers_.SendNotice(address.machine, RowChunk{request.download_id, seal, rows},
-                        StoragePriority::kBulk);
-      rows.clear();
-    };
-    const std::optional<std::size_t> next_index = store_.ReadRows(
-        *number, request.row_index, kWindowBytes, [&](const StoredRow& row, const TokenResult&) {
-          Writer(rows).Write(row);
-          if (rows.size() >= kChunkBytes) send_chunk();
-        });
-    if (!rows.empty()) send_chunk();
-    if (next_index) reply.seal = seal;
-  }
-  if (!reply.seal) DiscardCorruptCopy(request.id);
-  peers_.SendReply(address, reply, StoragePriority::kBulk);
+  const auto report_missing_copy = [this, address, id = request.id] {
+    DiscardCorruptCopy(id);
+    peers_.SendReply(address, ReadRequest::Reply{}, StoragePriority::kBulk);
+  };
+  const std::optional<CopyNumber> number = catalog_.FindCopy(request.id);
+  if (!number) return report_missing_copy();
+  store_.StartRead(*number, request.row_index, kWindowBytes,
+                   [=, this, epoch = peers_.GetEpoch(), seal = *store_.FindSeal(*number)](
+                       std::optional<std::span<const StoredRow>> rows) {
+                     if (epoch != peers_.GetEpoch()) return;
+                     if (!rows) return report_missing_copy();
+                     SendWindow(address, request.download_id, seal, *rows);
+                   });
 }
 
 void CopyTransfer::HandleRowChunk(const RowChunk& chunk) {
@@ -70,6 +64,9 @@ void CopyTransfer::HandleRowChunk(const RowChunk& chunk) {
 }
 
 void CopyTransfer::HandleRepairRequest(const ReplyAddress& address, RepairRequest request) {
+  if (health_.IsSlow() && !request.accepts_slow_disk) {
+    return peers_.SendReply(address, RepairRequest::Reply::kDiskSlow);
+  }
   ContinueRepair(repairs_.insert(repairs_.end(), {address, std::move(request)}));
 }
 
@@ -78,6 +75,18 @@ void CopyTransfer::CompleteSyncedRepairs() {
        syncing_repairs_.pop_front()) {
     peers_.SendReply(syncing_repairs_.front().address, RepairRequest::Reply::kSynced);
   }
+}
+
+void CopyTransfer::SendWindow(const ReplyAddress& address, std::uint64_t download_id,
+                              const Seal& seal, std::span<const StoredRow> rows) {
+  Bytes chunk;
+  for (const StoredRow& row : rows) {
+    Writer(chunk).Write(row);
+    if (chunk.size() < kChunkBytes && &row != &rows.back()) continue;
+    peers_.SendNotice(address.machine, RowChunk{download_id, seal, chunk}, StoragePriority::kBulk);
+    chunk.clear();
+  }
+  peers_.SendReply(address, ReadRequest::Reply{seal}, StoragePriority::kBulk);
 }
 
 void CopyTransfer::RequestWindow(std::uint64_t download_id) {

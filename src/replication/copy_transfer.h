@@ -6,6 +6,7 @@
 #include <map>
 
 #include "replication/copy_catalog.h"
+#include "replication/disk_health.h"
 #include "replication/store_peers.h"
 
 namespace hulmesh {
@@ -18,8 +19,9 @@ class CopyTransfer {
   // Gets nullptr if the holder has no intact copy.
   using EndHandler = std::function<void(const Seal*)>;
 
-  CopyTransfer(StorageHost& host, StorePeers& peers, CopyStore& store, CopyCatalog& catalog)
-      : host_(host), peers_(peers), store_(store), catalog_(catalog) {}
+  CopyTransfer(StorageHost& host, StorePeers& peers, CopyStore& store, CopyCatalog& catalog,
+               const DiskHealth& health)
+      : host_(host), peers_(peers), store_(store), catalog_(catalog), health_(health) {}
 
   // Ends all downloads and repairs, without calling their handlers.
   void EndEpoch();
@@ -55,6 +57,8 @@ class CopyTransfer {
     ReplyAddress address;
   };
 
+  void SendWindow(const ReplyAddress& address, std::uint64_t download_id, const Seal& seal,
+                  std::span<const StoredRow> rows);
   void RequestWindow(std::uint64_t download_id);
   void ContinueRepair(std::list<Repair>::iterator repair);
   void OpenRepairCopy(Repair& repair, const Seal& seal);
@@ -64,6 +68,7 @@ class CopyTransfer {
   StorePeers& peers_;
   CopyStore& store_;
   CopyCatalog& catalog_;
+  const DiskHealth& health_;
   std::uint64_t download_id_ = 0;
   std::map<std::uint64_t, Download> downloads_;
   std::list<Repair> repairs_;

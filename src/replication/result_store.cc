@@ -130,7 +130,7 @@ class ReplicatedResultStore final : public ResultStore {
     const Time deadline = std::min(store_.GetNextDeadline(), archive_.GetNextDeadline());
     if (!is_active_) return deadline;
     return std::min({deadline, holder_.GetNextDeadline(), tracker_.GetNextDeadline(),
-                     slow_disks_.GetNextDeadline(),
+                     slow_disks_.GetNextDeadline(), health_.GetNextDeadline(),
                      MakeCountReport() != last_report_ ? next_report_time_ : kNever});
   }
 
@@ -239,6 +239,7 @@ class ReplicatedResultStore final : public ResultStore {
   void CompleteSyncs(Time now) {
     log_.CompleteSyncs(now);
     holder_.Poll(now);
+    if (is_active_) health_.Poll(now);
     transfer_.CompleteSyncedRepairs();
     if (log_.IsOpen() && followed_position_ == registry_.position) catalog_.UpdateDurablePosition();
   }
@@ -292,7 +293,10 @@ class ReplicatedResultStore final : public ResultStore {
 
   [[nodiscard]] std::optional<CountReport> MakeCountReport() const {
     const std::optional<ResultCounts> counts = tracker_.GetCounts();
-    return counts ? std::optional(CountReport{*counts, slow_disks_.ListDisks()}) : std::nullopt;
+    if (!counts) return std::nullopt;
+    CountReport report{*counts, slow_disks_.ListDisks()};
+    if (health_.IsSlow()) report.slow_disks.push_back(peers_.GetMachine());
+    return report;
   }
 
   void ReportCounts(Time now) {
@@ -439,11 +443,12 @@ class ReplicatedResultStore final : public ResultStore {
   CopyCatalog catalog_;
   ArchiveClient archive_{host_};
   Format1Importer importer_{peers_.GetMachine(), disk_, store_, catalog_, archive_};
-  BackupHolder holder_{registry_, peers_, store_, catalog_};
-  ResultTracker tracker_{config_, registry_, peers_, policy_, store_};
+  DiskHealth health_{store_, config_.GetResultRowBytes()};
   SlowDiskList slow_disks_;
+  BackupHolder holder_{registry_, peers_, store_, catalog_, health_};
+  ResultTracker tracker_{config_, registry_, peers_, policy_, store_, slow_disks_};
   BackupSource source_;
-  CopyTransfer transfer_{host_, peers_, store_, catalog_};
+  CopyTransfer transfer_{host_, peers_, store_, catalog_, health_};
   RootStorageService root_service_{config_, registry_, peers_};
   ClientRequestService requests_;
 

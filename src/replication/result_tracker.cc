@@ -33,12 +33,14 @@ bool AdvanceTimer(Time& deadline, bool has_work, Time now, Duration delay) {
 }  // namespace
 
 ResultTracker::ResultTracker(const ClusterConfig& config, const Registry& registry,
-                             StorePeers& peers, const HolderPolicy& policy, const CopyStore& store)
+                             StorePeers& peers, const HolderPolicy& policy, const CopyStore& store,
+                             SlowDiskList& slow_disks)
     : config_(config),
       registry_(registry),
       peers_(peers),
       policy_(policy),
       store_(store),
+      slow_disks_(slow_disks),
       results_(registry.results, store,
                [this](ResultId id, const Result&) { ClassifyResult(id, nullptr); }) {}
 
@@ -238,13 +240,19 @@ bool ResultTracker::RequestRepair(ResultId id) {
   std::vector<MachineId>& candidates = candidates_[id.rank];
   if (candidates.empty()) candidates = ListHolderCandidates(config_, id.rank);
   const std::vector<MachineId> holders = GetHolders(id);
-  const std::optional<MachineId> target = policy_.SelectHolder(
-      holders, candidates, [&](MachineId machine) { return !full_disks_.Contains(machine); });
+  const auto select_target = [&](bool accepts_slow_disk) {
+    return policy_.SelectHolder(holders, candidates, [&](MachineId machine) {
+      return !full_disks_.Contains(machine) &&
+             (accepts_slow_disk || !slow_disks_.IsAvoided(machine));
+    });
+  };
+  std::optional<MachineId> target = select_target(/*accepts_slow_disk=*/false);
+  if (!target) target = select_target(/*accepts_slow_disk=*/true);
   if (!target) return false;
 
   const auto& entry = results_.GetEntries().at(id);
   const CopyDescription description{id, entry.job, entry.value.token_count};
-  peers_.SendRequest(*target, RepairRequest{id, holders},
+  peers_.SendRequest(*target, RepairRequest{id, holders, slow_disks_.IsAvoided(*target)},
                      [this, description, machine = *target](RepairRequest::Reply reply) {
                        const ResultId id = description.id;
                        repairs_in_flight_.erase(id);
@@ -254,6 +262,8 @@ bool ResultTracker::RequestRepair(ResultId id) {
                        ClassifyResult(id, results_.Find(id));
                        if (reply == RepairRequest::Reply::kDiskFull) {
                          full_disks_.Insert(machine);
+                       } else if (reply == RepairRequest::Reply::kDiskSlow) {
+                         slow_disks_.AvoidDisk(machine);
                        } else if (repair_queue_.erase(id) > 0) {
                          postponed_repairs_.insert(id);
                        }

@@ -6,6 +6,7 @@
 
 #include "replication/holder_policy.h"
 #include "replication/retained_results.h"
+#include "replication/slow_disk_list.h"
 #include "replication/store_peers.h"
 
 namespace hulmesh {
@@ -15,7 +16,7 @@ namespace hulmesh {
 class ResultTracker {
  public:
   ResultTracker(const ClusterConfig& config, const Registry& registry, StorePeers& peers,
-                const HolderPolicy& policy, const CopyStore& store);
+                const HolderPolicy& policy, const CopyStore& store, SlowDiskList& slow_disks);
 
   // Forgets all holders, but not the results, so that a result without a copy counts as lost.
   void EndEpoch();
@@ -60,6 +61,7 @@ class ResultTracker {
   StorePeers& peers_;
   const HolderPolicy& policy_;
   const CopyStore& store_;
+  SlowDiskList& slow_disks_;
   RetainedResults<Result> results_;
   bool is_repair_started_ = false;
   std::map<MachineId, MachineSet> inventory_senders_;  // Per rank.

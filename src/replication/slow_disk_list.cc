@@ -2,31 +2,30 @@
 
 #include <algorithm>
 
+#include "replication/disk_health.h"
+
 namespace hulmesh {
 namespace {
 
-// When a shared disk is saturated, all copies wait about equally long and a further one would only
-// add to the load.
-constexpr int kSlowFactor = 4;
+// A further copy costs a disk about the time that the first holder's has needed. That time is long
+// on a saturated device that machines share, where the copy would only add to the load.
+constexpr int kSlowFactor = 2;
 constexpr Duration kVerySlowSyncTime = std::chrono::seconds(2);
-constexpr Duration kMinAvoidanceTime = std::chrono::seconds(5);
-constexpr Duration kMaxAvoidanceTime = std::chrono::minutes(2);
+constexpr Duration kAvoidanceTime = std::chrono::seconds(5);
 
 }  // namespace
 
 bool SlowDiskList::RecordSyncWait(MachineId machine, Duration wait,
-                                  std::optional<Duration> other_wait) {
-  const bool is_slower = wait >= kSlowSyncTime && other_wait && wait >= kSlowFactor * *other_wait;
-  if (!is_slower && wait < kVerySlowSyncTime) return false;
-  Entry& entry = entries_[machine];
-  if (is_slower && !IsAvoided(machine)) {
-    const bool is_relapse = now_ < entry.avoidance_end_time + kMaxAvoidanceTime;
-    entry.avoidance_time = std::clamp(is_relapse ? 4 * entry.avoidance_time : Duration(),
-                                      kMinAvoidanceTime, kMaxAvoidanceTime);
-    entry.avoidance_end_time = now_ + entry.avoidance_time;
-  }
-  entry.listing_end_time = std::max(now_, entry.avoidance_end_time) + kMinAvoidanceTime;
+                                  std::optional<Duration> other_disk_time) {
+  const bool is_slower =
+      wait >= kSlowSyncTime && other_disk_time && wait >= kSlowFactor * *other_disk_time;
+  if (is_slower) AvoidDisk(machine);
+  if (wait >= kVerySlowSyncTime) entries_[machine].listing_end_time = now_ + kAvoidanceTime;
   return is_slower;
+}
+
+void SlowDiskList::AvoidDisk(MachineId machine) {
+  entries_[machine] = {now_ + kAvoidanceTime, now_ + kAvoidanceTime};
 }
 
 Time SlowDiskList::GetNextDeadline() const {

@@ -8,16 +8,13 @@
 
 namespace hulmesh {
 
-// No shorter sync makes a disk count as slow.
-inline constexpr Duration kSlowSyncTime = std::chrono::milliseconds(200);
-
-// The disks that have recently delayed the backups of one rank. A disk is tried again after a time
-// that grows with each relapse, since only a copy shows whether it has recovered.
+// The disks that have recently delayed or refused the copies that this machine has asked for.
 class SlowDiskList {
  public:
   // Takes the time for which a seal has waited on `machine`, and the shortest in which another disk
-  // has synced the same seal. Returns true if another disk is likely to be faster.
-  bool RecordSyncWait(MachineId machine, Duration wait, std::optional<Duration> other_wait);
+  // has written and synced the same copy. Returns true if a further holder is likely to be faster.
+  bool RecordSyncWait(MachineId machine, Duration wait, std::optional<Duration> other_disk_time);
+  void AvoidDisk(MachineId machine);
   void Poll(Time now) { now_ = now; }
   // Returns when the next disk leaves the list, or kNever.
   [[nodiscard]] Time GetNextDeadline() const;
@@ -28,7 +25,6 @@ class SlowDiskList {
 
  private:
   struct Entry {
-    Duration avoidance_time{};
     Time avoidance_end_time{};
     Time listing_end_time{};
   };

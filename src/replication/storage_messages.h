@@ -74,18 +74,20 @@ struct BackupInquiry {
   static constexpr auto kType = StorageMessageType::kBackupInquiry;
   BackupId id;
   std::uint32_t row_count = 0;
-  HULMESH_FIELDS(id, row_count)
+  bool accepts_slow_disk = false;  // Also reverses an earlier kDiskSlow.
+  HULMESH_FIELDS(id, row_count, accepts_slow_disk)
 };
 
 // No outcome is going to count the receiver's copy.
 struct BackupCancellation {
   static constexpr auto kType = StorageMessageType::kBackupCancellation;
   BackupId id;
-  HULMESH_FIELDS(id)
+  bool is_slow = false;  // The receiver's replacement has confirmed first.
+  HULMESH_FIELDS(id, is_slow)
 };
 
 // kSyncing says that a seal has waited long for its sync, and is repeated at growing intervals.
-enum class BackupStatus : std::uint8_t { kAccepted, kConfirmed, kDiskFull, kSyncing };
+enum class BackupStatus : std::uint8_t { kAccepted, kConfirmed, kDiskFull, kDiskSlow, kSyncing };
 
 struct BackupReply {
   static constexpr auto kType = StorageMessageType::kBackupReply;
@@ -94,7 +96,9 @@ struct BackupReply {
   ByteView token_bitmap;         // kAccepted: bit i % 8 of byte i / 8 is set if it has token i.
   std::uint64_t free_bytes = 0;  // kDiskFull.
   std::uint32_t sync_milliseconds = 0;  // kConfirmed and kSyncing: the wait of the seal.
-  HULMESH_FIELDS(id, status, token_bitmap, free_bytes, sync_milliseconds)
+  // kConfirmed: for how long the disk has been busy since the copy began.
+  std::uint32_t disk_milliseconds = 0;
+  HULMESH_FIELDS(id, status, token_bitmap, free_bytes, sync_milliseconds, disk_milliseconds)
 };
 
 [[nodiscard]] inline bool ContainsToken(ByteView token_bitmap, std::uint32_t token_index) {
@@ -152,7 +156,7 @@ struct RepairStart {
 struct CountReport {
   static constexpr auto kType = StorageMessageType::kCountReport;
   ResultCounts counts;                // For the ranks that the sender tracks.
-  std::vector<MachineId> slow_disks;  // Among the holders of the sender's rank.
+  std::vector<MachineId> slow_disks;  // The sender's, or that of a holder of its rank.
   HULMESH_FIELDS(counts, slow_disks)
   bool operator==(const CountReport&) const = default;
 };
@@ -167,10 +171,11 @@ struct CopyMissing {
 // The receiver is to download a copy from one of `holders`.
 struct RepairRequest {
   static constexpr auto kType = StorageMessageType::kRepairRequest;
-  enum class Reply : std::uint8_t { kSynced, kDiskFull, kUnavailable };
+  enum class Reply : std::uint8_t { kSynced, kDiskFull, kDiskSlow, kUnavailable };
   ResultId id;
   std::vector<MachineId> holders;
-  HULMESH_FIELDS(id, holders)
+  bool accepts_slow_disk = false;
+  HULMESH_FIELDS(id, holders, accepts_slow_disk)
 };
 
 // Asks for one window of a committed copy. RowChunks precede the reply.

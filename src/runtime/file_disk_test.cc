@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include <numeric>
+#include <random>
 
 #include "hulmesh/error.h"
 #include "io/temporary_directory.h"
@@ -26,7 +27,7 @@ void WaitForSync(FileDisk& disk) {
 class FileDiskTest : public testing::TestWithParam<bool> {
  protected:
   FileDiskTest() {
-    EXPECT_TRUE(disk_.AllocateFile("log", kFileBytes));
+    EXPECT_TRUE(disk_.StartAllocation("log", kFileBytes).get());
     disk_.SetWritePosition("log", 0);
   }
 
@@ -45,9 +46,8 @@ TEST_P(FileDiskTest, ReadSeesWritesBeforeAndAfterTheyReachTheFile) {
     std::iota(part.begin(), part.end(), offset);
     disk_.Write(part.first(5), part.subspan(5));
     if (offset < 30 * kPartBytes && offset % 3 == 0) disk_.StartWriteBack();
-    Bytes content(kPartBytes);
-    ASSERT_EQ(disk_.ReadFile("log", offset, content), kPartBytes);
-    ASSERT_THAT(content, testing::ElementsAreArray(part.data(), part.size()));
+    ASSERT_THAT(disk_.StartRead("log", offset, kPartBytes).get(),
+                testing::ElementsAreArray(part.data(), part.size()));
   }
   WaitForSync(disk_);
   FileDisk reopened_disk(path_, GetParam());
@@ -56,7 +56,7 @@ TEST_P(FileDiskTest, ReadSeesWritesBeforeAndAfterTheyReachTheFile) {
 
 TEST_P(FileDiskTest, SyncCoversEveryFileThatWasWritten) {
   disk_.Write(Bytes{1}, {});
-  ASSERT_TRUE(disk_.AllocateFile("other", kFileBytes));
+  ASSERT_TRUE(disk_.StartAllocation("other", kFileBytes).get());
   disk_.SetWritePosition("other", kDiskBlockBytes);
   disk_.Write(Bytes{2}, {});
   WaitForSync(disk_);
@@ -74,11 +74,29 @@ TEST_P(FileDiskTest, RemovedFileIsAbsent) {
 }
 
 TEST_P(FileDiskTest, SyncFailsAfterTheDirectoryIsRemoved) {
+  disk_.Write(Bytes{1}, {});
   WaitForSync(disk_);
   std::filesystem::remove_all(path_);
   disk_.Write(Bytes{1}, {});
   EXPECT_THAT([&] { WaitForSync(disk_); },
               testing::ThrowsMessage<IoError>(testing::HasSubstr("log was removed or replaced")));
+}
+
+TEST_P(FileDiskTest, SyncFailsIfTheFileIsRemovedBeforeItsFirstWrite) {
+  std::filesystem::remove(path_ / "log");
+  disk_.Write(Bytes{1}, {});
+  EXPECT_THAT([&] { WaitForSync(disk_); },
+              testing::ThrowsMessage<IoError>(testing::HasSubstr("log: No such file")));
+}
+
+TEST_P(FileDiskTest, BacklogOfWritesReachesItsOffsets) {
+  Bytes expected(kFileBytes);
+  std::ranges::generate(expected, std::mt19937(1));
+  disk_.Write(expected, {});
+  WaitForSync(disk_);
+  FileDisk reopened_disk(path_, GetParam());
+  EXPECT_EQ(ReadFileContent(reopened_disk, {"log", kFileBytes}), expected);
+  EXPECT_GT(disk_.GetBusyTime(), Duration());
 }
 
 }  // namespace

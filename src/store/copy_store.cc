@@ -141,8 +141,8 @@ void CopyStore::DropCopy(CopyNumber number) {
   const auto entry = copies_.extract(number);
   const Copy& copy = entry.mapped();
   log_.ReturnSpace(copy.reserved_bytes);
-  for (const RecordLocation& location : copy.rows) log_.ReleaseRecord(number, location);
-  if (copy.seal_location) log_.ReleaseRecord(number, *copy.seal_location);
+  for (const RecordLocation& location : copy.rows) log_.ReleaseRecord(location);
+  if (copy.seal_location) log_.ReleaseRecord(*copy.seal_location);
   live_copies_.Erase(number);
   unwritten_commits_.erase(number);
   corrupt_copies_.erase(number);
@@ -154,33 +154,30 @@ bool CopyStore::HasRowsOf(CopyNumber number, const Seal& seal) const {
   return copy.rows.size() == seal.row_count && copy.digest == seal.summary.digest;
 }
 
-std::size_t CopyStore::GetRowCount(CopyNumber number) const {
-  return copies_.at(number).rows.size();
-}
-
 const Seal* CopyStore::FindSeal(CopyNumber number) const {
   const std::optional<SealRecord>& record = copies_.at(number).seal;
   return record ? &record->seal : nullptr;
 }
 
-std::optional<std::size_t> CopyStore::ReadRows(CopyNumber number, std::size_t first_index,
-                                               std::size_t budget_bytes, const RowVisitor& visit) {
-  const std::vector<RecordLocation>& rows = copies_.at(number).rows;
-  first_index = std::min(first_index, rows.size());
-  std::size_t end_index = first_index;
-  for (std::size_t size = 0; end_index < rows.size() && size < budget_bytes; ++end_index) {
-    size += rows[end_index].size;
+void CopyStore::StartRead(CopyNumber number, std::size_t first_index, std::size_t budget_bytes,
+                          RowsHandler handle_rows) {
+  std::span<const RecordLocation> locations = copies_.at(number).rows;
+  locations = locations.subspan(std::min(first_index, locations.size()));
+  std::size_t count = 0;
+  for (std::size_t size = 0; count < locations.size() && size < budget_bytes; ++count) {
+    size += locations[count].size;
   }
-  const bool is_intact = log_.ReadRecords(
-      std::span(rows).subspan(first_index, end_index - first_index),
-      [&](const LogRecordView& record) {
-        if (record.type != LogRecordType::kRow) return false;
-        const StoredRow row = Decode<RowRecord>(record.fields).row;
-        const std::optional<TokenResult> result = DecodeStoredRow(row, row_bytes_, row_buffer_);
-        if (result) visit(row, *result);
-        return result.has_value();
-      });
-  return is_intact ? std::optional(end_index) : std::nullopt;
+  log_.StartRead(locations.first(count), [this, count, handle_rows = std::move(handle_rows)](
+                                             std::span<const LogRecordView> records) {
+    std::vector<StoredRow> rows;
+    for (const LogRecordView& record : records) {
+      if (record.type != LogRecordType::kRow) break;
+      const StoredRow row = Decode<RowRecord>(record.fields).row;
+      if (DecodeStoredRow(row, row_bytes_, row_buffer_)) rows.push_back(row);
+    }
+    handle_rows(rows.size() == count ? std::optional<std::span<const StoredRow>>(rows)
+                                     : std::nullopt);
+  });
 }
 
 std::set<CopyNumber> CopyStore::TakeCorruptCopies() { return std::exchange(corrupt_copies_, {}); }
@@ -218,9 +215,10 @@ bool CopyStore::WriteState() {
 
 void CopyStore::Poll(Time now) {
   if (!log_.IsOpen()) return;
+  log_.CompleteReads();
   if (now >= log_.GetMaintenanceTime()) {
     const std::optional<ResultLog::SparseSegment> sparse = log_.ReclaimSpace(now);
-    if (sparse && !CompactSegment(*sparse)) log_.PostponeCompaction();
+    if (sparse && !is_moving_rows_ && !CompactSegment(*sparse)) log_.PostponeCompaction();
   }
   MeasureStepGap(now);
   FlushMetadata(now);
@@ -236,7 +234,7 @@ void CopyStore::MeasureStepGap(Time now) {
 
 Time CopyStore::GetNextDeadline() const {
   if (!log_.IsOpen()) return kNever;
-  if (log_.IsAboutToSync()) return {};
+  if (log_.IsAboutToSync() || log_.HasCompleteRead()) return {};
   if (metadata_change_time_ == kNever)
     return is_state_changed_ ? Time{} : log_.GetMaintenanceTime();
   return std::min(log_.GetMaintenanceTime(), GetMetadataDeadline());
@@ -264,7 +262,7 @@ void CopyStore::FlushMetadata(Time now) {
 bool CopyStore::ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location) {
   const std::optional<RecordLocation> new_location = log_.AppendRecord(owner, record_);
   if (!new_location) return false;
-  if (location) log_.ReleaseRecord(owner, *location);
+  if (location) log_.ReleaseRecord(*location);
   location = new_location;
   return true;
 }
@@ -279,40 +277,41 @@ bool CopyStore::CompactSegment(const ResultLog::SparseSegment& sparse) {
   const auto is_in_segment = [&](const std::optional<RecordLocation>& location) {
     return location && location->segment == sparse.segment;
   };
-  std::size_t budget_bytes = kCompactionBatchBytes;
+  if (is_in_segment(state_location_) && !WriteState()) return false;
+  std::vector<RowId> rows;
+  std::vector<RecordLocation> locations;
+  std::size_t size = 0;
   for (const CopyNumber number : sparse.owners) {
-    if (number == kStateOwner) {
-      if (!WriteState()) return false;
-      continue;
-    }
-    if (!MoveRows(number, sparse.segment, budget_bytes)) return false;
-    if (budget_bytes == 0) break;
-    Copy& copy = copies_.at(number);
+    const auto found = copies_.find(number);
+    if (found == copies_.end()) continue;
+    Copy& copy = found->second;
     if (is_in_segment(copy.seal_location) && !WriteSeal(copy)) return false;
+    for (std::size_t index = 0; index < copy.rows.size() && size < kCompactionBatchBytes; ++index) {
+      if (!is_in_segment(copy.rows[index])) continue;
+      rows.push_back({number, index});
+      size += locations.emplace_back(copy.rows[index]).size;
+    }
   }
+  is_moving_rows_ = true;
+  log_.StartRead(locations, std::bind_front(&CopyStore::MoveRows, this, std::move(rows)));
   return true;
 }
 
-bool CopyStore::MoveRows(CopyNumber number, SegmentId segment, std::size_t& budget_bytes) {
-  std::vector<RecordLocation*> rows;
-  std::vector<RecordLocation> locations;
-  for (RecordLocation& location : copies_.at(number).rows) {
-    if (location.segment != segment || budget_bytes == 0) continue;
-    budget_bytes -= std::min<std::size_t>(budget_bytes, location.size);
-    rows.push_back(&location);
-    locations.push_back(location);
+void CopyStore::MoveRows(std::span<const RowId> rows, std::span<const LogRecordView> records) {
+  is_moving_rows_ = false;
+  for (std::size_t index = 0; index < rows.size() && index <= records.size(); ++index) {
+    const auto [number, row_index] = rows[index];
+    const auto found = copies_.find(number);
+    if (found == copies_.end()) continue;
+    if (index == records.size()) {
+      corrupt_copies_.insert(number);
+      return;
+    }
+    EncodeRecord(Decode<RowRecord>(records[index].fields), record_);
+    const std::optional<RecordLocation> location = log_.AppendRecord(number, record_);
+    if (!location) return log_.PostponeCompaction();
+    log_.ReleaseRecord(std::exchange(found->second.rows[row_index], *location));
   }
-  bool has_space = true;
-  auto row = rows.begin();
-  const bool are_moved = log_.ReadRecords(locations, [&](const LogRecordView& record) {
-    EncodeRecord(Decode<RowRecord>(record.fields), record_);
-    std::optional<RecordLocation> location = **row;
-    has_space = ReplaceRecord(number, location);
-    **row++ = location.value();
-    return has_space;
-  });
-  if (!are_moved && has_space) corrupt_copies_.insert(number);
-  return has_space;
 }
 
 std::vector<SealRecord> ListStoredCopies(Disk& disk, std::size_t row_bytes) {

@@ -15,8 +15,8 @@ namespace hulmesh {
 // `GetLog()`.
 class CopyStore {
  public:
-  // Takes a row in both forms, which are valid during the call.
-  using RowVisitor = std::function<void(const StoredRow&, const TokenResult&)>;
+  // Gets verified rows, which are valid during the call, or std::nullopt if one is corrupt.
+  using RowsHandler = std::function<void(std::optional<std::span<const StoredRow>>)>;
 
   // Recovers the complete and intact copies, and changes no file. `row_bytes` is the size of a
   // decoded row, and `seed` must be new in each process.
@@ -44,14 +44,12 @@ class CopyStore {
 
   // Returns whether the copy has exactly the rows that `seal` describes.
   [[nodiscard]] bool HasRowsOf(CopyNumber number, const Seal& seal) const;
-  [[nodiscard]] std::size_t GetRowCount(CopyNumber number) const;
   // Returns nullptr if the copy is not sealed.
   [[nodiscard]] const Seal* FindSeal(CopyNumber number) const;
-  // Visits the rows from `first_index` on, until about `budget_bytes` are read. Returns the next
-  // index, or std::nullopt at the first corrupt row, which is not visited.
-  [[nodiscard]] std::optional<std::size_t> ReadRows(CopyNumber number, std::size_t first_index,
-                                                    std::size_t budget_bytes,
-                                                    const RowVisitor& visit);
+  // Reads the rows from `first_index` on, up to about `budget_bytes`. A later Poll calls
+  // `handle_rows`, even if the copy is dropped by then.
+  void StartRead(CopyNumber number, std::size_t first_index, std::size_t budget_bytes,
+                 RowsHandler handle_rows);
   // Returns and clears the copies whose rows were found corrupt when they were to be moved.
   [[nodiscard]] std::set<CopyNumber> TakeCorruptCopies();
 
@@ -66,7 +64,7 @@ class CopyStore {
   // Returns false if the disk is full.
   bool WriteState();
 
-  // Writes what is due and moves the live records out of sparse segments.
+  // Completes reads, writes what is due, and moves the live records out of sparse segments.
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;
 
@@ -78,6 +76,10 @@ class CopyStore {
     std::optional<SealRecord> seal;
     std::optional<RecordLocation> seal_location;
   };
+  struct RowId {
+    CopyNumber copy = 0;
+    std::size_t index = 0;
+  };
 
   void RecoverCopies();
   [[nodiscard]] bool ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location);
@@ -85,9 +87,9 @@ class CopyStore {
   [[nodiscard]] Time GetMetadataDeadline() const;
   void MeasureStepGap(Time now);
   void FlushMetadata(Time now);
-  // Both return false if the disk is full.
+  // Returns false if the disk is full.
   [[nodiscard]] bool CompactSegment(const ResultLog::SparseSegment& sparse);
-  [[nodiscard]] bool MoveRows(CopyNumber number, SegmentId segment, std::size_t& budget_bytes);
+  void MoveRows(std::span<const RowId> rows, std::span<const LogRecordView> records);
 
   const std::size_t row_bytes_;
   ResultLog log_;
@@ -101,6 +103,7 @@ class CopyStore {
   std::optional<Checkpoint> checkpoint_;
   std::optional<RecordLocation> state_location_;
   bool is_state_changed_ = false;
+  bool is_moving_rows_ = false;
   Time state_write_time_{};
   bool has_begun_copy_ = false;  // Since the last Poll.
   Time gap_begin_time_{};        // kNever while a copy is being written.

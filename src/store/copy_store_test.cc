@@ -118,6 +118,65 @@ TEST_F(CopyStoreTest, PowerLossDuringCompactionLosesNoCopy) {
   }
 }
 
+TEST_F(CopyStoreTest, NextStepFindsItsSpaceAllocated) {
+  Sync();
+  WriteCopy(0, 4000);
+  for (StepId step = 1; step < 20; ++step) {
+    Sync();
+    const std::size_t used_bytes = disk_.GetUsedBytes();
+    WriteCopy(step, 4000);
+    EXPECT_EQ(disk_.GetUsedBytes(), used_bytes) << step;
+  }
+}
+
+TEST_F(CopyStoreTest, PausesBetweenStepsMoveNoRows) {
+  std::deque<CopyNumber> numbers;
+  for (StepId step = 0; step < 40; ++step) {
+    numbers.push_back(WriteCopy(step, 4000));
+    if (numbers.size() > 8) {
+      store_->DropCopy(numbers.front());
+      numbers.pop_front();
+    }
+    for (int poll = 0; poll < 20; ++poll) {
+      Sync();
+      ASSERT_FALSE(store_->GetLog().HasCompleteRead()) << step;
+    }
+  }
+}
+
+TEST_F(CopyStoreTest, ReadOfACopyThatIsDroppedMeanwhileKeepsItsSegments) {
+  const CopyNumber number = WriteCopy(0, 4000);
+  std::size_t row_count = 0;
+  store_->StartRead(number, 0, SIZE_MAX, [&](std::optional<std::span<const StoredRow>> rows) {
+    row_count = rows.value().size();
+  });
+  store_->DropCopy(number);
+  ResultLog& log = store_->GetLog();
+  for (StepId step = 1; step < 5; ++step) {
+    store_->DropCopy(WriteCopy(step, 4000));
+    log.RequestSync();
+    log.StartRequestedSync(now_);
+    log.CompleteSyncs(now_);
+  }
+  Sync();
+  EXPECT_EQ(row_count, 4000U);
+  for (int poll = 0; poll < 30; ++poll) Sync();
+  EXPECT_LT(disk_.GetUsedBytes(), 100000U);
+}
+
+TEST_F(CopyStoreTest, CopyThatIsDroppedWhileItsRowsAreMovedStaysDropped) {
+  const CopyNumber large_number = WriteCopy(0, 500);
+  const CopyNumber number = WriteCopy(1, 20);
+  WriteCopy(2, 20);
+  store_->DropCopy(large_number);
+  for (int poll = 0; poll < 100 && !store_->GetLog().HasCompleteRead(); ++poll) Sync();
+  ASSERT_TRUE(store_->GetLog().HasCompleteRead());
+  store_->DropCopy(number);
+  for (int poll = 0; poll < 30; ++poll) Sync();
+  Reopen();
+  EXPECT_THAT(ListSteps(), ElementsAre(2));
+}
+
 TEST_F(CopyStoreTest, RefusesANewerFormatVersion) {
   disk_.SetFile("log-9", EncodeBlock(kStorageFormatVersion + 1, Bytes(26)));
   EXPECT_THAT([&] { Reopen(); }, testing::ThrowsMessage<IoError>(testing::HasSubstr(

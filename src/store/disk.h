@@ -1,6 +1,6 @@
 #pragma once
 
-#include <span>
+#include <future>
 #include <string>
 #include <vector>
 
@@ -19,8 +19,8 @@ struct FileDescription {
 };
 
 // The flat data directory of one machine: real files in the daemon, memory in the simulator.
-// Writes, syncs and removals take effect in the order of their calls, and never wait for the
-// device. Every method throws IoError on failure.
+// Writes, syncs and removals take effect in the order of their calls. Only ListFiles waits for the
+// device. Every method or its future throws IoError on failure.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -28,15 +28,15 @@ class Disk {
   // Returns the directory's name, for messages.
   [[nodiscard]] virtual std::string GetName() const = 0;
   [[nodiscard]] virtual std::vector<FileDescription> ListFiles() = 0;
-  // Sees all earlier writes. Returns the number of bytes read, which is smaller at the end of the
-  // file and 0 if it is absent.
-  [[nodiscard]] virtual std::size_t ReadFile(const std::string& name, std::uint64_t offset,
-                                             std::span<std::uint8_t> output) = 0;
-  // Returns the space that results may still take; AllocateFile may succeed beyond it.
+  // Sees all earlier writes. Yields fewer bytes at the end of the file, and none if it is absent.
+  [[nodiscard]] virtual std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
+                                                     std::size_t size) = 0;
+  // Returns the space that results may still take; an allocation may succeed beyond it.
   [[nodiscard]] virtual std::uint64_t GetFreeBytes() = 0;
-  // Creates a file of `size` zeros, so that no write within it needs further space. Returns false,
+  // Creates a file of `size` zeros, so that no write within it needs further space. Yields false,
   // and leaves no file, if the disk is full.
-  [[nodiscard]] virtual bool AllocateFile(const std::string& name, std::uint64_t size) = 0;
+  [[nodiscard]] virtual std::future<bool> StartAllocation(const std::string& name,
+                                                          std::uint64_t size) = 0;
   virtual void RemoveFile(const std::string& name) = 0;
 
   // Selects where Write continues. The rest of the block that was written last may become zeros.
@@ -51,12 +51,18 @@ class Disk {
   // Returns the latest complete sync, or 0. Syncs complete in order. Throws if a write or a sync
   // has failed, or if the directory was removed.
   [[nodiscard]] virtual SyncId PollSyncs(Time now) = 0;
+  // Returns the total duration of the complete writes and syncs.
+  [[nodiscard]] virtual Duration GetBusyTime() const = 0;
 };
 
+template <typename Result>
+[[nodiscard]] bool IsFutureReady(const std::future<Result>& future) {
+  return future.wait_for(Duration()) == std::future_status::ready;
+}
+
+// Waits for the device.
 [[nodiscard]] inline Bytes ReadFileContent(Disk& disk, const FileDescription& file) {
-  Bytes content(file.size);
-  content.resize(disk.ReadFile(file.name, 0, content));
-  return content;
+  return disk.StartRead(file.name, 0, file.size).get();
 }
 
 [[nodiscard]] constexpr std::uint64_t RoundUpToBlock(std::uint64_t offset) {

@@ -10,6 +10,13 @@ namespace {
 
 constexpr std::size_t kSectorBytes = 512;
 
+template <typename Result>
+std::future<Result> MakeReadyFuture(Result result) {
+  std::promise<Result> promise;
+  promise.set_value(std::move(result));
+  return promise.get_future();
+}
+
 }  // namespace
 
 std::vector<FileDescription> MemoryDisk::ListFiles() {
@@ -19,28 +26,27 @@ std::vector<FileDescription> MemoryDisk::ListFiles() {
   return files;
 }
 
-std::size_t MemoryDisk::ReadFile(const std::string& name, std::uint64_t offset,
-                                 std::span<std::uint8_t> output) {
+std::future<Bytes> MemoryDisk::StartRead(const std::string& name, std::uint64_t offset,
+                                         std::size_t size) {
   const auto found = files_.find(name);
-  if (found == files_.end() || offset >= found->second.size) return 0;
+  if (found == files_.end() || offset >= found->second.size) return MakeReadyFuture(Bytes());
   const File& file = found->second;
-  const std::size_t size = std::min<std::size_t>(output.size(), file.size - offset);
+  Bytes content(std::min<std::size_t>(size, file.size - offset));
   const ByteView rest = ByteView(file.content).subspan(std::min(offset, file.content.size()));
-  std::fill(CopyBytes(rest.first(std::min(size, rest.size())), output.data()), output.data() + size,
-            0);
-  return size;
+  CopyBytes(rest.first(std::min(content.size(), rest.size())), content.data());
+  return MakeReadyFuture(std::move(content));
 }
 
 std::uint64_t MemoryDisk::GetFreeBytes() {
   return capacity_bytes_ - std::min(capacity_bytes_, used_bytes_);
 }
 
-bool MemoryDisk::AllocateFile(const std::string& name, std::uint64_t size) {
+std::future<bool> MemoryDisk::StartAllocation(const std::string& name, std::uint64_t size) {
   Require<IoError>(!files_.contains(name), "cannot create {}: file exists", name);
-  if (size > GetFreeBytes()) return false;
+  if (size > GetFreeBytes()) return MakeReadyFuture(false);
   files_[name] = {{}, size, started_sync_ + 1};
   used_bytes_ += size;
-  return true;
+  return MakeReadyFuture(true);
 }
 
 void MemoryDisk::RemoveFile(const std::string& name) {
@@ -80,7 +86,7 @@ void MemoryDisk::Write(ByteView head, ByteView tail) {
 }
 
 SyncId MemoryDisk::StartSync(Time now) {
-  completion_times_.push_back(now + sync_delay_);
+  pending_syncs_.push_back({now, now + sync_delay_});
   return ++started_sync_;
 }
 
@@ -90,7 +96,8 @@ SyncId MemoryDisk::PollSyncs(Time now) {
       UndoWritesAfter(completed_sync_);
       throw IoError(fmt::format("cannot sync {}: input/output error", write_name_));
     }
-    completion_times_.pop_front();
+    busy_time_ += pending_syncs_.front().completion_time - pending_syncs_.front().start_time;
+    pending_syncs_.pop_front();
   }
   if (are_syncs_durable_) durable_sync_ = completed_sync_;
   while (!unsynced_writes_.empty() && unsynced_writes_.front().sync <= durable_sync_) {
@@ -100,13 +107,13 @@ SyncId MemoryDisk::PollSyncs(Time now) {
 }
 
 Time MemoryDisk::GetNextCompletionTime() const {
-  return completion_times_.empty() ? kNever : completion_times_.front();
+  return pending_syncs_.empty() ? kNever : pending_syncs_.front().completion_time;
 }
 
 // The next process syncs the files that it finds.
 void MemoryDisk::EndProcess() {
   UndoWritesAfter(started_sync_);
-  completion_times_.clear();
+  pending_syncs_.clear();
   completed_sync_ = started_sync_;
 }
 

@@ -15,16 +15,19 @@ class MemoryDisk final : public Disk {
  public:
   [[nodiscard]] std::string GetName() const override { return "in memory"; }
   [[nodiscard]] std::vector<FileDescription> ListFiles() override;
-  [[nodiscard]] std::size_t ReadFile(const std::string& name, std::uint64_t offset,
-                                     std::span<std::uint8_t> output) override;
+  // All futures are ready at once.
+  [[nodiscard]] std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
+                                             std::size_t size) override;
   [[nodiscard]] std::uint64_t GetFreeBytes() override;
-  [[nodiscard]] bool AllocateFile(const std::string& name, std::uint64_t size) override;
+  [[nodiscard]] std::future<bool> StartAllocation(const std::string& name,
+                                                  std::uint64_t size) override;
   void RemoveFile(const std::string& name) override;
   void SetWritePosition(const std::string& name, std::uint64_t offset) override;
   void Write(ByteView head, ByteView tail) override;
   void StartWriteBack() override {}
   SyncId StartSync(Time now) override;
   [[nodiscard]] SyncId PollSyncs(Time now) override;
+  [[nodiscard]] Duration GetBusyTime() const override { return busy_time_; }
 
   // A sync completes this long after its start, and not before an earlier one.
   void SetSyncDelay(Duration delay) { sync_delay_ = delay; }
@@ -66,6 +69,10 @@ class MemoryDisk final : public Disk {
     std::size_t size = 0;
     Bytes previous_content;  // Zeros follow up to `size`.
   };
+  struct PendingSync {
+    Time start_time{};
+    Time completion_time{};
+  };
 
   void UndoWrite(const UnsyncedWrite& write, std::size_t begin_offset, std::size_t end_offset);
   void UndoWritesAfter(SyncId sync);
@@ -75,11 +82,12 @@ class MemoryDisk final : public Disk {
   std::string write_name_;
   std::size_t write_offset_ = 0;
   std::deque<UnsyncedWrite> unsynced_writes_;
-  std::deque<Time> completion_times_;  // Of the syncs after `completed_sync_`.
+  std::deque<PendingSync> pending_syncs_;  // Those after `completed_sync_`.
   SyncId started_sync_ = 0;
   SyncId completed_sync_ = 0;
   SyncId durable_sync_ = 0;
   Duration sync_delay_{};
+  Duration busy_time_{};
   bool are_syncs_durable_ = true;
   bool fails_syncs_ = false;
   std::size_t capacity_bytes_ = std::size_t{1} << 60U;

@@ -15,10 +15,18 @@ using std::chrono::seconds;
 constexpr std::uint64_t kMinSegmentBytes = 32 << 10;
 constexpr std::uint64_t kMaxBusySegmentBytes = 1 << 20;
 constexpr std::uint64_t kMaxSegmentBytes = 16 << 20;
+// A disk with less free space than this many segments may be shared with other machines, so it gets
+// no larger and no earlier file than needed.
+constexpr std::uint64_t kAmpleSpaceFactor = 16;
 constexpr std::size_t kSegmentHeaderBytes = kBlockOverheadBytes + 26;
 constexpr std::uint64_t kMinWriteBackBytes = 32 << 10;
 constexpr std::uint64_t kMaxWriteBackBytes = 128 << 10;
 constexpr std::uint64_t kMaxReadBytes = 512 << 10;
+// The rows of about this many copies arrive in turns.
+constexpr std::size_t kInterleavedOwnerCount = 8;
+// Dead and spare space is reclaimed only beyond this fraction of the live bytes. Steps that go on
+// would reuse it without copying a record or creating a file.
+constexpr std::uint64_t kToleratedWasteDivisor = 4;
 
 constexpr Duration kMaintenanceInterval = milliseconds(250);
 constexpr Duration kCompactionInterval = milliseconds(5);
@@ -58,9 +66,10 @@ void ResultLog::Recover(const RecordVisitor& visit) {
   }
 
   for (const auto& [sequence, id] : segments_by_sequence) {
-    const Segment& segment = segments_.at(id);
+    Segment& segment = segments_.at(id);
     const Bytes content = ReadFileContent(disk_, {MakeSegmentName(id), segment.size});
-    active_segment_ = id;
+    active_id_ = id;
+    active_segment_ = &segment;
     write_offset_ = kSegmentHeaderBytes;
     // Records resume after padding, after a corrupt record, and after a write that was lost.
     for (std::uint32_t offset = kSegmentHeaderBytes; offset < content.size();) {
@@ -89,21 +98,23 @@ bool ResultLog::ReserveSpace(std::uint64_t byte_count) {
   reservation_time_ = now_;
   ScheduleMaintenance();
   reserved_bytes_ += byte_count;
-  // The margin is for seals, state records, padding and the ends of segments.
-  const std::uint64_t required_bytes = reserved_bytes_ + reserved_bytes_ / 32 + min_segment_bytes_;
+  const std::uint64_t required_bytes = AddMargin(reserved_bytes_);
+  const std::uint64_t previous_peak_bytes =
+      std::exchange(peak_reserved_bytes_, std::max(peak_reserved_bytes_, reserved_bytes_));
+  if (GetUnusedBytes() < required_bytes) FinishAllocation();
   if (GetUnusedBytes() >= required_bytes) return true;
 
   const std::size_t spare_count = spare_segments_.size();
   for (std::uint64_t free_bytes = disk_.GetFreeBytes(); GetUnusedBytes() < required_bytes;) {
     const std::uint64_t missing_bytes = required_bytes - GetUnusedBytes();
-    // A nearly full disk may be shared with other machines, so it gets no larger file than needed.
     const std::uint64_t size =
-        free_bytes >= missing_bytes + 16 * SelectSegmentSize()
+        free_bytes >= missing_bytes + kAmpleSpaceFactor * SelectSegmentSize()
             ? SelectSegmentSize()
             : std::clamp(RoundUpToBlock(missing_bytes), min_segment_bytes_, kMaxSegmentBytes);
     if (std::max(size, missing_bytes) > free_bytes || !AllocateSegment(size)) {
       while (spare_segments_.size() > spare_count) RemoveSpareSegment(spare_segments_.size() - 1);
       reserved_bytes_ -= byte_count;
+      peak_reserved_bytes_ = previous_peak_bytes;
       return false;
     }
     free_bytes -= size;
@@ -125,43 +136,37 @@ std::uint64_t ResultLog::GetAvailableBytes() {
 std::optional<RecordLocation> ResultLog::AppendRecord(CopyNumber owner, EncodedRecord& record) {
   HULMESH_CHECK(is_open_, "the log of {} is not open", disk_.GetName());
   const std::size_t size = record.GetSize();
-  if (!active_segment_ || write_offset_ + size > segments_.at(*active_segment_).size) {
+  if (active_segment_ == nullptr || write_offset_ + size > active_segment_->size) {
     if (!BeginSegment(size)) return std::nullopt;
   }
-  const RecordLocation location{active_segment_.value(), static_cast<std::uint32_t>(write_offset_),
+  const RecordLocation location{active_id_, static_cast<std::uint32_t>(write_offset_),
                                 static_cast<std::uint32_t>(size)};
   if (!std::exchange(is_position_set_, true)) {
     disk_.SetWritePosition(MakeSegmentName(location.segment), write_offset_);
   }
-  SetRecordChecksum(header_.value().nonce, write_offset_, record);
+  SetRecordChecksum(active_segment_->nonce, write_offset_, record);
   disk_.Write(record.head, record.tail);
   write_offset_ += size;
   WriteBackIfDue(size);
-  RetainRecord(owner, location);
+  AddLiveRecord(*active_segment_, owner, location.size);
   return location;
 }
 
 void ResultLog::RetainRecord(CopyNumber owner, const RecordLocation& location) {
-  Segment& segment = segments_.at(location.segment);
-  ++segment.record_counts[owner];
-  segment.live_bytes += location.size;
-  live_bytes_ += location.size;
+  AddLiveRecord(segments_.at(location.segment), owner, location.size);
 }
 
-void ResultLog::ReleaseRecord(CopyNumber owner, const RecordLocation& location) {
+void ResultLog::ReleaseRecord(const RecordLocation& location) {
   Segment& segment = segments_.at(location.segment);
   segment.live_bytes -= location.size;
   live_bytes_ -= location.size;
-  if (--segment.record_counts.at(owner) > 0) return;
-  segment.record_counts.erase(owner);
   segment.change_time = now_;
-  RetireSegmentIfEmpty(location.segment);
+  if (segment.live_bytes == 0) RetireSegmentIfEmpty(location.segment);
   ScheduleMaintenance();
 }
 
-bool ResultLog::ReadRecords(std::span<const RecordLocation> locations,
-                            const std::function<bool(const LogRecordView&)>& visit) {
-  Bytes buffer;
+void ResultLog::StartRead(std::span<const RecordLocation> locations, ReadHandler handle_records) {
+  PendingRead read{{}, std::move(handle_records)};
   while (!locations.empty()) {
     const RecordLocation first = locations.front();
     std::uint64_t end_offset = first.offset + first.size;
@@ -174,20 +179,44 @@ bool ResultLog::ReadRecords(std::span<const RecordLocation> locations,
       }
       end_offset = next.offset + next.size;
     }
-    buffer.resize(end_offset - first.offset);
-    if (disk_.ReadFile(MakeSegmentName(first.segment), first.offset, buffer) != buffer.size()) {
-      return false;
-    }
-    const std::uint64_t nonce = segments_.at(first.segment).nonce;
-    for (const RecordLocation& location : locations.first(count)) {
-      const auto record =
-          ParseRecord(nonce, location.offset,
-                      ByteView(buffer).subspan(location.offset - first.offset, location.size));
-      if (!record || !visit(*record)) return false;
-    }
+    ++segments_.at(first.segment).reader_count;
+    read.extents.push_back(
+        {{locations.data(), locations.data() + count},
+         disk_.StartRead(MakeSegmentName(first.segment), first.offset, end_offset - first.offset)});
     locations = locations.subspan(count);
   }
-  return true;
+  reads_.push_back(std::move(read));
+}
+
+bool ResultLog::HasCompleteRead() const {
+  return !reads_.empty() && std::ranges::all_of(reads_.front().extents, [](const Extent& extent) {
+    return IsFutureReady(extent.content);
+  });
+}
+
+void ResultLog::CompleteReads() {
+  while (HasCompleteRead()) {
+    PendingRead read = std::move(reads_.front());
+    reads_.pop_front();
+    std::vector<Bytes> contents;
+    std::vector<LogRecordView> records;
+    bool is_intact = true;
+    for (Extent& extent : read.extents) {
+      const ByteView content = contents.emplace_back(extent.content.get());
+      const RecordLocation first = extent.locations.front();
+      Segment& segment = segments_.at(first.segment);
+      for (const RecordLocation& location : extent.locations) {
+        const auto record = ParseRecord(
+            segment.nonce, location.offset,
+            content.subspan(std::min<std::size_t>(location.offset - first.offset, content.size())));
+        is_intact = is_intact && record;
+        if (record && is_intact) records.push_back(*record);
+      }
+      --segment.reader_count;
+      RetireSegmentIfEmpty(first.segment);
+    }
+    read.handle_records(records);
+  }
 }
 
 SyncTicket ResultLog::RequestSync() {
@@ -199,6 +228,7 @@ void ResultLog::CompleteSyncs(Time now) {
   now_ = now;
   if (!is_open_) return;
   if (disk_.PollSyncs(now) >= disk_sync_) completed_sync_ = started_sync_;
+  if (allocation_ && IsFutureReady(allocation_->is_allocated)) FinishAllocation();
   for (; !empty_segments_.empty() && IsSynced(empty_segments_.front().ticket);
        empty_segments_.pop_front()) {
     const SegmentId id = empty_segments_.front().id;
@@ -225,20 +255,18 @@ void ResultLog::StartRequestedSync(Time now) {
   buffered_bytes_ = 0;
   write_back_bytes_ =
       kMinWriteBackBytes + MixBits(++nonce_counter_) % (kMaxWriteBackBytes - kMinWriteBackBytes);
+  AllocateAhead();
 }
 
 std::optional<ResultLog::SparseSegment> ResultLog::ReclaimSpace(Time now) {
   now_ = now;
   const bool is_idle = IsIdle();
   if (is_idle) {
-    busy_segment_bytes_ = 0;
-    if (active_segment_) {
-      const Segment& segment = segments_.at(*active_segment_);
-      const std::uint64_t size = SelectSegmentSize();
-      if (segment.size > 2 * size && segment.live_bytes < segment.size / 2 &&
-          AllocateSegment(size)) {
-        EndSegment();
-      }
+    busy_segment_bytes_ = peak_reserved_bytes_ = 0;
+    const std::uint64_t size = SelectSegmentSize();
+    if (active_segment_ != nullptr && active_segment_->size > 2 * std::max(size, live_bytes_) &&
+        AllocateSegment(size)) {
+      EndSegment();
     }
   }
   RemoveSpareSegments();
@@ -246,31 +274,44 @@ std::optional<ResultLog::SparseSegment> ResultLog::ReclaimSpace(Time now) {
       now >= sync_start_time_ + (HasReservations() ? kBusyReclaimDelay : kIdleTimeout / 2))
     RequestSync();
 
-  const auto sparse = std::ranges::find_if(segments_, [&](const auto& entry) {
-    const auto& [id, segment] = entry;
-    return id != active_segment_ && segment.live_bytes > 0 &&
-           segment.live_bytes < segment.size / 2 &&
-           (is_idle || now >= segment.change_time + kBusyReclaimDelay || id == compacted_segment_);
-  });
-  if (sparse == segments_.end()) {
+  const std::optional<SegmentId> sparse = FindSparseSegment();
+  if (!sparse) {
     maintenance_time_ = is_idle && empty_segments_.empty() ? kNever : now + kMaintenanceInterval;
     return std::nullopt;
   }
   maintenance_time_ = now + kCompactionInterval;
-  compacted_segment_ = sparse->first;
-  SparseSegment result{sparse->first};
-  for (const auto& [owner, count] : sparse->second.record_counts) result.owners.push_back(owner);
-  return result;
+  compacted_segment_ = sparse;
+  std::vector<CopyNumber>& owners = segments_.at(*sparse).owners;
+  std::ranges::sort(owners);
+  owners.erase(std::ranges::unique(owners).begin(), owners.end());
+  return SparseSegment{*sparse, owners};
 }
 
 void ResultLog::PostponeCompaction() { maintenance_time_ = now_ + kIdleTimeout; }
 
+void ResultLog::AddLiveRecord(Segment& segment, CopyNumber owner, std::uint32_t size) {
+  const auto recent_owners =
+      std::span(segment.owners).last(std::min(segment.owners.size(), kInterleavedOwnerCount));
+  if (std::ranges::find(recent_owners, owner) == recent_owners.end()) {
+    segment.owners.push_back(owner);
+  }
+  segment.live_bytes += size;
+  live_bytes_ += size;
+}
+
+// The margin is for seals, state records, padding and the ends of segments.
+std::uint64_t ResultLog::AddMargin(std::uint64_t reserved_bytes) const {
+  return reserved_bytes + reserved_bytes / 32 + min_segment_bytes_;
+}
+
 std::uint64_t ResultLog::GetUnusedBytes() const {
-  return spare_bytes_ + (active_segment_ ? segments_.at(*active_segment_).size - write_offset_ : 0);
+  return spare_bytes_ + (active_segment_ != nullptr ? active_segment_->size - write_offset_ : 0);
 }
 
 std::uint64_t ResultLog::SelectSegmentSize() const {
-  const std::uint64_t size = std::max({2 * reserved_bytes_, live_bytes_ / 16, busy_segment_bytes_});
+  const std::uint64_t step_bytes =
+      peak_reserved_bytes_ + std::min(peak_reserved_bytes_, kMaxBusySegmentBytes);
+  const std::uint64_t size = std::max({step_bytes, live_bytes_ / 16, busy_segment_bytes_});
   return std::clamp(RoundUpToBlock(size), min_segment_bytes_, kMaxSegmentBytes);
 }
 
@@ -290,13 +331,52 @@ bool ResultLog::IsIdle() const {
   return !HasReservations() && now_ >= reservation_time_ + kIdleTimeout;
 }
 
-bool ResultLog::AllocateSegment(std::uint64_t size) {
+void ResultLog::StartAllocation(std::uint64_t size) {
   const SegmentId id = next_segment_++;
-  if (!disk_.AllocateFile(MakeSegmentName(id), size)) return false;
-  segments_[id] = {.size = size, .change_time = now_};
-  spare_segments_.push_back(id);
-  spare_bytes_ += size;
+  allocation_ = {id, size, disk_.StartAllocation(MakeSegmentName(id), size)};
+}
+
+bool ResultLog::FinishAllocation() {
+  std::optional<PendingAllocation> allocation = std::exchange(allocation_, std::nullopt);
+  if (!allocation || !allocation->is_allocated.get()) return false;
+  segments_[allocation->id] = {.size = allocation->size, .change_time = now_};
+  spare_segments_.push_back(allocation->id);
+  spare_bytes_ += allocation->size;
+  ScheduleMaintenance();
   return true;
+}
+
+bool ResultLog::AllocateSegment(std::uint64_t size) {
+  FinishAllocation();
+  StartAllocation(size);
+  return FinishAllocation();
+}
+
+// The file is created while the step commits, so that the next one need not wait for it.
+void ResultLog::AllocateAhead() {
+  std::uint64_t expected_bytes = GetUnusedBytes();
+  for (const EmptySegment& empty : empty_segments_) expected_bytes += segments_.at(empty.id).size;
+  const std::uint64_t size = SelectSegmentSize();
+  if (!allocation_ && !IsIdle() && expected_bytes < AddMargin(peak_reserved_bytes_) &&
+      disk_.GetFreeBytes() >= kAmpleSpaceFactor * size) {
+    StartAllocation(size);
+  }
+  peak_reserved_bytes_ -= peak_reserved_bytes_ / 16;
+}
+
+std::optional<SegmentId> ResultLog::FindSparseSegment() const {
+  std::optional<SegmentId> sparse;
+  std::uint64_t dead_bytes = 0;
+  for (const auto& [id, segment] : segments_) {
+    if (&segment == active_segment_ || segment.live_bytes == 0 ||
+        segment.live_bytes >= segment.size / 2) {
+      continue;
+    }
+    if (id == compacted_segment_) return id;
+    dead_bytes += segment.size - segment.live_bytes;
+    if (!sparse && (IsIdle() || now_ >= segment.change_time + kBusyReclaimDelay)) sparse = id;
+  }
+  return dead_bytes > live_bytes_ / kToleratedWasteDivisor ? sparse : std::nullopt;
 }
 
 void ResultLog::RemoveSpareSegment(std::size_t index) {
@@ -309,6 +389,7 @@ void ResultLog::RemoveSpareSegment(std::size_t index) {
 
 // One spare segment stays, so that the log can go on when another program fills the disk.
 void ResultLog::RemoveSpareSegments() {
+  if (spare_bytes_ <= live_bytes_ / kToleratedWasteDivisor) return;
   if (IsIdle() && !spare_segments_.empty() &&
       segments_.at(spare_segments_.back()).size > 2 * SelectSegmentSize()) {
     std::ignore = AllocateSegment(SelectSegmentSize());
@@ -324,10 +405,11 @@ void ResultLog::RemoveSpareSegments() {
 }
 
 bool ResultLog::BeginSegment(std::size_t record_size) {
-  if (!IsIdle() && active_segment_ && now_ < segment_begin_time_ + kIdleTimeout) {
-    busy_segment_bytes_ = std::min(kMaxBusySegmentBytes, 2 * segments_.at(*active_segment_).size);
+  if (!IsIdle() && active_segment_ != nullptr && now_ < segment_begin_time_ + kIdleTimeout) {
+    busy_segment_bytes_ = std::min(kMaxBusySegmentBytes, 2 * active_segment_->size);
   }
   const std::uint64_t required_size = RoundUpToBlock(kSegmentHeaderBytes + record_size);
+  if (spare_segments_.empty()) FinishAllocation();
   if ((spare_segments_.empty() || segments_.at(spare_segments_.back()).size < required_size) &&
       !AllocateSegment(std::max(2 * required_size, SelectSegmentSize())) &&
       !AllocateSegment(std::max(required_size, min_segment_bytes_))) {
@@ -341,7 +423,8 @@ bool ResultLog::BeginSegment(std::size_t record_size) {
   SegmentHeader& header = header_.value();
   ++header.sequence;
   header.nonce = segment.nonce = MixBits(++nonce_counter_);
-  active_segment_ = id;
+  active_id_ = id;
+  active_segment_ = &segment;
   segment_begin_time_ = now_;
   disk_.SetWritePosition(MakeSegmentName(id), 0);
   disk_.Write(EncodeBlock(kStorageFormatVersion, Encode(header)), {});
@@ -352,17 +435,22 @@ bool ResultLog::BeginSegment(std::size_t record_size) {
 }
 
 void ResultLog::EndSegment() {
-  const std::optional<SegmentId> id = std::exchange(active_segment_, std::nullopt);
-  if (!id) return;
-  segments_.at(*id).change_time = now_;
-  RetireSegmentIfEmpty(*id);
+  if (active_segment_ == nullptr) return;
+  std::exchange(active_segment_, nullptr)->change_time = now_;
+  RetireSegmentIfEmpty(active_id_);
   ScheduleMaintenance();
 }
 
 void ResultLog::RetireSegmentIfEmpty(SegmentId id) {
-  if (is_open_ && id != active_segment_ && segments_.at(id).record_counts.empty()) {
-    empty_segments_.push_back({id, GetNextSync()});
+  Segment& segment = segments_.at(id);
+  if (!is_open_ || &segment == active_segment_ || segment.live_bytes > 0 ||
+      segment.reader_count > 0) {
+    return;
   }
+  segment.owners = {};
+  if (id == compacted_segment_) compacted_segment_.reset();
+  empty_segments_.push_back({id, GetNextSync()});
+  ScheduleMaintenance();
 }
 
 void ResultLog::ScheduleMaintenance() {

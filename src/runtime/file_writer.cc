@@ -1,0 +1,201 @@
+#include "runtime/file_writer.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <new>
+#include <utility>
+
+#include "base/check.h"
+#include "io/clock.h"
+#include "io/files.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr std::size_t kMaxFreeBufferCount = 1;
+constexpr std::size_t kMaxBatchOperationCount = 8;
+// Copying this much into the page cache takes about as long as waking the thread.
+constexpr std::size_t kMaxInlineWriteBytes = 32 << 10;
+
+}  // namespace
+
+AlignedBuffer AllocateAlignedBuffer(std::size_t size) {
+  void* memory = std::aligned_alloc(kDiskBlockBytes, size);
+  if (memory == nullptr) throw std::bad_alloc();
+  return {static_cast<std::uint8_t*>(memory), &std::free};
+}
+
+// Direct I/O also keeps a restarted node from reading cached pages whose sync has failed.
+FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode, bool uses_direct_io) {
+  const int result = open(path.c_str(), mode | O_CLOEXEC);
+  if (result < 0 && errno == ENOENT) return {};
+  FileDescriptor descriptor(CheckSystemCall(result, "open {}", path.native()));
+  // A file system without direct I/O rejects the flag, and fdatasync then does the writing.
+  if (uses_direct_io) fcntl(descriptor.Get(), F_SETFL, O_DIRECT);
+  return descriptor;
+}
+
+FileWriter::FileWriter(std::filesystem::path directory, bool fsync,
+                       const FileDescriptor& completion_event)
+    : directory_(std::move(directory)),
+      fsync_(fsync),
+      completion_event_(completion_event),
+      thread_(&FileWriter::RunThread, this) {}
+
+FileWriter::~FileWriter() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  has_work_.notify_one();
+  thread_.join();
+}
+
+AlignedBuffer FileWriter::TakeBuffer() {
+  const std::lock_guard lock(mutex_);
+  if (free_buffers_.empty()) return AllocateAlignedBuffer(kBufferBytes);
+  AlignedBuffer buffer = std::move(free_buffers_.back());
+  free_buffers_.pop_back();
+  return buffer;
+}
+
+void FileWriter::SubmitOperation(FileOperation operation) {
+  if (has_failed_) return;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!fsync_ && operations_.empty() && operation.size <= kMaxInlineWriteBytes &&
+        !operation.removes_file) {
+      RunBatch(std::array{&std::as_const(operation)});
+      return RecycleBuffer(operation);
+    }
+    operations_.push_back(std::move(operation));
+  }
+  has_work_.notify_one();
+}
+
+void FileWriter::VisitPendingOperations(const std::function<void(const FileOperation&)>& visit) {
+  const std::lock_guard lock(mutex_);
+  for (const FileOperation& operation : operations_) visit(operation);
+}
+
+SyncId FileWriter::GetCompletedSync() const {
+  if (has_failed_) std::rethrow_exception(error_);
+  return completed_sync_;
+}
+
+void FileWriter::RunThread() {
+  std::vector<const FileOperation*> batch;
+  std::unique_lock lock(mutex_);
+  while (true) {
+    has_work_.wait(lock, [&] { return is_stopping_ || !operations_.empty(); });
+    if (operations_.empty()) return;
+    SelectBatch(batch);
+    lock.unlock();
+    RunBatch(batch);
+    if (has_failed_ || batch.back()->sync != 0) eventfd_write(completion_event_.Get(), 1);
+    if (has_failed_) return;
+    lock.lock();
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      RecycleBuffer(operations_.front());
+      operations_.pop_front();
+    }
+  }
+}
+
+void FileWriter::SelectBatch(std::vector<const FileOperation*>& batch) const {
+  batch.assign(1, &operations_.front());
+  while (batch.size() < std::min(operations_.size(), kMaxBatchOperationCount)) {
+    const FileOperation& last = *batch.back();
+    const FileOperation& next = operations_[batch.size()];
+    if (last.size == 0 || last.sync != 0 || next.size == 0 || next.name != last.name ||
+        next.offset != last.offset + last.size) {
+      return;
+    }
+    batch.push_back(&next);
+  }
+}
+
+void FileWriter::RunBatch(std::span<const FileOperation* const> batch) {
+  const Time start_time = ReadClock();
+  const FileOperation& last = *batch.back();
+  try {
+    if (last.size > 0) WriteBuffers(batch);
+    if (last.sync != 0) SyncFile();
+    if (last.removes_file) RemoveFile(last.name);
+  } catch (const IoError&) {
+    error_ = std::current_exception();
+    has_failed_ = true;
+    return;
+  }
+  busy_time_ = busy_time_.load() + (ReadClock() - start_time);
+  if (last.sync != 0) completed_sync_ = last.sync;
+}
+
+// The previous file and the directory are synced now, since a step is going to wait for the next
+// sync.
+void FileWriter::SwitchFile(const std::string& name) {
+  SyncFile();
+  if (has_new_files_.exchange(false) && fsync_) SyncDirectory(directory_);
+  file_name_ = name;
+  file_path_ = directory_ / name;
+  file_ = OpenDataFile(file_path_, O_WRONLY, fsync_);
+  if (!file_.IsOpen()) ThrowSystemError(ENOENT, "open " + file_path_);
+  struct stat status {};
+  CheckSystemCall(fstat(file_.Get(), &status), "query {}", file_path_);
+  file_inode_ = status.st_ino;
+}
+
+void FileWriter::WriteBuffers(std::span<const FileOperation* const> batch) {
+  if (batch.front()->name != file_name_) SwitchFile(batch.front()->name);
+  std::array<iovec, kMaxBatchOperationCount> vectors{};
+  std::ranges::transform(batch, vectors.begin(), [](const FileOperation* operation) {
+    return iovec{operation->buffer.get(), operation->size};
+  });
+  has_unsynced_writes_ = true;
+  auto offset = static_cast<off_t>(batch.front()->offset);
+  for (std::span rest = std::span(vectors).first(batch.size()); !rest.empty();) {
+    std::size_t size =
+        CheckSystemCall(pwritev(file_.Get(), rest.data(), static_cast<int>(rest.size()), offset),
+                        "write {}", file_path_);
+    offset += static_cast<off_t>(size);
+    for (; !rest.empty() && size >= rest[0].iov_len; rest = rest.subspan(1)) {
+      size -= rest[0].iov_len;
+    }
+    if (size > 0) {
+      rest[0] = {static_cast<std::uint8_t*>(rest[0].iov_base) + size, rest[0].iov_len - size};
+    }
+  }
+}
+
+// A write to a deleted file succeeds, so the path must still lead to the file.
+void FileWriter::SyncFile() {
+  if (!std::exchange(has_unsynced_writes_, false)) return;
+  if (fsync_) CheckSystemCall(fdatasync(file_.Get()), "sync {}", file_path_);
+  struct stat status {};
+  Require<IoError>(stat(file_path_.c_str(), &status) == 0 && status.st_ino == file_inode_,
+                   "{} was removed or replaced while the node was writing it", file_path_);
+}
+
+void FileWriter::RemoveFile(const std::string& name) {
+  if (name == file_name_) {
+    file_name_.clear();
+    file_.Close();
+    has_unsynced_writes_ = false;
+  }
+  const std::filesystem::path path = directory_ / name;
+  if (unlink(path.c_str()) < 0 && errno != ENOENT) {
+    ThrowSystemError(errno, "remove " + path.string());
+  }
+}
+
+void FileWriter::RecycleBuffer(FileOperation& operation) {
+  if (operation.buffer && free_buffers_.size() < kMaxFreeBufferCount) {
+    free_buffers_.push_back(std::move(operation.buffer));
+  }
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdlib>
+#include <deque>
+#include <exception>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "io/file_descriptor.h"
+#include "store/disk.h"
+
+namespace hulmesh {
+
+using AlignedBuffer = std::unique_ptr<std::uint8_t, void (*)(void*)>;
+
+// Returns memory for direct I/O. `size` must be a multiple of kDiskBlockBytes.
+[[nodiscard]] AlignedBuffer AllocateAlignedBuffer(std::size_t size);
+// Returns a closed descriptor if the file is absent.
+[[nodiscard]] FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode,
+                                          bool uses_direct_io);
+
+// Its parts take effect in the order of the fields; each may be empty.
+struct FileOperation {
+  std::string name;
+  std::uint64_t offset = 0;
+  AlignedBuffer buffer{nullptr, &std::free};  // From FileWriter::TakeBuffer.
+  std::size_t size = 0;
+  SyncId sync = 0;  // Covers all earlier operations.
+  bool removes_file = false;
+};
+
+// Writes, syncs and removes the files of one directory in order, on a thread of its own.
+// Measurements: journal/result-log.md and journal/disk-bandwidth.md.
+class FileWriter {
+ public:
+  static constexpr std::size_t kBufferBytes = 128 << 10;
+
+  // Signals `completion_event` when its thread has completed a sync or has failed.
+  FileWriter(std::filesystem::path directory, bool fsync, const FileDescriptor& completion_event);
+  FileWriter(const FileWriter&) = delete;
+  FileWriter& operator=(const FileWriter&) = delete;
+  ~FileWriter();
+
+  [[nodiscard]] AlignedBuffer TakeBuffer();
+  void SubmitOperation(FileOperation operation);
+  // Visits those that may not have reached their file, oldest first.
+  void VisitPendingOperations(const std::function<void(const FileOperation&)>& visit);
+  // Makes the directory durable before the next file is written. Thread-safe.
+  void MarkDirectoryChanged() { has_new_files_ = true; }
+  // Throws the error of a failed operation.
+  [[nodiscard]] SyncId GetCompletedSync() const;
+  [[nodiscard]] Duration GetBusyTime() const { return busy_time_; }
+
+ private:
+  void RunThread();
+  // Returns the first operations, as far as one write covers them. Requires the lock.
+  void SelectBatch(std::vector<const FileOperation*>& batch) const;
+  void RunBatch(std::span<const FileOperation* const> batch);
+  void SwitchFile(const std::string& name);
+  void WriteBuffers(std::span<const FileOperation* const> batch);
+  void SyncFile();
+  void RemoveFile(const std::string& name);
+  // Requires the lock.
+  void RecycleBuffer(FileOperation& operation);
+
+  const std::filesystem::path directory_;
+  const bool fsync_;
+  const FileDescriptor& completion_event_;
+
+  // The file that was written last. These belong to the thread while `operations_` has any.
+  std::string file_name_;
+  std::string file_path_;
+  FileDescriptor file_;
+  std::uint64_t file_inode_ = 0;
+  bool has_unsynced_writes_ = false;
+
+  std::atomic<bool> has_new_files_ = false;
+  std::atomic<SyncId> completed_sync_ = 0;
+  std::atomic<Duration> busy_time_{};
+  std::atomic<bool> has_failed_ = false;
+  std::exception_ptr error_;  // Set before `has_failed_`.
+
+  std::mutex mutex_;
+  std::condition_variable has_work_;
+  std::deque<FileOperation> operations_;  // The first ones may be in progress.
+  std::vector<AlignedBuffer> free_buffers_;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace hulmesh
