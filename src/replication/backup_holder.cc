@@ -53,6 +53,14 @@ void BackupHolder::HandleRegistryChanged() {
   for (const CallId& call : FindDecidedCalls(copies_, registry_.jobs)) {
     for (const CopyNumber number : TakeSealedCopies(call)) catalog_.IdentifyCopy(number);
   }
+  std::erase_if(requested_calls_, [&](const auto& entry) {
+    return registry_.jobs.IsDecided({entry.first, entry.second});
+  });
+  has_deferral_changed_ = true;
+}
+
+void BackupHolder::RequestSync(const CallId& call) {
+  requested_calls_[call.job] = call.index;
   has_deferral_changed_ = true;
 }
 
@@ -200,14 +208,19 @@ bool BackupHolder::HasUnsealedCopy(const CallId& call) const {
 }
 
 // A call cannot commit before the earlier ones of its job, nor before its other copies here are
-// synced, so an earlier sync would only be in the way of the one that counts.
+// synced, so an earlier sync would only be in the way of the one that counts. The
+// exception is a call that is requested together with the earlier ones.
 void BackupHolder::RequestDueSync(Time now) {
   if (!std::exchange(has_deferral_changed_, false) && now < deferral_end_time_) return;
   bool has_next_call = false;
   bool is_due = false;
   for (const Confirmation& confirmation : deferred_confirmations_) {
     const Job* job = registry_.jobs.FindJob(confirmation.id.call.job);
-    if (job != nullptr && confirmation.id.call.index > job->next_index) continue;
+    const auto requested = requested_calls_.find(confirmation.id.call.job);
+    if (job != nullptr && confirmation.id.call.index > job->next_index &&
+        (requested == requested_calls_.end() || confirmation.id.call.index > requested->second)) {
+      continue;
+    }
     has_next_call = true;
     is_due |= now >= deferral_end_time_ || !HasUnsealedCopy(confirmation.id.call);
   }

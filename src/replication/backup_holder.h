@@ -26,6 +26,8 @@ class BackupHolder {
   void BeginEpoch();
   void HandleOutcome(const Outcome& outcome);
   void HandleRegistryChanged();
+  // As in ResultStore.
+  void RequestSync(const CallId& call);
 
   void HandleReservation(MachineId rank, const BackupReservation& message);
   void HandleRow(MachineId rank, const BackupRow& message);
@@ -83,6 +85,7 @@ class BackupHolder {
   // and one commit cover several calls of a pipelined job. Measurements:
   // journal/pipelined-layers.md.
   std::vector<Confirmation> deferred_confirmations_;
+  std::map<JobId, CallIndex> requested_calls_;  // The latest of RequestSync, until it is decided.
   bool has_deferral_changed_ = false;
   Time deferral_end_time_ = kNever;  // While they only wait for other copies of the same call.
   std::deque<Confirmation> confirmations_;

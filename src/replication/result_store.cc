@@ -86,6 +86,8 @@ class ReplicatedResultStore final : public ResultStore {
     ActivateEpoch();
   }
 
+  void RequestSync(const CallId& call) override { holder_.RequestSync(call); }
+
   void HandleMessage(MachineId sender, ByteView message) override {
     if (!peers_.IsMember(sender)) return;
     if (CanHandle(message) && (deferred_messages_.empty() || IsBackupMessage(message))) {

@@ -31,6 +31,8 @@ class ResultStore : public ResultWriter {
   // Called for outcomes in ascending order, after the registry has them. Some may be skipped.
   virtual void HandleOutcome(const Outcome& outcome) = 0;
   virtual void HandleRegistryChanged() = 0;
+  // Has the copies of `call` and of its job's earlier calls synced as soon as they are sealed.
+  virtual void RequestSync(const CallId& call) = 0;
   virtual void HandleMessage(MachineId sender, ByteView message) = 0;
   virtual void HandleArchiveResponse(const StoreResponse& response) = 0;
   // Starts and completes syncs, and performs deferred work. Call it after each batch of inputs and
