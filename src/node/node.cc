@@ -128,7 +128,7 @@ Time Node::PollRouter() {
   for (RouterMessage& message : parts_->router->TakeMessages()) {
     message.content.insert(message.content.begin(),
                            static_cast<std::uint8_t>(ControlMessageType::kRouting));
-    parts_->transport.SendToNeighbor(message.port, message.content, false);
+    parts_->transport.SendAdvisoryMessage(message.port, message.content);
   }
   return deadline;
 }

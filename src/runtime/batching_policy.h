@@ -14,8 +14,9 @@ namespace hulmesh {
 // step is far from both its start and its end. Measurements: journal/event-loop.md.
 class BatchingPolicy {
  public:
-  // The delay for busy links.
-  static constexpr Duration kMaxBusyDelay = std::chrono::milliseconds(10);
+  // The delay for busy links. With it, the rounds' fixed costs take about a third of the CPUs.
+  static constexpr Duration kBusyDelayPerNodeOfCpu = std::chrono::microseconds(650);
+  static constexpr Duration kMaxBusyDelay = std::chrono::milliseconds(14);
   // Utilizations of all links, in both directions, with no delay and with the full delay.
   static constexpr double kLightUtilization = 0.03;
   static constexpr double kHeavyUtilization = 0.6;
@@ -37,9 +38,12 @@ class BatchingPolicy {
   static constexpr Duration kMinPeriod = std::chrono::milliseconds(2);
 
   // A rate of 0 means unlimited.
-  explicit BatchingPolicy(double link_bytes_per_second, bool emulates_links = true)
+  explicit BatchingPolicy(double link_bytes_per_second, bool emulates_links = true,
+                          double nodes_per_cpu = 16)
       : link_bytes_per_second_(link_bytes_per_second),
-        max_delay_(emulates_links ? kMaxDelay : kMaxRealLinkDelay) {}
+        busy_delay_(std::min<Seconds>(kMaxBusyDelay, nodes_per_cpu * kBusyDelayPerNodeOfCpu)),
+        max_delay_(
+            std::min<Seconds>(emulates_links ? kMaxDelay : kMaxRealLinkDelay, 2 * busy_delay_)) {}
 
   // Records the bytes that a round received and sent on links. Returns the earliest start of the
   // next round.
@@ -55,7 +59,7 @@ class BatchingPolicy {
         (utilization - kLightUtilization) / (kHeavyUtilization - kLightUtilization), 0.0, 1.0);
     const Seconds limit =
         std::min<Seconds>(max_delay_, Seconds(kSufficientBatchBytes / link_bytes_per_second_));
-    const Seconds busy_delay = fraction * std::min<Seconds>(kMaxBusyDelay, limit);
+    const Seconds busy_delay = fraction * std::min(busy_delay_, limit);
     const Seconds step_delay = std::min<Seconds>(
         {progress.elapsed_time * kElapsedShare, progress.remaining_time * kRemainingShare,
          progress.minimum_duration * kDurationShare, limit});
@@ -66,7 +70,8 @@ class BatchingPolicy {
   using Seconds = std::chrono::duration<double>;
 
   double link_bytes_per_second_;
-  Duration max_delay_;
+  Seconds busy_delay_;
+  Seconds max_delay_;
   double bytes_per_second_ = 0;
   Time previous_round_start_{};
 };

@@ -45,6 +45,13 @@ TEST(BatchingPolicyTest, DelaysLightTrafficOnlyInTheMiddleOfALongStep) {
   EXPECT_LE(get_delay(500s, 1000s), BatchingPolicy::kMaxDelay);
 }
 
+TEST(BatchingPolicyTest, DelaysBrieflyIfNodeHasItsOwnCpu) {
+  BatchingPolicy policy(kRate, /*emulates_links=*/true, /*nodes_per_cpu=*/1);
+  Time now = 1s;
+  EXPECT_LT(RunRounds(policy, 0.9, now), 1ms);
+  EXPECT_LT(policy.FinishRound(0, now, {500ms, 500ms, 1s}) - now, 2ms);
+}
+
 TEST(BatchingPolicyTest, NeverDelaysUnlimitedLinks) {
   BatchingPolicy policy(0);
   Time now = 1s;

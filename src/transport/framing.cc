@@ -242,7 +242,7 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
     if (detour != nullptr) {
       links_[port].detoured_dispatch_bytes += run.GetByteCount(ByteCategory::kDispatch);
     }
-    has_control_message |= run.has_epoch_control_record;
+    has_control_message |= run.wakes_receiver;
     CountSentBytes(port, record, run);
   } while (counted_bytes < size_limit && builder.HasSpaceForRun());
   return counted_bytes == 0 ? Frame{} : builder.Seal(has_control_message);

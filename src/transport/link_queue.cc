@@ -37,7 +37,8 @@ void LinkQueue::Push(const RecordAttributes& attributes, RecordParts parts,
   const std::uint32_t size = head.size() + payload.bytes.size();
   HULMESH_CHECK(size <= kMaxRecordBytes, "record size={}", size);
   bucket.entries.Push({HashRecord(head, payload), size, attributes.category,
-                       attributes.outlives_epoch, attributes.allows_detour});
+                       attributes.outlives_epoch, attributes.allows_detour,
+                       attributes.wakes_receiver});
   bucket.bytes.Append(head, bypasses_cache_);
   bucket.bytes.Append(payload.bytes, bypasses_cache_);
   byte_count_ += size;
@@ -50,6 +51,7 @@ RecordAttributes LinkQueue::GetFrontAttributes() const {
           .category = entry.category,
           .outlives_epoch = entry.outlives_epoch,
           .allows_detour = entry.allows_detour,
+          .wakes_receiver = entry.wakes_receiver,
           .priority = bucket.rank.priority,
           .stream = bucket.stream};
 }
@@ -77,8 +79,7 @@ RecordRun LinkQueue::PopRun(std::size_t budget_bytes, ChunkedBytes& output,
     size += entry.size;
     run.GetByteCount(entry.category) += entry.size;
     run.dispatch_record_count += entry.category == ByteCategory::kDispatch ? 1 : 0;
-    run.has_epoch_control_record |=
-        entry.category == ByteCategory::kControl && !entry.outlives_epoch;
+    run.wakes_receiver |= entry.wakes_receiver;
     ++popped_count_;
   } while (size < budget_bytes && !bucket.entries.IsEmpty());
   bucket.bytes.Take(size, output);

@@ -41,6 +41,7 @@ struct RecordAttributes {
   ByteCategory category = ByteCategory::kControl;
   bool outlives_epoch = false;
   bool allows_detour = false;
+  bool wakes_receiver = false;  // Ends its batching delay.
   // Within a step; lower is earlier. Each value in use costs a partly filled chunk.
   std::uint16_t priority = 0;
   StepStream* stream = nullptr;  // Set for TrafficClass::kStep.
@@ -54,7 +55,7 @@ struct RecordRun {
 
   std::array<std::size_t, 4> byte_counts{};  // By ByteCategory.
   std::size_t dispatch_record_count = 0;
-  bool has_epoch_control_record = false;
+  bool wakes_receiver = false;
 };
 
 // The head of a record is the concatenation of the parts.
@@ -106,6 +107,7 @@ class LinkQueue {
     ByteCategory category;
     bool outlives_epoch;
     bool allows_detour;
+    bool wakes_receiver;
   };
   // The records of one rank and stream, oldest first.
   struct Bucket {

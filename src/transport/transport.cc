@@ -13,6 +13,7 @@ ByteCategory GetCategory(Channel channel) {
 // Classifies a routed record that is not a detour.
 void ClassifyRouted(Channel channel, RecordAttributes& record) {
   record.category = GetCategory(channel);
+  record.wakes_receiver = channel == Channel::kControl;
   record.allows_detour = channel == Channel::kBackup;
   if (channel == Channel::kBackup || channel == Channel::kOrderedBackup) {
     record.traffic_class = TrafficClass::kBackup;
@@ -67,7 +68,13 @@ void Transport::SendPadding(Port port, std::size_t size) {
 void Transport::SendToNeighbor(Port port, ByteView message, bool outlives_epoch) {
   const RecordHeader header(outlives_epoch ? RecordType::kLinkMessage : RecordType::kEpochMessage,
                             sizeof(RecordHeader) + message.size());
-  Enqueue(port, {.outlives_epoch = outlives_epoch}, {ViewAsBytes(header), message});
+  Enqueue(port, {.outlives_epoch = outlives_epoch, .wakes_receiver = !outlives_epoch},
+          {ViewAsBytes(header), message});
+}
+
+void Transport::SendAdvisoryMessage(Port port, ByteView message) {
+  const RecordHeader header(RecordType::kEpochMessage, sizeof(RecordHeader) + message.size());
+  Enqueue(port, {}, {ViewAsBytes(header), message});
 }
 
 void Transport::SendUnicast(Channel channel, MachineId destination, ByteView message,

@@ -73,6 +73,8 @@ class Transport {
 
   void SendPadding(Port port, std::size_t size);
   void SendToNeighbor(Port port, ByteView message, bool outlives_epoch);
+  // Like SendToNeighbor within an epoch, but the neighbor may read it as late as a token.
+  void SendAdvisoryMessage(Port port, ByteView message);
   // An empty `path` selects the shortest. A message to this machine waits for DeliverLocalMessages.
   void SendUnicast(Channel channel, MachineId destination, ByteView message,
                    std::span<const Port> path = {});
