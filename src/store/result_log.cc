@@ -283,7 +283,7 @@ std::optional<ResultLog::SparseSegment> ResultLog::ReclaimSpace(Time now) {
   compacted_segment_ = sparse;
   std::vector<CopyNumber>& owners = segments_.at(*sparse).owners;
   std::ranges::sort(owners);
-  owners.erase(std::ranges::unique(owners).begin(), owners.end());
+  owners.erase(std::unique(owners.begin(), owners.end()), owners.end());
   return SparseSegment{*sparse, owners};
 }
 
