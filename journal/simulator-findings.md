@@ -146,6 +146,17 @@ Choosing the run by the time of the execution would have been simpler, but would
 A seed replays another run after any change of timing, so `fault_scenario_test.cc` scripts each schedule that once lost a result or gave a wrong one. A script waits for
 a protocol event, such as the moment at which etcd has a commit that no machine knows yet, and runs under all of the campaign's checkers with four seeds for the delays.
 
+| Planted bug | Failing runs of the scripts | Failing seeds of 600 |
+|---|---|---|
+| `truncate_for_absent_holder` | 10 of the 12 with absent holders | 1 |
+| `ignore_seal_epoch` | 4 of its script's 4 | 35 |
+| `seal_before_reading_log` | 16 | 19 |
+| `join_without_failure`, `accept_new_owner` | 4 of 4; 3 of 4 | 93; 29 |
+
+The first script for stale seals paused the source, and missed `ignore_seal_epoch`: the outcome then omits the rank, whatever the epoch. It takes a *holder* that
+dies between its seal and the commit. The scripts also find `confirm_with_earlier_sync`, `expire_without_receipt` and `switch_before_load`. The other planted bugs
+are left to the campaign.
+
 ### Rules that had to change
 
 | Expected wrongly | Why it is no violation |

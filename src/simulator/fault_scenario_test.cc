@@ -274,6 +274,42 @@ TEST_P(FaultScenarioTest, TakesNoCopyOfEvictedSourceForCommittedOne) {
   CheckRecovery();
 }
 
+TEST_P(FaultScenarioTest, DropsStaleCopyOfHolderThatDiesBeforeCommit) {
+  RandomSetup setup = MakeWorkerSetup({.max_think_time = 20ms});
+  setup.config.retained_step_count = 1000;
+  setup.are_experts_deterministic = false;
+  StartRun(std::move(setup));
+  for (const MachineId holder : {3, 5}) {
+    RunUntilCommit();
+    GetClient(kOtherSlot).SetPaused(true);
+    RunUntilPoint(ProtocolPoint::kSubmitted, kRank);
+    scheduler_.RunFor(1s);
+    GetCluster().KillMachine(holder);
+    AwaitEviction(holder);
+    GetClient(kOtherSlot).SetPaused(false);
+    RunSteps(2);
+    RestartMachines();
+  }
+  CheckRecovery();
+}
+
+TEST_P(FaultScenarioTest, PairsNoCallOfReplacedProcessWithMiddleOfPass) {
+  StartRun(MakeWorkerSetup({.pass_length = 12}));
+  RunUntilCommit();
+  GetClient(kRankSlot).Kill();
+  CheckRecovery();
+}
+
+TEST_P(FaultScenarioTest, TakesNoTermFromWorkerThatReplacesAcceptedOne) {
+  RandomSetup setup = MakeSetup(ExpertMode::kClient);
+  AddJob(setup, {{kRank}}, {.max_think_time = 20ms});
+  setup.processes[kRankSlot].serves_experts = false;
+  setup.processes.push_back({MachineSet::MakeFull(kMachineCount).ToVector(), std::nullopt, true});
+  StartRun(std::move(setup));
+  GetClient(kOtherSlot).Kill();
+  CheckRecovery();
+}
+
 TEST_P(FaultScenarioTest, PairsNoCallOfRestartedJobWithOpenCallOfOldOne) {
   StartRun(MakeWorkerSetup({.pass_length = 4, .is_two_call = true}));
   RunUntilCommit();
