@@ -250,3 +250,26 @@ def test_output_never_overwrites_input(run_hulmesh, tmp_path, flags):
     assert process.returncode == 1
     assert f"{flags.split()[-2]} input is also an input" in process.stderr
     assert (tmp_path / "input").read_bytes() == content
+
+
+def test_first_figure_of_a_step_is_the_time_of_its_busiest_link(run_hulmesh, run_plan):
+    flags = ("--torus=3x3x3", "--experts=16", "--steps=1", "--link-rate=400Gbit")
+    report = run_plan(*flags)
+    seconds = report["steps"][0]["busiest_link_bytes"] / 50e9
+    assert report["summary"]["busiest_link_seconds_max"] == pytest.approx(seconds)
+    output = run_hulmesh("plan", *flags, "--compression=off").stdout
+    assert output.startswith(f"step   0  busiest link {1e3 * seconds:.3f} ms")
+
+
+def test_comparison_has_a_row_for_each_shape_and_slot_budget(run_plan, get_plan_error):
+    flags = ("--experts=16", "--top-k=4", "--steps=2", "--tokens=100")
+    rows = run_plan(*flags, "--compare-torus=3x3x3,9x3x1", "--compare-slots=16,54")["comparison"]
+    seconds = {
+        (row["topology"], row["slot_count"]): row["busiest_link_seconds_max"] for row in rows
+    }
+    assert list(seconds) == [("3x3x3", 16), ("3x3x3", 54), ("9x3x1", 16), ("9x3x1", 54)]
+    assert seconds["3x3x3", 54] < seconds["3x3x3", 16] < seconds["9x3x1", 16]
+    (row,) = run_plan(*flags, "--compare-torus=3x3x3")["comparison"]
+    summary = run_plan(*flags, "--torus=3x3x3")["summary"]
+    assert row["busiest_link_seconds_max"] == summary["busiest_link_seconds_max"]
+    assert "slot" in get_plan_error(*flags, "--torus=3x3x3", "--compare-slots=15")

@@ -19,7 +19,7 @@ void ShowProgress(std::string_view text) {
 }
 
 void PrintReportScope(const RunReport& report) {
-  const nlohmann::ordered_json& fields = report.GetSummaryFields();
+  const nlohmann::ordered_json fields = report.MakeSummaryJson();
   if (!fields.contains("reporting_host")) return;
   if (fields["covers_all_hosts"]) {
     fmt::print("This report covers {} hosts.\n", fields["hosts"].size());

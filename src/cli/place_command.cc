@@ -151,11 +151,8 @@ class PlaceCommand {
     if (!host_file_.empty()) AssignFailureDomains(LoadHostFile(host_file_), config);
     const MachineSet members =
         excludes_dead_ ? GetUsableMachines() : MachineSet::MakeFull(config.GetMachineCount());
-    const auto* const counts = dynamic_cast<const CountsWorkload*>(scenario.workload.get());
     const std::vector<LayerDemand> demands =
-        counts != nullptr ? SynthesizeDemands(counts->GetCounts(), config.top_k, members)
-                          : CollectDemands(*scenario.workload, {first_step_, scenario.step_count},
-                                           config, members);
+        EstimateDemands(*scenario.workload, {first_step_, scenario.step_count}, config, members);
     search_options_.slot_count = slot_count_.value_or(CountUsableSlots(config, members));
     search_options_.seed = scenario.spec.seed;
     fmt::print("Placing {} experts in {} slots on {} machines, for {} layers.\n",

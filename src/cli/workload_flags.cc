@@ -78,13 +78,14 @@ WorkloadFlags::WorkloadFlags(CLI::App& command)
   command.add_option("--json", json_path_, "Writes the full report to this file")->group(kGroup);
 }
 
-Scenario WorkloadFlags::MakeScenario() const {
+Scenario WorkloadFlags::MakeScenario(const std::optional<TorusShape>& shape) const {
+  const TorusShape file_shape = shape.value_or(WorkloadDefaults{}.shape);
   ExpertCounts counts =
       LoadCounts(WasGiven("--layers") ? std::optional(command_.get_option("--layers")->as<int>())
                                       : std::nullopt);
-  ClusterConfig config = !counts.empty()       ? MakeCountsConfig(counts)
-                         : trace_path_.empty() ? MakeNamedConfig()
-                                               : MakeTraceConfig();
+  ClusterConfig config = !counts.empty()       ? MakeCountsConfig(counts, file_shape)
+                         : trace_path_.empty() ? MakeNamedConfig(shape)
+                                               : MakeTraceConfig(file_shape);
   config.allow_faults = config.allow_faults || !fault_texts_.empty();
   Scenario scenario = CompleteScenario(std::move(config), std::move(counts));
   TuneStaticWeights(scenario.config);
@@ -98,11 +99,12 @@ Scenario WorkloadFlags::MakeScenario(const ClusterConfig& existing) const {
   return CompleteScenario(existing, LoadCounts(existing.layer_count));
 }
 
-ClusterConfig WorkloadFlags::MakeNamedConfig() const {
+ClusterConfig WorkloadFlags::MakeNamedConfig(const std::optional<TorusShape>& shape) const {
   const WorkloadDefaults defaults = GetWorkloadDefaults(spec_);
-  ClusterConfig config = cluster_flags_.OverrideConfig({.topology = MakeTorus(defaults.shape),
-                                                        .layer_count = defaults.layer_count,
-                                                        .dispatch_dtype = DispatchDtype::kFp8});
+  ClusterConfig config =
+      cluster_flags_.OverrideConfig({.topology = MakeTorus(shape.value_or(defaults.shape)),
+                                     .layer_count = defaults.layer_count,
+                                     .dispatch_dtype = DispatchDtype::kFp8});
   if (!cluster_flags_.WasGiven("--placement") && !cluster_flags_.WasGiven("--replicas") &&
       config.min_replica_count == 1) {
     config.placement = MakeWorkloadPlacement(spec_, config);
@@ -110,19 +112,20 @@ ClusterConfig WorkloadFlags::MakeNamedConfig() const {
   return config;
 }
 
-ClusterConfig WorkloadFlags::MakeTraceConfig() const {
+ClusterConfig WorkloadFlags::MakeTraceConfig(const TorusShape& shape) const {
   const Trace trace(trace_path_);
   Require(trace.GetLayerCount() || cluster_flags_.WasGiven("--layers"),
           "trace {} has no layer axis, so it needs --layers: step s is layer s % layers",
           trace_path_);
-  return cluster_flags_.OverrideConfig({.topology = MakeTorus(WorkloadDefaults{}.shape),
+  return cluster_flags_.OverrideConfig({.topology = MakeTorus(shape),
                                         .top_k = trace.GetTopK(),
                                         .layer_count = trace.GetLayerCount().value_or(1),
                                         .dispatch_dtype = DispatchDtype::kFp8});
 }
 
-ClusterConfig WorkloadFlags::MakeCountsConfig(const ExpertCounts& counts) const {
-  ClusterConfig config{.topology = MakeTorus(WorkloadDefaults{}.shape),
+ClusterConfig WorkloadFlags::MakeCountsConfig(const ExpertCounts& counts,
+                                              const TorusShape& shape) const {
+  ClusterConfig config{.topology = MakeTorus(shape),
                        .expert_count = static_cast<int>(counts[0].size()),
                        .layer_count = static_cast<int>(counts.size()),
                        .dispatch_dtype = DispatchDtype::kFp8};
@@ -180,6 +183,12 @@ void WorkloadFlags::ValidateOutput(const char* option) const {
   ValidateOutputOption(command_, option, {"--trace", "--counts", "--placement", "--topology"});
 }
 
+void WorkloadFlags::WriteJson(const nlohmann::ordered_json& document) const {
+  if (json_path_.empty()) return;
+  constexpr auto kReplaceInvalidUtf8 = nlohmann::ordered_json::error_handler_t::replace;
+  WriteOutputFile(json_path_, document.dump(-1, ' ', false, kReplaceInvalidUtf8) + '\n');
+}
+
 int WorkloadFlags::PublishReport(const RunReport& report) const {
   fmt::print("\n{}", report.FormatSummary());
   std::fflush(stdout);
@@ -187,11 +196,7 @@ int WorkloadFlags::PublishReport(const RunReport& report) const {
   for (const std::string& error : errors.first(std::min(errors.size(), kMaxPrintedErrorCount))) {
     fmt::print(stderr, "hulmesh: {}\n", error);
   }
-  if (!json_path_.empty()) {
-    constexpr auto kReplaceInvalidUtf8 = nlohmann::ordered_json::error_handler_t::replace;
-    WriteOutputFile(json_path_,
-                    report.ConvertToJson().dump(-1, ' ', false, kReplaceInvalidUtf8) + '\n');
-  }
+  if (!json_path_.empty()) WriteJson(report.ConvertToJson());
   return errors.empty() ? 0 : 1;
 }
 

@@ -16,10 +16,13 @@ namespace hulmesh {
 // options. The object must outlive the parsing of the command line.
 class WorkloadFlags {
  public:
+  using TorusShape = std::array<int, 3>;
+
   explicit WorkloadFlags(CLI::App& command);
 
   // Returns the scenario on a cluster that the flags and the workload's defaults describe.
-  [[nodiscard]] Scenario MakeScenario() const;
+  // `shape` replaces the default of --torus.
+  [[nodiscard]] Scenario MakeScenario(const std::optional<TorusShape>& shape = {}) const;
   // Returns the scenario on an existing cluster. Throws InvalidArgument if a flag contradicts it.
   [[nodiscard]] Scenario MakeScenario(const ClusterConfig& existing) const;
 
@@ -29,14 +32,17 @@ class WorkloadFlags {
   // Validates the file of `option` against the files that the flags read; see ValidateOutputPath.
   void ValidateOutput(const char* option) const;
 
+  // Writes `document` if --json was given.
+  void WriteJson(const nlohmann::ordered_json& document) const;
   // Prints the summary and the errors, and writes the JSON report if --json was given. Returns the
   // exit code.
   [[nodiscard]] int PublishReport(const RunReport& report) const;
 
  private:
-  [[nodiscard]] ClusterConfig MakeNamedConfig() const;
-  [[nodiscard]] ClusterConfig MakeTraceConfig() const;
-  [[nodiscard]] ClusterConfig MakeCountsConfig(const ExpertCounts& counts) const;
+  [[nodiscard]] ClusterConfig MakeNamedConfig(const std::optional<TorusShape>& shape) const;
+  [[nodiscard]] ClusterConfig MakeTraceConfig(const TorusShape& shape) const;
+  [[nodiscard]] ClusterConfig MakeCountsConfig(const ExpertCounts& counts,
+                                               const TorusShape& shape) const;
   // Returns no rows without --counts.
   [[nodiscard]] ExpertCounts LoadCounts(std::optional<int> layer_count) const;
   [[nodiscard]] Scenario CompleteScenario(ClusterConfig config, ExpertCounts counts) const;

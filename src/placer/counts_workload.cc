@@ -36,4 +36,11 @@ StepTokens CountsWorkload::GenerateStep(std::uint64_t step) const {
   return tokens;
 }
 
+std::vector<LayerDemand> EstimateDemands(const Workload& workload, StepRange steps,
+                                         const ClusterConfig& config, const MachineSet& members) {
+  const auto* const counts = dynamic_cast<const CountsWorkload*>(&workload);
+  return counts != nullptr ? SynthesizeDemands(counts->GetCounts(), config.top_k, members)
+                           : CollectDemands(workload, steps, config, members);
+}
+
 }  // namespace hulmesh

@@ -23,4 +23,10 @@ class CountsWorkload final : public Workload {
   int layer_count_;
 };
 
+// Returns the demand of `members` in each layer: from the counts of a CountsWorkload, and otherwise
+// as CollectDemands does.
+[[nodiscard]] std::vector<LayerDemand> EstimateDemands(const Workload& workload, StepRange steps,
+                                                       const ClusterConfig& config,
+                                                       const MachineSet& members);
+
 }  // namespace hulmesh

@@ -83,6 +83,19 @@ Json SummarizeLoads(const std::vector<StepRecord>& steps) {
           {"load_promise_missed_steps", misses}};
 }
 
+// What the links allow, whatever the processes need. Undefined on unlimited links.
+Json SummarizeLinkTimes(const ClusterConfig& config, const std::vector<StepRecord>& steps) {
+  const Distribution seconds(
+      steps, [&](const auto& record) { return record.GetBusiestLinkSeconds(config); });
+  const Distribution ideal(steps,
+                           [&](const auto& record) { return record.GetIdealSeconds(config); });
+  const Distribution tokens(steps, [](const auto& record) { return record.token_count; });
+  return {{"busiest_link_seconds_p50", seconds.GetPercentile(50)},
+          {"busiest_link_seconds_max", seconds.GetMax()},
+          {"ideal_seconds_p50", ideal.GetPercentile(50)},
+          {"tokens_per_second_limit", DivideOrNan(tokens.GetSum(), seconds.GetSum())}};
+}
+
 Json SummarizeTimes(const ClusterConfig& config, const std::vector<StepRecord>& steps) {
   const Distribution seconds(
       steps, [](const auto& record) { return record.step_seconds.value_or(kUndefined); });
@@ -204,6 +217,7 @@ Json RunReport::MakeConfigJson() const {
 
 Json RunReport::MakeSummaryJson() const {
   Json json = SummarizeCounts(steps_, CountTokens());
+  json.update(SummarizeLinkTimes(scenario_.config, steps_));
   json.update(SummarizeLoads(steps_));
   json.update(SummarizeTimes(scenario_.config, steps_));
   if (!pass_seconds_.empty()) {
@@ -279,6 +293,10 @@ std::string RunReport::FormatSummary() const {
                        {"pass_seconds_max", "max {:.4f} s"}});
   text += FormatItems(summary, "time ratio",
                       {{"time_ratio_p50", "p50 {:.3f}"}, {"time_ratio_p99", "p99 {:.3f}"}});
+  text += FormatItems(summary, "link time",
+                      {{"busiest_link_seconds_p50", "the busiest link needs p50 {:.3f} ms", 1e3},
+                       {"busiest_link_seconds_max", "max {:.3f} ms", 1e3},
+                       {"ideal_seconds_p50", "the switch p50 {:.3f} ms", 1e3}});
   text += FormatItems(summary, "load ratio",
                       {{"load_ratio_p50", "p50 {:.3f}"},
                        {"load_ratio_max", "max {:.3f}"},

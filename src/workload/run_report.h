@@ -30,10 +30,10 @@ class RunReport {
 
   [[nodiscard]] const std::vector<StepRecord>& GetSteps() const { return steps_; }
   [[nodiscard]] const std::vector<std::string>& GetErrors() const { return errors_; }
-  [[nodiscard]] const nlohmann::ordered_json& GetSummaryFields() const { return summary_fields_; }
   [[nodiscard]] std::uint64_t CountTokens() const;
   [[nodiscard]] const PlannerSample& GetPlannerSample() const { return planner_sample_; }
   [[nodiscard]] nlohmann::ordered_json ConvertToJson() const;
+  [[nodiscard]] nlohmann::ordered_json MakeSummaryJson() const;
   // Returns a few lines for a terminal.
   [[nodiscard]] std::string FormatSummary() const;
 
@@ -46,7 +46,6 @@ class RunReport {
 
   void OptimizeStep(StepRecord& record);
   [[nodiscard]] nlohmann::ordered_json MakeConfigJson() const;
-  [[nodiscard]] nlohmann::ordered_json MakeSummaryJson() const;
   [[nodiscard]] nlohmann::ordered_json MakeLinkDetailsJson() const;
 
   const Scenario& scenario_;

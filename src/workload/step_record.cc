@@ -42,6 +42,10 @@ std::string FormatResults(const StepRecord& record) {
 
 }  // namespace
 
+double StepRecord::GetBusiestLinkSeconds(const ClusterConfig& config) const {
+  return DivideOrNan(metrics.busiest_link_load, config.link_bytes_per_second);
+}
+
 double StepRecord::GetIdealSeconds(const ClusterConfig& config) const {
   return DivideOrNan(metrics.switch_loads.overlapped, config.link_bytes_per_second);
 }
@@ -75,8 +79,7 @@ Json ConvertStepToJson(const Scenario& scenario, const StepRecord& record) {
                {"load_promise_missed", record.MissesLoadPromise()},
                {"busiest_link", metrics.busiest_link},
                {"busiest_link_bytes", metrics.busiest_link_bytes},
-               {"busiest_link_seconds",
-                DivideOrNan(metrics.busiest_link_load, scenario.config.link_bytes_per_second)},
+               {"busiest_link_seconds", record.GetBusiestLinkSeconds(scenario.config)},
                {"mean_link_bytes", metrics.mean_link_bytes},
                {"total_link_bytes", metrics.total_link_bytes},
                {"links_per_token", metrics.links_per_token},
@@ -103,6 +106,10 @@ Json ConvertStepToJson(const Scenario& scenario, const StepRecord& record) {
 std::string FormatStep(const Scenario& scenario, const StepRecord& record) {
   std::string text = fmt::format("step {:>3}  ", record.step);
   if (scenario.config.layer_count > 1) text += fmt::format("layer {:>2}  ", record.layer);
+  if (const double seconds = record.GetBusiestLinkSeconds(scenario.config);
+      !record.step_seconds && !std::isnan(seconds)) {
+    text += fmt::format("busiest link {:.3f} ms  ", 1e3 * seconds);
+  }
   text += record.is_acknowledged ? FormatResults(record) : "FAILED: " + record.failure_reason;
   if (record.step_seconds) text += fmt::format("  {:.4f} s", *record.step_seconds);
   const auto append_ratio = [&](std::string_view name, double ratio) {

@@ -39,7 +39,8 @@ struct StepRecord {
   // Fields that only one command reports.
   nlohmann::ordered_json extra_fields = nlohmann::ordered_json::object();
 
-  // Both are NaN on unlimited links.
+  // All three are NaN on unlimited links.
+  [[nodiscard]] double GetBusiestLinkSeconds(const ClusterConfig& config) const;
   [[nodiscard]] double GetIdealSeconds(const ClusterConfig& config) const;
   [[nodiscard]] double GetTimeRatio(const ClusterConfig& config) const;
   [[nodiscard]] bool MissesLoadPromise() const { return metrics.load_ratio > kPromisedLoadRatio; }
