@@ -110,7 +110,7 @@ void CallQueue::AdvanceCall(const CallPointer& call) {
   const ClientCall::RankCounts& counts = call->counts_;
   const bool is_two_call = call->description.is_two_call;
   if (is_two_call && !call->is_dispatched) {
-    if (counts.undispatched > 0 || counts.dispatched == 0) return;
+    if (counts.undispatched > 0 || (counts.dispatched == 0 && !HasRankAfter(*call))) return;
     call->is_dispatched = true;
     call->deadline_ = kNever;
     host_.HandleCallChanged(call);
@@ -118,6 +118,16 @@ void CallQueue::AdvanceCall(const CallPointer& call) {
   if (counts.without_rows > 0 || !call->is_running_ || (is_two_call && !call->is_combined)) return;
   call->is_dispatched = call->has_outputs = true;
   host_.HandleCallChanged(call);
+}
+
+bool CallQueue::HasRankAfter(const ClientCall& call) const {
+  for (std::size_t index = 0; index < call.ranks.size(); ++index) {
+    if (ranks_.GetAvailability(index) == RankAttachments::Availability::kActive &&
+        ranks_.FindState(index)->begin_index > call.id.value().index) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Time CallQueue::ResolveCall(const CallPointer& call, Time activity_time, Time now) {

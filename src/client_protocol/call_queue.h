@@ -59,6 +59,10 @@ class CallQueue {
 
  private:
   void AdvanceCall(const CallPointer& call);
+  // Returns whether a rank has returned for the calls after `call`. A dispatch that all ranks have
+  // lost then ends without rows: its outcome needs the peers' combine, and they may first wait for
+  // this client in their next dispatch.
+  [[nodiscard]] bool HasRankAfter(const ClientCall& call) const;
   // For the oldest call that is not complete, once it is decided. Returns when to call again.
   [[nodiscard]] Time ResolveCall(const CallPointer& call, Time activity_time, Time now);
   [[nodiscard]] Time VerifyRanks(const CallPointer& call, Time activity_time, Time now);

@@ -514,6 +514,26 @@ TEST_F(ClientSessionTest, EndsDispatchWithoutRankWhoseMachineWasEvicted) {
   EXPECT_TRUE(call->is_dispatched);
 }
 
+TEST_F(ClientSessionTest, EndsDispatchThatAllRanksHaveLostOnceOneTakesPartInTheNextCall) {
+  ConnectSession(2, 3);
+  KillNode(1);
+  const CallPointer lost = AddCall({.is_two_call = true});
+  dead_machines_.clear();
+  RestartNode(1);
+  KillNode(0);
+  EXPECT_FALSE(lost->is_dispatched);
+  AnswerAttach(AttachStatus::kActive);
+  ASSERT_TRUE(lost->is_dispatched);
+  AddCall({.is_two_call = true});
+  EXPECT_THAT(TakeSubmittedIndexes(1), ElementsAre(1));
+  session_->CombineCall(*lost, 1s, now_);
+  Advance(0s);
+  EXPECT_FALSE(lost->has_outputs);
+  Commit(1, 0, /*lost_ranks=*/{0, 1});
+  EXPECT_TRUE(lost->is_complete);
+  EXPECT_FALSE(lost->HasRows(0) || lost->HasRows(1));
+}
+
 TEST_F(ClientSessionTest, IsUnavailableAtOnceWhenNoNodeAcceptsConnections) {
   dead_machines_ = {0, 1};
   CreateSession(2, 2);
