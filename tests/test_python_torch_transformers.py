@@ -10,7 +10,7 @@ import pytest
 
 import hulmesh
 from python_support import start_small_cluster, wait_until
-from torch_support import spawn_ranks, torch
+from torch_support import needs_gpu, spawn_ranks, torch
 
 transformers = pytest.importorskip("transformers")
 
@@ -40,6 +40,7 @@ MODEL_SETTINGS = {
         "kv_lora_rank": 32,
     },
 }
+DEVICES = ["cpu", pytest.param("cuda", marks=needs_gpu)]
 
 
 def create_model(model_type):
@@ -59,25 +60,27 @@ def make_prompt(rank):
 
 
 def generate_tokens(model, rank):
-    return model.generate(make_prompt(rank), max_new_tokens=3 + 6 * rank, do_sample=False)
+    prompt = make_prompt(rank).to(model.device)
+    return model.generate(prompt, max_new_tokens=3 + 6 * rank, do_sample=False)
 
 
 def list_local_experts(model):
     return sorted({expert for _, expert in model.expert_parallelism.get_expert_parameters()})
 
 
-def check_architectures(rank, directory):
+def check_architectures(rank, directory, device):
     from hulmesh.transformers import parallelize
 
     for model_type in MODEL_SETTINGS:
-        plain, model = create_model(model_type), parallelize(directory / model_type)
+        plain = create_model(model_type).to(device)
+        model = parallelize(directory / model_type, device=device)
         with model.expert_parallelism, torch.no_grad():
             assert type(model) is type(plain)
             assert list_local_experts(model) == list(range(rank, EXPERT_COUNT, RANK_COUNT))
             assert model.num_parameters() < plain.num_parameters()
             if rank > 0:  # Rank 0 only serves.
                 actual, expected = (
-                    each(make_prompt(rank)).logits.float() for each in (model, plain)
+                    each(make_prompt(rank).to(device)).logits.float() for each in (model, plain)
                 )
                 # Rounding can change the experts of a few tokens.
                 errors = (actual - expected).norm(dim=-1) / expected.norm(dim=-1)
@@ -85,20 +88,22 @@ def check_architectures(rank, directory):
                 assert generate_tokens(model, rank).shape == generate_tokens(plain, rank).shape
 
 
-def test_four_architectures_load_only_their_experts_and_equal_the_plain_model(tmp_path):
+@pytest.mark.parametrize("device", DEVICES)
+def test_four_architectures_load_only_their_experts_and_equal_the_plain_model(tmp_path, device):
     for model_type in MODEL_SETTINGS:
         create_model(model_type).save_pretrained(tmp_path / model_type, max_shard_size="200KB")
-    spawn_ranks(RANK_COUNT, check_architectures, tmp_path)
+    spawn_ranks(RANK_COUNT, check_architectures, tmp_path, device)
 
 
-def check_fine_tuning(rank):
+def check_fine_tuning(rank, device):
     from hulmesh.transformers import parallelize
 
-    plain, model = create_model("mixtral").train(), parallelize(create_model("mixtral")).train()
+    plain = create_model("mixtral").to(device).train()
+    model = parallelize(create_model("mixtral").to(device)).train()
+    prompts = [make_prompt(each).to(device) for each in range(RANK_COUNT)]
     model.gradient_checkpointing_enable()
     with model.expert_parallelism as parallelism:
-        model(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
-        prompts = map(make_prompt, range(RANK_COUNT))
+        model(prompts[rank], labels=prompts[rank]).loss.backward()
         sum(plain(prompt, labels=prompt).loss for prompt in prompts).backward()
         pairs = []
         for (layer, expert), weights in parallelism.get_expert_parameters().items():
@@ -114,8 +119,9 @@ def check_fine_tuning(rank):
             assert error.norm() <= 2**-5 * expected.float().norm()
 
 
-def test_fine_tuning_step_has_the_plain_gradients():
-    spawn_ranks(RANK_COUNT, check_fine_tuning)
+@pytest.mark.parametrize("device", DEVICES)
+def test_fine_tuning_step_has_the_plain_gradients(device):
+    spawn_ranks(RANK_COUNT, check_fine_tuning, device)
 
 
 def check_lockstep(rank):

@@ -6,6 +6,7 @@ import tempfile
 import pytest
 
 torch = pytest.importorskip("torch")
+needs_gpu = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
 
 
 def _run_rank(rank, rank_count, store_path, function, arguments):

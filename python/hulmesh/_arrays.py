@@ -10,7 +10,7 @@ from hulmesh import _native
 from hulmesh.errors import InvalidArgument
 from hulmesh.reference import FP8_BLOCK_SIZE
 
-Array: TypeAlias = Any  # A NumPy array or a PyTorch CPU tensor.
+Array: TypeAlias = Any  # A NumPy array or a PyTorch tensor; in this module, on the CPU.
 Rows: TypeAlias = Any  # A BF16 Array, or a pair of FP8 values and float32 scales.
 
 _ID_DTYPES = (np.dtype(np.int64), np.dtype(np.int32), np.dtype(np.int16))
@@ -38,7 +38,7 @@ def convert_to_numpy(value: Array, name: str) -> NDArray[Any]:
     if is_tensor(value):
         import torch
 
-        if value.device.type != "cpu":
+        if not value.is_cpu:
             raise InvalidArgument(f"{name} is on device {value.device}; expected cpu")
         tensor = value.detach()
         if tensor.dtype == torch.bfloat16:

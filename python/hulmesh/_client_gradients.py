@@ -30,9 +30,9 @@ def _list_inputs(client: "Client", batches: "Batches") -> list[list[Any]]:
     """Returns the rows, ids and weights of all ranks of `client` as tensors. Rows may be pairs."""
     settings = client.settings
     empty_batch = (
-        torch.empty(0, settings.hidden_size, dtype=torch.bfloat16),
-        torch.empty(0, settings.top_k, dtype=torch.int64),
-        torch.empty(0, settings.top_k),
+        torch.empty(0, settings.hidden_size, dtype=torch.bfloat16, device="cpu"),
+        torch.empty(0, settings.top_k, dtype=torch.int64, device="cpu"),
+        torch.empty(0, settings.top_k, device="cpu"),
     )
     x, ids, weights = zip(*(batches.get(rank, empty_batch) for rank in client.ranks), strict=True)
     id_copies = [torch.from_numpy(np.asarray(each).astype(np.int64)) for each in ids]
@@ -62,7 +62,7 @@ class ClientRoute:
     def dispatch_rows(self, rows: Tensors) -> Tensors:
         self._client._prepare_training()
         batches = {
-            rank: (x, ids, torch.zeros(ids.shape))
+            rank: (x, ids, torch.zeros_like(ids, dtype=torch.float32))
             for rank, x, ids in zip(self.ranks, rows, self._ids, strict=True)
         }
         self._discard_step()
@@ -81,7 +81,9 @@ class ClientRoute:
     def combine_rows(self, rows: Tensors) -> Tensors:
         if self._handle is None:
             shapes = ((len(ids), self._client.settings.hidden_size) for ids in self._ids)
-            self.dispatch_rows([torch.zeros(shape, dtype=torch.bfloat16) for shape in shapes])
+            self.dispatch_rows(
+                [torch.zeros(shape, dtype=torch.bfloat16, device="cpu") for shape in shapes]
+            )
         handle, self._handle = self._handle, None
         assert handle is not None
         result = self._client.combine(dict(zip(self.ranks, rows, strict=True)), handle)
@@ -108,7 +110,7 @@ def _replace_outputs(results: dict[int, RankResult], outputs: Mapping[int, Array
 
 def _list_outputs(client: "Client", results: dict[int, RankResult]) -> Tensors:
     """A lost rank gets an empty tensor, with which the backward pass raises."""
-    empty = torch.empty(0, client.settings.hidden_size, dtype=torch.bfloat16)
+    empty = torch.empty(0, client.settings.hidden_size, dtype=torch.bfloat16, device="cpu")
     return [results[rank].output if rank in results else empty for rank in client.ranks]
 
 
@@ -134,7 +136,7 @@ class TwoCallRecorder:
         if any(isinstance(each, tuple) for each in rows):
             inputs = _flatten_pairs(x) + weights
             *received_weights, self.dispatch_link = _gradients.record_missing_gradient(
-                inputs, [*received_weights, torch.empty(0)], "its rows are FP8"
+                inputs, [*received_weights, _gradients.make_link()], "its rows are FP8"
             )
         else:
             rows, received_weights, self.dispatch_link = _gradients.record_dispatch(

@@ -51,6 +51,11 @@ class _RecordedCall(torch.autograd.Function):
         return None, None, None, *(result if is_needed else None for result, is_needed in pairs)
 
 
+def make_link() -> torch.Tensor:
+    """Returns a tensor without elements, which only orders the backward pass."""
+    return torch.empty(0, device="cpu")  # The caller may have set another default device.
+
+
 def record_call(
     inputs: Sequence[Any],
     outputs: Tensors,
@@ -79,7 +84,7 @@ def split_weights(weights: torch.Tensor, top_k: int, hidden_size: int) -> torch.
             f"topk_weights has shape {list(weights.shape)}; expected [rows, {top_k}] and "
             f"hidden size {hidden_size} to be at least {column_count}"
         )
-    rows = torch.zeros(len(weights), hidden_size, dtype=torch.bfloat16)
+    rows = weights.new_zeros(len(weights), hidden_size, dtype=torch.bfloat16)
     remainder = weights.detach().float()
     for part in rows[:, :column_count].split(top_k, dim=1):
         part.copy_(remainder)
@@ -136,7 +141,7 @@ def record_dispatch(
         return row_sums + weight_sums
 
     outputs = record_call(
-        [*inputs[0], *inputs[1]], [*received[0], *received[1], torch.empty(0)], run_backward
+        [*inputs[0], *inputs[1]], [*received[0], *received[1], make_link()], run_backward
     )
     return outputs[:count], outputs[count:-1], outputs[-1]
 
@@ -158,6 +163,6 @@ def record_combine(
         if is_last:
             _confirm_steps(route)
         pairs = zip(received, term_rows, strict=True)
-        return [torch.empty(0), *(rows if index is None else rows[index] for rows, index in pairs)]
+        return [make_link(), *(rows if index is None else rows[index] for rows, index in pairs)]
 
     return record_call([dispatch_link, *terms], outputs, run_backward)

@@ -7,12 +7,13 @@ import os
 import sys
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Any, Self, TypeAlias
+from typing import Any, NamedTuple, Self, TypeAlias
 
 import numpy as np
 
 from hulmesh import _native
 from hulmesh._arrays import Array, Rows, contains_tensor, convert_batch
+from hulmesh._devices import Device, copy_to_host, resolve_device
 from hulmesh._torch_support import is_recording_gradients, needs_gradient, run_eagerly
 from hulmesh.errors import Error, FailureReason, InvalidArgument, OutcomeUnknown, StepTicket
 from hulmesh.experts import BatchedExpertFunction, ExpertFunction, PlacementFunction, Worker
@@ -22,6 +23,13 @@ from hulmesh.steps import DispatchHandle, PendingStep
 Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
 
 _MAX_SLOT_COUNT = 8192
+
+
+class _Call(NamedTuple):
+    batches: Batches  # On the host.
+    devices: dict[int, Device] | None  # As in OutputFormat.
+    native_batches: list["_native.Batch"]
+    options: "_native.StepOptions"
 
 
 def _convert_integer(value: Any, name: str, minimum: int = -(2**31), limit: int = 2**31) -> int:
@@ -96,13 +104,16 @@ class Client:
 
         `batches` maps ranks to `(x, topk_idx, topk_weights)`; an omitted rank has no tokens. `x` is
         [tokens, hidden] BF16 or an FP8 pair `(values, scales)`, and the others are [tokens, top_k].
-        Results are tensors if `x` is one. The step fails unless all ranks pass the same `layer` and
-        `label`. Raises StepFailed, OutcomeUnknown, or, unless `allow_refused`, TokensRefused.
-        InvalidArgument also fails the step for the group's other clients.
+        Results are tensors if `x` is one or is on a GPU, and are on its device. The step fails
+        unless all ranks pass the same `layer` and `label`. Raises StepFailed, OutcomeUnknown, or,
+        unless `allow_refused`, TokensRefused. InvalidArgument also fails the step for the group's
+        other clients.
         """
-        arguments = self._convert_call(batches, layer, allow_refused, timeout, label)
-        output_format = self._make_exchange_format(batches, layer)
-        return wait_for_result(lambda: self._native.exchange(*arguments), output_format)
+        call = self._convert_call(batches, layer, allow_refused, timeout, label)
+        output_format = self._make_exchange_format(call, layer)
+        return wait_for_result(
+            lambda: self._native.exchange(call.native_batches, call.options), output_format
+        )
 
     @run_eagerly
     def submit(
@@ -119,9 +130,9 @@ class Client:
 
         With `copy=False`, the inputs must stay unchanged until the step has its outputs.
         """
-        arguments = self._convert_call(batches, layer, allow_refused, timeout, label)
-        native = self._native.submit(*arguments, bool(copy))
-        return PendingStep(native, self._make_exchange_format(batches, layer))
+        call = self._convert_call(batches, layer, allow_refused, timeout, label)
+        native = self._native.submit(call.native_batches, call.options, bool(copy))
+        return PendingStep(native, self._make_exchange_format(call, layer))
 
     @run_eagerly
     def synchronize(self, *, timeout: float | None = None) -> list[int]:
@@ -147,16 +158,18 @@ class Client:
         The arguments are those of `exchange`. Needs `--expert-mode client` and a group that
         includes the hosts of the chosen experts.
         """
-        native = self._native.dispatch(
-            *self._convert_call(batches, layer, allow_refused, timeout, label)
-        )
-        has_gradient = needs_gradient(batches.values())
-        as_tensor = has_gradient or self._returns_tensors(batches)
-        handle = DispatchHandle(native, OutputFormat(self.settings, as_tensor))
+        call = self._convert_call(batches, layer, allow_refused, timeout, label)
+        native = self._native.dispatch(call.native_batches, call.options)
+        has_gradient = needs_gradient(call.batches.values())
+        as_tensor = has_gradient or self._returns_tensors(call)
+        handle = DispatchHandle(native, OutputFormat(self.settings, as_tensor, None, call.devices))
         if as_tensor and is_recording_gradients():
             from hulmesh._client_gradients import TwoCallRecorder
 
-            handle._recorder = TwoCallRecorder(self, batches, layer, handle._received, has_gradient)
+            handle._recorder = TwoCallRecorder(
+                self, call.batches, layer, handle._received, has_gradient
+            )
+        handle._move_to_devices()
         return handle
 
     @run_eagerly
@@ -227,7 +240,9 @@ class Client:
             _convert_integer(rank, "rank"),
             _convert_timeout(timeout),
         )
-        return RankResult(output, OutputFormat(self.settings, self._worker.as_tensor))
+        result = RankResult(output, OutputFormat(self.settings, self._worker.as_tensor))
+        result._move_to_device(self._worker.device)
+        return result
 
     def release(self, step: int, *, timeout: float | None = None) -> None:
         """Frees the stored results of all ranks of `step`."""
@@ -260,7 +275,7 @@ class Client:
 
     def _convert_call(
         self, batches: Batches, layer: int, allow_refused: bool, timeout: float | None, label: int
-    ) -> tuple[list["_native.Batch"], "_native.StepOptions"]:
+    ) -> _Call:
         """An exception uses up the call's number, so that the group stays in step."""
         seconds, checked_label = None, 0
         try:
@@ -270,8 +285,16 @@ class Client:
             if not isinstance(batches, (dict, Mapping)):
                 raise InvalidArgument("batches must map ranks to (x, topk_idx, topk_weights)")
             converted, is_fp8, has_tokens = [], None, False
+            host_batches, devices = {}, {}
             for rank, batch in batches.items():
-                converted.append(native := self._convert_batch(rank, batch))
+                try:
+                    host_batches[rank], devices[rank] = copy_to_host(batch)
+                    native = convert_batch(
+                        _convert_integer(rank, "rank"), host_batches[rank], self.settings
+                    )
+                except ValueError as error:
+                    raise InvalidArgument(f"rank {rank}: {error}") from None
+                converted.append(native)
                 # A batch without tokens decides the type only if no other does.
                 if not has_tokens:
                     is_fp8, has_tokens = native[3] is not None, native[1] > 0
@@ -280,27 +303,29 @@ class Client:
         except Exception as error:
             self.reject_step(str(error), timeout=seconds, label=checked_label)
             raise
-        return converted, (layer, seconds, bool(allow_refused), is_fp8, checked_label)
+        options = (layer, seconds, bool(allow_refused), is_fp8, checked_label)
+        device = next(filter(None, devices.values()), self._worker.device)
+        if device is None:
+            return _Call(batches, None, converted, options)
+        # An omitted rank gets its results where the others do.
+        return _Call(host_batches, dict.fromkeys(self.ranks, device) | devices, converted, options)
 
-    def _convert_batch(self, rank: int, batch: Any) -> "_native.Batch":
-        try:
-            return convert_batch(_convert_integer(rank, "rank"), batch, self.settings)
-        except ValueError as error:
-            raise InvalidArgument(f"rank {rank}: {error}") from None
+    def _returns_tensors(self, call: _Call) -> bool:
+        return (
+            self._worker.as_tensor
+            or call.devices is not None
+            or any(contains_tensor(each[0]) for each in call.batches.values())
+        )
 
-    def _returns_tensors(self, batches: Batches) -> bool:
-        return self._worker.as_tensor or any(contains_tensor(each[0]) for each in batches.values())
-
-    def _make_exchange_format(self, batches: Batches, layer: int) -> OutputFormat:
-        if not needs_gradient(batches.values()):
-            return OutputFormat(self.settings, self._returns_tensors(batches))
+    def _make_exchange_format(self, call: _Call, layer: int) -> OutputFormat:
+        if not needs_gradient(call.batches.values()):
+            return OutputFormat(self.settings, self._returns_tensors(call), None, call.devices)
         from hulmesh._client_gradients import prepare_exchange
 
         function = self._worker.get_differentiable_function()
         reason = "exchange needs this client to have an expert function and tensors=True"
-        return OutputFormat(
-            self.settings, True, prepare_exchange(self, function or reason, batches, layer)
-        )
+        record_gradient = prepare_exchange(self, function or reason, call.batches, layer)
+        return OutputFormat(self.settings, True, record_gradient, call.devices)
 
     def _prepare_training(self) -> None:
         """Fixes the placement until `close`. Raises Error if it has replicas."""
@@ -353,6 +378,7 @@ def connect(
     fixed_placement: bool = False,
     expert_concurrency: int = 1,
     tensors: bool = False,
+    device: object = None,
     timeout: float = 60,
 ) -> Client:
     """Connects to the cluster of `state_dir`.
@@ -381,6 +407,8 @@ def connect(
             any number.
         fixed_placement: The cluster rejects placement changes while the client is connected.
         tensors: Gives the expert function and the caller PyTorch tensors in place of NumPy arrays.
+        device: A GPU such as "cuda", on which the expert function gets its rows, and `fetch`
+            returns its results. Implies `tensors`.
         timeout: Seconds for connecting, and the default of every call.
     """
     options = _native.ClientOptions()
@@ -402,7 +430,13 @@ def connect(
     elif load_fn is not None:
         options.expert_slot_count = _MAX_SLOT_COUNT
     options.set_timeout(float(timeout))
-    worker = Worker(expert_fn, batched_expert_fn, [placement_fn, load_fn, drop_fn], tensors)
+    worker = Worker(
+        expert_fn,
+        batched_expert_fn,
+        [placement_fn, load_fn, drop_fn],
+        tensors or device is not None,
+        resolve_device(device),
+    )
     worker.set_callbacks(options)
     native = _native.connect(os.fsencode(state_dir), options)
     return Client(native, os.path.abspath(state_dir), worker, timeout)

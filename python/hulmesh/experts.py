@@ -1,5 +1,6 @@
 """The functions of a worker, and how the native client calls them."""
 
+import functools
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -7,6 +8,7 @@ from typing import Any, TypeAlias
 
 from hulmesh import _native
 from hulmesh._arrays import Array, Rows, borrow_bf16_rows, unpack_rows
+from hulmesh._devices import Device, copy_to_device, copy_to_host
 
 # Takes layer, expert and rows.
 ExpertFunction: TypeAlias = Callable[[int, int, Rows], Array]
@@ -26,6 +28,7 @@ class Worker:
     batched_expert_fn: BatchedExpertFunction | None
     weight_functions: list[PlacementFunction | None]  # To prepare, load and drop.
     as_tensor: bool
+    device: Device  # Of the rows that the expert function gets.
 
     def has_experts(self) -> bool:
         return self.expert_fn is not None or self.batched_expert_fn is not None
@@ -42,19 +45,26 @@ class Worker:
         self.weight_functions = []
 
     def get_differentiable_function(self) -> BatchedExpertFunction | None:
-        if not self.as_tensor:
+        if not self.as_tensor or not self.has_experts():
             return None
         if self.expert_fn is None:
-            return self.batched_expert_fn
+            return functools.partial(self._call_on_device, self.batched_expert_fn)
         import torch
 
-        expert_fn: ExpertFunction = self.expert_fn
+        expert_fn = functools.partial(self._call_on_device, self.expert_fn)
 
         def run_in_turn(layer: int, experts: list[int], row_counts: list[int], rows: Rows) -> Array:
             pairs = zip(experts, rows.split(row_counts), strict=True)
-            return torch.cat([torch.as_tensor(expert_fn(layer, *pair)) for pair in pairs])
+            return torch.cat(
+                [torch.as_tensor(expert_fn(layer, *pair), device="cpu") for pair in pairs]
+            )
 
         return run_in_turn
+
+    def _call_on_device(self, function: Any, *arguments: Any) -> Array:
+        """The last of `arguments` are the rows. They and the result are on the host."""
+        rows = copy_to_device(arguments[-1], self.device)
+        return copy_to_host(function(*arguments[:-1], rows))[0]
 
     def _make_weight_callback(self, index: int) -> PlacementFunction | None:
         def call_function(rank: int, experts: list[list[int]]) -> None:
@@ -85,10 +95,9 @@ class Worker:
             rows = unpack_rows(packed, is_fp8, hidden_size, self.as_tensor)
             row_count = (rows[0] if is_fp8 else rows).shape[0]
             if self.expert_fn is not None:
-                output = self.expert_fn(layer, experts, rows)
+                output = self._call_on_device(self.expert_fn, layer, experts, rows)
             else:
-                assert self.batched_expert_fn is not None
-                output = self.batched_expert_fn(layer, experts[0], experts[1], rows)
+                output = self._call_on_device(self.batched_expert_fn, layer, *experts, rows)
             name = "the output of the expert function"
             return borrow_bf16_rows(output, name, row_count, hidden_size)
         except Exception:

@@ -9,6 +9,7 @@ import numpy as np
 
 from hulmesh import _native
 from hulmesh._arrays import Array, Rows, convert_from_numpy, view_bf16_rows
+from hulmesh._devices import Device, copy_to_device
 from hulmesh._torch_support import run_eagerly
 from hulmesh.errors import FailureReason, RankLost, TokensRefused
 
@@ -20,13 +21,15 @@ class OutputFormat(NamedTuple):
     as_tensor: bool
     # Makes the outputs of all ranks differentiable.
     record_gradient: Callable[[dict[int, "RankResult"]], None] | None = None
+    devices: Mapping[int, Device] | None = None  # By rank; None if all results stay on the host.
 
 
 class RankResult:
     """The combined results of one rank. `output` is [tokens, hidden] BF16; refused rows are NaN."""
 
     def __init__(self, native: _native.RankOutput, output_format: OutputFormat) -> None:
-        settings, self._as_tensor, _ = output_format
+        settings, self._as_tensor = output_format.settings, output_format.as_tensor
+        self._device: Device = None
         self.output = view_bf16_rows(native.get_output(), settings.hidden_size, self._as_tensor)
         self._masks = native.get_refused_slots()
         self._top_k = settings.top_k
@@ -34,14 +37,21 @@ class RankResult:
     @functools.cached_property
     def refused(self) -> Array:
         """[tokens] bool"""
-        return convert_from_numpy(np.frombuffer(self._masks, np.uint32) != 0, self._as_tensor)
+        return self._convert_mask(np.frombuffer(self._masks, np.uint32) != 0)
 
     @functools.cached_property
     def refused_experts(self) -> Array:
         """[tokens, top_k] bool: the slots whose expert was unavailable."""
         mask_bytes = np.frombuffer(self._masks, np.uint8).reshape(-1, 4)
         slots = np.unpackbits(mask_bytes, axis=1, count=self._top_k, bitorder="little")
-        return convert_from_numpy(slots.view(bool), self._as_tensor)
+        return self._convert_mask(slots.view(bool))
+
+    def _convert_mask(self, mask: Any) -> Array:
+        return copy_to_device(convert_from_numpy(mask, self._as_tensor), self._device)
+
+    def _move_to_device(self, device: Device) -> None:
+        self._device = device
+        self.output = copy_to_device(self.output, device)
 
     def __repr__(self) -> str:
         return f"RankResult(output={self.output!r}, refused={self.refused!r})"
@@ -90,8 +100,12 @@ class StepResult(Mapping[int, RankResult]):
         self._results: dict[int, RankResult | None] = dict.fromkeys(native.get_ranks())
         if early_outputs is not None:
             self._results = {rank: early_outputs._results.get(rank) for rank in self._results}
-        elif output_format.record_gradient is not None:
-            output_format.record_gradient(dict(self))
+        else:
+            if output_format.record_gradient is not None:
+                output_format.record_gradient(dict(self))
+            if output_format.devices is not None:
+                for rank, result in dict(self).items():
+                    result._move_to_device(output_format.devices[rank])
         if output_format.record_gradient is not None:  # It refers to the inputs.
             self._conversion = (native, output_format._replace(record_gradient=None))
 

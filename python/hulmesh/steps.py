@@ -9,6 +9,7 @@ import numpy as np
 
 from hulmesh import _native
 from hulmesh._arrays import Array, borrow_bf16_rows, convert_from_numpy, unpack_rows
+from hulmesh._devices import copy_to_device, copy_to_host
 from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh.errors import Error, OutcomeUnknown, StepTicket, TokensRefused
 from hulmesh.results import OutputFormat, ReceivedTokens, StepResult, wait_for_result
@@ -91,7 +92,7 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
     """A step between `dispatch` and `combine`. Maps the client's ranks to what they received."""
 
     def __init__(self, native: _native.DispatchHandle, output_format: OutputFormat) -> None:
-        settings, as_tensor, _ = output_format
+        settings, as_tensor = output_format.settings, output_format.as_tensor
 
         def convert(buffer: Any, dtype: type, *columns: int) -> Array:
             array: Any = np.frombuffer(buffer, dtype).reshape(-1, *columns)
@@ -131,10 +132,18 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
         with self._lock:
             self._native.discard()
 
+    def _move_to_devices(self) -> None:
+        for rank, device in (self._format.devices or {}).items():
+            fields = vars(self._received[rank]).values()
+            self._received[rank] = ReceivedTokens(
+                *(copy_to_device(each, device) for each in fields)
+            )
+
     def _submit_combine(
         self, client: _native.Client, terms: Mapping[int, Array], timeout: float | None
     ) -> PendingStep:
         hidden_size = self._format.settings.hidden_size
+        terms = {rank: copy_to_host(rows)[0] for rank, rows in terms.items()}
         entries = [
             (rank, borrow_bf16_rows(rows, f"rank {rank}: terms", None, hidden_size))
             for rank, rows in terms.items()
@@ -144,7 +153,7 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
         if needs_gradient((link, *terms.values())):
             from hulmesh._client_gradients import prepare_combine
 
-            record_gradient = prepare_combine(self._recorder, dict(terms))
-            output_format = OutputFormat(self._format.settings, True, record_gradient)
+            record_gradient = prepare_combine(self._recorder, terms)
+            output_format = output_format._replace(as_tensor=True, record_gradient=record_gradient)
         with self._lock:
             return PendingStep(client.submit_combine(self._native, entries, timeout), output_format)

@@ -1,4 +1,4 @@
-"""DeepEP's interfaces on CPU tensors: replace `import deep_ep` with
+"""DeepEP's interfaces: replace `import deep_ep` with
 `from hulmesh import deep_ep`. docs/deep-ep.md lists the differences."""
 
 import torch

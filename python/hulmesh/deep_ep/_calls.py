@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from hulmesh import _gradients
 from hulmesh._arrays import Rows, borrow_bf16_rows
+from hulmesh._devices import Device, copy_to_device, copy_to_host
 from hulmesh._row_keys import arrange_rows, make_row_keys
 from hulmesh._torch_support import needs_gradient
 from hulmesh.deep_ep._steps import BufferSteps, Route
@@ -28,6 +29,15 @@ class Handle:
     route: Route
     local_ids: NDArray[np.int64]  # [rows, top_k]; -1 in the slots of other ranks.
     gradient_link: torch.Tensor | None = None
+    device: Device = None  # Of the rows of the latest dispatch.
+
+    def convert_array(self, array: NDArray[Any], dtype: torch.dtype) -> torch.Tensor:
+        """Returns a copy of `array` on the device."""
+        return copy_to_device(torch.from_numpy(array).to(dtype, copy=True), self.device)
+
+    def count_rows(self) -> NDArray[np.int64]:
+        """Returns the number of received rows of each source rank."""
+        return np.bincount(self.route.row_keys >> 32, minlength=self.steps.ranks.size)
 
     def count_slots(self) -> NDArray[np.int64]:
         """Returns the number of received slots of each local expert."""
@@ -85,6 +95,19 @@ def dispatch(
 ) -> tuple[Handle, Rows, torch.Tensor]:
     """Takes the route of `earlier_handle`, unless that is None. Returns the received rows and
     weights, ordered by source rank and token."""
+    (x, topk_weights), device = copy_to_host((x, topk_weights))
+    handle, rows, weights = _dispatch_on_host(steps, x, topk_weights, earlier_handle, create_route)
+    handle.device = device
+    return handle, copy_to_device(rows, device), copy_to_device(weights, device)
+
+
+def _dispatch_on_host(
+    steps: BufferSteps,
+    x: Rows,
+    topk_weights: torch.Tensor | None,
+    earlier_handle: object,
+    create_route: Callable[[], Route],
+) -> tuple[Handle, Rows, torch.Tensor]:
     is_new = earlier_handle is None
     route, received = steps.dispatch(
         x,
@@ -126,7 +149,7 @@ def _check_terms(handle: Handle, rows: torch.Tensor, name: str) -> torch.Tensor:
     if len(rows) != row_count:
         raise InvalidArgument(f"{name} has {len(rows)} rows, but dispatch received {row_count}")
     if row_count == 0:
-        return torch.empty(0, hidden_size, dtype=torch.bfloat16)
+        return rows.new_empty(0, hidden_size, dtype=torch.bfloat16)
     borrow_bf16_rows(rows, name, None, hidden_size)
     return rows.detach() if needs_gradient((rows,)) else rows
 
@@ -149,6 +172,7 @@ def combine(
     """Returns the sums of `x` plus `bias`, and of `topk_weights`, which have a row for each
     received one."""
     steps, route = handle.steps, handle.route
+    (x, topk_weights), device = copy_to_host((x, topk_weights))
     # A step that only some ranks take fails, so all checks come first.
     token_count, top_k = route.topk_idx.shape
     hidden_size = route.client.settings.hidden_size
@@ -176,4 +200,5 @@ def combine(
         (combined,) = _gradients.record_combine(
             _RepeatedRoute(steps, route), handle.gradient_link, [x], [combined], [None]
         )
+    combined, weights = copy_to_device((combined, weights), device)
     return (sum(addends, combined.float()) if addends else combined).to(dtype), weights

@@ -7,6 +7,7 @@ import torch
 from numpy.typing import NDArray
 
 from hulmesh._arrays import Rows
+from hulmesh.deep_ep._calls import Handle
 from hulmesh.errors import InvalidArgument
 
 
@@ -36,9 +37,8 @@ def convert_to_column_major(scales: torch.Tensor) -> torch.Tensor:
 class ExpandedLayout:
     """One row per local slot, grouped by expert. Expert e begins at `expert_offsets[e]`."""
 
-    def __init__(
-        self, local_ids: NDArray[np.int64], expert_offsets: NDArray[np.int64], row_count: int
-    ) -> None:
+    def __init__(self, handle: Handle, expert_offsets: NDArray[np.int64], row_count: int) -> None:
+        local_ids = handle.local_ids
         self._shape = local_ids.shape
         self.row_count = row_count
         rows, slots = np.nonzero(local_ids >= 0)
@@ -48,20 +48,25 @@ class ExpandedLayout:
         positions = np.empty_like(order)
         first_indexes = np.searchsorted(sorted_experts, sorted_experts)
         positions[order] = expert_offsets[sorted_experts] + np.arange(len(order)) - first_indexes
-        self._rows, self._slots, self._positions = map(torch.from_numpy, (rows, slots, positions))
+        self._used_row_count = int(positions.max(initial=-1)) + 1
+        indexes = handle.convert_array(np.stack([rows, slots, positions]), torch.int64)
+        self._rows, self._slots, self._positions = indexes
 
     def get_positions(self) -> torch.Tensor:
         """Returns int32 [received rows, top_k]: the expanded row of each slot, or -1."""
-        positions = torch.full(self._shape, -1, dtype=torch.int32)
+        positions = self._positions.new_full(self._shape, -1, dtype=torch.int32)
         return positions.index_put((self._rows, self._slots), self._positions.int())
 
     def expand_rows(self, rows: Rows) -> Rows:
         if isinstance(rows, tuple):
             values = self.expand_rows(rows[0].view(torch.uint8)).view(rows[0].dtype)
             return values, self.expand_rows(rows[1])
-        # Untouched pages of NumPy's zeros need no memory, and most rows can be padding.
-        zeros = np.zeros((self.row_count, rows.shape[1] * rows.element_size()), np.uint8)
-        expanded = torch.from_numpy(zeros).view(rows.dtype) if zeros.size else rows[:0].clone()
+        if rows.is_cpu and self.row_count > 0:
+            # Untouched pages of NumPy's zeros need no memory, and most rows can be padding.
+            zeros = np.zeros((self.row_count, rows.shape[1] * rows.element_size()), np.uint8)
+            expanded = torch.from_numpy(zeros).view(rows.dtype)
+        else:
+            expanded = rows.new_zeros(self.row_count, rows.shape[1])
         return expanded.index_copy_(0, self._positions, rows[self._rows])
 
     def expand_weights(self, weights: torch.Tensor) -> torch.Tensor:
@@ -69,8 +74,7 @@ class ExpandedLayout:
         return expanded.index_copy(0, self._positions, weights[self._rows, self._slots])
 
     def check_rows(self, expanded: torch.Tensor, name: str, dtype: torch.dtype) -> None:
-        minimum = int(self._positions.max()) + 1 if len(self._positions) else 0
-        if len(expanded) < minimum or expanded.dtype != dtype:
+        if len(expanded) < self._used_row_count or expanded.dtype != dtype:
             raise InvalidArgument(
                 f"{name} has {len(expanded)} rows of {expanded.dtype}; expected {self.row_count} "
                 f"of {dtype}"

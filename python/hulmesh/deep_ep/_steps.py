@@ -17,6 +17,7 @@ import numpy as np
 import torch
 
 from hulmesh._arrays import Array, Rows, count_scales
+from hulmesh._devices import copy_to_host
 from hulmesh._rank_group import RankGroup
 from hulmesh._row_keys import arrange_rows, make_row_keys
 from hulmesh.client import Client
@@ -48,6 +49,9 @@ class Route:
     step: DispatchHandle | None = None
     step_index: int = 0  # Among the buffer's steps.
 
+    def __post_init__(self) -> None:
+        self.topk_idx = copy_to_host(self.topk_idx)[0].clone()
+
 
 def _widen_scales(x: Rows, scale_count: int) -> Rows:
     """Stores int32 scales, or fewer than `scale_count` a row, bit for bit in float32 scales."""
@@ -61,8 +65,9 @@ def _widen_scales(x: Rows, scale_count: int) -> Rows:
 
 
 def _make_zero_rows(row_count: int, hidden_size: int, is_fp8: bool) -> Rows:
-    values = torch.zeros(row_count, hidden_size, dtype=torch.uint8 if is_fp8 else torch.bfloat16)
-    return (values, torch.zeros(row_count, count_scales(hidden_size))) if is_fp8 else values
+    values = np.zeros((row_count, hidden_size), np.uint8 if is_fp8 else np.uint16)
+    scales = np.zeros((row_count, count_scales(hidden_size)), np.float32)
+    return (values, scales) if is_fp8 else values
 
 
 class BufferSteps:
@@ -182,14 +187,14 @@ class BufferSteps:
                 f"num_experts={route.expert_count}; expected {settings.expert_count}"
             )
         if not has_tokens:
-            ids = route.topk_idx = torch.empty(0, settings.top_k, dtype=torch.int64)
+            ids = route.topk_idx = ids.new_empty(0, settings.top_k, dtype=torch.int64)
             x = _make_zero_rows(0, settings.hidden_size, isinstance(x, tuple | list))
             topk_weights = None
         if route.has_free_width and (ids[:, settings.top_k :] < 0).all():
             padding = (0, settings.top_k - ids.shape[1])
             ids = route.topk_idx = torch.nn.functional.pad(ids, padding, value=-1)
         if topk_weights is None:
-            topk_weights = torch.zeros(ids.shape, dtype=torch.float32)
+            topk_weights = torch.zeros_like(ids, dtype=torch.float32)
         x = _widen_scales(x, count_scales(settings.hidden_size))
         return {self.ranks.rank: (x, ids, topk_weights)}
 

@@ -8,6 +8,7 @@ import numpy as np
 import torch
 
 from hulmesh._arrays import Rows
+from hulmesh._devices import copy_to_device, copy_to_host
 from hulmesh._rank_group import RankGroup
 from hulmesh._torch_support import run_eagerly
 from hulmesh.deep_ep import _calls
@@ -38,6 +39,14 @@ class _Handle:
     _handle: _calls.Handle
     padded_row_count: int
 
+    def __getitem__(self, index: int) -> torch.Tensor:
+        """Has the first entry of DeepEP's tuple: [source, rank] int32 with the prefix sums of the
+        received rows in this rank's column."""
+        ranks = self._handle.steps.ranks
+        matrix = np.zeros((ranks.size, ranks.size), np.int32)
+        matrix[:, ranks.rank] = self._handle.count_rows().cumsum()
+        return (self._handle.convert_array(matrix, torch.int32),)[index]
+
 
 def _select_experts(
     is_token_in_rank: torch.Tensor, local_expert_count: int, top_k: int
@@ -47,7 +56,7 @@ def _select_experts(
     tokens, ranks = torch.nonzero(is_token_in_rank, as_tuple=True)
     slots = is_token_in_rank.cumsum(dim=1)[tokens, ranks] - 1
     column_count = max(top_k, int(slots.max()) + 1 if len(slots) else 0)
-    ids = torch.full((len(is_token_in_rank), column_count), -1)
+    ids = slots.new_full((len(is_token_in_rank), column_count), -1)
     ids[tokens, slots] = ranks * local_expert_count
     return ids
 
@@ -129,7 +138,8 @@ class Buffer(LowLatencyCalls):
         token goes to each rank [T, R], and an event. Ids outside [0, E) are not counted."""
         local_expert_count = self._ranks.count_local_experts(num_experts)
         # An invalid id is left for dispatch to reject, which also tells the other ranks.
-        ids = topk_idx.numpy()
+        host_ids, device = copy_to_host(topk_idx)
+        ids = host_ids.numpy()
         tokens, slots = np.nonzero((ids >= 0) & (ids < num_experts))
         experts = ids[tokens, slots].astype(np.int64)
         in_rank = np.zeros((len(ids), self.group_size), bool)
@@ -137,7 +147,8 @@ class Buffer(LowLatencyCalls):
         is_token_in_rank = torch.from_numpy(in_rank)
         tokens_per_rank = torch.from_numpy(in_rank.sum(axis=0, dtype=np.int32))
         tokens_per_expert = torch.from_numpy(np.bincount(experts, minlength=num_experts)).int()
-        return tokens_per_rank, None, tokens_per_expert, is_token_in_rank, EventOverlap()
+        layout = copy_to_device((tokens_per_rank, tokens_per_expert, is_token_in_rank), device)
+        return layout[0], None, layout[1], layout[2], EventOverlap()
 
     @run_eagerly
     def dispatch(
@@ -176,9 +187,9 @@ class Buffer(LowLatencyCalls):
             expert_count = len(num_tokens_per_expert)
             local_expert_count = self._ranks.count_local_experts(expert_count)
             if topk_idx is not None:
-                return Route(expert_count, topk_idx.clone())
+                return Route(expert_count, topk_idx)
             top_k = min(self.group_size, _MAX_TOP_K)
-            ids = _select_experts(is_token_in_rank, local_expert_count, top_k)
+            ids = _select_experts(copy_to_host(is_token_in_rank)[0], local_expert_count, top_k)
             return Route(expert_count, ids, has_free_width=True)
 
         inner, rows, weights = _calls.dispatch(self._steps, x, topk_weights, handle, create_route)
@@ -187,10 +198,12 @@ class Buffer(LowLatencyCalls):
         local_ids = local_weights = None
         if topk_idx is None:
             totals = self._ranks.add_counts(num_tokens_per_expert, self._timeout)
-            counts = totals.view(self.group_size, -1)[self.rank].numpy()
+            counts = totals.view(self.group_size, -1)[self.rank].cpu().numpy()
         else:
             counts = inner.count_slots()
-            local_ids = pad_rows(torch.from_numpy(inner.local_ids.copy()), num_worst_tokens, -1)
+            local_ids = pad_rows(
+                inner.convert_array(inner.local_ids, torch.int64), num_worst_tokens, -1
+            )
             if topk_weights is not None:
                 local_weights = pad_rows(weights, num_worst_tokens)
         return (

@@ -43,6 +43,7 @@ class EPHandle:
         self.expert_alignment = expert_alignment
         self.num_max_tokens_per_rank = max_token_count
         self.num_sms = _SM_COUNT
+        self.dst_buffer_slot_idx = torch.empty(0, dtype=torch.int32)  # There is no such buffer.
 
         rank_count, (row_count, top_k) = handle.steps.ranks.size, handle.local_ids.shape
         sources, tokens = np.divmod(handle.route.row_keys, 1 << 32)
@@ -63,21 +64,21 @@ class EPHandle:
                     )
                 ),
             )
-        self.psum_num_recv_tokens_per_scaleup_rank = torch.from_numpy(
-            np.bincount(sources, minlength=rank_count).cumsum()
-        ).int()
-        self.psum_num_recv_tokens_per_expert = torch.from_numpy(
-            offsets + (counts if do_expand else aligned_counts)
-        ).int()
-        self.num_unaligned_recv_tokens_per_expert = torch.from_numpy(counts).int()
+        self.psum_num_recv_tokens_per_scaleup_rank = handle.convert_array(
+            handle.count_rows().cumsum(), torch.int32
+        )
+        self.psum_num_recv_tokens_per_expert = handle.convert_array(
+            offsets + (counts if do_expand else aligned_counts), torch.int32
+        )
+        self.num_unaligned_recv_tokens_per_expert = handle.convert_array(counts, torch.int32)
 
         # Per row: the token's index among those of all ranks, its rank, and its expanded rows.
-        metadata = torch.full((row_count, 2 + top_k), -1, dtype=torch.int32)
-        metadata[:, 0] = torch.from_numpy(sources * max_token_count + tokens)
-        metadata[:, 1] = torch.from_numpy(sources)
+        columns = np.full((row_count, 2 + top_k), -1)
+        columns[:, 0], columns[:, 1] = sources * max_token_count + tokens, sources
+        metadata = handle.convert_array(columns, torch.int32)
         self._layout = None
         if do_expand:
-            self._layout = ExpandedLayout(handle.local_ids, offsets, self.num_expanded_tokens)
+            self._layout = ExpandedLayout(handle, offsets, self.num_expanded_tokens)
             metadata[:, 2:] = self._layout.get_positions()
         self.recv_src_metadata = pad_rows(metadata, self.num_recv_tokens, -1)
 
@@ -181,7 +182,7 @@ class EPBuffer:
                     f"{max_token_count} and {expert_alignment=}"
                 )
             self._steps.ranks.count_local_experts(num_experts)
-            return Route(num_experts, topk_idx.clone())
+            return Route(num_experts, topk_idx)
 
         inner, rows, weights = _calls.dispatch(self._steps, x, topk_weights, handle, create_route)
         if handle is None:
@@ -192,7 +193,9 @@ class EPBuffer:
         if cumulative_local_expert_recv_stats is not None:
             cumulative_local_expert_recv_stats += handle.num_unaligned_recv_tokens_per_expert
         if handle._layout is None:
-            ids = pad_rows(torch.tensor(inner.local_ids), handle.num_recv_tokens, -1)
+            ids = pad_rows(
+                inner.convert_array(inner.local_ids, torch.int64), handle.num_recv_tokens, -1
+            )
             rows, weights = pad_rows((rows, weights), handle.num_recv_tokens)
         else:
             ids = None

@@ -9,6 +9,7 @@ import torch
 
 from hulmesh import _gradients
 from hulmesh._arrays import Rows
+from hulmesh._devices import copy_to_device, copy_to_host
 from hulmesh._row_keys import arrange_rows, make_row_keys
 from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh.deep_ep import _calls
@@ -29,6 +30,18 @@ class LowLatencyHandle:
     layout: ExpandedLayout
     shape: tuple[int, int, int]  # Local experts, rows per expert, hidden size.
     combine_buffer: torch.Tensor | None = None
+
+    def __getitem__(self, index: int) -> torch.Tensor:
+        """Has the first two entries of DeepEP's tuple: each row's index in its source's batch, and
+        [local expert, source] int64 with the first row above bit 32 and the count below."""
+        handle = self._handle
+        sources, tokens = np.divmod(handle.route.row_keys, 1 << 32)
+        token_indexes = self.layout.expand_rows(handle.convert_array(tokens[:, None], torch.int32))
+        rows, slots = np.nonzero(handle.local_ids >= 0)
+        counts = np.zeros((self.shape[0], handle.steps.ranks.size), np.int64)
+        np.add.at(counts, (handle.local_ids[rows, slots], sources[rows]), 1)
+        ranges = handle.convert_array((counts.cumsum(axis=1) - counts) << 32 | counts, torch.int64)
+        return (token_indexes.view(self.shape[:2]), ranges)[index]
 
 
 def _quantize_rows(x: torch.Tensor, has_power_of_two_scales: bool) -> Rows:
@@ -101,7 +114,7 @@ class LowLatencyCalls:
                 )
             if use_ue8m0 and not round_scale:
                 raise InvalidArgument("use_ue8m0 needs round_scale")
-            return Route(num_experts, topk_idx.clone())
+            return Route(num_experts, topk_idx)
 
         sent = _quantize_rows(x.contiguous(), round_scale) if is_quantized else x
         inner, rows, _ = _calls.dispatch(self._steps, sent, None, None, create_route)
@@ -113,7 +126,7 @@ class LowLatencyCalls:
                 f"{ranks.size} times {num_max_dispatch_tokens_per_rank=}"
             )
         offsets = np.arange(len(counts)) * capacity
-        layout = ExpandedLayout(inner.local_ids, offsets, len(counts) * capacity)
+        layout = ExpandedLayout(inner, offsets, len(counts) * capacity)
         shape = (len(counts), capacity, inner.route.client.settings.hidden_size)
         if isinstance(rows, tuple):
             values, scales = layout.expand_rows(
@@ -122,7 +135,7 @@ class LowLatencyCalls:
             rows = values.view(shape), convert_to_column_major(scales.unflatten(0, shape[:2]))
         else:
             rows = layout.expand_rows(rows).view(shape)
-        expert_counts = torch.from_numpy(counts).int()
+        expert_counts = inner.convert_array(counts, torch.int32)
         if cumulative_local_expert_recv_stats is not None:
             cumulative_local_expert_recv_stats += expert_counts
         handle = LowLatencyHandle(inner, layout, shape)
@@ -152,6 +165,7 @@ class LowLatencyCalls:
                 f"x has shape {list(x.shape)} and dtype {x.dtype}; expected {list(handle.shape)} "
                 "and bfloat16"
             )
+        (topk_idx, host_weights), _ = copy_to_host((topk_idx, topk_weights))
         if len(topk_idx) + len(route.topk_idx) > 0 and (
             topk_weights.shape != route.topk_idx.shape or not torch.equal(topk_idx, route.topk_idx)
         ):
@@ -159,9 +173,11 @@ class LowLatencyCalls:
         has_gradient = needs_gradient((x, topk_weights))
         with torch.no_grad():
             # Relays add up weighted rows, so the weights first travel to the experts' ranks.
-            received = self._steps.dispatch_placeholders(route, topk_weights)
+            received = self._steps.dispatch_placeholders(route, host_weights)
             weights = arrange_rows(received.topk_weights, make_row_keys(received), route.row_keys)
-            combined = self._steps.combine(route, handle.layout.fold_rows(x.flatten(0, 1), weights))
+            rows = handle.layout.fold_rows(x.flatten(0, 1), copy_to_device(weights, inner.device))
+            combined = self._steps.combine(route, copy_to_host(rows)[0])
+            combined = copy_to_device(combined, inner.device)
         if has_gradient:
             reason = "it is low_latency_combine"
             (combined,) = _gradients.record_missing_gradient([x, topk_weights], [combined], reason)
@@ -171,5 +187,7 @@ class LowLatencyCalls:
     def get_next_low_latency_combine_buffer(self, handle: LowLatencyHandle) -> torch.Tensor:
         """Returns the rows that `low_latency_combine(zero_copy=True)` reads in place of its `x`."""
         if handle.combine_buffer is None:
-            handle.combine_buffer = torch.empty(handle.shape, dtype=torch.bfloat16)
+            handle.combine_buffer = torch.empty(
+                handle.shape, dtype=torch.bfloat16, device=handle._handle.device
+            )
         return handle.combine_buffer

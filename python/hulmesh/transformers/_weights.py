@@ -151,5 +151,5 @@ def compute_model_id(model_type: str, source: WeightSource, shape: tuple[int, in
     digest = hashlib.sha256()
     for layer in range(shape[0]):
         for expert in range(shape[1]):
-            digest.update(source.read_sample(layer, expert).float().numpy().tobytes())
+            digest.update(source.read_sample(layer, expert).float().cpu().numpy().tobytes())
     return f"{model_type}-{digest.hexdigest()[:16]}"

@@ -16,6 +16,7 @@ from transformers.integrations.moe import ALL_EXPERTS_FUNCTIONS
 
 from hulmesh._client_gradients import run_experts
 from hulmesh._cluster_directory import ClusterDirectory, run_program, start_shared_cluster
+from hulmesh._devices import resolve_device
 from hulmesh._gradients import record_missing_gradient
 from hulmesh._rank_group import RankGroup
 from hulmesh._torch_support import needs_gradient, run_eagerly
@@ -44,18 +45,32 @@ def _run_layer(module: Any, x: torch.Tensor, ids: torch.Tensor, weights: torch.T
 ALL_EXPERTS_FUNCTIONS.register(_IMPLEMENTATION_NAME, _run_layer)
 
 
-def _project_rows(module: Any, weights: Any, name: str, rows: torch.Tensor) -> torch.Tensor:
-    matrix = weights[name].T if module.is_transposed else weights[name]
-    bias = weights[f"{name}_bias"] if module.has_bias else None
-    return torch.nn.functional.linear(rows.to(matrix.dtype), matrix, bias)
+def _project_rows(
+    module: Any, weights: list[Any], name: str, rows: torch.Tensor, row_counts: list[int]
+) -> torch.Tensor:
+    outputs = [
+        torch.nn.functional.linear(
+            expert_rows,
+            each[name].T if module.is_transposed else each[name],
+            each[f"{name}_bias"] if module.has_bias else None,
+        )
+        for each, expert_rows in zip(weights, rows.split(row_counts), strict=True)
+    ]
+    return outputs[0] if len(outputs) == 1 else torch.cat(outputs)
 
 
-def _run_expert(module: Any, weights: Any, rows: torch.Tensor) -> torch.Tensor:
+def _run_grouped_experts(
+    module: Any, weights: list[Any], rows: torch.Tensor, row_counts: list[int]
+) -> torch.Tensor:
+    """`weights` has the parameters of each expert. They share one call of the activation."""
+    rows = rows.to(weights[0]["down_proj"].dtype)
     if module.has_gate:
-        hidden = module._apply_gate(_project_rows(module, weights, "gate_up_proj", rows))
+        hidden = module._apply_gate(
+            _project_rows(module, weights, "gate_up_proj", rows, row_counts)
+        )
     else:
-        hidden = module.act_fn(_project_rows(module, weights, "up_proj", rows))
-    return _project_rows(module, weights, "down_proj", hidden)
+        hidden = module.act_fn(_project_rows(module, weights, "up_proj", rows, row_counts))
+    return _project_rows(module, weights, "down_proj", hidden, row_counts).bfloat16()
 
 
 def _get_rank_and_size(group: Any) -> tuple[int, int]:
@@ -70,6 +85,7 @@ class ExpertParallelism:
     def __init__(self, model: Any, source: WeightSource, is_source_kept: bool) -> None:
         self.model = model
         self.lockstep = False
+        self._device = model.device
         self._modules = list(find_experts_modules(model).values())
         self._source = source
         self._is_source_kept = is_source_kept
@@ -148,7 +164,7 @@ class ExpertParallelism:
         self._load_experts(rank, [[each for each in row if each >= 0] for row in slots[:, rank]])
         if not self._is_source_kept:
             self._source = ModelWeights([])
-        options: dict[str, Any] = {"model_id": model_id, "tensors": True, "timeout": timeout}
+        options: dict[str, Any] = {"model_id": model_id, "device": self._device, "timeout": timeout}
         # Each process is a job of its own, so none waits for the steps of another.
         self.client = self._cleanup.enter_context(
             connect(
@@ -204,7 +220,7 @@ class ExpertParallelism:
             if (layer, expert) not in self._weights:
                 module = self._modules[layer]
                 weights = {
-                    name: torch.nn.Parameter(tensor, module.are_experts_trained)
+                    name: torch.nn.Parameter(tensor.to(self._device), module.are_experts_trained)
                     for name, tensor in self._source.read_expert(layer, expert).items()
                 }
                 module.local_experts[str(expert)] = torch.nn.ParameterDict(weights)
@@ -218,12 +234,8 @@ class ExpertParallelism:
     def _run_experts(
         self, layer: int, experts: list[int], row_counts: list[int], rows: torch.Tensor
     ) -> torch.Tensor:
-        module = self._modules[layer]
-        outputs = [
-            _run_expert(module, self._weights[layer, expert], expert_rows)
-            for expert, expert_rows in zip(experts, rows.split(row_counts), strict=True)
-        ]
-        return (outputs[0] if len(outputs) == 1 else torch.cat(outputs)).bfloat16()
+        weights = [self._weights[layer, expert] for expert in experts]
+        return _run_grouped_experts(self._modules[layer], weights, rows, row_counts)
 
     @run_eagerly
     def _run_layer(
@@ -256,6 +268,7 @@ def parallelize(
     state_dir: str | os.PathLike[str] | None = None,
     *,
     checkpoint: str | os.PathLike[str] | None = None,
+    device: object = None,
     group: Any = None,
     replicas: int = 1,
     lockstep: bool = False,
@@ -273,6 +286,8 @@ def parallelize(
         state_dir: A running cluster; by default HULMESH_STATE_DIR. Without either, the processes
             start one on their host.
         checkpoint: The directory of a loaded `model`. Without it, the placement cannot change.
+        device: Moves the model and this process's experts to a GPU such as "cuda". By default they
+            are on the device of `model`.
         group: The processes; by default all of `torch.distributed`, or else those of the variables
             RANK and WORLD_SIZE, which `torchrun` sets. Rank r is machine r.
         replicas: The number of processes with each expert, if they start the cluster.
@@ -295,6 +310,8 @@ def parallelize(
         layers.append({} if hasattr(module, "expert_shapes") else remove_expert_weights(module))
         module.are_experts_trained = all(each.requires_grad for each in layers[-1].values())
         module.local_experts = torch.nn.ModuleDict()
+    if device is not None:
+        model.to(resolve_device(device) or "cpu")
     source: WeightSource = ModelWeights(layers)
     if checkpoint is not None:
         source = CheckpointWeights(checkpoint, modules, model.dtype)
