@@ -49,3 +49,13 @@ now keeps 73 tokens and lowers only the link rate. On two virtual machines with 
 On 2 cores, 15 of 64 runs of the history checker's drain episodes failed: the status showed a degraded link with its load from before the
 fault. A step's telemetry arrives after its outcome, and the epoch that demotes the link discarded it. The root now
 waits for a decided step's link loads before it answers, and none of 64 runs failed.
+
+## Stages in parallel
+
+On 32 cores the checks of version 0.2.0 took 25 minutes, and the CPUs were idle for most of it: pytest (13 minutes and 5 for the examples) waits for clusters, and
+each fuzzer uses one core.
+
+- One stage runs for every 8 cores, and one test file for every 4. With 2 cores both are 1, so the order and the memory use are as before.
+- Test files are the unit, since modules share clusters through fixtures. With 4 files at a time on 16 cores that other programs also used, 523 tests took 198 s.
+- Compilers and clang-tidy run at the lowest priority, so that they delay no concurrent test. The memory rule of 1.5 GiB a job is divided among the stages.
+- A shell starts background jobs with SIGINT ignored, which their children inherit, and several tests interrupt programs. The stages therefore start with job control.

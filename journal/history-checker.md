@@ -210,3 +210,23 @@ back, probably because another mount namespace still had it. It now mounts a cop
 | Two steps after a link was slowed, `status` showed it with 45-88% of the busiest link's bytes | First guess: the router, since its weight was already 10. But 11,597 bytes at that rate take 0.19 s, and no step took over 0.11 s. The loads were those of a step before the fault: they were refreshed only every 0.46 s. |
 | `status` showed no bytes on any link | A step that spanned an epoch forgot its loads, and marking a link as slow starts an epoch. |
 | One `availability` violation in `rank_a_process`, on commit `f73b278` | The checker: `drained_crash` had not declared the join of the returning client. The same seed passes with the declaration. |
+
+## Full-size steps, several hosts and full disks
+
+Large runs had used hidden size 32, because the record held every row and NumPy summed every token. At hidden size 1024, one step of 512 machines is 230 MB
+of rows and 900 million terms.
+
+| Option | Why, or why not |
+|---|---|
+| Check a sample of the rows | A fault that spoils one token of 110,000 would pass. |
+| Use the C++ reference of `bench` | The checker would share the product's code for the built-in expert and the rounding. |
+| Draw each batch at random from 2,048 tokens, and record a CRC-32 a row (chosen) | Every row is checked, and the sums are computed once a layer. A row of another token, rank or step passes with a probability of 1 in 2,048. Small runs still make new tokens. |
+
+Hosts are state directories on loopback addresses, each with its own clients, workers and loop volume. That exercises TCP links, the holders in other hosts and
+etcd's TLS, but not a real network's loss or delay.
+
+The first run on 512 real hosts reported 35 false violations of P3: `attach` read an unanswered `status` as a sample without dead machines. Such a sample now says
+that any machine may be dead, and the report counts those samples, so that a run with many of them is seen to prove little about refusals.
+
+The checker cannot know the rebalancer's placements, so it used to permit any refusal for as long as a machine was dead. The episode `rehosting` ends that permission
+once `status` lists no expert without a host, and keeps the machine dead for two more steps.
