@@ -19,7 +19,7 @@ PollSet::PollSet()
 
 void PollSet::Clear() {
   deadline_ = kNever;
-  has_pending_input_ = false;
+  added_count_ = 0;
   for (const int descriptor : registered_descriptors_) {
     entries_[descriptor].is_added = false;
     entries_[descriptor].events = 0;
@@ -31,7 +31,7 @@ void PollSet::Add(const FileDescriptor& descriptor, bool has_output) {
   const int number = descriptor.Get();
   entries_.resize(std::max(entries_.size(), static_cast<std::size_t>(number) + 1));
   Entry& entry = entries_[number];
-  entry.is_added = true;
+  added_count_ += std::exchange(entry.is_added, true) ? 0 : 1;
   const std::uint16_t events = has_output ? EPOLLIN | EPOLLOUT : EPOLLIN;
   // The kernel forgets a descriptor when it is closed.
   const bool is_registered = entry.serial_number == descriptor.GetSerialNumber();
@@ -46,40 +46,38 @@ void PollSet::Add(const FileDescriptor& descriptor, bool has_output) {
 }
 
 bool PollSet::WaitUntil(Time deadline) {
-  std::erase_if(registered_descriptors_, [this](int descriptor) {
-    if (entries_[descriptor].is_added) return false;
-    epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr);  // Fails if it is closed.
-    entries_[descriptor] = {};
-    return true;
-  });
   constexpr Duration kMaxTimeout = std::chrono::hours(24);
   const Time now = ReadClock();
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
       std::min(std::max(std::min(deadline, deadline_), now) - now, kMaxTimeout));
-  ready_events_.resize(registered_descriptors_.size() + 1);
-  const int count =
-      epoll_wait(epoll_.Get(), ready_events_.data(), static_cast<int>(ready_events_.size()),
-                 static_cast<int>(timeout.count()));
-  if (count < 0 && errno != EINTR) ThrowSystemError(errno, "wait for sockets");
-  for (const int descriptor : registered_descriptors_) entries_[descriptor].events = 0;
-  for (const epoll_event& event : std::span(ready_events_).first(std::max(count, 0))) {
-    entries_[event.data.fd].events = event.events;
+  return CollectEvents(static_cast<int>(timeout.count()));
+}
+
+bool PollSet::CollectEvents(int timeout_milliseconds) {
+  for (const epoll_event& event : std::span(ready_events_).first(std::exchange(ready_count_, 0)))
+    entries_[event.data.fd].events = 0;
+  if (added_count_ < registered_descriptors_.size()) {
+    std::erase_if(registered_descriptors_, [this](int descriptor) {
+      if (entries_[descriptor].is_added) return false;
+      epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr);  // Fails if it is closed.
+      entries_[descriptor] = {};
+      return true;
+    });
   }
-  return count > 0 || has_pending_input_;
+  ready_events_.resize(registered_descriptors_.size() + 1);
+  const int count = epoll_wait(epoll_.Get(), ready_events_.data(),
+                               static_cast<int>(ready_events_.size()), timeout_milliseconds);
+  if (count < 0 && errno != EINTR) ThrowSystemError(errno, "wait for sockets");
+  ready_count_ = std::max(count, 0);
+  for (const epoll_event& event : std::span(ready_events_).first(ready_count_))
+    entries_[event.data.fd].events = event.events;
+  return count > 0;
 }
 
 bool PollSet::WaitExactlyUntil(Time deadline) {
-  if (WaitUntil(Time::zero())) return true;
+  if (CheckEvents()) return true;
   pollfd entry{.fd = epoll_.Get(), .events = POLLIN};
-  return PollDescriptors({&entry, 1}, std::min(deadline, deadline_)) && WaitUntil(Time::zero());
-}
-
-bool PollSet::PollUntil(Time deadline) {
-  while (!WaitUntil(Time::zero())) {
-    if (ReadClock() >= deadline) return false;
-    std::this_thread::yield();
-  }
-  return true;
+  return PollDescriptors({&entry, 1}, std::min(deadline, deadline_)) && CheckEvents();
 }
 
 }  // namespace hulmesh

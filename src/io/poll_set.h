@@ -25,18 +25,14 @@ class PollSet {
   void Add(const FileDescriptor& descriptor, bool has_output = false);
   // Makes the waits before the next Clear end by `deadline`.
   void AddDeadline(Time deadline) { deadline_ = std::min(deadline_, deadline); }
-  // Counts as an event in the waits before the next Clear: input waits, but at no descriptor.
-  void AddPendingInput() {
-    has_pending_input_ = true;
-    deadline_ = Time::zero();
-  }
+
   // Returns at the first event, or at `deadline` on the clock of ReadClock, rounded up to 1 ms.
   // Returns whether there are events.
   bool WaitUntil(Time deadline);
   // The same without the rounding, at the cost of a second system call.
   [[nodiscard]] bool WaitExactlyUntil(Time deadline);
-  // The same without sleeping: it yields the CPU between checks.
-  [[nodiscard]] bool PollUntil(Time deadline);
+  // Returns whether there are events, without waiting.
+  [[nodiscard]] bool CheckEvents() { return CollectEvents(0); }
 
   // Errors and hang-ups count as both. A descriptor that was opened after the wait may report the
   // events of a closed one with the same number.
@@ -55,6 +51,7 @@ class PollSet {
     bool is_added = false;  // Since the latest Clear.
   };
 
+  bool CollectEvents(int timeout_milliseconds);
   [[nodiscard]] unsigned GetEvents(const FileDescriptor& descriptor) const {
     const auto index = static_cast<std::size_t>(descriptor.Get());
     return index < entries_.size() ? entries_[index].events : 0;
@@ -62,10 +59,11 @@ class PollSet {
 
   FileDescriptor epoll_;
   Time deadline_ = kNever;
-  bool has_pending_input_ = false;
   std::vector<Entry> entries_;  // Indexed by descriptor.
   std::vector<int> registered_descriptors_;
+  std::size_t added_count_ = 0;  // Of the entries with `is_added`.
   std::vector<epoll_event> ready_events_;
+  std::size_t ready_count_ = 0;
 };
 
 }  // namespace hulmesh

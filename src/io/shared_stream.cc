@@ -174,9 +174,11 @@ std::optional<std::size_t> SharedStream::Receive(const Consumer& consumer) {
   return new_byte_count;
 }
 
+bool SharedStream::HasInput() const { return input_control_->write_position != seen_position_; }
+
 bool SharedStream::PrepareToWait() {
   input_control_->is_reader_busy = false;
-  return input_control_->write_position == seen_position_;
+  return !HasInput();
 }
 
 void SharedStream::StopWaiting() {

@@ -40,6 +40,8 @@ class SharedStream {
   // Passes the unconsumed input to `consumer`, and returns the number of new bytes. Returns
   // std::nullopt if the peer has written an invalid position.
   [[nodiscard]] std::optional<std::size_t> Receive(const Consumer& consumer);
+  // Returns whether Receive has new bytes.
+  [[nodiscard]] bool HasInput() const;
   // Has the peer wake this side for its next output, and returns true; or returns false if there is
   // new input already.
   [[nodiscard]] bool PrepareToWait();

@@ -35,6 +35,10 @@ class LinkSet {
   [[nodiscard]] Time GetNextReleaseTime() const;
   // Like poll_set.WaitUntil.
   void WaitUntil(PollSet& poll_set, Time deadline);
+  // Passes on the frames whose latency has elapsed. Returns false if a socket is full, which only
+  // the next round can wait for.
+  bool ReleaseFrames();
+  void RecordPolling(Duration duration) { stalls_.RecordPolling(duration); }
 
   // Both return the number of bytes moved.
   std::size_t Receive(const PollSet& poll_set);
@@ -49,8 +53,6 @@ class LinkSet {
   void HandleHeartbeat(Port port, const LinkHeartbeat& heartbeat);
   void PublishSessions();
   void WakeNeighbors();
-  // Returns false if a socket is full, which only the next round can wait for.
-  bool ReleaseFrames();
   // Calls `wait` with `deadline`, and returns its result.
   template <typename Wait>
   bool MeasureWait(Time deadline, Wait wait);

@@ -47,9 +47,11 @@ std::optional<StallReport> StallMonitor::FinishWindow(Time now, const ThreadTime
   const double cpu_seconds = ConvertToSeconds(times.cpu_time - start.cpu_time);
   // The first misses the delays of wake-ups. The second misses stolen time, and on some kernels the
   // time for which a quota holds the thread.
-  const double stall_seconds =
+  const double denied_seconds =
       std::max(seconds - cpu_seconds - ConvertToSeconds(std::exchange(wait_time_, {})),
                ConvertToSeconds(times.run_queue_time - start.run_queue_time));
+  const double stall_seconds =
+      std::max(0.0, denied_seconds - ConvertToSeconds(std::exchange(polling_time_, {})));
   if (nominal_rate_ == 0) return std::nullopt;
   recent_cpu_seconds_ = kDecayFactor * recent_cpu_seconds_ + cpu_seconds;
   recent_stall_seconds_ = kDecayFactor * recent_stall_seconds_ + stall_seconds;

@@ -32,6 +32,8 @@ class StallMonitor {
 
   // Records a wait of the event loop, without the time by which it overslept.
   void RecordWait(Duration duration) { wait_time_ += duration; }
+  // Records a time in which the event loop yielded the CPU between checks for input.
+  void RecordPolling(Duration duration) { polling_time_ += duration; }
   void RecordSentBytes(std::size_t byte_count) { sent_bytes_ += byte_count; }
   void RecordReport(Port port, StallReport report, Time now);
 
@@ -60,6 +62,7 @@ class StallMonitor {
   Time window_start_;
   ThreadTimes start_times_;
   Duration wait_time_{};
+  Duration polling_time_{};
   std::size_t sent_bytes_ = 0;
   double recent_cpu_seconds_ = 0;  // Decaying sums.
   double recent_stall_seconds_ = 0;

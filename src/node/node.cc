@@ -159,6 +159,17 @@ void Node::Poll(Time now) {
 
 StepProgress Node::GetStepProgress() const { return parts_->exchange.GetProgress(); }
 
+bool Node::HasStepInFlight() const { return parts_->exchange.HasStepInFlight(); }
+
+std::uint64_t Node::GetSentStepBytes() const {
+  std::uint64_t byte_count = 0;
+  for (Port port = 0; port < kPortCount; ++port) {
+    const LinkByteCounts& counts = parts_->transport.GetByteCounts(port);
+    byte_count += counts.dispatch_bytes + counts.combine_bytes;
+  }
+  return byte_count;
+}
+
 std::uint64_t Node::GetDecidedStepCount() const {
   return parts_->state.registry.decided_step_count;
 }

@@ -114,6 +114,10 @@ class Node {
   [[nodiscard]] Time GetNextDeadline() const { return poll_time_; }
   // Tells the driver how much delay the steps in flight can absorb.
   [[nodiscard]] StepProgress GetStepProgress() const;
+  // True if this machine has tokens in flight, as a source or as a relay.
+  [[nodiscard]] bool HasStepInFlight() const;
+  // Returns the bytes of all dispatch and combine records that FillFrame has returned.
+  [[nodiscard]] std::uint64_t GetSentStepBytes() const;
   // Part of the status, but cheap enough to call after each Poll.
   [[nodiscard]] std::uint64_t GetDecidedStepCount() const;
 

@@ -40,6 +40,16 @@ void ClientServer::AddTo(PollSet& poll_set) const {
   }
 }
 
+bool ClientServer::HasInput() const {
+  return std::ranges::any_of(clients_,
+                             [](const auto& entry) { return entry.second.socket.HasInput(); });
+}
+
+bool ClientServer::PrepareToWait() {
+  return std::ranges::all_of(clients_,
+                             [](auto& entry) { return entry.second.socket.PrepareToWait(); });
+}
+
 bool ClientServer::Receive(const PollSet& poll_set, Handler& handler) {
   bool has_backlog = false;
   for (auto& entry : clients_) {

@@ -33,6 +33,10 @@ class ClientServer {
   explicit ClientServer(const std::filesystem::path& socket_path, ClientOutputLimit limit = {});
 
   void AddTo(PollSet& poll_set) const;
+  // Returns whether the shared memory of a client has input, which is no event of the poll set.
+  [[nodiscard]] bool HasInput() const;
+  // Makes the next input of each client such an event, and returns true unless HasInput would.
+  [[nodiscard]] bool PrepareToWait();
   // Reads once from each client. Returns whether one probably has more to send; a delay of the next
   // round would then limit its throughput.
   [[nodiscard]] bool Receive(const PollSet& poll_set, Handler& handler);

@@ -13,11 +13,6 @@ constexpr std::size_t kMaxDeferredResultBytes = 160 << 10;
 
 }  // namespace
 
-void ClientSocket::AddTo(PollSet& poll_set) const {
-  socket_.AddTo(poll_set);
-  if (shared_ && !has_ended_ && !shared_->PrepareToWait()) poll_set.AddPendingInput();
-}
-
 std::size_t ClientSocket::Receive(const PollSet& poll_set,
                                   const BufferedSocket::Consumer& consumer) {
   const bool is_readable = poll_set.IsReadable(GetDescriptor());

@@ -19,7 +19,10 @@ class ClientSocket {
     return socket_.GetOutputBytes() + overflow_.size() - overflow_offset_;
   }
 
-  void AddTo(PollSet& poll_set) const;
+  void AddTo(PollSet& poll_set) const { socket_.AddTo(poll_set); }
+  // These two are as in SharedStream.
+  [[nodiscard]] bool HasInput() const { return shared_ && !has_ended_ && shared_->HasInput(); }
+  [[nodiscard]] bool PrepareToWait() { return !shared_ || has_ended_ || shared_->PrepareToWait(); }
   // Returns the number of new bytes.
   std::size_t Receive(const PollSet& poll_set, const BufferedSocket::Consumer& consumer);
   // Takes whole messages. Rows alone wake the client only when many have collected, since the

@@ -10,6 +10,7 @@
 #include "etcd/etcd_client.h"
 #include "io/clock.h"
 #include "io/memory_usage.h"
+#include "io/yielding_poller.h"
 #include "link/link_set.h"
 #include "node/node.h"
 #include "runtime/admin_server.h"
@@ -44,8 +45,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync),
         batching_(config_.link_bytes_per_second, config_.emulates_links),
-        polling_(static_cast<double>(deployment_.GetLocalMachines(config_).size()) /
-                 GetAvailableCpuCount()),
+        poller_(static_cast<double>(deployment_.GetLocalMachines(config_).size()) /
+                GetAvailableCpuCount()),
         node_(config_, options_, *this, disk_, ReadClock()) {
     links_.LoadFaults();
   }
@@ -65,8 +66,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
     links_.FinishRound(link_bytes, next_round_time_ - start);
     is_periodic_ = next_round_time_ - start >= BatchingPolicy::kMinPeriod && link_bytes > 0;
+    const bool expects_input = polling_.ExpectsInputAfter({start, link_bytes,
+        next_round_time_ - start, node_.HasStepInFlight(), node_.GetSentStepBytes()});
+    poller_.FinishRound(link_bytes, expects_input, poll_time_);
     if (has_client_backlog_) next_round_time_ = start;
-    idle_action_ = polling_.FinishRound(link_bytes, start, node_.GetDecidedStepCount());
     trimmer_.FinishRound(link_bytes, start);
   }
 
@@ -117,22 +120,23 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   void WaitForEvents() {
     if (is_periodic_) return WaitForNextPeriod();
     const Time node_deadline = node_.GetNextDeadline();
-    const Time start = ReadClock();
-    if (idle_action_ != IdleAction::kSleep) sched_yield();
-    const Time now = ReadClock();
-    polling_.RecordDelay(now - start);
-    const bool sleeps = node_deadline > poll_time_ && next_round_time_ > now;
-    if (sleeps) links_.SleepUntil(next_round_time_);
+    if (node_deadline > poll_time_ && next_round_time_ > ReadClock())
+      links_.SleepUntil(next_round_time_);
     PreparePollSet();
     const Time deadline =
         std::min({node_deadline, links_.GetNextDeadline(), trimmer_.GetNextDeadline()});
-    if (!sleeps && idle_action_ == IdleAction::kPoll) {
-      const bool has_events = poll_set_.PollUntil(
-          std::min({deadline, now + PollingPolicy::kPollingTime, links_.GetNextReleaseTime()}));
-      polling_.RecordDelay(ReadClock() - start);
-      if (has_events) return;
-    }
-    links_.WaitUntil(poll_set_, deadline);
+    if (!PollUntil(deadline)) links_.WaitUntil(poll_set_, clients_.PrepareToWait() ? deadline : Time{});
+  }
+
+  // Returns false if the loop should sleep instead.
+  bool PollUntil(Time deadline) {
+    const Time start = ReadClock();
+    const bool is_round_due = poller_.PollUntil(deadline, [this](Time now) {
+      if (now >= links_.GetNextReleaseTime() && !links_.ReleaseFrames()) return true;
+      return poll_set_.CheckEvents() || clients_.HasInput();
+    });
+    links_.RecordPolling(ReadClock() - start);
+    return is_round_due;
   }
 
   // Returns the bytes received on links.
@@ -170,11 +174,11 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   PollSet poll_set_;
   BatchingPolicy batching_;
   PollingPolicy polling_;
+  YieldingPoller poller_;
   bool has_client_backlog_ = false;
   bool is_periodic_ = false;
   Time poll_time_{};
   Time next_round_time_{};
-  IdleAction idle_action_ = IdleAction::kSleep;
   std::jthread background_thread_;
   Node node_;  // Last, because its constructor may use the environment.
 };

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/types.h"
+
+namespace hulmesh {
+
+// Decides when a thread must stop polling because busy programs share its CPU: a yield gives them a
+// whole time slice, whereas a sleeping thread would run as soon as it has input. Uses no clock.
+// Measurements: journal/small-step-scheduling.md.
+class PollingBackoff {
+ public:
+  // A yield is slow if it exceeds a time slice and a small round of each other polling thread.
+  static constexpr Duration kTimeSlice = std::chrono::microseconds(2500);
+  static constexpr Duration kSmallRoundTime = std::chrono::microseconds(250);
+  // Polling is suspended when slow yields exceed the fast ones by this many of the shortest slow
+  // yield. One counts as at most two of those, so that a single stall suspends nothing.
+  static constexpr int kToleratedYieldCount = 5;
+  // Other polling threads keep the CPU for long only if they have much input, and then this one has
+  // too. So a yield that collects this many bytes per second is not slow.
+  static constexpr double kMinCollectionRate = 16e6;
+  // The suspension doubles while the first attempts after it fail.
+  static constexpr Duration kMinSuspensionTime = std::chrono::milliseconds(200);
+  static constexpr Duration kMaxSuspensionTime = std::chrono::milliseconds(6400);
+
+  explicit PollingBackoff(double threads_per_cpu)
+      : max_yield_time_(kTimeSlice +
+                        std::chrono::round<Duration>(threads_per_cpu * kSmallRoundTime)) {}
+
+  [[nodiscard]] bool IsSuspended(Time now) const { return now < suspension_end_; }
+
+  // Returns false if the yield was slow. Polling must then stop until RecordInput.
+  [[nodiscard]] bool RecordYield(Duration duration) {
+    if (duration > max_yield_time_) {
+      slow_yield_time_ = duration;
+      return false;
+    }
+    excess_time_ -= std::min(excess_time_, duration);
+    return true;
+  }
+
+  // Records the bytes that the thread has handled since its latest yield.
+  void RecordInput(std::size_t byte_count, Time now) {
+    const Duration duration = std::exchange(slow_yield_time_, {});
+    if (static_cast<double>(byte_count) >= kMinCollectionRate * ConvertToSeconds(duration)) return;
+    excess_time_ += std::min(duration, 2 * max_yield_time_);
+    if (excess_time_ < kToleratedYieldCount * max_yield_time_) return;
+    excess_time_ = kToleratedYieldCount * max_yield_time_;
+    suspension_time_ = now < suspension_end_ + suspension_time_
+                           ? std::min(2 * suspension_time_, kMaxSuspensionTime)
+                           : kMinSuspensionTime;
+    suspension_end_ = now + suspension_time_;
+  }
+
+ private:
+  Duration max_yield_time_;
+  Duration slow_yield_time_{};
+  Duration excess_time_{};
+  Duration suspension_time_{};
+  Time suspension_end_{};
+};
+
+}  // namespace hulmesh
