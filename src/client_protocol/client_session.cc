@@ -24,7 +24,6 @@ ClientSession::ClientSession(SessionOptions options, SessionHost& host)
     : options_(std::move(options)),
       host_(host),
       has_peers_(options_.HasPeers()),
-      owns_first_rank_(options_.world.ToVector().front() == options_.ranks.front()),
       ranks_(options_, host),
       spare_(options_, host),
       calls_(options_, host, ranks_) {}
@@ -142,14 +141,12 @@ void ClientSession::SendCall(const CallPointer& call, bool is_pipelined, Time no
                 .error_end_index = call->error_end_index_,
                 .failed_end_index = call->failed_end_index_,
                 .timeout_milliseconds = CallQueue::GetClusterTimeout(*call, now),
-                .rejection = call->cancellation_};
+                .rejection = call->cancellation_,
+                .allows_delay = is_pipelined && call->serial > awaited_serial_};
   for (std::size_t index = 0; index < call->ranks.size(); ++index) {
     if (call->ranks[index].state != CallRank::State::kUnsent) continue;
     if (can_send(index)) {
       call->SetRankState(index, CallRank::State::kSent);
-      // One rank's delay delays the commit, and it takes only one message to end it.
-      submit.allows_delay =
-          is_pipelined && owns_first_rank_ && index == 0 && call->serial > awaited_serial_;
       has_delayed_call_ |= submit.allows_delay;
       host_.SendSubmit(call, index, submit);
     } else if (call->is_stale_ || ranks_.GetAvailability(index) != Availability::kStarting) {
@@ -426,9 +423,9 @@ void ClientSession::DiscardCall(ClientCall& call) {
 void ClientSession::AwaitAcknowledgements() {
   if (calls_.GetCalls().empty()) return;
   awaited_serial_ = calls_.GetCalls().back()->serial;
-  if (std::exchange(has_delayed_call_, false) && ranks_.IsWelcomed(0)) {
-    host_.SendMessage(0, EncodeClientMessage(AwaitOutcomes{}));
-  }
+  if (!std::exchange(has_delayed_call_, false)) return;
+  if (const std::optional<std::size_t> rank_index = ranks_.FindServingRank())
+    host_.SendMessage(*rank_index, EncodeClientMessage(AwaitOutcomes{}));
 }
 
 void ClientSession::RecordErrorDelivery(const CallPointer& call) {

@@ -89,7 +89,6 @@ class ClientSession {
   const SessionOptions options_;
   SessionHost& host_;
   const bool has_peers_;
-  const bool owns_first_rank_;
   RankAttachments ranks_;
   SpareConnection spare_;
   CallNumbering numbering_;

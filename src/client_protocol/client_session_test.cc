@@ -226,7 +226,9 @@ TEST_F(ClientSessionTest, AllowsDelayOfPipelinedCallsUntilTheCallerOrTheWindowWa
   const auto allows_delay = [](bool value) { return testing::Field(&Submit::allows_delay, value); };
   EXPECT_THAT(TakeSent<Submit>(0),
               ElementsAre(allows_delay(false), allows_delay(true), allows_delay(true)));
-  EXPECT_THAT(TakeSent<Submit>(1), testing::Each(allows_delay(false)));
+  EXPECT_THAT(TakeSent<Submit>(1),
+              ElementsAre(allows_delay(false), allows_delay(true), allows_delay(true)));
+  EXPECT_THAT(TakeSent<AwaitOutcomes>(1), IsEmpty());
 }
 
 TEST_F(ClientSessionTest, LimitsBytesInFlightUnlessAnOpenDispatchWouldBlockForever) {

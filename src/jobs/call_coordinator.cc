@@ -81,6 +81,15 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const CallReport& repo
   }
 }
 
+void CallCoordinator::HandleMessage(MachineId /*sender*/, const CommitRequest& request) {
+  if (FindCall(request.call, request.version) == nullptr) return;
+  JobReports& reports = reports_.at(request.call.job);
+  if (request.call.index < reports.synced_end_index) return;
+  reports.synced_end_index = request.call.index + 1;
+  reports.due_end_index = std::max(reports.due_end_index, reports.synced_end_index);
+  outbox_.to_members.emplace_back(SyncRequest{request.call});
+}
+
 void CallCoordinator::HandleMessage(MachineId /*sender*/, const FailureRequest& request) {
   PendingCall* call = FindCall(request.call, request.version);
   if (call == nullptr) return;
@@ -153,10 +162,31 @@ bool CallCoordinator::ProposeNextEntry(const Job& job) {
     return ProposeFailure(job, call.layer, *rejection, false);
   }
   if (call.failure) return ProposeFailure(job, call.layer, *call.failure, false);
-  if (call.finished && job.is_running) return ProposeCommit(job, *call.finished, call.finish_time);
+  if (call.finished && job.is_running)
+    return !DelayCommit(job) && ProposeCommit(job, *call.finished, call.finish_time);
   if (call.submitted && !job.is_running && ProposeStart(job, call)) return true;
   if (call.inquiry && ProposeInquiryResult(job, call)) return true;
   return ProposeEarlyRejection(job) || ProposeWithoutRanks(job);
+}
+
+bool CallCoordinator::DelayCommit(const Job& job) {
+  JobReports& reports = GetReports(job);
+  if (job.next_index < reports.due_end_index) return false;
+  const Time deadline = reports.calls.at(job.next_index).finish_time + kMaxCommitDelay;
+  CallIndex end_index = job.next_index;
+  bool is_due = now_ >= deadline;
+  for (const auto& [index, call] : reports.calls) {
+    const bool is_urgent =
+        call.failure || call.inquiry || (call.finished && !call.finished->allows_delay);
+    is_due |= is_urgent;
+    if (is_urgent || call.finished) end_index = index + 1;
+  }
+  if (is_due) {
+    reports.due_end_index = end_index;
+  } else {
+    ScheduleJob(job.id, deadline);
+  }
+  return !is_due;
 }
 
 bool CallCoordinator::ProposeWithoutRanks(const Job& job) {

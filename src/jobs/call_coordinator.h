@@ -19,6 +19,7 @@ class CallCoordinator {
 
   // Takes a report of all ranks.
   void HandleMessage(MachineId sender, const CallReport& report);
+  void HandleMessage(MachineId sender, const CommitRequest& request);
   void HandleMessage(MachineId sender, const FailureRequest& request);
   void HandleMessage(MachineId sender, const UnnoticedCall& request);
   void HandleMessage(MachineId sender, const InquiryRequest& request);
@@ -54,12 +55,16 @@ class CallCoordinator {
   struct JobReports {
     std::uint32_t version = 0;
     CallIndex unnoticed_end_index = 0;
+    CallIndex synced_end_index = 0;  // Of the latest SyncRequest.
+    CallIndex due_end_index = 0;  // The calls before it are not delayed.
     std::map<CallIndex, PendingCall> calls;
   };
 
   // Returns nullptr if the call is decided or `version` is obsolete.
   [[nodiscard]] PendingCall* FindCall(const CallId& call, std::uint32_t version);
   [[nodiscard]] JobReports& GetReports(const Job& job);
+  // Returns whether the commit of the job's next call, which is finished, waits for later calls.
+  [[nodiscard]] bool DelayCommit(const Job& job);
   // Each of these adds at most one entry, which invalidates `job`, and returns whether it did.
   bool ProposeNextEntry(const Job& job);
   bool ProposeWithoutRanks(const Job& job);

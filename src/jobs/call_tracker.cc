@@ -9,9 +9,8 @@ namespace {
 constexpr int kTimeoutsPerInquiry = 10;
 constexpr Duration kMaxInquiryTimeout = std::chrono::seconds(1);
 
-// Each commit costs etcd, every disk and every node the same CPU time, however many calls it
-// covers. Measurements: journal/pipelined-layers.md.
-constexpr Duration kMaxReportDelay = std::chrono::milliseconds(15);
+// A larger batch takes much longer than a commit, and its memory should be freed early.
+constexpr std::size_t kMaxDelayedResultBytes = 1 << 20;
 
 // A start that no one-call step has caused does not compare the clients' models.
 std::optional<Failure> FindModelMismatch(const Job& job, ClientId client) {
@@ -25,11 +24,11 @@ std::optional<Failure> FindModelMismatch(const Job& job, ClientId client) {
 
 }  // namespace
 
-CallTracker::CallTracker(MachineId machine, ExpertMode expert_mode, const JobTable& jobs,
+CallTracker::CallTracker(MachineId machine, const ClusterConfig& config, const JobTable& jobs,
                          Exchange& exchange, ClientChannel& clients, JobOutbox& outbox,
                          const Time& now)
     : machine_(machine),
-      has_workers_(expert_mode == ExpertMode::kClient),
+      config_(config),
       jobs_(jobs),
       exchange_(exchange),
       clients_(clients),
@@ -86,10 +85,12 @@ void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
                 submit.failed_end_index,
                 now_};
   SetTimeout(call, submit.timeout_milliseconds);
-  if (submit.allows_delay) call.report_delay = std::min(kMaxReportDelay, call.inquiry_timeout);
+  call.allows_delay = submit.allows_delay && call.inquiry_timeout >= kMaxCommitDelay &&
+                      submit.token_count * config_.GetResultRowBytes() <= kMaxDelayedResultBytes;
   exchange_.OpenSource(id, caller.connection, caller.client, std::move(submit));
   job_calls->calls.emplace(id.index, std::move(call));
   job_calls->used_end_index = std::max(job_calls->used_end_index, id.index + 1);
+  if (!job_calls->calls.at(id.index).allows_delay) EndDelay(job, *job_calls);
 }
 
 void CallTracker::HandleMessage(const Caller& caller, const TokenRows& rows) {
@@ -121,8 +122,15 @@ void CallTracker::HandleMessage(const Caller& caller, const Skip& skip) {
 
 void CallTracker::HandleMessage(const Caller& caller, const AwaitOutcomes& /*message*/) {
   JobCalls* job_calls = OpenJob(caller);
-  if (job_calls == nullptr) return;
-  for (auto& [index, call] : job_calls->calls) call.report_delay = {};
+  if (job_calls != nullptr) EndDelay(*jobs_.FindJob(caller.job), *job_calls);
+}
+
+// If the request is lost, so are the reports, and the next ones allow no delay.
+void CallTracker::EndDelay(const Job& job, JobCalls& job_calls) {
+  bool was_delayed = false;
+  for (auto& [index, call] : job_calls.calls) was_delayed |= std::exchange(call.allows_delay, false);
+  if (!was_delayed) return;
+  outbox_.to_root.emplace_back(CommitRequest{{job.id, job_calls.calls.rbegin()->first}, job.version});
 }
 
 void CallTracker::FailCall(const CallId& id, OpenCall& call, Failure failure) {
@@ -178,8 +186,7 @@ void CallTracker::DropLostCalls(const Job& job, JobCalls& job_calls) {
 void CallTracker::Poll() {
   for (const CallId& call : exchange_.TakeChangedCalls()) changed_jobs_.insert(call.job);
   for (auto& [id, job_calls] : job_calls_) {
-    if (changed_jobs_.contains(id) || now_ >= job_calls.report_time)
-      UpdateJob(*jobs_.FindJob(id), job_calls);
+    if (changed_jobs_.contains(id)) UpdateJob(*jobs_.FindJob(id), job_calls);
     if (now_ < GetInquiryTime(id, job_calls)) continue;
     auto& [index, call] = *job_calls.calls.begin();
     const bool is_expired = now_ >= call.deadline - call.inquiry_timeout;
@@ -208,19 +215,21 @@ Time CallTracker::GetInquiryTime(JobId job, const JobCalls& job_calls) const {
 Time CallTracker::GetNextDeadline() const {
   Time deadline = changed_jobs_.empty() ? kNever : now_;
   for (const auto& [id, job_calls] : job_calls_)
-    deadline = std::min({deadline, job_calls.report_time, GetInquiryTime(id, job_calls)});
+    deadline = std::min(deadline, GetInquiryTime(id, job_calls));
   return deadline;
 }
 
 void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
   if (std::exchange(job_calls.version, job.version) != job.version) {
     job_calls.skipped_call.reset();
-    for (auto& [index, call] : job_calls.calls) call.sent = {};
+    for (auto& [index, call] : job_calls.calls) {
+      call.sent = {};
+      call.allows_delay = false;
+    }
   }
   SendSkipReport(job, job_calls);
   // The client has learned of the start from another node, and this one's log will follow.
   if (job_calls.skipped_call && job_calls.calls.contains(*job_calls.skipped_call)) return;
-  job_calls.report_time = kNever;
   bool follows_open_dispatch = false;
   bool follows_join = false;
   std::optional<CallIndex> unnoticed_index;
@@ -261,7 +270,7 @@ bool CallTracker::UpdateFailure(const Job& job, const CallId& id, OpenCall& call
   return call.failure.has_value();
 }
 
-void CallTracker::AdvanceCall(const Job& job, JobCalls& job_calls, const CallId& id,
+void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const CallId& id,
                               OpenCall& call) {
   if (!job.is_running) {
     if (id.index == job.next_index) SendReport(job, id, call, ReportKind::kSubmitted);
@@ -271,7 +280,7 @@ void CallTracker::AdvanceCall(const Job& job, JobCalls& job_calls, const CallId&
     // The caller may have restarted after an exception, and the job may be about to be suspended.
     if (call.error_end_index > job.next_index) return;
     if (std::optional<Failure> mismatch = FindModelMismatch(job, job_calls.client);
-        mismatch && has_workers_ && !call.shape.is_two_call) {
+        mismatch && config_.expert_mode == ExpertMode::kClient && !call.shape.is_two_call) {
       RequestFailure(job, id, call, *mismatch, true);
       return;
     }
@@ -286,11 +295,7 @@ void CallTracker::AdvanceCall(const Job& job, JobCalls& job_calls, const CallId&
   if (call.shape.is_two_call && (source.is_delivered || call.stage == Stage::kAfterBarrier)) {
     SendReport(job, id, call, ReportKind::kDelivered);
   }
-  if (!source.confirmed) return;
-  const Time report_time = call.confirmation_time + call.report_delay;
-  if (now_ >= report_time)
-    return SendReport(job, id, call, ReportKind::kFinished, *source.confirmed);
-  job_calls.report_time = std::min(job_calls.report_time, report_time);
+  if (source.confirmed) SendReport(job, id, call, ReportKind::kFinished, *source.confirmed);
 }
 
 void CallTracker::RequestFailure(const Job& job, const CallId& id, OpenCall& call,
@@ -304,7 +309,7 @@ void CallTracker::SendReport(const Job& job, const CallId& id, OpenCall& call, R
                              const ResultSummary& summary) {
   if (std::exchange(call.sent.has_report[static_cast<std::size_t>(kind)], true)) return;
   outbox_.own_reports.push_back({id, job.version, kind, MachineSet(std::span(&machine_, 1)),
-                                 call.shape, summary, MakeTiming(call)});
+                                 call.shape, summary, MakeTiming(call), call.allows_delay});
 }
 
 StepTiming CallTracker::MakeTiming(const OpenCall& call) const {

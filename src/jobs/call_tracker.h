@@ -15,7 +15,7 @@ namespace hulmesh {
 class CallTracker {
  public:
   // The references must outlive the tracker. `now` is the node's clock.
-  CallTracker(MachineId machine, ExpertMode expert_mode, const JobTable& jobs, Exchange& exchange,
+  CallTracker(MachineId machine, const ClusterConfig& config, const JobTable& jobs, Exchange& exchange,
               ClientChannel& clients, JobOutbox& outbox, const Time& now);
 
   // Who sends a message about a call.
@@ -67,7 +67,7 @@ class CallTracker {
     Duration inquiry_timeout{};
     Time slow_time = kNever;  // When the root is next told that the call is slow.
     Stage stage = Stage::kHeld;
-    Duration report_delay{};  // From the confirmation.
+    bool allows_delay = false;  // Of its commit.
     bool is_combined = false;
     bool has_sent_rejection = false;
     std::optional<Failure> failure;  // Once it is set, the call has no source.
@@ -85,7 +85,6 @@ class CallTracker {
     std::optional<std::uint32_t> version;  // For which messages were sent in this epoch.
     std::optional<CallIndex> skip_index;   // Skip::next_index, until the next submission.
     std::optional<CallIndex> skipped_call;
-    Time report_time = kNever;  // Of the first delayed report.
     std::map<CallIndex, OpenCall> calls;
   };
 
@@ -93,12 +92,13 @@ class CallTracker {
   [[nodiscard]] JobCalls* OpenJob(const Caller& caller);
   [[nodiscard]] OpenCall* FindCall(const Caller& caller, CallIndex index);
   void SetTimeout(OpenCall& call, std::uint32_t milliseconds) const;
+  void EndDelay(const Job& job, JobCalls& job_calls);
   void FailCall(const CallId& id, OpenCall& call, Failure failure);
   void DropLostCalls(const Job& job, JobCalls& job_calls);
   void UpdateJob(const Job& job, JobCalls& job_calls);
   // Returns whether the call must fail.
   bool UpdateFailure(const Job& job, const CallId& id, OpenCall& call, bool follows_open_dispatch);
-  void AdvanceCall(const Job& job, JobCalls& job_calls, const CallId& id, OpenCall& call);
+  void AdvanceCall(const Job& job, const JobCalls& job_calls, const CallId& id, OpenCall& call);
   void RequestFailure(const Job& job, const CallId& id, OpenCall& call, const Failure& failure,
                       bool follows_open_dispatch);
   void SendReport(const Job& job, const CallId& id, OpenCall& call, ReportKind kind,
@@ -109,7 +109,7 @@ class CallTracker {
   [[nodiscard]] Time GetInquiryTime(JobId job, const JobCalls& job_calls) const;
 
   const MachineId machine_;
-  const bool has_workers_;
+  const ClusterConfig& config_;
   const JobTable& jobs_;
   Exchange& exchange_;
   ClientChannel& clients_;

@@ -39,7 +39,26 @@ struct CallReport {
   std::optional<CallShape> shape;  // Empty if all ranks skip the call.
   ResultSummary totals;
   StepTiming timing;
-  HULMESH_FIELDS(call, version, kind, ranks, shape, totals, timing)
+  bool allows_delay = false;  // No caller of `ranks` waits for the outcome yet.
+  HULMESH_FIELDS(call, version, kind, ranks, shape, totals, timing, allows_delay)
+};
+
+// The root delays such a call's commit by this much at most, so that later calls share it. Each
+// commit costs etcd, every disk and every node the same CPU time, however many calls it covers.
+// Measurements: journal/pipelined-layers.md.
+inline constexpr Duration kMaxCommitDelay = std::chrono::milliseconds(100);
+
+// To the root: a caller now waits for the outcomes of this call and all earlier ones.
+struct CommitRequest {
+  CallId call;
+  std::uint32_t version = 0;
+  HULMESH_FIELDS(call, version)
+};
+
+// From the root to all members: sync the copies of this call and of all earlier ones now.
+struct SyncRequest {
+  CallId call;
+  HULMESH_FIELDS(call)
 };
 
 // To the root: the call must fail.
@@ -145,7 +164,7 @@ struct WorkerDetachment {
 
 using JobMessage =
     std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest, Inquiry, CallProgress,
-                 DispatchBarrier, AttachRequest, AttachResponse, RankDetachment, WorkerDetachment>;
+                 DispatchBarrier, AttachRequest, AttachResponse, RankDetachment, WorkerDetachment, CommitRequest, SyncRequest>;
 
 // What the components of the job layer have to send. Each destination gets one batch per poll.
 struct JobOutbox {

@@ -26,11 +26,12 @@ void SendBatches(std::vector<JobMessage>& messages, Send send) {
 }  // namespace
 
 JobService::JobService(const ClusterState& state, Transport& transport, Exchange& exchange,
-                       OutcomeFinder& outcomes, ClientChannel& clients, const Time& now)
+                       OutcomeFinder& outcomes, ClientChannel& clients, SyncHandler request_sync, const Time& now)
     : state_(state),
       transport_(transport),
+      request_sync_(std::move(request_sync)),
       now_(now),
-      calls_(state.machine, state.config.expert_mode, state.registry.jobs, exchange, clients,
+      calls_(state.machine, state.config, state.registry.jobs, exchange, clients,
              outbox_, now),
       sessions_(state, calls_, exchange, clients, outbox_, now),
       notifier_(state.registry.jobs, outcomes, clients, outbox_),
@@ -68,6 +69,9 @@ void JobService::HandleMessage(MachineId sender, const JobMessage& message) {
     } else if constexpr (std::is_same_v<Message, DispatchBarrier>) {
       to_children_.push_back(message);
       calls_.HandleBarrier(content.call);
+    } else if constexpr (std::is_same_v<Message, SyncRequest>) {
+      to_children_.push_back(message);
+      request_sync_(content.call);
     } else if constexpr (std::is_same_v<Message, AttachResponse>) {
       sessions_.HandleAttachResponse(content);
     } else if (RootRole* root = FindRootRole()) {

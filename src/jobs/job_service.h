@@ -17,9 +17,12 @@ namespace hulmesh {
 // them. It carries the messages of these components between machines.
 class JobService {
  public:
+  // Takes the call of a SyncRequest.
+  using SyncHandler = std::function<void(const CallId&)>;
+
   // The references must outlive the service. `now` is the node's clock.
   JobService(const ClusterState& state, Transport& transport, Exchange& exchange,
-             OutcomeFinder& outcomes, ClientChannel& clients, const Time& now);
+             OutcomeFinder& outcomes, ClientChannel& clients, SyncHandler request_sync, const Time& now);
 
   [[nodiscard]] ClientSessions& GetSessions() { return sessions_; }
   [[nodiscard]] CallTracker& GetCalls() { return calls_; }
@@ -47,6 +50,7 @@ class JobService {
 
   const ClusterState& state_;
   Transport& transport_;
+  const SyncHandler request_sync_;
   const Time& now_;
   JobOutbox outbox_;
   CallTracker calls_;

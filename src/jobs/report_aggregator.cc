@@ -31,6 +31,7 @@ std::optional<CallReport> ReportAggregator::AddReport(const CallReport& report, 
                                                   std::move(*mismatch), true});
     }
   }
+  merged.allows_delay = report.allows_delay && (merged.allows_delay || merged.ranks.IsEmpty());
   merged.ranks = merged.ranks | report.ranks;
   merged.totals.token_count += report.totals.token_count;
   merged.totals.refused_count += report.totals.refused_count;
@@ -40,7 +41,7 @@ std::optional<CallReport> ReportAggregator::AddReport(const CallReport& report, 
   merged.timing.Merge(report.timing);
   if (call.has_mismatch || merged.ranks != call.expected_ranks) return std::nullopt;
   return CallReport{report.call, report.version, report.kind,  merged.ranks,
-                    call.shape,  merged.totals,  merged.timing};
+                    call.shape,  merged.totals,  merged.timing, merged.allows_delay};
 }
 
 void ReportAggregator::DropObsoleteReports() {
