@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <array>
@@ -16,6 +17,10 @@ constexpr std::size_t kMaxDirectWriteCount = 4;
 constexpr std::size_t kRanksPerThread = 4;
 constexpr std::size_t kMaxThreadCount = 16;
 constexpr int kOtherDescriptorCount = 192;
+// A polling thread ignores its connections during a call of the task, unless the previous call took
+// this long. If the call blocks unexpectedly, they wait for kTakeoverInterval at most.
+constexpr Duration kSlowTaskTime = std::chrono::microseconds(500);
+constexpr Duration kTakeoverInterval = std::chrono::milliseconds(10);
 // The counter of an edge-triggered eventfd never has to be read.
 constexpr std::uint32_t kEdgeEvents = EPOLLIN | EPOLLET;
 
@@ -32,6 +37,13 @@ void WatchDescriptor(const FileDescriptor& epoll, const FileDescriptor& descript
   epoll_event event{.events = events, .data = {.ptr = tag}};
   CheckSystemCall(epoll_ctl(epoll.Get(), EPOLL_CTL_ADD, descriptor.Get(), &event),
                   "watch descriptor={}", descriptor.Get());
+}
+
+// An `interval` of 0 stops the timer.
+void SetTimerInterval(const FileDescriptor& timer, Duration interval) {
+  const timespec time{.tv_nsec = interval.count()};
+  const itimerspec setting{time, time};
+  timerfd_settime(timer.Get(), 0, &setting, nullptr);
 }
 
 std::size_t SelectThreadCount(std::size_t rank_count, int requested_count) {
@@ -53,6 +65,9 @@ ConnectionPool::ConnectionPool(const GroupDescription& group, int thread_count,
     loop.epoll = CreateEpoll();
     loop.wakeup = CreateEvent();
     WatchDescriptor(loop.epoll, loop.wakeup, kEdgeEvents, &loop.wakeup);
+    loop.timer = FileDescriptor(CheckSystemCall(
+        timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer"));
+    WatchDescriptor(loop.epoll, loop.timer, kEdgeEvents, &loop.timer);
     WatchDescriptor(loop.epoll, stop_event_, EPOLLIN, nullptr);
   }
   for (std::size_t index = 0; index <= group.ranks.size(); ++index) {
@@ -78,7 +93,7 @@ void ConnectionPool::Start() {
       RunLoopThread(stop, loop);
     };
     threads_.emplace_back(run_thread);
-    if (task_) threads_.emplace_back(run_thread);
+    threads_.emplace_back(run_thread);
   }
   for (std::size_t index = 0; index < task_concurrency_; ++index) {
     threads_.emplace_back([this](const std::stop_token& stop) { RunTaskThread(stop); });
@@ -100,35 +115,97 @@ void ConnectionPool::StartWriting(std::span<const std::size_t> indexes) {
 }
 
 void ConnectionPool::WakeLoops() {
-  for (const EventLoop& loop : loops_) eventfd_write(loop.wakeup.Get(), 1);
+  for (EventLoop& loop : loops_) {
+    loop.has_output = true;
+    if (loop.needs_wakeups) eventfd_write(loop.wakeup.Get(), 1);
+  }
 }
 
 void ConnectionPool::CopyBorrowedBytes() {
   for (const auto& connection : connections_) connection->CopyBorrowedBytes();
 }
 
-void ConnectionPool::HandleEvents(EventLoop& loop) {
+ConnectionPool::PollingHint ConnectionPool::HandleEvents(RankConnection& connection, ReadCause cause) {
+  ConnectionEvents events = connection.HandleEvents(cause);
+  handler_(connection.GetIndex(), events);
+  return events.polling_hint;
+}
+
+void ConnectionPool::WriteOutput(EventLoop& loop) {
+  if (!loop.has_output || !loop.has_output.exchange(false)) return;
+  for (RankConnection* connection : loop.connections) connection->StartWriting();
+}
+
+ConnectionPool::PollingHint ConnectionPool::WaitForEvents(EventLoop& loop) {
   std::array<epoll_event, 64> events;
   const int event_count = epoll_wait(loop.epoll.Get(), events.data(), events.size(), -1);
-  const std::lock_guard lock(loop.mutex);
+  PollingHint hint;
   for (int index = 0; index < event_count; ++index) {
     void* const tag = events[index].data.ptr;
     if (tag == &loop.wakeup) {
-      for (RankConnection* connection : loop.connections) connection->StartWriting();
+      WriteOutput(loop);
+    } else if (tag == &loop.timer) {
+      std::uint64_t expiration_count = 0;
+      std::ignore = read(loop.timer.Get(), &expiration_count, sizeof(expiration_count));
+      if (loop.is_calling_task) CheckConnections(loop, /*needs_wakeups=*/true);
     } else if (auto* const connection = static_cast<RankConnection*>(tag)) {
-      ConnectionEvents received = connection->HandleEvents(events[index].events != EPOLLIN);
-      handler_(connection->GetIndex(), received);
+      const std::lock_guard lock(loop.mutex);
+      hint = std::max(hint, HandleEvents(*connection, events[index].events == EPOLLIN ? ReadCause::kWakeup : ReadCause::kHangup));
     }
   }
+  return hint;
+}
+
+ConnectionPool::PollingHint ConnectionPool::CheckConnections(EventLoop& loop, bool needs_wakeups) {
+  const std::lock_guard lock(loop.mutex);
+  if (loop.needs_wakeups != needs_wakeups) loop.needs_wakeups = needs_wakeups;
+  WriteOutput(loop);
+  PollingHint hint;
+  for (RankConnection* connection : loop.connections) {
+    if (connection->CheckInput(needs_wakeups))
+      hint = std::max(hint, HandleEvents(*connection, ReadCause::kPolling));
+  }
+  return hint;
+}
+
+void ConnectionPool::CallTask(const std::stop_token& stop, EventLoop& loop) {
+  if (!task_) return;
+  const bool may_block = !loop.is_calling_task.exchange(true);
+  task_(stop, may_block);
+  if (may_block) loop.is_calling_task = false;
+}
+
+void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loop, int polling_hint) {
+  if (std::exchange(loop.polling_hint, polling_hint) != polling_hint)
+    loop.poller = YieldingPoller(polling_hint);
+  PollingHint hint = polling_hint;
+  const auto check_connections = [&](Time /*now*/) {
+    hint = CheckConnections(loop, /*needs_wakeups=*/false);
+    return hint || stop.stop_requested();
+  };
+  loop.poller.FinishRound(0, /*expects_input=*/true, ReadClock());
+  if (!loop.poller.IsPolling(ReadClock())) return;
+  SetTimerInterval(loop.timer, kTakeoverInterval);
+  while (loop.poller.PollUntil(kNever, check_connections) && !stop.stop_requested()) {
+    if (loop.is_task_slow) CheckConnections(loop, /*needs_wakeups=*/true);
+    const Time start_time = ReadClock();
+    CallTask(stop, loop);
+    const Time end_time = ReadClock();
+    loop.is_task_slow = end_time - start_time >= kSlowTaskTime;
+    loop.poller.FinishRound(0, hint > 0, end_time);
+  }
+  SetTimerInterval(loop.timer, {});
+  CheckConnections(loop, /*needs_wakeups=*/true);
 }
 
 void ConnectionPool::RunLoopThread(const std::stop_token& stop, EventLoop& loop) {
   while (!stop.stop_requested()) {
-    HandleEvents(loop);
-    if (!task_) continue;
-    const bool may_block = !loop.is_calling_task.exchange(true);
-    task_(stop, may_block);
-    if (may_block) loop.is_calling_task = false;
+    const int polling_hint = WaitForEvents(loop).value_or(0);
+    CallTask(stop, loop);
+    if (polling_hint == 0 || loop.has_poller.exchange(true)) continue;
+    PollConnections(stop, loop, polling_hint);
+    loop.has_poller = false;
+    CallTask(stop, loop);
   }
 }
 

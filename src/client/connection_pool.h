@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/rank_connection.h"
+#include "io/yielding_poller.h"
 
 namespace hulmesh::internal {
 
@@ -51,12 +52,30 @@ class ConnectionPool {
     FileDescriptor wakeup;
     std::vector<RankConnection*> connections;
 
-    // With a task, two threads wait for events, and at most one calls the task.
+    // Two threads wait for events, and at most one calls the task.
     std::mutex mutex;  // Held while events are handled.
     std::atomic<bool> is_calling_task = false;
+
+    // While the nodes poll, so does one of the threads. It also calls the task, and `timer` lets
+    // the other take over if that call blocks.
+    FileDescriptor timer;
+    std::atomic<bool> has_poller = false;
+    std::atomic<bool> needs_wakeups = true;
+    std::atomic<bool> has_output = false;
+    // Only that thread uses these.
+    int polling_hint = 0;
+    YieldingPoller poller{0};
+    bool is_task_slow = false;
   };
 
-  void HandleEvents(EventLoop& loop);
+  // These three return the highest polling hint of the connections that had input, if any had.
+  using PollingHint = std::optional<int>;
+  PollingHint WaitForEvents(EventLoop& loop);
+  PollingHint CheckConnections(EventLoop& loop, bool needs_wakeups);
+  PollingHint HandleEvents(RankConnection& connection, ReadCause cause);
+  static void WriteOutput(EventLoop& loop);
+  void CallTask(const std::stop_token& stop, EventLoop& loop);
+  void PollConnections(const std::stop_token& stop, EventLoop& loop, int polling_hint);
   void WakeLoops();
   void RunLoopThread(const std::stop_token& stop, EventLoop& loop);
   void RunTaskThread(const std::stop_token& stop);

@@ -61,7 +61,13 @@ void MessageStream::Flush() {
   } while (shared_.Flush(/*has_more=*/HasOutput()));
 }
 
-void MessageStream::Receive(bool may_have_hung_up, const Handler& handler,
+bool MessageStream::CheckInput(bool needs_wakeups) {
+  if (needs_wakeups) return !shared_.PrepareToWait();
+  shared_.StopWaiting();
+  return shared_.HasInput();
+}
+
+void MessageStream::Receive(ReadCause cause, const Handler& handler,
                             const std::function<void()>& release_views) {
   const SharedStream::Consumer consume = [&](ByteView input) {
     ByteView remaining = input;
@@ -72,6 +78,12 @@ void MessageStream::Receive(bool may_have_hung_up, const Handler& handler,
     release_views();
     return input.size() - remaining.size();
   };
+  const bool is_open = cause == ReadCause::kPolling || ReadSocket(cause == ReadCause::kHangup, consume);
+  Require<CorruptData>(shared_.Receive(consume).has_value(), "shared memory has invalid positions");
+  Require<IoError>(is_open, "the node closed the connection");
+}
+
+bool MessageStream::ReadSocket(bool may_have_hung_up, const SharedStream::Consumer& consume) {
   if (receive_count_++ == 0) {
     // A node that has no space for another client says so on the socket. A wake-up is a zero.
     std::array<std::uint8_t, 256> bytes{};
@@ -83,8 +95,7 @@ void MessageStream::Receive(bool may_have_hung_up, const Handler& handler,
   // What the node writes from now on comes with another wake-up, so one rank cannot keep the
   // thread.
   std::ignore = shared_.PrepareToWait();
-  Require<CorruptData>(shared_.Receive(consume).has_value(), "shared memory has invalid positions");
-  Require<IoError>(is_open, "the node closed the connection");
+  return is_open;
 }
 
 }  // namespace hulmesh::internal

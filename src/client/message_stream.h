@@ -9,6 +9,13 @@
 
 namespace hulmesh::internal {
 
+// Why a stream is read.
+enum class ReadCause : std::uint8_t {
+  kPolling,  // The shared memory has input. The node sends no wake-ups while the client polls.
+  kWakeup,   // The socket has received something.
+  kHangup,   // The node may have closed the socket.
+};
+
 // Non-blocking I/O of client messages through memory that is shared with the node. Not thread-safe.
 class MessageStream {
  public:
@@ -18,6 +25,9 @@ class MessageStream {
 
   [[nodiscard]] int GetDescriptor() const { return socket_.Get(); }
   [[nodiscard]] bool HasOutput() const { return !output_.empty(); }
+  // Turns the node's wake-ups on or off, and returns whether there is input.
+  [[nodiscard]] bool CheckInput(bool needs_wakeups);
+  [[nodiscard]] int GetPollingHint() const { return shared_.GetPollingHint(); }
 
   // Appends `bytes` to the output, and keeps a copy of what does not fit the shared memory.
   void Append(ByteView bytes);
@@ -42,13 +52,15 @@ class MessageStream {
   void Flush();
   // Passes whole messages to `handler`, together with their encoding. The views are valid until the
   // next call of `release_views` returns. Throws IoError after the last message of the stream, or
-  // CorruptData. Must be called whenever the socket receives something, with `may_have_hung_up` if
-  // the node has closed it.
+  // CorruptData. Must be called whenever the socket receives something.
   using Handler = std::function<void(const ClientMessageView& message, ByteView encoded)>;
-  void Receive(bool may_have_hung_up, const Handler& handler,
+  void Receive(ReadCause cause, const Handler& handler,
                const std::function<void()>& release_views);
 
  private:
+  // Returns false at the end of the stream.
+  [[nodiscard]] bool ReadSocket(bool may_have_hung_up, const SharedStream::Consumer& consume);
+
   struct Segment {
     void CopyIfBorrowed();
 

@@ -62,16 +62,22 @@ void RankConnection::CloseSocket() {
   expert_requests_ = {};
 }
 
-ConnectionEvents RankConnection::HandleEvents(bool may_have_hung_up) {
+bool RankConnection::CheckInput(bool needs_wakeups) {
+  const std::lock_guard lock(mutex_);
+  return stream_ && stream_->CheckInput(needs_wakeups);
+}
+
+ConnectionEvents RankConnection::HandleEvents(ReadCause cause) {
   ConnectionEvents events{.time = Clock::now()};
   std::vector<RowCount> row_counts;
   {
     const std::lock_guard lock(mutex_);
     events.generation = generation_;
     if (!stream_) return events;
+    events.polling_hint = stream_->GetPollingHint();
     try {
       stream_->Receive(
-          may_have_hung_up,
+          cause,
           [&](const ClientMessageView& message, ByteView encoded) {
             HandleMessage(message, encoded, events, row_counts);
           },

@@ -21,6 +21,7 @@ struct ConnectionEvents {
   ExpertRequests expert_requests;
   std::optional<ExpertBatchEnd> batch_end;  // Set if there are `expert_requests`.
   std::vector<LoadExperts> load_requests;
+  int polling_hint = 0;  // As in SharedStream.
   std::optional<std::string> close_error;  // Set if the connection has closed; may be empty.
 };
 
@@ -39,7 +40,9 @@ class RankConnection {
   [[nodiscard]] std::uint64_t GetGeneration() const { return generation_; }
   [[nodiscard]] std::size_t GetIndex() const { return index_; }
   // Reads and writes, after an edge-triggered event of the socket.
-  [[nodiscard]] ConnectionEvents HandleEvents(bool may_have_hung_up);
+  [[nodiscard]] ConnectionEvents HandleEvents(ReadCause cause);
+  // As in MessageStream.
+  [[nodiscard]] bool CheckInput(bool needs_wakeups);
 
   // The calls that queue output leave the writing to StartWriting.
   void QueueMessage(ByteView message);

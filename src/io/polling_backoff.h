@@ -25,9 +25,8 @@ class PollingBackoff {
   static constexpr Duration kMinSuspensionTime = std::chrono::milliseconds(200);
   static constexpr Duration kMaxSuspensionTime = std::chrono::milliseconds(6400);
 
-  explicit PollingBackoff(double threads_per_cpu)
-      : max_yield_time_(kTimeSlice +
-                        std::chrono::round<Duration>(threads_per_cpu * kSmallRoundTime)) {}
+  explicit PollingBackoff(int threads_per_cpu)
+      : max_yield_time_(kTimeSlice + threads_per_cpu * kSmallRoundTime) {}
 
   [[nodiscard]] bool IsSuspended(Time now) const { return now < suspension_end_; }
 

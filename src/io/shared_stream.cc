@@ -50,6 +50,7 @@ struct SharedStream::Control {
   // longest backlog needs, and that stays in the cache.
   std::atomic<std::uint64_t> start_position;
   std::atomic<bool> is_writer_waiting;
+  std::atomic<std::uint8_t> polling_hint;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> read_position;
   std::atomic<bool> is_reader_busy;
 };
@@ -182,7 +183,17 @@ bool SharedStream::PrepareToWait() {
 }
 
 void SharedStream::StopWaiting() {
-  input_control_->is_reader_busy.store(true, std::memory_order_relaxed);
+  // A store would take the line out of the peer's cache.
+  if (!input_control_->is_reader_busy.load(std::memory_order_relaxed))
+    input_control_->is_reader_busy.store(true, std::memory_order_relaxed);
+}
+
+void SharedStream::SetPollingHint(std::uint8_t threads_per_cpu) {
+  output_control_->polling_hint.store(threads_per_cpu, std::memory_order_relaxed);
+}
+
+std::uint8_t SharedStream::GetPollingHint() const {
+  return input_control_->polling_hint.load(std::memory_order_relaxed);
 }
 
 void SharedStream::WakePeer() const {

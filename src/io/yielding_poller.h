@@ -15,18 +15,19 @@ namespace hulmesh {
 class YieldingPoller {
  public:
   // With more threads, the empty checks of the others take longer than a wake-up.
-  static constexpr double kMaxThreadsPerCpu = 32;
+  static constexpr int kMaxThreadsPerCpu = 32;
   // Polling spans the gaps within a layer, which grow with the threads that share a CPU.
   static constexpr Duration kMinPollingTime = std::chrono::milliseconds(3);
   static constexpr Duration kPollingTimePerThread = std::chrono::microseconds(400);
 
-  // `threads_per_cpu` counts the polling threads of all processes on this host.
-  explicit YieldingPoller(double threads_per_cpu)
+  // `threads_per_cpu` counts the nodes on this host.
+  explicit YieldingPoller(int threads_per_cpu)
       : polling_time_(threads_per_cpu > kMaxThreadsPerCpu
                           ? Duration{}
-                          : kMinPollingTime + std::chrono::round<Duration>(threads_per_cpu *
-                                                                           kPollingTimePerThread)),
+                          : kMinPollingTime + threads_per_cpu * kPollingTimePerThread),
         backoff_(threads_per_cpu) {}
+
+  [[nodiscard]] bool IsPolling(Time now) const { return now < polling_end_; }
 
   // Follows each round of work, which has handled `byte_count` bytes. `expects_input` starts or
   // extends the polling.
@@ -40,7 +41,7 @@ class YieldingPoller {
   // false if the thread should sleep instead.
   template <typename HasInput>
   [[nodiscard]] bool PollUntil(Time deadline, HasInput has_input) {
-    for (Time now = ReadClock(); now < polling_end_;) {
+    for (Time now = ReadClock(); IsPolling(now);) {
       SelectTimeSlice(kShortTimeSlice);
       std::this_thread::yield();
       const Time yield_time = std::exchange(now, ReadClock());

@@ -50,6 +50,11 @@ bool ClientServer::PrepareToWait() {
                              [](auto& entry) { return entry.second.socket.PrepareToWait(); });
 }
 
+void ClientServer::SetPollingHint(std::uint8_t hint) {
+  if (std::exchange(polling_hint_, hint) == hint) return;
+  for (auto& [id, client] : clients_) client.socket.SetPollingHint(hint);
+}
+
 bool ClientServer::Receive(const PollSet& poll_set, Handler& handler) {
   bool has_backlog = false;
   for (auto& entry : clients_) {

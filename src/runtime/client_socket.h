@@ -20,9 +20,12 @@ class ClientSocket {
   }
 
   void AddTo(PollSet& poll_set) const { socket_.AddTo(poll_set); }
-  // These two are as in SharedStream.
+  // These three are as in SharedStream.
   [[nodiscard]] bool HasInput() const { return shared_ && !has_ended_ && shared_->HasInput(); }
   [[nodiscard]] bool PrepareToWait() { return !shared_ || has_ended_ || shared_->PrepareToWait(); }
+  void SetPollingHint(std::uint8_t hint) {
+    if (shared_) shared_->SetPollingHint(hint);
+  }
   // Returns the number of new bytes.
   std::size_t Receive(const PollSet& poll_set, const BufferedSocket::Consumer& consumer);
   // Takes whole messages. Rows alone wake the client only when many have collected, since the

@@ -45,8 +45,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync),
         batching_(config_.link_bytes_per_second, config_.emulates_links),
-        poller_(static_cast<double>(deployment_.GetLocalMachines(config_).size()) /
-                GetAvailableCpuCount()),
+        nodes_per_cpu_(static_cast<int>((deployment_.GetLocalMachines(config_).size() - 1) / GetAvailableCpuCount() + 1)),
         node_(config_, options_, *this, disk_, ReadClock()) {
     links_.LoadFaults();
   }
@@ -131,11 +130,13 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   // Returns false if the loop should sleep instead.
   bool PollUntil(Time deadline) {
     const Time start = ReadClock();
+    if (poller_.IsPolling(start)) clients_.SetPollingHint(nodes_per_cpu_);
     const bool is_round_due = poller_.PollUntil(deadline, [this](Time now) {
       if (now >= links_.GetNextReleaseTime() && !links_.ReleaseFrames()) return true;
       return poll_set_.CheckEvents() || clients_.HasInput();
     });
     links_.RecordPolling(ReadClock() - start);
+    if (!is_round_due) clients_.SetPollingHint(0);
     return is_round_due;
   }
 
@@ -174,7 +175,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   PollSet poll_set_;
   BatchingPolicy batching_;
   PollingPolicy polling_;
-  YieldingPoller poller_;
+  const int nodes_per_cpu_;  // Rounded up.
+  YieldingPoller poller_{nodes_per_cpu_};
   bool has_client_backlog_ = false;
   bool is_periodic_ = false;
   Time poll_time_{};
