@@ -125,7 +125,8 @@ void ConnectionPool::CopyBorrowedBytes() {
   for (const auto& connection : connections_) connection->CopyBorrowedBytes();
 }
 
-ConnectionPool::PollingHint ConnectionPool::HandleEvents(RankConnection& connection, ReadCause cause) {
+ConnectionPool::PollingHint ConnectionPool::HandleEvents(RankConnection& connection,
+                                                         ReadCause cause) {
   ConnectionEvents events = connection.HandleEvents(cause);
   handler_(connection.GetIndex(), events);
   return events.polling_hint;
@@ -150,7 +151,9 @@ ConnectionPool::PollingHint ConnectionPool::WaitForEvents(EventLoop& loop) {
       if (loop.is_calling_task) CheckConnections(loop, /*needs_wakeups=*/true);
     } else if (auto* const connection = static_cast<RankConnection*>(tag)) {
       const std::lock_guard lock(loop.mutex);
-      hint = std::max(hint, HandleEvents(*connection, events[index].events == EPOLLIN ? ReadCause::kWakeup : ReadCause::kHangup));
+      hint = std::max(
+          hint, HandleEvents(*connection, events[index].events == EPOLLIN ? ReadCause::kWakeup
+                                                                          : ReadCause::kHangup));
     }
   }
   return hint;
@@ -175,7 +178,8 @@ void ConnectionPool::CallTask(const std::stop_token& stop, EventLoop& loop) {
   if (may_block) loop.is_calling_task = false;
 }
 
-void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loop, int polling_hint) {
+void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loop,
+                                     int polling_hint) {
   if (std::exchange(loop.polling_hint, polling_hint) != polling_hint)
     loop.poller = YieldingPoller(polling_hint);
   PollingHint hint = polling_hint;

@@ -78,7 +78,8 @@ void MessageStream::Receive(ReadCause cause, const Handler& handler,
     release_views();
     return input.size() - remaining.size();
   };
-  const bool is_open = cause == ReadCause::kPolling || ReadSocket(cause == ReadCause::kHangup, consume);
+  const bool is_open =
+      cause == ReadCause::kPolling || ReadSocket(cause == ReadCause::kHangup, consume);
   Require<CorruptData>(shared_.Receive(consume).has_value(), "shared memory has invalid positions");
   Require<IoError>(is_open, "the node closed the connection");
 }

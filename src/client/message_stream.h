@@ -54,8 +54,7 @@ class MessageStream {
   // next call of `release_views` returns. Throws IoError after the last message of the stream, or
   // CorruptData. Must be called whenever the socket receives something.
   using Handler = std::function<void(const ClientMessageView& message, ByteView encoded)>;
-  void Receive(ReadCause cause, const Handler& handler,
-               const std::function<void()>& release_views);
+  void Receive(ReadCause cause, const Handler& handler, const std::function<void()>& release_views);
 
  private:
   // Returns false at the end of the stream.

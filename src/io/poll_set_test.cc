@@ -45,16 +45,18 @@ TEST(PollSetTest, ReportsOnlyWhatTheLatestRoundRequested) {
   EXPECT_TRUE(poll_set.IsReadable(ready));
 }
 
-TEST(PollSetTest, PollsUntilAnEventOrTheDeadline) {
+TEST(PollSetTest, ChecksForEventsWithoutWaiting) {
   PollSet poll_set;
   const FileDescriptor event = CreateEvent(0);
   poll_set.Add(event);
-  const Time deadline = ReadClock() + std::chrono::milliseconds(1);
-  EXPECT_FALSE(poll_set.PollUntil(deadline));
-  EXPECT_GE(ReadClock(), deadline);
-  const std::jthread writer([&] { eventfd_write(event.Get(), 1); });
-  EXPECT_TRUE(poll_set.PollUntil(kNever));
+  EXPECT_FALSE(poll_set.CheckEvents());
+  eventfd_write(event.Get(), 1);
+  EXPECT_TRUE(poll_set.CheckEvents());
   EXPECT_TRUE(poll_set.IsReadable(event));
+  eventfd_t count = 0;
+  eventfd_read(event.Get(), &count);
+  EXPECT_FALSE(poll_set.CheckEvents());
+  EXPECT_FALSE(poll_set.IsReadable(event));
 }
 
 }  // namespace

@@ -37,8 +37,8 @@ class YieldingPoller {
     if (backoff_.IsSuspended(now)) polling_end_ = now;
   }
 
-  // Yields and calls `has_input` with the time, in turn. Returns true when that does or `deadline` has passed, and
-  // false if the thread should sleep instead.
+  // Yields and calls `has_input` with the time, in turn. Returns true when that does or `deadline`
+  // has passed, and false if the thread should sleep instead.
   template <typename HasInput>
   [[nodiscard]] bool PollUntil(Time deadline, HasInput has_input) {
     for (Time now = ReadClock(); IsPolling(now);) {

@@ -56,7 +56,7 @@ class CallCoordinator {
     std::uint32_t version = 0;
     CallIndex unnoticed_end_index = 0;
     CallIndex synced_end_index = 0;  // Of the latest SyncRequest.
-    CallIndex due_end_index = 0;  // The calls before it are not delayed.
+    CallIndex due_end_index = 0;     // The calls before it are not delayed.
     std::map<CallIndex, PendingCall> calls;
   };
 

@@ -128,9 +128,11 @@ void CallTracker::HandleMessage(const Caller& caller, const AwaitOutcomes& /*mes
 // If the request is lost, so are the reports, and the next ones allow no delay.
 void CallTracker::EndDelay(const Job& job, JobCalls& job_calls) {
   bool was_delayed = false;
-  for (auto& [index, call] : job_calls.calls) was_delayed |= std::exchange(call.allows_delay, false);
+  for (auto& [index, call] : job_calls.calls)
+    was_delayed |= std::exchange(call.allows_delay, false);
   if (!was_delayed) return;
-  outbox_.to_root.emplace_back(CommitRequest{{job.id, job_calls.calls.rbegin()->first}, job.version});
+  outbox_.to_root.emplace_back(
+      CommitRequest{{job.id, job_calls.calls.rbegin()->first}, job.version});
 }
 
 void CallTracker::FailCall(const CallId& id, OpenCall& call, Failure failure) {

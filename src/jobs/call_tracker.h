@@ -15,8 +15,8 @@ namespace hulmesh {
 class CallTracker {
  public:
   // The references must outlive the tracker. `now` is the node's clock.
-  CallTracker(MachineId machine, const ClusterConfig& config, const JobTable& jobs, Exchange& exchange,
-              ClientChannel& clients, JobOutbox& outbox, const Time& now);
+  CallTracker(MachineId machine, const ClusterConfig& config, const JobTable& jobs,
+              Exchange& exchange, ClientChannel& clients, JobOutbox& outbox, const Time& now);
 
   // Who sends a message about a call.
   struct Caller {

@@ -162,9 +162,9 @@ struct WorkerDetachment {
   bool operator==(const WorkerDetachment&) const = default;
 };
 
-using JobMessage =
-    std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest, Inquiry, CallProgress,
-                 DispatchBarrier, AttachRequest, AttachResponse, RankDetachment, WorkerDetachment, CommitRequest, SyncRequest>;
+using JobMessage = std::variant<CallReport, FailureRequest, UnnoticedCall, InquiryRequest, Inquiry,
+                                CallProgress, DispatchBarrier, AttachRequest, AttachResponse,
+                                RankDetachment, WorkerDetachment, CommitRequest, SyncRequest>;
 
 // What the components of the job layer have to send. Each destination gets one batch per poll.
 struct JobOutbox {

@@ -26,13 +26,13 @@ void SendBatches(std::vector<JobMessage>& messages, Send send) {
 }  // namespace
 
 JobService::JobService(const ClusterState& state, Transport& transport, Exchange& exchange,
-                       OutcomeFinder& outcomes, ClientChannel& clients, SyncHandler request_sync, const Time& now)
+                       OutcomeFinder& outcomes, ClientChannel& clients, SyncHandler request_sync,
+                       const Time& now)
     : state_(state),
       transport_(transport),
       request_sync_(std::move(request_sync)),
       now_(now),
-      calls_(state.machine, state.config, state.registry.jobs, exchange, clients,
-             outbox_, now),
+      calls_(state.machine, state.config, state.registry.jobs, exchange, clients, outbox_, now),
       sessions_(state, calls_, exchange, clients, outbox_, now),
       notifier_(state.registry.jobs, outcomes, clients, outbox_),
       aggregator_(state.registry.jobs, state.subtree, outbox_),

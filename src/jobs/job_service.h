@@ -22,7 +22,8 @@ class JobService {
 
   // The references must outlive the service. `now` is the node's clock.
   JobService(const ClusterState& state, Transport& transport, Exchange& exchange,
-             OutcomeFinder& outcomes, ClientChannel& clients, SyncHandler request_sync, const Time& now);
+             OutcomeFinder& outcomes, ClientChannel& clients, SyncHandler request_sync,
+             const Time& now);
 
   [[nodiscard]] ClientSessions& GetSessions() { return sessions_; }
   [[nodiscard]] CallTracker& GetCalls() { return calls_; }

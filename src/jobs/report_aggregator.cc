@@ -40,7 +40,7 @@ std::optional<CallReport> ReportAggregator::AddReport(const CallReport& report, 
   if (merged.ranks != report.ranks) merged.timing.AddElapsedTime(elapsed);
   merged.timing.Merge(report.timing);
   if (call.has_mismatch || merged.ranks != call.expected_ranks) return std::nullopt;
-  return CallReport{report.call, report.version, report.kind,  merged.ranks,
+  return CallReport{report.call, report.version, report.kind,   merged.ranks,
                     call.shape,  merged.totals,  merged.timing, merged.allows_delay};
 }
 

@@ -136,6 +136,48 @@ TEST_F(RootRoleTest, CommitsAllReadyCallsInOneBatchAndInOrder) {
   EXPECT_EQ(std::get<CallDecided>(entries[2]).outcome.step, 3);
 }
 
+class DelayedCommitTest : public RootRoleTest {
+ protected:
+  DelayedCommitTest() {
+    for (const CallIndex index : {1, 2}) {
+      CallReport report = MakeReport(job_, index, ReportKind::kFinished);
+      report.allows_delay = true;
+      root_->HandleMessage(0, report);
+      EXPECT_TRUE(RecordEntries().empty());
+      now_ += kMaxCommitDelay / 4;
+    }
+  }
+
+  const JobId job_ = StartJob();
+};
+
+TEST_F(DelayedCommitTest, CommitsAllFinishedCallsAfterTheDelayOfTheFirst) {
+  now_ = root_->GetCalls().GetNextDeadline();
+  EXPECT_EQ(now_, kMaxCommitDelay);
+  EXPECT_EQ(root_->ProposeEntries().size(), 2);
+}
+
+TEST_F(DelayedCommitTest, RequestsOneSyncWhenCallersWait) {
+  for (const MachineId rank : {0, 1})
+    root_->HandleMessage(rank, CommitRequest{{job_, 3}, GetJob(job_).version});
+  ASSERT_EQ(outbox_.to_members.size(), 1);
+  EXPECT_EQ(std::get<SyncRequest>(outbox_.to_members[0]).call.index, 3);
+  EXPECT_EQ(RecordEntries().size(), 2);
+  CallReport report = MakeReport(job_, 3, ReportKind::kFinished);
+  report.allows_delay = true;  // The client has told only one of its nodes.
+  root_->HandleMessage(0, report);
+  EXPECT_EQ(RecordEntries().size(), 1);
+}
+
+TEST_F(DelayedCommitTest, EndsTheDelayForALaterCallThatAllowsNone) {
+  root_->HandleMessage(0, MakeReport(job_, 3, ReportKind::kFinished));
+  EXPECT_EQ(RecordEntries().size(), 3);
+}
+
+TEST_F(DelayedCommitTest, EndsTheDelayForALaterFailure) {
+  EXPECT_EQ(RequestFailure(job_, 3, {FailureCode::kRejected, "invalid"}).size(), 3);
+}
+
 TEST_F(RootRoleTest, GivesARestartedGroupANewJobWhileAnOldCallIsOpen) {
   const JobId old_job = StartJob();
   DetachRank(old_job, 0, 2, 2);

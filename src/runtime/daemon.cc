@@ -45,7 +45,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync),
         batching_(config_.link_bytes_per_second, config_.emulates_links),
-        nodes_per_cpu_(static_cast<int>((deployment_.GetLocalMachines(config_).size() - 1) / GetAvailableCpuCount() + 1)),
+        nodes_per_cpu_(static_cast<int>(
+            (deployment_.GetLocalMachines(config_).size() - 1) / GetAvailableCpuCount() + 1)),
         node_(config_, options_, *this, disk_, ReadClock()) {
     links_.LoadFaults();
   }
@@ -65,8 +66,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     next_round_time_ = batching_.FinishRound(link_bytes, start, node_.GetStepProgress());
     links_.FinishRound(link_bytes, next_round_time_ - start);
     is_periodic_ = next_round_time_ - start >= BatchingPolicy::kMinPeriod && link_bytes > 0;
-    const bool expects_input = polling_.ExpectsInputAfter({start, link_bytes,
-        next_round_time_ - start, node_.HasStepInFlight(), node_.GetSentStepBytes()});
+    const bool expects_input =
+        polling_.ExpectsInputAfter({start, link_bytes, next_round_time_ - start,
+                                    node_.HasStepInFlight(), node_.GetSentStepBytes()});
     poller_.FinishRound(link_bytes, expects_input, poll_time_);
     if (has_client_backlog_) next_round_time_ = start;
     trimmer_.FinishRound(link_bytes, start);
@@ -124,7 +126,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     PreparePollSet();
     const Time deadline =
         std::min({node_deadline, links_.GetNextDeadline(), trimmer_.GetNextDeadline()});
-    if (!PollUntil(deadline)) links_.WaitUntil(poll_set_, clients_.PrepareToWait() ? deadline : Time{});
+    if (!PollUntil(deadline))
+      links_.WaitUntil(poll_set_, clients_.PrepareToWait() ? deadline : Time{});
   }
 
   // Returns false if the loop should sleep instead.

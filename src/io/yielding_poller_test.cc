@@ -1,0 +1,75 @@
+#include "io/yielding_poller.h"
+
+#include <gtest/gtest.h>
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Time kStart = 10s;
+
+void RecordSlowYield(PollingBackoff& backoff, Time now, Duration duration = 8ms,
+                     std::size_t byte_count = 2000) {
+  EXPECT_FALSE(backoff.RecordYield(duration));
+  backoff.RecordInput(byte_count, now);
+}
+
+TEST(PollingBackoffTest, SuspendsForEverLongerWhileAnotherProgramTakesTimeSlices) {
+  PollingBackoff backoff(1);
+  RecordSlowYield(backoff, kStart);
+  RecordSlowYield(backoff, kStart);
+  Time now = kStart;
+  for (const Duration time : {200ms, 400ms, 800ms, 1600ms, 3200ms, 6400ms, 6400ms}) {
+    EXPECT_FALSE(backoff.IsSuspended(now));
+    RecordSlowYield(backoff, now);
+    now += time;
+    EXPECT_TRUE(backoff.IsSuspended(now - 1ms));
+  }
+  RecordSlowYield(backoff, now + 1min);
+  EXPECT_FALSE(backoff.IsSuspended(now + 1min + PollingBackoff::kMinSuspensionTime));
+}
+
+TEST(PollingBackoffTest, IgnoresStallsBetweenFastYields) {
+  PollingBackoff backoff(1);
+  for (int stall = 0; stall < 100; ++stall) {
+    RecordSlowYield(backoff, kStart, 1s);
+    for (int count = 0; count < 10; ++count) EXPECT_TRUE(backoff.RecordYield(1ms));
+  }
+  EXPECT_FALSE(backoff.IsSuspended(kStart));
+}
+
+TEST(PollingBackoffTest, IgnoresSlowYieldsThatCollectMuchInput) {
+  PollingBackoff backoff(16);
+  for (int count = 0; count < 100; ++count) RecordSlowYield(backoff, kStart, 10ms, 200 << 10);
+  EXPECT_FALSE(backoff.IsSuspended(kStart));
+}
+
+TEST(YieldingPollerTest, PollsOnlyAfterARoundThatExpectsInput) {
+  YieldingPoller poller(1);
+  poller.FinishRound(0, /*expects_input=*/false, kStart);
+  EXPECT_FALSE(poller.IsPolling(kStart));
+  poller.FinishRound(0, /*expects_input=*/true, kStart);
+  EXPECT_TRUE(poller.IsPolling(kStart + 1ms));
+  EXPECT_FALSE(poller.IsPolling(kStart + 100ms));
+}
+
+TEST(YieldingPollerTest, NeverPollsOnACrowdedHost) {
+  YieldingPoller poller(YieldingPoller::kMaxThreadsPerCpu + 1);
+  poller.FinishRound(0, /*expects_input=*/true, kStart);
+  EXPECT_FALSE(poller.IsPolling(kStart));
+}
+
+TEST(YieldingPollerTest, EndsWithInputOrLetsTheThreadSleep) {
+  YieldingPoller poller(1);
+  poller.FinishRound(0, /*expects_input=*/true, ReadClock());
+  EXPECT_FALSE(poller.PollUntil(kNever, [](Time /*now*/) { return false; }));
+  // A slow yield also ends the polling.
+  poller.FinishRound(0, /*expects_input=*/true, ReadClock() + 1h);
+  int check_count = 0;
+  while (!poller.PollUntil(kNever, [&](Time /*now*/) { return ++check_count == 3; })) continue;
+  EXPECT_EQ(check_count, 3);
+}
+
+}  // namespace
+}  // namespace hulmesh
