@@ -38,8 +38,7 @@ class BatchingPolicy {
   static constexpr Duration kMinPeriod = std::chrono::milliseconds(2);
 
   // A rate of 0 means unlimited.
-  explicit BatchingPolicy(double link_bytes_per_second, bool emulates_links = true,
-                          double nodes_per_cpu = 16)
+  BatchingPolicy(double link_bytes_per_second, bool emulates_links, double nodes_per_cpu)
       : link_bytes_per_second_(link_bytes_per_second),
         busy_delay_(std::min<Seconds>(kMaxBusyDelay, nodes_per_cpu * kBusyDelayPerNodeOfCpu)),
         max_delay_(

@@ -21,7 +21,7 @@ Duration RunRounds(BatchingPolicy& policy, double utilization, Time& now) {
 }
 
 TEST(BatchingPolicyTest, DelaysOnlyWhileTrafficIsHeavy) {
-  BatchingPolicy policy(kRate);
+  BatchingPolicy policy(kRate, /*emulates_links=*/true, /*nodes_per_cpu=*/16);
   Time now = 1s;
   EXPECT_EQ(RunRounds(policy, 0.001, now), 0ms);
   const Duration delay = RunRounds(policy, 0.9, now);
@@ -31,7 +31,7 @@ TEST(BatchingPolicyTest, DelaysOnlyWhileTrafficIsHeavy) {
 }
 
 TEST(BatchingPolicyTest, DelaysLightTrafficOnlyInTheMiddleOfALongStep) {
-  BatchingPolicy policy(kRate);
+  BatchingPolicy policy(kRate, /*emulates_links=*/true, /*nodes_per_cpu=*/16);
   const Time now = 1s;
   const auto get_delay = [&](Duration elapsed_time, Duration minimum_duration) {
     return policy.FinishRound(0, now,
@@ -53,7 +53,7 @@ TEST(BatchingPolicyTest, DelaysBrieflyIfNodeHasItsOwnCpu) {
 }
 
 TEST(BatchingPolicyTest, NeverDelaysUnlimitedLinks) {
-  BatchingPolicy policy(0);
+  BatchingPolicy policy(0, /*emulates_links=*/true, /*nodes_per_cpu=*/16);
   Time now = 1s;
   EXPECT_EQ(RunRounds(policy, 10, now), 0ms);
 }

@@ -44,9 +44,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
                [this](const AdminRequest& request) { return HandleAdminRequest(request); }),
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync),
-        batching_(config_.link_bytes_per_second, config_.emulates_links),
         nodes_per_cpu_(static_cast<int>(
             (deployment_.GetLocalMachines(config_).size() - 1) / GetAvailableCpuCount() + 1)),
+        batching_(config_.link_bytes_per_second, config_.emulates_links, nodes_per_cpu_),
         node_(config_, options_, *this, disk_, ReadClock()) {
     links_.LoadFaults();
   }
@@ -176,9 +176,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   EtcdClient etcd_;
   FileDisk disk_;
   PollSet poll_set_;
+  const int nodes_per_cpu_;  // Rounded up.
   BatchingPolicy batching_;
   PollingPolicy polling_;
-  const int nodes_per_cpu_;  // Rounded up.
   YieldingPoller poller_{nodes_per_cpu_};
   bool has_client_backlog_ = false;
   bool is_periodic_ = false;
