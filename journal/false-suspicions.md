@@ -133,3 +133,33 @@ Real processes, 64 network namespaces, one node paused during the combine phase 
 
 Links within a host keep the long timeout. A host cannot lose the power of one of its nodes, and periodic datagrams would be about 77,000 more wake-ups a second at 512 machines.
 The price between hosts: a stall of 0.25 s that follows punctual heartbeats now evicts a live machine, where it took 0.7 s.
+
+## A short timeout needs all neighbors
+
+That price was too high, and it was paid link by link: on a saturated network, five lost datagrams reset a link. But one silent link is no sign of a power loss.
+The short timeout is only of use when all paths to a machine fall silent together, and the link states can tell that.
+
+| Option | Verdict |
+|---|---|
+| A longer short timeout for each link | Outlasts the stall, but a congested link is still reset twice as early as it once was |
+| The long timeout while the peer's kernel still acknowledges TCP segments | Excuses a stalled process, but not a stalled virtual machine or switch. Not built. |
+| Reroute after 0.1 s, evict after 0.7 s | The step cannot commit without the silent rank until it is evicted, so the 0.7 s remain. Not built. |
+| **Flood a suspicion; close the link early only if no unsuspected path leads to the neighbor** | Chosen |
+
+A link is suspected 60 ms before its short timeout, which is the heartbeat interval plus 260 ms, or six times the recent lateness. At the timeout the node searches the
+graph without suspected links. If the neighbor is outside its component, and that component has a quorum, it closes the link. The same rule covers one machine, a host
+with many, and a slab, whose links then all close together and give one epoch. One byte from the machine to any neighbor ends it.
+
+A single link now has the long timeout again. It is no longer capped at 0.7 s either, but grows to eight times the recent lateness of its heartbeats, up to 3.2 s.
+A saturated network loses a few heartbeats long before it loses all of a timeout, and so lengthens its own timeouts.
+
+64 real hosts of one core with a round trip of 3 ms a hop, commit `f2c5c0f`, `reference` at 50 Mbit/s, one run each:
+
+| Case | Result |
+|---|---|
+| A node is stopped for 0.25 s during steps, six times | No new epoch; the slowest step took 1.00 s for 0.81 |
+| A node is paused in the combine phase, three times (two replicas) | Steps of 0.76, 0.78 and 0.75 s for 0.55 |
+| All 384 links filled for 2 s, at 6 to 467 Mbit/s each; then six steps on unlimited links | No new epoch |
+
+The step costs less than the timeout, because the other tokens finish meanwhile. The margin is thin by construction: a stall of 0.31 s evicts. Nothing can do better at a
+cost of 0.35 s, since a stall and a power loss look the same until the stall ends.

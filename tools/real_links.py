@@ -25,8 +25,6 @@ from typing import Any
 DIRECTIONS = ("+x", "-x", "+y", "-y", "+z", "-z")
 UNSHARE = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
 DEFAULT_PROGRAM = Path(__file__).resolve().parent.parent / "build/bin/hulmesh"
-# Without ARP, both ends of a cable need the same address. The host's ARP table is then not a limit.
-MAC_ADDRESS = "02:00:00:00:00:01"
 BURST_SECONDS = 0.004  # As on the emulated wire.
 SLOW_FRACTION = 0.1
 
@@ -43,6 +41,15 @@ def run_command(*command: object, lines: Iterable[str] = ()) -> str:
 
 def format_ip(network: int, index: int) -> str:
     return f"10.{network}.{index // 256}.{index % 256}"
+
+
+def format_mac(machine: int) -> str:
+    return f"02:00:00:00:{machine // 256:02x}:{machine % 256:02x}"
+
+
+def format_neighbor(ip: str, machine: int, device: str) -> str:
+    """All namespaces share a table of 1,024 ARP entries, to which permanent ones do not count."""
+    return f"neighbor add {ip} lladdr {format_mac(machine)} dev {device} nud permanent"
 
 
 def list_cables(shape: list[int]) -> list[tuple[End, End]]:
@@ -69,6 +76,7 @@ class NamespaceTorus:
             for index, cable in enumerate(self.cables)
             for side, end in enumerate(cable)
         }
+        self.etcd_machines = [len(self.machines) * index // 3 for index in range(3)]
         self.cluster_flags = ("--torus", options.torus, "--link-rate", f"{options.mbit}Mbit")
         self.view = directory / "view"
 
@@ -92,19 +100,24 @@ class NamespaceTorus:
                 f" peer port{neighbor_port} netns m{neighbor}"
             )
         run_command("ip", "-batch", "-", lines=lines)
-        for machine in self.machines:
-            self.configure_machine(machine)
+        far_ends = dict(cables) | {second: first for first, second in cables}
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            list(executor.map(lambda m: self.configure_machine(m, far_ends), self.machines))
 
-    def configure_machine(self, machine: int) -> None:
+    def configure_machine(self, machine: int, far_ends: dict[End, End]) -> None:
         ports = [port for port in range(len(DIRECTIONS)) if (machine, port) in self.ips]
-        lines = ["link set lo up", "link set management addrgenmode none", "link set management up"]
+        identity = f"addrgenmode none address {format_mac(machine)}"
+        lines = ["link set lo up", f"link set management {identity}", "link set management up"]
         lines.append(f"address add {format_ip(1, machine + 1)}/16 dev management")
+        for other in self.machines if machine in self.etcd_machines else self.etcd_machines:
+            lines.append(format_neighbor(format_ip(1, other + 1), other, "management"))
         for port in ports:
             # Without segmentation offload, the counters include the headers of each packet.
-            settings = f"address {MAC_ADDRESS} arp off mtu {self.options.mtu} gso_max_segs 1"
-            lines.append(f"link set port{port} addrgenmode none {settings}")
+            lines.append(f"link set port{port} {identity} mtu {self.options.mtu} gso_max_segs 1")
             lines.append(f"link set port{port} up")
             lines.append(f"address add {self.ips[machine, port]}/30 dev port{port}")
+            far_end = far_ends[machine, port]
+            lines.append(format_neighbor(self.ips[far_end], far_end[0], f"port{port}"))
         run_command("ip", "-netns", f"m{machine}", "-batch", "-", lines=lines)
         self.set_rate(machine, ports, 1)
 
@@ -118,7 +131,10 @@ class NamespaceTorus:
     def start_cluster(self) -> None:
         hosts, wiring, keys = (self.directory / name for name in ("hosts", "wiring", "keys"))
         hosts.write_text(
-            "".join(f"m{m} {format_ip(1, m + 1)} machines={m}\n" for m in self.machines)
+            "".join(
+                f"m{m} {format_ip(1, m + 1)} machines={m} {'etcd' * (m in self.etcd_machines)}\n"
+                for m in self.machines
+            )
         )
         wiring.write_text(
             "".join(f"{m} {DIRECTIONS[port]} {ip}\n" for (m, port), ip in self.ips.items())

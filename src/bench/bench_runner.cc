@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "base/parallel.h"
 #include "bench/bench_step.h"
 #include "bench/interval_metrics.h"
 #include "bench/measurement_exchange.h"
@@ -95,6 +96,14 @@ MachineId SelectReportingMachine(const Scenario& scenario, MachineSet machines) 
   }
   return machines.ToVector().at(0);
 }
+
+// The steps between two samples of the counters.
+struct CounterInterval {
+  std::vector<const StepTokens*> tokens;
+  NetworkView view;
+  LinkTraffic traffic;
+  std::vector<StepMetrics> metrics;  // Parallel to `tokens`.
+};
 
 class BenchRun {
  public:
@@ -327,16 +336,16 @@ class BenchRun {
     }
   }
 
-  // Reports the steps [first, first + count) of the batch, which lie between two samples.
-  void ReportInterval(std::size_t first, std::size_t count, const CounterSample& first_sample,
-                      const CounterSample& last_sample) {
-    const std::span records = std::span(batch_.records).subspan(first, count);
-    std::vector<const StepTokens*> tokens;
+  // `first` is the index of the interval's first step, and of the sample before it.
+  CounterInterval MeasureInterval(std::size_t first, std::size_t count) {
+    const CounterSample& first_sample = batch_.samples[first];
+    const CounterSample& last_sample = batch_.samples[first + 1];
+    CounterInterval interval;
     std::vector<LinkFaultSample> faults;
     std::vector<float> capacities =
         membership_.GetViewBefore(steps_[first].GetStep()).link_capacities;
     for (std::size_t index = first; index < first + count; ++index) {
-      tokens.push_back(&steps_[index].GetTokens());
+      interval.tokens.push_back(&steps_[index].GetTokens());
       std::ranges::copy(batch_.link_faults[index], std::back_inserter(faults));
       const NetworkView& next_view = membership_.GetViewBefore(steps_[index].GetStep() + 1);
       for (LinkId link = 0; link < capacities.size(); ++link) {
@@ -344,16 +353,17 @@ class BenchRun {
       }
     }
     const BenchStep& last_step = steps_[first + count - 1];
-    const NetworkView view =
-        membership_.GetFinalView(last_step.GetStep(), last_step.GetLostRanks());
-    LinkTraffic traffic = link_meter_.MeasureInterval(first_sample, last_sample, capacities);
-    traffic.capacity_changes =
+    interval.view = membership_.GetFinalView(last_step.GetStep(), last_step.GetLostRanks());
+    interval.traffic = link_meter_.MeasureInterval(first_sample, last_sample, capacities);
+    interval.traffic.capacity_changes =
         ListCapacityChanges(first_sample, last_sample, faults,
                             membership_.GetViewBefore(steps_[first].GetStep()).link_capacities);
-    const std::vector<StepMetrics> metrics =
-        IsReportingHost()
-            ? ComputeIntervalMetrics(config_, *placements_[first + 1], view, tokens, traffic)
-            : std::vector(count, MakeUndefinedMetrics());
+    return interval;
+  }
+
+  void ReportInterval(std::size_t first, const CounterInterval& interval) {
+    const std::size_t count = interval.tokens.size();
+    const std::span records = std::span(batch_.records).subspan(first, count);
     if (config_.rebalance_slot_count > 0) {
       // A change between two batches counts for the first step after it.
       const Placement& previous = *placements_[first == 0 ? 0 : first + 1];
@@ -361,17 +371,27 @@ class BenchRun {
           CountMovedSlots(config_, previous, *placements_[first + 2]);
     }
     for (std::size_t index = 0; index < count; ++index) {
-      records[index].metrics = metrics[index];
+      records[index].metrics = interval.metrics[index];
       if (count > 1) records[index].extra_fields["link_interval_step_count"] = count;
-      report_.AddStep(std::move(records[index]), traffic, view);
+      report_.AddStep(std::move(records[index]), interval.traffic, interval.view);
       options_.on_step_checked(report_.GetSteps().back());
     }
   }
 
   void ReportBatch() {
-    const std::size_t interval_step_count = IsBackToBack() ? step_count_ : 1;
+    std::vector<CounterInterval> intervals;
     for (std::size_t index = 0; index + 1 < batch_.samples.size(); ++index) {
-      ReportInterval(index, interval_step_count, batch_.samples[index], batch_.samples[index + 1]);
+      intervals.push_back(MeasureInterval(index, IsBackToBack() ? step_count_ : 1));
+    }
+    // The ideal switch and the bounds take seconds for each step of a large cluster.
+    RunInParallel(intervals.size(), [&](std::size_t index) {
+      auto& [tokens, view, traffic, metrics] = intervals[index];
+      metrics = IsReportingHost() ? ComputeIntervalMetrics(config_, *placements_[index + 1], view,
+                                                           tokens, traffic)
+                                  : std::vector(tokens.size(), MakeUndefinedMetrics());
+    });
+    for (std::size_t index = 0; index < intervals.size(); ++index) {
+      ReportInterval(index, std::exchange(intervals[index], {}));
     }
     for (const double seconds : batch_.pass_seconds) report_.AddPass(seconds);
     for (std::string& error : batch_.errors) report_.AddError(std::move(error));

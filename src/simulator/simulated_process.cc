@@ -34,15 +34,21 @@ int CountRecords(ByteView frame) {
   return count;
 }
 
+// An interface queues what keeps it busy while the node fills the frames of the other ports.
+Duration ComputeMaxRefillDelay(const SimulationOptions& options) {
+  constexpr int kRecordsPerRound = 2 * kPortCount * 32;  // Two rounds of full frames.
+  return options.max_scheduling_delay + 2 * kMinRoundInterval +
+         kRecordsPerRound * options.record_time;
+}
+
 }  // namespace
 
 SimulatedProcess::SimulatedProcess(SimulatedCluster& cluster, MachineId machine, Disk& disk)
     : cluster_(cluster),
       scheduler_(cluster.GetScheduler()),
       machine_(machine),
-      links_(kPortCount, Link{SimulatedWire(
-                             cluster.GetConfig().link_bytes_per_second,
-                             cluster.GetOptions().max_scheduling_delay + 2 * kMinRoundInterval)}),
+      links_(kPortCount, Link{SimulatedWire(cluster.GetConfig().link_bytes_per_second,
+                                            ComputeMaxRefillDelay(cluster.GetOptions()))}),
       node_(cluster.GetConfig(),
             {.machine = machine,
              .incarnation = scheduler_.GetRandom()() | 1U,
@@ -201,7 +207,8 @@ void SimulatedProcess::RunRound() {
     for (const Scheduler::Action& input : std::exchange(inputs_, {})) input();
     node_.Poll(now);
     busy_end_time_ = now;
-    for (bool has_sent = true; std::exchange(has_sent, false);) {
+    // A node that needs time for its records reads its input between two frames of a port.
+    for (bool has_sent = true; std::exchange(has_sent, false) && busy_end_time_ == now;) {
       for (Port port = 0; port < kPortCount; ++port) has_sent |= TransmitFrame(port);
     }
   } catch (const Error& error) {

@@ -19,7 +19,7 @@ from .host_episodes import VOLUME_KINDS
 from .loop_volume import LoopVolume
 from .recorder import Recorder
 
-# The root's links carry a status reply, which grows with the cluster, to the checker of each host.
+# Each sample of each host's checker opens a TLS connection to every member of etcd.
 SAMPLE_SECONDS_PER_MACHINE = 0.003
 MIN_SAMPLE_SECONDS = 0.25
 
