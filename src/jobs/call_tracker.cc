@@ -109,9 +109,9 @@ void CallTracker::HandleMessage(const Caller& caller, const Cancel& cancel) {
   OpenCall* call = FindCall(caller, cancel.index);
   const CallId id{caller.job, cancel.index};
   if (call == nullptr) return;
-  // A dispatch without tokens is finished at once, but the other ranks would await its combine.
-  const bool is_before_barrier = call->shape.is_two_call && call->stage != Stage::kAfterBarrier;
-  if (!is_before_barrier && exchange_.GetSourceState(id).are_tokens_finished) return;
+  // A dispatch's own tokens may be finished while the other ranks await its combine.
+  const bool is_open_dispatch = call->shape.is_two_call && !call->is_combined;
+  if (!is_open_dispatch && exchange_.GetSourceState(id).are_tokens_finished) return;
   FailCall(id, *call, {FailureCode::kRejected, cancel.reason.substr(0, kMaxTextBytes)});
   changed_jobs_.insert(caller.job);
 }

@@ -321,6 +321,27 @@ TEST_P(FaultScenarioTest, PairsNoCallOfRestartedJobWithOpenCallOfOldOne) {
   CheckRecovery();
 }
 
+TEST_P(FaultScenarioTest, FailsDispatchWithoutTokensThatIsCancelledAfterItsBarrier) {
+  RandomSetup setup = MakeWorkerSetup({.pass_length = 4, .is_two_call = true});
+  setup.config.placement = {{0, 0, 0, 0, 1, 0, 0}};  // The other ranks need the combine of `kRank`.
+  StartRun(std::move(setup));
+  SimulatedClient& client = GetClient(kRankSlot);
+  SimulatedCallPointer call;
+  do {
+    RunUntilPoint(ProtocolPoint::kSubmitted, kRank);
+    call = std::static_pointer_cast<SimulatedCall>(client.GetSession().GetCalls().back());
+  } while (call->rank_data[0].input.token_count > 0);
+  client.SetPaused(true);
+  scheduler_.RunFor(50ms);
+  const StepId step = GetSteps().size();
+  call->is_cancelled = true;
+  client.EditSession().CancelCall(call, "was cancelled");
+  client.SetPaused(false);
+  RunSteps(1);
+  EXPECT_EQ(GetSteps()[step].outcome.failure.value().code, FailureCode::kRejected);
+  CheckRecovery();
+}
+
 TEST_P(FaultScenarioTest, SendsTwoCallClientOnlyItsExpertsWhilePlacementAndRootChange) {
   StartRun(MakeWorkerSetup({.pass_length = 4, .is_two_call = true}));
   run_->requests.ScheduleRequests(100ms, /*placement_count=*/10);
