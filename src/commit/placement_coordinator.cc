@@ -1,5 +1,7 @@
 #include "commit/placement_coordinator.h"
 
+#include <utility>
+
 #include "commit/placement_staging.h"
 
 namespace hulmesh {
@@ -28,8 +30,17 @@ void PlacementCoordinator::AddRequest(const Requester& requester, ApplyPlacement
   requests_.push_back({requester, std::move(request)});
 }
 
+void PlacementCoordinator::AddConfirmation(const Requester& requester, std::uint64_t request_id,
+                                           std::uint64_t unique_id) {
+  requests_.push_back({requester, {.request_id = unique_id}, request_id});
+  unproposed_confirmations_.push_back(unique_id);
+}
+
 void PlacementCoordinator::AppendEntries(const SubtreeReport* progress, Time now,
                                          std::vector<LogEntry>& entries) {
+  for (const std::uint64_t unique_id : std::exchange(unproposed_confirmations_, {})) {
+    entries.emplace_back(PlacementAbandoned{unique_id});
+  }
   const PlacementTable& table = registry_.placements;
   const bool is_preparing = table.FindPrepared() != nullptr;
   const bool is_stable = !is_preparing && table.FindRetiring() == nullptr;
@@ -135,7 +146,7 @@ std::vector<PlacementCoordinator::Reply> PlacementCoordinator::TakeReplies(
   std::erase_if(requests_, [&](const Request& request) {
     const PlacementResult* result = registry_.placements.FindResult(request.message.request_id);
     if (result == nullptr || (result->error.empty() && is_switching)) return false;
-    replies.push_back({request.requester, {result->request_id, result->error}});
+    replies.push_back({request.requester, {request.reply_id, result->error}});
     return true;
   });
   return replies;

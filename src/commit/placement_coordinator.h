@@ -26,8 +26,15 @@ class PlacementCoordinator {
       : config_(config), limits_(limits), registry_(registry) {}
 
   void AddRequest(const Requester& requester, ApplyPlacementRequest request, Time now);
+  // Takes another request that changes nothing, and answers it like one for the current placement:
+  // once the log has `unique_id`. An evicted root, whose state is outdated, cannot record that.
+  void AddConfirmation(const Requester& requester, std::uint64_t request_id,
+                       std::uint64_t unique_id);
   // The requesters repeat their requests in the next epoch.
-  void HandleEpochEnd() { requests_.clear(); }
+  void HandleEpochEnd() {
+    requests_.clear();
+    unproposed_confirmations_.clear();
+  }
 
   // In both methods, `progress` is the report of all members on the placement's latest change, or
   // nullptr if it has not reached all of them.
@@ -43,6 +50,7 @@ class PlacementCoordinator {
   struct Request {
     Requester requester;
     ApplyPlacementRequest message;
+    std::uint64_t reply_id = message.request_id;
   };
 
   void ContinuePreparation(const SubtreeReport* progress, const ClientDescription* fixed_client,
@@ -56,6 +64,7 @@ class PlacementCoordinator {
   const LogLimits& limits_;
   const Registry& registry_;
   std::list<Request> requests_;
+  std::vector<std::uint64_t> unproposed_confirmations_;
   std::map<std::uint64_t, Time> deadlines_;  // By request id. A repeated request keeps its own.
 };
 

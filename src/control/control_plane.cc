@@ -157,19 +157,13 @@ void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& reques
   }
 }
 
-// Success is reported when the request is repeated in an epoch that this machine has written since
-// it first saw the request. The current record alone proves nothing: this root may be evicted.
+// A request that needs a change is repeated in the epoch that makes it, and is confirmed then.
 void ControlPlane::HandleDrainRequest(const Requester& requester, const DrainRequest& request) {
   const MachineSet machines =
       request.machines & MachineSet::MakeFull(state_.config.GetMachineCount());
-  const Epoch epoch = state_.record.epoch;
-  std::erase_if(drain_epochs_,
-                [&](const auto& entry) { return entry.second + kDrainEpochCount < epoch; });
-  const Epoch first_epoch =
-      drain_epochs_.try_emplace({requester.machine, requester.request_id}, epoch).first->second;
-  if (first_epoch < epoch && leadership_.IsLeading() &&
-      (machines & state_.record.drained) == (request.is_drained ? machines : MachineSet())) {
-    channel_.SendReply(requester, EncodeClientMessage(RequestReply{request.request_id}));
+  if ((machines & state_.record.drained) == (request.is_drained ? machines : MachineSet())) {
+    placement_coordinator_.AddConfirmation(requester, request.request_id,
+                                           MixBits(state_.incarnation + ++confirmation_count_));
   } else {
     leadership_.SetDrained(machines, request.is_drained);
   }

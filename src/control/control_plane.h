@@ -100,9 +100,7 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   StatusService status_;
   RequestForwarder forwarder_;
   std::vector<ReceivedAdminMessage> admin_messages_;
-  // The epoch in which each recent drain request first arrived, by requester and request id.
-  std::map<std::pair<MachineId, std::uint64_t>, Epoch> drain_epochs_;
-  static constexpr Epoch kDrainEpochCount = 16;  // For which such an entry is kept.
+  std::uint64_t confirmation_count_ = 0;
   std::uint64_t link_change_count_ = 0;  // Of the link states, when Leadership was last told.
   MachineSet recorded_workers_;          // The available ones, as of the latest event.
   Time worker_event_time_ = kNever;

@@ -131,6 +131,18 @@ TEST_F(MembershipTest, AnswersDrainRequestsThatArriveDuringAnEpochChange) {
   }
 }
 
+TEST_F(MembershipTest, DrainRequestThatChangesNothingCostsNoEpoch) {
+  const MachineSet drained(std::array<MachineId, 1>{5});
+  const Epoch first_epoch = machines[4]->state.record.epoch;
+  for (const bool is_drained : {false, true, true}) {
+    machines[4]->control.ForwardToRoot(1,
+                                       EncodeClientMessage(DrainRequest{1, drained, is_drained}));
+    RunFor(std::chrono::seconds(1));
+  }
+  EXPECT_EQ(machines[4]->replies.size(), 3);
+  EXPECT_EQ(machines[4]->state.record.epoch, first_epoch + 1);
+}
+
 TEST_F(MembershipTest, EvictedRootDoesNotConfirmUndrainFromItsOldEpoch) {
   const MachineSet drained(std::array<MachineId, 1>{5});
   CloseLinkEnd(config.topology.GetReverseLink(MakeLinkId(0, 0)));
