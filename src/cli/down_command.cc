@@ -29,7 +29,7 @@ void PrepareStop(const StateDirectory& state_directory, bool requires_safety) {
                  fmt::join(effects, "; "));
   for (const std::string& effect : effects) fmt::print(stderr, "hulmesh: warning: {}\n", effect);
   if (const std::optional<int> leader = TransferEtcdLeadership(
-          state_directory, snapshot.etcd_members, snapshot.deployment.local_host_index)) {
+          state_directory, snapshot.etcd_members, snapshot.deployment.GetLocalEtcdMembers())) {
     fmt::print("etcd member {} has taken over as the leader\n", *leader);
   }
 }

@@ -49,8 +49,10 @@ class Drainer {
       throw Error(fmt::format("machines {} stay in service, because their experts cannot move: {}",
                               machines_.ToString(), error.what()));
     }
-    if (host_index_)
-      TransferEtcdLeadership(state_directory_, ReadEtcdHealth(state_directory_), *host_index_);
+    if (host_index_) {
+      TransferEtcdLeadership(state_directory_, ReadEtcdHealth(state_directory_),
+                             snapshot_.deployment.GetEtcdMembers(*host_index_));
+    }
     WaitUntil("the root and the copies of all results have moved", [&] {
       return machines_.IsSubsetOf(status_.drained) && !machines_.Contains(status_.root) &&
              status_.result_counts && status_.result_counts->repair_count == 0;

@@ -1,4 +1,5 @@
 #include "cli/command_registry.h"
+#include "cluster/cluster_processes.h"
 #include "cluster/etcd_member.h"
 
 namespace hulmesh {
@@ -7,6 +8,7 @@ namespace {
 struct EtcdArguments {
   std::filesystem::path state_directory;
   int member = 0;
+  bool is_isolated = false;
 };
 
 CommandRunner DefineEtcd(CLI::App& command) {
@@ -18,7 +20,10 @@ CommandRunner DefineEtcd(CLI::App& command) {
   const auto arguments = std::make_shared<EtcdArguments>();
   AddStateDirectoryOption(command, arguments->state_directory);
   command.add_option("--member", arguments->member, "0, 1 or 2")->required();
+  command.add_flag(std::string(kIsolatedEtcdFlag), arguments->is_isolated)->group("");
   return [arguments]() -> int {
+    if (arguments->is_isolated)
+      RunIsolatedEtcdMember(arguments->state_directory, arguments->member);
     RunEtcdMember(StateDirectory(arguments->state_directory), arguments->member);
   };
 }

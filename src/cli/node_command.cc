@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "cli/command_registry.h"
 #include "cluster/cluster_processes.h"
+#include "cluster/host_addresses.h"
 #include "cluster/process.h"
 #include "runtime/cluster_log.h"
 #include "runtime/daemon.h"
@@ -27,7 +28,9 @@ int RunNode(const NodeArguments& arguments) {
   Require(std::filesystem::exists(state_directory.GetMachineDirectory(*machine)),
           "state directory {} has no machine {}; create it with `hulmesh up --prepare-only`",
           state_directory.GetRoot().native(), *machine);
-  ClaimPidFile(state_directory.GetNodePidPath(*machine));
+  if (ClaimPidFile(state_directory.GetNodePidPath(*machine))) {
+    UpdateDeployment(state_directory, ResolveHostAddresses);  // Otherwise `up` has done so.
+  }
   StartLogging(fmt::format("machine {}", *machine));
   // A write past the file size limit must end in an error message, and not in a signal.
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);

@@ -1,10 +1,6 @@
 #include "cluster/cluster.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
@@ -15,11 +11,14 @@
 #include "cluster/cluster_guard.h"
 #include "cluster/cluster_processes.h"
 #include "cluster/etcd_member.h"
+#include "cluster/host_addresses.h"
 #include "cluster/host_checks.h"
 #include "cluster/process.h"
 #include "cluster/readiness.h"
 #include "cluster/start_reserve.h"
+#include "cluster/state_changes.h"
 #include "deployment/credentials.h"
+#include "etcd/etcd_gateway.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/temporary_directory.h"
@@ -34,20 +33,6 @@ namespace fs = std::filesystem;
 // How long a host that serves again waits for the other machines.
 constexpr Duration kRestartGracePeriod = std::chrono::seconds(5);
 
-// Creates the directory if needed, and excludes other launchers while the result is open.
-FileDescriptor LockStateDirectory(const fs::path& root) {
-  if (!fs::is_directory(root) || fs::is_empty(root)) CreatePrivateDirectory(root);
-  FileDescriptor lock(CheckSystemCall(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
-                                      "open {}", root.native()));
-  struct stat status {};
-  CheckSystemCall(fstat(lock.Get(), &status), "inspect {}", root.native());
-  Require(status.st_uid == geteuid() && (status.st_mode & S_IWOTH) == 0,
-          "state directory {} belongs to another user or is writable by all", root.native());
-  Require<Error>(flock(lock.Get(), LOCK_EX | LOCK_NB) == 0,
-                 "another `hulmesh up` is using state directory {}", root.native());
-  return lock;
-}
-
 Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterConfig& config,
                           const LaunchOptions& options) {
   for (const fs::path& path :
@@ -60,30 +45,55 @@ Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterCo
   if (!options.deployment) return MakeLoopbackDeployment(config);
   Require(options.deployment->host_ips.size() == 1 || !options.credentials_directory.empty(),
           "several hosts need --credentials; create them once with `hulmesh credentials`");
-  return *options.deployment;
-}
-
-Deployment CheckExistingDeployment(const StateDirectory& state_directory,
-                                   const LaunchOptions& options) {
-  Deployment deployment = LoadDeployment(state_directory);
-  Deployment requested = options.deployment.value_or(deployment);
-  requested.host_names = deployment.host_names;
-  requested.link_ips = deployment.link_ips;
-  requested.client_group = deployment.client_group;
-  // The default positions of the members have changed since version 0.1.0.
-  requested.etcd_host_indexes = deployment.etcd_host_indexes;
-  Require(requested == deployment,
-          "state directory {} holds a cluster with other hosts or ports; delete it with "
-          "`hulmesh down --remove`, or use another",
-          state_directory.GetRoot().native());
+  Deployment deployment = *options.deployment;
+  deployment.has_unpublished_address = true;
+  if (options.credentials_directory.empty()) return deployment;
+  ValidateCredentials(options.credentials_directory, deployment.ListEtcdIps());
+  ResolveHostAddresses(deployment);
+  AnnounceHost(state_directory, config, options.credentials_directory, {}, deployment);
   return deployment;
 }
 
-Deployment AdjustDeployment(Deployment deployment, const LaunchOptions& options) {
+void ApplyHostOptions(const LaunchOptions& options, Deployment& deployment) {
   if (!options.link_ips.empty()) deployment.link_ips = options.link_ips;
   deployment.client_group = options.client_group.value_or(deployment.client_group);
-  if (!deployment.client_group.empty()) ValidateClientGroup(deployment.client_group);
-  return deployment;
+}
+
+// A host file decides only this host's address. Each other host publishes its own, so an outdated
+// file reverts nothing; it only tells where else to look for etcd.
+void ApplyHostFile(const StateDirectory& state_directory, const Deployment& requested,
+                   bool is_stopped, Deployment& deployment) {
+  const int host = deployment.local_host_index;
+  const bool has_new_ip = requested.GetLocalIp() != deployment.GetLocalIp();
+  Require(
+      requested.host_ips.size() == deployment.host_ips.size() &&
+          requested.local_host_index == host && requested.base_port == deployment.base_port &&
+          (!has_new_ip || requested.host_ips.size() > 1 || !deployment.GetDnsName(host).empty()),
+      "state directory {} holds a cluster with other hosts or ports; delete it with "
+      "`hulmesh down --remove`, or use another",
+      state_directory.GetRoot().native());
+  Require(is_stopped || !has_new_ip,
+          "this host runs at {}, not at {}; stop it with `hulmesh down` first",
+          deployment.GetLocalIp(), requested.GetLocalIp());
+  deployment.has_unpublished_address |= has_new_ip;
+  deployment.SetAddress(host, requested.GetLocalIp(), requested.GetDnsName(host));
+}
+
+Deployment UpdateExistingDeployment(const StateDirectory& state_directory,
+                                    const ClusterConfig& config, const LaunchOptions& options,
+                                    bool is_stopped) {
+  return UpdateDeployment(state_directory, [&](Deployment& deployment) {
+    Require(is_stopped || options.link_ips.empty() || options.link_ips == deployment.link_ips,
+            "the cluster in {} runs with another --wiring; stop it with `hulmesh down` first",
+            state_directory.GetRoot().native());
+    ApplyHostOptions(options, deployment);
+    if (options.deployment)
+      ApplyHostFile(state_directory, *options.deployment, is_stopped, deployment);
+    if (is_stopped) ResolveHostAddresses(deployment);
+    ValidateCredentials(state_directory.GetCredentialsDirectory(), deployment.ListEtcdIps());
+    AnnounceHost(state_directory, config, state_directory.GetCredentialsDirectory(),
+                 ListEtcdAddresses(options.deployment.value_or(deployment)), deployment);
+  });
 }
 
 void UpdateSettings(const StateDirectory& state_directory, const ClusterConfig& config,
@@ -109,15 +119,16 @@ void UpdateSettings(const StateDirectory& state_directory, const ClusterConfig& 
 
 // Credentials that share the secret or the authority with the installed ones are those of the same
 // cluster, and repair a partial copy.
-void UpdateCredentials(const StateDirectory& state_directory, const Deployment& deployment,
-                       const fs::path& source) {
+void RepairCredentials(const StateDirectory& state_directory, const fs::path& source) {
+  ValidateCredentials(source, {});
   const fs::path installed = state_directory.GetCredentialsDirectory();
-  ValidateCredentials(source.empty() ? installed : source, deployment.host_ips);
-  if (source.empty()) return;
-  Require(LoadClusterSecret(source) == LoadClusterSecret(installed) ||
-              LoadAuthorityFingerprint(source) == LoadAuthorityFingerprint(installed),
-          "state directory {} holds a cluster with other credentials",
-          state_directory.GetRoot().native());
+  const LinkKey key = LoadLinkKey(source);
+  const std::vector<LinkKey> keys = LoadAcceptedLinkKeys(installed);
+  if (keys.size() > 1 && key == keys.back()) return;  // A rotation is under way.
+  Require(
+      key.secret == keys.front().secret || key.authority == keys.front().authority,
+      "state directory {} holds a cluster with other credentials; `hulmesh rotate` changes them",
+      state_directory.GetRoot().native());
   CopyCredentials(source, installed);
 }
 
@@ -126,7 +137,6 @@ void CreateClusterFiles(const StateDirectory& state_directory, const ClusterConf
   if (credentials_directory.empty()) {
     CreateCredentials(state_directory.GetCredentialsDirectory(), deployment.host_ips);
   } else {
-    ValidateCredentials(credentials_directory, deployment.host_ips);
     CopyCredentials(credentials_directory, state_directory.GetCredentialsDirectory());
   }
   for (const int member : deployment.GetLocalEtcdMembers())
@@ -147,6 +157,16 @@ void PrepareMachines(const StateDirectory& state_directory, std::span<const Mach
     }
   }
   SyncDirectoryAndAncestors(state_directory.GetMachinesRoot());
+}
+
+// A member that has moved ends by itself when etcd removes it.
+void RemoveMovedEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment) {
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    if (deployment.etcd_generation != 0 && !deployment.IsLocalEtcdMember(member) &&
+        !FindProcess(state_directory.GetEtcdPidPath(member))) {
+      fs::remove_all(state_directory.GetEtcdDirectory(member));
+    }
+  }
 }
 
 // A new member queries its peers, and waits 1 s for each that listens but is still starting. So the
@@ -170,21 +190,30 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
   ValidateClusterConfig(config);
   const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
   const bool is_new = !fs::exists(state_directory.GetConfigPath());
-  const Deployment previous = is_new ? PlanNewCluster(state_directory, config, options)
-                                     : CheckExistingDeployment(state_directory, options);
-  const Deployment deployment = AdjustDeployment(previous, options);
-  const ProcessList processes = ListLocalProcesses(config, deployment);
-  const ProcessList missing = ListMissingProcesses(state_directory, processes);
-  const bool was_stopped = missing.GetCount() == processes.GetCount();
-  const bool has_other_hosts = deployment.host_ips.size() > 1;
-  Require(was_stopped || deployment.link_ips == previous.link_ips,
-          "the cluster in {} runs with another --wiring; stop it with `hulmesh down` first",
-          state_directory.GetRoot().native());
-  if (!is_new) {
-    ReleaseStartReserve(state_directory);
-    UpdateCredentials(state_directory, deployment, options.credentials_directory);
-    UpdateSettings(state_directory, config, was_stopped);
+  if (options.client_group && !options.client_group->empty()) {
+    ValidateClientGroup(*options.client_group);
   }
+  Deployment deployment =
+      is_new ? PlanNewCluster(state_directory, config, options) : LoadDeployment(state_directory);
+  RequireUnreplacedHost(deployment);
+  const bool had_client_group = !deployment.client_group.empty();
+  const bool was_stopped =
+      std::ranges::none_of(ListPidPaths(state_directory),
+                           [](const fs::path& path) { return FindProcess(path).has_value(); });
+  const bool has_other_hosts = deployment.host_ips.size() > 1;
+  if (is_new) {
+    ApplyHostOptions(options, deployment);
+  } else {
+    ReleaseStartReserve(state_directory);
+    if (!options.credentials_directory.empty()) {
+      RepairCredentials(state_directory, options.credentials_directory);
+    }
+    deployment = UpdateExistingDeployment(state_directory, config, options, was_stopped);
+    UpdateSettings(state_directory, config, was_stopped);
+    RemoveMovedEtcdMembers(state_directory, deployment);
+  }
+  const ProcessList missing =
+      ListMissingProcesses(state_directory, ListLocalProcesses(config, deployment));
   CheckHostResources(state_directory, missing, MeasureFreeResources(state_directory));
   CheckPorts(config, deployment, missing);
 
@@ -193,13 +222,10 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
     guard.emplace(state_directory, is_new ? Removal::kAllButLog : Removal::kNothing,
                   options.executable);
   }
-  if (is_new) {
+  if (is_new)
     CreateClusterFiles(state_directory, config, deployment, options.credentials_directory);
-  } else if (deployment != previous) {
-    SaveDeployment(state_directory, deployment);
-  }
   PrepareMachines(state_directory, missing.machines, /*clears_link_faults=*/was_stopped);
-  if (!deployment.client_group.empty() || !previous.client_group.empty()) {
+  if (!deployment.client_group.empty() || had_client_group) {
     SetClientAccess(state_directory, deployment.client_group);
   }
   if (guard && has_other_hosts) {
@@ -208,11 +234,10 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
     guard.emplace(state_directory, Removal::kNothing, options.executable);
   }
   if (options.last_stage >= LaunchStage::kSpawned && missing.GetCount() > 0) {
-    AppendToClusterLog(
-        state_directory,
-        fmt::format("starting {} machines of {} and {} etcd members on {}", missing.machines.size(),
-                    config.topology.GetName(), missing.etcd_members.size(),
-                    deployment.host_ips[deployment.local_host_index]));
+    AppendToClusterLog(state_directory,
+                       fmt::format("starting {} machines of {} and {} etcd members on {}",
+                                   missing.machines.size(), config.topology.GetName(),
+                                   missing.etcd_members.size(), deployment.GetLocalIp()));
     StartEtcdMembers(state_directory, missing.etcd_members, options.executable);
     SpawnLocalNodes(state_directory, options.executable);
   }

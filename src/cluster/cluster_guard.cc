@@ -11,7 +11,9 @@
 
 #include "base/check.h"
 #include "cluster/cluster_processes.h"
+#include "cluster/credential_rotation.h"
 #include "cluster/process.h"
+#include "deployment/credentials.h"
 #include "runtime/cluster_log.h"
 
 namespace hulmesh {
@@ -64,7 +66,9 @@ int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
   for (const std::filesystem::path& path :
        {state_directory.GetConfigPath(), state_directory.GetMachinesRoot(),
         state_directory.GetEtcdRoot(), state_directory.GetCredentialsDirectory(),
-        state_directory.GetDeploymentPath()}) {
+        GetAlternateDirectory(state_directory.GetCredentialsDirectory()),
+        GetRotationScratchDirectory(state_directory), state_directory.GetDeploymentPath(),
+        GetDeploymentLockPath(state_directory)}) {
     std::filesystem::remove_all(path);
   }
   if (removal == Removal::kAll) {

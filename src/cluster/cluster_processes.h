@@ -38,6 +38,8 @@ inline constexpr std::string_view kForkNodesFlag = "--fork-local-machines";
 
 void SpawnEtcdMember(const StateDirectory& state_directory, int member,
                      const std::filesystem::path& executable);
+// Makes `hulmesh etcd` call RunIsolatedEtcdMember.
+inline constexpr std::string_view kIsolatedEtcdFlag = "--isolated";
 
 // Returns the pid files that the nodes and etcd members of this host have or would have.
 [[nodiscard]] std::vector<std::filesystem::path> ListPidPaths(

@@ -58,13 +58,16 @@ std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directo
 
 std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
                                           const std::vector<EtcdMemberHealth>& members,
-                                          int host_index) {
+                                          std::span<const int> stopping_members) {
   const Deployment deployment = LoadDeployment(state_directory);
+  const auto is_stopping = [&](const EtcdMemberHealth& health) {
+    return std::ranges::count(stopping_members, health.member) > 0;
+  };
   const auto leader = std::ranges::find_if(members, [&](const EtcdMemberHealth& health) {
-    return health.is_leader && deployment.etcd_host_indexes[health.member] == host_index;
+    return health.is_leader && is_stopping(health);
   });
   const auto successor = std::ranges::find_if(members, [&](const EtcdMemberHealth& health) {
-    return health.IsHealthy() && deployment.etcd_host_indexes[health.member] != host_index;
+    return health.IsHealthy() && !is_stopping(health);
   });
   if (leader == members.end() || successor == members.end()) return std::nullopt;
   EtcdConnection(deployment.GetEtcdClientAddress(leader->member),

@@ -24,10 +24,10 @@ struct EtcdMemberHealth {
 // The same for all members.
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory);
 
-// If a member of the host leads, and one of another host is healthy, makes that one the leader,
+// If one of `stopping_members` leads, and another member is healthy, makes that one the leader,
 // which spares the cluster an election. Returns the new leader. Throws IoError if etcd refuses.
 std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
                                           const std::vector<EtcdMemberHealth>& members,
-                                          int host_index);
+                                          std::span<const int> stopping_members);
 
 }  // namespace hulmesh

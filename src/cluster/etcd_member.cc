@@ -5,15 +5,16 @@
 
 #include <algorithm>
 #include <csignal>
-#include <nlohmann/json.hpp>
 #include <sstream>
 #include <thread>
 
 #include "base/check.h"
+#include "cluster/etcd_membership.h"
+#include "cluster/host_addresses.h"
 #include "cluster/process.h"
 #include "deployment/credentials.h"
 #include "deployment/deployment.h"
-#include "etcd/etcd_connection.h"
+#include "etcd/deployment_records.h"
 #include "io/clock.h"
 #include "io/files.h"
 
@@ -21,24 +22,25 @@ namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
-using nlohmann::json;
 
 constexpr Duration kReplacementTimeout = 120s;
 // Marks a member that has never run from this directory.
 constexpr const char* kNewMemberFileName = "is_new";
 
-std::filesystem::path GetDataPath(const StateDirectory& state_directory, int member) {
-  return state_directory.GetEtcdDirectory(member) / "data";
-}
+// Marks a member whose latest process was not started by a command of this program.
+constexpr const char* kSupervisedFileName = "is_supervised";
+// The credentials that the member's latest process has loaded.
+constexpr const char* kIdentityFileName = "identity.pem";
+constexpr const char* kAuthoritiesFileName = "authorities.pem";
 
 // etcd builds its first log in another directory, which then replaces this one.
 std::filesystem::path GetLogDirectory(const StateDirectory& state_directory, int member) {
-  return GetDataPath(state_directory, member) / "member/wal";
+  return GetEtcdDataPath(state_directory, member) / "member/wal";
 }
 
 void CreateLogDirectory(const StateDirectory& state_directory, int member) {
   const std::filesystem::path directory = GetLogDirectory(state_directory, member);
-  CreatePrivateDirectory(GetDataPath(state_directory, member));
+  CreatePrivateDirectory(GetEtcdDataPath(state_directory, member));
   CreatePrivateDirectory(directory.parent_path());
   CreatePrivateDirectory(directory);
 }
@@ -56,92 +58,136 @@ bool CheckFirstStart(const StateDirectory& state_directory, int member) {
   return std::filesystem::exists(path);
 }
 
-std::string MakeUrl(const TcpAddress& address) { return "https://" + address.ToString(); }
-
-// Returns the entry of the member list with `peer_url`, or an empty object.
-json FindMemberEntry(EtcdConnection& connection, const std::string& peer_url) {
-  const json response = connection.Post("/v3/cluster/member/list", "{}");
-  for (const json& entry : response.at("members")) {
-    if (entry.at("peerURLs").at(0) == peer_url) return entry;
-  }
-  return json::object();
+EtcdGateway ConnectToOtherMembers(const StateDirectory& state_directory,
+                                  const Deployment& deployment, std::span<const int> excluded) {
+  std::vector<TcpAddress> addresses = ListEtcdAddresses(deployment);
+  for (const int member : excluded) std::erase(addresses, deployment.GetEtcdClientAddress(member));
+  return {addresses, state_directory.GetCredentialsDirectory(), EtcdConnection::kTransferTimeout};
 }
 
-// A member publishes its client URL when it first joins.
-bool HasJoined(const json& entry) { return entry.contains("clientURLs"); }
-
-// Detects a host that was replaced: its directory is new, but the other hosts know its member.
-bool HasJoinedFromOtherDirectory(const StateDirectory& state_directory,
-                                 const Deployment& deployment, int member) {
-  for (int other = 0; other < kEtcdMemberCount; ++other) {
-    if (deployment.IsLocalEtcdMember(other)) continue;
-    EtcdConnection connection(deployment.GetEtcdClientAddress(other),
-                              state_directory.GetCredentialsDirectory());
-    try {
-      return HasJoined(FindMemberEntry(connection, MakeUrl(deployment.GetEtcdPeerAddress(member))));
-    } catch (const IoError&) {
-      // The members of a new cluster do not answer before they have a quorum.
-    }
-  }
-  return false;
-}
-
-void ReplaceMember(const StateDirectory& state_directory, const Deployment& deployment,
+// Detects a host that was replaced: its directory is new, but the others know that its member has
+// joined, or a recovery has removed it.
+bool IsReplacement(const StateDirectory& state_directory, const Deployment& deployment,
                    int member) {
-  const std::string peer_url = MakeUrl(deployment.GetEtcdPeerAddress(member));
+  if (deployment.GetLocalEtcdMembers().size() == kEtcdMemberCount) return false;
+  try {
+    EtcdGateway gateway =
+        ConnectToOtherMembers(state_directory, deployment, deployment.GetLocalEtcdMembers());
+    const auto entry = FindEtcdMember(ListEtcdMembers(gateway, deployment), member);
+    return !entry || entry->has_joined ||
+           entry->peer_url != MakePeerUrl(state_directory, deployment, member);
+  } catch (const IoError&) {
+    return false;  // The members of a new cluster do not answer before they have a quorum.
+  }
+}
+
+void RequireLocalMember(const Deployment& deployment, int member) {
+  RequireUnreplacedHost(deployment);
+  Require(member >= 0 && member < kEtcdMemberCount && deployment.IsLocalEtcdMember(member),
+          "etcd member {} does not belong to this host", member);
+}
+
+// Returns the members, with this one as a new entry.
+std::vector<EtcdMemberEntry> JoinCluster(const StateDirectory& state_directory, int member) {
+  const ClusterConfig config = LoadClusterConfig(state_directory);
   const Time deadline = ReadClock() + kReplacementTimeout;
-  for (int attempt = 0;; ++attempt) {
-    const int other = (member + 1 + attempt % (kEtcdMemberCount - 1)) % kEtcdMemberCount;
-    EtcdConnection connection(deployment.GetEtcdClientAddress(other),
-                              state_directory.GetCredentialsDirectory());
+  while (true) {
     try {
-      const json entry = FindMemberEntry(connection, peer_url);
-      if (!entry.empty()) {
-        connection.Post("/v3/cluster/member/remove", json{{"ID", entry.at("ID")}}.dump());
+      Deployment deployment = LoadDeployment(state_directory);
+      EtcdGateway gateway = ConnectToOtherMembers(state_directory, deployment, std::array{member});
+      // After a recovery, one member and one that has not joined have no quorum for a removal.
+      std::vector<EtcdMemberEntry> entries = ListEtcdMembers(gateway, deployment);
+      if (const auto entry = FindEtcdMember(entries, member);
+          entries.size() == 2 && entry && !entry->has_joined &&
+          entry->peer_url == MakePeerUrl(state_directory, deployment, member)) {
+        return entries;
       }
-      connection.Post("/v3/cluster/member/add", json{{"peerURLs", {peer_url}}}.dump());
-      return;
+      if (deployment.host_ips.size() > 1) {
+        // The member may have moved to another host, where it must not be removed.
+        deployment = UpdateDeployment(state_directory, [&](Deployment& latest) {
+          SynchronizeDeployment(config, gateway, latest);
+        });
+        RequireLocalMember(deployment, member);
+      }
+      return ReplaceEtcdMemberEntry(state_directory, deployment, member, gateway);
     } catch (const IoError& error) {
       // etcd refuses to add a member until the others have been connected for 5 s.
       Require<Error>(ReadClock() < deadline,
-                     "etcd member {} has no data and cannot rejoin without the other two: {}",
+                     "etcd member {} has no data and cannot rejoin without the other two; if two "
+                     "members have lost their data, see `hulmesh recover`: {}",
                      member, error.what());
     }
     std::this_thread::sleep_for(200ms);
   }
 }
 
+std::vector<std::string> MakeCommonArguments(const StateDirectory& state_directory, int member) {
+  return {std::filesystem::absolute(FindEtcdProgram()), fmt::format("--name=member{}", member),
+          "--data-dir=" + GetEtcdDataPath(state_directory, member).string(), "--pre-vote=true",
+          // Without compaction the database reaches its quota, and then all writes fail.
+          "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
+          "--snapshot-count=5000", "--max-txn-ops=4096", "--max-request-bytes=10485760",
+          "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
+          "--log-level=error"};
+}
+
+std::string MakeSocketUrl(const StateDirectory& state_directory, int member) {
+  return "unix://" + state_directory.GetEtcdSocketPath(member).filename().string();
+}
+
+// etcd uses `entries` only if the member has no data.
 std::vector<std::string> MakeArguments(const StateDirectory& state_directory,
-                                       const Deployment& deployment, int member, bool is_new) {
+                                       const Deployment& deployment, int member,
+                                       const std::vector<EtcdMemberEntry>& entries, bool is_new) {
   std::vector<std::string> peers;
-  for (int index = 0; index < kEtcdMemberCount; ++index) {
-    peers.push_back(
-        fmt::format("member{}={}", index, MakeUrl(deployment.GetEtcdPeerAddress(index))));
+  peers.reserve(entries.size());
+  for (const EtcdMemberEntry& entry : entries) {
+    peers.push_back(fmt::format("member{}={}", entry.member, entry.peer_url));
   }
-  const std::string client_url = MakeUrl(deployment.GetEtcdClientAddress(member));
-  const std::string peer_url = MakeUrl(deployment.GetEtcdPeerAddress(member));
-  std::vector<std::string> arguments = {
-      std::filesystem::absolute(FindEtcdProgram()), fmt::format("--name=member{}", member),
-      "--data-dir=" + GetDataPath(state_directory, member).string(),
-      fmt::format("--listen-client-urls={},unix://{}", client_url,
-                  state_directory.GetEtcdSocketPath(member).filename().native()),
-      "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
-      "--initial-advertise-peer-urls=" + peer_url,
-      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-      fmt::format("--initial-cluster-state={}", is_new ? "new" : "existing"), "--pre-vote=true",
-      // Without compaction the database reaches its quota, and then all writes fail.
-      "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m", "--snapshot-count=5000",
-      "--max-txn-ops=4096", "--max-request-bytes=10485760",
-      "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
-      "--log-level=error"};
-  const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
+  const std::string client_url = "https://" + deployment.GetEtcdClientAddress(member).ToString();
+  std::vector<std::string> arguments = MakeCommonArguments(state_directory, member);
+  arguments.insert(
+      arguments.end(),
+      {fmt::format("--listen-client-urls={},{}", client_url,
+                   MakeSocketUrl(state_directory, member)),
+       "--advertise-client-urls=" + client_url,
+       "--listen-peer-urls=https://" + deployment.GetEtcdPeerAddress(member).ToString(),
+       "--initial-advertise-peer-urls=" + MakePeerUrl(state_directory, deployment, member),
+       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+       fmt::format("--initial-cluster-state={}", is_new ? "new" : "existing")});
+  const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth=true");
-    arguments.push_back(prefix + "trusted-ca-file=" + (credentials / kAuthorityFileName).string());
-    arguments.push_back(prefix + "cert-file=" + (credentials / kCertificateFileName).string());
-    arguments.push_back(prefix + "key-file=" + (credentials / kKeyFileName).string());
+    arguments.push_back(prefix + "trusted-ca-file=" + (directory / kAuthoritiesFileName).string());
+    arguments.push_back(prefix + "cert-file=" + (directory / kIdentityFileName).string());
+    arguments.push_back(prefix + "key-file=" + (directory / kIdentityFileName).string());
   }
   return arguments;
+}
+
+// The authorities come first: if a rotation changes the credentials in between, they are outdated.
+void WriteMemberCredentials(const StateDirectory& state_directory, const Deployment& deployment,
+                            int member) {
+  const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
+  const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
+  WritePrivateFile(directory / kAuthoritiesFileName, ReadAcceptedAuthorities(credentials),
+                   Durability::kCached);
+  WritePrivateFile(directory / kIdentityFileName,
+                   IssueMemberCertificate(credentials, deployment.GetLocalIp(),
+                                          deployment.GetDnsName(deployment.local_host_index)),
+                   Durability::kCached);
+}
+
+[[noreturn]] void ExecuteEtcd(const StateDirectory& state_directory, int member,
+                              const std::vector<std::string>& arguments) {
+  // ETCD_* and proxy variables would change or break the member, so it inherits none.
+  const std::vector<std::string> environment = {"GOMAXPROCS=2"};
+  // etcd creates its socket in the working directory, which only the cluster's owner can enter.
+  std::filesystem::remove(state_directory.GetEtcdSocketPath(member));
+  std::filesystem::current_path(state_directory.GetEtcdDirectory(member));
+  execve(arguments.front().c_str(), MakeArgumentArray(arguments).data(),
+         MakeArgumentArray(environment).data());
+  ThrowSystemError(errno, "run " + arguments.front());
 }
 
 }  // namespace
@@ -163,6 +209,10 @@ void PrepareEtcdMember(const StateDirectory& state_directory, int member) {
   SyncDirectory(state_directory.GetEtcdRoot());
 }
 
+std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory, int member) {
+  return state_directory.GetEtcdDirectory(member) / "data";
+}
+
 bool HasEtcdData(const StateDirectory& state_directory, int member) {
   std::error_code ignored;
   return std::ranges::any_of(
@@ -171,36 +221,66 @@ bool HasEtcdData(const StateDirectory& state_directory, int member) {
 }
 
 void WipeEtcdMember(const StateDirectory& state_directory, int member) {
-  std::filesystem::remove_all(GetDataPath(state_directory, member));
+  std::filesystem::remove_all(GetEtcdDataPath(state_directory, member));
+}
+
+bool IsEtcdMemberSupervised(const StateDirectory& state_directory, int member) {
+  return std::filesystem::exists(state_directory.GetEtcdDirectory(member) / kSupervisedFileName);
+}
+
+// The order of the authorities tells which one the member presents.
+bool HasOutdatedCredentials(const StateDirectory& state_directory, int member) {
+  const std::filesystem::path path =
+      state_directory.GetEtcdDirectory(member) / kAuthoritiesFileName;
+  return !std::filesystem::exists(path) ||
+         ReadWholeFile(path) != ReadAcceptedAuthorities(state_directory.GetCredentialsDirectory());
 }
 
 void RunEtcdMember(const StateDirectory& state_directory, int member) {
-  const Deployment deployment = LoadDeployment(state_directory);
-  Require(member >= 0 && member < kEtcdMemberCount && deployment.IsLocalEtcdMember(member),
-          "etcd member {} does not belong to this host", member);
-  ClaimPidFile(state_directory.GetEtcdPidPath(member));
+  Deployment deployment = LoadDeployment(state_directory);
+  RequireLocalMember(deployment, member);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  const std::filesystem::path supervised_path =
+      state_directory.GetEtcdDirectory(member) / kSupervisedFileName;
+  if (ClaimPidFile(state_directory.GetEtcdPidPath(member))) {
+    WritePrivateFile(supervised_path, "", Durability::kCached);
+    deployment = UpdateDeployment(state_directory, [&](Deployment& latest) {
+      ResolveHostAddresses(latest);
+      AnnounceHost(state_directory, LoadClusterConfig(state_directory),
+                   state_directory.GetCredentialsDirectory(), {}, latest);
+    });
+    RequireLocalMember(deployment, member);
+  } else {
+    std::filesystem::remove(supervised_path);
+  }
+  ValidateCredentials(state_directory.GetCredentialsDirectory(),
+                      std::array{deployment.GetLocalIp()});
 
-  const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
+  std::vector<EtcdMemberEntry> entries;
+  for (int index = 0; index < kEtcdMemberCount; ++index) {
+    entries.push_back(
+        {.member = index, .peer_url = MakePeerUrl(state_directory, deployment, index)});
+  }
   const bool is_new = CheckFirstStart(state_directory, member) &&
-                      !HasJoinedFromOtherDirectory(state_directory, deployment, member);
+                      !IsReplacement(state_directory, deployment, member);
   if (!is_new && !HasEtcdData(state_directory, member)) {
     WipeEtcdMember(state_directory, member);
-    ReplaceMember(state_directory, deployment, member);
+    entries = JoinCluster(state_directory, member);
     CreateLogDirectory(state_directory, member);
   }
   SyncDirectoryAndAncestors(GetLogDirectory(state_directory, member));
+  WriteMemberCredentials(state_directory, deployment, member);
+  ExecuteEtcd(state_directory, member,
+              MakeArguments(state_directory, deployment, member, entries, is_new));
+}
 
-  // ETCD_* and proxy variables would change or break the member, so it inherits none.
-  const std::vector<std::string> environment = {"GOMAXPROCS=2"};
-  const std::vector<std::string> arguments =
-      MakeArguments(state_directory, deployment, member, is_new);
-  // etcd creates its socket in the working directory, which only the cluster's owner can enter.
-  std::filesystem::remove(state_directory.GetEtcdSocketPath(member));
-  std::filesystem::current_path(directory);
-  execve(arguments.front().c_str(), MakeArgumentArray(arguments).data(),
-         MakeArgumentArray(environment).data());
-  ThrowSystemError(errno, "run " + arguments.front());
+void RunIsolatedEtcdMember(const StateDirectory& state_directory, int member) {
+  const std::string client_url = MakeSocketUrl(state_directory, member);
+  std::vector<std::string> arguments = MakeCommonArguments(state_directory, member);
+  arguments.insert(arguments.end(),
+                   {"--force-new-cluster", "--listen-client-urls=" + client_url,
+                    "--advertise-client-urls=" + client_url, "--listen-peer-urls=unix://peer:0"});
+  ExecuteEtcd(state_directory, member, arguments);
 }
 
 }  // namespace hulmesh

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "deployment/deployment.h"
 #include "io/state_directory.h"
 
 namespace hulmesh {
@@ -11,12 +12,22 @@ namespace hulmesh {
 
 // Creates the directory of a member of a new cluster.
 void PrepareEtcdMember(const StateDirectory& state_directory, int member);
+[[nodiscard]] std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory,
+                                                    int member);
 [[nodiscard]] bool HasEtcdData(const StateDirectory& state_directory, int member);
 // Deletes the data of a member that is not running.
 void WipeEtcdMember(const StateDirectory& state_directory, int member);
 
+// Returns whether the member's latest process was started by a service manager, and not by `up`.
+[[nodiscard]] bool IsEtcdMemberSupervised(const StateDirectory& state_directory, int member);
+// Returns whether that process has loaded other credentials than this host has now.
+[[nodiscard]] bool HasOutdatedCredentials(const StateDirectory& state_directory, int member);
+
 // Turns the calling process into the member. A member that has lost its data has forgotten its
 // votes, so it first has the other two remove it and add it under a new identity.
 [[noreturn]] void RunEtcdMember(const StateDirectory& state_directory, int member);
+// Turns the calling process into the member, and makes that the only one of its cluster. It listens
+// on nothing but its Unix socket.
+[[noreturn]] void RunIsolatedEtcdMember(const StateDirectory& state_directory, int member);
 
 }  // namespace hulmesh

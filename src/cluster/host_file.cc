@@ -1,5 +1,7 @@
 #include "cluster/host_file.h"
 
+#include <arpa/inet.h>
+
 #include <map>
 #include <numeric>
 #include <span>
@@ -37,7 +39,9 @@ HostEntry ParseHost(std::string name, std::istream& words) {
       address = word;
     }
   }
-  host.ip = ResolveHost(address.empty() ? host.name : address);
+  if (address.empty()) address = host.name;
+  host.ip = ResolveHost(address);
+  if (inet_aton(address.c_str(), nullptr) == 0) host.dns_name = address;
   Require(host.ip != "0.0.0.0", "other hosts cannot reach the address 0.0.0.0");
   return host;
 }
@@ -233,7 +237,10 @@ Deployment MakeDeployment(const std::vector<HostEntry>& hosts, const ClusterConf
   Deployment deployment{.host_ips = ListHostIps(hosts),
                         .local_host_index = static_cast<int>(local_host - hosts.begin()),
                         .base_port = base_port};
-  for (const HostEntry& host : hosts) deployment.host_names.push_back(host.name);
+  for (int index = 0; index < std::ssize(hosts); ++index) {
+    deployment.host_names.push_back(hosts[index].name);
+    deployment.SetAddress(index, hosts[index].ip, hosts[index].dns_name);
+  }
   for (int member = 0; member < kEtcdMemberCount; ++member) {
     deployment.etcd_host_indexes[member] = etcd_hosts[member % etcd_hosts.size()];
   }

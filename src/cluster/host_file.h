@@ -28,6 +28,7 @@ struct HostEntry {
   std::array<Range, 4> ranges;  // x, y, z and machine index.
   bool runs_etcd = false;
   std::string rack;
+  std::string dns_name;  // Empty for a literal address.
 };
 
 // All functions throw InvalidArgument, naming the line or the machine.

@@ -206,16 +206,17 @@ std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path) {
                      .cpu_seconds = current->cpu_ticks / static_cast<double>(sysconf(_SC_CLK_TCK))};
 }
 
-void ClaimPidFile(const std::filesystem::path& pid_path) {
+bool ClaimPidFile(const std::filesystem::path& pid_path) {
   if (const std::optional<ProcessInfo> process = FindProcess(pid_path)) {
     Require<Error>(process->pid == getpid(), "{} is in use by process {}",
                    pid_path.parent_path().native(), process->pid);
-    return;
+    return false;
   }
   const FileDescriptor file = CreatePidFile(pid_path);
   if (!PidFileTemplate(pid_path).WriteTo(file.Get())) {
     ThrowSystemError(errno, "write " + pid_path.string());
   }
+  return true;
 }
 
 pid_t SpawnProcess(const SpawnRequest& request) {

@@ -25,7 +25,8 @@ struct ProcessInfo {
 [[nodiscard]] std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path);
 
 // Makes `pid_path` name the calling process. Throws Error if it names another live process.
-void ClaimPidFile(const std::filesystem::path& pid_path);
+// Returns false if it already did, because SpawnProcess or ForkProcesses has started this process.
+bool ClaimPidFile(const std::filesystem::path& pid_path);
 
 struct SpawnRequest {
   std::vector<std::string> arguments;  // The first is the path of the program.

@@ -22,6 +22,8 @@ class HistoryReader : private LogConsumer {
   // Reads the log up to its head. `config` must outlive the reader.
   HistoryReader(const ClusterConfig& config, const LogLimits& limits, RequestRunner run_request);
 
+  [[nodiscard]] const LogReplica& GetReplica() const { return replica_; }
+  [[nodiscard]] const LogHead& GetHead() const { return head_; }
   // Both return the oldest record first.
   [[nodiscard]] std::vector<StepHistoryRecord> ListSteps(const HistoryFilter& filter) const;
   [[nodiscard]] std::vector<ClusterEvent> ListEvents(const HistoryFilter& filter) const;

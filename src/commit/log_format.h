@@ -57,8 +57,8 @@ enum class EventKind : std::uint8_t {
   kPlacement,
   kLink,
   kWorker,
-
-  kUpgrade
+  kUpgrade,
+  kRecovery,
 };
 
 struct ClusterEvent {

@@ -20,6 +20,11 @@ std::vector<CallRange> MakeIndex(const std::vector<Outcome>& outcomes) {
   return index;
 }
 
+void AppendChunk(std::uint64_t chunk, const std::vector<Outcome>& outcomes, StoreRequest& request) {
+  request.puts.push_back({MakeKey(KeySpace::kArchive, chunk), Encode(outcomes)});
+  request.puts.push_back({MakeKey(KeySpace::kIndex, chunk), Encode(MakeIndex(outcomes))});
+}
+
 // Deletes the chunks before `end_chunk` that no pin overlaps.
 void AppendChunkDeletions(const RetentionTable& retention, std::uint64_t chunk_length,
                           std::uint64_t end_chunk, StoreRequest& request) {
@@ -63,9 +68,19 @@ void AppendArchiveWrites(const LogLimits& limits, const LogReplica& replica, con
       HULMESH_CHECK(outcome != nullptr, "step={} is neither archived nor in memory", step);
       outcomes.push_back(*outcome);
     }
-    request.puts.push_back({MakeKey(KeySpace::kArchive, chunk), Encode(outcomes)});
-    request.puts.push_back({MakeKey(KeySpace::kIndex, chunk), Encode(MakeIndex(outcomes))});
+    AppendChunk(chunk, outcomes, request);
   }
+}
+
+void AppendIncompleteChunk(const LogLimits& limits, const LogReplica& replica,
+                           StoreRequest& request) {
+  const std::uint64_t chunk =
+      replica.GetRegistry().decided_step_count / limits.archive_chunk_length;
+  std::vector<Outcome> outcomes;
+  for (const Outcome& outcome : replica.GetRecentOutcomes()) {
+    if (outcome.step / limits.archive_chunk_length == chunk) outcomes.push_back(outcome);
+  }
+  AppendChunk(chunk, outcomes, request);
 }
 
 bool IsRetentionDue(const LogLimits& limits, const Registry& registry) {

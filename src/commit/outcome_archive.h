@@ -13,6 +13,10 @@ namespace hulmesh {
 void AppendArchiveWrites(const LogLimits& limits, const LogReplica& replica, const LogBatch& batch,
                          StoreRequest& request);
 
+// Adds the outcomes of `replica` that are in no chunk yet, for a log that skips the chunk's rest.
+void AppendIncompleteChunk(const LogLimits& limits, const LogReplica& replica,
+                           StoreRequest& request);
+
 // True if enough steps have followed the latest RetentionAdvanced entry for another one.
 [[nodiscard]] bool IsRetentionDue(const LogLimits& limits, const Registry& registry);
 // Requires that all members have made the position of the latest marker durable.

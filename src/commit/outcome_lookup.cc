@@ -18,9 +18,10 @@ void OutcomeLookup::FindOutcome(const CallId& call, Handler handler) {
     return outcome.call.job == call.job && outcome.call.index <= call.index;
   });
   if (found != recent.rend()) return handler(found->call == call ? &*found : nullptr);
-  if (recent.empty() || recent.front().step == registry.format1_step_count) return handler(nullptr);
+  const StepId first_recent_step = registry.decided_step_count - recent.size();
+  if (first_recent_step == registry.format1_step_count) return handler(nullptr);
   SelectIndexPage(lookups_.emplace_back(Lookup{std::move(handler), call}),
-                  (recent.front().step - 1) / limits_.archive_chunk_length + 1, kFirstPageLength);
+                  (first_recent_step - 1) / limits_.archive_chunk_length + 1, kFirstPageLength);
   StartNextRequest();
 }
 

@@ -1,6 +1,10 @@
 #include "deployment/deployment.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
@@ -12,12 +16,31 @@ namespace hulmesh {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Deployment, host_ips, local_host_index,
                                                 etcd_host_indexes, base_port, host_names, link_ips,
-                                                client_group)
+                                                client_group, dns_names, host_generations,
+                                                etcd_generation, has_unpublished_address,
+                                                successor_ip)
 
-std::vector<int> Deployment::GetLocalEtcdMembers() const {
+std::string Deployment::GetDnsName(int host_index) const {
+  const auto found = dns_names.find(host_index);
+  return found == dns_names.end() ? "" : found->second;
+}
+
+void Deployment::SetAddress(int host_index, const std::string& ip, const std::string& dns_name) {
+  host_ips.at(host_index) = ip;
+  dns_names.erase(host_index);
+  if (!dns_name.empty()) dns_names.emplace(host_index, dns_name);
+}
+
+std::vector<std::string> Deployment::ListEtcdIps() const {
+  std::vector<std::string> ips;
+  for (const int host_index : etcd_host_indexes) ips.push_back(host_ips.at(host_index));
+  return ips;
+}
+
+std::vector<int> Deployment::GetEtcdMembers(int host_index) const {
   std::vector<int> members;
   for (int member = 0; member < kEtcdMemberCount; ++member) {
-    if (IsLocalEtcdMember(member)) members.push_back(member);
+    if (etcd_host_indexes[member] == host_index) members.push_back(member);
   }
   return members;
 }
@@ -90,7 +113,55 @@ Deployment LoadDeployment(const StateDirectory& state_directory) {
 }
 
 void SaveDeployment(const StateDirectory& state_directory, const Deployment& deployment) {
-  WritePrivateFile(state_directory.GetDeploymentPath(), nlohmann::json(deployment).dump(2) + "\n");
+  const std::filesystem::path path = state_directory.GetDeploymentPath();
+  const std::string staged_path = path.string() + ".staged";
+  WritePrivateFile(staged_path, nlohmann::json(deployment).dump(2) + "\n");
+  if (struct stat status{}; stat(path.c_str(), &status) == 0) {
+    CheckSystemCall(chown(staged_path.c_str(), status.st_uid, status.st_gid), "set the owner of {}",
+                    staged_path);
+    CheckSystemCall(chmod(staged_path.c_str(), status.st_mode), "set the mode of {}", staged_path);
+  }
+  CheckSystemCall(rename(staged_path.c_str(), path.c_str()), "replace {}", path.native());
+  SyncDirectory(state_directory.GetRoot());
+}
+
+Deployment UpdateDeployment(const StateDirectory& state_directory,
+                            const std::function<void(Deployment&)>& update) {
+  const std::filesystem::path path = GetDeploymentLockPath(state_directory);
+  const FileDescriptor lock(CheckSystemCall(
+      open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600), "open {}", path.native()));
+  CheckSystemCall(flock(lock.Get(), LOCK_EX), "lock {}", path.native());
+  const Deployment previous = LoadDeployment(state_directory);
+  Deployment deployment = previous;
+  update(deployment);
+  if (deployment != previous) SaveDeployment(state_directory, deployment);
+  return deployment;
+}
+
+std::filesystem::path GetDeploymentLockPath(const StateDirectory& state_directory) {
+  return state_directory.GetRoot() / "deployment.lock";
+}
+
+void ResolveHostAddress(Deployment& deployment, int host_index) {
+  const std::string dns_name = deployment.GetDnsName(host_index);
+  if (dns_name.empty()) return;
+  std::string& ip = deployment.host_ips.at(host_index);
+  const std::string previous_ip = ip;
+  try {
+    ip = ResolveHost(dns_name);
+  } catch (const InvalidArgument&) {
+    // The name of a dead host may be gone, and the name server may be down.
+  }
+  deployment.has_unpublished_address |=
+      host_index == deployment.local_host_index && ip != previous_ip;
+}
+
+void RequireUnreplacedHost(const Deployment& deployment) {
+  Require<Error>(deployment.successor_ip.empty(),
+                 "host {} at {} has been replaced by a spare at {}; delete this state directory "
+                 "with `hulmesh down --remove`",
+                 deployment.GetHostName(deployment.local_host_index), deployment.GetLocalIp(),
+                 deployment.successor_ip);
 }
 
 }  // namespace hulmesh

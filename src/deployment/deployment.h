@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,17 +34,33 @@ struct Deployment {
   std::vector<std::string> host_names;  // Empty without a host file, and in version 0.1.0.
   // With a wiring file: per LinkId, the address of its sender's interface. Otherwise empty.
   std::vector<std::string> link_ips;
-  std::string client_group;  // Of this host. Empty if only the owner is admitted.
+  std::string client_group;              // Of this host. Empty if only the owner is admitted.
+  std::map<int, std::string> dns_names;  // By host index, unless the host has a literal address.
+
+  // Addresses and members change through records in etcd; see etcd/deployment_records.h. These are
+  // the generations of the records that have been applied.
+  std::map<int, std::uint64_t> host_generations;
+  std::uint64_t etcd_generation = 0;
+  bool has_unpublished_address = false;  // This host is new, or its address has changed.
+  std::string successor_ip;              // Set once a spare has replaced this host.
 
   bool operator==(const Deployment&) const = default;
 
   [[nodiscard]] const std::string& GetHostName(int host_index) const {
     return (host_names.empty() ? host_ips : host_names).at(host_index);
   }
+  [[nodiscard]] const std::string& GetLocalIp() const { return host_ips.at(local_host_index); }
+  // Returns an empty string for a host with a literal address.
+  [[nodiscard]] std::string GetDnsName(int host_index) const;
+  void SetAddress(int host_index, const std::string& ip, const std::string& dns_name);
+  [[nodiscard]] std::vector<std::string> ListEtcdIps() const;
   [[nodiscard]] bool IsLocalEtcdMember(int member) const {
     return etcd_host_indexes.at(member) == local_host_index;
   }
-  [[nodiscard]] std::vector<int> GetLocalEtcdMembers() const;
+  [[nodiscard]] std::vector<int> GetEtcdMembers(int host_index) const;
+  [[nodiscard]] std::vector<int> GetLocalEtcdMembers() const {
+    return GetEtcdMembers(local_host_index);
+  }
   [[nodiscard]] std::vector<MachineId> GetLocalMachines(const ClusterConfig& config) const;
   [[nodiscard]] TcpAddress GetEtcdClientAddress(int member) const {
     return MakeAddress(etcd_host_indexes.at(member), 2 * member);
@@ -79,6 +97,17 @@ struct Deployment {
                                            const MachineSet& machines);
 
 [[nodiscard]] Deployment LoadDeployment(const StateDirectory& state_directory);
+// Keeps the group and the mode of an existing file.
 void SaveDeployment(const StateDirectory& state_directory, const Deployment& deployment);
+// Loads the deployment, calls `update` and saves the result, while other such calls on this host
+// wait. Returns the result.
+Deployment UpdateDeployment(const StateDirectory& state_directory,
+                            const std::function<void(Deployment&)>& update);
+[[nodiscard]] std::filesystem::path GetDeploymentLockPath(const StateDirectory& state_directory);
+
+// Resolves the DNS name of a host again, if it has one. If that fails, the host keeps its address.
+void ResolveHostAddress(Deployment& deployment, int host_index);
+// Throws Error if a spare has replaced this host.
+void RequireUnreplacedHost(const Deployment& deployment);
 
 }  // namespace hulmesh

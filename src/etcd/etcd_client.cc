@@ -55,6 +55,16 @@ Time EtcdClient::Member::GetDeadline() const {
   return progress_time + (connection->IsEstablished() ? kSilenceTimeout : kConnectionTimeout);
 }
 
+void EtcdClient::SetDeployment(Deployment deployment) {
+  for (int index = 0; index < kEtcdMemberCount; ++index) {
+    if (deployment.GetEtcdClientAddress(index) != deployment_.GetEtcdClientAddress(index)) {
+      CloseConnection(index, "the member has moved");
+    }
+  }
+  deployment_ = std::move(deployment);
+  UpdateTimer();
+}
+
 void EtcdClient::SendRequest(const StoreRequest& request) {
   StartTransaction({request.request_id, EncodeEtcdTransaction(request)});
   UpdateTimer();
@@ -199,7 +209,7 @@ void EtcdClient::CloseConnection(int index, std::string_view reason) {
 }
 
 void EtcdClient::ReportFailure(int index, std::string_view reason) {
-  space_reclaimer_.HandleEtcdError(reason);
+  space_reclaimer_.HandleEtcdError(reason, deployment_);
   if (ReadClock() < next_warning_time_) return;
   next_warning_time_ = ReadClock() + kWarningInterval;
   spdlog::warn("etcd at {}: {}", deployment_.GetEtcdClientAddress(index).ToString(), reason);

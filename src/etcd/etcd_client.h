@@ -24,6 +24,8 @@ class EtcdClient {
   EtcdClient(Deployment deployment, StateDirectory state_directory);
   ~EtcdClient();
 
+  // Takes the addresses after a member or its host has moved.
+  void SetDeployment(Deployment deployment);
   // Makes one attempt, which ends in exactly one response.
   void SendRequest(const StoreRequest& request);
   // Readable while TakeResponses has work to do.
@@ -67,7 +69,7 @@ class EtcdClient {
 
   Deployment deployment_;
   StateDirectory state_directory_;
-  EtcdSpaceReclaimer space_reclaimer_{deployment_, state_directory_.GetCredentialsDirectory()};
+  EtcdSpaceReclaimer space_reclaimer_{state_directory_.GetCredentialsDirectory()};
   FileDescriptor epoll_;
   FileDescriptor timer_;
   Time timer_time_ = kNever;

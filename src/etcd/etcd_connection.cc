@@ -10,7 +10,7 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::chrono::seconds kConnectionTimeout(1);
+constexpr std::chrono::milliseconds kConnectionTimeout(1000);
 
 std::string DescribeFailure(httplib::Error error) {
   switch (error) {
@@ -31,7 +31,7 @@ std::string DescribeFailure(httplib::Error error) {
 
 EtcdConnection::EtcdConnection(TcpAddress address,
                                const std::filesystem::path& credentials_directory,
-                               std::chrono::seconds response_timeout)
+                               std::chrono::milliseconds response_timeout)
     : address_(std::move(address)),
       client_(std::make_unique<httplib::SSLClient>(address_.ip, address_.port,
                                                    credentials_directory / kCertificateFileName,
@@ -39,10 +39,11 @@ EtcdConnection::EtcdConnection(TcpAddress address,
   Require<IoError>(client_->is_valid(), "cannot load the certificate and key in {}",
                    credentials_directory.native());
   client_->set_ca_cert_path(credentials_directory / kAuthorityFileName);
+  AddAcceptedAuthorities(credentials_directory, *client_->ssl_context());
   client_->enable_server_certificate_verification(true);
   client_->set_keep_alive(true);
   client_->set_tcp_nodelay(true);
-  client_->set_connection_timeout(kConnectionTimeout);
+  client_->set_connection_timeout(std::min(response_timeout, kConnectionTimeout));
   client_->set_read_timeout(response_timeout);
   client_->set_write_timeout(std::min(response_timeout, kTransferTimeout));
 }

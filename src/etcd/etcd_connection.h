@@ -19,10 +19,10 @@ namespace hulmesh {
 // connects on demand. The process must ignore SIGPIPE. Not thread-safe.
 class EtcdConnection {
  public:
-  static constexpr std::chrono::seconds kTransferTimeout{3};
+  static constexpr std::chrono::milliseconds kTransferTimeout{3000};
 
   EtcdConnection(TcpAddress address, const std::filesystem::path& credentials_directory,
-                 std::chrono::seconds response_timeout = kTransferTimeout);
+                 std::chrono::milliseconds response_timeout = kTransferTimeout);
   ~EtcdConnection();
 
   // After an exception, normally IoError, the effect of the request is unknown.

@@ -13,7 +13,6 @@ using protozero::pbf_tag_type;
 using protozero::pbf_wire_type;
 using protozero::pbf_writer;
 
-constexpr std::string_view kKeyPrefix = "hulmesh/";
 constexpr const char* kAbsentKey = "absent";  // Never written.
 
 // Field numbers and enum values from rpc.proto and kv.proto of etcd's API version 3.
@@ -41,7 +40,7 @@ enum HeaderField : std::uint8_t { kHeaderMemberId = 2, kHeaderRaftTerm = 4 };
 enum KeyValueField : std::uint8_t { kEntryKey = 1, kEntryValue = 5 };
 
 void WriteKey(pbf_writer& message, pbf_tag_type field, const std::string& key) {
-  message.add_bytes(field, std::string(kKeyPrefix) + key);
+  message.add_bytes(field, std::string(kEtcdKeyPrefix) + key);
 }
 
 void WriteValue(pbf_writer& message, pbf_tag_type field, const Bytes& value) {
@@ -144,10 +143,10 @@ EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message) {
     for (const auto entry : ReadStrings(ReadString(operation, kOperationRange), kRangeEntries)) {
       const std::string_view key = ReadString(entry, kEntryKey);
       const std::string_view value = ReadString(entry, kEntryValue);
-      Require<CorruptData>(key.starts_with(kKeyPrefix), "the response has a key without prefix={}",
-                           kKeyPrefix);
+      Require<CorruptData>(key.starts_with(kEtcdKeyPrefix),
+                           "the response has a key without prefix={}", kEtcdKeyPrefix);
       result.response.values.push_back(
-          {std::string(key.substr(kKeyPrefix.size())), Bytes(value.begin(), value.end())});
+          {std::string(key.substr(kEtcdKeyPrefix.size())), Bytes(value.begin(), value.end())});
     }
   }
   return result;

@@ -8,6 +8,7 @@
 // The messages of etcd's gRPC interface that the nodes use. The decoders throw CorruptData.
 namespace hulmesh {
 
+inline constexpr std::string_view kEtcdKeyPrefix = "hulmesh/";
 inline constexpr std::string_view kEtcdTransactionMethod = "/etcdserverpb.KV/Txn";
 // Its request is the empty message.
 inline constexpr std::string_view kEtcdStatusMethod = "/etcdserverpb.Maintenance/Status";

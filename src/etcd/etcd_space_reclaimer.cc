@@ -42,27 +42,22 @@ void ClearSpaceAlarms(EtcdConnection& connection) {
 
 }  // namespace
 
-EtcdSpaceReclaimer::EtcdSpaceReclaimer(Deployment deployment,
-                                       std::filesystem::path credentials_directory)
-    : deployment_(std::move(deployment)),
-      credentials_directory_(std::move(credentials_directory)) {}
-
-void EtcdSpaceReclaimer::HandleEtcdError(std::string_view message) {
+void EtcdSpaceReclaimer::HandleEtcdError(std::string_view message, const Deployment& deployment) {
   if (message.find(kAlarmMessage) == std::string_view::npos) return;
   if (recovery_.valid() && recovery_.wait_for(0s) != std::future_status::ready) return;
-  recovery_ = std::async(std::launch::async, [this] {
-    ReclaimSpace();
+  recovery_ = std::async(std::launch::async, [this, deployment] {
+    ReclaimSpace(deployment);
     std::this_thread::sleep_for(kRecoveryInterval);
   });
 }
 
 // A member that is down or still too large raises the alarm again, which starts another recovery.
-void EtcdSpaceReclaimer::ReclaimSpace() const {
+void EtcdSpaceReclaimer::ReclaimSpace(const Deployment& deployment) const {
   spdlog::warn("etcd has exceeded its space quota; compacting and defragmenting its members");
   std::unique_ptr<EtcdConnection> last_connection;
   for (int member = 0; member < kEtcdMemberCount; ++member) {
     try {
-      const TcpAddress address = deployment_.GetEtcdClientAddress(member);
+      const TcpAddress address = deployment.GetEtcdClientAddress(member);
       // A paused member must fail within the default timeout.
       EtcdConnection(address, credentials_directory_).Post("/v3/maintenance/status", "{}");
       auto connection =

@@ -13,16 +13,16 @@ namespace hulmesh {
 // members and clears the alarm.
 class EtcdSpaceReclaimer {
  public:
-  EtcdSpaceReclaimer(Deployment deployment, std::filesystem::path credentials_directory);
+  explicit EtcdSpaceReclaimer(std::filesystem::path credentials_directory)
+      : credentials_directory_(std::move(credentials_directory)) {}
 
   // If `message` is etcd's error for the alarm, starts a recovery on a background thread, unless
   // one is running. A recovery that fails is logged; the next error starts another.
-  void HandleEtcdError(std::string_view message);
+  void HandleEtcdError(std::string_view message, const Deployment& deployment);
 
  private:
-  void ReclaimSpace() const;
+  void ReclaimSpace(const Deployment& deployment) const;
 
-  const Deployment deployment_;
   const std::filesystem::path credentials_directory_;
   std::future<void> recovery_;  // Last, because its destructor waits for the thread.
 };

@@ -17,12 +17,12 @@ LibraryPointer<SSL_CTX, SSL_CTX_free> CreateContext(const std::filesystem::path&
   LibraryPointer<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_client_method()));
   Require<IoError>(
       context &&
-          SSL_CTX_load_verify_file(context.get(), (directory / kAuthorityFileName).c_str()) == 1 &&
           SSL_CTX_use_certificate_file(context.get(), (directory / kCertificateFileName).c_str(),
                                        SSL_FILETYPE_PEM) == 1 &&
           SSL_CTX_use_PrivateKey_file(context.get(), (directory / kKeyFileName).c_str(),
                                       SSL_FILETYPE_PEM) == 1,
       "cannot load the certificates and the key in {}", directory.native());
+  AddAcceptedAuthorities(directory, *context);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_mode(context.get(),

@@ -60,6 +60,14 @@ HeartbeatChannel::HeartbeatChannel(const PortAddresses& addresses, Handler handl
   thread_ = std::jthread([this](const std::stop_token& stop_token) { SendHeartbeats(stop_token); });
 }
 
+void HeartbeatChannel::SetRemoteAddresses(const PortAddresses& addresses) {
+  const std::lock_guard lock(remote_address_mutex_);
+  for (Port port = 0; port < kPortCount; ++port) {
+    std::optional<LinkAddresses>& link = links_[port].addresses;
+    if (link) link->remote = addresses[port].value_or(*link).remote;
+  }
+}
+
 void HeartbeatChannel::SetLinkState(Port port, std::uint32_t session, Time last_send_time) {
   links_[port].session.store(session, std::memory_order_relaxed);
   links_[port].last_send_time.store(last_send_time, std::memory_order_relaxed);
@@ -118,7 +126,10 @@ void HeartbeatChannel::SendHeartbeat(Port port, LinkHeartbeat heartbeat) const {
   const LinkState& link = links_[port];
   heartbeat.session = link.session;
   if (heartbeat.session == 0 || !link.addresses) return;
-  SendDatagram(sockets_[link.socket_index], link.addresses->remote, ViewAsBytes(heartbeat));
+  std::unique_lock lock(remote_address_mutex_);
+  const TcpAddress address = link.addresses->remote;
+  lock.unlock();
+  SendDatagram(sockets_[link.socket_index], address, ViewAsBytes(heartbeat));
 }
 
 Time HeartbeatChannel::GetDueTime(Port port) const {

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -39,6 +40,7 @@ class HeartbeatChannel {
   // Binds the UDP ports with the numbers of the node's TCP ports. Throws IoError.
   HeartbeatChannel(const PortAddresses& addresses, Handler handler);
 
+  void SetRemoteAddresses(const PortAddresses& addresses);
   // Publishes a link's session, or 0 to stop its heartbeats, and the time of its latest frame.
   // Postpones the thread's wake-up, so that it sleeps while all neighbors are local and get frames.
   void SetLinkState(Port port, std::uint32_t session, Time last_send_time);
@@ -81,6 +83,7 @@ class HeartbeatChannel {
   std::vector<FileDescriptor> sockets_;
   const FileDescriptor timer_;
   std::array<LinkState, kPortCount> links_{};
+  mutable std::mutex remote_address_mutex_;
   bool has_wake_up_ = false;
   std::atomic<Time> active_end_{};
   std::atomic<Time> wake_time_;

@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "base/hash.h"
 #include "io/unix_socket.h"
 
 namespace hulmesh {
@@ -25,6 +27,12 @@ constexpr std::size_t kMaxAttemptCount = 32;
 constexpr int kLocalSendBufferBytes = 256 << 10;
 // Holds a whole round, because the part of a frame that does not fit is copied twice.
 constexpr int kUnlimitedSendBufferBytes = 1 << 20;
+
+std::uint64_t ComputeConfigDigest(ClusterConfig config) {
+  // Each host tunes these with its own math library, and sources need not agree on them.
+  config.static_link_prices.clear();
+  return HashBytes(Encode(ConvertConfigToJson(config).dump()));
+}
 
 // The name is as unique, and as widely reachable, as a loopback address.
 std::string MakeLocalSocketName(const TcpAddress& address) {
@@ -56,15 +64,26 @@ Time LinkConnector::Attempt::GetDeadline() const {
 }
 
 LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& deployment,
-                             const ClusterIdentity& identity, MachineId machine)
+                             KeyLoader load_keys, MachineId machine)
     : config_(config),
-      addresses_(deployment.GetPortAddresses(config, machine)),
       is_wired_(!deployment.link_ips.empty()),
-      identity_(identity),
+      load_keys_(std::move(load_keys)),
+      config_digest_(ComputeConfigDigest(config)),
       machine_(machine),
       tcp_listeners_(ListenOnAll(deployment.ListListenAddresses(config, machine))),
       local_listener_(
           ListenOnAbstractSocket(MakeLocalSocketName(deployment.GetNodeAddress(config, machine)))) {
+  SetAddresses(deployment.GetPortAddresses(config, machine));
+}
+
+// With the addresses in the digest, a replaced host that still runs cannot take the spare's links.
+void LinkConnector::SetAddresses(const PortAddresses& addresses) {
+  addresses_ = addresses;
+  for (Port port = 0; port < kPortCount; ++port) {
+    const LinkAddresses link = addresses[port].value_or(LinkAddresses{});
+    const auto [low_ip, high_ip] = std::minmax(link.local.ip, link.remote.ip);
+    link_digests_[port] = HashBytes(Encode(config_digest_, low_ip, high_ip));
+  }
 }
 
 void LinkConnector::AddTo(PollSet& poll_set) const {
@@ -88,7 +107,7 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
     if (!NeedsDial(port, demands) || now < dialers_[port].retry_time) continue;
     try {
       Dial(port, now);
-    } catch (const IoError& error) {
+    } catch (const Error& error) {
       LogFailure(error, now);
       ScheduleRedial(port, /*has_succeeded=*/false, now);
     }
@@ -110,7 +129,7 @@ std::vector<AuthenticatedConnection> LinkConnector::HandleEvents(const PollSet& 
   try {
     for (Listener& listener : tcp_listeners_) AcceptConnections(listener, poll_set, now);
     AcceptConnections(local_listener_, poll_set, now);
-  } catch (const IoError& error) {
+  } catch (const Error& error) {
     LogFailure(error, now);
   }
   return connections;
@@ -123,9 +142,10 @@ bool LinkConnector::NeedsDial(Port port, const Demands& demands) const {
 
 void LinkConnector::StartAttempt(FileDescriptor descriptor, std::optional<Port> dialed_port,
                                  Time now) {
-  attempts_.push_back({BufferedSocket(std::move(descriptor)),
-                       LinkHandshake(identity_, config_.topology, machine_, dialed_port),
-                       dialed_port, now});
+  auto identity = std::make_unique<ClusterIdentity>(ClusterIdentity{load_keys_(), link_digests_});
+  const LinkHandshake handshake(*identity, config_.topology, machine_, dialed_port);
+  attempts_.push_back(
+      {BufferedSocket(std::move(descriptor)), std::move(identity), handshake, dialed_port, now});
   attempts_.back().socket.Queue(attempts_.back().handshake.TakeOutput());
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <list>
+#include <memory>
 #include <vector>
 
 #include "deployment/deployment.h"
@@ -27,10 +29,15 @@ enum class LinkDemand : std::uint8_t {
 class LinkConnector {
  public:
   using Demands = std::array<LinkDemand, kPortCount>;
+  // Called for each handshake, so that a rotation of the credentials needs no restart.
+  using KeyLoader = std::function<std::vector<LinkKey>()>;
 
   // `config` must outlive the object. Throws IoError if the machine's port is in use.
-  LinkConnector(const ClusterConfig& config, const Deployment& deployment,
-                const ClusterIdentity& identity, MachineId machine);
+  LinkConnector(const ClusterConfig& config, const Deployment& deployment, KeyLoader load_keys,
+                MachineId machine);
+
+  // Takes the addresses after a neighbor's host has been replaced.
+  void SetAddresses(const PortAddresses& addresses);
 
   void AddTo(PollSet& poll_set) const;
   [[nodiscard]] Time GetNextDeadline(const Demands& demands) const;
@@ -41,6 +48,7 @@ class LinkConnector {
  private:
   struct Attempt {
     BufferedSocket socket;
+    std::unique_ptr<const ClusterIdentity> identity;
     LinkHandshake handshake;
     std::optional<Port> dialed_port;
     Time start_time;
@@ -64,9 +72,11 @@ class LinkConnector {
   void ScheduleRedial(Port port, bool has_succeeded, Time attempt_time);
 
   const ClusterConfig& config_;
-  const PortAddresses addresses_;
+  PortAddresses addresses_;
   const bool is_wired_;
-  ClusterIdentity identity_;
+  const KeyLoader load_keys_;
+  const std::uint64_t config_digest_;
+  std::array<std::uint64_t, kPortCount> link_digests_{};
   MachineId machine_;
   std::vector<Listener> tcp_listeners_;
   Listener local_listener_;

@@ -14,6 +14,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+std::vector<LinkKey> MakeKeys() { return {LinkKey{}}; }
+
 // Two machines on two hosts.
 class LinkConnectorTest : public testing::Test {
  protected:
@@ -54,8 +56,8 @@ class LinkConnectorTest : public testing::Test {
   const std::uint64_t bits_ = DrawRandomBits();
   const ClusterConfig config_{.topology = MakeTorus({2, 1, 1}), .host_indexes = {0, 1}};
   const std::array<Deployment, 2> deployments_{MakeDeployment(0), MakeDeployment(1)};
-  LinkConnector first_{config_, deployments_[0], {}, 0};
-  LinkConnector second_{config_, deployments_[1], {}, 1};
+  LinkConnector first_{config_, deployments_[0], MakeKeys, 0};
+  LinkConnector second_{config_, deployments_[1], MakeKeys, 1};
   LinkConnector::Demands demands_{};
   PollSet poll_set_;
   rlimit original_limit_{};

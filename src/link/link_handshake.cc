@@ -13,9 +13,9 @@ struct Greeting {
   std::uint32_t protocol_version = 0;
   LinkId link = 0;  // The sender's direction.
   std::uint64_t cluster_id = 0;
-  std::uint64_t config_digest = 0;
+  std::uint64_t link_digest = 0;
   std::array<std::uint64_t, 2> nonce{};
-  HULMESH_FIELDS(magic, protocol_version, link, cluster_id, config_digest, nonce)
+  HULMESH_FIELDS(magic, protocol_version, link, cluster_id, link_digest, nonce)
 };
 constexpr std::size_t kGreetingBytes = 48;
 static_assert(sizeof(Greeting) == kGreetingBytes);
@@ -49,23 +49,23 @@ std::uint32_t LinkHandshake::GetSession() const {
   return LoadUnaligned<std::uint32_t>(ComputeDigest(Purpose::kSession).data()) | 1U;
 }
 
-LinkHandshake::Digest LinkHandshake::ComputeDigest(Purpose purpose) const {
-  const Bytes message = purpose == Purpose::kClusterId ? Encode(purpose, identity_->authority)
+LinkHandshake::Digest LinkHandshake::ComputeDigest(Purpose purpose, const LinkKey& key) const {
+  const Bytes message = purpose == Purpose::kClusterId ? Encode(purpose, key.authority)
                                                        : Encode(purpose, transcript_);
   Digest digest{};
-  crypto_auth(digest.data(), message.data(), message.size(), identity_->secret.data());
+  crypto_auth(digest.data(), message.data(), message.size(), key.secret.data());
   return digest;
 }
 
-std::uint64_t LinkHandshake::ComputeClusterId() const {
-  return LoadUnaligned<std::uint64_t>(ComputeDigest(Purpose::kClusterId).data());
+std::uint64_t LinkHandshake::ComputeClusterId(const LinkKey& key) const {
+  return LoadUnaligned<std::uint64_t>(ComputeDigest(Purpose::kClusterId, key).data());
 }
 
 void LinkHandshake::SendGreeting() {
   const Greeting greeting{.protocol_version = identity_->protocol_version,
                           .link = MakeLinkId(machine_, port_.value_or(0)),
-                          .cluster_id = ComputeClusterId(),
-                          .config_digest = identity_->config_digest,
+                          .cluster_id = ComputeClusterId(identity_->keys[key_index_]),
+                          .link_digest = identity_->link_digests[port_.value_or(0)],
                           .nonce = {DrawRandomBits(), DrawRandomBits()}};
   Writer(transcript_).Write(greeting);
   Writer(output_).Write(greeting);
@@ -84,20 +84,27 @@ void LinkHandshake::HandleGreeting(ByteView bytes) {
   const Endpoint target = is_known_link ? topology_->GetEndpoint(greeting.link) : Endpoint{};
   if (!is_dialer_) {
     if (target.machine == machine_ && IsDialedLink(*topology_, greeting.link)) port_ = target.port;
+    for (std::size_t index = 0; index < identity_->keys.size(); ++index) {
+      if (ComputeClusterId(identity_->keys[index]) == greeting.cluster_id) key_index_ = index;
+    }
     SendGreeting();
   }
   Require<Error>(greeting.protocol_version == identity_->protocol_version,
                  "the peer has protocol version {}, and this node has version {}",
                  greeting.protocol_version, identity_->protocol_version);
-  Require<Error>(greeting.cluster_id == ComputeClusterId(),
+  const LinkKey& key = identity_->keys[key_index_];
+  Require<Error>(greeting.cluster_id == ComputeClusterId(key),
                  "the peer belongs to cluster {:016x}, and this node to cluster {:016x}: their "
                  "credentials differ",
-                 greeting.cluster_id, ComputeClusterId());
-  Require<Error>(greeting.config_digest == identity_->config_digest,
-                 "the peer was started with other cluster flags or another host file");
+                 greeting.cluster_id, ComputeClusterId(key));
   Require<Error>(target.machine == machine_ && target.port == port_,
-                 "the peer is port {} of machine {}, which is not wired to this end",
+                 "the peer is port {} of machine {}, which is not wired to this end in this node's "
+                 "topology",
                  greeting.link % kPortCount, greeting.link / kPortCount);
+  Require<Error>(greeting.link_digest == identity_->link_digests[target.port],
+                 "machine {} was started with other cluster flags or another host file, or one of "
+                 "the two hosts has a new address that the other does not know yet",
+                 greeting.link / kPortCount);
   if (!is_dialer_) SendProof();
   stage_ = Stage::kProof;
 }

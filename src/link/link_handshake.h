@@ -12,11 +12,10 @@ namespace hulmesh {
 
 // What both ends of a link must have in common.
 struct ClusterIdentity {
-  ClusterSecret secret{};
-  std::uint64_t config_digest = 0;
+  std::vector<LinkKey> keys{1};  // A dialer uses the first, and an acceptor the dialer's.
+  // Per port: a digest of the cluster's settings and of the link's two addresses.
+  std::array<std::uint64_t, kPortCount> link_digests{};
   std::uint32_t protocol_version = kLinkProtocolVersion;
-  // A machine with another authority could not reach etcd when it becomes the root.
-  AuthorityFingerprint authority{};
 };
 
 // Mutual challenge-response authentication of a new connection, without I/O:
@@ -48,8 +47,11 @@ class LinkHandshake {
   enum class Purpose : std::uint8_t { kDialerProof, kAcceptorProof, kClusterId, kSession };
   using Digest = std::array<std::uint8_t, 32>;
 
-  [[nodiscard]] Digest ComputeDigest(Purpose purpose) const;
-  [[nodiscard]] std::uint64_t ComputeClusterId() const;
+  [[nodiscard]] Digest ComputeDigest(Purpose purpose) const {
+    return ComputeDigest(purpose, identity_->keys[key_index_]);
+  }
+  [[nodiscard]] Digest ComputeDigest(Purpose purpose, const LinkKey& key) const;
+  [[nodiscard]] std::uint64_t ComputeClusterId(const LinkKey& key) const;
   void SendGreeting();
   void SendProof();
   void HandleGreeting(ByteView bytes);
@@ -60,6 +62,7 @@ class LinkHandshake {
   MachineId machine_;
   std::optional<Port> port_;
   bool is_dialer_;
+  std::size_t key_index_ = 0;
   Stage stage_ = Stage::kGreeting;
   Bytes transcript_;  // The dialer's greeting, then the acceptor's.
   Bytes output_;

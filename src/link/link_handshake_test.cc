@@ -21,7 +21,7 @@ class LinkHandshakeTest : public testing::Test {
   }
 
   Topology topology_ = MakeTorus({3, 3, 3});
-  ClusterIdentity dialer_identity_{.secret = {1, 2, 3}};
+  ClusterIdentity dialer_identity_{.keys = {{.secret = {1, 2, 3}}}};
   ClusterIdentity acceptor_identity_ = dialer_identity_;
   LinkHandshake dialer_{dialer_identity_, topology_, 0, Port{0}};
   LinkHandshake acceptor_{acceptor_identity_, topology_, 1, std::nullopt};
@@ -43,8 +43,17 @@ TEST_F(LinkHandshakeTest, AgreesOnSessionAndLeavesFollowingFrames) {
 }
 
 TEST_F(LinkHandshakeTest, RejectsOtherCluster) {
-  acceptor_identity_.secret[0] = 9;
+  acceptor_identity_.keys[0].secret[0] = 9;
   ExpectRejectionAtBothEnds("credentials differ");
+}
+
+TEST_F(LinkHandshakeTest, AcceptsAlternateKeyDuringRotation) {
+  acceptor_identity_.keys.insert(acceptor_identity_.keys.begin(), {.secret = {9}});
+  Deliver(dialer_, acceptor_);
+  Deliver(acceptor_, dialer_);
+  Deliver(dialer_, acceptor_);
+  ASSERT_TRUE(acceptor_.IsComplete());
+  EXPECT_EQ(acceptor_.GetSession(), dialer_.GetSession());
 }
 
 TEST_F(LinkHandshakeTest, RejectsOtherProtocolVersion) {
@@ -53,7 +62,7 @@ TEST_F(LinkHandshakeTest, RejectsOtherProtocolVersion) {
 }
 
 TEST_F(LinkHandshakeTest, RejectsOtherSettings) {
-  ++acceptor_identity_.config_digest;
+  ++acceptor_identity_.link_digests[1];
   ExpectRejectionAtBothEnds("other cluster flags");
 }
 

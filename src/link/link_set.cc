@@ -1,9 +1,7 @@
 #include "link/link_set.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
-#include "base/hash.h"
 #include "io/clock.h"
 #include "link/link_fault.h"
 
@@ -20,14 +18,6 @@ constexpr Duration kActiveTime = 10s;
 // By which PollSet::WaitUntil rounds a timeout up.
 constexpr Duration kTimerSlack = 1ms;
 
-ClusterIdentity LoadIdentity(const StateDirectory& state_directory, ClusterConfig config) {
-  // Each host tunes these with its own math library, and sources need not agree on them.
-  config.static_link_prices.clear();
-  return {.secret = LoadClusterSecret(state_directory.GetCredentialsDirectory()),
-          .config_digest = HashBytes(Encode(ConvertConfigToJson(config).dump())),
-          .authority = LoadAuthorityFingerprint(state_directory.GetCredentialsDirectory())};
-}
-
 int CountLinks(const PortAddresses& addresses) {
   return static_cast<int>(
       std::ranges::count_if(addresses, [](const auto& link) { return link.has_value(); }));
@@ -42,7 +32,9 @@ LinkSet::LinkSet(const StateDirectory& state_directory, const ClusterConfig& con
       machine_(machine),
       node_(node),
       addresses_(deployment.GetPortAddresses(config, machine)),
-      connector_(config, deployment, LoadIdentity(state_directory, config), machine),
+      connector_(config, deployment,
+                 std::bind_front(LoadAcceptedLinkKeys, state_directory.GetCredentialsDirectory()),
+                 machine),
       cables_(config, deployment, machine),
       heartbeats_(addresses_, std::bind_front(&LinkSet::HandleHeartbeat, this)),
       stalls_(config.link_bytes_per_second, CountLinks(addresses_), ReadClock(),
@@ -51,6 +43,12 @@ LinkSet::LinkSet(const StateDirectory& state_directory, const ClusterConfig& con
     links_.emplace_back(port, config, addresses_[port].value_or(LinkAddresses{}).uses_tcp,
                         ReadClock());
   }
+}
+
+void LinkSet::SetDeployment(const Deployment& deployment) {
+  const PortAddresses addresses = deployment.GetPortAddresses(config_, machine_);
+  connector_.SetAddresses(addresses);
+  heartbeats_.SetRemoteAddresses(addresses);
 }
 
 void LinkSet::LoadFaults() {

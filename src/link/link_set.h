@@ -19,6 +19,8 @@ class LinkSet {
   LinkSet(const StateDirectory& state_directory, const ClusterConfig& config,
           const Deployment& deployment, MachineId machine, Node& node);
 
+  // Takes the addresses after a host has been replaced. Established connections stay.
+  void SetDeployment(const Deployment& deployment);
   // Applies the saved faults of the emulated wires, if the cluster allows faults.
   void LoadFaults();
   // These three are as in Link.

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "deployment/credentials.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "monitor/page.h"
@@ -130,7 +131,7 @@ int BindToLoopback(httplib::Server& server, int port) {
 }  // namespace
 
 std::filesystem::path GetDashboardTokenPath(const StateDirectory& state_directory) {
-  return state_directory.GetCredentialsDirectory() / "dashboard.token";
+  return state_directory.GetCredentialsDirectory() / kDashboardTokenFileName;
 }
 
 void ServeDashboard(

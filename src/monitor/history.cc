@@ -4,48 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
-#include "commit/store_call.h"
-#include "etcd/etcd_client.h"
-#include "hulmesh/types.h"
-#include "io/clock.h"
-#include "io/poll_set.h"
+#include "etcd/blocking_store.h"
 
 namespace hulmesh {
 namespace {
 
 using nlohmann::json;
-
-// Runs etcd transactions one at a time, and waits for each.
-class BlockingStore {
- public:
-  BlockingStore(const StateDirectory& state_directory, Duration timeout)
-      : client_(LoadDeployment(state_directory), state_directory),
-        call_([this](const StoreRequest& request) { client_.SendRequest(request); }, 1),
-        timeout_(timeout) {}
-
-  StoreResponse RunRequest(const StoreRequest& request) {
-    call_.Start(request, ReadClock());
-    const Time deadline = ReadClock() + timeout_;
-    PollSet poll_set;
-    poll_set.Add(client_.GetEventDescriptor());
-    while (ReadClock() < deadline) {
-      poll_set.WaitUntil(std::min(deadline, call_.GetNextDeadline()));
-      for (StoreResponse& response : client_.TakeResponses()) {
-        if (call_.AcceptResponse(response)) return std::move(response);
-      }
-      call_.Poll(ReadClock());
-    }
-    throw Unavailable(
-        fmt::format("etcd, which holds the history, has not answered within {} s; it runs while "
-                    "the cluster is up",
-                    ConvertToSeconds(timeout_)));
-  }
-
- private:
-  EtcdClient client_;
-  StoreCall call_;
-  Duration timeout_;
-};
 
 template <typename Record>
 std::vector<Record> ReadRecords(const std::filesystem::path& path, const HistoryFilter& filter,
@@ -54,7 +18,7 @@ std::vector<Record> ReadRecords(const std::filesystem::path& path, const History
                                     const) {
   const StateDirectory state_directory(path);
   const ClusterConfig config = LoadClusterConfig(state_directory);
-  BlockingStore store(state_directory, timeout);
+  BlockingStore store(LoadDeployment(state_directory), state_directory, timeout);
   const HistoryReader reader(config, {}, std::bind_front(&BlockingStore::RunRequest, &store));
   return (reader.*list)(filter);
 }
@@ -115,7 +79,8 @@ json ConvertStepToJson(const StepHistoryRecord& record) {
 }
 
 const char* FormatEventKind(EventKind kind) {
-  constexpr std::array kNames{"epoch", "failed_step", "placement", "link", "worker", "upgrade"};
+  constexpr std::array kNames{"epoch",  "failed_step", "placement", "link",
+                              "worker", "upgrade",     "recovery"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -81,7 +81,8 @@ Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
   const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
   snapshot.has_credentials = access(credentials.c_str(), X_OK) == 0 || errno != EACCES;
   try {
-    if (snapshot.has_credentials) ValidateCredentials(credentials, snapshot.deployment.host_ips);
+    if (snapshot.has_credentials)
+      ValidateCredentials(credentials, snapshot.deployment.ListEtcdIps());
   } catch (const Error& error) {
     snapshot.credentials_error = error.what();
   }

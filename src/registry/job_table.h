@@ -22,6 +22,11 @@ class JobTable {
 
   void ApplyEntry(const JobCreated& entry, const MachineSet& members);
   void ApplyEntry(const JobEnded& entry);
+  // For a recovery of the log. Any job below `next_job_id` then counts as ended.
+  void EndAllJobs(JobId next_job_id) {
+    jobs_.clear();
+    next_job_id_ = next_job_id;
+  }
   void EvictRanks(const MachineSet& members);
   // Requires that the job exists.
   [[nodiscard]] Job& GetJob(JobId id);

@@ -50,6 +50,11 @@ class ResultRetention {
 
   void ApplyEntry(const ResultRetentionUpdated& entry);
   void AddOutcome(const Outcome& outcome, const JobTable& jobs);
+  // For a recovery of the log. The cluster's recent results stay until enough steps have followed.
+  void ForgetRecentSteps() {
+    cluster_window_ = {};
+    job_windows_.clear();
+  }
   // Called after each entry that can take a job's last live client.
   void RemoveInactiveJobs(const JobTable& jobs);
   void AdvanceServingTime(std::uint64_t serving_milliseconds, std::uint64_t decided_step_count);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "etcd/deployment_watcher.h"
 #include "etcd/etcd_client.h"
 #include "io/clock.h"
 #include "io/memory_usage.h"
@@ -54,6 +55,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   // Waits for input or a deadline, reads all sockets, polls the node, and writes to all sockets.
   void RunRound() {
     WaitForEvents();
+    FollowDeployment();
     const Time start = ReadClock();
     std::size_t link_bytes = DeliverInput();
     poll_time_ = ReadClock();
@@ -98,6 +100,14 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
 
  private:
+  void FollowDeployment() {
+    const std::optional<Deployment> deployment = watcher_.TakeChange();
+    if (!deployment) return;
+    RequireUnreplacedHost(*deployment);
+    links_.SetDeployment(*deployment);
+    etcd_.SetDeployment(*deployment);
+  }
+
   void PreparePollSet() {
     poll_set_.Clear();
     links_.AddTo(poll_set_, is_periodic_);
@@ -170,6 +180,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   const ClusterConfig config_;
   const Deployment deployment_;
   const NodeOptions options_;
+  DeploymentWatcher watcher_{state_directory_, config_, deployment_, options_.machine};
   LinkSet links_;  // Before the other sockets: its port excludes a second process.
   ClientServer clients_;
   AdminServer admin_;

@@ -5,6 +5,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .change_episodes import CHANGE_EPISODES
 from .client_episodes import CLIENT_EPISODES
 from .episodes import UNPRIVILEGED_KINDS
 
@@ -22,6 +23,7 @@ SMALL_STEP_KINDS = " ".join(kind for kind in UNPRIVILEGED_KINDS if kind != "drai
 JOB_KINDS = " ".join(
     [*CLIENT_EPISODES, "placement_change", "placement_crash", "drained_crash", "crash", "pause"]
 )
+CHANGE_KINDS = " ".join(CHANGE_EPISODES)
 STREAMING_FLAGS = "--expert-api streaming --replicas 2"
 WORKER_FLAGS = f"{STREAMING_FLAGS} --workers 4 --model-id model --window 2 --pipelined"
 REBALANCING_KINDS = f"crash pause rehosting split {PROCESS_FAULTS}"
@@ -59,6 +61,11 @@ STAGES: dict[str, dict[str, str]] = {
         "slow_link etcd_member cluster_restart drained_crash",
         "three_hosts_decoding": f"--torus 3x3x2 --hosts 3 {STREAMING_FLAGS} {DECODING_FLAGS} "
         f"--workers 1 --model-id model --kinds {HOST_FAULTS} {PROCESS_FAULTS} crash pause",
+    },
+    "changes": {
+        "changes": f"--torus 4x3x2 --hosts 4 --kinds {CHANGE_KINDS} crash etcd_member",
+        "changes_decoding": f"--torus 3x3x2 --hosts 3 {STREAMING_FLAGS} {DECODING_FLAGS} "
+        f"--workers 1 --model-id model --kinds {CHANGE_KINDS}",
     },
     **{
         name: {name: f"{LARGE_FLAGS} {flags}"}

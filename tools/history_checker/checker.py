@@ -421,5 +421,6 @@ class HistoryChecker:
             if any(self._submissions[get_key(item)].start < fetch.end for item in outcomes)
         }
         # A step that is missing from the record is that of a killed client, and may have committed.
-        newer_steps = range(fetch.step + 1, max(statuses_by_step, default=0) + 1)
-        return sum(statuses_by_step.get(step) != FAILED for step in newer_steps)
+        failed_steps = [step for step, status in statuses_by_step.items() if status == FAILED]
+        newer_count = max(max(statuses_by_step, default=0) - fetch.step, 0)
+        return newer_count - sum(step > fetch.step for step in failed_steps)

@@ -1,5 +1,6 @@
 """Controls a cluster through the `hulmesh` command line."""
 
+import contextlib
 import functools
 import json
 import math
@@ -119,11 +120,11 @@ class Cluster:
         return hulmesh.connect(host.state_directory, ranks, **options)
 
     def _run_program(
-        self, host: Host, command: str, *arguments: object
+        self, host: Host, command: str, *arguments: object, timeout: float = COMMAND_TIMEOUT_SECONDS
     ) -> subprocess.CompletedProcess[str]:
         words = [self._program, command, "--state-dir", host.state_directory, *arguments]
         return subprocess.run(
-            list(map(str, words)), capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
+            list(map(str, words)), capture_output=True, text=True, timeout=timeout
         )
 
     def run_command(self, command: str, *arguments: object, host: Host | None = None) -> None:
@@ -135,6 +136,17 @@ class Cluster:
         self.writer.append_event(Command(text, start, time.monotonic(), error))
         if error:
             raise RunAborted(f"{text}: {error}")
+
+    def interrupt_command(
+        self, seconds: float, command: str, *arguments: object, host: Host | None = None
+    ) -> None:
+        """Runs a command, and kills it after `seconds` unless it has ended."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._run_program(host or self.admin_host, command, *arguments, timeout=seconds)
+
+    def create_credentials(self, directory: Path) -> None:
+        words = [str(self._program), "credentials", f"--output={directory}"]
+        subprocess.run(words, check=True, stdout=subprocess.DEVNULL)
 
     def run_on_all_hosts(self, action: Callable[[Host], None]) -> None:
         with ThreadPoolExecutor(len(self.hosts)) as executor:

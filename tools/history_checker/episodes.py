@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from .change_episodes import CHANGE_EPISODES
 from .client_episodes import CLIENT_EPISODES
 from .client_process import begin_call, complete_call, resolve_call
 from .cluster import Link, limit_file_size
@@ -388,6 +389,7 @@ EPISODES: dict[str, Callable[[Recorder, Episode], None]] = {
     "placement_crash": partial(run_placement_change, has_crash=True),
     "rehosting": run_rehosting,
     **HOST_EPISODES,
+    **CHANGE_EPISODES,
 }
 UNPRIVILEGED_KINDS = [kind for kind in EPISODES if kind not in PRIVILEGED_KINDS]
 

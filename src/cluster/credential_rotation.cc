@@ -1,0 +1,266 @@
+#include "cluster/credential_rotation.h"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <thread>
+
+#include "base/check.h"
+#include "cluster/etcd_changes.h"
+#include "cluster/etcd_member.h"
+#include "cluster/process.h"
+#include "cluster/state_changes.h"
+#include "commit/history_reader.h"
+#include "deployment/credentials.h"
+#include "etcd/blocking_store.h"
+#include "etcd/etcd_gateway.h"
+#include "hulmesh/types.h"
+#include "io/clock.h"
+#include "io/files.h"
+#include "runtime/cluster_log.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+enum class RotationStage : std::uint8_t { kNotBegun, kAccepting, kPresenting, kFinished };
+constexpr std::array kStageDescriptions{"has not begun", "accepts the new credentials",
+                                        "presents the new credentials",
+                                        "has deleted the old credentials"};
+
+// The values of these keys are a fingerprint and a stage. Each host writes its own key, and a host
+// of an etcd member writes the barrier when it finds that all have reached a stage.
+constexpr const char* kHostPrefix = "rotation/host/";
+constexpr const char* kBarrierKey = "rotation/barrier";
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kPollIntervalPerHost = 2ms;
+constexpr Duration kStoreTimeout = 3s;
+constexpr std::size_t kMaxNameCount = 8;
+
+class CredentialRotator {
+ public:
+  CredentialRotator(const StateDirectory& state_directory, const RotationOptions& options)
+      : state_directory_(state_directory), options_(options) {
+    RequireUnreplacedHost(deployment_);
+    std::ignore = LockWhenFree();  // Also checks the user.
+    ValidateCredentials(options.credentials_directory, deployment_.ListEtcdIps());
+    target_ = LoadLinkKey(options.credentials_directory);
+  }
+
+  std::vector<std::string> Rotate() {
+    for (RotationStage stage = FindStage();; stage = EnterNextStage(stage)) {
+      if (stage == RotationStage::kNotBegun) continue;
+      RestartOutdatedMembers(stage);
+      PublishStage(stage);
+      options_.report_progress(fmt::format("this host {}", Describe(stage)));
+      WaitForBarrier(stage);
+      if (stage == RotationStage::kFinished) break;
+    }
+    std::set<int> hosts;
+    for (int host = 0; host < std::ssize(deployment_.host_ips); ++host) hosts.insert(host);
+    std::vector<std::string> names;
+    Retry([&] {
+      names = ListLaggingHosts(hosts, RotationStage::kFinished);
+      return "";
+    });
+    return names;
+  }
+
+ private:
+  static const char* Describe(RotationStage stage) {
+    return kStageDescriptions.at(static_cast<std::size_t>(stage));
+  }
+
+  [[nodiscard]] RotationStage FindStage() const {
+    const std::vector<LinkKey> keys = LoadAcceptedLinkKeys(own_directory_);
+    if (keys.front() == target_) {
+      return keys.size() == 1 ? RotationStage::kFinished : RotationStage::kPresenting;
+    }
+    Require(keys.front().secret != target_.secret && keys.front().authority != target_.authority,
+            "--credentials={} shares the secret or the authority with the installed credentials",
+            options_.credentials_directory.native());
+    if (keys.size() == 1) return RotationStage::kNotBegun;
+    Require(keys.back() == target_,
+            "a rotation between the credentials in {} and in {} is unfinished; run `hulmesh "
+            "rotate` with either of them first",
+            own_directory_.native(), alternate_directory_.native());
+    return RotationStage::kAccepting;
+  }
+
+  // Each change is one rename, so a crash leaves the host in one stage or the next.
+  RotationStage EnterNextStage(RotationStage stage) {
+    const FileDescriptor lock = LockWhenFree();
+    Require<Error>(FindStage() == stage, "another `hulmesh rotate` runs on this host");
+    const fs::path scratch_directory = GetRotationScratchDirectory(state_directory_);
+    fs::remove_all(scratch_directory);
+    if (stage == RotationStage::kNotBegun) {
+      CopyCredentials(options_.credentials_directory, scratch_directory);
+      fs::rename(scratch_directory, alternate_directory_);
+    } else if (stage == RotationStage::kAccepting) {
+      if (const fs::path token = own_directory_ / kDashboardTokenFileName; fs::exists(token)) {
+        WritePrivateFile(alternate_directory_ / kDashboardTokenFileName, ReadWholeFile(token));
+      }
+      ExchangeDirectories(own_directory_, alternate_directory_);
+    } else {
+      fs::rename(alternate_directory_, scratch_directory);
+      fs::remove_all(scratch_directory);
+    }
+    SyncDirectory(state_directory_.GetRoot());
+    stage = FindStage();
+    AppendToClusterLog(state_directory_, fmt::format("rotation to {}: this host {}",
+                                                     target_.GetFingerprint(), Describe(stage)));
+    return stage;
+  }
+
+  // etcd reads the authorities only when it starts. The hosts restart their members in turn.
+  void RestartOutdatedMembers(RotationStage stage) {
+    for (const int member : deployment_.GetLocalEtcdMembers()) {
+      if (!FindProcess(state_directory_.GetEtcdPidPath(member)) ||
+          !HasOutdatedCredentials(state_directory_, member)) {
+        continue;
+      }
+      Retry([&] {
+        std::set<int> hosts = ListEtcdHosts();
+        hosts.erase(hosts.lower_bound(deployment_.local_host_index), hosts.end());
+        return DescribeLaggingHosts(hosts, stage);
+      });
+      const FileDescriptor lock = LockWhenFree();
+      RestartEtcdMember(state_directory_, member, options_.executable, deadline_);
+    }
+  }
+
+  void PublishStage(RotationStage stage) {
+    Retry([&] {
+      GetGateway().WriteKeys(
+          {{kHostPrefix + std::to_string(deployment_.local_host_index), FormatRecord(stage)}});
+      return "";
+    });
+  }
+
+  void WaitForBarrier(RotationStage stage) {
+    Retry([&]() -> std::string {
+      const EtcdGateway::Entry barrier = GetGateway().ReadKeys(kBarrierKey)[kBarrierKey];
+      if (HasReached(barrier.value, stage)) return "";
+      if (deployment_.GetLocalEtcdMembers().empty() && ReadClock() < deadline_) {
+        return "the other hosts are behind";
+      }
+      std::string deficit = DescribeLaggingHosts(ListRequiredHosts(), stage);
+      if (!deficit.empty()) return deficit;
+      return GetGateway().WriteKeys({{kBarrierKey, FormatRecord(stage)}},
+                                    {{kBarrierKey, barrier.revision}})
+                 ? ""
+                 : "another host has written the barrier";
+    });
+  }
+
+  [[nodiscard]] std::set<int> ListEtcdHosts() const {
+    return {deployment_.etcd_host_indexes.begin(), deployment_.etcd_host_indexes.end()};
+  }
+
+  // Established links are not authenticated again, so a host with a member is never left out.
+  [[nodiscard]] std::set<int> ListRequiredHosts() const {
+    BlockingStore store(deployment_, state_directory_, kStoreTimeout);
+    const HistoryReader reader(config_, {}, std::bind_front(&BlockingStore::RunRequest, &store));
+    std::set<int> hosts = ListEtcdHosts();
+    for (const MachineId machine : reader.GetReplica().GetRegistry().members.ToVector()) {
+      hosts.insert(GetHostIndex(config_, machine));
+    }
+    return hosts;
+  }
+
+  std::vector<std::string> ListLaggingHosts(const std::set<int>& hosts, RotationStage stage) {
+    auto records = GetGateway().ReadKeys(kHostPrefix);
+    std::vector<std::string> names;
+    for (const int host : hosts) {
+      if (HasReached(records[kHostPrefix + std::to_string(host)].value, stage)) continue;
+      names.push_back(deployment_.GetHostName(host));
+    }
+    return names;
+  }
+
+  std::string DescribeLaggingHosts(const std::set<int>& hosts, RotationStage stage) {
+    const std::vector<std::string> names = ListLaggingHosts(hosts, stage);
+    if (names.empty()) return "";
+    return fmt::format(
+        "it waits for {} hosts, such as {}; run it there with the same credentials", names.size(),
+        fmt::join(std::span(names).first(std::min(names.size(), kMaxNameCount)), ", "));
+  }
+
+  [[nodiscard]] std::string FormatRecord(RotationStage stage) const {
+    return fmt::format("{} {}", target_.GetFingerprint(), static_cast<int>(stage));
+  }
+
+  [[nodiscard]] bool HasReached(const std::string& record, RotationStage stage) const {
+    return record.starts_with(target_.GetFingerprint()) && record >= FormatRecord(stage);
+  }
+
+  // etcd no longer accepts the installed credentials of a host that has missed the rotation.
+  EtcdGateway& GetGateway() {
+    if (!gateway_) {
+      gateway_.emplace(ListEtcdAddresses(deployment_),
+                       presents_target_ ? options_.credentials_directory : own_directory_);
+    }
+    return *gateway_;
+  }
+
+  // Calls `attempt` until it returns an empty string instead of what is missing.
+  void Retry(const std::function<std::string()>& attempt) {
+    while (true) {
+      const bool is_last_attempt = ReadClock() >= deadline_;
+      std::string deficit;
+      try {
+        deployment_ = LoadDeployment(state_directory_);
+        deficit = attempt();
+      } catch (const IoError& error) {
+        deficit = error.what();
+        gateway_.reset();
+        presents_target_ = !presents_target_;
+      } catch (const Unavailable& error) {
+        deficit = error.what();
+      }
+      if (deficit.empty()) return;
+      Require<Error>(!is_last_attempt,
+                     "the rotation is unfinished after {} s, and can be repeated: {}",
+                     options_.timeout / 1s, deficit);
+      std::this_thread::sleep_for(kPollInterval +
+                                  kPollIntervalPerHost * std::ssize(deployment_.host_ips));
+    }
+  }
+
+  // The lock is not held while waiting, because the rotation may be waiting for an `up`.
+  FileDescriptor LockWhenFree() {
+    FileDescriptor lock;
+    Retry([&] {
+      lock = LockStateDirectory(state_directory_.GetRoot());
+      return "";
+    });
+    return lock;
+  }
+
+  const StateDirectory& state_directory_;
+  const RotationOptions& options_;
+  const Time deadline_ = ReadClock() + options_.timeout;
+  const ClusterConfig config_ = LoadClusterConfig(state_directory_);
+  const fs::path own_directory_ = state_directory_.GetCredentialsDirectory();
+  const fs::path alternate_directory_ = GetAlternateDirectory(own_directory_);
+  Deployment deployment_ = LoadDeployment(state_directory_);
+  LinkKey target_;
+  std::optional<EtcdGateway> gateway_;
+  bool presents_target_ = false;
+};
+
+}  // namespace
+
+std::vector<std::string> RotateCredentials(const StateDirectory& state_directory,
+                                           const RotationOptions& options) {
+  return CredentialRotator(state_directory, options).Rotate();
+}
+
+fs::path GetRotationScratchDirectory(const StateDirectory& state_directory) {
+  return state_directory.GetCredentialsDirectory().string() + ".staged";
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,112 @@
+#include "cluster/etcd_changes.h"
+
+#include <thread>
+
+#include "base/check.h"
+#include "cluster/cluster_processes.h"
+#include "cluster/etcd_health.h"
+#include "cluster/etcd_member.h"
+#include "cluster/etcd_membership.h"
+#include "cluster/host_checks.h"
+#include "cluster/process.h"
+#include "deployment/credentials.h"
+#include "etcd/deployment_records.h"
+#include "io/clock.h"
+#include "io/files.h"
+#include "runtime/cluster_log.h"
+
+namespace hulmesh {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+
+// Moves the leadership away from `member`. Throws IoError unless etcd has a quorum without it.
+void PrepareMemberStop(const StateDirectory& state_directory, int member) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  EtcdGateway gateway(ListEtcdAddresses(deployment), state_directory.GetCredentialsDirectory());
+  std::vector<EtcdMemberEntry> others = ListEtcdMembers(gateway, deployment);
+  std::erase_if(others, [&](const EtcdMemberEntry& entry) { return entry.member == member; });
+  Require<IoError>(!others.empty(), "member {} is the only one of etcd", member);
+  const std::vector<EtcdMemberHealth> health = ReadEtcdHealth(state_directory);
+  for (const EtcdMemberEntry& other : others) {
+    Require<IoError>(health[other.member].IsHealthy(),
+                     "etcd would lose its quorum without member {}, because member {} of host {} "
+                     "is not healthy: {}",
+                     member, other.member,
+                     deployment.GetHostName(deployment.etcd_host_indexes[other.member]),
+                     health[other.member].error);
+  }
+  TransferEtcdLeadership(state_directory, health, std::array{member});
+}
+
+void WaitUntilHealthy(const StateDirectory& state_directory, int member, bool is_supervised,
+                      Time deadline) {
+  while (true) {
+    const EtcdMemberHealth health = ReadEtcdHealth(state_directory, std::array{member}).front();
+    if (health.IsHealthy()) return;
+    Require<Error>(is_supervised || FindProcess(state_directory.GetEtcdPidPath(member)),
+                   "etcd member {} exited; see {}", member,
+                   GetEtcdLogPath(state_directory, member).native());
+    Require<Error>(ReadClock() < deadline, "etcd member {} is not healthy at the timeout{}: {}",
+                   member, is_supervised ? ", and its service manager must restart it" : "",
+                   health.error);
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace
+
+void AssignEtcdMember(const StateDirectory& state_directory, int member) {
+  const ClusterConfig config = LoadClusterConfig(state_directory);
+  const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
+  EtcdGateway gateway(ListEtcdAddresses(LoadDeployment(state_directory)), credentials);
+  Deployment planned = UpdateDeployment(state_directory, [&](Deployment& deployment) {
+    SynchronizeDeployment(config, gateway, deployment);
+  });
+  RequireUnreplacedHost(planned);
+  if (planned.IsLocalEtcdMember(member)) return;
+  const std::string source = planned.GetHostName(planned.etcd_host_indexes.at(member));
+  planned.etcd_host_indexes.at(member) = planned.local_host_index;
+  ValidateCredentials(credentials, planned.ListEtcdIps());
+  std::ignore = FindEtcdProgram();
+  // The member may have run here before.
+  KillProcesses(std::array{state_directory.GetEtcdPidPath(member)});
+  CheckPorts(config, planned, {.etcd_members = {member}});
+  PrepareMemberStop(state_directory, member);
+
+  std::filesystem::remove_all(state_directory.GetEtcdDirectory(member));
+  CreatePrivateDirectory(state_directory.GetEtcdRoot());
+  CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
+  SyncDirectoryAndAncestors(state_directory.GetEtcdRoot());
+  UpdateDeployment(state_directory,
+                   [&](Deployment& deployment) { ClaimEtcdMember(gateway, member, deployment); });
+  AppendToClusterLog(state_directory,
+                     fmt::format("etcd member {} moves here from host {}", member, source));
+}
+
+void StartEtcdMember(const StateDirectory& state_directory, int member,
+                     const std::filesystem::path& executable, Time deadline) {
+  if (!FindProcess(state_directory.GetEtcdPidPath(member))) {
+    SpawnEtcdMember(state_directory, member, executable);
+  }
+  WaitUntilHealthy(state_directory, member, /*is_supervised=*/false, deadline);
+}
+
+void RestartEtcdMember(const StateDirectory& state_directory, int member,
+                       const std::filesystem::path& executable, Time deadline) {
+  for (bool is_prepared = false; !is_prepared;) {
+    try {
+      PrepareMemberStop(state_directory, member);
+      is_prepared = true;
+    } catch (const IoError&) {
+      if (ReadClock() >= deadline) throw;
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+  const bool is_supervised = IsEtcdMemberSupervised(state_directory, member);
+  KillProcesses(std::array{state_directory.GetEtcdPidPath(member)});
+  if (!is_supervised) SpawnEtcdMember(state_directory, member, executable);
+  WaitUntilHealthy(state_directory, member, is_supervised, deadline);
+}
+
+}  // namespace hulmesh

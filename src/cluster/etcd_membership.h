@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "etcd/etcd_gateway.h"
+
+// etcd's own list of its members. The functions with a gateway throw IoError.
+namespace hulmesh {
+
+struct EtcdMemberEntry {
+  int member = 0;
+  std::string id;  // In decimal.
+  std::string peer_url;
+  bool has_joined = false;
+};
+
+[[nodiscard]] std::vector<EtcdMemberEntry> ListEtcdMembers(EtcdGateway& gateway,
+                                                           const Deployment& deployment);
+[[nodiscard]] std::optional<EtcdMemberEntry> FindEtcdMember(
+    const std::vector<EtcdMemberEntry>& entries, int member);
+
+// Returns the URL under which the others should reach the member. It has the host's DNS name if the
+// member's certificate can, so that the members find each other after all addresses have changed.
+[[nodiscard]] std::string MakePeerUrl(const StateDirectory& state_directory,
+                                      const Deployment& deployment, int member);
+
+// Makes one attempt to replace the entry of `member` with a new one, which a process without data
+// can take. Returns the new list.
+std::vector<EtcdMemberEntry> ReplaceEtcdMemberEntry(const StateDirectory& state_directory,
+                                                    const Deployment& deployment, int member,
+                                                    EtcdGateway& gateway);
+// Gives the entry of `member` the URL of MakePeerUrl.
+void UpdatePeerUrl(const StateDirectory& state_directory, const Deployment& deployment, int member,
+                   EtcdGateway& gateway);
+
+}  // namespace hulmesh

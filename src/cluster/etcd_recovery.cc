@@ -1,0 +1,112 @@
+#include "cluster/etcd_recovery.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "base/check.h"
+#include "cluster/cluster_processes.h"
+#include "cluster/etcd_member.h"
+#include "cluster/process.h"
+#include "cluster/state_changes.h"
+#include "commit/history_reader.h"
+#include "commit/log_recovery.h"
+#include "etcd/blocking_store.h"
+#include "etcd/port_probe.h"
+#include "io/clock.h"
+#include "io/files.h"
+#include "runtime/cluster_log.h"
+
+namespace hulmesh {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStoreTimeout = std::chrono::seconds(60);
+
+int FindSurvivor(const StateDirectory& state_directory, const Deployment& deployment) {
+  std::vector<int> members = deployment.GetLocalEtcdMembers();
+  std::erase_if(members, [&](int member) { return !HasEtcdData(state_directory, member); });
+  Require<Error>(!members.empty(),
+                 "no etcd member of this host has data; run this on the host whose member has");
+  Require<Error>(members.size() == 1,
+                 "etcd members {} have data, so they are a quorum and `hulmesh up` loses nothing; "
+                 "if a member's data is corrupt, move its directory `data` away",
+                 fmt::join(members, " and "));
+  const int survivor = members.front();
+  Require<Error>(!FindProcess(state_directory.GetEtcdPidPath(survivor)),
+                 "etcd member {} runs; stop this host with `hulmesh down` first", survivor);
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    Require<Error>(!IsAnyPortOpen(std::array{deployment.GetEtcdPeerAddress(member)}),
+                   "etcd member {} runs on host {}; if it has its data, `hulmesh up` here restores "
+                   "the quorum and loses nothing",
+                   member, deployment.GetHostName(deployment.etcd_host_indexes[member]));
+  }
+  return survivor;
+}
+
+void CopyDurably(const fs::path& source, const fs::path& destination) {
+  fs::copy(source, destination, fs::copy_options::recursive);
+  for (const auto& entry : fs::recursive_directory_iterator(destination)) {
+    const fs::path& path = entry.path();
+    const FileDescriptor file(
+        CheckSystemCall(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open {}", path.native()));
+    CheckSystemCall(fsync(file.Get()), "sync {}", path.native());
+  }
+  SyncDirectory(destination);
+}
+
+EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingStore& store) {
+  const HistoryReader reader(config, {}, std::bind_front(&BlockingStore::RunRequest, &store));
+  const LogRecovery recovery = PlanLogRecovery({}, reader.GetReplica(), reader.GetHead(),
+                                               ReadWallClock() / std::chrono::milliseconds(1));
+  for (const StoreRequest& request : recovery.requests) store.RunRequest(request);
+  const HistoryReader check(config, {}, std::bind_front(&BlockingStore::RunRequest, &store));
+  Require<Error>(check.GetHead().cursor.decided_step_count == recovery.next_step,
+                 "etcd has not stored the recovered log; nothing was changed");
+  return {.known_step_count = reader.GetHead().cursor.decided_step_count,
+          .next_step = recovery.next_step};
+}
+
+}  // namespace
+
+EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::path& executable) {
+  const ClusterConfig config = LoadClusterConfig(state_directory);
+  const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
+  const Deployment deployment = LoadDeployment(state_directory);
+  RequireUnreplacedHost(deployment);
+  const int member = FindSurvivor(state_directory, deployment);
+
+  // No node may see the member alone before its log has skipped the lost numbers. The scratch
+  // directory has no credentials, so the store can reach only the isolated member.
+  const StateDirectory scratch(state_directory.GetEtcdRoot() / "recovery");
+  fs::remove_all(scratch.GetRoot());
+  CreatePrivateDirectory(scratch.GetEtcdDirectory(member));
+  CopyDurably(GetEtcdDataPath(state_directory, member), GetEtcdDataPath(scratch, member));
+  const std::array pid_paths{state_directory.GetEtcdPidPath(member)};
+  SpawnProcess({.arguments = {fs::canonical(executable), "etcd", "--state-dir", scratch.GetRoot(),
+                              "--member", std::to_string(member), std::string(kIsolatedEtcdFlag)},
+                .log_path = GetEtcdLogPath(state_directory, member),
+                .pid_path = pid_paths[0]});
+  spdlog::set_level(spdlog::level::err);  // The client would warn until the member listens.
+  EtcdRecoveryResult result;
+  try {
+    BlockingStore store(deployment, scratch, kStoreTimeout);
+    result = RewriteLog(config, store);
+  } catch (const Error& error) {
+    KillProcesses(pid_paths);
+    throw Error(
+        fmt::format("{}; see {}", error.what(), GetEtcdLogPath(state_directory, member).native()));
+  }
+  KillProcesses(pid_paths);
+  result.member = member;
+  ExchangeDirectories(GetEtcdDataPath(state_directory, member), GetEtcdDataPath(scratch, member));
+  fs::remove_all(scratch.GetRoot());
+  AppendToClusterLog(state_directory,
+                     fmt::format("recovered etcd from member {}, which had {} steps", member,
+                                 result.known_step_count));
+  return result;
+}
+
+}  // namespace hulmesh

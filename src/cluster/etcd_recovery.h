@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/types.h"
+#include "io/state_directory.h"
+
+namespace hulmesh {
+
+struct EtcdRecoveryResult {
+  int member = 0;
+  std::uint64_t known_step_count = 0;  // The member had the outcomes of this many steps.
+  StepId next_step = 0;
+};
+
+// Makes the only etcd member that still has its data, which is on this host and stopped, the first
+// of a new quorum; see commit/log_recovery.h. It works on a copy of the data and then exchanges the
+// two, so a crash changes nothing. Throws Error if another member runs or has data on this host.
+// The process must ignore SIGPIPE.
+EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory,
+                               const std::filesystem::path& executable = "/proc/self/exe");
+
+}  // namespace hulmesh

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "deployment/deployment.h"
+#include "etcd/etcd_gateway.h"
+
+// The parts of a deployment that change while the cluster serves are records in etcd: the address
+// of each host, which only that host or its spare writes, and the hosts of the members. A host
+// applies a record only if its generation is higher than the one it has, so neither a stale read
+// nor a recovery of etcd reverts a change. The functions throw IoError if etcd does not answer.
+namespace hulmesh {
+
+// Returns a value that changes with each write of a record.
+[[nodiscard]] std::string ReadDeploymentVersion(EtcdGateway& gateway);
+
+// Applies the newer records to `deployment`, and publishes what only this host knows. Sets
+// `successor_ip` if a spare has replaced this host. Throws InvalidArgument if this host would
+// replace one that still runs.
+void SynchronizeDeployment(const ClusterConfig& config, EtcdGateway& gateway,
+                           Deployment& deployment);
+
+// Records that `member` runs on this host.
+void ClaimEtcdMember(EtcdGateway& gateway, int member, Deployment& deployment);
+
+}  // namespace hulmesh

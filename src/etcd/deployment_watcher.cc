@@ -1,0 +1,120 @@
+#include "etcd/deployment_watcher.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <fstream>
+
+#include "etcd/deployment_records.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+constexpr Duration kFileInterval = 500ms;
+// Keeps the polls of all hosts together near 100 a second.
+constexpr Duration kPollIntervalPerHost = 10ms;
+constexpr Duration kMaxPollInterval = 5s;
+// After this delay, the poller is taken for dead or paused.
+constexpr Duration kTakeoverDelay = 2s;
+
+}  // namespace
+
+DeploymentWatcher::DeploymentWatcher(const StateDirectory& state_directory,
+                                     const ClusterConfig& config, const Deployment& deployment,
+                                     MachineId machine)
+    : state_directory_(state_directory),
+      config_(config),
+      machine_(machine),
+      deployment_(deployment) {
+  RequireUnreplacedHost(deployment);
+  if (deployment.host_ips.size() == 1) return;
+  thread_ = std::jthread([this](const std::stop_token& token) { WatchDeployment(token); });
+}
+
+std::optional<Deployment> DeploymentWatcher::TakeChange() {
+  if (!has_change_.load(std::memory_order_relaxed)) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  has_change_ = false;
+  return std::exchange(change_, std::nullopt);
+}
+
+void DeploymentWatcher::WatchDeployment(const std::stop_token& stop_token) {
+  std::condition_variable_any sleeper;
+  while (!stop_token.stop_requested()) {
+    try {
+      ReloadFile();
+      if (ClaimPoll()) PollEtcd();
+      ReloadFile();
+    } catch (const std::exception& error) {
+      if (std::exchange(latest_error_, error.what()) != error.what()) {
+        spdlog::warn("cannot follow the changes of hosts: {}", error.what());
+      }
+    }
+    std::unique_lock lock(mutex_);
+    sleeper.wait_for(lock, stop_token, kFileInterval, [] { return false; });
+  }
+}
+
+void DeploymentWatcher::ReloadFile() {
+  const fs::file_time_type time = fs::last_write_time(state_directory_.GetDeploymentPath());
+  if (time == file_time_) return;
+  const Deployment deployment = LoadDeployment(state_directory_);
+  // A second write within the resolution of the file's time would not change it.
+  if (fs::file_time_type::clock::now() - time > kFileInterval) file_time_ = time;
+  if (deployment == deployment_) return;
+  if (ListEtcdAddresses(deployment) != ListEtcdAddresses(deployment_)) gateway_.reset();
+  deployment_ = deployment;
+  const std::lock_guard lock(mutex_);
+  change_ = deployment;
+  has_change_ = true;
+}
+
+// The lock file names the node that polled last, and its time is that of the poll. Two nodes that
+// claim it together only cause one more poll.
+bool DeploymentWatcher::ClaimPoll() {
+  const fs::path path = GetDeploymentLockPath(state_directory_);
+  if (MachineId poller = 0; std::ifstream(path) >> poller) {
+    const Duration interval =
+        std::min(kMaxPollInterval, kPollIntervalPerHost * std::ssize(deployment_.host_ips));
+    const Duration age =
+        std::chrono::abs(fs::file_time_type::clock::now() - fs::last_write_time(path));
+    if (poller != machine_) gateway_.reset();
+    if (age < interval + (poller == machine_ ? 0s : kTakeoverDelay)) return false;
+  }
+  const FileDescriptor file(CheckSystemCall(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "open {}", path.native()));
+  const std::string text = fmt::format("{:5}", machine_);
+  CheckSystemCall(write(file.Get(), text.data(), text.size()), "write {}", path.native());
+  return true;
+}
+
+void DeploymentWatcher::PollEtcd() {
+  if (!gateway_) {
+    gateway_.emplace(ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory());
+  }
+  std::string version;
+  try {
+    version = ReadDeploymentVersion(*gateway_);
+  } catch (const IoError&) {
+    // The status reports an etcd that is down. Its hosts may also have restarted with new
+    // addresses since this one resolved their names.
+    UpdateDeployment(state_directory_, [](Deployment& deployment) {
+      for (const int host : deployment.etcd_host_indexes) {
+        if (host != deployment.local_host_index) ResolveHostAddress(deployment, host);
+      }
+    });
+    return;
+  }
+  if (version == version_) return;
+  UpdateDeployment(state_directory_, [&](Deployment& deployment) {
+    SynchronizeDeployment(config_, *gateway_, deployment);
+  });
+  version_ = version;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "etcd/etcd_gateway.h"
+
+namespace hulmesh {
+
+// Follows the changes of a cluster of several hosts for one node, on a thread of its own. One node
+// of each host polls etcd and updates deployment.json, and all of them watch that file.
+class DeploymentWatcher {
+ public:
+  // The references must outlive the watcher. The process must ignore SIGPIPE.
+  DeploymentWatcher(const StateDirectory& state_directory, const ClusterConfig& config,
+                    const Deployment& deployment, MachineId machine);
+
+  // Returns the deployment if it has changed since the previous call. Usually one atomic load.
+  [[nodiscard]] std::optional<Deployment> TakeChange();
+
+ private:
+  void WatchDeployment(const std::stop_token& stop_token);
+  void ReloadFile();
+  // Returns whether this node polls for its host now.
+  [[nodiscard]] bool ClaimPoll();
+  void PollEtcd();
+
+  const StateDirectory& state_directory_;
+  const ClusterConfig& config_;
+  const MachineId machine_;
+
+  // Only the thread uses these.
+  Deployment deployment_;
+  std::filesystem::file_time_type file_time_;
+  std::optional<EtcdGateway> gateway_;
+  std::string version_;  // Of the records that the file has.
+  std::string latest_error_;
+
+  std::mutex mutex_;
+  std::optional<Deployment> change_;
+  std::atomic<bool> has_change_ = false;
+  std::jthread thread_;  // Last, because it uses the other members.
+};
+
+}  // namespace hulmesh

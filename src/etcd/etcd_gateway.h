@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "deployment/deployment.h"
+#include "etcd/etcd_connection.h"
+
+namespace hulmesh {
+
+// Blocking requests to whichever member answers, for the operator's changes. The methods throw
+// IoError if none does. The process must ignore SIGPIPE. Not thread-safe.
+class EtcdGateway {
+ public:
+  struct Entry {
+    std::string value;
+    std::string revision = "0";  // Of the key's latest change, in decimal; 0 if it is absent.
+  };
+  struct Condition {
+    std::string key;
+    std::string revision;
+  };
+
+  // `timeout` applies to each address.
+  EtcdGateway(std::vector<TcpAddress> addresses, std::filesystem::path credentials_directory,
+              std::chrono::milliseconds timeout = std::chrono::seconds(1));
+
+  // Repeats the request on the next address after a failure, so it may apply several times.
+  nlohmann::json Post(const std::string& path, const nlohmann::json& body);
+  // Returns the keys that start with `prefix`, which is not empty.
+  [[nodiscard]] std::map<std::string, Entry> ReadKeys(const std::string& prefix);
+  // Writes all of `values` or none. Returns false if the condition's key has another revision.
+  bool WriteKeys(const std::map<std::string, std::string>& values,
+                 const std::optional<Condition>& condition = {});
+
+ private:
+  std::vector<TcpAddress> addresses_;  // The first is that of `connection_`.
+  std::filesystem::path credentials_directory_;
+  std::chrono::milliseconds timeout_;
+  std::unique_ptr<EtcdConnection> connection_;
+};
+
+// Returns the members' client addresses, and then the other members' ports on their hosts, because
+// a host file says which hosts have a member, but after a move not which one.
+[[nodiscard]] std::vector<TcpAddress> ListEtcdAddresses(const Deployment& deployment);
+
+}  // namespace hulmesh

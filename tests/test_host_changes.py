@@ -1,0 +1,217 @@
+"""Spares, moves of etcd members, rotations, DNS names and the recovery of etcd."""
+
+import json
+import shutil
+import socket
+import ssl
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from history_checker.change_episodes import CHANGE_EPISODES
+from history_checker.checker import HistoryChecker
+from history_checker.history import load_history
+from history_checker.scenario import Scenario, record_scenario
+
+import hulmesh
+from python_support import assert_results_equal, make_batches, wait_until
+
+FIRST_RECOVERED_STEP = 10**12
+
+
+class Hosts:
+    """The hosts a, b and c of the fixture `start_host`."""
+
+    def __init__(self, directory, start_host, run_hulmesh):
+        self.directory = directory
+        self._start_host = start_host
+        self._run_hulmesh = run_hulmesh
+
+    def start(self, name, *flags, **options):
+        return self._start_host(name, "--hidden=64", "--allow-faults", *flags, **options)
+
+    def start_all(self):
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(self.start, "abc"))
+        self.wait_until_healthy()
+
+    def run(self, name, *arguments, **options):
+        return self._run_hulmesh(*arguments, "--state-dir", self.directory / name, **options)
+
+    def assert_refused(self, name, cause, *arguments):
+        process = self.run(name, *arguments, check=False)
+        assert process.returncode == 1 and cause in process.stderr, process.stderr
+
+    def get_status(self, name="a"):
+        return json.loads(self.run(name, "status", "--json", check=False).stdout)
+
+    def wait_until_healthy(self):
+        wait_until(lambda: self.get_status()["problems"] == [])
+
+    def change_address(self, name):
+        """Adds 10 to the last number of the host's address in the host file."""
+        path = self.directory / "hosts"
+        addresses = dict(line.split() for line in path.read_text("utf-8-sig").splitlines())
+        network, _, number = addresses[name].rpartition(".")
+        addresses[name] = f"{network}.{int(number) + 10}"
+        path.write_text("".join(f"{key} {address}\n" for key, address in addresses.items()))
+
+    def rotate(self, names, keys):
+        def rotate_host(name):
+            return self.run(name, "rotate", "--credentials", self.directory / keys).stdout
+
+        with ThreadPoolExecutor() as executor:
+            return list(executor.map(rotate_host, names))
+
+    def run_step(self, name="a"):
+        ranks = [int(path.name) for path in (self.directory / name / "machines").iterdir()]
+        with hulmesh.connect(self.directory / name, ranks) as client:
+            batches = make_batches(client, 5)
+            result = client.exchange(batches)
+        assert_results_equal(result, batches)
+        return result.step, batches
+
+    def assert_stored(self, step, batches):
+        with hulmesh.connect(self.directory / "a") as client:
+            assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+
+    def list_accepting_members(self, keys):
+        """Returns the etcd members that answer a client with the certificate of `keys`."""
+        deployment = json.loads((self.directory / "a/deployment.json").read_text())
+        context = ssl.create_default_context(cafile=self.directory / "a/credentials/authority.crt")
+        context.load_cert_chain(
+            *(self.directory / keys / f"cluster.{end}" for end in ("crt", "key"))
+        )
+        members = []
+        for member, host in enumerate(deployment["etcd_host_indexes"]):
+            address = deployment["host_ips"][host], deployment["base_port"] + 2 * member
+            connection = socket.create_connection(address, 30)
+            try:
+                with context.wrap_socket(connection, server_hostname=address[0]) as stream:
+                    stream.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+                    members += [member] if b"200 OK" in stream.recv(1000) else []
+            except (ssl.SSLError, ConnectionError):
+                continue
+        return members
+
+
+@pytest.fixture
+def hosts(tmp_path, start_host, run_hulmesh):
+    return Hosts(tmp_path, start_host, run_hulmesh)
+
+
+def test_promises_hold_through_changes_with_crashes(hulmesh_path, tmp_path):
+    kinds = list(CHANGE_EPISODES)
+    scenario = Scenario(torus="2x2x2", experts=4, top_k=2, hidden=32, hosts=4, call_timeout=30)
+    scenario.seconds, scenario.episodes, scenario.kinds = 600, len(kinds), kinds
+    record_scenario(scenario, hulmesh_path, tmp_path)
+    checker = HistoryChecker(load_history(tmp_path))
+    assert checker.find_violations() == []
+    assert checker.counts["faults"] >= len(kinds)
+
+
+def test_spare_replaces_only_a_stopped_host_which_then_stays_out(hosts, tmp_path):
+    hosts.start_all()
+    step, batches = hosts.run_step("c")
+    hosts.change_address("c")
+    (tmp_path / "c").rename(tmp_path / "old_c")
+    try:
+        process = hosts.start("c", check=False)
+        assert process.returncode == 1 and "host c still runs at" in process.stderr
+    finally:
+        hosts.run("old_c", "down")
+    hosts.start("c")
+    hosts.assert_refused("old_c", "has been replaced by a spare", "up")
+    hosts.wait_until_healthy()
+    hosts.assert_stored(step, batches)
+    hosts.run_step("c")
+
+
+def test_rotation_locks_out_an_absent_host_until_it_follows(hosts, tmp_path):
+    (tmp_path / "keys/authority.key").unlink()  # As in the credentials of version 0.2.0.
+    hosts.start_all()
+    hosts.run("c", "down")
+    hosts.assert_refused("a", "would lose its quorum without member 1", "move-etcd", "--member=1")
+    assert "loses its quorum" in hosts.run("a", "move-etcd", "--member=2").stderr
+    rotation = ("rotate", "--credentials", tmp_path / "other_keys")
+    hosts.assert_refused("a", "such as b;", *rotation, "--timeout=5")
+    assert all("hosts c were absent" in output for output in hosts.rotate("ab", "other_keys"))
+    assert hosts.list_accepting_members("keys") == []
+    assert hosts.list_accepting_members("other_keys") == [0, 1, 2]
+
+    hosts.run("c", "up", "--no-wait")
+    wait_until(lambda: "their credentials differ" in (tmp_path / "c/cluster.log").read_text())
+    assert hosts.get_status()["member_count"] == 5
+    hosts.run("c", "down")
+    hosts.rotate("c", "other_keys")
+    hosts.change_address("c")
+    hosts.start("c", keys="other_keys")
+    hosts.wait_until_healthy()
+    hosts.run_step("c")
+
+
+def test_recovery_keeps_results_that_the_last_member_has_missed(hosts, tmp_path):
+    hosts.start_all()
+    known_result = hosts.run_step()
+    hosts.assert_refused("a", "stop this host", "recover", "--accept-loss")
+    hosts.run("a", "fault", "kill", "--etcd-member=0")
+    hosts.assert_refused("a", "runs on host b", "recover", "--accept-loss")
+    missed_result = hosts.run_step()
+    hosts.run_step()  # Its sync also covers the step numbers of the earlier copies.
+
+    # The nodes of host a keep running, and host c is lost entirely.
+    hosts.run("b", "down")
+    hosts.run("c", "down", "--remove")
+    shutil.rmtree(tmp_path / "b/etcd/1/data")
+    hosts.assert_refused("b", "no etcd member of this host has data", "recover", "--accept-loss")
+    assert (
+        f"next step is {FIRST_RECOVERED_STEP}" in hosts.run("a", "recover", "--accept-loss").stdout
+    )
+    hosts.start("a", "--no-wait")
+    wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_healthy"])
+    hosts.change_address("c")
+    hosts.start_all()
+    hosts.assert_stored(*known_result)
+    hosts.assert_stored(*missed_result)
+    assert hosts.run_step()[0] == FIRST_RECOVERED_STEP
+    assert "recovered from one member" in hosts.run("b", "events").stdout
+    steps = json.loads(hosts.run("b", "steps", "--json").stdout)
+    assert steps[-1]["step"] == FIRST_RECOVERED_STEP
+
+
+def test_cluster_restarts_after_all_dns_names_have_new_addresses(hosts, hulmesh_path, tmp_path):
+    # Each host gets a mount namespace whose only source of names is `names`.
+    script = 'mount --bind "$0/names" /etc/hosts; mount --bind "$0/nss" /etc/nsswitch.conf; "$@"'
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, tmp_path]
+    network = (tmp_path / "hosts").read_text().split()[1].rpartition(".")[0]
+    (tmp_path / "nss").write_text("hosts: files\n")
+    (tmp_path / "hosts").write_text("".join(f"{name} {name}.invalid\n" for name in "abc"))
+
+    def assign_addresses(first_number):
+        lines = (f"{network}.{first_number + i} {name}.invalid\n" for i, name in enumerate("abc"))
+        (tmp_path / "names").write_text("".join(lines))
+
+    def start_hosts(make_flags):
+        commands = [[hulmesh_path, "up", "--state-dir", tmp_path / name] for name in "abc"]
+        processes = [
+            subprocess.Popen([*prefix, *command, *make_flags(name)])
+            for command, name in zip(commands, "abc", strict=True)
+        ]
+        assert [process.wait() for process in processes] == [0, 0, 0]
+        hosts.wait_until_healthy()
+
+    assign_addresses(1)
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("needs a user namespace")
+    flags = ("--torus=2x2x2", "--experts=8", "--hidden=64", f"--host-file={tmp_path}/hosts")
+    start_hosts(lambda name: (*flags, f"--credentials={tmp_path}/keys", f"--host={name}"))
+    result = hosts.run_step()
+    for name in "abc":
+        hosts.run(name, "down")
+    assign_addresses(2)
+    start_hosts(lambda name: ())
+    assert json.loads((tmp_path / "a/deployment.json").read_text())["host_ips"] == [
+        f"{network}.{number}" for number in (2, 3, 4)
+    ]
+    hosts.assert_stored(*result)
+    hosts.run_step("c")
