@@ -31,7 +31,7 @@ def list_hulmesh_commands(text):
 
 def assert_flags_exist(run_hulmesh, text):
     for arguments in list_hulmesh_commands(text):
-        words = [word for word in arguments[:2] if re.fullmatch("[a-z]+", word)]
+        words = [word for word in arguments[:2] if re.fullmatch("[a-z][a-z-]*", word)]
         help_text = run_hulmesh(*words, "--help").stdout
         assert f"Usage: hulmesh {arguments[0]}" in help_text
         flags = {argument for argument in arguments if argument.startswith("--")}

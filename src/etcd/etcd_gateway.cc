@@ -58,7 +58,7 @@ json EtcdGateway::Post(const std::string& path, const json& body) {
       if (count == 0) first_error = error.what();
     }
     connection_.reset();
-    std::ranges::rotate(addresses_, addresses_.begin() + 1);
+    std::rotate(addresses_.begin(), addresses_.begin() + 1, addresses_.end());
   }
   throw IoError(fmt::format("no etcd member has completed the request; {}", first_error));
 }
