@@ -425,8 +425,10 @@ def test_benchmarks_of_three_hosts_share_steps_and_faults(start_host, run_hulmes
 
     with concurrent.futures.ThreadPoolExecutor(3) as executor:
         first_steps, *_, last_steps = zip(*executor.map(run_bench, "abc"), strict=True)
-    assert sum(step["verified_count"] for step in first_steps) == 8 * 50
-    assert sum(step["token_count"] for step in last_steps) == 7 * 50
+    # The first host's report covers all machines. The others have three each, of which 7 dies.
+    assert [step["verified_count"] for step in first_steps] == [8 * 50, 3 * 50, 3 * 50]
+    assert last_steps[0]["token_count"] == 7 * 50
+    assert sum(step["token_count"] for step in last_steps[1:]) == 5 * 50
     assert len({step["cluster_step"] for step in last_steps}) == 1
 
 

@@ -65,6 +65,21 @@ def test_report_is_collected_through_and_from_the_surviving_machines(run_bench, 
     assert sum(counts) == summary["token_count"]
 
 
+def test_report_knows_a_link_that_another_host_had_slowed(run_bench, run_hulmesh, tmp_path):
+    machine = min(int(path.name) for path in (tmp_path / "c/machines").iterdir())
+    run_hulmesh(
+        *("fault", "--state-dir", tmp_path / "c", "slow_link", "--machine", machine),
+        *("--direction=+x", "--fraction=0.5", "--one-way"),
+    )
+    capacities = run_bench("--steps=1")["a"]["link_details"][0]["capacities"]
+    assert {link: value for link, value in enumerate(capacities) if value < 1} == {6 * machine: 0.5}
+
+
+def test_only_a_paused_machine_is_evicted_from_several_hosts(run_bench):
+    reports = run_bench("--steps=3", "--fault=step=1,kind=pause,machine=7")
+    assert [step["lost_ranks"] for step in reports["a"]["steps"]][::2] == [[], [7]]
+
+
 def test_measurement_on_one_host_covers_the_links_of_all(start_host, run_hulmesh, tmp_path):
     run_on_all_hosts(lambda name: start_host(name, "--allow-faults", "--link-rate=5Mbit"))
     run_hulmesh(

@@ -77,7 +77,10 @@ class NamespaceTorus:
             for side, end in enumerate(cable)
         }
         self.etcd_machines = [len(self.machines) * index // 3 for index in range(3)]
-        self.cluster_flags = ("--torus", options.torus, "--link-rate", f"{options.mbit}Mbit")
+        self.cluster_flags = (
+            *("--torus", options.torus, "--link-rate", f"{options.mbit}Mbit"),
+            *("--compression", options.compression),
+        )
         self.view = directory / "view"
 
     def create_network(self) -> None:
@@ -262,6 +265,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--torus", default="4x4x4")
     parser.add_argument("--mbit", type=int, default=50, help="rate of each direction of a link")
     parser.add_argument("--mtu", type=int, default=9000)
+    parser.add_argument("--compression", choices=("on", "off"), default="on")
     parser.add_argument("--workload", default="reference")
     parser.add_argument("--tokens", type=int, default=293)
     parser.add_argument("--steps", type=int, default=4, help="of each phase")

@@ -43,7 +43,9 @@ struct EncodedBatch {
   double timed_seconds = 0;
   std::vector<std::string> errors;
   std::vector<HostUsage> hosts;
-  HULMESH_FIELDS(start_time, steps, reports, pass_seconds, timed_seconds, errors, hosts)
+  std::vector<Bytes> existing_faults;
+  HULMESH_FIELDS(start_time, steps, reports, pass_seconds, timed_seconds, errors, hosts,
+                 existing_faults)
 };
 
 void MergeStep(const EncodedStep& step, const std::string& host_name, StepRecord& record) {
@@ -85,6 +87,8 @@ Bytes EncodeMeasurements(const BatchMeasurements& batch) {
       }
     }
   }
+  std::ranges::transform(batch.existing_faults, std::back_inserter(encoded.existing_faults),
+                         EncodePlain<Fault>);
   return Encode(encoded);
 }
 
@@ -116,6 +120,8 @@ void MergeMeasurements(ByteView encoded_batch, const std::string& host_name,
   for (const std::string& error : other.errors) {
     batch.errors.push_back(fmt::format("host {}: {}", host_name, error));
   }
+  std::ranges::transform(other.existing_faults, std::back_inserter(batch.existing_faults),
+                         DecodePlain<Fault>);
   batch.hosts.insert(batch.hosts.end(), other.hosts.begin(), other.hosts.end());
 }
 

@@ -18,6 +18,7 @@ struct BatchMeasurements {
   double timed_seconds = 0;
   std::vector<std::string> errors;
   std::vector<HostUsage> hosts;
+  std::vector<Fault> existing_faults;  // They were in effect before the run.
 };
 
 [[nodiscard]] Bytes EncodeMeasurements(const BatchMeasurements& batch);

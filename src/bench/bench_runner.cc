@@ -118,7 +118,8 @@ class BenchRun {
         deployment_(LoadDeployment(state_directory)),
         ranks_(ListLocalMachines(state_directory)),
         generator_(config_, scenario.spec.seed),
-        membership_(scenario, FindExistingFaults(state_directory, config_, ranks_), concurrency_),
+        existing_faults_(FindExistingFaults(state_directory, config_, ranks_)),
+        membership_(scenario, existing_faults_, concurrency_),
         probe_(state_directory),
         link_meter_(config_.GetMachineCount(), config_.link_bytes_per_second),
         report_(scenario, "bench"),
@@ -218,7 +219,7 @@ class BenchRun {
 
   void RunBatch() {
     placements_ = {placements_.empty() ? ReadPlacement() : placements_.back()};
-    batch_ = {};
+    batch_ = {.existing_faults = existing_faults_};
     bounds_.clear();
     const double initial_cpu_seconds = MeasureNodeCpuSeconds(state_directory_);
     const double initial_client_cpu_seconds = MeasureOwnCpuSeconds();
@@ -317,6 +318,7 @@ class BenchRun {
     } catch (const Error& error) {
       batch_.errors.emplace_back(error.what());
     }
+    membership_.SetInitialFaults(batch_.existing_faults);
     CountUncheckedTokens(missing_ranks);
   }
 
@@ -421,6 +423,7 @@ class BenchRun {
   Deployment deployment_;
   std::vector<MachineId> ranks_;
   TokenValueGenerator generator_;
+  std::vector<Fault> existing_faults_;  // On this host.
   MembershipTracker membership_;
   NodeProbe probe_;
   LinkMeter link_meter_;

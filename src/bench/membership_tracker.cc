@@ -15,10 +15,14 @@ std::size_t CountFaultsBefore(const Scenario& scenario, std::uint64_t step) {
 MembershipTracker::MembershipTracker(const Scenario& scenario,
                                      std::span<const Fault> initial_faults, std::size_t concurrency)
     : scenario_(scenario), concurrency_(concurrency) {
-  FaultState state(scenario.config.topology);
+  SetInitialFaults(initial_faults);
+}
+
+void MembershipTracker::SetInitialFaults(std::span<const Fault> initial_faults) {
+  FaultState state(scenario_.config.topology);
   for (const Fault& fault : initial_faults) state.ApplyFault(fault);
-  views_.push_back(state.ComputeView());
-  for (const ScheduledFault& fault : scenario.faults) {
+  views_ = {state.ComputeView()};
+  for (const ScheduledFault& fault : scenario_.faults) {
     state.ApplyFault(fault.fault);
     views_.push_back(state.ComputeView());
   }

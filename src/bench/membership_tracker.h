@@ -19,6 +19,9 @@ class MembershipTracker {
   MembershipTracker(const Scenario& scenario, std::span<const Fault> initial_faults,
                     std::size_t concurrency = 1);
 
+  // Replaces those of the constructor.
+  void SetInitialFaults(std::span<const Fault> initial_faults);
+
   // Returns the view after the faults of all steps before `step`.
   [[nodiscard]] const NetworkView& GetViewBefore(std::uint64_t step) const;
   // Returns the view at the end of `step`, whose outcome excludes `lost_ranks`.
