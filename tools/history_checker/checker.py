@@ -420,7 +420,9 @@ class HistoryChecker:
             for step, outcomes in self._outcomes.items()
             if any(self._submissions[get_key(item)].start < fetch.end for item in outcomes)
         }
-        # A step that is missing from the record is that of a killed client, and may have committed.
-        failed_steps = [step for step, status in statuses_by_step.items() if status == FAILED]
-        newer_count = max(max(statuses_by_step, default=0) - fetch.step, 0)
-        return newer_count - sum(step > fetch.step for step in failed_steps)
+        newer_steps = [step for step in statuses_by_step if step > fetch.step]
+        # A missing number may be the step of a killed client's call. A recovery skips many more.
+        missing_count = max(newer_steps, default=fetch.step) - fetch.step - len(newer_steps)
+        open_call_count = len(self._submissions.keys() - self._steps.keys())
+        committed_count = sum(statuses_by_step[step] != FAILED for step in newer_steps)
+        return committed_count + min(missing_count, open_call_count)
