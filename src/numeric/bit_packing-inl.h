@@ -12,9 +12,9 @@
 #include "numeric/sum_format.h"
 
 // UnpackIntegers and PackIntegers handle one vector of a block's integers, from index `first`. They
-// require a `width` of at least kMinWidth and may access kPayloadAccessBytes of `payload`. A vector
-// of 8 or 16 integers starts on a byte boundary and is permuted in registers; narrower vectors go
-// through memory.
+// take the tables of a width of at least kMinWidth and may access kPayloadAccessBytes of `payload`.
+// A vector of 8 or 16 integers starts on a byte boundary and is permuted in registers; narrower
+// vectors go through memory.
 HWY_BEFORE_NAMESPACE();
 namespace hulmesh::HWY_NAMESPACE {
 
@@ -34,11 +34,14 @@ struct alignas(64) WidthTables {
   // align that last bit with bit 31.
   WordMove unpack_upper;
   WordMove unpack_lower;
+  LaneTable sign_shifts;  // 32 - width.
+  int width;
 };
 
 // For vectors of 8 lanes, the indexes beyond the vector affect only bytes after its integers.
 constexpr WidthTables MakeWidthTables(unsigned width) {
-  WidthTables tables{};
+  WidthTables tables{.width = static_cast<int>(width)};
+  tables.sign_shifts.fill(32 - width);
   for (unsigned lane = 0; lane < kMaxLaneCount; ++lane) {
     const unsigned first_index = 32 * lane / width;
     const unsigned skipped_bit_count = 32 * lane % width;
@@ -67,6 +70,36 @@ inline constexpr auto kWidthTables = [] {
   return tables;
 }();
 
+// What a header byte says about its block. Computing it took more instructions than the block's
+// vectors (journal/sum-kernels.md).
+struct BlockLayout {
+  // Above any row exponent.
+  static constexpr std::uint32_t kNoUnit = std::uint32_t{kNonFiniteExponent} << kFloatMantissaBits;
+
+  [[nodiscard]] const WidthTables& GetTables() const {
+    return *reinterpret_cast<const WidthTables*>(
+        reinterpret_cast<const std::uint8_t*>(kWidthTables.data()) + table_offset);
+  }
+
+  // The row exponent minus the unit's, in the exponent field of a float32; kNoUnit for a width
+  // below kMinWidth.
+  std::uint32_t unit_offset = kNoUnit;
+  std::uint16_t table_offset = 0;  // In bytes.
+  std::uint16_t payload_bytes = 0;
+};
+
+inline constexpr auto kBlockLayouts = [] {
+  std::array<BlockLayout, 256> layouts{};
+  for (std::size_t byte = 0; byte < layouts.size(); ++byte) {
+    const BlockHeader header = BlockHeader::Decode(byte);
+    if (header.width < kMinWidth) continue;
+    layouts[byte] = {static_cast<std::uint32_t>(-header.GetUnitExponent(0)) << kFloatMantissaBits,
+                     static_cast<std::uint16_t>((header.width - kMinWidth) * sizeof(WidthTables)),
+                     static_cast<std::uint16_t>(header.GetPayloadBytes())};
+  }
+  return layouts;
+}();
+
 HWY_INLINE Words LoadTable(const LaneTable& table) { return hn::Load(kWordTag, table.data()); }
 
 HWY_INLINE Words PermuteWords(Words words, const WordMove& move) {
@@ -85,7 +118,8 @@ HWY_INLINE Words SelectBits(const LaneTable& masks, Words if_set, Words if_clear
   return hn::Xor(if_clear, hn::And(LoadTable(masks), hn::Xor(if_set, if_clear)));
 }
 
-HWY_INLINE Ints UnpackIntegers(const std::uint8_t* payload, int width, int first) {
+HWY_INLINE Ints UnpackIntegers(const std::uint8_t* payload, const WidthTables& tables, int first) {
+  const int width = tables.width;
   if (GetLaneCount() < 8) {
     alignas(64) std::array<std::int32_t, kMaxLaneCount> integers;
     for (int lane = 0; lane < GetLaneCount(); ++lane) {
@@ -93,16 +127,18 @@ HWY_INLINE Ints UnpackIntegers(const std::uint8_t* payload, int width, int first
     }
     return hn::Load(kIntTag, integers.data());
   }
-  const WidthTables& tables = kWidthTables[width - kMinWidth];
   const Words words = LoadWords(payload + first * width / 8);
   const Words aligned =
       hn::OrAnd(MoveLeft(words, tables.unpack_upper), MoveRight(words, tables.unpack_lower),
                 LoadTable(tables.unpack_lower.masks));
-  return hn::ShiftRightSame(hn::BitCast(kIntTag, aligned), 32 - width);
+  return hn::Shr(hn::BitCast(kIntTag, aligned),
+                 hn::BitCast(kIntTag, LoadTable(tables.sign_shifts)));
 }
 
 // Requires calls in ascending order of `first`.
-HWY_INLINE void PackIntegers(Ints integers, int width, int first, std::uint8_t* payload) {
+HWY_INLINE void PackIntegers(Ints integers, const WidthTables& tables, int first,
+                             std::uint8_t* payload) {
+  const int width = tables.width;
   const Words fields = hn::BitCast(kWordTag, integers);
   if (GetLaneCount() < 8) {
     alignas(64) LaneTable lanes;
@@ -117,7 +153,7 @@ HWY_INLINE void PackIntegers(Ints integers, int width, int first, std::uint8_t* 
     return;
   }
   // Each integer overwrites the sign extension of the previous one.
-  const std::array<WordMove, 4>& moves = kWidthTables[width - kMinWidth].pack;
+  const std::array<WordMove, 4>& moves = tables.pack;
   Words words = MoveRight(fields, moves[0]);
   words = SelectBits(moves[1].masks, MoveLeft(fields, moves[1]), words);
   words = SelectBits(moves[2].masks, MoveLeft(fields, moves[2]), words);

@@ -72,41 +72,53 @@ void AccumulateTerm(Accumulation mode, const std::uint8_t* term, int hidden_size
 }
 
 template <Accumulation kMode>
+HWY_INLINE void AccumulateBlock(const std::uint8_t* payload, const BlockLayout& layout,
+                                Words row_exponents, float* values) {
+  const Floats units =
+      hn::BitCast(kFloatTag, hn::Sub(row_exponents, hn::Set(kWordTag, layout.unit_offset)));
+  for (int first = 0; first < kBlockSize; first += GetLaneCount()) {
+    const Ints integers = UnpackIntegers(payload, layout.GetTables(), first);
+    AccumulateVector<kMode>(hn::Mul(hn::ConvertTo(kFloatTag, integers), units), values + first);
+  }
+}
+
+[[noreturn]] HWY_NOINLINE void ThrowInvalidBlock(std::uint8_t header_byte, int row_exponent,
+                                                 std::ptrdiff_t remaining_bytes) {
+  const BlockHeader header = BlockHeader::Decode(header_byte);
+  throw CorruptData(
+      fmt::format("partial sum has an invalid block: width={} unit_exponent={} remaining_bytes={}",
+                  header.width, header.GetUnitExponent(row_exponent), remaining_bytes));
+}
+
+template <Accumulation kMode>
 ByteView AccumulateBlocksInMode(ByteView encoded, int hidden_size, FloatRow& row) {
   const int block_count = GetBlockCount(hidden_size);
   Require<CorruptData>(std::ssize(encoded) > block_count && encoded[0] < kNonFiniteExponent,
                        "partial sum of {} bytes has no valid header for hidden_size={}",
                        encoded.size(), hidden_size);
-  const int row_exponent = encoded[0];
-  ByteView remainder = encoded.subspan(1 + block_count);
-  std::array<std::uint8_t, kPayloadAccessBytes> padded{};
-  for (int block = 0; block < block_count; ++block) {
-    const BlockHeader header = BlockHeader::Decode(encoded[1 + block]);
-    float* values = GetBlockValues(row, block);
-    if (header.width == 0) [[unlikely]] {
-      if constexpr (kMode == Accumulation::kAssign) std::fill_n(values, kBlockSize, 0.0F);
-      continue;
+  const std::uint32_t row_exponent = std::uint32_t{encoded[0]} << kFloatMantissaBits;
+  const Words row_exponents = hn::Set(kWordTag, row_exponent);
+  const std::uint8_t* payload = encoded.data() + 1 + block_count;
+  const std::uint8_t* const end = std::to_address(encoded.end());
+  float* values = row.values.data();
+  for (const std::uint8_t header : encoded.subspan(1, block_count)) {
+    const BlockLayout& layout = kBlockLayouts[header];
+    const bool has_unit = layout.unit_offset < row_exponent;
+    if (has_unit && end - payload >= std::ptrdiff_t{kPayloadAccessBytes}) [[likely]] {
+      AccumulateBlock<kMode>(payload, layout, row_exponents, values);
+    } else if (has_unit && end - payload >= layout.payload_bytes) {
+      std::array<std::uint8_t, kPayloadAccessBytes> padded{};
+      CopyBytes({payload, end}, padded.data());
+      AccumulateBlock<kMode>(padded.data(), layout, row_exponents, values);
+    } else if (BlockHeader::Decode(header).width != 0) {
+      ThrowInvalidBlock(header, encoded[0], end - payload);
+    } else if (kMode == Accumulation::kAssign) {
+      std::fill_n(values, kBlockSize, 0.0F);
     }
-    const int unit_exponent = header.GetUnitExponent(row_exponent);
-    if (header.width < kMinWidth || unit_exponent < 1 ||
-        header.GetPayloadBytes() > remainder.size()) [[unlikely]] {
-      throw CorruptData(fmt::format(
-          "partial sum has an invalid block: width={} unit_exponent={} remaining_bytes={}",
-          +header.width, +unit_exponent, remainder.size()));
-    }
-    const std::uint8_t* payload = remainder.data();
-    if (remainder.size() < kPayloadAccessBytes) [[unlikely]] {
-      CopyBytes(remainder, padded.data());
-      payload = padded.data();
-    }
-    for (int first = 0; first < kBlockSize; first += GetLaneCount()) {
-      const Floats integers =
-          hn::ConvertTo(kFloatTag, UnpackIntegers(payload, header.width, first));
-      AccumulateVector<kMode>(hn::Mul(integers, MakePowerOfTwo(unit_exponent)), values + first);
-    }
-    remainder = remainder.subspan(header.GetPayloadBytes());
+    payload += layout.payload_bytes;
+    values += kBlockSize;
   }
-  return remainder;
+  return {payload, end};
 }
 
 ByteView AccumulateBlocks(Accumulation mode, ByteView encoded, int hidden_size, FloatRow& row) {
@@ -151,10 +163,6 @@ HWY_NOINLINE std::uint16_t RemoveExceptions(float* values, int min_exponent) {
 // maximum of each half, and the range of zeros is 0.
 constexpr int GetHighestExponent(std::uint32_t range) {
   return static_cast<int>(range >> kFloatMantissaBits);
-}
-
-constexpr int GetLowestExponent(std::uint32_t range) {
-  return GetHighestExponent(0 - (range << 16U));
 }
 
 // Returns the ranges of adjacent pairs of lanes: those of `first`, then those of `second`.
@@ -210,38 +218,63 @@ int FindBlockRanges(FloatRow& row, int block_count, std::uint32_t* ranges) {
   return GetHighestExponent(hn::GetLane(hn::MaxOfLanes(kWordTag, largest)));
 }
 
+// Replaces the ranges of a vector of blocks by their encoded headers, and removes the values that
+// those cannot represent.
+HWY_INLINE void ComputeHeaders(FloatRow& row, int first_block, int row_exponent,
+                               std::uint32_t* ranges) {
+  const auto set = [](int value) HWY_ATTR { return hn::Set(kIntTag, value); };
+  const auto get_exponents = [](Words words) HWY_ATTR {
+    return hn::BitCast(kIntTag, hn::ShiftRight<kFloatMantissaBits>(words));
+  };
+  const Words words = hn::LoadU(kWordTag, ranges);
+  const auto is_zero = hn::Eq(hn::BitCast(kIntTag, words), set(0));
+  const Ints highest = hn::Max(get_exponents(words), set(row_exponent - kMaxExponentOffset));
+  const Ints lowest = get_exponents(hn::Sub(hn::Zero(kWordTag), hn::ShiftLeft<16>(words)));
+  const Ints minimum = hn::Max(hn::Sub(highest, set(kMaxWidth - 2)), set(1));
+  const auto has_exception = hn::AndNot(is_zero, hn::Lt(lowest, minimum));
+  if (!hn::AllFalse(kIntTag, has_exception)) [[unlikely]] {
+    alignas(64) std::array<std::int32_t, kMaxLaneCount> min_exponents{};
+    hn::Store(hn::IfThenElseZero(has_exception, minimum), kIntTag, min_exponents.data());
+    for (int lane = 0; lane < GetLaneCount(); ++lane) {
+      if (min_exponents[lane] == 0) continue;
+      row.exception_masks[first_block + lane] |=
+          RemoveExceptions(GetBlockValues(row, first_block + lane), min_exponents[lane]);
+    }
+  }
+  const Ints widths =
+      hn::Max(hn::Add(hn::Sub(highest, hn::Max(lowest, minimum)), set(2)), set(kMinWidth));
+  static_assert(BlockHeader{.width = 1, .exponent_offset = 1}.Encode() == (1 << 5 | 1));
+  const Ints headers = hn::Or(hn::ShiftLeft<5>(hn::Sub(set(row_exponent), highest)), widths);
+  hn::StoreU(hn::BitCast(kWordTag, hn::IfThenZeroElse(is_zero, headers)), kWordTag, ranges);
+}
+
 std::uint8_t* EncodeBlocks(FloatRow& row, int hidden_size, std::uint8_t* output) {
   const int block_count = GetBlockCount(hidden_size);
-  std::array<std::uint32_t, GetBlockCount(kMaxHiddenSize)> ranges;
+  std::array<std::uint32_t, GetBlockCount(kMaxHiddenSize)> headers;  // First the ranges.
   // The minimum keeps the unit of a block of width kMinWidth in the normal range.
   const int row_exponent =
-      std::max(FindBlockRanges(row, block_count, ranges.data()), kMaxExponentOffset + kMinWidth);
-  output[0] = static_cast<std::uint8_t>(row_exponent);
-  std::uint8_t* payload = output + 1 + block_count;
-  for (int block = 0; block < block_count; ++block) {
-    if (ranges[block] == 0) [[unlikely]] {
-      output[1 + block] = BlockHeader{}.Encode();
-      continue;
+      std::max(FindBlockRanges(row, block_count, headers.data()), kMaxExponentOffset + kMinWidth);
+  for (int first = 0; first < block_count; first += GetLaneCount()) {
+    ComputeHeaders(row, first, row_exponent, &headers[first]);
+  }
+  *output++ = static_cast<std::uint8_t>(row_exponent);
+  std::uint8_t* payload = output + block_count;
+  const Words inverse_exponents =
+      hn::Set(kWordTag, static_cast<std::uint32_t>(2 * kFloatExponentBias - row_exponent)
+                            << kFloatMantissaBits);
+  const float* values = row.values.data();
+  for (const std::uint32_t header : std::span(headers).first(block_count)) {
+    *output++ = header;
+    const BlockLayout& layout = kBlockLayouts[header];
+    const WidthTables& tables = layout.GetTables();
+    const Floats inverse_units =
+        hn::BitCast(kFloatTag, hn::Add(inverse_exponents, hn::Set(kWordTag, layout.unit_offset)));
+    for (int first = 0; header != 0 && first < kBlockSize; first += GetLaneCount()) {
+      const Floats scaled = hn::Mul(hn::Load(kFloatTag, values + first), inverse_units);
+      PackIntegers(hn::ConvertTo(kIntTag, scaled), tables, first, payload);
     }
-    float* values = GetBlockValues(row, block);
-    const int highest =
-        std::max(GetHighestExponent(ranges[block]), row_exponent - kMaxExponentOffset);
-    const int min_exponent = std::max(highest - (kMaxWidth - 2), 1);
-    int lowest = GetLowestExponent(ranges[block]);
-    if (lowest < min_exponent) [[unlikely]] {
-      row.exception_masks[block] |= RemoveExceptions(values, min_exponent);
-      lowest = min_exponent;
-    }
-    const BlockHeader header{.width = std::max(highest - lowest + 2, kMinWidth),
-                             .exponent_offset = row_exponent - highest};
-    output[1 + block] = header.Encode();
-    const Floats inverse_unit =
-        MakePowerOfTwo(2 * kFloatExponentBias - header.GetUnitExponent(row_exponent));
-    for (int first = 0; first < kBlockSize; first += GetLaneCount()) {
-      const Floats scaled = hn::Mul(hn::Load(kFloatTag, values + first), inverse_unit);
-      PackIntegers(hn::ConvertTo(kIntTag, scaled), header.width, first, payload);
-    }
-    payload += header.GetPayloadBytes();
+    payload += layout.payload_bytes;
+    values += kBlockSize;
   }
   return payload;
 }
