@@ -31,6 +31,13 @@ class BatchingPolicy {
   static constexpr double kSufficientBatchBytes = 128 << 10;
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(20);
 
+  // Faster links than the CPUs can fill are never busy. A CPU receives and sends about this many
+  // bytes a second, and small steps stay below the light utilization of it.
+  static constexpr double kCpuBytesPerSecond = 1.5e9;
+  static constexpr double kLightCpuUtilization = 0.35;
+  // A node that moves more in a round needs more than its share of the CPUs.
+  static constexpr std::size_t kSufficientRoundBytes = 600 << 10;
+
   // An emulated wire makes up for a delay afterwards. A real link is idle once its kernel queue is.
   static constexpr Duration kMaxRealLinkDelay = std::chrono::milliseconds(3);
 
@@ -40,6 +47,7 @@ class BatchingPolicy {
   // A rate of 0 means unlimited.
   BatchingPolicy(double link_bytes_per_second, bool emulates_links, double nodes_per_cpu)
       : link_bytes_per_second_(link_bytes_per_second),
+        nodes_per_cpu_(nodes_per_cpu),
         busy_delay_(std::min<Seconds>(kMaxBusyDelay, nodes_per_cpu * kBusyDelayPerNodeOfCpu)),
         max_delay_(
             std::min<Seconds>(emulates_links ? kMaxDelay : kMaxRealLinkDelay, 2 * busy_delay_)) {}
@@ -48,27 +56,44 @@ class BatchingPolicy {
   // next round.
   [[nodiscard]] Time FinishRound(std::size_t link_bytes, Time round_start,
                                  const StepProgress& progress) {
-    if (link_bytes_per_second_ == 0) return round_start;
     const Seconds elapsed = round_start - std::exchange(previous_round_start_, round_start);
     const double averaging_seconds = Seconds(kAveragingTime).count();
     bytes_per_second_ = (bytes_per_second_ * averaging_seconds + static_cast<double>(link_bytes)) /
                         (averaging_seconds + elapsed.count());
-    const double utilization = bytes_per_second_ / (2 * kPortCount * link_bytes_per_second_);
-    const double fraction = std::clamp(
-        (utilization - kLightUtilization) / (kHeavyUtilization - kLightUtilization), 0.0, 1.0);
+    const Seconds delay = std::max(GetLinkDelay(progress), GetCpuDelay(link_bytes));
+    return round_start + std::chrono::duration_cast<Duration>(delay);
+  }
+
+ private:
+  using Seconds = std::chrono::duration<double>;
+
+  [[nodiscard]] static double GetFraction(double utilization, double light_utilization) {
+    return std::clamp((utilization - light_utilization) / (kHeavyUtilization - light_utilization),
+                      0.0, 1.0);
+  }
+
+  [[nodiscard]] Seconds GetLinkDelay(const StepProgress& progress) const {
+    if (link_bytes_per_second_ == 0) return {};
+    const double fraction = GetFraction(
+        bytes_per_second_ / (2 * kPortCount * link_bytes_per_second_), kLightUtilization);
     const Seconds limit =
         std::min<Seconds>(max_delay_, Seconds(kSufficientBatchBytes / link_bytes_per_second_));
     const Seconds busy_delay = fraction * std::min(busy_delay_, limit);
     const Seconds step_delay = std::min<Seconds>(
         {progress.elapsed_time * kElapsedShare, progress.remaining_time * kRemainingShare,
          progress.minimum_duration * kDurationShare, limit});
-    return round_start + std::chrono::duration_cast<Duration>(std::max(busy_delay, step_delay));
+    return std::max(busy_delay, step_delay);
   }
 
- private:
-  using Seconds = std::chrono::duration<double>;
+  [[nodiscard]] Seconds GetCpuDelay(std::size_t link_bytes) const {
+    const Seconds delay =
+        GetFraction(bytes_per_second_ * nodes_per_cpu_ / kCpuBytesPerSecond, kLightCpuUtilization) *
+        std::min(busy_delay_, max_delay_);
+    return delay >= kMinPeriod && link_bytes < kSufficientRoundBytes ? delay : Seconds{};
+  }
 
   double link_bytes_per_second_;
+  double nodes_per_cpu_;
   Seconds busy_delay_;
   Seconds max_delay_;
   double bytes_per_second_ = 0;

@@ -52,10 +52,16 @@ TEST(BatchingPolicyTest, DelaysBrieflyIfNodeHasItsOwnCpu) {
   EXPECT_LT(policy.FinishRound(0, now, {500ms, 500ms, 1s}) - now, 2ms);
 }
 
-TEST(BatchingPolicyTest, NeverDelaysUnlimitedLinks) {
+TEST(BatchingPolicyTest, DelaysUnlimitedLinksOnlyWhileSharedCpusAreBusy) {
   BatchingPolicy policy(0, /*emulates_links=*/true, /*nodes_per_cpu=*/16);
   Time now = 1s;
-  EXPECT_EQ(RunRounds(policy, 10, now), 0ms);
+  EXPECT_EQ(RunRounds(policy, 0.2, now), 0ms);
+  EXPECT_GT(RunRounds(policy, 1, now), 5ms);
+  EXPECT_EQ(RunRounds(policy, 10, now), 0ms);  // A hot machine.
+  BatchingPolicy exclusive_policy(0, /*emulates_links=*/true, /*nodes_per_cpu=*/1);
+  for (const double utilization : {0.2, 1.0, 7.0, 30.0}) {
+    EXPECT_EQ(RunRounds(exclusive_policy, utilization, now), 0ms);
+  }
 }
 
 }  // namespace
