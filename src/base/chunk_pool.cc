@@ -15,6 +15,16 @@ namespace {
 
 constexpr std::size_t kRegionBytes = 2 << 20;  // A huge page.
 constexpr std::size_t kWordBits = 64;
+constexpr std::size_t kFirstContiguousBytes = kRegionBytes / 4;
+
+// These calls affect only speed, so a refusal is ignored.
+void KeepStartOfHugePage(std::uint8_t* region) {
+  std::fill_n(region, kFirstContiguousBytes, 1);  // The split would also free pages of zeros.
+  madvise(region, kRegionBytes, MADV_NOHUGEPAGE);
+  std::uint8_t* const rest = region + kFirstContiguousBytes;
+  madvise(rest, kRegionBytes - kFirstContiguousBytes, MADV_COLD);  // Splits the huge page in place.
+  madvise(rest, kRegionBytes - kFirstContiguousBytes, MADV_DONTNEED);
+}
 
 std::vector<ChunkPool*>& GetThreadPools() {
   thread_local std::vector<ChunkPool*> pools;
@@ -35,9 +45,12 @@ class ChunkPool::Region {
     mapping_.reset(static_cast<std::uint8_t*>(address));
     std::uint8_t* const bytes =
         mapping_.get() + (0 - reinterpret_cast<std::uintptr_t>(address)) % kRegionBytes;
-    // It affects only speed, so a refusal is ignored.
-    if (pool.first_page_size_ == PageSize::kHuge && first_index == 0)
+    const bool is_contiguous = pool.page_size_ == PageSize::kContiguous;
+    if (is_contiguous || (pool.page_size_ == PageSize::kHuge && first_index == 0)) {
       madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
+    }
+    is_permanent_ = is_contiguous && first_index == 0;
+    if (is_permanent_) KeepStartOfHugePage(bytes);
     ASAN_POISON_MEMORY_REGION(bytes, kRegionBytes);
     for (std::uint32_t index = 0; index < pool.region_chunk_count_; ++index) {
       chunks_.push_back({.bytes = bytes + index * pool.chunk_bytes_,
@@ -54,7 +67,7 @@ class ChunkPool::Region {
   void UnmapIfUnused() {
     const bool is_used =
         std::ranges::any_of(chunks_, [](const Chunk& chunk) { return chunk.reference_count > 0; });
-    if (!std::exchange(was_used_, is_used)) *this = {};
+    if (!std::exchange(was_used_, is_used) && !is_permanent_) *this = {};
   }
 
  private:
@@ -69,14 +82,21 @@ class ChunkPool::Region {
 
   std::unique_ptr<std::uint8_t, Unmapper> mapping_;
   std::vector<Chunk> chunks_;
+  bool is_permanent_ = false;
   bool was_used_ = false;  // At any time since the previous UnmapIfUnused.
 };
 
-ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize first_page_size)
+ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size)
     : chunk_bytes_(std::max<std::size_t>(chunk_bytes, sysconf(_SC_PAGESIZE))),
-      first_page_size_(first_page_size),
+      page_size_(page_size),
       region_chunk_count_(kRegionBytes / chunk_bytes_) {
   GetThreadPools().push_back(this);
+  if (page_size != PageSize::kContiguous) return;
+  used_bits_.resize((region_chunk_count_ + kWordBits - 1) / kWordBits);
+  for (std::size_t index = kFirstContiguousBytes / chunk_bytes_; index < region_chunk_count_;
+       ++index) {
+    used_bits_[index / kWordBits] |= std::uint64_t{1} << (index % kWordBits);
+  }
 }
 
 ChunkPool::~ChunkPool() { std::erase(GetThreadPools(), this); }

@@ -49,12 +49,18 @@ struct Chunk {
 // use stays compact and the last regions become free. Must outlive its chunks.
 class ChunkPool {
  public:
-  enum class PageSize : std::uint8_t { kNormal, kHuge };
+  enum class PageSize : std::uint8_t {
+    kNormal,
+    // Only for the first region: the others hold backlogs, and the first touch of a huge page would
+    // lengthen them.
+    kHuge,
+    // For direct I/O, which is faster from physically contiguous memory: all regions are huge
+    // pages, of which the first keeps only a quarter and stays mapped (journal/disk-bandwidth.md).
+    kContiguous,
+  };
 
-  // `chunk_bytes` must be a power of two of at most 2 MiB. It is rounded up to a page. Only the
-  // first region uses `first_page_size`: the others hold backlogs, and the first touch of a huge
-  // page would lengthen them.
-  ChunkPool(std::size_t chunk_bytes, PageSize first_page_size);
+  // `chunk_bytes` must be a power of two of at most 512 KiB. It is rounded up to a page.
+  ChunkPool(std::size_t chunk_bytes, PageSize page_size);
   ChunkPool(const ChunkPool&) = delete;
   ChunkPool& operator=(const ChunkPool&) = delete;
   ~ChunkPool();
@@ -73,7 +79,7 @@ class ChunkPool {
   void RecycleChunk(Chunk& chunk);
 
   std::size_t chunk_bytes_;
-  PageSize first_page_size_;
+  PageSize page_size_;
   std::uint32_t region_chunk_count_;
   std::vector<Region> regions_;
   std::vector<std::uint64_t> used_bits_;  // By chunk index.

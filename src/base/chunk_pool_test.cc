@@ -19,6 +19,18 @@ TEST(ChunkPoolTest, ReusesChunkOnlyAfterItsLastReference) {
   EXPECT_EQ(pool.AllocateChunk()->bytes, bytes);
 }
 
+TEST(ChunkPoolTest, ContiguousPoolUsesAQuarterOfItsFirstRegionAndKeepsIt) {
+  ChunkPool pool(kChunkBytes, ChunkPool::PageSize::kContiguous);
+  std::vector<ChunkReference> chunks(kRegionBytes / 4 / kChunkBytes);
+  for (ChunkReference& chunk : chunks) chunk = pool.AllocateChunk();
+  EXPECT_EQ(pool.GetMappedBytes(), kRegionBytes);
+  chunks.push_back(pool.AllocateChunk());
+  EXPECT_EQ(pool.GetMappedBytes(), 2 * kRegionBytes);
+  chunks.clear();
+  for (int index = 0; index < 3; ++index) ChunkPool::ReleaseUnusedRegions();
+  EXPECT_EQ(pool.GetMappedBytes(), kRegionBytes);
+}
+
 TEST(ChunkPoolTest, UnmapsOnlyRegionsThatWereUnusedForWholeInterval) {
   ChunkPool pool(kChunkBytes, ChunkPool::PageSize::kNormal);
   std::vector<ChunkReference> chunks(5 * kRegionBytes / kChunkBytes);

@@ -3,13 +3,12 @@
 #include <memory>
 #include <vector>
 
-#include "base/chunk_pool.h"
 #include "numeric/partial_sum.h"
 
 namespace hulmesh {
 
 // Copies of the contributions that wait for the others of their token. The memory comes from a
-// per-thread arena, because malloc's bookkeeping misses the cache several times for each block
+// per-thread BlockPool, because malloc's bookkeeping misses the cache several times for each block
 // (journal/node-cpu-cost.md). A list must stay on one thread.
 class SumList {
  public:
@@ -19,20 +18,25 @@ class SumList {
   void Clear() { *this = {}; }
   // Starts the address translation of the latest sum, which takes longer than a cache miss.
   void PrefetchPages() const {
-    if (block_.bytes == nullptr) return;
-    __builtin_prefetch(block_.bytes);
-    __builtin_prefetch(block_.bytes + size_ - 1);
+    if (!block_) return;
+    __builtin_prefetch(block_.get());
+    __builtin_prefetch(block_.get() + GetSize() - 1);
     __builtin_prefetch(earlier_sums_.get());
   }
   // Starts to load the sums into the cache.
   void Prefetch() const;
 
  private:
+  struct BlockDeleter {
+    void operator()(std::uint8_t* block) const;
+    std::uint32_t size;
+  };
+
+  [[nodiscard]] std::size_t GetSize() const { return block_.get_deleter().size; }
+
   // Most lists have one sum, so the latest is described here, in the cache line of the list's
   // owner.
-  ChunkArena::Block block_;
-  std::unique_ptr<std::uint8_t[]> large_block_;  // Owns a block that exceeds a chunk.
-  std::uint32_t size_ = 0;
+  std::unique_ptr<std::uint8_t, BlockDeleter> block_;
   bool is_single_term_ = false;
   std::unique_ptr<SumList> earlier_sums_;
 };

@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <new>
 #include <utility>
 
 #include "base/check.h"
@@ -24,7 +26,9 @@ Bytes ReadFileRange(const std::filesystem::path& path, std::uint64_t offset, std
   if (!descriptor.IsOpen() || size == 0) return {};
   const std::uint64_t begin_offset = offset - offset % kDiskBlockBytes;
   const std::size_t capacity = RoundUpToBlock(offset + size) - begin_offset;
-  const AlignedBuffer buffer = AllocateAlignedBuffer(capacity);
+  const std::unique_ptr<std::uint8_t, decltype(&std::free)> buffer(
+      static_cast<std::uint8_t*>(std::aligned_alloc(kDiskBlockBytes, capacity)), &std::free);
+  if (!buffer) throw std::bad_alloc();
   std::size_t read_bytes = 0;
   for (std::size_t count = 1;
        count > 0 && read_bytes < capacity && read_bytes % kDiskBlockBytes == 0;) {
@@ -104,7 +108,7 @@ std::future<Bytes> FileDisk::StartRead(const std::string& name, std::uint64_t of
     const std::uint64_t begin = std::max(offset, write.offset);
     const std::uint64_t end = std::min(offset + size, write.offset + write.size);
     if (begin >= end || write.name != name) return;
-    const std::uint8_t* bytes = write.buffer.get() + (begin - write.offset);
+    const std::uint8_t* bytes = write.buffer->bytes + (begin - write.offset);
     pending_parts.emplace_back(begin - offset, Bytes(bytes, bytes + (end - begin)));
   };
   writer_.VisitPendingOperations(copy_overlap);
@@ -150,9 +154,9 @@ void FileDisk::SetWritePosition(const std::string& name, std::uint64_t offset) {
 void FileDisk::Write(ByteView head, ByteView tail) {
   for (ByteView bytes : {head, tail}) {
     while (!bytes.empty()) {
-      if (!staged_.buffer) staged_.buffer = writer_.TakeBuffer();
+      if (staged_.buffer.Get() == nullptr) staged_.buffer = writer_.TakeBuffer();
       const std::size_t size = std::min(bytes.size(), FileWriter::kBufferBytes - staged_.size);
-      CopyBytes(bytes.first(size), staged_.buffer.get() + staged_.size);
+      CopyBytes(bytes.first(size), staged_.buffer->bytes + staged_.size);
       staged_.size += size;
       bytes = bytes.subspan(size);
       if (staged_.size == FileWriter::kBufferBytes) {
@@ -175,15 +179,15 @@ SyncId FileDisk::StartSync(Time /*now*/) {
   return started_sync_;
 }
 
-SyncId FileDisk::PollSyncs(Time /*now*/) { return writer_.GetCompletedSync(); }
+SyncId FileDisk::PollSyncs(Time /*now*/) { return writer_.PollSyncs(); }
 
 FileOperation FileDisk::TakeStagedBytes(std::size_t size) {
   if (size == 0) return {};
   FileOperation write = std::move(staged_);
   staged_ = {write.name, write.offset + RoundUpToBlock(size)};
-  Write({write.buffer.get() + size, write.size - size}, {});
+  Write({write.buffer->bytes + size, write.size - size}, {});
   write.size = RoundUpToBlock(size);
-  std::fill(write.buffer.get() + size, write.buffer.get() + write.size, 0);
+  std::fill(write.buffer->bytes + size, write.buffer->bytes + write.size, 0);
   return write;
 }
 

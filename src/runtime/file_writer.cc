@@ -6,7 +6,6 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include <new>
 #include <utility>
 
 #include "base/check.h"
@@ -16,18 +15,11 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kMaxFreeBufferCount = 1;
 constexpr std::size_t kMaxBatchOperationCount = 8;
 // Copying this much into the page cache takes about as long as waking the thread.
 constexpr std::size_t kMaxInlineWriteBytes = 32 << 10;
 
 }  // namespace
-
-AlignedBuffer AllocateAlignedBuffer(std::size_t size) {
-  void* memory = std::aligned_alloc(kDiskBlockBytes, size);
-  if (memory == nullptr) throw std::bad_alloc();
-  return {static_cast<std::uint8_t*>(memory), &std::free};
-}
 
 // Direct I/O also keeps a restarted node from reading cached pages whose sync has failed.
 FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode, bool uses_direct_io) {
@@ -55,12 +47,9 @@ FileWriter::~FileWriter() {
   thread_.join();
 }
 
-AlignedBuffer FileWriter::TakeBuffer() {
-  const std::lock_guard lock(mutex_);
-  if (free_buffers_.empty()) return AllocateAlignedBuffer(kBufferBytes);
-  AlignedBuffer buffer = std::move(free_buffers_.back());
-  free_buffers_.pop_back();
-  return buffer;
+ChunkReference FileWriter::TakeBuffer() {
+  ReleaseWrittenBuffers();
+  return pool_.AllocateChunk();
 }
 
 void FileWriter::SubmitOperation(FileOperation operation) {
@@ -69,8 +58,7 @@ void FileWriter::SubmitOperation(FileOperation operation) {
     const std::lock_guard lock(mutex_);
     if (!fsync_ && operations_.empty() && operation.size <= kMaxInlineWriteBytes &&
         !operation.removes_file) {
-      RunBatch(std::array{&std::as_const(operation)});
-      return RecycleBuffer(operation);
+      return RunBatch(std::array{&std::as_const(operation)});
     }
     operations_.push_back(std::move(operation));
   }
@@ -82,9 +70,12 @@ void FileWriter::VisitPendingOperations(const std::function<void(const FileOpera
   for (const FileOperation& operation : operations_) visit(operation);
 }
 
-SyncId FileWriter::GetCompletedSync() const {
+SyncId FileWriter::PollSyncs() {
   if (has_failed_) std::rethrow_exception(error_);
-  return completed_sync_;
+  if (const SyncId sync = completed_sync_; std::exchange(polled_sync_, sync) != sync) {
+    ReleaseWrittenBuffers();
+  }
+  return polled_sync_;
 }
 
 void FileWriter::RunThread() {
@@ -100,7 +91,7 @@ void FileWriter::RunThread() {
     if (has_failed_) return;
     lock.lock();
     for (std::size_t index = 0; index < batch.size(); ++index) {
-      RecycleBuffer(operations_.front());
+      written_buffers_.push_back(std::move(operations_.front().buffer));
       operations_.pop_front();
     }
   }
@@ -153,7 +144,7 @@ void FileWriter::WriteBuffers(std::span<const FileOperation* const> batch) {
   if (batch.front()->name != file_name_) SwitchFile(batch.front()->name);
   std::array<iovec, kMaxBatchOperationCount> vectors{};
   std::ranges::transform(batch, vectors.begin(), [](const FileOperation* operation) {
-    return iovec{operation->buffer.get(), operation->size};
+    return iovec{operation->buffer->bytes, operation->size};
   });
   has_unsynced_writes_ = true;
   auto offset = static_cast<off_t>(batch.front()->offset);
@@ -192,10 +183,9 @@ void FileWriter::RemoveFile(const std::string& name) {
   }
 }
 
-void FileWriter::RecycleBuffer(FileOperation& operation) {
-  if (operation.buffer && free_buffers_.size() < kMaxFreeBufferCount) {
-    free_buffers_.push_back(std::move(operation.buffer));
-  }
+void FileWriter::ReleaseWrittenBuffers() {
+  const std::lock_guard lock(mutex_);
+  written_buffers_.clear();
 }
 
 }  // namespace hulmesh

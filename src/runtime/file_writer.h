@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <cstdlib>
 #include <deque>
 #include <exception>
 #include <filesystem>
@@ -11,15 +10,12 @@
 #include <mutex>
 #include <thread>
 
+#include "base/chunk_pool.h"
 #include "io/file_descriptor.h"
 #include "store/disk.h"
 
 namespace hulmesh {
 
-using AlignedBuffer = std::unique_ptr<std::uint8_t, void (*)(void*)>;
-
-// Returns memory for direct I/O. `size` must be a multiple of kDiskBlockBytes.
-[[nodiscard]] AlignedBuffer AllocateAlignedBuffer(std::size_t size);
 // Returns a closed descriptor if the file is absent.
 [[nodiscard]] FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode,
                                           bool uses_direct_io);
@@ -28,7 +24,7 @@ using AlignedBuffer = std::unique_ptr<std::uint8_t, void (*)(void*)>;
 struct FileOperation {
   std::string name;
   std::uint64_t offset = 0;
-  AlignedBuffer buffer{nullptr, &std::free};  // From FileWriter::TakeBuffer.
+  ChunkReference buffer;  // From FileWriter::TakeBuffer.
   std::size_t size = 0;
   SyncId sync = 0;  // Covers all earlier operations.
   bool removes_file = false;
@@ -46,14 +42,14 @@ class FileWriter {
   FileWriter& operator=(const FileWriter&) = delete;
   ~FileWriter();
 
-  [[nodiscard]] AlignedBuffer TakeBuffer();
+  [[nodiscard]] ChunkReference TakeBuffer();
   void SubmitOperation(FileOperation operation);
   // Visits those that may not have reached their file, oldest first.
   void VisitPendingOperations(const std::function<void(const FileOperation&)>& visit);
   // Makes the directory durable before the next file is written. Thread-safe.
   void MarkDirectoryChanged() { has_new_files_ = true; }
   // Throws the error of a failed operation.
-  [[nodiscard]] SyncId GetCompletedSync() const;
+  [[nodiscard]] SyncId PollSyncs();
   [[nodiscard]] Duration GetBusyTime() const { return busy_time_; }
 
  private:
@@ -65,12 +61,14 @@ class FileWriter {
   void WriteBuffers(std::span<const FileOperation* const> batch);
   void SyncFile();
   void RemoveFile(const std::string& name);
-  // Requires the lock.
-  void RecycleBuffer(FileOperation& operation);
+  void ReleaseWrittenBuffers();
 
   const std::filesystem::path directory_;
   const bool fsync_;
   const FileDescriptor& completion_event_;
+  ChunkPool pool_{kBufferBytes,
+                  fsync_ ? ChunkPool::PageSize::kContiguous : ChunkPool::PageSize::kNormal};
+  SyncId polled_sync_ = 0;
 
   // The file that was written last. These belong to the thread while `operations_` has any.
   std::string file_name_;
@@ -87,8 +85,8 @@ class FileWriter {
 
   std::mutex mutex_;
   std::condition_variable has_work_;
-  std::deque<FileOperation> operations_;  // The first ones may be in progress.
-  std::vector<AlignedBuffer> free_buffers_;
+  std::deque<FileOperation> operations_;         // The first ones may be in progress.
+  std::vector<ChunkReference> written_buffers_;  // Only the caller's thread may release them.
   bool is_stopping_ = false;
   std::thread thread_;
 };

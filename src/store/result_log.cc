@@ -406,7 +406,7 @@ void ResultLog::RemoveSpareSegments() {
 
 bool ResultLog::BeginSegment(std::size_t record_size) {
   if (!IsIdle() && active_segment_ != nullptr && now_ < segment_begin_time_ + kIdleTimeout) {
-    busy_segment_bytes_ = std::min(kMaxBusySegmentBytes, 2 * active_segment_->size);
+    busy_segment_bytes_ = std::min(kMaxBusySegmentBytes, 8 * active_segment_->size);
   }
   const std::uint64_t required_size = RoundUpToBlock(kSegmentHeaderBytes + record_size);
   if (spare_segments_.empty()) FinishAllocation();
