@@ -159,6 +159,7 @@ class EPBuffer:
         expert_alignment: int | None = None,
         *,
         handle: EPHandle | None = None,
+        do_handle_copy: bool = True,
         do_cpu_sync: bool | None = None,
         do_expand: bool = False,
         use_tma_aligned_col_major_sf: bool = False,
@@ -187,8 +188,9 @@ class EPBuffer:
         inner, rows, weights = _calls.dispatch(self._steps, x, topk_weights, handle, create_route)
         if handle is None:
             has_exact_size = do_cpu_sync is None or bool(do_cpu_sync)
+            handle_ids = topk_idx.clone() if do_handle_copy else topk_idx
             handle = EPHandle(
-                inner, topk_idx, max_token_count, alignment, do_expand, has_exact_size
+                inner, handle_ids, max_token_count, alignment, do_expand, has_exact_size
             )
         if cumulative_local_expert_recv_stats is not None:
             cumulative_local_expert_recv_stats += handle.num_unaligned_recv_tokens_per_expert
