@@ -159,7 +159,7 @@ class EPBuffer:
         expert_alignment: int | None = None,
         *,
         handle: EPHandle | None = None,
-        do_handle_copy: bool = True,
+        do_handle_copy: bool = False,
         do_cpu_sync: bool | None = None,
         do_expand: bool = False,
         use_tma_aligned_col_major_sf: bool = False,
