@@ -53,14 +53,23 @@ class BatchWaitPolicy {
 
   // Returns how long `row_count` rows wait, if `remaining_count` more are expected in their step.
   [[nodiscard]] Duration GetWait(std::size_t row_count, std::size_t remaining_count) const {
-    if (weight_ == 0) return {};
-    const double seconds = GetFixedSeconds(row_count) + GetFixedSeconds(remaining_count) -
-                           GetFixedSeconds(row_count + remaining_count);
+    const double seconds = GetSharedSeconds(row_count, remaining_count);
     const auto wait = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
     return wait < kMinUsefulTime ? Duration() : std::min(wait, kMaxWait);
   }
 
+  // Returns whether one call for two batches, of `byte_count` in all, saves more than copying their
+  // rows together costs.
+  [[nodiscard]] bool IsMergeUseful(std::size_t first_row_count, std::size_t second_row_count,
+                                   std::size_t byte_count) const {
+    return weight_ == 0 || byte_count <= kCachedBytes ||
+           GetSharedSeconds(first_row_count, second_row_count) * kCopyBytesPerSecond >=
+               static_cast<double>(byte_count);
+  }
+
  private:
+  static constexpr std::size_t kCachedBytes = 256 << 10;
+  static constexpr double kCopyBytesPerSecond = 4e9;
   static constexpr double kDecay = 0.99;  // Per batch.
   static constexpr double kMinShareVariance = 0.002;
 
@@ -68,6 +77,12 @@ class BatchWaitPolicy {
   [[nodiscard]] double GetFixedSeconds(std::size_t row_count) const {
     return expert_seconds_ * max_expert_count_ *
            (1 - std::pow(1 - 1 / max_expert_count_, static_cast<double>(row_count)));
+  }
+
+  // Returns the cost that two calls would both pay.
+  [[nodiscard]] double GetSharedSeconds(std::size_t first_count, std::size_t second_count) const {
+    return GetFixedSeconds(first_count) + GetFixedSeconds(second_count) -
+           GetFixedSeconds(first_count + second_count);
   }
 
   double weight_ = 0;

@@ -32,6 +32,13 @@ TEST(BatchWaitPolicyTest, NeverWaitsIfOnlyRowsCostTime) {
   EXPECT_TRUE(policy.IsSlow(1));
 }
 
+TEST(BatchWaitPolicyTest, MergesLargeBatchesOnlyIfACallCostsMoreThanTheCopy) {
+  constexpr std::size_t kByteCount = 2 << 20;
+  EXPECT_TRUE(TrainPolicy(1ms, 1us).IsMergeUseful(200, 200, kByteCount));
+  EXPECT_FALSE(TrainPolicy(3us, 1us).IsMergeUseful(200, 200, kByteCount));
+  EXPECT_TRUE(TrainPolicy(3us, 1us).IsMergeUseful(2, 2, kByteCount / 100));
+}
+
 TEST(BatchWaitPolicyTest, TakesUnknownCallsForSlowAndLearnsThatTheyAreFast) {
   EXPECT_TRUE(BatchWaitPolicy().IsSlow(1));
   EXPECT_FALSE(TrainPolicy(1us, 1us).IsSlow(8));

@@ -8,9 +8,7 @@ namespace hulmesh::internal {
 namespace {
 
 // Bounds a thread's memory and the delay of the first reply.
-constexpr std::size_t kMaxBatchBytes = 8 << 20;
-// The limit for experts whose fixed cost is worth a wait.
-constexpr std::size_t kMaxAwaitedBatchBytes = 64 << 20;
+constexpr std::size_t kMaxBatchBytes = 64 << 20;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kReplyBatchBytes = 512 << 10;  // The node reads while more is written.
 
@@ -99,14 +97,22 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     std::deque<QueuedRequests>& queue = rank.requests;
     workspace.connection = &connections_[rank_index];
     workspace.generation = queue.front().connection_generation;
-    const std::size_t max_byte_count = has_waited ? kMaxAwaitedBatchBytes : kMaxBatchBytes;
     std::vector<Lease> leases;
-    for (; !queue.empty() && workspace.requests.GetByteCount() < max_byte_count &&
-           queue.front().connection_generation == workspace.generation;
-         queue.pop_front()) {
+    const auto takes_requests = [&](const QueuedRequests& next) {
+      const ExpertRequests& taken = workspace.requests;
+      // The rows that have been taken are copied once, however many batches follow.
+      const std::size_t copied_bytes =
+          next.requests.GetByteCount() + (leases.size() == 1 ? taken.GetByteCount() : 0);
+      return next.connection_generation == workspace.generation &&
+             taken.GetByteCount() < kMaxBatchBytes &&
+             (has_waited || policy_.IsMergeUseful(taken.GetSlots().size(),
+                                                  next.requests.GetSlots().size(), copied_bytes));
+    };
+    do {
       workspace.requests.Append(std::move(queue.front().requests));
       leases.push_back(std::move(queue.front().lease));
-    }
+      queue.pop_front();
+    } while (!queue.empty() && takes_requests(queue.front()));
     const std::size_t slot_count = workspace.requests.GetSlots().size();
     rank.queued_slot_count -= slot_count;
     if (!queue.empty()) waiting_ranks_.push_back(rank_index);

@@ -20,8 +20,8 @@ enum class ReadCause : std::uint8_t {
 class MessageStream {
  public:
   // Throws IoError.
-  explicit MessageStream(FileDescriptor socket)
-      : socket_(std::move(socket)), shared_(SharedStream::Offer(socket_.Get())) {}
+  MessageStream(FileDescriptor socket, std::size_t ring_bytes)
+      : socket_(std::move(socket)), shared_(SharedStream::Offer(socket_.Get(), ring_bytes)) {}
 
   [[nodiscard]] int GetDescriptor() const { return socket_.Get(); }
   [[nodiscard]] bool HasOutput() const { return !output_.empty(); }

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "io/unix_socket.h"
 
@@ -11,6 +12,13 @@ namespace {
 
 // The node copies one message while the client writes the next.
 constexpr std::size_t kRowsMessageBytes = 128 << 10;
+
+// Rows that do not fit a ring are copied once more, and small clusters have more rows in flight.
+std::size_t SelectRingBytes(const ClusterSettings& settings) {
+  constexpr std::size_t kClusterRingBytes = 128 << 20;
+  return std::clamp(std::bit_floor(kClusterRingBytes / settings.machine_count),
+                    SharedStream::kMinRingBytes, SharedStream::kMaxRingBytes);
+}
 
 // The result is valid until the thread's next call.
 const ExpertRequest& DecodeExpertRequest(ByteView body, const ClusterSettings& settings) {
@@ -38,7 +46,7 @@ bool RankConnection::Open(const std::filesystem::path& socket_path) {
   const std::lock_guard lock(mutex_);
   FileDescriptor socket = ConnectToUnixSocket(socket_path);
   if (!socket.IsOpen()) return false;
-  stream_.emplace(std::move(socket));
+  stream_.emplace(std::move(socket), SelectRingBytes(group_.settings));
   ++generation_;
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
   CheckSystemCall(epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, stream_->GetDescriptor(), &event),

@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <bit>
+
 #include "base/check.h"
 
 namespace hulmesh {
@@ -13,9 +15,6 @@ namespace {
 
 constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::size_t kControlBytes = 64 << 10;  // A multiple of every page size.
-constexpr std::size_t kFileBytes = kControlBytes + 2 * SharedStream::kRingBytes;
-// Each ring is mapped twice in a row, so that no message wraps around.
-constexpr std::size_t kMappingBytes = kControlBytes + 4 * SharedStream::kRingBytes;
 
 // One byte with space for one descriptor.
 struct DescriptorMessage {
@@ -56,34 +55,39 @@ struct SharedStream::Control {
 };
 
 void SharedStream::Unmapper::operator()(std::uint8_t* address) const {
-  munmap(address, kMappingBytes);
+  munmap(address, byte_count);
 }
 
-SharedStream::SharedStream(int socket, const FileDescriptor& memory, std::size_t output_index)
-    : socket_(socket) {
+SharedStream::SharedStream(int socket, const FileDescriptor& memory, std::size_t ring_bytes,
+                           std::size_t output_index)
+    : socket_(socket), ring_bytes_(ring_bytes) {
+  // Each ring is mapped twice in a row, so that no message wraps around.
+  const std::size_t mapping_bytes = kControlBytes + 4 * ring_bytes;
   void* address =
-      mmap(nullptr, kMappingBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+      mmap(nullptr, mapping_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) ThrowSystemError(errno, "reserve addresses for shared memory");
-  mapping_.reset(static_cast<std::uint8_t*>(address));
+  mapping_ = {static_cast<std::uint8_t*>(address), Unmapper{mapping_bytes}};
   MapPart(mapping_.get(), kControlBytes, memory, 0);
   std::uint8_t* const rings = mapping_.get() + kControlBytes;
   for (std::size_t part = 0; part < 4; ++part) {
-    MapPart(rings + part * kRingBytes, kRingBytes, memory, kControlBytes + part / 2 * kRingBytes);
+    MapPart(rings + part * ring_bytes_, ring_bytes_, memory,
+            kControlBytes + part / 2 * ring_bytes_);
   }
-  madvise(address, kMappingBytes, MADV_DONTFORK);
+  madvise(address, mapping_bytes, MADV_DONTFORK);
   output_control_ = static_cast<Control*>(address) + output_index;
   input_control_ = static_cast<Control*>(address) + (1 - output_index);
-  output_ = rings + output_index * 2 * kRingBytes;
-  input_ = rings + (1 - output_index) * 2 * kRingBytes;
+  output_ = rings + output_index * 2 * ring_bytes_;
+  input_ = rings + (1 - output_index) * 2 * ring_bytes_;
 }
 
-SharedStream SharedStream::Offer(int socket) {
+SharedStream SharedStream::Offer(int socket, std::size_t ring_bytes) {
+  const auto file_bytes = static_cast<off_t>(kControlBytes + 2 * ring_bytes);
   const FileDescriptor memory(CheckSystemCall(
       memfd_create("hulmesh-client", MFD_CLOEXEC | MFD_ALLOW_SEALING), "create shared memory"));
-  CheckSystemCall(ftruncate(memory.Get(), kFileBytes), "size shared memory to {} bytes",
-                  kFileBytes);
+  CheckSystemCall(ftruncate(memory.Get(), file_bytes), "size shared memory to {} bytes",
+                  file_bytes);
   CheckSystemCall(fcntl(memory.Get(), F_ADD_SEALS, F_SEAL_SHRINK), "seal shared memory");
-  SharedStream stream(socket, memory, 0);
+  SharedStream stream(socket, memory, ring_bytes, 0);
   DescriptorMessage message;
   cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
   *control = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
@@ -109,25 +113,28 @@ std::unique_ptr<SharedStream> SharedStream::Accept(int socket) {
       CheckSystemCall(fcntl(memory.Get(), F_GET_SEALS), "read the seals of shared memory");
   struct stat status {};
   CheckSystemCall(fstat(memory.Get(), &status), "read the size of shared memory");
-  Require<IoError>((seals & F_SEAL_SHRINK) != 0 && status.st_size == kFileBytes,
-                   "shared memory has seals={:#x} and {} bytes; expected F_SEAL_SHRINK and {}",
-                   seals, status.st_size, kFileBytes);
-  return std::make_unique<SharedStream>(SharedStream(socket, memory, 1));
+  const std::size_t ring_bytes = (status.st_size - kControlBytes) / 2;
+  Require<IoError>((seals & F_SEAL_SHRINK) != 0 && std::has_single_bit(ring_bytes) &&
+                       ring_bytes >= kMinRingBytes && ring_bytes <= kMaxRingBytes,
+                   "shared memory has seals={:#x} and {} bytes; expected F_SEAL_SHRINK and two "
+                   "rings of {} to {}",
+                   seals, status.st_size, kMinRingBytes, kMaxRingBytes);
+  return std::make_unique<SharedStream>(SharedStream(socket, memory, ring_bytes, 1));
 }
 
 std::span<std::uint8_t> SharedStream::GetSpace() {
   // Between two flushes the peer's position is read only when space is short.
   if (write_position_ == flushed_position_ ||
-      write_position_ - peer_read_position_ > kRingBytes / 2) {
+      write_position_ - peer_read_position_ > ring_bytes_ / 2) {
     peer_read_position_ = std::min(
         std::max(output_control_->read_position.load(), peer_read_position_), write_position_);
-    if (peer_read_position_ == write_position_ && write_position_ % kRingBytes != 0) {
-      start_position_ = (write_position_ / kRingBytes + 1) * kRingBytes;
+    if (peer_read_position_ == write_position_ && (write_position_ & (ring_bytes_ - 1)) != 0) {
+      start_position_ = (write_position_ / ring_bytes_ + 1) * ring_bytes_;
       write_position_ = flushed_position_ = peer_read_position_ = start_position_;
     }
   }
-  return {output_ + write_position_ % kRingBytes,
-          kRingBytes - (write_position_ - peer_read_position_)};
+  return {output_ + (write_position_ & (ring_bytes_ - 1)),
+          ring_bytes_ - (write_position_ - peer_read_position_)};
 }
 
 std::size_t SharedStream::Write(ByteView bytes) {
@@ -154,11 +161,11 @@ std::optional<std::size_t> SharedStream::Receive(const Consumer& consumer) {
   if (end == seen_position_) return 0;
   const std::uint64_t begin =
       std::max(read_position_, input_control_->start_position.load(std::memory_order_relaxed));
-  if (end < seen_position_ || begin > end || end - begin > kRingBytes) return std::nullopt;
+  if (end < seen_position_ || begin > end || end - begin > ring_bytes_) return std::nullopt;
   const std::size_t new_byte_count = end - std::max(begin, std::exchange(seen_position_, end));
-  const ByteView input(input_ + begin % kRingBytes, end - begin);
+  const ByteView input(input_ + (begin & (ring_bytes_ - 1)), end - begin);
   std::size_t consumed_count = long_input_.empty() ? consumer(input) : 0;
-  if (!long_input_.empty() || (consumed_count == 0 && input.size() == kRingBytes)) {
+  if (!long_input_.empty() || (consumed_count == 0 && input.size() == ring_bytes_)) {
     long_input_.insert(long_input_.end(), input.begin(), input.end());
     const std::size_t count = consumer(long_input_);
     consumed_count = input.size();

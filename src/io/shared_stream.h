@@ -19,10 +19,12 @@ class SharedStream {
   // Returns how many of the bytes it has consumed.
   using Consumer = std::function<std::size_t(ByteView)>;
 
-  static constexpr std::size_t kRingBytes = 2 << 20;
+  // The size of a ring is a power of two in this range.
+  static constexpr std::size_t kMinRingBytes = 2 << 20;
+  static constexpr std::size_t kMaxRingBytes = 16 << 20;
 
   // Creates the memory, and sends it as the first byte on `socket`. Throws IoError.
-  [[nodiscard]] static SharedStream Offer(int socket);
+  [[nodiscard]] static SharedStream Offer(int socket, std::size_t ring_bytes = kMinRingBytes);
   // Requires that `socket` is readable and has not been read. Returns nullptr, and reads nothing,
   // unless the peer has called Offer. Throws IoError.
   [[nodiscard]] static std::unique_ptr<SharedStream> Accept(int socket);
@@ -56,13 +58,16 @@ class SharedStream {
  private:
   struct Control;
   struct Unmapper {
+    std::size_t byte_count;
     void operator()(std::uint8_t* address) const;
   };
 
-  SharedStream(int socket, const FileDescriptor& memory, std::size_t output_index);
+  SharedStream(int socket, const FileDescriptor& memory, std::size_t ring_bytes,
+               std::size_t output_index);
   void WakePeer() const;
 
   int socket_;
+  std::size_t ring_bytes_;
   std::unique_ptr<std::uint8_t, Unmapper> mapping_;
   Control* output_control_;
   Control* input_control_;

@@ -33,7 +33,7 @@ TEST_F(SharedStreamTest, PassesWholeMessagesOfAnySizeWithoutLosingWakeups) {
   const std::jthread writing([&] {
     std::mt19937 random(1);
     for (int index = 0; index < kMessageCount; ++index) {
-      const std::size_t limit = index % 100 == 0 ? 3 * SharedStream::kRingBytes : 40'000;
+      const std::size_t limit = index % 100 == 0 ? 3 * SharedStream::kMinRingBytes : 40'000;
       const auto size = static_cast<std::uint32_t>(5 + random() % limit);
       Bytes message(size, static_cast<std::uint8_t>(size));
       StoreUnaligned(message.data(), size);
@@ -81,7 +81,7 @@ TEST_F(SharedStreamTest, ReusesTheStartOfAnEmptyRingAndWakesOnlyAWaitingReader) 
 
 TEST_F(SharedStreamTest, ReportsPositionBeyondTheRing) {
   SharedStream writer = SharedStream::Offer(sockets_[0].Get());
-  writer.Commit(SharedStream::kRingBytes + 1);
+  writer.Commit(SharedStream::kMinRingBytes + 1);
   EXPECT_FALSE(writer.Flush(false));
   EXPECT_FALSE(SharedStream::Accept(sockets_[1].Get())->Receive([](ByteView) { return 0; }));
 }

@@ -91,7 +91,7 @@ TEST_F(ClientServerTest, ExchangesBytesThroughSharedMemoryUntilTheSocketEnds) {
   };
   send_byte('a');
   ASSERT_TRUE(RunUntil([&] { return !input_.empty(); }));
-  constexpr std::size_t kByteCount = SharedStream::kRingBytes + kMaxUnreadBytes;
+  constexpr std::size_t kByteCount = SharedStream::kMinRingBytes + kMaxUnreadBytes;
   server_.SendToClient(client_, Bytes(kByteCount));
   std::size_t received_count = 0;
   EXPECT_TRUE(RunUntil([&] {
@@ -120,7 +120,7 @@ TEST_F(ClientServerTest, DefersRowsUntilAnotherMessageFollowsOrManyHaveCollected
   EXPECT_EQ(count_visible_bytes(request), 0U);
   AppendClientMessage(Sealed{}, results);
   EXPECT_EQ(count_visible_bytes(results), request.size() + results.size());
-  const Bytes row(SharedStream::kRingBytes / 2);
+  const Bytes row(SharedStream::kMinRingBytes / 2);
   EXPECT_GT(count_visible_bytes(EncodeClientMessage(ExpertRequest{.row = row})), row.size());
   EXPECT_GT(count_visible_bytes(EncodeClientMessage(ResultRow{0, {.row = row}})), row.size());
 }

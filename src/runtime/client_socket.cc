@@ -7,7 +7,7 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kMaxDeferredRequestBytes = SharedStream::kRingBytes / 2;
+constexpr std::size_t kMaxDeferredRequestBytes = SharedStream::kMinRingBytes / 2;
 // The client copies results while later ones are computed, and reports their progress.
 constexpr std::size_t kMaxDeferredResultBytes = 160 << 10;
 
@@ -79,7 +79,8 @@ bool ClientSocket::Flush(const PollSet& poll_set) {
     overflow_.erase(overflow_.begin(),
                     overflow_.begin() + static_cast<std::ptrdiff_t>(overflow_offset_));
     overflow_offset_ = 0;
-    if (overflow_.empty() && overflow_.capacity() > SharedStream::kRingBytes) overflow_ = Bytes();
+    if (overflow_.empty() && overflow_.capacity() > SharedStream::kMinRingBytes)
+      overflow_ = Bytes();
   }
   is_blocked_ = !overflow_.empty();
   return has_progress;
