@@ -64,6 +64,9 @@ node's bytes need. On 4x4x8 and 8 cores with unlimited links and `--no-fsync`, i
 | 293 tokens | 0.48 to 0.57 | 0.40 to 0.46 | 4.0, 4.3 to 3.1, 3.1 |
 | 32 tokens | 0.089 to 0.16 | 0.086 to 0.12 | 0.91, 1.00 to 0.68, 0.65 |
 
+The first version averaged the rate over 4 ms. The bursts of a pipelined pass with 8 tokens then counted as load, and the pass took 3.45 s instead of 2.82.
+With a second average over 50 ms, a shorter pass takes 0.82 and 0.90 s, against 0.80 and 0.90 with no delay.
+
 Starting rounds by the clock without a delay gained 4%, and a delay of 20 ms lost half of the gain. `--compression off` was 10% faster in one run
 at hidden size 7168, before this change; compression stays on, because a real network is slower than a Unix socket.
 

@@ -35,6 +35,8 @@ class BatchingPolicy {
   // bytes a second, and small steps stay below the light utilization of it.
   static constexpr double kCpuBytesPerSecond = 1.5e9;
   static constexpr double kLightCpuUtilization = 0.35;
+  // Longer than the bursts of small steps.
+  static constexpr Duration kSustainedAveragingTime = std::chrono::milliseconds(50);
   // A node that moves more in a round needs more than its share of the CPUs.
   static constexpr std::size_t kSufficientRoundBytes = 600 << 10;
 
@@ -57,9 +59,12 @@ class BatchingPolicy {
   [[nodiscard]] Time FinishRound(std::size_t link_bytes, Time round_start,
                                  const StepProgress& progress) {
     const Seconds elapsed = round_start - std::exchange(previous_round_start_, round_start);
-    const double averaging_seconds = Seconds(kAveragingTime).count();
-    bytes_per_second_ = (bytes_per_second_ * averaging_seconds + static_cast<double>(link_bytes)) /
-                        (averaging_seconds + elapsed.count());
+    const auto update_rate = [&](double& rate, Seconds averaging_time) {
+      rate = (rate * averaging_time.count() + static_cast<double>(link_bytes)) /
+             (averaging_time + elapsed).count();
+    };
+    update_rate(bytes_per_second_, kAveragingTime);
+    update_rate(sustained_bytes_per_second_, kSustainedAveragingTime);
     const Seconds delay = std::max(GetLinkDelay(progress), GetCpuDelay(link_bytes));
     return round_start + std::chrono::duration_cast<Duration>(delay);
   }
@@ -86,8 +91,9 @@ class BatchingPolicy {
   }
 
   [[nodiscard]] Seconds GetCpuDelay(std::size_t link_bytes) const {
+    const double rate = std::min(bytes_per_second_, sustained_bytes_per_second_);
     const Seconds delay =
-        GetFraction(bytes_per_second_ * nodes_per_cpu_ / kCpuBytesPerSecond, kLightCpuUtilization) *
+        GetFraction(rate * nodes_per_cpu_ / kCpuBytesPerSecond, kLightCpuUtilization) *
         std::min(busy_delay_, max_delay_);
     return delay >= kMinPeriod && link_bytes < kSufficientRoundBytes ? delay : Seconds{};
   }
@@ -97,6 +103,7 @@ class BatchingPolicy {
   Seconds busy_delay_;
   Seconds max_delay_;
   double bytes_per_second_ = 0;
+  double sustained_bytes_per_second_ = 0;
   Time previous_round_start_{};
 };
 

@@ -12,7 +12,7 @@ constexpr double kRate = 50e6 / 8;
 // Runs one round per millisecond at `utilization`, and returns the last delay.
 Duration RunRounds(BatchingPolicy& policy, double utilization, Time& now) {
   Duration delay{};
-  for (int round = 0; round < 30; ++round) {
+  for (int round = 0; round < 200; ++round) {
     now += 1ms;
     const auto bytes = static_cast<std::size_t>(utilization * 2 * kPortCount * kRate / 1000);
     delay = policy.FinishRound(bytes, now, {}) - now;
