@@ -44,7 +44,7 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
 
 void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
                                 ExpertRequests requests, std::size_t remaining_slot_count) {
-  std::unique_lock lock(mutex_);
+  std::unique_lock<std::mutex> lock(mutex_);
   if (is_stopped_) return;
   Rank& rank = ranks_[rank_index];
   rank.remaining_slot_count = remaining_slot_count;
@@ -72,7 +72,7 @@ void ExpertService::Stop() {
 
 void ExpertService::RunWatchdog(const std::stop_token& stop) {
   std::condition_variable_any never_notified;
-  std::unique_lock lock(mutex_);
+  std::unique_lock<std::mutex> lock(mutex_);
   while (!never_notified.wait_for(lock, stop, kWatchdogInterval,
                                   [&] { return stop.stop_requested(); })) {
     if (CanStartCall()) connections_.RequestTaskCall();
@@ -81,7 +81,7 @@ void ExpertService::RunWatchdog(const std::stop_token& stop) {
 
 void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
   thread_local Workspace workspace;
-  std::unique_lock lock(mutex_);
+  std::unique_lock<std::mutex> lock(mutex_);
   const auto unlock_and_request_thread = [&](bool needs_thread) {
     lock.unlock();
     if (needs_thread) connections_.RequestTaskCall();

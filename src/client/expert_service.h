@@ -7,6 +7,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "client/adaptive_mutex.h"
 #include "client/batch_wait_policy.h"
 #include "client/connection_pool.h"
 #include "client/worker_calls.h"
@@ -71,7 +72,7 @@ class ExpertService {
   WorkerCalls& calls_;
 
   // No thread is woken while this is held: it could preempt the holder, and stall all ranks.
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   std::vector<Rank> ranks_;
   std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
   BatchWaitPolicy policy_;

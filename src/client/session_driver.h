@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "client/adaptive_mutex.h"
 #include "client/cluster_requests.h"
 #include "client/connection_pool.h"
 #include "client_protocol/client_session.h"
@@ -30,7 +31,7 @@ class SessionDriver final : private SessionHost {
   // Calls `function` with the session and the time, and then lets the session act.
   template <typename Function>
   void Update(Function function) {
-    std::unique_lock lock(mutex_);
+    std::unique_lock<std::mutex> lock(mutex_);
     function(session_, ReadTime());
     PollAndUnlock(lock);
   }
@@ -44,7 +45,7 @@ class SessionDriver final : private SessionHost {
   // changes or, if `follows_connections`, anything.
   template <typename Predicate>
   bool WaitUntil(TimePoint deadline, Predicate predicate, bool follows_connections = false) {
-    std::unique_lock lock(mutex_);
+    std::unique_lock<std::mutex> lock(mutex_);
     connection_waiter_count_ += follows_connections ? 1 : 0;
     const bool result = has_progress_.wait_until(
         lock, deadline, [&] { return predicate(std::as_const(session_)); });
@@ -90,7 +91,7 @@ class SessionDriver final : private SessionHost {
   std::function<void(std::exception_ptr)> handle_fatal_error_;
   std::atomic<Time> activity_time_{};
 
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   ClientSession session_;
   std::vector<std::size_t> unwritten_connections_;
   std::vector<bool> is_unwritten_;

@@ -111,6 +111,8 @@ std::vector<CallId> Exchange::TakeChangedCalls() {
   return calls;
 }
 
+bool Exchange::HasChangedCalls() const { return !context_->changed_calls.empty(); }
+
 CallWait Exchange::DescribeWait(const CallId& call) const {
   const Step* step = FindStep(call);
   return step == nullptr ? CallWait{} : step->DescribeWait();

@@ -69,6 +69,8 @@ class Exchange final : private StepRecordHandler {
   // Returns the calls whose SourceState may have changed since the last time. Call it after the
   // store's Poll.
   [[nodiscard]] std::vector<CallId> TakeChangedCalls();
+  // True if there is such a call, not counting the changes that the store reports.
+  [[nodiscard]] bool HasChangedCalls() const;
   // Also works on a machine without a source.
   [[nodiscard]] CallWait DescribeWait(const CallId& call) const;
 

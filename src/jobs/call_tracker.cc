@@ -39,10 +39,10 @@ CallTracker::JobCalls* CallTracker::OpenJob(const Caller& caller) {
   const Job* job = jobs_.FindJob(caller.job);
   const JobRank* rank = job == nullptr ? nullptr : job->FindRank(machine_);
   if (rank == nullptr || rank->client != caller.client) return nullptr;
-  changed_jobs_.insert(caller.job);
   JobCalls& job_calls = job_calls_[caller.job];
   if (std::exchange(job_calls.client, caller.client) != caller.client) {
     job_calls.worker_deadline = now_ + kWorkerStartTimeout;
+    job_calls.is_steady = false;
   }
   return &job_calls;
 }
@@ -117,7 +117,10 @@ void CallTracker::HandleMessage(const Caller& caller, const Cancel& cancel) {
 }
 
 void CallTracker::HandleMessage(const Caller& caller, const Skip& skip) {
-  if (JobCalls* job_calls = OpenJob(caller)) job_calls->skip_index = skip.next_index;
+  JobCalls* job_calls = OpenJob(caller);
+  if (job_calls == nullptr) return;
+  job_calls->skip_index = skip.next_index;
+  changed_jobs_.insert(caller.job);
 }
 
 void CallTracker::HandleMessage(const Caller& caller, const AwaitOutcomes& /*message*/) {
@@ -186,7 +189,9 @@ void CallTracker::DropLostCalls(const Job& job, JobCalls& job_calls) {
 }
 
 void CallTracker::Poll() {
-  for (const CallId& call : exchange_.TakeChangedCalls()) changed_jobs_.insert(call.job);
+  for (const CallId& call : exchange_.TakeChangedCalls()) {
+    if (!UpdateCall(call)) changed_jobs_.insert(call.job);
+  }
   for (auto& [id, job_calls] : job_calls_) {
     if (changed_jobs_.contains(id)) UpdateJob(*jobs_.FindJob(id), job_calls);
     if (now_ < GetInquiryTime(id, job_calls)) continue;
@@ -221,6 +226,19 @@ Time CallTracker::GetNextDeadline() const {
   return deadline;
 }
 
+bool CallTracker::UpdateCall(const CallId& id) {
+  const auto job_calls = job_calls_.find(id.job);
+  if (job_calls == job_calls_.end() || !job_calls->second.is_steady ||
+      changed_jobs_.contains(id.job))
+    return false;
+  const auto call = job_calls->second.calls.find(id.index);
+  if (call == job_calls->second.calls.end() || call->second.failure) return false;
+  const SourceState source = exchange_.GetSourceState(id);
+  if (source.failure) return false;
+  AdvanceCall(*jobs_.FindJob(id.job), job_calls->second, id, call->second);
+  return true;
+}
+
 void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
   if (std::exchange(job_calls.version, job.version) != job.version) {
     job_calls.skipped_call.reset();
@@ -230,6 +248,8 @@ void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
     }
   }
   SendSkipReport(job, job_calls);
+  job_calls.is_steady = job.is_running && !job_calls.skipped_call && job.rejections.empty() &&
+                        !job.HasUnannouncedJoin();
   // The client has learned of the start from another node, and this one's log will follow.
   if (job_calls.skipped_call && job_calls.calls.contains(*job_calls.skipped_call)) return;
   bool follows_open_dispatch = false;

@@ -85,6 +85,8 @@ class CallTracker {
     std::optional<std::uint32_t> version;  // For which messages were sent in this epoch.
     std::optional<CallIndex> skip_index;   // Skip::next_index, until the next submission.
     std::optional<CallIndex> skipped_call;
+    // As of the latest UpdateJob: each call runs by itself, whatever the other ones do.
+    bool is_steady = false;
     std::map<CallIndex, OpenCall> calls;
   };
 
@@ -95,6 +97,8 @@ class CallTracker {
   void EndDelay(const Job& job, JobCalls& job_calls);
   void FailCall(const CallId& id, OpenCall& call, Failure failure);
   void DropLostCalls(const Job& job, JobCalls& job_calls);
+  // Takes a time that does not depend on the open calls. Returns false if UpdateJob must follow.
+  [[nodiscard]] bool UpdateCall(const CallId& id);
   void UpdateJob(const Job& job, JobCalls& job_calls);
   // Returns whether the call must fail.
   bool UpdateFailure(const Job& job, const CallId& id, OpenCall& call, bool follows_open_dispatch);

@@ -22,7 +22,8 @@ Link::Link(Port port, const ClusterConfig& config, bool uses_tcp, Time now) : po
   } else {
     channel_ = std::make_unique<LocalChannel>(connection_, rate);
   }
-  if (!config.emulates_links) return;
+  const bool is_ideal = rate == 0 && config.link_latency == Duration{} && !config.allow_faults;
+  if (!config.emulates_links || is_ideal) return;
   auto wire = std::make_unique<EmulatedWire>(std::move(channel_), connection_, rate,
                                              config.link_latency, now);
   wire_ = wire.get();

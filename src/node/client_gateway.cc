@@ -23,6 +23,7 @@ std::size_t ClientGateway::HandleBytes(ConnectionId connection, ByteView bytes) 
   ByteView remaining = bytes;
   try {
     while (const std::optional<ClientMessageView> message = TakeClientMessage(remaining)) {
+      has_control_input_ |= message->type != ExpertReply::kType;
       if (sessions.IsOpen(connection)) {
         HandleMessage(connection, *message);
       } else {
@@ -133,6 +134,7 @@ void ClientGateway::HandleDemandRequest(ConnectionId connection, const DemandReq
 }
 
 void ClientGateway::HandleClosed(ConnectionId connection) {
+  has_control_input_ = true;
   jobs_.HandleConnectionClosed(connection);
   exchange_.HandleConnectionClosed(connection);
   control_.HandleConnectionClosed(connection);

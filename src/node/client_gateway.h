@@ -18,6 +18,8 @@ class ClientGateway {
 
   // Has the contract of Node::HandleClientBytes.
   [[nodiscard]] std::size_t HandleBytes(ConnectionId connection, ByteView bytes);
+  // Returns whether any message but an ExpertReply has arrived since the previous call.
+  [[nodiscard]] bool TakeControlFlag() { return std::exchange(has_control_input_, false); }
   void HandleClosed(ConnectionId connection);
   // Tells all parts about the connections that the sessions have closed.
   void ReleaseClosedConnections();
@@ -39,6 +41,7 @@ class ClientGateway {
   ResultStore& store_;
   DemandRecorder& demand_recorder_;
   DemandCollector& demand_collector_;
+  bool has_control_input_ = false;
 };
 
 }  // namespace hulmesh

@@ -39,6 +39,7 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
 }
 
 void TransportAdapter::HandleNeighborMessage(Port port, ByteView message) {
+  node_.has_control_input = true;
   const ControlMessageType type = GetControlMessageType(message);
   if (type == ControlMessageType::kJobs) {
     const LinkId link = MakeLinkId(node_.state.machine, port);
@@ -54,6 +55,7 @@ void TransportAdapter::HandleNeighborMessage(Port port, ByteView message) {
 }
 
 void TransportAdapter::HandleUnicast(Channel channel, MachineId sender, ByteView message) {
+  node_.has_control_input = true;
   if (channel != Channel::kControl) {
     node_.store->HandleMessage(sender, message);
   } else if (GetControlMessageType(message) == ControlMessageType::kJobs) {

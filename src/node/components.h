@@ -91,6 +91,8 @@ struct NodeComponents {
 
   NodeEnvironment& environment;
   Time now;
+  // Since the latest Poll of all parts: input other than tokens, sums and expert replies.
+  bool has_control_input = true;
   TransportAdapter transport_adapter{*this};
   ControlAdapter control_adapter{*this};
   StorageAdapter storage_adapter{*this};

@@ -6,6 +6,8 @@ namespace hulmesh {
 namespace {
 
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(250);
+// Tokens also change what the other parts observe, such as loads and free space.
+constexpr Duration kMaxBusyPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -17,6 +19,7 @@ Node::Node(const ClusterConfig& config, const NodeOptions& options, NodeEnvironm
 Node::~Node() = default;
 
 void Node::CloseLink(Port port) {
+  parts_->has_control_input = true;
   parts_->monitor.HandleLinkDown(port);
   parts_->transport.HandleLinkDown(port);
 }
@@ -71,7 +74,7 @@ void Node::HandleInterfaceCounters(Port port, const InterfaceCounters& counters)
   LinkMonitor& monitor = parts_->monitor;
   const float capacity = monitor.GetCapacity(port);
   monitor.RecordCounters(port, counters);
-  if (monitor.GetCapacity(port) != capacity) poll_time_ = parts_->now;
+  if (monitor.GetCapacity(port) != capacity) poll_time_ = control_deadline_ = parts_->now;
 }
 
 std::size_t Node::HandleClientBytes(ConnectionId connection, ByteView bytes, Time now) {
@@ -86,6 +89,7 @@ void Node::HandleClientClosed(ConnectionId connection, Time now) {
 
 void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
   parts_->now = now;
+  parts_->has_control_input = true;
   if (response.request_id >= kFirstArchiveRequestId) {
     parts_->store->HandleArchiveResponse(response);
   } else {
@@ -93,7 +97,10 @@ void Node::HandleStoreResponse(const StoreResponse& response, Time now) {
   }
 }
 
+void Node::HandleDiskEvent() { parts_->has_control_input = true; }
+
 bool Node::SendAdminMessage(MachineId destination, const AdminMessage& message) {
+  parts_->has_control_input = true;
   return parts_->control.SendAdminMessage(destination, message);
 }
 
@@ -133,9 +140,26 @@ Time Node::PollRouter() {
   return deadline;
 }
 
+// Most rounds of a small step only pass tokens on. Every other part would be cold, and find nothing
+// to do. Measurements: journal/small-step-scheduling.md.
+bool Node::PollOnlyExchange() {
+  NodeComponents& parts = *parts_;
+  const Time deadline = std::min(control_deadline_, control_poll_time_ + kMaxBusyPollInterval);
+  if (parts.has_control_input || parts.now >= deadline) return false;
+  bool has_tokens = parts.exchange.HasStepInFlight();
+  for (Port port = 0; port < kPortCount && !has_tokens; ++port)
+    has_tokens = GetQueuedBytes(port) > 0;
+  if (!has_tokens) return false;
+  parts.exchange.Poll(parts.state.IsServing());
+  poll_time_ = std::max(parts.now, std::min(deadline, parts.exchange.GetNextDeadline()));
+  return !parts.exchange.HasChangedCalls();
+}
+
 void Node::Poll(Time now) {
   NodeComponents& parts = *parts_;
   parts.now = now;
+  parts.has_control_input |= parts.gateway.TakeControlFlag();
+  if (PollOnlyExchange()) return;
   PollLinks();
   const Duration scheduling_allowance = parts.monitor.GetSchedulingAllowance();
   do {
@@ -150,11 +174,13 @@ void Node::Poll(Time now) {
     parts.jobs.SendMessages();
   } while (parts.transport.HasLocalMessages());
   const Time router_deadline = PollRouter();
-  poll_time_ =
-      std::max(now, std::min({now + kMaxPollInterval, parts.monitor.GetNextDeadline(),
-                              parts.control.GetNextDeadline(), parts.exchange.GetNextDeadline(),
-                              parts.store->GetNextDeadline(), parts.jobs.GetNextDeadline(),
-                              parts.rebalancer.GetNextDeadline(), router_deadline}));
+  parts.has_control_input = false;
+  control_poll_time_ = now;
+  control_deadline_ =
+      std::min({now + kMaxPollInterval, parts.monitor.GetNextDeadline(),
+                parts.control.GetNextDeadline(), parts.store->GetNextDeadline(),
+                parts.jobs.GetNextDeadline(), parts.rebalancer.GetNextDeadline(), router_deadline});
+  poll_time_ = std::max(now, std::min(control_deadline_, parts.exchange.GetNextDeadline()));
 }
 
 StepProgress Node::GetStepProgress() const { return parts_->exchange.GetProgress(); }

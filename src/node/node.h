@@ -108,6 +108,9 @@ class Node {
   bool SendAdminMessage(MachineId destination, const AdminMessage& message);
   [[nodiscard]] std::vector<ReceivedAdminMessage> TakeAdminMessages();
 
+  // An operation of the Disk has completed.
+  void HandleDiskEvent();
+
   // Runs timers and deferred work. The driver must first deliver the input that is ready.
   void Poll(Time now);
   // Returns the latest time for the next Poll; it is at most `now` if work is pending.
@@ -130,12 +133,16 @@ class Node {
  private:
   void CloseLink(Port port);
   void ResetLink(Port port, LogLevel level, std::string_view reason);
+  // Returns false if the other parts must be polled too.
+  [[nodiscard]] bool PollOnlyExchange();
   void PollLinks();
   // Returns the router's next deadline.
   Time PollRouter();
 
   std::unique_ptr<NodeComponents> parts_;
   Time poll_time_;
+  Time control_deadline_{};  // The latest time to poll the parts other than the exchange.
+  Time control_poll_time_{};
 };
 
 }  // namespace hulmesh

@@ -162,7 +162,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         node_.HandleStoreResponse(response, ReadClock());
       }
     }
-    if (poll_set_.IsReadable(disk_.GetCompletionDescriptor())) disk_.ClearCompletionDescriptor();
+    if (poll_set_.IsReadable(disk_.GetCompletionDescriptor())) {
+      disk_.ClearCompletionDescriptor();
+      node_.HandleDiskEvent();
+    }
     admin_.HandleEvents(poll_set_);
     return link_bytes;
   }

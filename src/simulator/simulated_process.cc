@@ -205,6 +205,7 @@ void SimulatedProcess::RunRound() {
   Time next_time = kNever;
   try {
     for (const Scheduler::Action& input : std::exchange(inputs_, {})) input();
+    if (now >= disk.GetNextCompletionTime()) node_.HandleDiskEvent();
     node_.Poll(now);
     busy_end_time_ = now;
     // A node that needs time for its records reads its input between two frames of a port.
