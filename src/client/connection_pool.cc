@@ -15,7 +15,7 @@ namespace {
 // Up to this many writes take less time than waking the threads of their connections.
 constexpr std::size_t kMaxDirectWriteCount = 4;
 constexpr std::size_t kRanksPerThread = 4;
-constexpr std::size_t kMaxThreadCount = 16;
+constexpr std::size_t kMaxThreadCount = 32;
 constexpr int kOtherDescriptorCount = 192;
 // A polling thread ignores its connections during a call of the task, unless the previous call took
 // this long. If the call blocks unexpectedly, they wait for kTakeoverInterval at most.
@@ -49,7 +49,7 @@ void SetTimerInterval(const FileDescriptor& timer, Duration interval) {
 std::size_t SelectThreadCount(std::size_t rank_count, int requested_count) {
   if (requested_count > 0) return std::min<std::size_t>(requested_count, rank_count);
   return std::min<std::size_t>({(rank_count + kRanksPerThread - 1) / kRanksPerThread,
-                                (GetAvailableCpuCount() + 1U) / 2, kMaxThreadCount});
+                                static_cast<std::size_t>(GetAvailableCpuCount()), kMaxThreadCount});
 }
 
 }  // namespace
@@ -70,8 +70,9 @@ ConnectionPool::ConnectionPool(const GroupDescription& group, int thread_count,
     WatchDescriptor(loop.epoll, loop.timer, kEdgeEvents, &loop.timer);
     WatchDescriptor(loop.epoll, stop_event_, EPOLLIN, nullptr);
   }
+  // A loop has consecutive ranks, whose nodes share a few CPUs.
   for (std::size_t index = 0; index <= group.ranks.size(); ++index) {
-    EventLoop& loop = loops_[index % loops_.size()];
+    EventLoop& loop = loops_[index % group.ranks.size() * loops_.size() / group.ranks.size()];
     connections_.push_back(std::make_unique<RankConnection>(group, index, loop.epoll.Get()));
     loop.connections.push_back(connections_.back().get());
   }
@@ -179,10 +180,9 @@ void ConnectionPool::CallTask(const std::stop_token& stop, EventLoop& loop) {
 }
 
 void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loop,
-                                     int polling_hint) {
-  if (std::exchange(loop.polling_hint, polling_hint) != polling_hint)
-    loop.poller = YieldingPoller(polling_hint);
-  PollingHint hint = polling_hint;
+                                     const PollingLayout& layout) {
+  loop.poller.SetLayout(layout);
+  PollingHint hint;
   const auto check_connections = [&](Time /*now*/) {
     hint = CheckConnections(loop, /*needs_wakeups=*/false);
     return hint || stop.stop_requested();
@@ -196,7 +196,7 @@ void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loo
     CallTask(stop, loop);
     const Time end_time = ReadClock();
     loop.is_task_slow = end_time - start_time >= kSlowTaskTime;
-    loop.poller.FinishRound(0, hint > 0, end_time);
+    loop.poller.FinishRound(0, hint && hint->nodes_per_cpu > 0, end_time);
   }
   SetTimerInterval(loop.timer, {});
   CheckConnections(loop, /*needs_wakeups=*/true);
@@ -204,10 +204,10 @@ void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loo
 
 void ConnectionPool::RunLoopThread(const std::stop_token& stop, EventLoop& loop) {
   while (!stop.stop_requested()) {
-    const int polling_hint = WaitForEvents(loop).value_or(0);
+    const PollingLayout layout = WaitForEvents(loop).value_or(PollingLayout{});
     CallTask(stop, loop);
-    if (polling_hint == 0 || loop.has_poller.exchange(true)) continue;
-    PollConnections(stop, loop, polling_hint);
+    if (layout.nodes_per_cpu == 0 || loop.has_poller.exchange(true)) continue;
+    PollConnections(stop, loop, layout);
     loop.has_poller = false;
     CallTask(stop, loop);
   }

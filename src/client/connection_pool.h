@@ -63,19 +63,18 @@ class ConnectionPool {
     std::atomic<bool> needs_wakeups = true;
     std::atomic<bool> has_output = false;
     // Only that thread uses these.
-    int polling_hint = 0;
-    YieldingPoller poller{0};
+    YieldingPoller poller{{}};
     bool is_task_slow = false;
   };
 
   // These three return the highest polling hint of the connections that had input, if any had.
-  using PollingHint = std::optional<int>;
+  using PollingHint = std::optional<PollingLayout>;
   PollingHint WaitForEvents(EventLoop& loop);
   PollingHint CheckConnections(EventLoop& loop, bool needs_wakeups);
   PollingHint HandleEvents(RankConnection& connection, ReadCause cause);
   static void WriteOutput(EventLoop& loop);
   void CallTask(const std::stop_token& stop, EventLoop& loop);
-  void PollConnections(const std::stop_token& stop, EventLoop& loop, int polling_hint);
+  void PollConnections(const std::stop_token& stop, EventLoop& loop, const PollingLayout& layout);
   void WakeLoops();
   void RunLoopThread(const std::stop_token& stop, EventLoop& loop);
   void RunTaskThread(const std::stop_token& stop);

@@ -21,7 +21,7 @@ struct ConnectionEvents {
   ExpertRequests expert_requests;
   std::optional<ExpertBatchEnd> batch_end;  // Set if there are `expert_requests`.
   std::vector<LoadExperts> load_requests;
-  int polling_hint = 0;                    // As in SharedStream.
+  PollingLayout polling_hint;              // As in SharedStream.
   std::optional<std::string> close_error;  // Set if the connection has closed; may be empty.
 };
 

@@ -20,6 +20,8 @@ void ExpertBatcher::AddRequest(MachineId source, const CallId& call, std::uint32
 void ExpertBatcher::BeginCycle(Time now) {
   max_delay_ = std::min(kMaxDelay, (now - std::exchange(cycle_start_, now)) / 2);
   awaited_source_count_ = remaining_slot_count_ = 0;
+  // With few tokens, most sources have no slot here in a cycle.
+  std::erase_if(sources_, [](const auto& entry) { return entry.second.slot_count == 0; });
   for (auto& [source, history] : sources_) {
     history.is_awaited =
         std::min(history.slot_count, history.previous_slot_count) >= kMinAwaitedSlotCount;

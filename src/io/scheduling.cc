@@ -1,9 +1,10 @@
 #include "io/scheduling.h"
 
+#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <cstdint>
+#include <vector>
 
 namespace hulmesh {
 namespace {
@@ -27,6 +28,30 @@ void SetTimeSlice(Duration time_slice) {
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
   attributes.runtime_nanoseconds = time_slice.count();
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+PollingLayout MakePollingLayout(int node_index, int node_count) {
+  cpu_set_t allowed_cpus{};
+  if (sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0) return {.nodes_per_cpu = 1};
+  std::vector<std::int16_t> cpus;
+  for (std::int16_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed_cpus)) cpus.push_back(cpu);
+  }
+  const int cpu_count = static_cast<int>(cpus.size());
+  return {
+      static_cast<std::uint16_t>((node_count - 1) / cpu_count + 1),
+      node_count < cpu_count ? PollingLayout::kAnyCpu : cpus[node_index * cpu_count / node_count]};
+}
+
+void MoveToCpu(int cpu) {
+  cpu_set_t allowed_cpus{};
+  if (sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0 ||
+      !CPU_ISSET(cpu, &allowed_cpus))
+    return;
+  cpu_set_t target{};
+  CPU_SET(cpu, &target);
+  sched_setaffinity(0, sizeof(target), &target);
+  sched_setaffinity(0, sizeof(allowed_cpus), &allowed_cpus);
 }
 
 }  // namespace hulmesh

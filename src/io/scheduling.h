@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 #include "base/types.h"
 
 namespace hulmesh {
@@ -11,5 +13,23 @@ inline constexpr Duration kShortTimeSlice = std::chrono::microseconds(100);
 // preempts others when it wakes up, and gives up only that much CPU time when it yields. Linux
 // honors it from 6.12 on. It affects only speed, so a refusal is ignored.
 void SetTimeSlice(Duration time_slice);
+
+// How the polling threads of a host share its CPUs. A node passes it to its clients.
+struct PollingLayout {
+  static constexpr std::int16_t kAnyCpu = -1;
+
+  std::uint16_t nodes_per_cpu = 0;  // Rounded up. 0 means that the node does not poll.
+  std::int16_t home_cpu = kAnyCpu;
+
+  auto operator<=>(const PollingLayout&) const = default;
+};
+
+// Divides `node_count` nodes among the CPUs that this thread may use, in consecutive blocks. If
+// some CPUs stay free, the choice is left to the kernel.
+[[nodiscard]] PollingLayout MakePollingLayout(int node_index, int node_count);
+
+// Moves the calling thread to `cpu`, if it may run there. Its affinity stays as it is, so the
+// kernel can move it away again, and threads that it starts are not confined.
+void MoveToCpu(int cpu);
 
 }  // namespace hulmesh

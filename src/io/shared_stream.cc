@@ -49,7 +49,7 @@ struct SharedStream::Control {
   // longest backlog needs, and that stays in the cache.
   std::atomic<std::uint64_t> start_position;
   std::atomic<bool> is_writer_waiting;
-  std::atomic<std::uint8_t> polling_hint;
+  std::atomic<PollingLayout> polling_hint;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> read_position;
   std::atomic<bool> is_reader_busy;
 };
@@ -195,11 +195,11 @@ void SharedStream::StopWaiting() {
     input_control_->is_reader_busy.store(true, std::memory_order_relaxed);
 }
 
-void SharedStream::SetPollingHint(std::uint8_t threads_per_cpu) {
-  output_control_->polling_hint.store(threads_per_cpu, std::memory_order_relaxed);
+void SharedStream::SetPollingHint(PollingLayout layout) {
+  output_control_->polling_hint.store(layout, std::memory_order_relaxed);
 }
 
-std::uint8_t SharedStream::GetPollingHint() const {
+PollingLayout SharedStream::GetPollingHint() const {
   return input_control_->polling_hint.load(std::memory_order_relaxed);
 }
 

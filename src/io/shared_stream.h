@@ -7,6 +7,7 @@
 
 #include "base/types.h"
 #include "io/file_descriptor.h"
+#include "io/scheduling.h"
 
 namespace hulmesh {
 
@@ -49,9 +50,9 @@ class SharedStream {
   [[nodiscard]] bool PrepareToWait();
   // Spares the peer the wake-up until the next PrepareToWait.
   void StopWaiting();
-  // One side may tell the other that it polls, and with how many threads a CPU; 0 means not.
-  void SetPollingHint(std::uint8_t threads_per_cpu);
-  [[nodiscard]] std::uint8_t GetPollingHint() const;
+  // One side may tell the other whether and how it polls.
+  void SetPollingHint(PollingLayout layout);
+  [[nodiscard]] PollingLayout GetPollingHint() const;
   // Reads wake-ups from the socket. Returns false at the end of the stream.
   [[nodiscard]] bool ReadWakeups(bool until_empty = false) const;
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sched.h>
+
 #include <thread>
 
 #include "io/clock.h"
@@ -20,12 +22,21 @@ class YieldingPoller {
   static constexpr Duration kMinPollingTime = std::chrono::milliseconds(3);
   static constexpr Duration kPollingTimePerThread = std::chrono::microseconds(400);
 
-  // `threads_per_cpu` counts the nodes on this host.
-  explicit YieldingPoller(int threads_per_cpu)
-      : polling_time_(threads_per_cpu > kMaxThreadsPerCpu
-                          ? Duration{}
-                          : kMinPollingTime + threads_per_cpu * kPollingTimePerThread),
-        backoff_(threads_per_cpu) {}
+  // A round that outlasts its time slice is preempted, and then waits for all other threads.
+  static constexpr Duration kTimeSlicePerThread = std::chrono::microseconds(60);
+  // The kernel balances polling threads by their number, although only some have work, and keeps no
+  // neighbors together. So a thread returns to its home CPU, at most this often.
+  static constexpr Duration kReturnInterval = std::chrono::milliseconds(20);
+
+  explicit YieldingPoller(const PollingLayout& layout)
+      : layout_(layout), backoff_(layout.nodes_per_cpu) {}
+
+  [[nodiscard]] const PollingLayout& GetLayout() const { return layout_; }
+  // Keeps what the poller has learned about busy programs.
+  void SetLayout(const PollingLayout& layout) {
+    if (std::exchange(layout_, layout).nodes_per_cpu != layout.nodes_per_cpu)
+      backoff_ = PollingBackoff(layout.nodes_per_cpu);
+  }
 
   [[nodiscard]] bool IsPolling(Time now) const { return now < polling_end_; }
 
@@ -33,7 +44,8 @@ class YieldingPoller {
   // extends the polling.
   void FinishRound(std::size_t byte_count, bool expects_input, Time now) {
     backoff_.RecordInput(byte_count, now);
-    if (expects_input) polling_end_ = now + polling_time_;
+    if (expects_input && layout_.nodes_per_cpu <= kMaxThreadsPerCpu)
+      polling_end_ = now + kMinPollingTime + layout_.nodes_per_cpu * kPollingTimePerThread;
     if (backoff_.IsSuspended(now)) polling_end_ = now;
   }
 
@@ -42,7 +54,8 @@ class YieldingPoller {
   template <typename HasInput>
   [[nodiscard]] bool PollUntil(Time deadline, HasInput has_input) {
     for (Time now = ReadClock(); IsPolling(now);) {
-      SelectTimeSlice(kShortTimeSlice);
+      SelectTimeSlice(std::max(kShortTimeSlice, layout_.nodes_per_cpu * kTimeSlicePerThread));
+      if (now >= return_time_) ReturnToHomeCpu(now);
       std::this_thread::yield();
       const Time yield_time = std::exchange(now, ReadClock());
       if (!backoff_.RecordYield(now - yield_time)) return false;
@@ -58,9 +71,16 @@ class YieldingPoller {
     if (std::exchange(time_slice_, time_slice) != time_slice) SetTimeSlice(time_slice);
   }
 
-  Duration polling_time_;
+  void ReturnToHomeCpu(Time now) {
+    if (layout_.home_cpu == PollingLayout::kAnyCpu || sched_getcpu() == layout_.home_cpu) return;
+    MoveToCpu(layout_.home_cpu);
+    return_time_ = now + kReturnInterval;
+  }
+
+  PollingLayout layout_;
   PollingBackoff backoff_;
   Time polling_end_{};
+  Time return_time_{};
   Duration time_slice_{};
 };
 

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
+#include "base/parallel.h"
+
 namespace hulmesh {
 namespace {
 
@@ -46,7 +50,7 @@ TEST(PollingBackoffTest, IgnoresSlowYieldsThatCollectMuchInput) {
 }
 
 TEST(YieldingPollerTest, PollsOnlyAfterARoundThatExpectsInput) {
-  YieldingPoller poller(1);
+  YieldingPoller poller({.nodes_per_cpu = 1});
   poller.FinishRound(0, /*expects_input=*/false, kStart);
   EXPECT_FALSE(poller.IsPolling(kStart));
   poller.FinishRound(0, /*expects_input=*/true, kStart);
@@ -55,13 +59,13 @@ TEST(YieldingPollerTest, PollsOnlyAfterARoundThatExpectsInput) {
 }
 
 TEST(YieldingPollerTest, NeverPollsOnACrowdedHost) {
-  YieldingPoller poller(YieldingPoller::kMaxThreadsPerCpu + 1);
+  YieldingPoller poller({.nodes_per_cpu = YieldingPoller::kMaxThreadsPerCpu + 1});
   poller.FinishRound(0, /*expects_input=*/true, kStart);
   EXPECT_FALSE(poller.IsPolling(kStart));
 }
 
 TEST(YieldingPollerTest, EndsWithInputOrLetsTheThreadSleep) {
-  YieldingPoller poller(1);
+  YieldingPoller poller({.nodes_per_cpu = 1});
   poller.FinishRound(0, /*expects_input=*/true, ReadClock());
   EXPECT_FALSE(poller.PollUntil(kNever, [](Time /*now*/) { return false; }));
   // A slow yield also ends the polling.
@@ -69,6 +73,25 @@ TEST(YieldingPollerTest, EndsWithInputOrLetsTheThreadSleep) {
   int check_count = 0;
   while (!poller.PollUntil(kNever, [&](Time /*now*/) { return ++check_count == 3; })) continue;
   EXPECT_EQ(check_count, 3);
+}
+
+TEST(PollingLayoutTest, GivesEachCpuABlockOfNodesUnlessSomeStayFree) {
+  const int cpu_count = GetAvailableCpuCount();
+  std::map<int, int> node_counts;
+  for (int index = 0; index < 3 * cpu_count; ++index) {
+    const PollingLayout layout = MakePollingLayout(index, 3 * cpu_count);
+    EXPECT_EQ(layout.nodes_per_cpu, 3);
+    EXPECT_EQ(layout, MakePollingLayout(index / 3 * 3, 3 * cpu_count));
+    ++node_counts[layout.home_cpu];
+  }
+  EXPECT_EQ(node_counts.size(), cpu_count);
+  EXPECT_EQ(MakePollingLayout(0, 1).home_cpu == PollingLayout::kAnyCpu, cpu_count > 1);
+}
+
+TEST(PollingLayoutTest, LeavesTheAffinityOfAMovedThread) {
+  const int cpu_count = GetAvailableCpuCount();
+  MoveToCpu(MakePollingLayout(0, cpu_count).home_cpu);
+  EXPECT_EQ(GetAvailableCpuCount(), cpu_count);
 }
 
 }  // namespace

@@ -3,11 +3,11 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
 #include "io/clock.h"
+#include "io/scheduling.h"
 #include "transport/link_monitor.h"
 
 namespace hulmesh {
@@ -22,22 +22,12 @@ constexpr Duration kMinPostponement = 50ms;
 // Per round, so that a flood of datagrams cannot hold up the event loop.
 constexpr int kMaxReceiveCount = 512;
 
-// Lets the calling thread preempt the event loops on its CPU when it wakes up. Linux 6.12 and later
-// need a short time slice for that. A refusal only lengthens the timeouts, and is ignored.
-void RequestShortTimeSlice() {
-  // The first version of struct sched_attr, which glibc 2.36 does not declare.
-  struct SchedulingAttributes {
-    std::uint32_t size = sizeof(SchedulingAttributes);
-    std::uint32_t policy = SCHED_OTHER;
-    std::uint64_t flags = 0;
-    std::int32_t nice = 0;
-    std::uint32_t priority = 0;
-    std::uint64_t runtime_nanoseconds = 100'000;
-    std::uint64_t deadline_nanoseconds = 0;
-    std::uint64_t period_nanoseconds = 0;
-  };
-  const SchedulingAttributes attributes{.nice = nice(0)};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+// Lets the calling thread preempt the event loops on its CPU when it wakes up. A refusal only
+// lengthens the timeouts, and is ignored.
+void RequestPreemption() {
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_OTHER, &parameters);
+  SetTimeSlice(kShortTimeSlice);
 }
 
 }  // namespace
@@ -150,7 +140,7 @@ void HeartbeatChannel::ArmTimer(Time due_time) {
 }
 
 void HeartbeatChannel::SendHeartbeats(const std::stop_token& stop_token) {
-  RequestShortTimeSlice();
+  RequestPreemption();
   while (!stop_token.stop_requested()) {
     const Time now = ReadClock();
     const Time scheduled_time = wake_time_;

@@ -50,7 +50,7 @@ bool ClientServer::PrepareToWait() {
                              [](auto& entry) { return entry.second.socket.PrepareToWait(); });
 }
 
-void ClientServer::SetPollingHint(std::uint8_t hint) {
+void ClientServer::SetPollingHint(PollingLayout hint) {
   if (std::exchange(polling_hint_, hint) == hint) return;
   for (auto& [id, client] : clients_) client.socket.SetPollingHint(hint);
 }

@@ -38,7 +38,7 @@ class ClientServer {
   // Makes the next input of each client such an event, and returns true unless HasInput would.
   [[nodiscard]] bool PrepareToWait();
   // As in SharedStream.
-  void SetPollingHint(std::uint8_t hint);
+  void SetPollingHint(PollingLayout hint);
   // Reads once from each client. Returns whether one probably has more to send; a delay of the next
   // round would then limit its throughput.
   [[nodiscard]] bool Receive(const PollSet& poll_set, Handler& handler);
@@ -64,7 +64,7 @@ class ClientServer {
   ClientOutputLimit output_limit_;
   std::map<ConnectionId, Client> clients_;
   ConnectionId last_client_id_ = 0;
-  std::uint8_t polling_hint_ = 0;
+  PollingLayout polling_hint_;
 };
 
 }  // namespace hulmesh

@@ -23,7 +23,7 @@ class ClientSocket {
   // These three are as in SharedStream.
   [[nodiscard]] bool HasInput() const { return shared_ && !has_ended_ && shared_->HasInput(); }
   [[nodiscard]] bool PrepareToWait() { return !shared_ || has_ended_ || shared_->PrepareToWait(); }
-  void SetPollingHint(std::uint8_t hint) {
+  void SetPollingHint(PollingLayout hint) {
     if (shared_) shared_->SetPollingHint(hint);
   }
   // Returns the number of new bytes.

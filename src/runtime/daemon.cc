@@ -6,7 +6,6 @@
 #include <csignal>
 #include <thread>
 
-#include "base/parallel.h"
 #include "etcd/deployment_watcher.h"
 #include "etcd/etcd_client.h"
 #include "io/clock.h"
@@ -31,6 +30,13 @@ void SelectBatchScheduling() {
   sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
+PollingLayout SelectPollingLayout(const std::vector<MachineId>& local_machines, MachineId machine) {
+  const auto index =
+      std::ranges::count_if(local_machines, [&](MachineId other) { return other < machine; });
+  return MakePollingLayout(static_cast<int>(index),
+                           static_cast<int>(std::max(index + 1, std::ssize(local_machines))));
+}
+
 // Connects a Node to sockets, files, etcd and the clock, on one thread.
 class Daemon final : public NodeEnvironment, public ClientServer::Handler {
  public:
@@ -45,9 +51,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
                [this](const AdminRequest& request) { return HandleAdminRequest(request); }),
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync),
-        nodes_per_cpu_(static_cast<int>(
-            (deployment_.GetLocalMachines(config_).size() - 1) / GetAvailableCpuCount() + 1)),
-        batching_(config_.link_bytes_per_second, config_.emulates_links, nodes_per_cpu_),
+        poller_(SelectPollingLayout(deployment_.GetLocalMachines(config_), machine)),
+        batching_(config_.link_bytes_per_second, config_.emulates_links,
+                  poller_.GetLayout().nodes_per_cpu),
         node_(config_, options_, *this, disk_, ReadClock()) {
     links_.LoadFaults();
   }
@@ -143,13 +149,17 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   // Returns false if the loop should sleep instead.
   bool PollUntil(Time deadline) {
     const Time start = ReadClock();
-    if (poller_.IsPolling(start)) clients_.SetPollingHint(nodes_per_cpu_);
-    const bool is_round_due = poller_.PollUntil(deadline, [this](Time now) {
-      if (now >= links_.GetNextReleaseTime() && !links_.ReleaseFrames()) return true;
+    if (poller_.IsPolling(start)) clients_.SetPollingHint(poller_.GetLayout());
+    Time release_time = links_.GetNextReleaseTime();
+    const bool is_round_due = poller_.PollUntil(deadline, [&](Time now) {
+      if (now >= release_time) {
+        if (!links_.ReleaseFrames()) return true;
+        release_time = links_.GetNextReleaseTime();
+      }
       return poll_set_.CheckEvents() || clients_.HasInput();
     });
     links_.RecordPolling(ReadClock() - start);
-    if (!is_round_due) clients_.SetPollingHint(0);
+    if (!is_round_due) clients_.SetPollingHint({});
     return is_round_due;
   }
 
@@ -190,10 +200,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   EtcdClient etcd_;
   FileDisk disk_;
   PollSet poll_set_;
-  const int nodes_per_cpu_;  // Rounded up.
+  YieldingPoller poller_;
   BatchingPolicy batching_;
   PollingPolicy polling_;
-  YieldingPoller poller_{nodes_per_cpu_};
   bool has_client_backlog_ = false;
   bool is_periodic_ = false;
   Time poll_time_{};
