@@ -1,6 +1,6 @@
 """Measures group commit: the step rate of many groups, and a pass of one group with a slow etcd.
 
-Build first with `cmake --build build --target group_throughput`. --etcd-sync-ms needs strace.
+Build first with `cmake --build build --target group_throughput`. Delaying etcd needs strace.
 """
 
 import argparse
@@ -19,10 +19,10 @@ import hulmesh  # noqa: E402
 
 
 @contextlib.contextmanager
-def delay_etcd_syncs(state_directory: Path, milliseconds: int) -> Iterator[None]:
-    """Makes each fdatasync of the cluster's etcd members return that much later."""
-    command = ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fdatasync"]
-    command += ["-e", f"inject=fdatasync:delay_exit={1000 * milliseconds}"]
+def delay_etcd_calls(state_directory: Path, call: str, milliseconds: float) -> Iterator[None]:
+    """Makes each system call `call` of the cluster's etcd members start that much later."""
+    command = ["strace", "-f", "-qq", "-o", "/dev/null", "-e", f"trace={call}"]
+    command += ["-e", f"inject={call}:delay_enter={round(1000 * milliseconds)}"]
     for path in state_directory.glob("etcd/*/pid"):
         command += ["-p", path.read_text().split()[0]]
     with subprocess.Popen(command) as tracer:
@@ -40,7 +40,9 @@ def main() -> None:
     parser.add_argument("--tokens", type=int, default=1, help="per rank")
     parser.add_argument("--seconds", type=float, default=5)
     parser.add_argument("--modes", nargs="+", default=["exchange", "pipelined"])
-    parser.add_argument("--etcd-sync-ms", type=int, default=0)
+    delays = parser.add_mutually_exclusive_group()
+    delays.add_argument("--etcd-sync-ms", type=int, default=0)
+    delays.add_argument("--etcd-round-trip-ms", type=int, default=0, help="delays each write")
     parser.add_argument("--no-fsync", action="store_true")
     options = parser.parse_args()
     flags = {"layers": 58, "link_rate": "unlimited", "no_fsync": options.no_fsync}
@@ -49,7 +51,10 @@ def main() -> None:
             hulmesh.LocalCluster(options.torus, expert_mode="client", **flags)
         )
         if options.etcd_sync_ms:
-            stack.enter_context(delay_etcd_syncs(cluster.state_dir, options.etcd_sync_ms))
+            stack.enter_context(delay_etcd_calls(cluster.state_dir, "fdatasync", options.etcd_sync_ms))
+        if options.etcd_round_trip_ms:
+            delay = options.etcd_round_trip_ms / 2
+            stack.enter_context(delay_etcd_calls(cluster.state_dir, "write", delay))
         for mode in options.modes:
             arguments = [cluster.state_dir, options.groups, options.tokens, mode, options.seconds]
             command = [BUILD_DIRECTORY / "bin" / "group_throughput", *map(str, arguments)]
