@@ -39,7 +39,10 @@ def time_passes(client: hulmesh.Client, worker: subprocess.Popen[bytes], fault: 
     rows = np.full((1, HIDDEN_SIZE), BF16_ONE, np.uint16)
     weights = np.full((1, TOP_K), 1 / TOP_K, np.float32)
     layers = [
-        {rank: (rows, random.permutation(EXPERT_COUNT)[None, :TOP_K], weights) for rank in client.ranks}
+        {
+            rank: (rows, random.permutation(EXPERT_COUNT)[None, :TOP_K], weights)
+            for rank in client.ranks
+        }
         for _ in range(LAYER_COUNT)
     ]
     milliseconds = []

@@ -51,7 +51,9 @@ def main() -> None:
             hulmesh.LocalCluster(options.torus, expert_mode="client", **flags)
         )
         if options.etcd_sync_ms:
-            stack.enter_context(delay_etcd_calls(cluster.state_dir, "fdatasync", options.etcd_sync_ms))
+            stack.enter_context(
+                delay_etcd_calls(cluster.state_dir, "fdatasync", options.etcd_sync_ms)
+            )
         if options.etcd_round_trip_ms:
             delay = options.etcd_round_trip_ms / 2
             stack.enter_context(delay_etcd_calls(cluster.state_dir, "write", delay))

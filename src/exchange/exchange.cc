@@ -16,7 +16,7 @@ Exchange::Exchange(const ClusterConfig& config, MachineId machine, const Registr
 Exchange::~Exchange() { context_->transport.SetStepRecordHandler(nullptr); }
 
 void Exchange::EndEpoch() {
-  is_serving_ = false;
+  context_->is_serving = false;
   for (const auto& [call, step] : steps_) {
     step->EndEpoch();
     ActivateSource(call, *step);
@@ -148,7 +148,7 @@ std::uint32_t Exchange::GetOldestPlacementVersion() const {
 }
 
 void Exchange::Poll(bool is_serving) {
-  is_serving_ = is_serving;
+  context_->is_serving = is_serving;
   expert_host_->Poll();
   if (!is_serving) return;
   for (auto entry = active_steps_.begin(); entry != active_steps_.end();) {
@@ -160,7 +160,7 @@ void Exchange::Poll(bool is_serving) {
 
 Time Exchange::GetNextDeadline() const {
   Time deadline = expert_host_->GetNextDeadline();
-  if (!is_serving_) return deadline;
+  if (!context_->is_serving) return deadline;
   for (const auto& [call, step] : active_steps_) {
     deadline = std::min(deadline, step->FindSource()->GetNextDeadline());
   }

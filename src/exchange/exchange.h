@@ -116,7 +116,6 @@ class Exchange final : private StepRecordHandler {
   std::unique_ptr<ExpertHost> expert_host_;
   std::map<CallId, std::unique_ptr<Step>> steps_;
   std::map<CallId, Step*> active_steps_;  // Those whose source is not idle.
-  bool is_serving_ = false;
 };
 
 }  // namespace hulmesh

@@ -29,6 +29,7 @@ struct ExchangeContext {
   MemoryAdmission memory{host, machine};
   ComputeMeter compute_meter;
   ReplicaBalancer balancer{machine};
+  bool is_serving = false;  // The log had reached the current epoch at the latest Poll.
   MachineSet avoided_hosts;
   std::size_t open_token_count = 0;                      // Of all relays.
   std::vector<CallId> changed_calls;                     // May have duplicates.

@@ -139,6 +139,8 @@ std::optional<UnavailableReason> ExpertHost::FindUnavailableReason(const StepTag
   const Registry& registry = context_.registry;
   // A token can overtake the log entry that attaches the worker.
   const bool is_log_behind = registry.position < tag.start_position;
+  // The missing entries may have evicted this machine, and so detached the worker.
+  if (is_log_behind && !context_.is_serving) return UnavailableReason::kStarting;
   // A job that started while the log had the worker detached would also accept its successor.
   const bool is_attached = registry.workers.GetWorker(context_.machine).is_attached;
   if (!worker_ || !is_attached) {

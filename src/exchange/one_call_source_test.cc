@@ -53,6 +53,24 @@ TEST_F(OneCallSourceTest, UsesNoConnectedWorkerThatTheLogHasDetached) {
   ExpectResult({0, 2});
 }
 
+TEST_F(OneCallSourceTest, UsesNoWorkerOfAReturningMachineWhoseLogLacksTheJobsStart) {
+  StartWorkers({1, 3});
+  runs_automatically = false;
+  StartCall(0, MakeSubmit({0, 1}));
+  PollMachine(0);
+  GetExchange(1).EndEpoch();
+  const LogPosition position = std::exchange(registry.position, 0);
+  network.DeliverFrames();
+  EXPECT_THAT(machines[1].requests, IsEmpty());
+  registry.position = position;
+  runs_automatically = true;
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    AdvanceTime(std::chrono::milliseconds(100));
+    AnswerRequests({1, 3});
+  }
+  ExpectResult({0, 31});
+}
+
 TEST_F(OneCallSourceTest, IgnoresLateReplyOfPausedWorker) {
   StartWorkers({1, 2, 3, 4});
   StartCall(0, MakeSubmit({0, 1}));
