@@ -9,34 +9,40 @@ DemandEstimate::DemandEstimate(const RoutingContext& context)
 
 void DemandEstimate::AddTokens(const BatchRequest& request, MachineId source,
                                std::size_t token_count, float weight, float source_weight) {
-  const LinkGraph& graph = *context_.graph;
   const std::size_t top_k = context_.config.top_k;
-  std::vector<MachineId> reached_hosts;
-  std::vector<MachineId> hosts;
+  std::vector<float> copy_counts(context_.config.expert_count);
+  std::array<MachineId, kMaxTopK> reached_hosts{};
   for (std::size_t token = 0; token < token_count; ++token) {
-    reached_hosts.assign(1, source);
-    bool is_remote = false;
-    for (std::size_t index = token * top_k; index < (token + 1) * top_k; ++index) {
-      if (request.expert_ids[index] == kNoExpert) continue;
-      hosts.clear();
-      VisitCandidateHosts(graph, request, index, [&](MachineId host) { hosts.push_back(host); });
-      if (hosts.empty() || std::ranges::find_first_of(hosts, reached_hosts) != hosts.end())
+    std::size_t reached_count = 0;
+    for (const ExpertId expert : request.expert_ids.subspan(token * top_k, top_k)) {
+      if (expert == kNoExpert) continue;
+      const std::span<const MachineId> hosts = request.placement->GetHosts(request.layer, expert);
+      // The token needs no copy for a replica on its source or on a machine that it reaches anyway.
+      const MachineId host =
+          hosts[static_cast<std::uint32_t>(token) % static_cast<std::uint32_t>(hosts.size())];
+      if (std::ranges::binary_search(hosts, source) ||
+          std::ranges::count(std::span(reached_hosts).first(reached_count), host) > 0) {
         continue;
-      const float share = weight / static_cast<float>(hosts.size());
-      for (const MachineId host : hosts) {
-        counts_[host] += share;
-        variances_[host] += share * share;
       }
-      reached_hosts.push_back(hosts[token % hosts.size()]);
-      copy_count_ += weight;
-      replica_count_ += weight * static_cast<float>(hosts.size());
-      is_remote = true;
+      reached_hosts[reached_count++] = host;
+      ++copy_counts[expert];
     }
-    if (!is_remote) continue;
+    if (reached_count == 0) continue;
     counts_[source] += source_weight;
     variances_[source] += source_weight * source_weight;
     token_count_ += weight;
     backup_count_ += weight * static_cast<float>(request.backup_holders.size());
+  }
+  for (int expert = 0; expert < context_.config.expert_count; ++expert) {
+    if (copy_counts[expert] == 0) continue;
+    const std::span<const MachineId> hosts = request.placement->GetHosts(request.layer, expert);
+    const float share = weight / static_cast<float>(hosts.size());
+    for (const MachineId host : hosts) {
+      counts_[host] += copy_counts[expert] * share;
+      variances_[host] += copy_counts[expert] * share * share;
+    }
+    copy_count_ += copy_counts[expert] * weight;
+    distance_sum_ += copy_counts[expert] * weight / std::cbrt(static_cast<float>(hosts.size()));
   }
 }
 
@@ -46,7 +52,7 @@ float DemandEstimate::GetMeanLoad() const {
   // mean distance * (k * k / r)^(1/3) links.
   const float expert_count = copy_count_ / token_count_;
   const float tree_size = context_.graph->GetMeanDistance() *
-                          std::cbrt(expert_count * expert_count * copy_count_ / replica_count_);
+                          std::cbrt(expert_count * expert_count) * distance_sum_ / copy_count_;
   const auto max_tree_size = static_cast<float>(context_.graph->GetMemberCount() - 1);
   return token_count_ * std::min(tree_size, max_tree_size) /
          static_cast<float>(context_.graph->GetUsableLinkCount());

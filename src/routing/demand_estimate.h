@@ -46,7 +46,7 @@ class DemandEstimate {
   float token_count_ = 0;
   float backup_count_ = 0;
   float copy_count_ = 0;
-  float replica_count_ = 0;  // Summed over the copies.
+  float distance_sum_ = 0;  // Over the copies, in mean distances.
 };
 
 }  // namespace hulmesh

@@ -27,8 +27,8 @@ class DistanceTable {
   void Reset(int machine_count);
   void AddDestination(int column, MachineId machine) { rows_[machine].distances[column] = 0; }
   // Computes the distances on `link_costs`, which are in [1, kMaxLinkCost]. They may exceed the
-  // exact ones by a few times `tolerance`, and stop at kUnreachedCost. A machine with a distance in
-  // between has a neighbor with a smaller one.
+  // exact ones by a multiple of `tolerance`, and stop at kUnreachedCost. A machine with a distance
+  // in between has a neighbor with a smaller one.
   void ComputeDistances(const LinkGraph& graph, std::span<const Cost> link_costs, Cost tolerance);
   [[nodiscard]] const Cost* GetDistances(MachineId machine) const {
     return rows_[machine].distances.data();

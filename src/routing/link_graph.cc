@@ -30,6 +30,8 @@ LinkGraph::LinkGraph(const Topology& topology, const NetworkView& view)
       slow_edges_.push_back(link);
   }
 
+  sweeps_ = {BuildSweep(true), BuildSweep(false)};
+
   const std::vector<LinkId> tree = BuildSpanningTree();
   HULMESH_CHECK(std::ssize(tree) + 1 == member_count_, "view connects {} of {} members",
                 tree.size() + 1, member_count_);
@@ -37,6 +39,28 @@ LinkGraph::LinkGraph(const Topology& topology, const NetworkView& view)
   for (const LinkId link : tree) depths[GetReceiver(link)] = depths[GetSender(link)] + 1;
   mean_distance_ =
       std::reduce(depths.begin(), depths.end(), 0.0F) / static_cast<float>(member_count_);
+}
+
+std::vector<LinkGraph::LinkGroup> LinkGraph::BuildSweep(bool is_ascending) const {
+  std::vector<LinkGroup> groups;
+  std::vector<int> depths(GetMachineCount());
+  for (int index = 0; index < GetMachineCount(); ++index) {
+    const auto machine =
+        static_cast<MachineId>(is_ascending ? index : GetMachineCount() - 1 - index);
+    int count = 0;
+    for (LinkId link = MakeLinkId(machine, 0); link < MakeLinkId(machine + 1, 0); ++link) {
+      const MachineId receiver = GetReceiver(link);
+      if (receiver == machine || (receiver < machine) != is_ascending) continue;
+      depths[machine] = std::max(depths[machine], depths[receiver] + 1);
+      const int first = count++ % LinkGroup::kSize;
+      if (first == 0) groups.push_back({.sender = machine});
+      std::ranges::fill(std::span(groups.back().receivers).subspan(first), receiver);
+      std::ranges::fill(std::span(groups.back().links).subspan(first), link);
+    }
+  }
+  std::ranges::stable_sort(groups, {},
+                           [&](const LinkGroup& group) { return depths[group.sender]; });
+  return groups;
 }
 
 std::vector<LinkId> LinkGraph::BuildSpanningTree() const {

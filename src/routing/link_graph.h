@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -14,6 +15,14 @@ namespace hulmesh {
 // combine record.
 class LinkGraph {
  public:
+  // Some links of one machine, for a sweep of the distance table. A link may repeat.
+  struct LinkGroup {
+    static constexpr int kSize = kPortCount / 2;
+    MachineId sender = 0;
+    std::array<MachineId, kSize> receivers{};
+    std::array<std::uint16_t, kSize> links{};
+  };
+
   LinkGraph(const Topology& topology, const NetworkView& view);
 
   [[nodiscard]] int GetMachineCount() const { return GetLinkIdCount() / kPortCount; }
@@ -23,7 +32,9 @@ class LinkGraph {
   [[nodiscard]] const NetworkView& GetView() const { return view_; }
   // An unusable link leads back to its sender and is its own reverse, so it shortens no path.
   [[nodiscard]] MachineId GetReceiver(LinkId link) const { return receivers_[link]; }
-  [[nodiscard]] std::span<const MachineId> GetReceivers() const { return receivers_; }
+  // Returns the usable links to lower machines (parity 0) or to higher ones (parity 1). The groups
+  // of a machine follow those of its receivers, and seldom directly, so that a CPU overlaps them.
+  [[nodiscard]] std::span<const LinkGroup> GetSweep(int parity) const { return sweeps_[parity]; }
   [[nodiscard]] LinkId GetReverseLink(LinkId link) const { return reverse_links_[link]; }
   [[nodiscard]] bool IsUsable(LinkId link) const { return view_.link_capacities[link] > 0; }
   [[nodiscard]] int GetUsableLinkCount() const { return usable_link_count_; }
@@ -41,11 +52,14 @@ class LinkGraph {
   [[nodiscard]] std::vector<LinkId> BuildSpanningTree() const;
 
  private:
+  [[nodiscard]] std::vector<LinkGroup> BuildSweep(bool is_ascending) const;
+
   NetworkView view_;
   std::vector<MachineId> receivers_;
   std::vector<std::uint16_t> reverse_links_;
   std::vector<float> capacities_;
   std::vector<LinkId> slow_edges_;
+  std::array<std::vector<LinkGroup>, 2> sweeps_;
   int member_count_;
   int usable_link_count_ = 0;
   float mean_distance_ = 0;

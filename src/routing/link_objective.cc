@@ -78,6 +78,7 @@ void LinkObjective::ApplyReportedLoads(Vector loads, const Progress& progress, f
       targets[link] += count / token_count * levels[link];
   }
   MoveLevels(targets, weight);
+  iterate_ = levels_;
 }
 
 // A backlog is in tokens. It includes what the prices in flight will add, as in a Smith predictor.
@@ -110,7 +111,8 @@ Vector LinkObjective::ComputeErrors(const Vector& loads, float target) const {
 // Expensive links respond more than ordinary ones, since a relative change is more hops.
 Vector LinkObjective::ComputeGains() const {
   return MapLinks(levels_.size(), [&](LinkId link) {
-    return std::sqrt(context_.graph->GetEdgeCapacity(link) / prices_[link]) / elasticity_;
+    return std::sqrt(context_.graph->GetEdgeCapacity(link) / std::sqrt(prices_[link])) /
+           elasticity_;
   });
 }
 

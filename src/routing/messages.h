@@ -27,19 +27,27 @@ struct Request {
   HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count)
 };
 
+// When a source sends the tokens that are not due yet.
+struct SendSchedule {
+  float released_share = 0;     // This share of them is due at once.
+  float timeout_seconds = 0;    // Unless another wave arrives within this time,
+  float remaining_seconds = 0;  // the others are then spread over this time.
+  float expected_seconds = 0;   // The time of the step's busiest link.
+  HULMESH_FIELDS(released_share, timeout_seconds, remaining_seconds, expected_seconds)
+};
+
 struct Wave {
   RoutingStepId step;
   std::uint16_t layer = 0;
   // Consecutive within a step. If a step's waves start again, they have higher numbers.
   std::uint32_t number = 0;
-  // The last wave gets no report. Its surcharges are for the layer's next step.
-  bool is_last = false;
-  // The time of the busiest link, and the time in which to send the remaining tokens. Both are
-  // negative while the root has no estimate.
-  float expected_seconds = -1;
-  float remaining_seconds = -1;
-  Bytes surcharges;  // Empty, or a result of EncodeSurcharges.
-  HULMESH_FIELDS(step, layer, number, is_last, expected_seconds, remaining_seconds, surcharges)
+  bool is_last = false;                  // The last wave gets no report.
+  std::optional<SendSchedule> schedule;  // Empty while the root has no estimate.
+  // Empty, or results of EncodeSurcharges: for the step's next tokens, and for the layer's next
+  // step.
+  Bytes surcharges;
+  Bytes layer_surcharges;
+  HULMESH_FIELDS(step, layer, number, is_last, schedule, surcharges, layer_surcharges)
 };
 
 // Some random tokens of one source's batch.

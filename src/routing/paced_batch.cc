@@ -31,8 +31,6 @@ PacedBatch::PacedBatch(RoutingContext& context, CostCache& unpriced_costs, Batch
     : context_(context),
       unpriced_costs_(unpriced_costs),
       request_(std::move(request)),
-      pace_start_time_(now),
-      pace_end_time_(now),
       phase_(context.random.DrawIndex(1024) / 1024.0) {
   const std::size_t top_k = context.config.top_k;
   for (std::uint32_t token = 0; token < request_.expert_ids.size() / top_k; ++token) {
@@ -43,6 +41,7 @@ PacedBatch::PacedBatch(RoutingContext& context, CostCache& unpriced_costs, Batch
       std::swap(tokens_.back(), tokens_[context.random.DrawIndex(tokens_.size())]);
     }
   }
+  due_points_.fill({now, static_cast<double>(tokens_.size())});
 }
 
 PacedBatch::~PacedBatch() {
@@ -68,34 +67,44 @@ void PacedBatch::Attach(std::shared_ptr<StepRelay> relay, std::function<void()> 
   on_destruction_ = std::move(on_destruction);
 }
 
-void PacedBatch::SetPace(Time now, Duration remaining_time, Duration expected_duration) {
-  pace_start_count_ =
+void PacedBatch::SetSchedule(Time now, const SendSchedule& schedule) {
+  const double due_count =
       expected_duration_ == Duration{} ? static_cast<double>(sent_count_) : GetDueCount(now);
-  pace_start_time_ = now;
-  pace_end_time_ = now + remaining_time;
-  expected_duration_ = expected_duration;
+  const auto get_count = [&](float share) {
+    return std::lerp(due_count, static_cast<double>(tokens_.size()), share < 1 ? share : 1.0);
+  };
+  const Time timeout = now + ConvertToDuration(schedule.timeout_seconds);
+  due_points_ = {{{now, get_count(schedule.released_share)},
+                  {timeout, get_count(schedule.released_share)},
+                  {timeout + ConvertToDuration(schedule.remaining_seconds), get_count(1)}}};
+  expected_duration_ = ConvertToDuration(schedule.expected_seconds);
 }
 
 double PacedBatch::GetDueCount(Time time) const {
-  const auto token_count = static_cast<double>(tokens_.size());
-  if (time >= pace_end_time_) return token_count;
-  return std::lerp(pace_start_count_, token_count,
-                   ConvertToSeconds(time - pace_start_time_) /
-                       ConvertToSeconds(pace_end_time_ - pace_start_time_));
+  for (std::size_t index = 1; index < due_points_.size(); ++index) {
+    const DuePoint& start = due_points_[index - 1];
+    const DuePoint& end = due_points_[index];
+    if (time >= end.time) continue;
+    return std::lerp(start.count, end.count,
+                     ConvertToSeconds(time - start.time) / ConvertToSeconds(end.time - start.time));
+  }
+  return due_points_.back().count;
 }
 
 Time PacedBatch::GetNextSendTime() const {
-  if (!padding_tokens_.empty()) return pace_start_time_;
-  if (GetUnsentCount() == 0) return kNever;
-  if (sent_count_ < block_start_ + block_.size()) return pace_start_time_;
+  if (padding_tokens_.empty() && GetUnsentCount() == 0) return kNever;
   const auto block_size = std::min<std::size_t>(context_.builder.GetBlockSize(), GetUnsentCount());
-  const double due_count =
-      static_cast<double>(sent_count_) + phase_ * static_cast<double>(block_size);
-  if (due_count <= pace_start_count_) return pace_start_time_;
-  const double share =
-      (due_count - pace_start_count_) / (static_cast<double>(tokens_.size()) - pace_start_count_);
-  return pace_start_time_ +
-         std::chrono::duration_cast<Duration>(share * (pace_end_time_ - pace_start_time_));
+  const double count = static_cast<double>(sent_count_) + phase_ * static_cast<double>(block_size);
+  if (!padding_tokens_.empty() || sent_count_ < block_start_ + block_.size() ||
+      count <= due_points_[0].count) {
+    return due_points_[0].time;
+  }
+  const std::size_t index = count <= due_points_[1].count ? 1 : 2;
+  const DuePoint& start = due_points_[index - 1];
+  const DuePoint& end = due_points_[index];
+  return start.time +
+         std::chrono::duration_cast<Duration>((count - start.count) / (end.count - start.count) *
+                                              (end.time - start.time));
 }
 
 void PacedBatch::RouteNextToken(Time /*now*/, TokenRoute& route) {

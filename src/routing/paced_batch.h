@@ -21,8 +21,8 @@ class CostCache {
   std::vector<Cost> costs_;
 };
 
-// A source's batch. It sends its tokens in random order and at an even rate, so that each part of
-// the step has the same demand, and routes each block on the latest prices when it is due.
+// A source's batch. It sends its tokens in random order, so that each part of the step has the same
+// demand, and routes each block on the latest prices when it is due.
 class PacedBatch final : public BatchRouter {
  public:
   // A batch of at most this many tokens is limited by latency. It is sent at once, without prices
@@ -50,8 +50,7 @@ class PacedBatch final : public BatchRouter {
   // Makes the batch follow the prices of `relay` and count its routes there. The destructor calls
   // `on_destruction`.
   void Attach(std::shared_ptr<StepRelay> relay, std::function<void()> on_destruction);
-  // Spreads the remaining tokens over `remaining_time`.
-  void SetPace(Time now, Duration remaining_time, Duration expected_duration);
+  void SetSchedule(Time now, const SendSchedule& schedule);
 
  private:
   // Returns the tokens that are due at `time`, with fractions.
@@ -74,10 +73,12 @@ class PacedBatch final : public BatchRouter {
   std::size_t block_start_ = 0;
   std::shared_ptr<const LinkGraph> block_graph_;
 
-  // The due count rises linearly from `pace_start_count_` to all tokens between the two times.
-  Time pace_start_time_;
-  Time pace_end_time_;
-  double pace_start_count_ = 0;
+  // The tokens that are due, with fractions, rise linearly between these points.
+  struct DuePoint {
+    Time time;
+    double count = 0;
+  };
+  std::array<DuePoint, 3> due_points_;
   double phase_;  // In [0, 1): where in its interval a block is due, so that sources alternate.
   Duration expected_duration_{};
 };

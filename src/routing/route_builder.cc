@@ -129,9 +129,10 @@ bool RouteBuilder::ComputeTable(const LinkGraph& graph, std::span<const Cost> li
       if (host_count == 0) routes[index].refused_slots |= SlotMask{1} << slot;
     }
   }
-  // Further sweeps would only correct fractions of a hop. Equal costs stay exact.
-  table.ComputeDistances(graph, table_costs_,
-                         static_cast<Cost>(std::min(kHopCost, max_link_cost) - 1));
+  // Further sweeps would only correct fractions of a hop. Unicast paths stay shortest.
+  table.ComputeDistances(
+      graph, table_costs_,
+      static_cast<Cost>(is_multicast_ ? std::min(kHopCost, max_link_cost) - 1 : 0));
 
   for (std::size_t index = 0; index < queries.size(); ++index) {
     const Cost* const distances =

@@ -25,6 +25,9 @@ constexpr Duration kRefreshInterval = 200ms;
 // A source keeps the counts of a short step for that long, in case another source has asked.
 constexpr Duration kShortStepLifetime = 500ms;
 
+// A report waits this long for the caller to send the tokens that its wave has released.
+constexpr Duration kMaxReportDelay = 2ms;
+
 // A holder loses its rank only if its path costs this many times the best one, with and without
 // prices. The backups themselves raise their path's price up to eightfold, and a change of holder
 // outdates the layer's prices.
@@ -72,6 +75,7 @@ class TreeRouter final : public Router {
       const auto wave = Decode<Wave>(content);
       RequireLayer(wave.layer);
       ValidatePackedIntegers(wave.surcharges, context_.GetLinkIdCount());
+      ValidatePackedIntegers(wave.layer_surcharges, context_.GetLinkIdCount());
       HandleWave(wave, now);
     } else {
       auto report = Decode<Report>(content);
@@ -89,12 +93,17 @@ class TreeRouter final : public Router {
     for (auto entry = steps_.begin(); entry != steps_.end();) {
       Step& step = entry->second;
       if (std::exchange(step.needs_request, false)) HandleRequest(step.request, now);
-      SendReports(step, now, links);
+      if (step.batch != nullptr && step.batch->GetNextSendTime() <= now &&
+          now < step.wave_time + kMaxReportDelay) {
+        deadline = std::min(deadline, step.wave_time + kMaxReportDelay);
+      } else {
+        SendReports(step, now, links);
+      }
       if (step.controller) {
         if (const std::optional<Wave> wave = step.controller->Poll(now)) {
           if (wave->is_last) step.controller.reset();
           HandleWave(*wave, now);
-          SendReports(step, now, links);
+          deadline = now;
         }
       }
       if (step.controller) deadline = std::min(deadline, step.controller->GetNextDeadline());
@@ -156,8 +165,9 @@ class TreeRouter final : public Router {
       // The mean link gives a rate that is rather too high. That fills the queues early, which pays
       // only if the layer has prices.
       const double bytes = surcharges ? demand.GetMeanBytes(is_two_call) : peak_bytes;
-      batch->SetPace(now, ConvertToDuration(context_.ConvertToLinkSeconds(bytes)),
-                     expected_duration);
+      batch->SetSchedule(
+          now, {.remaining_seconds = static_cast<float>(context_.ConvertToLinkSeconds(bytes)),
+                .expected_seconds = static_cast<float>(ConvertToSeconds(expected_duration))});
     }
     if (needs_waves) HandleRequest(step.request, now);
     return batch;
@@ -200,6 +210,7 @@ class TreeRouter final : public Router {
     std::size_t sample_quota = 0;
     Time expiry_time{};
     bool needs_request = false;
+    Time wave_time{};
     std::unique_ptr<StepController> controller;  // At the root.
   };
 
@@ -283,14 +294,14 @@ class TreeRouter final : public Router {
     Step& step = GetStep(wave.step);
     Layer& layer = layers_[wave.layer];
     step.request.step = wave.step;
+    step.wave_time = now;
     step.relay->HandleWave(wave);
     for (const Port port : position_.child_ports) SendMessage(step, port, MessageType::kWave, wave);
-    if (step.batch != nullptr && !step.request.is_optional && wave.remaining_seconds >= 0) {
-      step.batch->SetPace(now, ConvertToDuration(wave.remaining_seconds),
-                          ConvertToDuration(wave.expected_seconds));
+    if (step.batch != nullptr && !step.request.is_optional && wave.schedule) {
+      step.batch->SetSchedule(now, *wave.schedule);
     }
-    if (wave.is_last && !wave.surcharges.empty()) {
-      layer.surcharges = std::make_shared<const Bytes>(wave.surcharges);
+    if (!wave.layer_surcharges.empty()) {
+      layer.surcharges = std::make_shared<const Bytes>(wave.layer_surcharges);
       latest_layer_ = wave.layer;
     }
   }

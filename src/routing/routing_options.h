@@ -18,14 +18,14 @@ struct RoutingOptions {
 
   // Root mean square of the surcharges for the busier phase: the weight of the load ratio against
   // tree size.
-  float phase_rms = 1;
+  float phase_rms = 1.3F;
   // The same for both phases together: the weight of the step time.
   float overlap_rms = 0.7F;
   // Before a layer has prices, those of a host's links grow with this power of their expected load.
   float prior_exponent = 1.5F;
   // Assumed -d log(load) / d log(price) at price 1. Prices oscillate if the true response is
   // larger.
-  float elasticity = 3;
+  float elasticity = 5.3F;
   // A report with this many tokens per link moves the levels half of the way. Fewer are mostly
   // noise.
   float averaged_token_count = 3;

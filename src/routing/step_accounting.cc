@@ -156,12 +156,14 @@ void StepAccounting::PollMachine(MachineId machine, const BatchRequest& request,
     state.batch = state.router->BeginBatch(step_, own_request, false, now_);
   }
   thread_local TokenRoute route;
-  while (state.batch && state.batch->GetNextSendTime() <= now_) {
-    state.batch->RouteNextToken(now_, route);
-    if (route.refused_slots != 0 || !route.nodes.empty()) CountRoute(machine, route, traffic);
-  }
-  if (state.batch && state.batch->GetNextSendTime() == kNever) state.batch.reset();
-  state.deadline = std::min(state.start_time, state.router->Poll(now_, state.links));
+  do {
+    while (state.batch && state.batch->GetNextSendTime() <= now_) {
+      state.batch->RouteNextToken(now_, route);
+      if (route.refused_slots != 0 || !route.nodes.empty()) CountRoute(machine, route, traffic);
+    }
+    if (state.batch && state.batch->GetNextSendTime() == kNever) state.batch.reset();
+    state.deadline = std::min(state.start_time, state.router->Poll(now_, state.links));
+  } while (state.deadline <= now_);
   if (state.batch) state.deadline = std::min(state.deadline, state.batch->GetNextSendTime());
   state.outbox = state.router->TakeMessages();
 }

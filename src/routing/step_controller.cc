@@ -10,17 +10,24 @@ namespace {
 
 // The solver's CPU time for a token, and for each machine of its distance table. A clock on this
 // model paces it, so that it behaves alike in real and in virtual time.
-constexpr double kSolverSecondsPerToken = 4e-6;
-constexpr double kSolverSecondsPerMachine = 8e-9;
-constexpr Duration kMaxSolverTimePerPoll = std::chrono::milliseconds(12);
+constexpr double kSolverSecondsPerToken = 3.5e-6;
+constexpr double kSolverSecondsPerMachine = 5e-9;
+constexpr Duration kMaxSolverTimePerPoll = std::chrono::milliseconds(6);
 // When no source waits for the result, the solver takes this share of the root's time.
 constexpr double kBackgroundSolverShare = 0.25;
 // The prior's levels count as this many batches, which bounds the first gradient steps.
 constexpr int kPriorBatchCount = 8;
 // In a step of fewer round trips, feedback has no time to remove the solver's noise.
-constexpr double kMinCorrectedRoundTripCount = 5;
-// The layer's prices are stored when no token can follow new ones, and this share is reported.
+constexpr double kMinCorrectedRoundTripCount = 4;
+// Tokens that are worth no further wave.
+constexpr float kNegligibleShare = 0.01F;
+// The waves end when all tokens are released, and this share is reported.
 constexpr float kMinLearnedShare = 0.75F;
+// One report moves the levels at most this share of the way, which is stable even if the loads
+// respond three times as much as assumed.
+constexpr float kMaxReportWeight = 0.6F;
+// However long a round trip is, sources take this share of the busiest link's time for feedback.
+constexpr double kMinPacedShare = 0.7;
 // Waves carry no prices while sources keep starting, and fewer than this share of them have.
 constexpr float kMinStartedShare = 0.6F;
 // A step whose sources send nothing during this many waves is left alone.
@@ -75,7 +82,7 @@ void StepController::HandleReport(std::span<const std::int32_t> counters,
   token_count_ += static_cast<float>(counters[CounterLayout::kTokenCountIndex]);
   LinkObjective::Progress progress;
   float report_token_count = 0;
-  // A machine reports when it has `wave`, so its earlier tokens followed the wave before.
+  // Since its last report a machine has followed the wave before `wave`, and later ones.
   for (std::uint32_t number = wave - 1; number != wave - 1 + kCountedWaveCount; ++number) {
     const auto count = static_cast<float>(counters[CounterLayout::GetRoutedIndex(number)]);
     if (count <= 0) continue;
@@ -88,14 +95,16 @@ void StepController::HandleReport(std::span<const std::int32_t> counters,
   AddLinkCounters(counters);
 
   if (objectives_) {
-    // A report counts by its records on a link, since few of them are mostly noise. A move of 40%
-    // is stable even if the loads respond five times as much as assumed.
+    // A report counts by its records on a link, since few of them are mostly noise.
     const float noise_count = context_.options.averaged_token_count *
                               static_cast<float>(context_.graph->GetUsableLinkCount());
-    const float weight =
-        IsSolving() || IsAwaitingSources()
-            ? 0
-            : std::min(0.4F, report_token_count / (report_token_count + noise_count));
+    float weight =
+        std::min(kMaxReportWeight, report_token_count / (report_token_count + noise_count));
+    // With a long lag, one report knows more than the solver, which then takes smaller steps.
+    const bool outweighs_solver = report_token_count > context_.options.sample_size;
+    if (outweighs_solver)
+      earlier_batch_count_ += static_cast<int>(context_.options.known_batch_count);
+    if (IsAwaitingSources() || (IsSolving() && !outweighs_solver)) weight = 0;
     auto [phase_loads, overlapped_loads] = objectives_->ScaleLoads(loads_);
     AddUnplannedLoads(phase_loads, overlapped_loads);
     objectives_->phase.ApplyReportedLoads(std::move(phase_loads), progress, weight);
@@ -182,18 +191,27 @@ double StepController::GetMinWaveSeconds() const {
                   context_.ConvertToLinkSeconds(context_.GetLinkIdCount() / kControlShare));
 }
 
+// The last tokens' results need about as long as a wave's round trip.
+double StepController::GetPacedSeconds() const {
+  const double seconds = std::clamp(expected_seconds_ - ConvertToSeconds(round_trip_time_),
+                                    kMinPacedShare * expected_seconds_,
+                                    context_.options.paced_share * expected_seconds_);
+  return std::max(seconds, GetMinWaveSeconds());
+}
+
 Time StepController::GetNextWaveTime() const {
   if (waves_.empty()) return start_time_;
   if (is_sending_finished_) return IsSolving() ? kNever : start_time_;
-  // Until there are prices for tokens that are still to be sent, a wave only asks for a report.
-  const WaveRecord& last = waves_.rbegin()->second;
-  const bool has_prices = objectives_ && reported_count_ < token_count_;
+  // Until there are prices, a wave only asks for a report.
+  const bool has_prices = waves_.rbegin()->second.released_count > 0;
   if (next_wave_ - next_report_ >= (has_prices ? kMaxWavesInFlight : 1)) return kNever;
-  const double spaced_seconds =
-      context_.options.wave_spacing *
-      ConvertToSeconds(std::min(last.time - start_time_, last.remaining_time));
-  return last.time +
-         ConvertToDuration(std::max(GetMinWaveSeconds(), IsSolving() ? 0 : spaced_seconds));
+  // Only the reports tell whether the sources have kept up with the last release.
+  if (has_prices && next_wave_ != next_report_ &&
+      GetProgress().remaining_count <= kNegligibleShare * token_count_ &&
+      reported_count_ < kMinLearnedShare * token_count_) {
+    return kNever;
+  }
+  return next_wave_time_;
 }
 
 void StepController::RunSolver(Time now) {
@@ -210,7 +228,7 @@ void StepController::RunSolver(Time now) {
 // Pools the tokens that the solver and the sources have routed.
 void StepController::UpdateExpectedSeconds() {
   const float routed_count = reported_count_ + static_cast<float>(solver_.GetRoutedCount());
-  if (!objectives_ || routed_count < std::min(token_count_, context_.options.sample_size) / 2) {
+  if (!objectives_ || routed_count < std::min(token_count_, context_.options.sample_size) / 8) {
     expected_seconds_ = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call));
     return;
   }
@@ -225,48 +243,62 @@ void StepController::UpdateExpectedSeconds() {
   expected_seconds_ = context_.ConvertToLinkSeconds(bytes * token_count_ / routed_count);
 }
 
-LinkObjective::Progress StepController::PredictProgress(Time now) const {
+LinkObjective::Progress StepController::GetProgress() const {
   LinkObjective::Progress progress{.total_reported_count = reported_count_,
                                    .remaining_count = token_count_ - reported_count_};
   // All tokens of the waves before the last answered one have been reported.
-  for (auto wave = waves_.find(next_report_ - 1); wave != waves_.end(); ++wave) {
-    const Time end_time = std::next(wave) == waves_.end() ? now : std::next(wave)->second.time;
-    const WaveRecord& record = wave->second;
-    const float count =
-        record.tokens_per_second * static_cast<float>(ConvertToSeconds(end_time - record.time));
+  for (auto wave = waves_.lower_bound(next_report_ - 1); wave != waves_.end(); ++wave) {
     progress.remaining_count -= progress.pending_counts[wave->first] =
-        std::clamp(count - record.reported_count, 0.0F, std::max(0.0F, progress.remaining_count));
+        std::clamp(wave->second.released_count - wave->second.reported_count, 0.0F,
+                   std::max(0.0F, progress.remaining_count));
   }
   return progress;
+}
+
+float StepController::ReleaseTokens(Time now, Wave& wave) {
+  UpdateExpectedSeconds();
+  const double paced_seconds = GetPacedSeconds();
+  // If this wave is late, the sources have continued on the prices of the last one.
+  if (WaveRecord& last = waves_.rbegin()->second; last.released_count > 0) {
+    last.released_count +=
+        static_cast<float>(ConvertToSeconds(now - next_wave_time_) / paced_seconds) * token_count_;
+  }
+  LinkObjective::Progress progress = GetProgress();
+  const double remaining_share = progress.remaining_count / token_count_;
+  const double remaining_seconds = std::max(0.0, remaining_share * paced_seconds);
+  SendSchedule& schedule = wave.schedule.emplace();
+  schedule.expected_seconds = static_cast<float>(expected_seconds_);
+  if (is_sending_finished_ || remaining_share <= kNegligibleShare) {
+    is_sending_finished_ = true;
+    schedule.remaining_seconds = static_cast<float>(remaining_seconds);
+    return 0;
+  }
+  // Only the first and the last corrections are urgent.
+  const double min_seconds =
+      std::max(GetMinWaveSeconds(), ConvertToSeconds(round_trip_time_) / (kMaxWavesInFlight - 1));
+  const double spaced_seconds = context_.options.wave_spacing *
+                                std::min(remaining_seconds, paced_seconds - remaining_seconds);
+  double seconds = std::max(min_seconds, IsSolving() ? 0 : spaced_seconds);
+  if (remaining_seconds < 1.5 * seconds) seconds = remaining_seconds;
+  schedule.released_share = static_cast<float>(seconds / remaining_seconds);
+  schedule.timeout_seconds = static_cast<float>(seconds);
+  schedule.remaining_seconds = static_cast<float>(remaining_seconds - seconds);
+  next_wave_time_ = now + ConvertToDuration(seconds);
+  // The last tokens cannot make up for everything.
+  progress.remaining_count += static_cast<float>(min_seconds / paced_seconds) * token_count_;
+  wave.surcharges = EncodeSurcharges(
+      objectives_->CombineLevels(objectives_->phase.ComputeWaveLevels(next_wave_, progress),
+                                 objectives_->overlap.ComputeWaveLevels(next_wave_, progress)));
+  return static_cast<float>(seconds / paced_seconds) * token_count_;
 }
 
 Wave StepController::MakeWave(Time now) {
   Wave wave{.step = request_.step, .layer = request_.layer, .number = next_wave_};
   WaveRecord record{.time = now};
   if (token_count_ > 0 && (is_sending_finished_ || !IsAwaitingSources())) {
-    UpdateExpectedSeconds();
-    LinkObjective::Progress progress = PredictProgress(now);
-    // Sources that are behind do not exceed their normal rate, which is already above the links'.
-    const double paced_seconds = context_.options.paced_share * expected_seconds_;
-    const double remaining_seconds =
-        std::max(paced_seconds - ConvertToSeconds(now - start_time_),
-                 objectives_ ? paced_seconds * progress.remaining_count / token_count_ : 0);
-    wave.expected_seconds = static_cast<float>(expected_seconds_);
-    wave.remaining_seconds = static_cast<float>(remaining_seconds);
-    if (!is_sending_finished_ && progress.remaining_count > 0 &&
-        remaining_seconds > GetMinWaveSeconds() / 2) {
-      record.remaining_time = ConvertToDuration(remaining_seconds);
-      record.tokens_per_second = progress.remaining_count / static_cast<float>(remaining_seconds);
-      // The last tokens cannot make up for everything.
-      progress.remaining_count +=
-          record.tokens_per_second * static_cast<float>(GetMinWaveSeconds());
-      wave.surcharges = EncodeSurcharges(
-          objectives_->CombineLevels(objectives_->phase.ComputeWaveLevels(next_wave_, progress),
-                                     objectives_->overlap.ComputeWaveLevels(next_wave_, progress)));
-    } else if (reported_count_ > kMinLearnedShare * token_count_ && !has_new_sources_) {
-      is_sending_finished_ = true;
-    }
+    record.released_count = ReleaseTokens(now, wave);
   }
+  if (record.released_count == 0) next_wave_time_ = now + ConvertToDuration(GetMinWaveSeconds());
   wave.is_last = is_sending_finished_ && !IsSolving();
   if (wave.is_last && objectives_) {
     levels_ = {objectives_->phase.GetLevels(),
@@ -275,7 +307,8 @@ Wave StepController::MakeWave(Time now) {
                demand_.GetShares(),
                context_.graph,
                context_.placement};
-    wave.surcharges = EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap));
+    wave.layer_surcharges =
+        EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap));
   }
   if (waves_.size() == kCountedWaveCount) waves_.erase(waves_.begin());
   waves_[next_wave_++] = record;

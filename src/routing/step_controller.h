@@ -15,7 +15,8 @@ std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSa
 // The root's part of one step: turns reports into waves.
 //
 // While the first tokens are sent, the prices come from the solver. After that they follow the
-// reports. For the other policies than Policy::kAdaptive it only estimates the step's duration.
+// reports. Each wave releases the tokens that follow its prices, so that its report has their
+// loads. For the other policies than Policy::kAdaptive it only estimates the step's duration.
 class StepController {
  public:
   // Starts from `levels`, and stores what it has learned there with its last wave. The references
@@ -35,8 +36,7 @@ class StepController {
   // The tokens that follow one wave.
   struct WaveRecord {
     Time time{};
-    Duration remaining_time{};
-    float tokens_per_second = 0;
+    float released_count = 0;
     float reported_count = 0;
   };
 
@@ -52,7 +52,10 @@ class StepController {
   void AddLinkCounters(std::span<const std::int32_t> counters);
   void RunSolver(Time now);
   void UpdateExpectedSeconds();
-  [[nodiscard]] LinkObjective::Progress PredictProgress(Time now) const;
+  [[nodiscard]] LinkObjective::Progress GetProgress() const;
+  [[nodiscard]] double GetPacedSeconds() const;
+  // Fills in the schedule and the surcharges of `wave`, and returns the tokens that it releases.
+  float ReleaseTokens(Time now, Wave& wave);
   [[nodiscard]] Wave MakeWave(Time now);
   void AddUnplannedLoads(std::vector<float>& phase_loads,
                          std::vector<float>& overlapped_loads) const;
@@ -63,12 +66,13 @@ class StepController {
   // False also if the waves of a step start again for a few late sources, whose demand is not
   // typical.
   const bool is_priced_;
-  const int earlier_batch_count_;
+  int earlier_batch_count_;
   const Time start_time_;
   std::uint32_t next_wave_;
   std::uint32_t next_report_;                  // The oldest unanswered wave.
   std::map<std::uint32_t, WaveRecord> waves_;  // The latest ones.
   Duration round_trip_time_{};
+  Time next_wave_time_{};
   bool is_sending_finished_ = false;
   bool has_new_sources_ = false;  // In the last report, so more may be about to start.
   std::size_t source_count_ = 0;

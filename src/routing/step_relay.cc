@@ -37,11 +37,8 @@ void StepRelay::HandleWave(const Wave& wave) {
   }
   is_active_ = true;
   latest_wave_ = wave.number;
-  if (wave.is_last) {
-    Reset();
-  } else if (!wave.surcharges.empty()) {
-    surcharges_ = std::make_shared<const Bytes>(wave.surcharges);
-  }
+  if (!wave.surcharges.empty()) surcharges_ = std::make_shared<const Bytes>(wave.surcharges);
+  if (wave.is_last) Reset();
 }
 
 void StepRelay::HandleReport(Port port, Report report) {

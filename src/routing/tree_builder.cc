@@ -148,7 +148,9 @@ inline LinkId TreeBuilder::SelectNextLink(const TableToken& token, MachineId mac
     distances[port] = token.table.GetDistances(neighbor)[column];
     const SlotLanes<kGroupCount> others = LoadDistances<kGroupCount>(token, neighbor);
     for (int group = 0; group < kGroupCount; ++group) {
-      credits[port] += Min(Max(gaps[group] - others[group], Lanes{}), Broadcast(kMaxCredit));
+      // A slot attracts the path from one hop farther than its present attachment point.
+      const Lanes range = gaps[group] + (Broadcast(kHopCost) & (gaps[group] > 0));
+      credits[port] += Min(Max(range - others[group], Lanes{}), Broadcast(kMaxCredit));
     }
   }
   const Lanes own_distance = Broadcast(token.table.GetDistances(machine)[column]);
