@@ -23,7 +23,7 @@ struct Request {
   // The source has sent its tokens at once, and only the layer's later steps would gain. Any
   // machine may drop such a request.
   bool is_optional = false;
-  std::uint16_t source_count = 0;  // The ranks of the step. Those with small batches never report.
+  std::uint16_t source_count = 0;  // The ranks of the step.
   HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count)
 };
 
@@ -85,6 +85,8 @@ class CounterLayout {
 
   // The index of the change in the step's number of tokens.
   static constexpr std::uint32_t kTokenCountIndex = kCountedWaveCount;
+  // The index of the number of sources that have begun the step so far.
+  static constexpr std::uint32_t kSourceCountIndex = kTokenCountIndex + 1;
   // Returns the index of the count of tokens that were routed on the prices of `wave`.
   static constexpr std::uint32_t GetRoutedIndex(std::uint32_t wave) {
     return wave % kCountedWaveCount;

@@ -121,6 +121,7 @@ class TreeRouter final : public Router {
   std::unique_ptr<BatchRouter> BeginBatch(const RoutingStepId& id, const BatchRequest& request,
                                           bool is_two_call, Time now) override {
     ValidateRequest(request);
+    begun_step_ = id;
     auto batch = std::make_unique<PacedBatch>(context_, unpriced_costs_, request, now);
     if (batch->IsSmall() || context_.graph->GetMemberCount() == 1) return batch;
 
@@ -311,8 +312,11 @@ class TreeRouter final : public Router {
     while (relay.IsReportComplete(position_.child_ports)) {
       thread_local std::vector<std::int32_t> counters;
       Report report = relay.TakeReport(now, links, counters);
+      const RoutingStepId& id = step.request.step;
+      if (step.batch != nullptr || (begun_step_.job == id.job && begun_step_.index >= id.index))
+        ++counters[CounterLayout::kSourceCountIndex];
       if (position_.parent_port) {
-        report.step = step.request.step;
+        report.step = id;
         report.counters = PackIntegers(counters);
         SendMessage(step, *position_.parent_port, MessageType::kReport, report);
       } else if (step.controller) {
@@ -330,6 +334,7 @@ class TreeRouter final : public Router {
   std::vector<Layer> layers_;
   int latest_layer_ = 0;
   std::map<RoutingStepId, Step> steps_;
+  RoutingStepId begun_step_;  // Of the latest batch, however small.
   std::uint32_t next_first_wave_ = 0;
   Time message_time_ = Time::min() / 2;  // Of the latest request or wave.
   std::vector<RouterMessage> messages_;

@@ -29,7 +29,7 @@ constexpr float kMaxReportWeight = 0.6F;
 // However long a round trip is, sources take this share of the busiest link's time for feedback.
 constexpr double kMinPacedShare = 0.7;
 // Waves carry no prices while sources keep starting, and fewer than this share of them have.
-constexpr float kMinStartedShare = 0.6F;
+constexpr float kMinStartedShare = 0.9F;
 // A step whose sources send nothing during this many waves is left alone.
 constexpr int kMaxIdleReportCount = 16;
 
@@ -76,7 +76,7 @@ void StepController::HandleReport(std::span<const std::int32_t> counters,
   round_trip_time_ = now - waves_[wave].time;
   for (const SourceSample& sample : samples) AddSample(sample);
   has_new_sources_ = !samples.empty();
-  source_count_ += samples.size();
+  source_count_ = counters[CounterLayout::kSourceCountIndex];
   if (is_priced_ && sampled_batch_token_count_ > solved_batch_token_count_) ScheduleSolver(now);
 
   token_count_ += static_cast<float>(counters[CounterLayout::kTokenCountIndex]);

@@ -75,7 +75,7 @@ class StepController {
   Time next_wave_time_{};
   bool is_sending_finished_ = false;
   bool has_new_sources_ = false;  // In the last report, so more may be about to start.
-  std::size_t source_count_ = 0;
+  int source_count_ = 0;
   int idle_report_count_ = 0;
 
   DemandEstimate demand_;
