@@ -85,8 +85,10 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const CommitRequest& r
   if (FindCall(request.call, request.version) == nullptr) return;
   JobReports& reports = reports_.at(request.call.job);
   if (request.call.index < reports.synced_end_index) return;
+  const bool is_first =
+      reports.synced_end_index <= std::max(reports.due_end_index, reports.calls.begin()->first);
+  if (is_first) reports.sync_request_time = now_;
   reports.synced_end_index = request.call.index + 1;
-  reports.due_end_index = std::max(reports.due_end_index, reports.synced_end_index);
   outbox_.to_members.emplace_back(SyncRequest{request.call});
 }
 
@@ -134,6 +136,8 @@ void CallCoordinator::HandleMessage(MachineId sender, const CallProgress& progre
 }
 
 void CallCoordinator::ProposeEntries(std::set<JobId> changed_jobs) {
+  if (commit_start_time_ != kNever)
+    commit_duration_ = now_ - std::exchange(commit_start_time_, kNever);
   changed_jobs.merge(changed_jobs_);
   changed_jobs_.clear();
   for (const auto& [job, deadline] : std::exchange(deadlines_, {})) changed_jobs.insert(job);
@@ -172,9 +176,15 @@ bool CallCoordinator::ProposeNextEntry(const Job& job) {
 bool CallCoordinator::DelayCommit(const Job& job) {
   JobReports& reports = GetReports(job);
   if (job.next_index < reports.due_end_index) return false;
-  const Time deadline = reports.calls.at(job.next_index).finish_time + kMaxCommitDelay;
+  Time deadline = reports.calls.at(job.next_index).finish_time + kMaxCommitDelay;
+  bool is_due = false;
+  if (job.next_index < reports.synced_end_index) {
+    // The rest of the awaited calls would wait for this commit, so it waits as long for them.
+    deadline = std::min(deadline, reports.sync_request_time + commit_duration_);
+    is_due = reports.calls[reports.synced_end_index - 1].finished.has_value();
+  }
+  is_due |= now_ >= deadline;
   CallIndex end_index = job.next_index;
-  bool is_due = now_ >= deadline;
   for (const auto& [index, call] : reports.calls) {
     const bool is_urgent =
         call.failure || call.inquiry || (call.finished && !call.finished->allows_delay);
@@ -246,6 +256,7 @@ bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report, Ti
              config_.GetMachineCount(), config_.copy_count)},
         false);
   }
+  commit_start_time_ = now_;
   StepTiming timing = report.timing;
   timing.AddElapsedTime(now_ - report_time);
   proposal_.AddEntry(

@@ -56,7 +56,8 @@ class CallCoordinator {
     std::uint32_t version = 0;
     CallIndex unnoticed_end_index = 0;
     CallIndex synced_end_index = 0;  // Of the latest SyncRequest.
-    CallIndex due_end_index = 0;     // The calls before it are not delayed.
+    Time sync_request_time{};
+    CallIndex due_end_index = 0;  // The calls before it are not delayed.
     std::map<CallIndex, PendingCall> calls;
   };
 
@@ -80,6 +81,8 @@ class CallCoordinator {
   JobOutbox& outbox_;
   const Time& now_;
   std::map<JobId, JobReports> reports_;
+  Time commit_start_time_ = kNever;  // While a transaction with a commit is in flight.
+  Duration commit_duration_{};       // Of the latest one.
   std::set<JobId> changed_jobs_;
   std::map<JobId, Time> deadlines_;
 };

@@ -169,6 +169,23 @@ TEST_F(DelayedCommitTest, RequestsOneSyncWhenCallersWait) {
   EXPECT_EQ(RecordEntries().size(), 1);
 }
 
+TEST_F(DelayedCommitTest, WaitsForTheLastAwaitedCallAsLongAsACommitTakes) {
+  const auto finish_call = [&](CallIndex index) {
+    CallReport report = MakeReport(job_, index, ReportKind::kFinished);
+    report.allows_delay = true;
+    root_->HandleMessage(0, report);
+  };
+  now_ = kMaxCommitDelay;
+  for (const LogEntry& entry : root_->ProposeEntries()) registry_.ApplyEntry(entry);
+  now_ += kMaxCommitDelay / 2;
+  finish_call(3);
+  root_->HandleMessage(0, CommitRequest{{job_, 4}, GetJob(job_).version});
+  EXPECT_TRUE(root_->ProposeEntries().empty());
+  EXPECT_EQ(root_->GetCalls().GetNextDeadline(), now_ + kMaxCommitDelay / 2);
+  finish_call(4);
+  EXPECT_EQ(root_->ProposeEntries().size(), 2);
+}
+
 TEST_F(DelayedCommitTest, EndsTheDelayForALaterCallThatAllowsNone) {
   root_->HandleMessage(0, MakeReport(job_, 3, ReportKind::kFinished));
   EXPECT_EQ(RecordEntries().size(), 3);
