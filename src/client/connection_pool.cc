@@ -17,9 +17,8 @@ constexpr std::size_t kMaxDirectWriteCount = 4;
 constexpr std::size_t kRanksPerThread = 4;
 constexpr std::size_t kMaxThreadCount = 32;
 constexpr int kOtherDescriptorCount = 192;
-// A polling thread ignores its connections during a call of the task, unless the previous call took
-// this long. If the call blocks unexpectedly, they wait for kTakeoverInterval at most.
-constexpr Duration kSlowTaskTime = std::chrono::microseconds(500);
+// A polling thread ignores its connections during a call of the task. If the call blocks
+// unexpectedly, they wait this long at most.
 constexpr Duration kTakeoverInterval = std::chrono::milliseconds(10);
 // The counter of an edge-triggered eventfd never has to be read.
 constexpr std::uint32_t kEdgeEvents = EPOLLIN | EPOLLET;
@@ -128,7 +127,7 @@ void ConnectionPool::CopyBorrowedBytes() {
 
 ConnectionPool::PollingHint ConnectionPool::HandleEvents(RankConnection& connection,
                                                          ReadCause cause) {
-  ConnectionEvents events = connection.HandleEvents(cause);
+  ConnectionEvents events = connection.HandleEvents(cause, is_computing_);
   handler_(connection.GetIndex(), events);
   return events.polling_hint;
 }
@@ -191,13 +190,11 @@ void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loo
   if (!loop.poller.IsPolling(ReadClock())) return;
   SetTimerInterval(loop.timer, kTakeoverInterval);
   while (loop.poller.PollUntil(kNever, check_connections) && !stop.stop_requested()) {
-    if (loop.is_task_slow) CheckConnections(loop, /*needs_wakeups=*/true);
-    const Time start_time = ReadClock();
     CallTask(stop, loop);
-    const Time end_time = ReadClock();
-    loop.is_task_slow = end_time - start_time >= kSlowTaskTime;
-    loop.poller.FinishRound(0, hint && hint->nodes_per_cpu > 0, end_time);
+    if (is_computing_) break;
+    loop.poller.FinishRound(0, hint && hint->nodes_per_cpu > 0, ReadClock());
   }
+  loop.poller.Stop();
   SetTimerInterval(loop.timer, {});
   CheckConnections(loop, /*needs_wakeups=*/true);
 }

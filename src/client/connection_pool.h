@@ -33,6 +33,11 @@ class ConnectionPool {
   void SetTask(Task task, std::size_t concurrency);
   // Makes one more thread call the task.
   void RequestTaskCall();
+  // Says whether the task's calls are long. Polling by this client or its nodes would then gain
+  // little, and hide idle CPUs from the threads that compute.
+  void SetComputing(bool is_computing) {
+    if (is_computing_ != is_computing) is_computing_ = is_computing;
+  }
   void Start();
   void Stop();
   // Calls StartWriting on the connections in `indexes`, or has their threads do so if they are
@@ -62,9 +67,8 @@ class ConnectionPool {
     std::atomic<bool> has_poller = false;
     std::atomic<bool> needs_wakeups = true;
     std::atomic<bool> has_output = false;
-    // Only that thread uses these.
+    // Only that thread uses it.
     YieldingPoller poller{{}};
-    bool is_task_slow = false;
   };
 
   // These three return the highest polling hint of the connections that had input, if any had.
@@ -84,6 +88,7 @@ class ConnectionPool {
   Task task_;
   std::size_t task_concurrency_ = 0;
   std::atomic<std::uint32_t> task_request_count_ = 0;
+  std::atomic<bool> is_computing_ = false;
   FileDescriptor stop_event_;
   std::vector<std::jthread> threads_;
   std::vector<std::unique_ptr<RankConnection>> connections_;

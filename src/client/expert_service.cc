@@ -9,6 +9,10 @@ namespace {
 
 // Bounds a thread's memory and the delay of the first reply.
 constexpr std::size_t kMaxBatchBytes = 64 << 20;
+// From this mean time of a batch on, the worker counts as computing. A batch counts as at most four
+// times that, since a preempted one says nothing. Measurements: journal/small-step-scheduling.md.
+constexpr Duration kComputingBatchTime = std::chrono::microseconds(500);
+constexpr int kAveragedBatchCount = 32;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kReplyBatchBytes = 512 << 10;  // The node reads while more is written.
 
@@ -125,6 +129,9 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     lock.lock();
     if (workspace.expert_count > 0)
       policy_.RecordBatch(workspace.expert_count, slot_count, duration);
+    mean_batch_time_ +=
+        (std::min(duration, 4 * kComputingBatchTime) - mean_batch_time_) / kAveragedBatchCount;
+    connections_.SetComputing(mean_batch_time_ >= kComputingBatchTime);
     // The next call overlaps with the weighting and sending of this one's outputs.
     unlock_and_request_thread(free_call_count_++ == 0 && is_slow && !waiting_ranks_.empty());
     SendTerms(workspace);

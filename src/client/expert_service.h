@@ -76,6 +76,7 @@ class ExpertService {
   std::vector<Rank> ranks_;
   std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
   BatchWaitPolicy policy_;
+  Duration mean_batch_time_{};        // Decaying.
   std::size_t fast_batch_count_ = 0;  // Running ones, whose threads then take the next batch.
   std::size_t awaited_rank_count_ = 0;
   std::condition_variable has_other_work_;

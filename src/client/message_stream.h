@@ -27,6 +27,7 @@ class MessageStream {
   [[nodiscard]] bool HasOutput() const { return !output_.empty(); }
   // Turns the node's wake-ups on or off, and returns whether there is input.
   [[nodiscard]] bool CheckInput(bool needs_wakeups);
+  void SetComputing(bool is_computing) { shared_.SetComputing(is_computing); }
   [[nodiscard]] PollingLayout GetPollingHint() const { return shared_.GetPollingHint(); }
 
   // Appends `bytes` to the output, and keeps a copy of what does not fit the shared memory.

@@ -75,14 +75,15 @@ bool RankConnection::CheckInput(bool needs_wakeups) {
   return stream_ && stream_->CheckInput(needs_wakeups);
 }
 
-ConnectionEvents RankConnection::HandleEvents(ReadCause cause) {
+ConnectionEvents RankConnection::HandleEvents(ReadCause cause, bool is_computing) {
   ConnectionEvents events{.time = Clock::now()};
   std::vector<RowCount> row_counts;
   {
     const std::lock_guard lock(mutex_);
     events.generation = generation_;
     if (!stream_) return events;
-    events.polling_hint = stream_->GetPollingHint();
+    stream_->SetComputing(is_computing);
+    if (!is_computing) events.polling_hint = stream_->GetPollingHint();
     try {
       stream_->Receive(
           cause,

@@ -39,8 +39,9 @@ class RankConnection {
   // Changes with each Open and Close.
   [[nodiscard]] std::uint64_t GetGeneration() const { return generation_; }
   [[nodiscard]] std::size_t GetIndex() const { return index_; }
-  // Reads and writes, after an edge-triggered event of the socket.
-  [[nodiscard]] ConnectionEvents HandleEvents(ReadCause cause);
+  // Reads and writes, after an edge-triggered event of the socket or after CheckInput. Passes
+  // `is_computing` on to the node.
+  [[nodiscard]] ConnectionEvents HandleEvents(ReadCause cause, bool is_computing);
   // As in MessageStream.
   [[nodiscard]] bool CheckInput(bool needs_wakeups);
 

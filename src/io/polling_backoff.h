@@ -8,16 +8,19 @@
 namespace hulmesh {
 
 // Decides when a thread must stop polling because busy programs share its CPU: a yield gives them a
-// whole time slice, whereas a sleeping thread would run as soon as it has input. Uses no clock.
-// Measurements: journal/small-step-scheduling.md.
+// whole time slice, whereas a sleeping thread would run as soon as it has input. A CPU quota, which
+// polling exhausts, shows in the same way. Uses no clock. Measurements:
+// journal/small-step-scheduling.md.
 class PollingBackoff {
  public:
   // A yield is slow if it exceeds a time slice and a small round of each other polling thread.
   static constexpr Duration kTimeSlice = std::chrono::microseconds(2500);
   static constexpr Duration kSmallRoundTime = std::chrono::microseconds(250);
-  // Polling is suspended when slow yields exceed the fast ones by this many of the shortest slow
-  // yield. One counts as at most two of those, so that a single stall suspends nothing.
+  // Polling is suspended once slow yields have taken a third of its time, by a margin of
+  // kToleratedYieldCount of the shortest ones. A single stall suspends nothing.
   static constexpr int kToleratedYieldCount = 5;
+  static constexpr int kMinSlowYieldCount = 3;
+  static constexpr Duration kMaxCountedYieldTime = std::chrono::milliseconds(100);
   // Other polling threads keep the CPU for long only if they have much input, and then this one has
   // too. So a yield that collects this many bytes per second is not slow.
   static constexpr double kMinCollectionRate = 16e6;
@@ -36,7 +39,8 @@ class PollingBackoff {
       slow_yield_time_ = duration;
       return false;
     }
-    excess_time_ -= std::min(excess_time_, duration);
+    excess_time_ -= std::min(excess_time_, duration / 2);
+    if (excess_time_ == Duration{}) slow_yield_count_ = 0;
     return true;
   }
 
@@ -44,8 +48,10 @@ class PollingBackoff {
   void RecordInput(std::size_t byte_count, Time now) {
     const Duration duration = std::exchange(slow_yield_time_, {});
     if (static_cast<double>(byte_count) >= kMinCollectionRate * ConvertToSeconds(duration)) return;
-    excess_time_ += std::min(duration, 2 * max_yield_time_);
-    if (excess_time_ < kToleratedYieldCount * max_yield_time_) return;
+    excess_time_ += std::min(duration, kMaxCountedYieldTime);
+    if (++slow_yield_count_ < kMinSlowYieldCount ||
+        excess_time_ < kToleratedYieldCount * max_yield_time_)
+      return;
     excess_time_ = kToleratedYieldCount * max_yield_time_;
     suspension_time_ = now < suspension_end_ + suspension_time_
                            ? std::min(2 * suspension_time_, kMaxSuspensionTime)
@@ -57,6 +63,7 @@ class PollingBackoff {
   Duration max_yield_time_;
   Duration slow_yield_time_{};
   Duration excess_time_{};
+  int slow_yield_count_ = 0;  // Since `excess_time_` was zero.
   Duration suspension_time_{};
   Time suspension_end_{};
 };

@@ -50,6 +50,7 @@ struct SharedStream::Control {
   std::atomic<std::uint64_t> start_position;
   std::atomic<bool> is_writer_waiting;
   std::atomic<PollingLayout> polling_hint;
+  std::atomic<bool> is_writer_computing;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> read_position;
   std::atomic<bool> is_reader_busy;
 };
@@ -201,6 +202,15 @@ void SharedStream::SetPollingHint(PollingLayout layout) {
 
 PollingLayout SharedStream::GetPollingHint() const {
   return input_control_->polling_hint.load(std::memory_order_relaxed);
+}
+
+void SharedStream::SetComputing(bool is_computing) {
+  if (output_control_->is_writer_computing.load(std::memory_order_relaxed) != is_computing)
+    output_control_->is_writer_computing.store(is_computing, std::memory_order_relaxed);
+}
+
+bool SharedStream::IsPeerComputing() const {
+  return input_control_->is_writer_computing.load(std::memory_order_relaxed);
 }
 
 void SharedStream::WakePeer() const {

@@ -53,6 +53,9 @@ class SharedStream {
   // One side may tell the other whether and how it polls.
   void SetPollingHint(PollingLayout layout);
   [[nodiscard]] PollingLayout GetPollingHint() const;
+  // One side may tell the other that it needs the CPUs for long computations.
+  void SetComputing(bool is_computing);
+  [[nodiscard]] bool IsPeerComputing() const;
   // Reads wake-ups from the socket. Returns false at the end of the stream.
   [[nodiscard]] bool ReadWakeups(bool until_empty = false) const;
 

@@ -19,8 +19,8 @@ class YieldingPoller {
   // With more threads, the empty checks of the others take longer than a wake-up.
   static constexpr int kMaxThreadsPerCpu = 32;
   // Polling spans the gaps within a layer, which grow with the threads that share a CPU.
-  static constexpr Duration kMinPollingTime = std::chrono::milliseconds(3);
-  static constexpr Duration kPollingTimePerThread = std::chrono::microseconds(400);
+  static constexpr Duration kMinPollingTime = std::chrono::milliseconds(2);
+  static constexpr Duration kPollingTimePerThread = std::chrono::microseconds(1000);
 
   // A round that outlasts its time slice is preempted, and then waits for all other threads.
   static constexpr Duration kTimeSlicePerThread = std::chrono::microseconds(60);
@@ -61,9 +61,14 @@ class YieldingPoller {
       if (!backoff_.RecordYield(now - yield_time)) return false;
       if (has_input(now) || now >= deadline) return true;
     }
-    // A short slice would let each wake-up on this CPU interrupt a long round.
-    SelectTimeSlice({});
+    Stop();
     return false;
+  }
+
+  // Also restores the time slice. A short one would let each wake-up on this CPU interrupt a round.
+  void Stop() {
+    polling_end_ = {};
+    SelectTimeSlice({});
   }
 
  private:

@@ -38,9 +38,18 @@ TEST(PollingBackoffTest, IgnoresStallsBetweenFastYields) {
   PollingBackoff backoff(1);
   for (int stall = 0; stall < 100; ++stall) {
     RecordSlowYield(backoff, kStart, 1s);
-    for (int count = 0; count < 10; ++count) EXPECT_TRUE(backoff.RecordYield(1ms));
+    for (int count = 0; count < 200; ++count) EXPECT_TRUE(backoff.RecordYield(1ms));
   }
   EXPECT_FALSE(backoff.IsSuspended(kStart));
+}
+
+TEST(PollingBackoffTest, SuspendsUnderACpuQuota) {
+  PollingBackoff backoff(1);
+  for (int period = 0; period < 3; ++period) {
+    for (int count = 0; count < 50; ++count) EXPECT_TRUE(backoff.RecordYield(1ms));
+    RecordSlowYield(backoff, kStart, 50ms);
+  }
+  EXPECT_TRUE(backoff.IsSuspended(kStart));
 }
 
 TEST(PollingBackoffTest, IgnoresSlowYieldsThatCollectMuchInput) {

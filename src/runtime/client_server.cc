@@ -55,6 +55,11 @@ void ClientServer::SetPollingHint(PollingLayout hint) {
   for (auto& [id, client] : clients_) client.socket.SetPollingHint(hint);
 }
 
+bool ClientServer::IsAnyComputing() const {
+  return std::ranges::any_of(
+      clients_, [](const auto& entry) { return entry.second.socket.IsPeerComputing(); });
+}
+
 bool ClientServer::Receive(const PollSet& poll_set, Handler& handler) {
   bool has_backlog = false;
   for (auto& entry : clients_) {

@@ -37,8 +37,9 @@ class ClientServer {
   [[nodiscard]] bool HasInput() const;
   // Makes the next input of each client such an event, and returns true unless HasInput would.
   [[nodiscard]] bool PrepareToWait();
-  // As in SharedStream.
+  // These two are as in SharedStream.
   void SetPollingHint(PollingLayout hint);
+  [[nodiscard]] bool IsAnyComputing() const;
   // Reads once from each client. Returns whether one probably has more to send; a delay of the next
   // round would then limit its throughput.
   [[nodiscard]] bool Receive(const PollSet& poll_set, Handler& handler);

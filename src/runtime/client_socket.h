@@ -20,9 +20,10 @@ class ClientSocket {
   }
 
   void AddTo(PollSet& poll_set) const { socket_.AddTo(poll_set); }
-  // These three are as in SharedStream.
+  // These four are as in SharedStream.
   [[nodiscard]] bool HasInput() const { return shared_ && !has_ended_ && shared_->HasInput(); }
   [[nodiscard]] bool PrepareToWait() { return !shared_ || has_ended_ || shared_->PrepareToWait(); }
+  [[nodiscard]] bool IsPeerComputing() const { return shared_ && shared_->IsPeerComputing(); }
   void SetPollingHint(PollingLayout hint) {
     if (shared_) shared_->SetPollingHint(hint);
   }

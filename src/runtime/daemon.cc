@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/parallel.h"
 #include "etcd/deployment_watcher.h"
 #include "etcd/etcd_client.h"
 #include "io/clock.h"
@@ -37,6 +38,15 @@ PollingLayout SelectPollingLayout(const std::vector<MachineId>& local_machines, 
                            static_cast<int>(std::max(index + 1, std::ssize(local_machines))));
 }
 
+// A write to another host costs about as much as the local writes of this many nodes.
+constexpr int kTcpNodesPerCpu = 4;
+
+// True on one of several hosts, unless each node and its client have a CPU, and one is left.
+bool IsShortOfCpus(const ClusterConfig& config, const Deployment& deployment) {
+  const auto node_count = std::ssize(deployment.GetLocalMachines(config));
+  return node_count < config.GetMachineCount() && GetAvailableCpuCount() <= 2 * node_count;
+}
+
 // Connects a Node to sockets, files, etcd and the clock, on one thread.
 class Daemon final : public NodeEnvironment, public ClientServer::Handler {
  public:
@@ -52,8 +62,11 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         etcd_(deployment_, state_directory),
         disk_(state_directory.GetDataDirectory(machine), config_.fsync),
         poller_(SelectPollingLayout(deployment_.GetLocalMachines(config_), machine)),
+        is_short_of_cpus_(IsShortOfCpus(config_, deployment_)),
         batching_(config_.link_bytes_per_second, config_.emulates_links,
-                  poller_.GetLayout().nodes_per_cpu),
+                  std::max<int>(poller_.GetLayout().nodes_per_cpu,
+                                is_short_of_cpus_ ? kTcpNodesPerCpu : 0)),
+        polling_(poller_.GetLayout().nodes_per_cpu, is_short_of_cpus_),
         node_(config_, options_, *this, disk_, ReadClock()) {
     links_.LoadFaults();
   }
@@ -77,7 +90,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     const bool expects_input =
         polling_.ExpectsInputAfter({start, link_bytes, next_round_time_ - start,
                                     node_.HasStepInFlight(), node_.GetSentStepBytes()});
-    poller_.FinishRound(link_bytes, expects_input, poll_time_);
+    poller_.FinishRound(link_bytes, expects_input && !clients_.IsAnyComputing(), poll_time_);
     if (has_client_backlog_) next_round_time_ = start;
     trimmer_.FinishRound(link_bytes, start);
   }
@@ -201,6 +214,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   FileDisk disk_;
   PollSet poll_set_;
   YieldingPoller poller_;
+  const bool is_short_of_cpus_;
   BatchingPolicy batching_;
   PollingPolicy polling_;
   bool has_client_backlog_ = false;
