@@ -33,7 +33,9 @@ void PlacementCoordinator::AddRequest(const Requester& requester, ApplyPlacement
 void PlacementCoordinator::AddConfirmation(const Requester& requester, std::uint64_t request_id,
                                            std::uint64_t unique_id) {
   requests_.push_back({requester, {.request_id = unique_id}, request_id});
-  unproposed_confirmations_.push_back(unique_id);
+  if (registry_.placements.FindResult(unique_id) == nullptr) {
+    unproposed_confirmations_.push_back(unique_id);
+  }
 }
 
 void PlacementCoordinator::AppendEntries(const SubtreeReport* progress, Time now,

@@ -30,6 +30,9 @@ class PlacementCoordinator {
   // once the log has `unique_id`. An evicted root, whose state is outdated, cannot record that.
   void AddConfirmation(const Requester& requester, std::uint64_t request_id,
                        std::uint64_t unique_id);
+  [[nodiscard]] bool HasUnproposedConfirmations() const {
+    return !unproposed_confirmations_.empty();
+  }
   // The requesters repeat their requests in the next epoch.
   void HandleEpochEnd() {
     requests_.clear();

@@ -157,15 +157,26 @@ void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& reques
   }
 }
 
-// A request that needs a change is repeated in the epoch that makes it, and is confirmed then.
-void ControlPlane::HandleDrainRequest(const Requester& requester, const DrainRequest& request) {
-  const MachineSet machines =
-      request.machines & MachineSet::MakeFull(state_.config.GetMachineCount());
-  if ((machines & state_.record.drained) == (request.is_drained ? machines : MachineSet())) {
-    placement_coordinator_.AddConfirmation(requester, request.request_id,
-                                           MixBits(state_.incarnation + ++confirmation_count_));
+// A request that needs a change is repeated in the epoch that makes it, and is confirmed then. Once
+// the log has its id, it changes nothing again, although an opposing request may have followed.
+void ControlPlane::HandleDrainRequest(const Requester& requester, DrainRequest request) {
+  request.machines = request.machines & MachineSet::MakeFull(state_.config.GetMachineCount());
+  const std::uint64_t unique_id = MixBits(
+      MixBits(state_.record.machines.at(requester.machine).incarnation) + requester.request_id);
+  if (state_.registry.placements.FindResult(unique_id) != nullptr ||
+      (request.machines & state_.record.drained) ==
+          (request.is_drained ? request.machines : MachineSet())) {
+    placement_coordinator_.AddConfirmation(requester, request.request_id, unique_id);
   } else {
-    leadership_.SetDrained(machines, request.is_drained);
+    drain_changes_.push_back(std::move(request));
+  }
+}
+
+// Their epoch would void the confirmations, and opposing requests would then alternate for ever.
+void ControlPlane::RequestDrainChanges() {
+  if (placement_coordinator_.HasUnproposedConfirmations()) return;
+  for (const DrainRequest& request : std::exchange(drain_changes_, {})) {
+    leadership_.SetDrained(request.machines, request.is_drained);
   }
 }
 
@@ -199,6 +210,7 @@ void ControlPlane::AdoptEpoch(const EpochRecord& record) {
   durability_reports_.HandleEpochEnd();
   placement_reports_.HandleEpochEnd();
   placement_coordinator_.HandleEpochEnd();
+  drain_changes_.clear();
   status_.HandleEpochEnd();
   telemetry_.HandleEpochEnd();
 
@@ -294,6 +306,7 @@ void ControlPlane::Poll() {
   const LocalFacts facts = host_.GetLocalFacts();
   if (state_.IsServing()) PublishReports(facts);
   if (now_ >= worker_event_time_) RecordWorkerChanges();
+  RequestDrainChanges();
   leadership_.Poll(facts.has_step_in_flight);
   flooder_.PublishLocalState(leadership_.HasResigned(), facts);
   telemetry_.SetComputeLoad(facts.compute_load);

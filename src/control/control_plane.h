@@ -76,7 +76,8 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   void HandleWholeMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleNeighborMessage(Port port, ControlMessageType type, ByteView body);
   void HandleRootRequest(MachineId sender, const RootRequest& request);
-  void HandleDrainRequest(const Requester& requester, const DrainRequest& request);
+  void HandleDrainRequest(const Requester& requester, DrainRequest request);
+  void RequestDrainChanges();
   void InstallEpoch(const EpochRecord& record, const PathTree& tree);
   void UpdateView();
   void RecordWorkerChanges();
@@ -100,9 +101,9 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   StatusService status_;
   RequestForwarder forwarder_;
   std::vector<ReceivedAdminMessage> admin_messages_;
-  std::uint64_t confirmation_count_ = 0;
-  std::uint64_t link_change_count_ = 0;  // Of the link states, when Leadership was last told.
-  MachineSet recorded_workers_;          // The available ones, as of the latest event.
+  std::vector<DrainRequest> drain_changes_;  // That Leadership does not have yet.
+  std::uint64_t link_change_count_ = 0;      // Of the link states, when Leadership was last told.
+  MachineSet recorded_workers_;              // The available ones, as of the latest event.
   Time worker_event_time_ = kNever;
 };
 

@@ -143,6 +143,22 @@ TEST_F(MembershipTest, DrainRequestThatChangesNothingCostsNoEpoch) {
   EXPECT_EQ(machines[4]->state.record.epoch, first_epoch + 1);
 }
 
+TEST_F(MembershipTest, AnswersOpposingDrainRequestsInFewEpochs) {
+  const MachineSet drained(std::array<MachineId, 1>{5});
+  for (const auto& [drainer, undrainer] : {std::pair{0, 4}, {4, 0}, {1, 2}, {4, 4}, {0, 0}}) {
+    for (const auto& machine : machines) machine->replies.clear();
+    const Epoch first_epoch = machines[4]->state.record.epoch;
+    machines[drainer]->control.ForwardToRoot(1,
+                                             EncodeClientMessage(DrainRequest{1, drained, true}));
+    machines[undrainer]->control.ForwardToRoot(
+        1, EncodeClientMessage(DrainRequest{2, drained, false}));
+    RunFor(std::chrono::seconds(1));
+    EXPECT_EQ(machines[drainer]->replies.size(), drainer == undrainer ? 2 : 1);
+    EXPECT_FALSE(machines[undrainer]->replies.empty());
+    EXPECT_LE(machines[4]->state.record.epoch - first_epoch, 3);
+  }
+}
+
 TEST_F(MembershipTest, EvictedRootDoesNotConfirmUndrainFromItsOldEpoch) {
   const MachineSet drained(std::array<MachineId, 1>{5});
   CloseLinkEnd(config.topology.GetReverseLink(MakeLinkId(0, 0)));
