@@ -51,7 +51,9 @@ def test_up_rejects_settings_that_cannot_keep_the_replicas(start_host, tmp_path,
     assert not (tmp_path / "a" / "cluster.json").exists()
 
 
-def test_rebalancer_keeps_the_hosts(start_host, run_hulmesh, tmp_path):
+def test_rebalancer_keeps_the_hosts_and_restores_them_after_a_loss(
+    start_host, run_hulmesh, tmp_path
+):
     hosts = start_all_hosts(start_host, tmp_path, "--min-replicas=2", "--rebalance-slots=24")
     ranks = [machine for machine, host in hosts.items() if host == "a"]
     with hulmesh.connect(tmp_path / "a", ranks=ranks) as client:
@@ -66,6 +68,9 @@ def test_rebalancer_keeps_the_hosts(start_host, run_hulmesh, tmp_path):
             return client.get_placement()
 
         wait_until(lambda: run_step() != initial_rows)
+        run_hulmesh("down", "--state-dir", tmp_path / "c")
+        survivors = {machine: host for machine, host in hosts.items() if host != "c"}
+        wait_until(lambda: count_hosts(run_step(), survivors) == 2)
 
     single_replicas = tmp_path / "placement.json"
     single_replicas.write_text(json.dumps({"physical_to_logical_map": [list(range(8))]}))

@@ -32,8 +32,9 @@ constexpr int kGroupSlotCount = 1024;
 // The moves of one slot for which the port penalty is computed exactly.
 constexpr std::size_t kExactMoveCount = 8;
 
-// The cost of a move falls by this factor during a refinement, so that a limited number of moves
-// goes to the best ones.
+// A refinement starts with less noise than a new search. The cost of a move falls by this factor
+// during it, so that a limited number of moves goes to the best ones.
+constexpr double kFirstRefinementProgress = 0.3;
 constexpr double kMoveCostDecrease = 4;
 constexpr double kLimitedMoveCostDecrease = 100;
 
@@ -328,7 +329,7 @@ HostLists RefineHosts(const MachineGraph& graph, const LayerDemand& demand,
       options.max_move_count < options.slot_count ? kLimitedMoveCostDecrease : kMoveCostDecrease;
   for (int sweep = 1; sweep <= options.sweep_count && !options.stop.stop_requested(); ++sweep) {
     const double progress = static_cast<double>(sweep) / options.sweep_count;
-    search.RunSweep(std::lerp(options.first_progress, 1.0, progress),
+    search.RunSweep(std::lerp(kFirstRefinementProgress, 1.0, progress),
                     options.relative_move_cost * std::pow(decrease, 1 - progress));
   }
   return search.GetHosts();

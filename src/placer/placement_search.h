@@ -30,8 +30,6 @@ struct RefinementOptions : SlotBudget {
   // What a move must gain, as a share of the predicted step time; journal/rebalancing.md.
   double relative_move_cost = 2e-4;
   int sweep_count = 10;
-  // In [0, 1). An early start has more sampling noise, which reorganizes the whole layer.
-  double first_progress = 0.3;
   std::uint64_t seed = 1;
   std::stop_token stop;
 };

@@ -13,6 +13,27 @@ bool IsValidCount(float count) { return std::isfinite(count) && count >= 0; }
 
 }  // namespace
 
+void MergeSamples(const ClusterConfig& config,
+                  const std::map<MachineId, DemandSamples>& samples_by_source,
+                  DemandStatistics& statistics) {
+  // A source's share of the sample is its share of the tokens; its latest entries repeat if needed.
+  const std::size_t top_k = config.top_k;
+  const auto sample_size = static_cast<double>(GetDemandSampleSize(config));
+  double credit = 0;
+  for (const auto& [source, samples] : samples_by_source) {
+    const std::size_t available_count = samples.expert_ids.size() / top_k;
+    credit += sample_size * samples.token_count /
+              std::max({statistics.token_count, samples.token_count, 1e-6F});
+    for (std::size_t index = 0; credit >= 1; ++index, --credit) {
+      const auto token =
+          std::span(samples.expert_ids)
+              .subspan((available_count - 1 - index % available_count) * top_k, top_k);
+      statistics.sources.push_back(source);
+      statistics.expert_ids.insert(statistics.expert_ids.end(), token.begin(), token.end());
+    }
+  }
+}
+
 void DemandCollector::CollectDemand(int layer, bool needs_samples, Handler handler) {
   Require<CorruptData>(layer < state_.config.layer_count, "layer={} is outside [0, {})", layer,
                        state_.config.layer_count);
@@ -118,22 +139,7 @@ void DemandCollector::FinishIfComplete(std::uint32_t number) {
   const Collection& pending = collections_.at(number);
   if (!pending.counts || pending.samples.size() < pending.counts->sample_message_count) return;
   DemandStatistics statistics{pending.counts->token_count, pending.counts->pick_counts};
-  // A source's share of the sample is its share of the tokens; its latest entries repeat if needed.
-  const std::size_t top_k = state_.config.top_k;
-  const auto sample_size = static_cast<double>(GetDemandSampleSize(state_.config));
-  double credit = 0;
-  for (const auto& [source, samples] : pending.samples) {
-    const std::size_t available_count = samples.expert_ids.size() / top_k;
-    credit += sample_size * samples.token_count /
-              std::max({statistics.token_count, samples.token_count, 1e-6F});
-    for (std::size_t index = 0; credit >= 1; ++index, --credit) {
-      const auto token =
-          std::span(samples.expert_ids)
-              .subspan((available_count - 1 - index % available_count) * top_k, top_k);
-      statistics.sources.push_back(source);
-      statistics.expert_ids.insert(statistics.expert_ids.end(), token.begin(), token.end());
-    }
-  }
+  MergeSamples(state_.config, pending.samples, statistics);
   collections_.extract(number).mapped().handler(std::move(statistics));
 }
 

@@ -10,19 +10,31 @@
 
 namespace hulmesh {
 
-// Gathers the statistics of all members for any one of them. Counts are added up the spanning tree,
-// and samples take the shortest path. A collection starts again in each epoch.
-class DemandCollector {
+class DemandSource {
  public:
   using Handler = std::function<void(DemandStatistics statistics)>;
 
+  virtual ~DemandSource() = default;
+  // Calls `handler` once, later, with the statistics of all members.
+  virtual void CollectDemand(int layer, bool needs_samples, Handler handler) = 0;
+};
+
+// Adds the sampled tokens of each source to `statistics`, which has the counts of all of them.
+void MergeSamples(const ClusterConfig& config,
+                  const std::map<MachineId, DemandSamples>& samples_by_source,
+                  DemandStatistics& statistics);
+
+// Gathers the statistics of all members for any one of them. Counts are added up the spanning tree,
+// and samples take the shortest path. A collection starts again in each epoch.
+class DemandCollector final : public DemandSource {
+ public:
   // The references must outlive the collector.
   DemandCollector(const ClusterState& state, Transport& transport, const DemandRecorder& recorder)
       : state_(state), transport_(transport), recorder_(recorder) {}
 
   // Calls `handler` once, from HandleMessage. Throws CorruptData if `layer` does not exist or too
   // many collections are open.
-  void CollectDemand(int layer, bool needs_samples, Handler handler);
+  void CollectDemand(int layer, bool needs_samples, Handler handler) override;
   // Takes a control message of type kDemand, without that byte. Throws CorruptData.
   void HandleMessage(MachineId sender, ByteView message);
   void HandleEpochBegin();

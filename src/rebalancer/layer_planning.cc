@@ -11,9 +11,13 @@ namespace {
 // One of this many sampled tokens is hidden from the search, and judges its result. The search also
 // fits the noise of its own tokens, and would otherwise never stop moving experts.
 constexpr std::size_t kValidationStride = 4;
-// The least predicted gain of a change, and of each of its moves; journal/rebalancing.md.
-constexpr double kMinGain = 0.015;
-constexpr double kMinGainPerMove = 1e-4;
+// The predicted gain that pays for a change, and for each share of the slots that it moves;
+// journal/rebalancing.md has the measurements behind these constants.
+constexpr double kChangeCost = 0.01;
+constexpr double kCostOfMovingAllSlots = 0.02;
+// Experts that are picked together gain only if many move at once, which a search that charges for
+// each move never begins. So a second search moves them freely.
+constexpr int kReorganizationSweepCount = 40;
 
 HostLists RemoveUnavailableHosts(HostLists hosts, const MachineSet& available_hosts) {
   for (std::vector<MachineId>& expert_hosts : hosts) {
@@ -29,8 +33,15 @@ int GetSlotsPerMachine(const HostConstraints& constraints) {
 
 }  // namespace
 
-bool LayerProposal::IsWorthwhile() const {
-  return bytes_after < bytes_before * (1 - std::max(kMinGain, kMinGainPerMove * move_count));
+double LayerProposal::GetNetGain() const {
+  return GetGain() - kChangeCost - kCostOfMovingAllSlots * move_count / CountReplicas(hosts);
+}
+
+std::vector<double> ComputePickRates(const DemandStatistics& statistics) {
+  std::vector<double> rates(statistics.pick_counts.size());
+  std::ranges::transform(statistics.pick_counts, rates.begin(),
+                         [&](float count) { return count / statistics.token_count; });
+  return rates;
 }
 
 HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
@@ -60,9 +71,7 @@ std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const Mac
       std::ranges::any_of(available, &std::vector<MachineId>::empty)) {
     return std::nullopt;
   }
-  LayerDemand training{.top_k = config.top_k};
-  for (const float count : statistics.pick_counts)
-    training.pick_rates.push_back(count / statistics.token_count);
+  LayerDemand training{.pick_rates = ComputePickRates(statistics), .top_k = config.top_k};
   LayerDemand validation = training;
   for (std::size_t index = 0; index < statistics.sources.size(); ++index) {
     LayerDemand& demand = index % kValidationStride == 0 ? validation : training;
@@ -70,6 +79,11 @@ std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const Mac
     demand.sources.push_back(statistics.sources[index]);
     demand.expert_ids.insert(demand.expert_ids.end(), token.begin(), token.end());
   }
+  const double bytes_before = PredictBusiestLinkBytes(config, graph, validation, available);
+  const auto judge_hosts = [&](const HostLists& candidate) {
+    return LayerProposal{candidate, CountMoves(available, candidate), bytes_before,
+                         PredictBusiestLinkBytes(config, graph, validation, candidate)};
+  };
 
   RefinementOptions options{
       {constraints.slot_count, {}, constraints.max_move_count, constraints.redundancy}};
@@ -77,16 +91,17 @@ std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const Mac
   options.stop = stop;
   for (const int limit : constraints.slot_limits)
     options.capacities.push_back(std::min(limit, GetSlotsPerMachine(constraints)));
-  LayerProposal proposal{
-      effort == SearchEffort::kFull
-          ? RefineHosts(graph, training, available, options)
-          : AddReplicas(graph, training.pick_rates, available, options, /*takes_replicas=*/true)};
-  proposal.move_count = CountMoves(available, proposal.hosts);
-  if (stop.stop_requested()) return std::nullopt;
-  proposal.bytes_before = PredictBusiestLinkBytes(config, graph, validation, available);
-  proposal.bytes_after = PredictBusiestLinkBytes(config, graph, validation, proposal.hosts);
-
-  return proposal;
+  LayerProposal best =
+      judge_hosts(effort == SearchEffort::kFull ? RefineHosts(graph, training, available, options)
+                                                : AddReplicas(graph, training.pick_rates, available,
+                                                              options, /*takes_replicas=*/true));
+  if (effort == SearchEffort::kFull && constraints.max_move_count >= constraints.slot_count) {
+    options.relative_move_cost = 0;
+    options.sweep_count = kReorganizationSweepCount;
+    LayerProposal reorganized = judge_hosts(RefineHosts(graph, training, available, options));
+    if (reorganized.GetNetGain() > best.GetNetGain()) best = std::move(reorganized);
+  }
+  return stop.stop_requested() ? std::nullopt : std::optional(std::move(best));
 }
 
 PlacementRows MakePlacementRows(std::span<const HostLists> layers, int machine_count) {

@@ -21,6 +21,7 @@ struct HostConstraints {
   int max_move_count = INT_MAX;
 };
 
+// In descending order of urgency.
 enum class SearchEffort : std::uint8_t {
   kReplicaCounts,  // Takes milliseconds, and relieves a hot expert.
   kFull,           // Also shortens the trees.
@@ -33,13 +34,18 @@ struct LayerProposal {
   double bytes_before = 0;
   double bytes_after = 0;
 
-  // Returns whether the gain pays for the moves.
-  [[nodiscard]] bool IsWorthwhile() const;
+  [[nodiscard]] double GetGain() const { return 1 - bytes_after / bytes_before; }
+  // Returns the gain, less the cost of the moves.
+  [[nodiscard]] double GetNetGain() const;
+  [[nodiscard]] bool IsWorthwhile() const { return GetNetGain() > 0; }
 };
 
-// Returns the hosts among `constraints.available_hosts` of each expert, with a new one for an
-// expert that has none. If there is no room, that expert keeps its hosts. `pick_counts` may be
-// empty.
+// Returns, per expert, the fraction of the tokens that pick it.
+[[nodiscard]] std::vector<double> ComputePickRates(const DemandStatistics& statistics);
+
+// Returns the hosts among `constraints.available_hosts` of each expert, with new ones for an expert
+// that has too few. If there is no room, an expert without any keeps its hosts. `pick_counts` may
+// be empty.
 [[nodiscard]] HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
                                          const std::vector<double>& pick_counts,
                                          const HostConstraints& constraints);

@@ -8,65 +8,93 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A layer's counts are collected after this share of a half-life, and at most at this rate.
+// A layer's counts are collected after this share of a half-life.
 constexpr double kCheckedHalfLives = 0.25;
-constexpr Duration kCheckInterval = 100ms;
-// A search follows if the busiest host's load has grown by this factor. Otherwise each search that
-// finds nothing multiplies the tokens until the next one, up to a limit in half-lives.
-constexpr double kPeakLoadGrowth = 1.2;
-constexpr double kSearchIntervalGrowth = 4;
-constexpr double kMaxSearchInterval = 1024;
+constexpr Duration kCollectionInterval = 100ms;
 constexpr Duration kComputationPollInterval = 10ms;
 constexpr std::chrono::milliseconds kLoadTimeout = 10min;
 constexpr Duration kRetryDelay = 5s;  // After a change that was abandoned.
 
 }  // namespace
 
-Rebalancer::Rebalancer(const ClusterState& state, DemandCollector& collector, RebalancerHost& host)
+Rebalancer::Rebalancer(const ClusterState& state, DemandSource& collector, RebalancerHost& host)
     : state_(state),
       collector_(collector),
       host_(host),
       random_(state.incarnation),
-      layers_(state.config.layer_count) {}
+      layers_(state.config.layer_count, LayerSchedule(state.config)) {}
 
 Rebalancer::~Rebalancer() {
   if (computation_) computation_->stop.request_stop();
 }
 
 void Rebalancer::HandleOutcome(const Outcome& outcome) {
+  if (state_.config.rebalance_slot_count == 0) return;
   if (!outcome.IsCommitted() || outcome.layer >= layers_.size()) return;
-  layers_[outcome.layer].unchecked_token_count += outcome.totals.token_count;
-  layers_[outcome.layer].unsearched_token_count += outcome.totals.token_count;
-  has_refusals_ |= outcome.totals.refused_count > 0;
+  layers_[outcome.layer].AddStep(outcome.totals.token_count);
+  if (!state_.IsRoot()) return;
+  may_have_work_ = true;
+  const PlacementVersion version = state_.registry.placements.GetCurrent().version;
+  bool has_changed = std::exchange(placement_version_, version) != version;
+  if (GetServingHosts() != serving_hosts_ || state_.record.drained != drained_machines_) {
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+    serving_hosts_ = GetServingHosts();
+    drained_machines_ = state_.record.drained;
+    has_changed = true;
+  }
+  if (outcome.totals.refused_count > 0 || (has_changed && !ListDeficientLayers().empty()))
+    needs_repair_ = true;
 }
 
 void Rebalancer::Poll(Time now) {
   deadline_ = kNever;
   if (state_.config.rebalance_slot_count == 0) return;
-  if (computation_ && computation_->is_done) FinishComputation();
+  if (computation_ && computation_->is_done) {
+    const std::shared_ptr<Computation> done = std::move(computation_);
+    may_have_work_ = true;
+    if (!done->effort) {
+      FinishRepair(*done);
+    } else if (!done->stop.stop_requested()) {
+      FinishSearch(*done->effort, *done);
+    }
+  }
   if (request_id_) FinishChange(now);
   if (!state_.IsRoot()) {
     targets_.clear();
     next_search_.reset();
-    has_refusals_ = false;
+    serving_hosts_ = {};
+    needs_repair_ = false;
   }
   if (!state_.IsRoot() || !state_.IsServing()) return;
 
   const PlacementTable& table = state_.registry.placements;
   const bool is_changing =
       request_id_ || table.FindPrepared() != nullptr || table.FindRetiring() != nullptr;
-  if (has_refusals_) StopFullSearch();
-  if (has_refusals_ && !computation_ && !is_changing) {
-    StartRepair();
-  } else if (next_search_ && !computation_ && !has_refusals_) {
-    StartSearch(next_search_->layer, next_search_->effort, std::move(next_search_->statistics));
+  const bool are_hosts_known = GetServingHosts() == serving_hosts_;
+  if (needs_repair_ && are_hosts_known && !is_changing) StartRepair();
+  if (next_search_ && !computation_ && are_hosts_known && !needs_repair_) {
+    StartSearch(next_search_->first, std::move(next_search_->second));
     next_search_.reset();
-  } else if (!next_search_ && !is_collecting_ && now >= next_check_time_) {
-    CheckNextLayer();
-    if (is_collecting_) next_check_time_ = now + kCheckInterval;
   }
-  if (!targets_.empty() && !is_changing && now >= next_change_time_) RequestNextChange();
-  if (computation_) deadline_ = now + kComputationPollInterval;
+  if (!targets_.empty() && !is_changing) {
+    if (now >= next_change_time_) {
+      RequestNextChange();
+    } else {
+      deadline_ = next_change_time_;
+    }
+  }
+  if (may_have_work_ && !is_collecting_ && !next_search_) {
+    if (now >= next_collection_time_) {
+      CollectNextStatistics(now);
+    } else {
+      deadline_ = std::min(deadline_, next_collection_time_);
+    }
+  }
+  if (computation_) deadline_ = std::min(deadline_, now + kComputationPollInterval);
+}
+
+MachineSet Rebalancer::GetServingHosts() const {
+  return state_.view.members - state_.absent_workers;
 }
 
 HostLists Rebalancer::GetHosts(int layer) const {
@@ -76,7 +104,7 @@ HostLists Rebalancer::GetHosts(int layer) const {
 
 HostConstraints Rebalancer::MakeConstraints() const {
   const ClusterConfig& config = state_.config;
-  HostConstraints constraints{state_.view.members - state_.absent_workers - state_.record.drained,
+  HostConstraints constraints{GetServingHosts() - state_.record.drained,
                               std::vector<int>(config.GetMachineCount()),
                               config.rebalance_slot_count};
   constraints.redundancy = RedundancyRule(config, constraints.available_hosts);
@@ -89,107 +117,106 @@ HostConstraints Rebalancer::MakeConstraints() const {
   return constraints;
 }
 
-double Rebalancer::ComputePeakLoad(int layer, const HostLists& hosts) const {
-  return ComputePeakPortLoad(hosts, layers_[layer].pick_rates, state_.config.GetMachineCount(),
-                             [](MachineId) { return 1; });
+std::optional<Rebalancer::DueSearch> Rebalancer::FindDueSearch() const {
+  std::optional<DueSearch> most_urgent;
+  for (int layer = 0; layer < std::ssize(layers_); ++layer) {
+    const std::optional<SearchEffort> effort = layers_[layer].GetDueSearch();
+    if (!effort || targets_.contains(layer)) continue;
+    if (!most_urgent || *effort < most_urgent->effort) most_urgent = {*effort, layer};
+  }
+  return most_urgent;
+}
+
+void Rebalancer::StopFullSearch() {
+  if (computation_ && computation_->effort == SearchEffort::kFull)
+    computation_->stop.request_stop();
+}
+
+// The experts of a drained machine are left to `hulmesh drain`.
+std::vector<int> Rebalancer::ListDeficientLayers() const {
+  const RedundancyRule rule = MakeConstraints().redundancy;
+  const Placement& placement = *state_.registry.placements.GetCurrent().placement;
+  std::vector<int> layers;
+  for (int layer = 0; layer < std::ssize(layers_); ++layer) {
+    if (!std::ranges::all_of(placement.ListLiveHosts(layer, serving_hosts_),
+                             [&](const auto& hosts) { return rule.IsSatisfiedBy(hosts); })) {
+      layers.push_back(layer);
+    }
+  }
+  return layers;
 }
 
 void Rebalancer::StartRepair() {
-  has_refusals_ = false;
+  if (computation_ && computation_->stop.stop_requested()) return;
   const HostConstraints constraints = MakeConstraints();
-  const auto is_lost = [&](const std::vector<MachineId>& hosts) {
-    return std::ranges::none_of(
-        hosts, [&](MachineId host) { return constraints.available_hosts.Contains(host); });
-  };
+  const std::vector<int> layers = ListDeficientLayers();
+  needs_repair_ = !layers.empty() && std::ranges::max(constraints.slot_limits) > 0;
+  if (!needs_repair_) return;
+  if (computation_) {
+    computation_->stop.request_stop();
+    return;
+  }
+  needs_repair_ = false;
   auto computation = std::make_shared<Computation>();
   std::map<int, std::vector<double>> pick_rates;
-  for (int layer = 0; layer < std::ssize(layers_); ++layer) {
-    HostLists hosts = GetHosts(layer);
-    if (std::ranges::none_of(hosts, is_lost)) continue;
-    computation->initial_hosts[layer] = std::move(hosts);
-    pick_rates[layer] = layers_[layer].pick_rates;
+  for (const int layer : layers) {
+    computation->initial_hosts[layer] = GetHosts(layer);
+    pick_rates[layer] = layers_[layer].GetPickRates();
   }
-  if (pick_rates.empty() || std::ranges::max(constraints.slot_limits) == 0) return;
-  StartComputation(std::move(computation), [constraints, pick_rates](const MachineGraph& graph,
-                                                                     Computation& result) {
-    int move_count = 0;
-    for (const auto& [layer, hosts] : result.initial_hosts) {
-      HostLists repaired = ReplaceLostHosts(graph, hosts, pick_rates.at(layer), constraints);
-      const int layer_move_count = CountMoves(hosts, repaired);
-      if (layer_move_count > 0) result.targets[layer] = std::move(repaired);
-      move_count += layer_move_count;
-    }
-    result.description =
-        fmt::format("{} experts without an available host get a new one", move_count);
-  });
+  StartComputation(std::move(computation),
+                   [constraints, pick_rates](const MachineGraph& graph, Computation& result) {
+                     for (const auto& [layer, hosts] : result.initial_hosts) {
+                       result.repaired_hosts[layer] =
+                           ReplaceLostHosts(graph, hosts, pick_rates.at(layer), constraints);
+                     }
+                   });
 }
 
-void Rebalancer::CheckNextLayer() {
-  std::optional<int> next_layer;
-  double max_token_count = kCheckedHalfLives * GetDemandHalfLife(state_.config);
-  for (int layer = 0; layer < std::ssize(layers_); ++layer) {
-    if (layers_[layer].unchecked_token_count < max_token_count || targets_.contains(layer))
-      continue;
-    max_token_count = layers_[layer].unchecked_token_count;
-    next_layer = layer;
+// Counts, which may show a new peak, take turns with the full searches.
+void Rebalancer::CollectNextStatistics(Time now) {
+  const auto least_known =
+      std::ranges::max_element(layers_, {}, &LayerSchedule::GetUncheckedHalfLives);
+  const bool needs_counts = least_known->GetUncheckedHalfLives() >= kCheckedHalfLives;
+  const std::optional<DueSearch> due = computation_ ? std::nullopt : FindDueSearch();
+  if (due && (due->effort == SearchEffort::kReplicaCounts || !needs_counts || has_new_counts_)) {
+    has_new_counts_ = false;
+    collector_.CollectDemand(due->layer, true, [this, due = *due](DemandStatistics statistics) {
+      is_collecting_ = false;
+      next_search_ = {due, std::move(statistics)};
+    });
+  } else if (needs_counts) {
+    const auto layer = static_cast<int>(least_known - layers_.begin());
+    collector_.CollectDemand(layer, false, [this, layer](const DemandStatistics& statistics) {
+      is_collecting_ = false;
+      has_new_counts_ = true;
+      const auto target = targets_.find(layer);
+      layers_[layer].SetCounts(statistics,
+                               target == targets_.end() ? GetHosts(layer) : target->second);
+      if (layers_[layer].GetDueSearch() != SearchEffort::kReplicaCounts) return;
+      StopFullSearch();
+      next_collection_time_ = {};
+    });
+  } else {
+    may_have_work_ = false;
+    return;
   }
-  if (!next_layer) return;
-  layers_[*next_layer].unchecked_token_count = 0;
   is_collecting_ = true;
-  collector_.CollectDemand(*next_layer, false,
-                           [this, layer = *next_layer](const DemandStatistics& statistics) {
-                             HandleCounts(layer, statistics);
-                           });
+  next_collection_time_ = now + kCollectionInterval;
 }
 
-void Rebalancer::HandleCounts(int layer_index, const DemandStatistics& statistics) {
-  is_collecting_ = false;
-  if (statistics.pick_counts.empty()) return;
-  Layer& layer = layers_[layer_index];
-  layer.pick_rates.clear();
-  for (const float count : statistics.pick_counts)
-    layer.pick_rates.push_back(count / statistics.token_count);
-  const bool has_new_peak = ComputePeakLoad(layer_index, GetHosts(layer_index)) >
-                            kPeakLoadGrowth * layer.searched_peak_load;
-  if (!has_new_peak && layer.unsearched_token_count < layer.search_interval) return;
-  const SearchEffort effort = has_new_peak ? SearchEffort::kReplicaCounts : SearchEffort::kFull;
-  // A full search of any layer gives way to a new peak.
-  if (computation_ && !(has_new_peak && StopFullSearch())) return;
-  is_collecting_ = true;
-  collector_.CollectDemand(layer_index, true,
-                           [this, layer_index, effort](DemandStatistics sampled) {
-                             is_collecting_ = false;
-                             if (!sampled.pick_counts.empty())
-                               next_search_ = {layer_index, effort, std::move(sampled)};
-                           });
-}
-
-bool Rebalancer::StopFullSearch() {
-  if (!computation_ || !computation_->searched_layer || computation_->effort != SearchEffort::kFull)
-    return false;
-  computation_->stop.request_stop();
-  return true;
-}
-
-void Rebalancer::StartSearch(int layer, SearchEffort effort, DemandStatistics statistics) {
+void Rebalancer::StartSearch(const DueSearch& due, DemandStatistics statistics) {
+  if (layers_[due.layer].GetDueSearch() != due.effort || targets_.contains(due.layer)) return;
   auto computation = std::make_shared<Computation>();
-  computation->searched_layer = layer;
-  computation->effort = effort;
-  computation->initial_hosts[layer] = GetHosts(layer);
-  StartComputation(
-      std::move(computation), [&config = state_.config, layer, statistics = std::move(statistics),
-                               constraints = MakeConstraints(), seed = random_.DrawBits()](
-                                  const MachineGraph& graph, Computation& result) {
-        std::optional<LayerProposal> proposal =
-            ProposeHosts(config, graph, result.initial_hosts.at(layer), statistics, constraints,
-                         result.effort, seed, result.stop.get_token());
-        if (!proposal || !proposal->IsWorthwhile()) return;
-        result.description = fmt::format(
-            "{} moves in layer {}, for a predicted {:.0f}% fewer bytes on the busiest link",
-            proposal->move_count, layer,
-            100 * (1 - proposal->bytes_after / proposal->bytes_before));
-        result.targets[layer] = std::move(proposal->hosts);
-      });
+  computation->effort = due.effort;
+  computation->initial_hosts[due.layer] = GetHosts(due.layer);
+  StartComputation(std::move(computation),
+                   [&config = state_.config, due, statistics = std::move(statistics),
+                    constraints = MakeConstraints(),
+                    seed = random_.DrawBits()](const MachineGraph& graph, Computation& result) {
+                     result.proposal =
+                         ProposeHosts(config, graph, result.initial_hosts.at(due.layer), statistics,
+                                      constraints, due.effort, seed, result.stop.get_token());
+                   });
 }
 
 void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
@@ -202,49 +229,52 @@ void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
   });
 }
 
-void Rebalancer::FinishComputation() {
-  const std::shared_ptr<Computation> computation = std::move(computation_);
-  if (computation->stop.stop_requested()) return;
-  if (const std::optional<int> layer_index = computation->searched_layer) {
-    Layer& layer = layers_[*layer_index];
-    const bool has_target = !computation->targets.empty();
-    const double half_life = GetDemandHalfLife(state_.config);
-    layer.search_interval =
-        has_target || computation->effort != SearchEffort::kFull
-            ? 0
-            : std::min(kMaxSearchInterval * half_life,
-                       kSearchIntervalGrowth * std::max(half_life, layer.unsearched_token_count));
-    layer.unsearched_token_count = 0;
-    layer.searched_peak_load = ComputePeakLoad(
-        *layer_index,
-        (has_target ? computation->targets : computation->initial_hosts).at(*layer_index));
+void Rebalancer::FinishRepair(Computation& computation) {
+  int move_count = 0;
+  for (auto& [layer, hosts] : computation.repaired_hosts) {
+    const HostLists& initial_hosts = computation.initial_hosts.at(layer);
+    if (hosts == initial_hosts || GetHosts(layer) != initial_hosts) continue;
+    move_count += CountMoves(initial_hosts, hosts);
+    targets_[layer] = std::move(hosts);
   }
-  bool has_new_target = false;
-  for (auto& [layer, target] : computation->targets) {
-    // An operator may have applied another placement meanwhile.
-    if (GetHosts(layer) != computation->initial_hosts.at(layer)) continue;
-    targets_[layer] = std::move(target);
-    layers_[layer].search_interval = 0;
-    has_new_target = true;
+  if (move_count > 0) {
+    host_.Log(LogLevel::kInfo,
+              fmt::format("rebalancing: {} new replicas replace unavailable ones", move_count));
   }
-  if (has_new_target) host_.Log(LogLevel::kInfo, "rebalancing: " + computation->description);
+}
+
+void Rebalancer::FinishSearch(SearchEffort effort, Computation& computation) {
+  const auto& [layer, hosts] = *computation.initial_hosts.begin();
+  // An operator may have applied another placement meanwhile.
+  if (GetHosts(layer) != hosts) return;
+  if (!layers_[layer].FinishSearch(effort, hosts, computation.proposal)) return;
+  LayerProposal& proposal = computation.proposal.value();
+  host_.Log(LogLevel::kInfo,
+            fmt::format("rebalancing: {} moves in layer {}, for a predicted {:.0f}% fewer bytes on "
+                        "the busiest link",
+                        proposal.move_count, layer, 100 * proposal.GetGain()));
+  targets_[layer] = std::move(proposal.hosts);
 }
 
 void Rebalancer::RequestNextChange() {
   const HostConstraints constraints = MakeConstraints();
+  const auto is_available = [&](MachineId host) {
+    return constraints.available_hosts.Contains(host);
+  };
   std::vector<HostLists> layers;
   for (int layer = 0; layer < std::ssize(layers_); ++layer) layers.push_back(GetHosts(layer));
   for (auto entry = targets_.begin(); entry != targets_.end();) {
     HostLists& hosts = layers[entry->first];
-    HostLists next = PlanNextChange(hosts, entry->second, constraints.slot_limits);
+    HostLists next =
+        PlanNextChange(hosts, entry->second, constraints.slot_limits, constraints.redundancy);
     // A host that has failed since the search must not become an expert's only one.
     for (std::size_t expert = 0; expert < next.size(); ++expert) {
-      if ((MachineSet(next[expert]) & constraints.available_hosts).IsEmpty())
-        next[expert] = hosts[expert];
+      if (std::ranges::none_of(next[expert], is_available)) next[expert] = hosts[expert];
     }
     entry = next == hosts ? targets_.erase(entry) : std::next(entry);
     hosts = std::move(next);
   }
+  may_have_work_ = true;
   if (targets_.empty()) return;
   request_id_ = random_.DrawBits();
   host_.RequestPlacement({*request_id_, kLoadTimeout.count(),
@@ -257,7 +287,8 @@ void Rebalancer::FinishChange(Time now) {
   request_id_.reset();
   if (result == nullptr || result->error.empty()) return;
   host_.Log(LogLevel::kWarning, "rebalancing: a change was abandoned: " + result->error);
-  targets_.clear();
+  for (const auto& [layer, target] : std::exchange(targets_, {})) layers_[layer].RequestSearch();
+  needs_repair_ = may_have_work_ = true;
   next_change_time_ = now + kRetryDelay;
 }
 

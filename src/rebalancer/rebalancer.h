@@ -7,7 +7,7 @@
 
 #include "base/log_level.h"
 #include "rebalancer/demand_collector.h"
-#include "rebalancer/layer_planning.h"
+#include "rebalancer/layer_schedule.h"
 
 namespace hulmesh {
 
@@ -27,7 +27,7 @@ class RebalancerHost {
 class Rebalancer {
  public:
   // The references must outlive the rebalancer, and `collector` must call no handler after that.
-  Rebalancer(const ClusterState& state, DemandCollector& collector, RebalancerHost& host);
+  Rebalancer(const ClusterState& state, DemandSource& collector, RebalancerHost& host);
   Rebalancer(const Rebalancer&) = delete;
   Rebalancer& operator=(const Rebalancer&) = delete;
   ~Rebalancer();
@@ -37,56 +37,55 @@ class Rebalancer {
   [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
 
  private:
-  struct Layer {
-    double unchecked_token_count = 0;   // Since its counts were last collected.
-    double unsearched_token_count = 0;  // Since its last search.
-    double search_interval = 0;         // In tokens. It grows while searches find nothing.
-    double searched_peak_load = 0;      // ComputePeakPortLoad after the last search.
-    std::vector<double> pick_rates;
-  };
   // Owned by the background task too, so that it can outlive the rebalancer.
   struct Computation {
     std::stop_source stop;
-    std::optional<int> searched_layer;  // Empty for the replacement of lost hosts.
-    SearchEffort effort = SearchEffort::kFull;
-    std::map<int, HostLists> initial_hosts;
-    std::map<int, HostLists> targets;
-    std::string description;
+    std::optional<SearchEffort> effort;      // Empty for the replacement of lost hosts.
+    std::map<int, HostLists> initial_hosts;  // Of one layer for a search.
+    std::map<int, HostLists> repaired_hosts;
+    std::optional<LayerProposal> proposal;
     std::atomic<bool> is_done = false;
   };
-  struct Search {
-    int layer = 0;
+  struct DueSearch {
     SearchEffort effort = SearchEffort::kFull;
-    DemandStatistics statistics;
+    int layer = 0;
   };
   using ComputeFunction = std::function<void(const MachineGraph& graph, Computation& computation)>;
 
+  [[nodiscard]] MachineSet GetServingHosts() const;
   [[nodiscard]] HostLists GetHosts(int layer) const;
   [[nodiscard]] HostConstraints MakeConstraints() const;
-  [[nodiscard]] double ComputePeakLoad(int layer, const HostLists& hosts) const;
+  [[nodiscard]] std::optional<DueSearch> FindDueSearch() const;
+  // Returns the layers with an expert that has too few serving hosts.
+  [[nodiscard]] std::vector<int> ListDeficientLayers() const;
+  void StopFullSearch();
   void StartRepair();
-  void CheckNextLayer();
-  void HandleCounts(int layer, const DemandStatistics& statistics);
-  // Returns whether one was running.
-  bool StopFullSearch();
-  void StartSearch(int layer, SearchEffort effort, DemandStatistics statistics);
+  void CollectNextStatistics(Time now);
+  void StartSearch(const DueSearch& due, DemandStatistics statistics);
   void StartComputation(std::shared_ptr<Computation> computation, ComputeFunction compute);
-  void FinishComputation();
-  void FinishChange(Time now);
+  void FinishRepair(Computation& computation);
+  void FinishSearch(SearchEffort effort, Computation& computation);
   void RequestNextChange();
+  void FinishChange(Time now);
 
   const ClusterState& state_;
-  DemandCollector& collector_;
+  DemandSource& collector_;
   RebalancerHost& host_;
   SplitMix random_;
-  std::vector<Layer> layers_;
-  bool has_refusals_ = false;  // Since the last repair began.
+  std::vector<LayerSchedule> layers_;
+  // The latest committed step's. Machines and workers that leave an idle cluster cause no moves.
+  MachineSet serving_hosts_;
+  MachineSet drained_machines_;
+  PlacementVersion placement_version_ = 0;
+  bool needs_repair_ = false;
+  bool may_have_work_ = false;  // Spares an idle poll the scan of all layers.
   bool is_collecting_ = false;
-  std::optional<Search> next_search_;
+  bool has_new_counts_ = false;  // The latest collection was one of counts.
+  std::optional<std::pair<DueSearch, DemandStatistics>> next_search_;
   std::shared_ptr<Computation> computation_;
   std::map<int, HostLists> targets_;  // Per layer, until its changes are complete.
   std::optional<std::uint64_t> request_id_;
-  Time next_check_time_{};
+  Time next_collection_time_{};
   Time next_change_time_{};
   Time deadline_ = kNever;
 };

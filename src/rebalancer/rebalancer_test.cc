@@ -1,0 +1,144 @@
+#include <gmock/gmock.h>
+
+#include "placer/host_lists.h"
+#include "rebalancer/testing/rebalancer_driver.h"
+#include "topology/topology_builders.h"
+#include "workload/popularity.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RebalancerTest : public testing::Test {
+ protected:
+  static constexpr int kMachineCount = 64;
+  static constexpr int kExpertCount = 32;
+  static constexpr int kTopK = 4;
+
+  static ClusterConfig MakeConfig() {
+    const Topology torus = MakeTorus({4, 4, 4});
+    return {.topology = torus,
+            .placement = MakeDefaultPlacement(torus, kExpertCount, 1),
+            .expert_count = kExpertCount,
+            .top_k = kTopK,
+            .rebalance_slot_count = kMachineCount};
+  }
+
+  // Each machine sends 200 tokens, which `draw_token` takes the source of.
+  template <typename DrawToken>
+  void RunSteps(int step_count, DrawToken draw_token) {
+    for (int step = 0; step < step_count; ++step) {
+      StepTokens tokens{.top_k = kTopK};
+      tokens.expert_ids.resize(kMachineCount);
+      for (int index = 0; index < 200 * kMachineCount; ++index) {
+        const std::vector<int> experts = draw_token(index % kMachineCount);
+        std::ranges::copy_n(experts.begin(), kTopK,
+                            std::back_inserter(tokens.expert_ids[index % kMachineCount]));
+      }
+      driver_.RunStep(tokens);
+    }
+  }
+
+  void RunSkewedSteps(int step_count, int hot_expert) {
+    RunSteps(step_count, [&](int /*source*/) {
+      std::vector<int> experts = DrawPermutation(kExpertCount, random_);
+      std::swap(*std::ranges::find(experts, hot_expert), experts[0]);
+      return experts;
+    });
+  }
+
+  [[nodiscard]] HostLists GetHosts() {
+    return driver_.GetPlacement().ListLiveHosts(0, driver_.GetState().view.members);
+  }
+
+  const ClusterConfig config_ = MakeConfig();
+  RebalancerDriver driver_{config_};
+  Random random_{1, RandomStream::kExpertIds};
+};
+
+TEST_F(RebalancerTest, FollowsEachHotExpertAndThenMovesNothing) {
+  RunSkewedSteps(1, 3);
+  EXPECT_GE(GetHosts()[3].size(), 6);
+  RunSkewedSteps(10, 20);
+  const HostLists converged = GetHosts();
+  EXPECT_GE(converged[20].size(), 6);
+  EXPECT_EQ(CountReplicas(converged), kMachineCount);
+  RunSkewedSteps(100, 20);
+  EXPECT_EQ(GetHosts(), converged);
+}
+
+TEST_F(RebalancerTest, GathersExpertsThatArePickedTogetherAfterOneStep) {
+  // A token picks the four experts of one group.
+  RunSteps(1, [&](int /*source*/) {
+    const auto group = static_cast<int>(random_.DrawIndex(kExpertCount / kTopK));
+    return std::vector{group, group + 8, group + 16, group + 24};
+  });
+  const HostLists hosts = GetHosts();
+  const MachineGraph graph(config_.topology, MachineSet::MakeFull(kMachineCount));
+  const auto is_next_to = [&](MachineId machine, int expert) {
+    return std::ranges::any_of(
+        hosts[expert], [&](MachineId host) { return graph.GetDistances(machine)[host] == 1; });
+  };
+  int adjacent_count = 0;
+  for (int expert = 0; expert < kExpertCount; ++expert) {
+    adjacent_count += static_cast<int>(std::ranges::count_if(hosts[expert], [&](MachineId host) {
+      return is_next_to(host, (expert + 8) % 32) || is_next_to(host, (expert + 16) % 32) ||
+             is_next_to(host, (expert + 24) % 32);
+    }));
+  }
+  EXPECT_GE(adjacent_count, 60);  // Of 64; a random placement has 30.
+}
+
+TEST_F(RebalancerTest, ReplacesALostHostOnlyWhenStepsGoOnWithoutIt) {
+  const PlacementRows rows = driver_.GetPlacement().GetRows();
+  driver_.GetState().view.members.Erase(GetHosts()[5][0]);
+  driver_.RunFor(10s);
+  EXPECT_EQ(driver_.GetPlacement().GetRows(), rows);
+  driver_.RunStep(
+      {.top_k = kTopK, .expert_ids = std::vector<std::vector<ExpertId>>(kMachineCount)});
+  EXPECT_EQ(GetHosts()[5].size(), 1);
+}
+
+TEST_F(RebalancerTest, UsesMachinesAgainWhenTheyReturn) {
+  MachineSet& members = driver_.GetState().view.members;
+  members = MachineSet::MakeFull(48);
+  RunSkewedSteps(40, 3);
+  EXPECT_EQ(CountReplicas(GetHosts()), 48);
+  members = MachineSet::MakeFull(kMachineCount);
+  RunSkewedSteps(5, 3);
+  EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
+}
+
+TEST_F(RebalancerTest, RepeatsAnAbandonedChangeAfterADelay) {
+  driver_.SetLoadError("out of memory");
+  RunSkewedSteps(4, 3);
+  EXPECT_THAT(driver_.GetLog(), testing::Contains(testing::HasSubstr("out of memory")).Times(1));
+  driver_.SetLoadError("");
+  RunSkewedSteps(3, 3);
+  EXPECT_GE(GetHosts()[3].size(), 6);
+}
+
+TEST(LayerScheduleTest, InstallsASmallGainOnlyAfterAChange) {
+  const ClusterConfig config{.topology = MakeTorus({2, 1, 1}), .expert_count = 1, .top_k = 1};
+  const HostLists hosts = {{0}};
+  const LayerProposal small_gain{{{1}}, 1, 100, 96};
+  LayerSchedule schedule(config);
+  EXPECT_EQ(schedule.GetDueSearch(), std::nullopt);
+  schedule.SetCounts({1, {1}}, hosts);
+  ASSERT_EQ(schedule.GetDueSearch(), SearchEffort::kReplicaCounts);
+  EXPECT_FALSE(schedule.FinishSearch(SearchEffort::kReplicaCounts, hosts, std::nullopt));
+  ASSERT_EQ(schedule.GetDueSearch(), SearchEffort::kFull);
+  EXPECT_TRUE(schedule.FinishSearch(SearchEffort::kFull, hosts, small_gain));
+  EXPECT_EQ(schedule.GetDueSearch(), std::nullopt);
+
+  schedule.AddStep(1e6);
+  ASSERT_EQ(schedule.GetDueSearch(), SearchEffort::kFull);
+  EXPECT_FALSE(schedule.FinishSearch(SearchEffort::kFull, hosts, small_gain));
+  EXPECT_TRUE(schedule.FinishSearch(SearchEffort::kFull, hosts, {{{{1}}, 1, 100, 90}}));
+  schedule.RequestSearch();
+  EXPECT_TRUE(schedule.FinishSearch(SearchEffort::kFull, hosts, small_gain));
+}
+
+}  // namespace
+}  // namespace hulmesh
