@@ -13,6 +13,9 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
 
+import hulmesh
+from python_support import make_batches
+
 CLUSTER_FLAGS = ("--torus", "3x3x3", "--experts", 32, "--top-k", 4, "--link-rate", "4Mbit")
 WORKLOAD_FLAGS = ("--workload", "uniform", "--tokens", 40, "--steps", 4)
 SLOW_LINK = "step=1,kind=slow_link,machine=4,direction=+x,fraction=0.1"
@@ -63,6 +66,15 @@ def count_elements(browser, selector):
 
 def get_text(browser, element_id):
     return browser.find_element(By.ID, element_id).text
+
+
+def read_table(browser, panel_id):
+    """Returns the cells of each row but the heading."""
+    return browser.execute_script(
+        """return [...document.querySelectorAll(`#${arguments[0]} tr:has(td)`)].map(
+          (row) => [...row.cells].map((cell) => cell.textContent));""",
+        panel_id,
+    )
 
 
 def read_chart(browser, panel_id):
@@ -251,6 +263,43 @@ def test_dashboard_names_faults_keeps_selection_and_dims_stale_values(
             wait_until(lambda _: not browser.find_element(By.ID, "banner").is_displayed())
         finally:
             server.kill()
+
+
+def test_dashboard_shows_each_layers_load_and_the_moves_also_under_a_new_root(
+    browser, run_hulmesh, start_cluster, start_dashboard
+):
+    flags = ("--torus=3x3x3", "--experts=12", "--top-k=2", "--hidden=16", "--layers=3")
+    state_directory = start_cluster(*flags, "--rebalance-slots=27", "--allow-faults")
+    wait_until = WebDriverWait(browser, timeout=60).until
+    open_page(browser, start_dashboard(state_directory))
+    wait_until(lambda _: "0 of 3 layers" in get_text(browser, "layers"))
+
+    with hulmesh.connect(state_directory, ranks=range(1, 27)) as client:
+
+        def run_pass():
+            for layer in range(3):
+                batches = make_batches(client, 100)
+                for _, topk_idx, _ in batches.values():
+                    topk_idx[:] = [layer, 3 + topk_idx[0, 1] % 9]
+                client.exchange(batches, layer=layer, allow_refused=True)
+            return read_table(browser, "layers")
+
+        wait_until(lambda _: [row[1] for row in run_pass()] == ["27"] * 3)
+        for layer, _, _, experts in read_table(browser, "layers"):
+            assert experts.startswith(f"{layer}: 6.00\u00d7 on ")
+        series, _ = read_chart(browser, "layers")
+        assert series["hottest expert"] == pytest.approx([6] * 3, abs=0.01)
+        assert max(series["busiest machine"]) < 6
+        changes = read_table(browser, "moves")
+        assert sum(int(count) for _, _, count in changes) >= 3 * 15
+        wait_until(lambda _: run_pass() and read_chart(browser, "step-time")[1])
+        assert read_chart(browser, "step-time")[1][0]["label"] == f"{changes[-1][2]} moves"
+
+        run_hulmesh("fault", "--state-dir", state_directory, "kill", "--machine=0")
+        wait_until(lambda _: "26 / 27" in get_text(browser, "tiles"))
+        wait_until(lambda _: "3 of 3 layers" in get_text(browser, "layers"))
+        assert read_table(browser, "moves")[-1] == changes[-1]
+    assert browser.get_log("browser") == []
 
 
 def test_dashboard_names_hosts_and_etcd_members(

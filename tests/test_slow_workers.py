@@ -3,9 +3,11 @@
 import contextlib
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from python_support import (
     assert_results_equal,
+    combine_slot_terms,
     make_batches,
     run_scaling_expert,
     start_small_cluster,
@@ -32,6 +34,31 @@ def test_slow_worker_is_named_and_loses_its_load_to_replicas():
             slow_row_counts.clear()
             assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
             return sum(slow_row_counts)
+
+        assert count_slow_rows() > 0
+        wait_until(lambda: count_slow_rows() == 0 and cluster.get_status()["slow_workers"] == [0])
+
+
+def test_slow_rank_of_two_call_steps_is_named_and_loses_its_load_to_replicas():
+    def run_step(client, row_seconds):
+        batches = make_batches(client, 4)
+        handle = client.dispatch(batches)
+        row_count = sum(len(received.x) for received in handle.values())
+        time.sleep(row_seconds * row_count)
+        result = combine_slot_terms(client, handle)
+        assert_results_equal(result, batches, expert_fn=run_scaling_expert)
+        return row_count
+
+    with (
+        start_small_cluster(expert_mode="client", replicas=2) as cluster,
+        cluster.connect([0], world=range(8)) as slow_client,
+        cluster.connect(range(1, 8), world=range(8)) as fast_client,
+        ThreadPoolExecutor() as executor,
+    ):
+
+        def count_slow_rows():
+            slow_count, _ = executor.map(run_step, (slow_client, fast_client), (0.05, 0))
+            return slow_count
 
         assert count_slow_rows() > 0
         wait_until(lambda: count_slow_rows() == 0 and cluster.get_status()["slow_workers"] == [0])

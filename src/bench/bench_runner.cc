@@ -68,19 +68,6 @@ ClientOptions MakeClientOptions(const ClusterConfig& config, std::span<const Mac
 }
 
 // Returns the number of hosts that `next` adds, over all layers.
-std::size_t CountMovedSlots(const ClusterConfig& config, const Placement& previous,
-                            const Placement& next) {
-  std::size_t count = 0;
-  for (int layer = 0; layer < config.layer_count && &previous != &next; ++layer) {
-    for (int expert = 0; expert < config.expert_count; ++expert) {
-      count += std::ranges::count_if(next.GetHosts(layer, expert), [&](MachineId host) {
-        return !std::ranges::binary_search(previous.GetHosts(layer, expert), host);
-      });
-    }
-  }
-  return count;
-}
-
 std::size_t GetConcurrency(const ClusterConfig& config, const BenchOptions& options) {
   return options.is_pipelined ? config.layer_count : config.window.value_or(1);
 }
@@ -370,7 +357,7 @@ class BenchRun {
       // A change between two batches counts for the first step after it.
       const Placement& previous = *placements_[first == 0 ? 0 : first + 1];
       records.back().extra_fields["moved_slot_count"] =
-          CountMovedSlots(config_, previous, *placements_[first + 2]);
+          CountMovedSlots(previous, *placements_[first + 2], config_.layer_count);
     }
     for (std::size_t index = 0; index < count; ++index) {
       records[index].metrics = interval.metrics[index];

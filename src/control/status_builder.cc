@@ -1,5 +1,7 @@
 #include "control/status_builder.h"
 
+#include "control/compute_speeds.h"
+
 namespace hulmesh {
 namespace {
 
@@ -20,21 +22,10 @@ MachineSet FindAbsentWorkers(const ClusterState& state) {
   return machines;
 }
 
-MachineSet FindSlowWorkers(std::span<const MachineTelemetry> telemetry) {
-  constexpr std::uint64_t kSlowRatio = 2;  // To the median time per row.
-  std::vector<std::uint32_t> row_times;
-  for (const MachineTelemetry& machine : telemetry) {
-    if (machine.compute_load.row_nanoseconds != 0)
-      row_times.push_back(machine.compute_load.row_nanoseconds);
-  }
-  if (row_times.empty()) return {};
-  const auto median = row_times.begin() + (std::ssize(row_times) - 1) / 2;
-  std::ranges::nth_element(row_times, median);
-  MachineSet machines;
-  for (const auto& [machine, step, load] : telemetry) {
-    if (load.is_bound && load.row_nanoseconds >= kSlowRatio * *median) machines.Insert(machine);
-  }
-  return machines;
+MachineSet FindSlowWorkers(int machine_count, std::span<const MachineTelemetry> telemetry) {
+  std::vector<ComputeLoad> loads(machine_count);
+  for (const MachineTelemetry& machine : telemetry) loads[machine.machine] = machine.compute_load;
+  return EstimateComputeSpeeds(loads).slow_hosts;
 }
 
 std::vector<StepStatus> ListRecentSteps(const std::deque<Outcome>& outcomes,
@@ -85,7 +76,8 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .placement_version = registry.placements.GetCurrent().version,
                        .available_workers = state.view.members - state.absent_workers,
                        .absent_workers = FindAbsentWorkers(state),
-                       .slow_workers = FindSlowWorkers(telemetry) & state.view.members,
+                       .slow_workers = FindSlowWorkers(state.config.GetMachineCount(), telemetry) &
+                                       state.view.members,
                        .failed_step_count = registry.totals.failed_step_count,
                        .token_count = registry.totals.token_count,
                        .refused_token_count = registry.totals.refused_token_count,

@@ -42,12 +42,13 @@ void ComputeMeter::EndSteps(Time now) {
     // its latest time, or its replicas would seem slow when all slow down together.
     row_time_ = now < bound_end_time_ ? std::min(previous_row_time_, row_time) : row_time;
     was_busy_ = is_busy;
+    step_compute_time_ = compute_time_ / step_count_;
     previous_step_time_ = step_time;
     previous_row_time_ = row_time;
   }
   window_start_ = now;
   step_time_ = compute_time_ = {};
-  row_count_ = 0;
+  row_count_ = step_count_ = 0;
 }
 
 void ComputeMeter::MarkBound(Time now) {
@@ -60,8 +61,10 @@ void ComputeMeter::MarkBound(Time now) {
 }
 
 ComputeLoad ComputeMeter::GetLoad(Time now) const {
-  return {now < bound_end_time_,
-          static_cast<std::uint32_t>(std::min<std::int64_t>(row_time_.count(), UINT32_MAX))};
+  const auto saturate = [](std::int64_t value) {
+    return static_cast<std::uint32_t>(std::min<std::int64_t>(value, UINT32_MAX));
+  };
+  return {now < bound_end_time_, saturate(row_time_.count()), saturate(step_compute_time_ / 1us)};
 }
 
 }  // namespace hulmesh

@@ -11,7 +11,10 @@ class ComputeMeter {
  public:
   void RecordRows(int row_count, Duration row_time, Time now);
   // A step has been committed whose slowest rank needed `exchange_time` for its tokens.
-  void RecordStep(Duration exchange_time) { step_time_ += exchange_time; }
+  void RecordStep(Duration exchange_time) {
+    step_time_ += exchange_time;
+    ++step_count_;
+  }
   // Follows the RecordStep calls of one transaction.
   void EndSteps(Time now);
 
@@ -25,10 +28,12 @@ class ComputeMeter {
   Duration step_time_{};
   Duration compute_time_{};
   std::int64_t row_count_ = 0;
+  std::int64_t step_count_ = 0;
 
   // Of the latest window with rows.
   Duration previous_step_time_{};
   Duration previous_row_time_{};
+  Duration step_compute_time_{};
   bool was_busy_ = false;
 
   Duration row_time_{};

@@ -61,8 +61,7 @@ void OneCallSource::ConstrainRound(std::span<const std::uint32_t> /*token_indexe
                                    BatchRequest& request) {
   const ExchangeContext& context = GetContext();
   request.avoided_hosts = context.avoided_hosts;
-  pinned_hosts_ = context.balancer.PinSlots(request, context.registry.members,
-                                            MixBits(MixBits(GetTag().index) + context.machine));
+  pinned_hosts_ = context.balancer.PinSlots(request, context.registry.members, GetTag().index);
   request.pinned_hosts = pinned_hosts_;
 }
 

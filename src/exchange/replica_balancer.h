@@ -21,10 +21,10 @@ class ReplicaBalancer {
   [[nodiscard]] ComputeLoad SelectPublishedLoad(const ComputeLoad& measured,
                                                 const std::shared_ptr<const Placement>& placement,
                                                 Time now);
-  // Returns BatchRequest::pinned_hosts for `request`. `seed` differs between sources and steps.
+  // Returns BatchRequest::pinned_hosts for `request`.
   [[nodiscard]] std::vector<MachineId> PinSlots(const BatchRequest& request,
                                                 const MachineSet& members,
-                                                std::uint64_t seed) const;
+                                                std::uint64_t call_index) const;
 
  private:
   struct Share {

@@ -44,6 +44,23 @@ TEST_F(ReplicaBalancerTest, DividesTokensBySpeed) {
               ElementsAre(0, IsNear(0.5), IsNear(0.5)));
 }
 
+TEST_F(ReplicaBalancerTest, KeepsShareOfHostWhoseFewRowsTakeNoLongerThanTheOthersMany) {
+  EXPECT_THAT(MeasureShares({{true, 900, 50}, {true, 100, 50}, {true, 100, 50}, {}}),
+              testing::Each(IsNear(1.0 / 3)));
+}
+
+TEST_F(ReplicaBalancerTest, SlowerHostKeepsTheStepTimeThatHasCostItItsLoad) {
+  const auto publish = [&](ComputeLoad load, Time now) {
+    return balancer_.SelectPublishedLoad(load, request_.placement, now).step_microseconds;
+  };
+  balancer_.SetLoads({{}, {false, 100, 10}, {}, {}});
+  EXPECT_EQ(publish({true, 300, 10}, 1s), 10);
+  EXPECT_EQ(publish({true, 300, 30}, 3s), 30);
+  EXPECT_EQ(publish({true, 300, 10}, 5s), 30);
+  EXPECT_EQ(publish({true, 100, 5}, 7s), 30);
+  EXPECT_EQ(publish({true, 300, 5}, 9s), 5);
+}
+
 TEST_F(ReplicaBalancerTest, PinsNothingToAvoidedHost) {
   request_.avoided_hosts.Insert(1);
   EXPECT_THAT(MeasureShares({{true, 100}, {false, 10}, {false, 100}, {}}),

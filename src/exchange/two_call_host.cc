@@ -30,6 +30,7 @@ void TwoCallHost::RemoveCaller() {
 void TwoCallHost::HandleBarrier() {
   if (state_ != State::kDispatching) return;
   state_ = State::kCombining;
+  compute_start_time_ = context_.now;
   context_.host.SendToClient(connection_, EncodeClientMessage(DispatchComplete{call_.index}));
 }
 
@@ -101,10 +102,21 @@ void TwoCallHost::HandleReply(ConnectionId connection, const ExpertReply& reply)
   Request& request = requests_[index];
   if (request.is_answered) return;
   ValidateExpertReply(context_.config, reply, request.slots);
+  RecordComputeTime();
   request.is_answered = true;
   request.failed_slots = reply.failed_slots;
   request.terms.assign(reply.terms.begin(), reply.terms.end());
   ForwardReply(request);
+}
+
+// The caller answers all requests in one call.
+void TwoCallHost::RecordComputeTime() {
+  const std::optional<Time> start_time = std::exchange(compute_start_time_, std::nullopt);
+  if (!start_time) return;
+  int row_count = 0;
+  for (const Request& request : requests_) row_count += std::popcount(request.slots);
+  context_.compute_meter.RecordRows(row_count, (context_.now - *start_time) / row_count,
+                                    context_.now);
 }
 
 void TwoCallHost::EndEpoch() {

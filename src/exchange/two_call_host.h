@@ -58,6 +58,7 @@ class TwoCallHost {
   };
 
   void AddRequest(const ExpertWork& work, std::uint32_t& first_index);
+  void RecordComputeTime();
   void FailOpenRequests();
   // Passes the reply to the entry that waits for it, if both exist.
   static void ForwardReply(Request& request);
@@ -76,6 +77,7 @@ class TwoCallHost {
   std::vector<Request> requests_;
   std::unordered_map<std::uint64_t, std::uint32_t> first_indexes_;  // By source and token index.
   std::optional<Failure> failure_;
+  std::optional<Time> compute_start_time_;  // From the barrier until the caller's first reply.
 };
 
 }  // namespace hulmesh

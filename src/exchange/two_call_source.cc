@@ -75,6 +75,9 @@ void TwoCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
   request.avoided_hosts = lost_hosts_;
   if (slot_hosts_.empty()) {
     slot_hosts_.assign(std::size_t{GetTokenCount()} * GetContext().config.top_k, kNoMachine);
+    pinned_hosts_ =
+        GetContext().balancer.PinSlots(request, GetContext().registry.members, GetTag().index);
+    request.pinned_hosts = pinned_hosts_;
     return;
   }
   pinned_hosts_.clear();

@@ -76,6 +76,15 @@ std::string DescribeUnknownCounts(const json& document) {
              : "";
 }
 
+// An operator's own change reports its error to the operator.
+std::string DescribeAbandonedPlacement(const json& document) {
+  const json changes = document.value("placement_changes", json::array());
+  if (document["rebalance_slot_count"] == 0 || changes.empty() || changes.back()["error"].is_null())
+    return "";
+  return "the latest change of the placement was abandoned: " +
+         changes.back()["error"].get<std::string>();
+}
+
 std::string DescribeLowDisk(const json& document) {
   const double bytes = document["free_disk_bytes"];
   return bytes < kLowDiskBytes ? fmt::format("this host's disk has {:.0f} MB free", bytes / 1e6)
@@ -112,6 +121,12 @@ constexpr std::array kRules = std::to_array<Rule>({
     {"uncounted_results", true, DescribeUnknownCounts},
     {"stuck_steps", false, DescribeStuckSteps},
     {"dead_machines", false, DescribeDeadMachines},
+    {"under_replicated_experts", false,
+     [](const json& document) {
+       return DescribeList(document, "under_replicated_experts",
+                           "experts {} have fewer live replicas than --min-replicas requires");
+     }},
+    {"abandoned_placement", false, DescribeAbandonedPlacement},
     {"absent_workers", false,
      [](const json& document) {
        return DescribeList(document, "absent_workers",

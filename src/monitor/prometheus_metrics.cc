@@ -32,6 +32,7 @@ constexpr std::array kFieldMetrics = std::to_array<FieldMetric>({
     {"members", "member_count", "Machines in the current epoch."},
     {"placement_version", "placement_version", "Version of the placement in use."},
     {"unhosted_experts", "unhosted_experts", "Experts without a live host."},
+    {"under_replicated_experts", "under_replicated_experts", "Experts below --min-replicas."},
     {"absent_workers", "absent_workers", "Members whose worker is absent or paused."},
     {"slow_workers", "slow_workers",
      "Workers that limit the steps and are slower than the others."},
@@ -125,6 +126,21 @@ void AddStepMetrics(Registry& registry, const json& document) {
   }
 }
 
+void AddLayerMetrics(Registry& registry, const json& layers) {
+  auto& replicas =
+      AddGaugeFamily(registry, "layer_replicas", "Live replicas of a layer's experts.");
+  auto& experts = AddGaugeFamily(registry, "layer_hottest_expert_ratio",
+                                 "Recent tokens of a layer's hottest expert over the mean.");
+  auto& machines = AddGaugeFamily(registry, "layer_busiest_machine_ratio",
+                                  "Recent tokens of a layer's busiest machine over the mean.");
+  for (const json& layer : layers) {
+    const prometheus::Labels labels = {{"layer", layer["layer"].dump()}};
+    replicas.Add(labels).Set(layer["replica_count"]);
+    experts.Add(labels).Set(layer["hot_experts"][0]["mean_ratio"]);
+    machines.Add(labels).Set(layer["busiest_mean_ratio"]);
+  }
+}
+
 void AddLinkMetrics(Registry& registry, const json& links) {
   constexpr std::array kLinkMetrics = std::to_array<FieldMetric>({
       {"link_capacity_ratio", "measured_fraction", "Measured rate over nominal rate; 0 if down."},
@@ -150,6 +166,7 @@ std::string FormatPrometheusMetrics(const json& document) {
   if (document["state"] == "serving") {
     AddMachineMetrics(registry, document);
     AddStepMetrics(registry, document);
+    AddLayerMetrics(registry, document["layers"]);
     AddLinkMetrics(registry, document["links"]);
   }
   return prometheus::TextSerializer().Serialize(registry.Collect());

@@ -33,18 +33,5 @@ struct Snapshot {
 [[nodiscard]] inline std::string_view GetLinkDirection(LinkId link) {
   return FormatDirection(GetPort(link));
 }
-[[nodiscard]] inline bool IsDegraded(const LinkStatus& link) {
-  return link.is_live && link.measured_fraction < 1;
-}
-
-// Returns the experts that have no host among `machines` in at least one layer.
-[[nodiscard]] std::vector<int> FindUnhostedExperts(const ClusterConfig& config,
-                                                   const MachineSet& machines);
-
-// Estimates the ideal switch's time for the latest step from its expert counts. It assumes equal
-// batches, independent choices of experts and an even split between replicas. Returns nothing for
-// unlimited links and before the first step.
-[[nodiscard]] std::optional<double> EstimateIdealSeconds(const ClusterConfig& config,
-                                                         const ClusterStatus& status);
 
 }  // namespace hulmesh

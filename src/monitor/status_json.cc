@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "monitor/diagnosis.h"
 #include "monitor/problems.h"
 
 namespace hulmesh {
@@ -132,22 +133,33 @@ json DescribeEtcdMembers(const Snapshot& snapshot) {
   return descriptions;
 }
 
-// Faults of cables affect single links, mostly in both directions. A machine that is short of CPU
-// time sends slowly on all of its links, while its neighbors do not.
-std::vector<MachineId> FindSlowMachines(const Topology& topology,
-                                        const std::vector<LinkStatus>& links) {
-  std::vector<bool> is_degraded(topology.GetLinkIdCount());
-  for (const LinkStatus& link : links) is_degraded[link.link] = IsDegraded(link);
-  MachineSet suspects;
-  MachineSet fast_machines;
-  std::vector<int> degraded_counts(topology.GetMachineCount());
-  for (const LinkStatus& link : links) {
-    const MachineId machine = GetSender(link.link);
-    if (link.is_live && !IsDegraded(link)) fast_machines.Insert(machine);
-    if (!IsDegraded(link) || is_degraded[topology.GetReverseLink(link.link)]) continue;
-    if (++degraded_counts[machine] > 1) suspects.Insert(machine);
+json DescribeLayers(const std::vector<LayerStatus>& layers) {
+  json descriptions = json::array();
+  for (const LayerStatus& layer : layers) {
+    json experts = json::array();
+    for (const HotExpert& expert : layer.hot_experts) {
+      experts.push_back({{"expert", expert.expert},
+                         {"mean_ratio", expert.mean_ratio},
+                         {"replica_count", expert.replica_count}});
+    }
+    descriptions.push_back({{"layer", layer.layer},
+                            {"replica_count", layer.replica_count},
+                            {"busiest_machine", layer.busiest_machine},
+                            {"busiest_mean_ratio", layer.busiest_mean_ratio},
+                            {"hot_experts", std::move(experts)}});
   }
-  return (suspects - fast_machines).ToVector();
+  return descriptions;
+}
+
+json DescribePlacementChanges(const std::vector<PlacementChange>& changes) {
+  json descriptions = json::array();
+  for (const PlacementChange& change : changes) {
+    descriptions.push_back({{"version", change.version},
+                            {"step", change.step},
+                            {"moved_slot_count", change.moved_slot_count},
+                            {"error", change.error.empty() ? json() : json(change.error)}});
+  }
+  return descriptions;
 }
 
 json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
@@ -168,14 +180,19 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"member_count", members.GetCount()},
       {"dead_machines", (MachineSet::MakeFull(config.GetMachineCount()) - members).ToVector()},
       {"unhosted_experts", FindUnhostedExperts(config, members - status.absent_workers)},
+      {"under_replicated_experts",
+       FindUnderReplicatedExperts(config, members - status.absent_workers)},
       {"drained_machines", status.drained.ToVector()},
       {"absent_workers", status.absent_workers.ToVector()},
       {"slow_workers", status.slow_workers.ToVector()},
-      {"slow_machines", FindSlowMachines(config.topology, status.links)},
+      {"slow_machines", FindSlowMachines(config.topology, status.links).ToVector()},
       {"slow_disks", status.slow_disks.ToVector()},
       {"hosts", DescribeHosts(snapshot, members)},
       {"jobs", DescribeJobs(status.jobs)},
       {"placement_version", status.placement_version},
+      {"is_loading_placement", status.is_loading_placement},
+      {"placement_changes", DescribePlacementChanges(status.placement_changes)},
+      {"layers", DescribeLayers(status.layers)},
       {"decided_step_count", status.decided_step_count},
       {"pending_step_count", status.pending_step_count},
       {"failed_step_count", status.failed_step_count},
@@ -204,6 +221,9 @@ json ConvertSnapshotToJson(const Snapshot& snapshot, bool includes_details) {
                    {"link_rate", FormatLinkRate(config.link_bytes_per_second)},
                    {"expert_mode", FormatExpertMode(config.expert_mode)},
                    {"copy_count", config.copy_count},
+                   {"min_replica_count", config.min_replica_count},
+                   {"rebalance_slot_count", config.rebalance_slot_count},
+                   {"layer_count", config.layer_count},
                    {"running_process_count", snapshot.running_process_count},
                    {"free_disk_bytes", snapshot.free_disk_bytes},
                    {"etcd_members", DescribeEtcdMembers(snapshot)}};

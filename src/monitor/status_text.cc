@@ -78,6 +78,22 @@ std::string FormatStepTimes(const json& document) {
       seconds.size());
 }
 
+std::string FormatPlacement(const json& document) {
+  const json& changes = document["placement_changes"];
+  const auto latest = std::find_if(changes.rbegin(), changes.rend(),
+                                   [](const json& change) { return change["error"].is_null(); });
+  return fmt::format("Placement  version {}{}{}{}\n", GetText(document["placement_version"]),
+                     latest == changes.rend() ? ""
+                                              : fmt::format(", which moved {} slots before step {}",
+                                                            GetText((*latest)["moved_slot_count"]),
+                                                            GetText((*latest)["step"])),
+                     document["is_loading_placement"] ? "; workers are loading the next" : "",
+                     document["rebalance_slot_count"] == 0
+                         ? ""
+                         : fmt::format("; rebalancing {} slots a layer",
+                                       GetText(document["rebalance_slot_count"])));
+}
+
 std::string FormatEtcdMembers(const json& members) {
   if (members.front()["is_healthy"].is_null()) return "";
   std::vector<std::string> states;
@@ -135,6 +151,7 @@ std::string FormatStatusText(const json& document) {
   text += FormatStepTimes(document);
   text += fmt::format("Tokens     {} in all, of which {} refused\n", get_text("token_count"),
                       get_text("refused_token_count"));
+  text += FormatPlacement(document);
   text += fmt::format("Results    {} with fewer than {} copies, {} lost, {} unclaimed\n",
                       get_text("under_replicated_result_count"), get_text("copy_count"),
                       get_text("lost_result_count"), get_text("unclaimed_result_count"));

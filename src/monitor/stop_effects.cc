@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "monitor/diagnosis.h"
 #include "monitor/problems.h"
 
 namespace hulmesh {

@@ -95,6 +95,7 @@ void ControlAdapter::HandleOutcome(const Outcome& outcome) {
   node_.jobs.HandleOutcome(outcome);
   node_.demand_recorder.HandleOutcome(outcome);
   node_.rebalancer.HandleOutcome(outcome);
+  node_.placement_monitor.HandleOutcome(outcome);
 }
 
 void ControlAdapter::HandleRegistryChanged() {
@@ -103,6 +104,7 @@ void ControlAdapter::HandleRegistryChanged() {
   node_.jobs.HandleRegistryChanged();
   node_.store->HandleRegistryChanged();
   node_.demand_recorder.DropDecidedCalls(node_.state.registry.jobs);
+  node_.placement_monitor.HandleRegistryChanged();
 }
 
 LocalFacts ControlAdapter::GetLocalFacts() const {
@@ -127,6 +129,7 @@ void ControlAdapter::AddStatus(ClusterStatus& status) const {
   if (node_.state.IsRoot()) {
     status.result_counts = node_.store->GetClusterCounts();
     status.slow_disks = node_.store->GetSlowDisks();
+    node_.placement_monitor.AddStatus(node_.now, status);
   }
   const std::vector<float> weights = node_.router->GetLinkWeights();
   for (LinkStatus& link : status.links) link.weight = weights.at(link.link);

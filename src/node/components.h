@@ -4,6 +4,7 @@
 
 #include "node/client_gateway.h"
 #include "node/node.h"
+#include "rebalancer/placement_monitor.h"
 #include "rebalancer/rebalancer.h"
 #include "routing/router.h"
 
@@ -110,6 +111,7 @@ struct NodeComponents {
   DemandRecorder demand_recorder;
   DemandCollector demand_collector;
   Rebalancer rebalancer;
+  PlacementMonitor placement_monitor{state, demand_collector};
   ClientGateway gateway;
 };
 

@@ -171,15 +171,16 @@ void Node::Poll(Time now) {
     parts.gateway.ReleaseClosedConnections();
     parts.control.Poll();
     parts.rebalancer.Poll(now);
+    parts.placement_monitor.Poll(now);
     parts.jobs.SendMessages();
   } while (parts.transport.HasLocalMessages());
   const Time router_deadline = PollRouter();
   parts.has_control_input = false;
   control_poll_time_ = now;
-  control_deadline_ =
-      std::min({now + kMaxPollInterval, parts.monitor.GetNextDeadline(),
-                parts.control.GetNextDeadline(), parts.store->GetNextDeadline(),
-                parts.jobs.GetNextDeadline(), parts.rebalancer.GetNextDeadline(), router_deadline});
+  control_deadline_ = std::min({now + kMaxPollInterval, parts.monitor.GetNextDeadline(),
+                                parts.control.GetNextDeadline(), parts.store->GetNextDeadline(),
+                                parts.jobs.GetNextDeadline(), parts.rebalancer.GetNextDeadline(),
+                                parts.placement_monitor.GetNextDeadline(), router_deadline});
   poll_time_ = std::max(now, std::min(control_deadline_, parts.exchange.GetNextDeadline()));
 }
 

@@ -35,6 +35,16 @@ std::vector<int> CountHostedExperts(const HostLists& hosts, int machine_count) {
   return counts;
 }
 
+std::vector<double> ComputeHostLoads(const HostLists& hosts, std::span<const double> pick_rates,
+                                     int machine_count) {
+  std::vector<double> loads(machine_count);
+  for (std::size_t expert = 0; expert < hosts.size(); ++expert) {
+    for (const MachineId host : hosts[expert])
+      loads[host] += pick_rates[expert] / static_cast<double>(hosts[expert].size());
+  }
+  return loads;
+}
+
 HostLists PlanNextChange(const HostLists& current, const HostLists& target,
                          std::span<const int> limits, const RedundancyRule& rule) {
   std::vector<int> used_counts = CountHostedExperts(current, static_cast<int>(limits.size()));

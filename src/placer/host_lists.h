@@ -14,21 +14,11 @@ namespace hulmesh {
 // Returns a count per machine.
 [[nodiscard]] std::vector<int> CountHostedExperts(const HostLists& hosts, int machine_count);
 
-// Returns the largest share of the tokens that one link of a host carries, if each expert's tokens
-// are divided equally among its hosts. `get_link_count` takes a machine.
-template <typename GetLinkCount>
-[[nodiscard]] double ComputePeakPortLoad(const HostLists& hosts, std::span<const double> pick_rates,
-                                         int machine_count, GetLinkCount get_link_count) {
-  std::vector<double> loads(machine_count);
-  double peak_load = 0;
-  for (std::size_t expert = 0; expert < hosts.size(); ++expert) {
-    for (const MachineId host : hosts[expert]) {
-      loads[host] += pick_rates[expert] / static_cast<double>(hosts[expert].size());
-      peak_load = std::max(peak_load, loads[host] / std::max<double>(1, get_link_count(host)));
-    }
-  }
-  return peak_load;
-}
+// Returns, per machine, the rows that it computes for each token, if each expert's tokens are
+// divided equally among its hosts.
+[[nodiscard]] std::vector<double> ComputeHostLoads(const HostLists& hosts,
+                                                   std::span<const double> pick_rates,
+                                                   int machine_count);
 
 // Returns the hosts that are closest to `target` and can follow `current` in one change, in which a
 // machine holds its old and its new experts together in at most its entry of `limits` slots. A full

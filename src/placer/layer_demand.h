@@ -19,6 +19,9 @@ struct LayerDemand {
   int top_k = 0;
   std::vector<MachineId> sources;    // Per sampled token.
   std::vector<ExpertId> expert_ids;  // [sampled token, top_k], without repeats in a token.
+  // Per machine: the time to compute one row, over the time that a token occupies a link of its
+  // tree. Empty if computing does not limit the steps.
+  std::vector<double> row_costs;
 
   [[nodiscard]] std::span<const ExpertId> GetToken(std::size_t index) const {
     return std::span(expert_ids).subspan(index * top_k, top_k);

@@ -46,6 +46,7 @@ class LayerSearch {
   LayerSearch(const MachineGraph& graph, const LayerDemand& demand, HostLists hosts,
               const HostLists& original_hosts, const SlotBudget& budget, Random& random)
       : graph_(graph),
+        demand_(demand),
         pick_rates_(demand.pick_rates),
         original_hosts_(original_hosts),
         budget_(budget),
@@ -71,7 +72,7 @@ class LayerSearch {
     const double tree_length =
         std::max(1.0, sampler_.SampleTrees(hosts_, order, static_cast<std::size_t>(tree_count),
                                            kUsesPerTree / sampled_slot_count));
-    ports_.emplace(MakePortLoadModel(graph_, hosts_, pick_rates_, tree_length));
+    ports_.emplace(MakePortLoadModel(graph_, hosts_, demand_, tree_length));
     move_cost_ = relative_move_cost * tree_length;
     port_weight_ =
         tree_length / static_cast<double>(PortLoadModel::kExponent * graph_.GetMembers().size());
@@ -298,6 +299,7 @@ class LayerSearch {
   }
 
   const MachineGraph& graph_;
+  const LayerDemand& demand_;
   const std::vector<double>& pick_rates_;
   const HostLists& original_hosts_;
   const SlotBudget& budget_;

@@ -27,8 +27,13 @@ double RaiseToSeventhPower(double value) {
 
 }  // namespace
 
-PortLoadModel::PortLoadModel(const MachineGraph& graph, double reference_load)
-    : graph_(graph), scales_(graph.GetMachineCount()), loads_(graph.GetMachineCount()) {
+PortLoadModel::PortLoadModel(const MachineGraph& graph, double reference_load,
+                             std::vector<double> compute_scales)
+    : graph_(graph),
+      scales_(graph.GetMachineCount()),
+      loads_(graph.GetMachineCount()),
+      compute_scales_(std::move(compute_scales)),
+      own_loads_(loads_.size()) {
   for (std::size_t distance = 2; distance < shares_.size(); ++distance) {
     shares_[distance] = kNeighborShare / static_cast<double>(distance);
   }
@@ -45,6 +50,7 @@ PortLoadModel::PortLoadModel(const MachineGraph& graph, double reference_load)
 }
 
 void PortLoadModel::AddLoad(MachineId machine, double load) {
+  own_loads_[machine] += load;
   const std::uint8_t* distances = graph_.GetDistances(machine);
   for (std::size_t target = 0; target < loads_.size(); ++target) {
     loads_[target] += load * shares_[distances[target]];
@@ -63,6 +69,10 @@ double PortLoadModel::ComputePenalty() const {
     const double utilization = GetUtilization(machine);
     penalty += RaiseToSeventhPower(utilization) * utilization;
   }
+  for (std::size_t machine = 0; machine < compute_scales_.size(); ++machine) {
+    const double utilization = own_loads_[machine] * compute_scales_[machine];
+    penalty += RaiseToSeventhPower(utilization) * utilization;
+  }
   return penalty;
 }
 
@@ -75,16 +85,23 @@ std::vector<double> PortLoadModel::ComputePrices() const {
       prices[machine] += slope * shares_[distances[machine]];
     }
   }
+  for (std::size_t machine = 0; machine < compute_scales_.size(); ++machine) {
+    const double scale = compute_scales_[machine];
+    prices[machine] += kExponent * RaiseToSeventhPower(own_loads_[machine] * scale) * scale;
+  }
   return prices;
 }
 
 PortLoadModel MakePortLoadModel(const MachineGraph& graph, const HostLists& hosts,
-                                std::span<const double> pick_rates, double tree_length) {
+                                const LayerDemand& demand, double tree_length) {
   const double factor =
       ComputePortLoadFactor(CountReplicas(hosts) / static_cast<double>(hosts.size()));
-  PortLoadModel model(graph, factor * tree_length / std::max(1, graph.GetLinkCount()));
+  const double mean_link_load = tree_length / std::max(1, graph.GetLinkCount());
+  std::vector<double> compute_scales = demand.row_costs;
+  for (double& scale : compute_scales) scale /= mean_link_load;
+  PortLoadModel model(graph, factor * mean_link_load, std::move(compute_scales));
   for (std::size_t expert = 0; expert < hosts.size(); ++expert)
-    model.SpreadLoad(hosts[expert], pick_rates[expert]);
+    model.SpreadLoad(hosts[expert], demand.pick_rates[expert]);
   return model;
 }
 

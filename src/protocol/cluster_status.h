@@ -24,9 +24,10 @@ struct ExpertLoad {
 
 // How fast one machine's experts are.
 struct ComputeLoad {
-  bool is_bound = false;              // They compute for most of the steps' time.
-  std::uint32_t row_nanoseconds = 0;  // 0 if it is unknown.
-  HULMESH_FIELDS(is_bound, row_nanoseconds)
+  bool is_bound = false;                // They compute for most of the steps' time.
+  std::uint32_t row_nanoseconds = 0;    // 0 if it is unknown.
+  std::uint32_t step_microseconds = 0;  // What they compute in a step.
+  HULMESH_FIELDS(is_bound, row_nanoseconds, step_microseconds)
   bool operator==(const ComputeLoad&) const = default;
 };
 
@@ -83,6 +84,31 @@ struct ResultCounts {
   bool operator==(const ResultCounts&) const = default;
 };
 
+struct HotExpert {
+  ExpertId expert = 0;
+  float mean_ratio = 0;  // Its tokens over the mean expert's.
+  std::uint16_t replica_count = 0;
+  HULMESH_FIELDS(expert, mean_ratio, replica_count)
+};
+
+// The load of one layer's recent tokens, on the replicas that serve now.
+struct LayerStatus {
+  std::uint16_t layer = 0;
+  std::uint32_t replica_count = 0;
+  MachineId busiest_machine = 0;
+  float busiest_mean_ratio = 0;  // Its tokens over the mean member's, if replicas share equally.
+  std::vector<HotExpert> hot_experts;  // The hottest first.
+  HULMESH_FIELDS(layer, replica_count, busiest_machine, busiest_mean_ratio, hot_experts)
+};
+
+struct PlacementChange {
+  std::uint32_t version = 0;  // In use afterwards.
+  StepId step = 0;            // The first one that was decided afterwards.
+  std::uint32_t moved_slot_count = 0;
+  std::string error;  // Says why the change was abandoned; else empty.
+  HULMESH_FIELDS(version, step, moved_slot_count, error)
+};
+
 // The root's view of the cluster; while machines are suspected, that of the answering machine.
 struct ClusterStatus {
   Epoch epoch = 0;
@@ -102,13 +128,17 @@ struct ClusterStatus {
   std::uint64_t failed_step_count = 0;
   std::uint64_t token_count = 0;
   std::uint64_t refused_token_count = 0;
-  std::vector<StepStatus> recent_steps;      // Oldest first; at most 128.
-  std::vector<LinkStatus> links;             // Ascending; without unconnected ports.
-  std::vector<std::uint32_t> expert_counts;  // Token copies per expert in the latest step.
+  std::vector<StepStatus> recent_steps;            // Oldest first; at most 128.
+  std::vector<LinkStatus> links;                   // Ascending; without unconnected ports.
+  std::vector<std::uint32_t> expert_counts;        // Token copies per expert in the latest step.
+  std::vector<LayerStatus> layers;                 // Those whose counts have been collected.
+  std::vector<PlacementChange> placement_changes;  // The latest ones, oldest first.
+  bool is_loading_placement = false;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_disks, jobs, failed_step_count, token_count, refused_token_count,
-                 recent_steps, links, expert_counts)
+                 recent_steps, links, expert_counts, layers, placement_changes,
+                 is_loading_placement)
 };
 
 }  // namespace hulmesh

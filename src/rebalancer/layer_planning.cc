@@ -71,7 +71,9 @@ std::optional<LayerProposal> ProposeHosts(const ClusterConfig& config, const Mac
       std::ranges::any_of(available, &std::vector<MachineId>::empty)) {
     return std::nullopt;
   }
-  LayerDemand training{.pick_rates = ComputePickRates(statistics), .top_k = config.top_k};
+  LayerDemand training{.pick_rates = ComputePickRates(statistics),
+                       .top_k = config.top_k,
+                       .row_costs = constraints.row_costs};
   LayerDemand validation = training;
   for (std::size_t index = 0; index < statistics.sources.size(); ++index) {
     LayerDemand& demand = index % kValidationStride == 0 ? validation : training;

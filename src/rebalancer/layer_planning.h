@@ -19,6 +19,7 @@ struct HostConstraints {
   int slot_count = 0;
   RedundancyRule redundancy;  // Of `available_hosts`.
   int max_move_count = INT_MAX;
+  std::vector<double> row_costs;  // As in LayerDemand.
 };
 
 // In descending order of urgency.

@@ -60,7 +60,7 @@ bool LayerSchedule::FinishSearch(SearchEffort effort, const HostLists& hosts,
 }
 
 double LayerSchedule::ComputePeakLoad(const HostLists& hosts) const {
-  return ComputePeakPortLoad(hosts, pick_rates_, machine_count_, [](MachineId) { return 1; });
+  return std::ranges::max(ComputeHostLoads(hosts, pick_rates_, machine_count_));
 }
 
 }  // namespace hulmesh

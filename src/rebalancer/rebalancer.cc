@@ -1,5 +1,6 @@
 #include "rebalancer/rebalancer.h"
 
+#include "control/compute_speeds.h"
 #include "placer/host_lists.h"
 
 // journal/rebalancing.md has the measurements behind the constants.
@@ -13,7 +14,24 @@ constexpr double kCheckedHalfLives = 0.25;
 constexpr Duration kCollectionInterval = 100ms;
 constexpr Duration kComputationPollInterval = 10ms;
 constexpr std::chrono::milliseconds kLoadTimeout = 10min;
-constexpr Duration kRetryDelay = 5s;  // After a change that was abandoned.
+constexpr Duration kRetryDelay = 5s;              // After a change that was abandoned.
+constexpr double kUnlimitedBytesPerSecond = 1e9;  // About what a socket carries.
+
+// Returns LayerDemand::row_costs. Only a slow host has a cost of its own, since the time of any
+// other may be that of calls with few rows.
+std::vector<double> ComputeRowCosts(const ClusterConfig& config,
+                                    std::span<const ComputeLoad> loads) {
+  const ComputeSpeeds speeds = EstimateComputeSpeeds(loads);
+  if (!speeds.is_bound) return {};
+  const double rate =
+      config.link_bytes_per_second > 0 ? config.link_bytes_per_second : kUnlimitedBytesPerSecond;
+  const double token_nanoseconds =
+      1e9 * static_cast<double>(config.GetDispatchRowBytes() + config.GetResultRowBytes()) / rate;
+  std::vector<double> costs(loads.size(), speeds.median_row_nanoseconds / token_nanoseconds);
+  for (const MachineId host : speeds.slow_hosts.ToVector())
+    costs[host] = loads[host].row_nanoseconds / token_nanoseconds;
+  return costs;
+}
 
 }  // namespace
 
@@ -42,6 +60,12 @@ void Rebalancer::HandleOutcome(const Outcome& outcome) {
     drained_machines_ = state_.record.drained;
     has_changed = true;
   }
+  const ComputeSpeeds speeds = EstimateComputeSpeeds(state_.compute_loads);
+  if ((speeds.is_bound && !is_compute_bound_) || !speeds.slow_hosts.IsSubsetOf(slow_hosts_)) {
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+  }
+  is_compute_bound_ = speeds.is_bound;
+  slow_hosts_ = speeds.slow_hosts;
   if (outcome.totals.refused_count > 0 || (has_changed && !ListDeficientLayers().empty()))
     needs_repair_ = true;
 }
@@ -108,6 +132,7 @@ HostConstraints Rebalancer::MakeConstraints() const {
                               std::vector<int>(config.GetMachineCount()),
                               config.rebalance_slot_count};
   constraints.redundancy = RedundancyRule(config, constraints.available_hosts);
+  constraints.row_costs = ComputeRowCosts(config, state_.compute_loads);
   for (const MachineId machine : constraints.available_hosts.ToVector()) {
     const WorkerRecord& worker = state_.registry.workers.GetWorker(machine);
     const int worker_limit = worker.is_attached ? worker.client.expert_slot_count : 0;

@@ -76,6 +76,8 @@ class Rebalancer {
   // The latest committed step's. Machines and workers that leave an idle cluster cause no moves.
   MachineSet serving_hosts_;
   MachineSet drained_machines_;
+  bool is_compute_bound_ = false;
+  MachineSet slow_hosts_;
   PlacementVersion placement_version_ = 0;
   bool needs_repair_ = false;
   bool may_have_work_ = false;  // Spares an idle poll the scan of all layers.

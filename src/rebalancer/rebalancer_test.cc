@@ -110,6 +110,19 @@ TEST_F(RebalancerTest, UsesMachinesAgainWhenTheyReturn) {
   EXPECT_EQ(CountReplicas(GetHosts()), kMachineCount);
 }
 
+TEST_F(RebalancerTest, MovesLoadOffASlowWorkerWhileComputingLimitsTheSteps) {
+  RunSkewedSteps(3, 3);
+  const MachineId slow_host = GetHosts()[3][0];
+  const auto count_hot_replicas = [&] { return std::ranges::count(GetHosts()[3], slow_host); };
+  std::vector<ComputeLoad>& loads = driver_.GetState().compute_loads;
+  loads.assign(kMachineCount, {false, 10'000'000});
+  RunSkewedSteps(3, 3);
+  EXPECT_EQ(count_hot_replicas(), 1);
+  loads[slow_host] = {true, 50'000'000};
+  RunSkewedSteps(3, 3);
+  EXPECT_EQ(count_hot_replicas(), 0);
+}
+
 TEST_F(RebalancerTest, RepeatsAnAbandonedChangeAfterADelay) {
   driver_.SetLoadError("out of memory");
   RunSkewedSteps(4, 3);

@@ -145,6 +145,18 @@ void AddWorkers(Scheduler& scheduler, RandomSetup& setup) {
   }
 }
 
+// The rebalancer searches only after hundreds of tokens, so the batches grow.
+void AddRebalancer(Scheduler& scheduler, RandomSetup& setup) {
+  ClusterConfig& config = setup.config;
+  const int machine_count = config.GetMachineCount();
+  config.min_replica_count = std::min(machine_count, scheduler.DrawChoice<int>({1, 2}));
+  config.rebalance_slot_count = config.expert_count * scheduler.DrawChoice<int>({2, 3});
+  // Such a worker holds any placement of DrawPlacement, but may have no spare slot.
+  const int max_share = (3 * config.expert_count + machine_count - 1) / machine_count;
+  setup.expert_slot_count = max_share * scheduler.DrawChoice<int>({1, 2});
+  setup.max_token_count = std::max(setup.max_token_count, 24U);
+}
+
 }  // namespace
 
 std::string RandomSetup::Describe() const {
@@ -152,7 +164,7 @@ std::string RandomSetup::Describe() const {
       "{}, focus={} torus={} policy={} rate={} experts={} ({}) top_k={} hidden={} layers={} "
       "window={} "
       "copies={} retain={} fsync={} max_tokens={} model_ids={} unbounded_timeouts={} "
-      "caller_faults={}",
+      "caller_faults={} rebalance_slots={}",
       has_single_fault ? "single fault" : "overlapping faults",
       std::array{"none", "jobs", "workers", "storage"}[static_cast<int>(focus)],
       config.topology.GetName(), FormatPolicy(config.policy),
@@ -160,7 +172,7 @@ std::string RandomSetup::Describe() const {
       FormatExpertMode(config.expert_mode), config.top_k, config.hidden_size, config.layer_count,
       config.GetWindow(), config.copy_count, config.GetRetainedStepCount(/*is_job_live=*/true),
       config.fsync, max_token_count, has_model_ids, has_unbounded_timeouts,
-      caller_fault_probability);
+      caller_fault_probability, config.rebalance_slot_count);
   for (std::size_t group = 0; group < groups.size(); ++group) {
     text += ", group";
     for (const ProcessSetup& process : processes) {
@@ -214,6 +226,7 @@ RandomSetup DrawSetup(Scheduler& scheduler, std::optional<std::array<int, 3>> sh
     setup.config.link_bytes_per_second *= 100;
     setup.max_token_count = 150;
   }
+  if (machine_count <= 8 && scheduler.DrawBool(0.08)) AddRebalancer(scheduler, setup);
   return setup;
 }
 

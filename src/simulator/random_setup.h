@@ -49,6 +49,7 @@ struct RandomSetup {
   bool are_experts_deterministic = true;
   std::size_t fault_count = 1;
   double client_fault_share = 0;  // Of the faults.
+  int expert_slot_count = 0;      // Of each worker; see ClientDescription.
   int placement_count = 0;        // Requests for a change.
   Duration fault_time{};          // Within which the faults start.
   std::uint32_t call_count = 0;   // That a caller makes in this time, roughly.

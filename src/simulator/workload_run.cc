@@ -37,7 +37,8 @@ SessionOptions MakeSessionOptions(const ClusterConfig& config) {
   const MachineSet machines = MachineSet::MakeFull(config.GetMachineCount());
   return {.client = {.id = 1,
                      .process = "the client",
-                     .serves_experts = config.expert_mode == ExpertMode::kClient},
+                     .serves_experts = config.expert_mode == ExpertMode::kClient,
+                     .expert_slot_count = static_cast<std::uint16_t>(config.expert_count)},
           .group = kGroup,
           .ranks = machines.ToVector(),
           .world = machines};
@@ -50,7 +51,6 @@ class WorkloadRun {
       : scenario_(scenario),
         config_(scenario.config),
         on_step_(on_step),
-        placement_(config_.MakePlacement()),
         value_generator_(config_, scenario.spec.seed),
         fault_state_(config_.topology),
         machines_(MachineSet::MakeFull(config_.GetMachineCount())),
@@ -62,7 +62,14 @@ class WorkloadRun {
         link_counts_(config_.topology.GetLinkIdCount()) {
     client_.on_result_row = [this](const SimulatedCall& call) { HandleResultRow(call.position); };
     client_.on_poll = [this] { EndSteps(); };
+    registry_.placements.BindConfig(config_);
+    reported_placement_ = GetPlacement();
     cluster_.GetEtcd().on_entry = [this](const LogEntry& entry) {
+      const std::shared_ptr<const Placement> previous_placement = GetPlacement();
+      registry_.ApplyEntry(entry);
+      if (GetPlacement() != previous_placement) {
+        for (auto& [sequence, step] : steps_) step.other_placements.push_back(previous_placement);
+      }
       const auto* record = std::get_if<EpochRecord>(&entry);
       if (record == nullptr) return;
       members_ = record->GetMembers();
@@ -107,10 +114,15 @@ class WorkloadRun {
     StepTokens tokens;
     SimulatedCallPointer call;
     MemberBounds bounds;
+    std::vector<std::shared_ptr<const Placement>> other_placements;  // Than the current one.
     std::size_t token_count = 0;
     std::size_t result_count = 0;
     std::deque<ScheduledFault> faults;  // Those not yet injected.
   };
+
+  [[nodiscard]] const std::shared_ptr<const Placement>& GetPlacement() const {
+    return registry_.placements.GetCurrent().placement;
+  }
 
   void HandleResultRow(std::uint64_t sequence) {
     const auto found = steps_.find(sequence);
@@ -150,7 +162,15 @@ class WorkloadRun {
     const NetworkView view = fault_state_.ComputeView();
     const LinkTraffic traffic = TakeTraffic();
     RemoveTokensOfDeadMachines(view.members, step.tokens);
-    record.metrics = ComputeStepMetrics(config_, placement_, view, step.tokens, traffic);
+    const Placement& placement =
+        step.other_placements.empty() ? *GetPlacement() : *step.other_placements.front();
+    ClearRefusedTokens(placement, view.members, step.tokens);
+    record.metrics = ComputeStepMetrics(config_, placement, view, step.tokens, traffic);
+    if (config_.rebalance_slot_count > 0) {
+      record.extra_fields["moved_slot_count"] =
+          CountMovedSlots(*reported_placement_, *GetPlacement(), config_.layer_count);
+      reported_placement_ = GetPlacement();
+    }
     report_.AddStep(std::move(record), traffic, view);
     on_step_(report_.GetSteps().back());
     scheduler_.ScheduleAfter(0ms, [this] { StartSteps(); });
@@ -173,9 +193,10 @@ class WorkloadRun {
         checks[rank].counts.lost_count = data.input.token_count;
         return;
       }
-      checks[rank] = CheckRankResults(config_, placement_, bounds,
-                                      data.output.MakeExchange(rank, step.tokens.layer, data.input),
-                                      MakeBuiltinOracle(config_));
+      RankExchange exchange = data.output.MakeExchange(rank, step.tokens.layer, data.input);
+      exchange.other_placements = step.other_placements;
+      checks[rank] =
+          CheckRankResults(config_, *GetPlacement(), bounds, exchange, MakeBuiltinOracle(config_));
     });
     CheckResult total;
     for (const CheckResult& check : checks) total += check;
@@ -198,6 +219,8 @@ class WorkloadRun {
       // Machines may still act on the membership of the previous step.
       step.bounds = {members_ & previous_members_, members_ | previous_members_};
       previous_members_ = members_;
+      if (const VersionedPlacement* retiring = registry_.placements.FindRetiring())
+        step.other_placements.push_back(retiring->placement);
       const std::vector<ScheduledFault> faults = scenario_.GetFaultsOfStep(sequence);
       step.faults.assign(faults.begin(), faults.end());
       client_.StartCall(step.call);
@@ -269,7 +292,8 @@ class WorkloadRun {
   const Scenario& scenario_;
   const ClusterConfig& config_;
   const StepObserver& on_step_;
-  const Placement placement_;
+  Registry registry_;
+  std::shared_ptr<const Placement> reported_placement_;  // At the end of the latest step.
   const TokenValueGenerator value_generator_;
   FaultState fault_state_;
   const MachineSet machines_;

@@ -41,6 +41,19 @@ TEST(WorkloadRunTest, KeepsLoadPromiseAndDrainsAroundSlowLink) {
   }
 }
 
+TEST(WorkloadRunTest, RebalancerShortensStepsAndEndsRefusalsOfDeadHostWithinThreeSteps) {
+  Scenario scenario = MakeScenario(64, 7, {"step=0,kind=kill,machine=2,at=dispatch"});
+  ASSERT_NE(scenario.config.placement[0][2], kNoExpert);
+  scenario.config.rebalance_slot_count = 64;
+  const std::vector<StepRecord> steps = Simulate(scenario);
+  EXPECT_GT(steps[0].results.refused_count, 0);
+  for (const StepRecord& record : std::span(steps).subspan(3))
+    EXPECT_EQ(record.results, TokenCounts{.verified_count = record.token_count});
+  scenario.config.rebalance_slot_count = 0;
+  EXPECT_LT(steps.back().metrics.links_per_token,
+            0.9 * Simulate(scenario).back().metrics.links_per_token);
+}
+
 TEST(WorkloadRunTest, StaticTreesStallOnSlowLink) {
   Scenario scenario = MakeScenario(16, 1, {});
   scenario.config.policy = Policy::kStaticTree;

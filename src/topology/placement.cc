@@ -90,6 +90,18 @@ HostLists Placement::ListLiveHosts(int layer, const MachineSet& members) const {
   return live_hosts;
 }
 
+std::size_t CountMovedSlots(const Placement& previous, const Placement& next, int layer_count) {
+  std::size_t count = 0;
+  for (int layer = 0; layer < layer_count && &previous != &next; ++layer) {
+    for (int expert = 0; expert < next.GetExpertCount(); ++expert) {
+      count += std::ranges::count_if(next.GetHosts(layer, expert), [&](MachineId host) {
+        return !std::ranges::binary_search(previous.GetHosts(layer, expert), host);
+      });
+    }
+  }
+  return count;
+}
+
 void ReplaceHost(std::vector<MachineId>& hosts, MachineId removed, MachineId added) {
   std::erase(hosts, removed);
   if (added != kNoMachine) hosts.insert(std::ranges::lower_bound(hosts, added), added);

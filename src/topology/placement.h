@@ -40,6 +40,10 @@ class Placement {
   std::vector<MachineId> hosts_;
 };
 
+// Returns the number of replicas, in all layers, that `next` has and `previous` lacks.
+[[nodiscard]] std::size_t CountMovedSlots(const Placement& previous, const Placement& next,
+                                          int layer_count);
+
 // Keeps `hosts` ascending. Either machine may be kNoMachine.
 void ReplaceHost(std::vector<MachineId>& hosts, MachineId removed, MachineId added);
 

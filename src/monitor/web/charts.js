@@ -72,11 +72,11 @@ function createLineChart(container, xScale, yScale) {
   });
 }
 
-// Returns a function that draws `series`, a list of {label, color, isReference, points}, over the
-// step number, with `markers`. A point is {x, y}.
-function addStepChart(container, formatValue) {
+// Returns a function that draws `series`, a list of {label, color, isReference, points}, over
+// integers, with `markers`. A point is {x, y}.
+function addSeriesChart(container, axisTitle, formatValue) {
   const chart = createLineChart(container,
-    { title: { display: true, text: "step" }, bounds: "data", ticks: { precision: 0 } },
+    { title: { display: true, text: axisTitle }, bounds: "data", ticks: { precision: 0 } },
     { grace: "5%", ticks: { callback: formatValue, maxTicksLimit: 7 } });
   chart.options.plugins.tooltip.callbacks.label = (item) =>
     `${item.dataset.label}: ${formatValue(item.parsed.y)}`;

@@ -5,6 +5,7 @@ const POLL_INTERVAL_MILLISECONDS = 2000;
 const STALE_MILLISECONDS = 3000;
 const REQUEST_TIMEOUT_MILLISECONDS = 15000;
 const MAX_ROW_COUNT = 24;
+const MAX_SHORT_ROW_COUNT = 8;
 const MAX_STEP_COUNT = 512;
 
 const banner = addPanel("banner", "No live data", "wide banner current");
@@ -15,10 +16,14 @@ const histogramPanel = addPanel("distribution", "Distribution of link load");
 const heatPanel = addPanel("heat-map", "Link load on the torus", "wide");
 const linkPanel = addPanel("links", "Down, slow and busiest links");
 const expertPanel = addPanel("experts", "Hot experts");
+const layerPanel = addPanel("layers", "Expert load by layer");
+const movePanel = addPanel("moves", "Changes of the placement");
 const jobPanel = addPanel("jobs", "Jobs");
 const hostPanel = addPanel("hosts", "Hosts and etcd");
-const showSteps = addStepChart(stepPanel.body, formatSeconds);
+const showSteps = addSeriesChart(stepPanel.body, "step", formatSeconds);
 const showHistogram = addLoadHistogram(histogramPanel.body);
+const showLayerRatios = addSeriesChart(layerPanel.body, "layer", formatRatio);
+const layerTable = layerPanel.body.appendChild(createElement("div"));
 
 banner.section.hidden = problemPanel.section.hidden = true;
 stepPanel.note.append("The ideal switch is estimated from the expert counts.");
@@ -30,8 +35,7 @@ jobPanel.note.append("A job is suspended until its first call, and after a faile
 // The status describes only the present, so the page keeps what it has seen, by step number.
 const stepsByNumber = new Map();
 const idealSecondsByStep = new Map();
-const placementSteps = new Map(); // By version. Like the next, -1 if the page opened after it.
-const degradationSteps = new Map();
+const degradationSteps = new Map(); // By link; -1 if the page opened after it.
 let isFirstStatus = true;
 
 function recordHistory(status) {
@@ -45,9 +49,6 @@ function recordHistory(status) {
       if (step <= latestStep - MAX_STEP_COUNT || step > latestStep) history.delete(step);
     }
   }
-  if (!placementSteps.has(status.placement_version)) {
-    placementSteps.set(status.placement_version, isFirstStatus ? -1 : latestStep);
-  }
   // One marker for both directions of a link.
   const names = status.degraded_links.map(
     ({ machine, neighbor }) => `${Math.min(machine, neighbor)}\u2013${Math.max(machine, neighbor)}`);
@@ -58,15 +59,16 @@ function recordHistory(status) {
   isFirstStatus = false;
 }
 
-function listMarkers(steps) {
+function listMarkers(steps, placementChanges) {
   const markers = [
     ...[...degradationSteps].map(([name, step]) => ({ step, label: `slow link ${name}` })),
-    ...[...placementSteps].map(([version, step]) => ({ step, label: `placement ${version}` }))];
+    ...placementChanges.filter(({ error }) => error === null)
+      .map(({ step, moved_slot_count: count }) => ({ step, label: `${formatCount(count)} moves` }))];
   steps.forEach(({ step, epoch, status }, index) => {
     if (status === "failed") markers.push({ step, label: "failed" });
     if (index > 0 && epoch !== steps[index - 1].epoch) markers.push({ step, label: `epoch ${epoch}` });
   });
-  return markers.filter((marker) => marker.step >= steps[0]?.step);
+  return markers.filter((marker) => marker.step >= steps[0]?.step && marker.step <= steps.at(-1).step);
 }
 
 function listStatusTiles(status) {
@@ -127,6 +129,37 @@ function showExperts(status) {
       formatList(expert.hosts)])));
 }
 
+// The table lists the layers with the busiest machines first.
+function showLayers({ layers, layer_count: layerCount }) {
+  updateChildren(layerPanel.note, "Recent tokens over the mean, if replicas share equally. " +
+    `${layers.length} of ${layerCount} layers have been counted.`);
+  const listPoints = (getRatio) => layers.map((layer) => ({ x: layer.layer, y: getRatio(layer) }));
+  showLayerRatios([
+    { label: "hottest expert", color: getSeriesColor(1), points: listPoints((layer) => layer.hot_experts[0].mean_ratio) },
+    { label: "busiest machine", color: getSeriesColor(0), points: listPoints((layer) => layer.busiest_mean_ratio) },
+  ], []);
+  layerPanel.body.querySelector(".chart").hidden = layers.length < 2;
+  const describeExpert = (expert) => `${expert.expert}: ${formatRatio(expert.mean_ratio)} on ${expert.replica_count}`;
+  updateChildren(layerTable, createLimitedTable(
+    ["layer", "replicas", "busiest machine", "hottest experts, on replicas"],
+    [...layers].sort((left, right) => right.busiest_mean_ratio - left.busiest_mean_ratio).map((layer) => [
+      layer.layer, formatCount(layer.replica_count),
+      `${layer.busiest_machine}: ${formatRatio(layer.busiest_mean_ratio)}`,
+      layer.hot_experts.map(describeExpert).join(", ")]),
+    MAX_SHORT_ROW_COUNT));
+}
+
+function showMoves(status) {
+  updateChildren(movePanel.note, status.rebalance_slot_count > 0
+    ? `The cluster rebalances ${formatCount(status.rebalance_slot_count)} slots a layer. ` : "Rebalancing is off. ",
+  status.is_loading_placement ? "Workers are loading the next placement." : "");
+  updateChildren(movePanel.body, createLimitedTable(
+    ["before step", "placement", "moved slots"],
+    [...status.placement_changes].reverse().map(({ step, version, moved_slot_count: count, error }) =>
+      (error === null ? [step, version, formatCount(count)] : [step, MISSING_VALUE, `abandoned: ${error}`])),
+    2 * MAX_SHORT_ROW_COUNT));
+}
+
 function showJobs(status) {
   updateChildren(jobPanel.body, createLimitedTable(
     ["job", "state", "next call", "ranks", "awaited", "joining", "lost"],
@@ -171,12 +204,14 @@ function showStatus(status) {
   showSteps([
     { label: status.policy, color: getSeriesColor(0), points: measuredPoints },
     { label: "ideal switch", color: REFERENCE_COLOR, isReference: true, points: idealPoints },
-  ], listMarkers(steps));
+  ], listMarkers(steps, status.placement_changes));
   const links = status.links.map(convertLink);
   showHistogram([{ label: status.policy, color: getSeriesColor(0), links }]);
   drawHeatMap(heatPanel.body, status.shape, status.machine_count, links, status.dead_machines);
   showLinks(status);
   showExperts(status);
+  showLayers(status);
+  showMoves(status);
   showJobs(status);
   showHosts(status);
 }

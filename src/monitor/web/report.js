@@ -22,8 +22,8 @@ const linkPanel = addPanel("links", "Busiest links", "wide");
 const histogramPanel = addPanel("distribution", "Distribution of link load");
 const treePanel = addPanel("tree", "One token's tree");
 const comparisonPanel = addPanel("comparison", "Policies side by side", "wide");
-const showStepTimes = addStepChart(stepPanel.body, formatSeconds);
-const showLoadRatios = addStepChart(ratioPanel.body, formatRatio);
+const showStepTimes = addSeriesChart(stepPanel.body, "step", formatSeconds);
+const showLoadRatios = addSeriesChart(ratioPanel.body, "step", formatRatio);
 const showHistogram = addLoadHistogram(histogramPanel.body);
 
 const description = createElement("span", { style: "flex: 1" });
