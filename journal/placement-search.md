@@ -200,3 +200,14 @@ replica that has just been joined by another is charged for leaving in the same 
 
 `--exclude-dead` without a demand does not search. A new placement moves nearly all weights, while ending the refusals needs only
 the experts that lost their last host.
+
+## Time in proportion to the slots
+
+Ten times the experts and slots (2,560 in 5,120, against 256 in 512) cost 39 times the CPU time of `hulmesh place --sweeps 30`. The shares are from `perf` at the larger size.
+
+| Cause | Share | Change |
+|---|---|---|
+| Each tree computed a likelihood for every expert in scalar doubles, and the trees grew with the slots | 57% | The number of trees stops growing at 512 slots, and each serves more experts instead. The lifts are BF16, in SIMD loops. |
+| Each slot considered a swap with every other, from tables of experts times slots | 20% | A sweep divides the experts into random groups of 1,024 slots, and swaps within a group |
+
+The tables no longer limit the slot count by the expert count.

@@ -60,6 +60,70 @@ that after a shift the prediction was 43.0 bytes, against 24.0 now. The search s
 A move loads before it drops. For a full worker the rebalancer first requests a placement without the redundant replica, and then one with the new expert. Two experts
 that each have one host on a full machine cannot swap, and that part of a target is dropped.
 
-## Not done
+## Recorded traffic: reorganize once
 
-The search's tables have one entry for each pair of an expert and a slot, so its time still grows faster than the number of slots.
+The table of moves above has only independent picks. On recorded traffic, the rebalancer moved 1,707 slots after its first changes and still ended far from what `hulmesh place`
+finds. The figures from here on are with compression and dual prices. These are from the planner, for four layers of Inkling and 512 slots; the gain is the predicted one, over
+replica counts alone.
+
+| Search after the replica counts | Moves a layer | Gain | Links a token | Busiest link, s | CPU s a layer |
+|---|---|---|---|---|---|
+| Random positions, for comparison | | | 15.49 | 0.396 | |
+| 10 sweeps at 0.02% a move, as before | 293 | 13.4% | 13.22 | 0.361 | 0.4 |
+| Also 20 free sweeps from high noise | 482 | 16.4% | 12.87 | 0.354 | 1.1 |
+| 50 of them | 505 | 19.9% | 12.54 | 0.344 | 2.1 |
+| 50, at 0.001% or 0.003% a move | 500, 495 | 19.7%, 19.8% | 12.56, 12.50 | 0.342, 0.346 | 1.9, 1.6 |
+| 50 from moderate noise | 500 | 20.3% | 12.46 | 0.341 | 1.8 |
+| 150 from high noise | 505 | 21.1% | 12.37 | 0.338 | 4.1 |
+| **40 from moderate noise** | 503 | 19.5% | 12.56 | 0.344 | 1.7 |
+
+The CPU times are from a host with a load average above 100. Experts that are picked together gain only when many move at once, and a charge for each move stops the first
+one. A small charge saves no moves, since the new layout has nothing to do with the old one. So a full search now runs both, and takes the better net gain: a change costs 1%, and moving all
+slots another 2%. On `reference` neither pays; on `layer_cycle` the reorganization gains 5%.
+
+## Staying converged
+
+Repeated searches on steady recorded traffic predicted gains of 2.1%, 1.1% and 0.1% for about 480 moves. The hidden quarter of the sample does not protect against them: it comes from
+the same requests as the rest, and a request stays on its machine for several steps.
+
+| Option | Result |
+|---|---|
+| Hold a gain below 6% for three steps, and judge it again on the later tokens | Built, and removed. On 4x4x4 a later search was luckier than the first by a real 3%, and moved every slot of a steady cluster. |
+| **A search that nothing has prompted needs 6%** | No move in 129 steps of recorded traffic, or in 99 of `reference`. It is also less code. |
+
+A new peak, a machine that leaves or returns, and a worker that starts to limit the steps prompt one search at the lower threshold.
+
+## Where the rest of the gap is
+
+Links a token. The exact trees are the smallest that reach any replica of each expert (Dreyfus-Wagner, 1,000 tokens, `rebalancing_study --exact-trees`). The others are the planner's.
+
+| 512 slots | Rebalancer: exact | Planner | Busiest link, s | EPLB: exact | Planner | Busiest link, s | Lower than EPLB's by |
+|---|---|---|---|---|---|---|---|
+| `reference` | 17.84 | 18.79 | 0.459 | 18.53 | 20.02 | 0.490 | 6% |
+| `layer_cycle`, 4 layers | 15.69 | 16.86 | 0.423 | 16.50 | 17.97 | 0.442 | 4% |
+| Inkling, 4 layers | 11.30 | 12.56 | 0.344 | 13.69 | 15.14 | 0.391 | 12% |
+
+- **The placement** is near a plateau. 300 sweeps from random positions give 18.70, 16.78 and, on one layer of Inkling, 12.13 where 100 give 12.22.
+- **The choice of replicas and paths** costs 5% to 11% over the exact trees, and the busiest link is another 8% to 17% above the mean link.
+- **15% below EPLB is out of reach with independent picks.** EPLB already has the right replica counts, and any positions leave eight terminals spread over the torus. Even exact trees on
+  both placements differ by 4% to 5%.
+
+Two attempts to leave the plateau failed:
+
+| Attempt | Result |
+|---|---|
+| Price an expert only on trees of tokens that really picked it, instead of by naive Bayes | Inkling: 12.44 links after 1.8 CPU s and 12.05 after 15; the shared trees give 12.45 after 0.9 and 12.13 after 6 |
+| Allow two experts on a machine within the same budget (`--slots 513`) | The search empties 141 to 223 machines. Trees shrink by 0 to 3%, and the busiest link grows by 9% to 13%. |
+
+The second was also a fault, for any budget that is no multiple of the machine count. A move into an empty slot may no longer make the machines' counts more uneven.
+
+## Computing time
+
+While a worker limits the steps, the objective has a second 8-norm: each machine's rows times its time per row, in the unit of the link load. All machines get the median time, since a cold
+one's is mostly the fixed cost of a call. Only a machine that limits the steps at twice the median gets its own. The rebalancer reads the times that replicas already flood, so a slow
+worker whose experts have no other replica is named but keeps them.
+
+## Lost replicas
+
+A repair used to wait for a refusal, so a lost replica of `--min-replicas` would never have been replaced. Repairing as soon as a machine leaves is wrong too: at the end of a job, or during
+`hulmesh down`, workers leave one by one, and the experts would pile up on the last. The rebalancer compares the serving machines at each committed step.

@@ -50,7 +50,12 @@ was busy with other work. Three runs each; step times in ms.
 - The first threshold was 70% of a step. Equal workers then hovered around it, some experts stayed with the router, and the
   busiest machine had 1.12 to 1.32 times the mean.
 
+## Two-call steps
+
+Their experts run between the caller's calls, so the node takes the time from the barrier to the first reply. That includes whatever else the caller does, such as another micro-batch, which is the same
+for few rows as for many. By its time per row alone, a cold host would seem slow, lose load to a hot one, and seem slower still. So a host counts as slower only if it also computes 1.2 times as long
+in a step as its fastest replica. While it does, it keeps publishing the longer time, or it would get its load back as soon as the times are even.
+
 ## Limits
 
-Weights are per expert, and ignore what else a host computes. Two-call steps are not measured, since their experts run
-between the caller's calls. A worker that is slow and is an expert's only host is named, but keeps its load.
+Weights are per expert, and ignore what else a host computes. A worker that is slow and is an expert's only host is named, but keeps its load.

@@ -202,6 +202,9 @@ class LayerSearch {
       if (partner.expert != kNoExpert) {
         if (experts_[partner.expert].is_stale) continue;
         tree_cost += GetMoveCost(partner, slot);
+      } else if (used_counts_[partner.machine] >= used_counts_[slot.machine] &&
+                 demand_.row_costs.empty()) {
+        continue;  // Emptier machines would shorten the trees, but overload the others' links.
       }
       const double cost = tree_cost + (slot.load - partner.load) * price_change;
       if (cost < 0 && !IsHost(slot.expert, partner.machine) &&

@@ -60,6 +60,14 @@ TEST_F(RefinementTest, TakesReplicasForANewHotExpertWithoutASearch) {
   EXPECT_TRUE(std::ranges::none_of(second, &std::vector<MachineId>::empty));
 }
 
+TEST_F(RefinementTest, UsesEveryMachineBeforeAnyGetsASecondExpert) {
+  options_.slot_count = kMachineCount + 1;
+  options_.capacities.assign(kMachineCount, 2);
+  options_.relative_move_cost = 0;
+  const HostLists refined = RefineHosts(graph_, MakeDemand(3), hosts_, options_);
+  EXPECT_THAT(CountHostedExperts(refined, kMachineCount), testing::Each(testing::Ge(1)));
+}
+
 TEST_F(RefinementTest, LeavesAMachineWithoutCapacityAsItIs) {
   for (int machine = 0; machine < kMachineCount / 2; ++machine) options_.capacities[machine] = 0;
   const HostLists refined = RefineHosts(graph_, MakeDemand(3), hosts_, options_);

@@ -32,6 +32,20 @@ MachineId FindFarthestMachine(const MachineGraph& graph, std::span<const Machine
   return farthest;
 }
 
+// Returns those of `machines` with the fewest experts, apart from `hosts`.
+std::vector<MachineId> ListEmptiestMachines(std::span<const MachineId> machines,
+                                            std::span<const int> used_counts,
+                                            std::span<const MachineId> hosts) {
+  std::vector<MachineId> emptiest;
+  for (const MachineId machine : machines) {
+    if (std::ranges::binary_search(hosts, machine)) continue;
+    if (!emptiest.empty() && used_counts[machine] < used_counts[emptiest[0]]) emptiest.clear();
+    if (emptiest.empty() || used_counts[machine] == used_counts[emptiest[0]])
+      emptiest.push_back(machine);
+  }
+  return emptiest;
+}
+
 // Removes a replica of the expert that misses it least, and returns its machine or kNoMachine.
 MachineId TakeReplica(const MachineGraph& graph, std::span<const double> pick_rates,
                       const SlotBudget& budget, std::size_t receiver, HostLists& hosts) {
@@ -66,6 +80,10 @@ HostLists AddReplicas(const MachineGraph& graph, std::span<const double> pick_ra
   };
   std::vector<MachineId> open_machines = graph.GetMembers();
   std::erase_if(open_machines, is_full);
+  const auto find_empty_slot = [&](std::span<const MachineId> expert_hosts) {
+    return FindFarthestMachine(
+        graph, ListEmptiestMachines(open_machines, used_counts, expert_hosts), expert_hosts);
+  };
   std::priority_queue<std::pair<double, std::size_t>> queue;
   const auto add_candidate = [&](std::size_t expert) {
     queue.emplace(pick_rates[expert] / static_cast<double>(hosts[expert].size()), expert);
@@ -76,8 +94,7 @@ HostLists AddReplicas(const MachineGraph& graph, std::span<const double> pick_ra
        move_count < budget.max_move_count && !queue.empty() && queue.top().first > 0;) {
     const std::size_t expert = queue.top().second;
     queue.pop();
-    MachineId machine =
-        free_count > 0 ? FindFarthestMachine(graph, open_machines, hosts[expert]) : kNoMachine;
+    MachineId machine = free_count > 0 ? find_empty_slot(hosts[expert]) : kNoMachine;
     if (machine != kNoMachine) {
       ++used_counts[machine];
       if (is_full(machine)) std::erase(open_machines, machine);

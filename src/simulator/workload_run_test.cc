@@ -46,7 +46,7 @@ TEST(WorkloadRunTest, RebalancerShortensStepsAndEndsRefusalsOfDeadHostWithinThre
   ASSERT_NE(scenario.config.placement[0][2], kNoExpert);
   scenario.config.rebalance_slot_count = 64;
   const std::vector<StepRecord> steps = Simulate(scenario);
-  EXPECT_GT(steps[0].results.refused_count, 0);
+  EXPECT_GT(steps[0].results.value_or(TokenCounts{}).refused_count, 0);
   for (const StepRecord& record : std::span(steps).subspan(3))
     EXPECT_EQ(record.results, TokenCounts{.verified_count = record.token_count});
   scenario.config.rebalance_slot_count = 0;
