@@ -8,9 +8,25 @@
 namespace hulmesh {
 namespace {
 
-// Close to 1, which would give each expert the fewest hops, but far enough below it that a shared
-// link outweighs the noise.
+// Close to 1, which gives each expert the fewest hops, but far enough below it that a shared link
+// outweighs the noise.
 constexpr float kShallowDepthWeight = 0.75F;
+
+// Returns the weight of a tree's depth against its size: 1 if a token's round trip takes all of the
+// step's time, and 0 if it takes under an eighth.
+float ComputeDepthWeight(const RoutingContext& context, bool is_small, Duration busiest_link_time) {
+  const ClusterConfig& config = context.config;
+  if (is_small) {
+    const bool has_latency =
+        config.link_latency > Duration{} || !config.GetFailureDomains().empty();
+    return has_latency ? 1 : kShallowDepthWeight;
+  }
+  const double trip_seconds =
+      2 * context.graph->GetMeanDistance() * ConvertToSeconds(config.link_latency);
+  if (trip_seconds == 0) return 0;
+  const double share = trip_seconds / (trip_seconds + ConvertToSeconds(busiest_link_time));
+  return static_cast<float>(std::round(4 * share) / 4);
+}
 
 }  // namespace
 
@@ -41,6 +57,7 @@ PacedBatch::PacedBatch(RoutingContext& context, CostCache& unpriced_costs, Batch
       std::swap(tokens_.back(), tokens_[context.random.DrawIndex(tokens_.size())]);
     }
   }
+  SetBusiestLinkTime({});
   due_points_.fill({now, static_cast<double>(tokens_.size())});
 }
 
@@ -65,6 +82,10 @@ SourceSample PacedBatch::MakeSample(std::size_t quota) const {
 void PacedBatch::Attach(std::shared_ptr<StepRelay> relay, std::function<void()> on_destruction) {
   relay_ = std::move(relay);
   on_destruction_ = std::move(on_destruction);
+}
+
+void PacedBatch::SetBusiestLinkTime(Duration time) {
+  depth_weight_ = ComputeDepthWeight(context_, IsSmall(), time);
 }
 
 void PacedBatch::SetSchedule(Time now, const SendSchedule& schedule) {
@@ -137,7 +158,7 @@ void PacedBatch::RouteBlock() {
       relay_ && relay_->GetSurcharges() ? relay_->GetSurcharges() : initial_surcharges_;
   context_.builder.RouteBlock(
       *context_.graph, (surcharges ? costs_ : unpriced_costs_).GetCosts(context_, surcharges),
-      IsSmall() ? kShallowDepthWeight : 0, std::span(queries).first(block_.size()), block_);
+      depth_weight_, std::span(queries).first(block_.size()), block_);
 }
 
 }  // namespace hulmesh

@@ -50,6 +50,8 @@ class PacedBatch final : public BatchRouter {
   // Makes the batch follow the prices of `relay` and count its routes there. The destructor calls
   // `on_destruction`.
   void Attach(std::shared_ptr<StepRelay> relay, std::function<void()> on_destruction);
+  // Selects the shape of the trees for a step whose busiest link needs `time`.
+  void SetBusiestLinkTime(Duration time);
   void SetSchedule(Time now, const SendSchedule& schedule);
 
  private:
@@ -81,6 +83,7 @@ class PacedBatch final : public BatchRouter {
   std::array<DuePoint, 3> due_points_;
   double phase_;  // In [0, 1): where in its interval a block is due, so that sources alternate.
   Duration expected_duration_{};
+  float depth_weight_ = 0;
 };
 
 }  // namespace hulmesh

@@ -34,6 +34,19 @@ constexpr Duration kMaxReportDelay = 2ms;
 constexpr int kMaxPricedHolderRatio = 12;
 constexpr int kMaxUnpricedHolderRatio = 2;
 
+// A layer's prices are worse than none once more than this share of its experts has other hosts;
+// journal/rebalancing.md.
+constexpr double kMaxMovedShare = 0.25;
+
+double ComputeMovedShare(const Placement& previous, const Placement& next, int layer) {
+  double moved_count = 0;
+  for (int expert = 0; expert < next.GetExpertCount(); ++expert) {
+    if (!std::ranges::equal(previous.GetHosts(layer, expert), next.GetHosts(layer, expert)))
+      ++moved_count;
+  }
+  return moved_count / next.GetExpertCount();
+}
+
 class TreeRouter final : public Router {
  public:
   TreeRouter(const ClusterConfig& config, MachineId machine, const RoutingOptions& options)
@@ -57,7 +70,15 @@ class TreeRouter final : public Router {
   }
 
   void SetPlacement(std::shared_ptr<const Placement> placement) override {
-    context_.placement = std::move(placement);
+    const auto previous = std::exchange(context_.placement, std::move(placement));
+    for (int layer = 0; previous && layer < std::ssize(layers_); ++layer) {
+      const double moved_share = ComputeMovedShare(*previous, *context_.placement, layer);
+      LayerLevels& levels = layers_[layer].levels;
+      if (moved_share == 0 && levels.placement == previous) levels.placement = context_.placement;
+      if (moved_share <= kMaxMovedShare) continue;
+      layers_[layer] = {};
+      for (auto& [id, step] : steps_) step.has_old_placement |= step.request.layer == layer;
+    }
   }
 
   void HandleMessage(Port port, ByteView content, Time now) override {
@@ -140,6 +161,7 @@ class TreeRouter final : public Router {
     }
     const double peak_bytes = demand.GetPeakBytes(is_two_call);
     const Duration expected_duration = ConvertToDuration(context_.ConvertToLinkSeconds(peak_bytes));
+    batch->SetBusiestLinkTime(expected_duration);
     const bool is_optional = expected_duration < kMinGuidedDuration;
     const double control_bytes = kControlShare * peak_bytes;
     // Whatever this source concludes, it takes part in the waves for which another one asks.
@@ -181,10 +203,19 @@ class TreeRouter final : public Router {
 
   void SortBackupHolders(int layer, std::span<MachineId> candidates) override {
     if (!IsAdaptive()) return;  // Static weights are tuned for the default holders.
-    if (const std::shared_ptr<const Bytes>& surcharges = layers_[layer].surcharges) {
-      SortHolders(CostCache().GetCosts(context_, surcharges), kMaxPricedHolderRatio, candidates);
+    const std::shared_ptr<const Bytes>& surcharges = layers_[layer].surcharges;
+    HolderOrder& order = layers_[layer].holder_order;
+    if (order.graph != context_.graph || order.surcharges != surcharges ||
+        !std::ranges::equal(order.candidates, candidates)) {
+      order = {context_.graph, surcharges, {candidates.begin(), candidates.end()}};
+      order.sorted = order.candidates;
+      if (surcharges)
+        SortHolders(CostCache().GetCosts(context_, surcharges), kMaxPricedHolderRatio,
+                    order.sorted);
+      SortHolders(unpriced_costs_.GetCosts(context_, nullptr), kMaxUnpricedHolderRatio,
+                  order.sorted);
     }
-    SortHolders(unpriced_costs_.GetCosts(context_, nullptr), kMaxUnpricedHolderRatio, candidates);
+    std::ranges::copy(order.sorted, candidates.begin());
   }
 
   [[nodiscard]] std::vector<float> GetLinkWeights() const override {
@@ -200,7 +231,15 @@ class TreeRouter final : public Router {
   }
 
  private:
+  // The latest result of SortBackupHolders, after its inputs.
+  struct HolderOrder {
+    std::shared_ptr<const LinkGraph> graph;
+    std::shared_ptr<const Bytes> surcharges;
+    std::vector<MachineId> candidates;
+    std::vector<MachineId> sorted;
+  };
   struct Layer {
+    HolderOrder holder_order;
     std::shared_ptr<const Bytes> surcharges;  // Of its latest last wave.
     LayerLevels levels;                       // At the root.
   };
@@ -211,6 +250,7 @@ class TreeRouter final : public Router {
     std::size_t sample_quota = 0;
     Time expiry_time{};
     bool needs_request = false;
+    bool has_old_placement = false;  // Its prices do not suit the layer's later steps.
     Time wave_time{};
     std::unique_ptr<StepController> controller;  // At the root.
   };
@@ -295,13 +335,16 @@ class TreeRouter final : public Router {
     Step& step = GetStep(wave.step);
     Layer& layer = layers_[wave.layer];
     step.request.step = wave.step;
+    step.request.layer = wave.layer;
     step.wave_time = now;
     step.relay->HandleWave(wave);
     for (const Port port : position_.child_ports) SendMessage(step, port, MessageType::kWave, wave);
     if (step.batch != nullptr && !step.request.is_optional && wave.schedule) {
       step.batch->SetSchedule(now, *wave.schedule);
     }
-    if (!wave.layer_surcharges.empty()) {
+    if (step.has_old_placement) {
+      if (wave.is_last) layer.levels = {};
+    } else if (!wave.layer_surcharges.empty()) {
       layer.surcharges = std::make_shared<const Bytes>(wave.layer_surcharges);
       latest_layer_ = wave.layer;
     }

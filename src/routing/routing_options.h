@@ -13,8 +13,9 @@ struct RoutingOptions {
   float turn_cost = 0.05F;
   // Credit for a hop that approaches the token's other experts, so that paths pass their hosts.
   float lookahead_weight = 0.5F;
-  // Trees that are built for a token; the cheapest is sent. More exceed the CPU budget.
-  float candidate_count = 4;
+  // Trees that are built for a token; the cheapest is sent. A fourth costs more CPU time than the
+  // links that it saves.
+  float candidate_count = 3;
 
   // Root mean square of the surcharges for the busier phase: the weight of the load ratio against
   // tree size.

@@ -52,20 +52,21 @@ template <int kGroupCount>
 void TreeBuilder::SelectTree(const TableToken& token, std::span<const Cost> link_costs,
                              float depth_weight) {
   const Cost* const distances = token.table.GetDistances(token.source) + token.first_column;
-  int best_cost = GrowTree<kGroupCount>(token, link_costs, depth_weight, -1);
-  tree_.swap(best_tree_);
+  int best_cost = INT_MAX;
   SlotMask untried_slots = token.slots;
   const int candidate_count =
       depth_weight > 0
           ? 1
           : std::min(static_cast<int>(options_.candidate_count), std::popcount(token.slots));
-  for (int candidate = 1; candidate < candidate_count; ++candidate) {
+  for (int candidate = 0; candidate < candidate_count; ++candidate) {
     int key = 0;
     for (SlotMask slots = untried_slots; slots != 0; slots &= slots - 1) {
       key = std::max(key, distances[std::countr_zero(slots)] * kMaxTopK + std::countr_zero(slots));
     }
-    untried_slots &= ~(SlotMask{1} << (key % kMaxTopK));
-    const int cost = GrowTree<kGroupCount>(token, link_costs, depth_weight, key % kMaxTopK);
+    const bool is_nearest = candidate == 0;
+    if (!is_nearest) untried_slots &= ~(SlotMask{1} << (key % kMaxTopK));
+    const int cost =
+        GrowTree<kGroupCount>(token, link_costs, depth_weight, is_nearest ? -1 : key % kMaxTopK);
     if (cost >= best_cost) continue;
     best_cost = cost;
     tree_.swap(best_tree_);
@@ -93,43 +94,102 @@ int TreeBuilder::GrowTree(const TableToken& token, std::span<const Cost> link_co
     }
     open_slots &= ~(SlotMask{1} << slot);
     for (int group = 0; group < kGroupCount; ++group) gaps[group] &= ExpandSlots(open_slots, group);
-    std::int16_t index = attachments[slot / kLaneCount][slot % kLaneCount];
-    MachineId machine = tree_[index].machine;
-    while (token.table.GetDistances(machine)[token.first_column + slot] > 0) {
-      const LinkId link = SelectNextLink<kGroupCount>(token, machine, slot, gaps);
-      machine = token.graph.GetReceiver(link);
-      const std::int16_t parent = std::exchange(index, node_indexes_[machine]);
-      if (index >= 0) continue;
-      index = node_indexes_[machine] = static_cast<std::int16_t>(tree_.size());
-      const int depth_cost =
-          depth_quarters == 0 ? 0
-                              : std::min(kMaxDepthCost, tree_[parent].depth_cost +
-                                                            link_costs[link] * depth_quarters / 4);
-      Node& node = tree_.emplace_back();
-      node.machine = machine;
-      node.parent = parent;
-      node.inbound_link = link;
-      node.depth_cost = static_cast<std::int16_t>(depth_cost);
-      const Lanes attachment_cost = Broadcast(depth_cost);
-      const SlotLanes<kGroupCount> distances = LoadDistances<kGroupCount>(token, machine);
-      for (int group = 0; group < kGroupCount; ++group) {
-        const Lanes costs = distances[group] + attachment_cost;
-        attachments[group] = costs < gaps[group] ? Broadcast(index) : attachments[group];
-        gaps[group] = Min(costs, gaps[group]);
-      }
-    }
-    tree_[index].slots |= SlotMask{1} << slot;
+    ConnectSlot<kGroupCount>(token, link_costs, depth_quarters, slot, gaps, attachments);
   }
+  int cost = PruneTree(link_costs);
+  for (int count = std::popcount(token.slots);
+       count > 0 && depth_quarters == 0 && MoveBranch<kGroupCount>(token, link_costs); --count) {
+    cost = PruneTree(link_costs);
+  }
+  for (const Node& node : tree_) node_indexes_[node.machine] = -1;
+  return cost;
+}
 
+template <int kGroupCount>
+inline void TreeBuilder::ConnectSlot(const TableToken& token, std::span<const Cost> link_costs,
+                                     int depth_quarters, int slot, SlotLanes<kGroupCount>& gaps,
+                                     SlotLanes<kGroupCount>& attachments) {
+  std::int16_t index = attachments[slot / kLaneCount][slot % kLaneCount];
+  MachineId machine = tree_[index].machine;
+  while (token.table.GetDistances(machine)[token.first_column + slot] > 0) {
+    const LinkId link = SelectNextLink<kGroupCount>(token, machine, slot, gaps);
+    machine = token.graph.GetReceiver(link);
+    const std::int16_t parent = std::exchange(index, node_indexes_[machine]);
+    if (index >= 0) continue;
+    index = node_indexes_[machine] = static_cast<std::int16_t>(tree_.size());
+    const int depth_cost = depth_quarters == 0
+                               ? 0
+                               : std::min(kMaxDepthCost, tree_[parent].depth_cost +
+                                                             link_costs[link] * depth_quarters / 4);
+    Node& node = tree_.emplace_back();
+    node.machine = machine;
+    node.parent = parent;
+    node.inbound_link = link;
+    node.depth_cost = static_cast<std::int16_t>(depth_cost);
+    const Lanes attachment_cost = Broadcast(depth_cost);
+    const SlotLanes<kGroupCount> distances = LoadDistances<kGroupCount>(token, machine);
+    for (int group = 0; group < kGroupCount; ++group) {
+      const Lanes costs = distances[group] + attachment_cost;
+      attachments[group] = costs < gaps[group] ? Broadcast(index) : attachments[group];
+      gaps[group] = Min(costs, gaps[group]);
+    }
+  }
+  tree_[index].slots |= SlotMask{1} << slot;
+}
+
+int TreeBuilder::PruneTree(std::span<const Cost> link_costs) {
+  for (Node& node : tree_) node.subtree_slots = node.slots;
   int cost = 0;
-  for (Node& node : tree_) node_indexes_[node.machine] = -1;
   for (std::size_t index = tree_.size() - 1; index > 0; --index) {
     const Node& node = tree_[index];
-    if ((node.slots | node.child_ports) == 0) continue;
-    tree_[node.parent].child_ports |= 1U << GetPort(node.inbound_link);
-    cost += link_costs[node.inbound_link];
+    tree_[node.parent].subtree_slots |= node.subtree_slots;
+    cost += node.subtree_slots != 0 ? link_costs[node.inbound_link] : 0;
   }
   return cost;
+}
+
+// A branch that was the cheapest when it was added may no longer be, since later ones pass nearer
+// to its expert's hosts.
+template <int kGroupCount>
+bool TreeBuilder::MoveBranch(const TableToken& token, std::span<const Cost> link_costs) {
+  // Per slot: the cost of the links that serve it alone, and of connecting it without them.
+  SlotLanes<kGroupCount> branch_costs{};
+  SlotLanes<kGroupCount> gaps = LoadDistances<kGroupCount>(token, token.source);
+  SlotLanes<kGroupCount> attachments{};
+  for (std::size_t index = 1; index < tree_.size(); ++index) {
+    const Node& node = tree_[index];
+    if (node.subtree_slots == 0) continue;
+    const SlotMask only_slot =
+        (node.subtree_slots & (node.subtree_slots - 1)) == 0 ? node.subtree_slots : 0;
+    const SlotLanes<kGroupCount> distances = LoadDistances<kGroupCount>(token, node.machine);
+    for (int group = 0; group < kGroupCount; ++group) {
+      const Lanes is_branch = ExpandSlots(only_slot, group);
+      branch_costs[group] =
+          Min(branch_costs[group] + (is_branch & Broadcast(token.table_costs[node.inbound_link])),
+              Broadcast(kUnreachedCost));
+      const Lanes is_nearer = ~is_branch & (distances[group] < gaps[group]);
+      attachments[group] = is_nearer ? Broadcast(static_cast<int>(index)) : attachments[group];
+      gaps[group] = is_nearer ? distances[group] : gaps[group];
+    }
+  }
+  int key = 0;
+  for (int slot = 0; slot < kGroupCount * kLaneCount; ++slot) {
+    const int saving =
+        (branch_costs[slot / kLaneCount] - gaps[slot / kLaneCount])[slot % kLaneCount];
+    key = std::max(key, saving * kMaxTopK + slot);
+  }
+  if (key / kMaxTopK < kHopCost / 2) return false;
+  const int slot = key % kMaxTopK;
+  for (std::size_t index = 1; index < tree_.size(); ++index) {
+    Node& node = tree_[index];
+    node.slots &= ~(SlotMask{1} << slot);
+    if ((node.subtree_slots & ~(SlotMask{1} << slot)) == 0 &&
+        node_indexes_[node.machine] == static_cast<int>(index))
+      node_indexes_[node.machine] = -1;
+  }
+  gaps = {};
+  ConnectSlot<kGroupCount>(token, link_costs, 0, slot, gaps, attachments);
+  return true;
 }
 
 // Scores each link that approaches `slot` by its path's cost, less a credit for approaching the
@@ -165,8 +225,12 @@ inline LinkId TreeBuilder::SelectNextLink(const TableToken& token, MachineId mac
 }
 
 void TreeBuilder::AppendNodes(const LinkGraph& graph, std::vector<RouteNode>& nodes) {
-  for (std::size_t index = 0; index < best_tree_.size(); ++index) {
-    node_indexes_[best_tree_[index].machine] = static_cast<std::int16_t>(index);
+  node_indexes_[best_tree_.front().machine] = 0;
+  for (std::size_t index = 1; index < best_tree_.size(); ++index) {
+    const Node& node = best_tree_[index];
+    if (node.subtree_slots == 0) continue;
+    node_indexes_[node.machine] = static_cast<std::int16_t>(index);
+    best_tree_[node.parent].child_ports |= 1U << GetPort(node.inbound_link);
   }
   for (stack_.push_back(0); !stack_.empty();) {
     const Node& node = best_tree_[stack_.back()];

@@ -37,6 +37,7 @@ class TreeBuilder {
     std::uint16_t inbound_link = 0;
     std::int16_t depth_cost = 0;  // What an attachment here pays for the path from the source.
     SlotMask slots = 0;
+    SlotMask subtree_slots = 0;  // 0 if the tree does not need the node.
     std::uint8_t child_ports = 0;
   };
   // One value per slot.
@@ -49,6 +50,16 @@ class TreeBuilder {
   template <int kGroupCount>
   int GrowTree(const TableToken& token, std::span<const Cost> link_costs, float depth_weight,
                int first_slot);
+  // Extends `tree_` from the attachment point of `slot` to one of its hosts, and lowers the `gaps`
+  // of the open slots.
+  template <int kGroupCount>
+  void ConnectSlot(const TableToken& token, std::span<const Cost> link_costs, int depth_quarters,
+                   int slot, SlotLanes<kGroupCount>& gaps, SlotLanes<kGroupCount>& attachments);
+  // Sets Node::subtree_slots, and returns the cost of the links that the tree needs.
+  int PruneTree(std::span<const Cost> link_costs);
+  // Connects the slot anew whose branch gains most by it. Returns false if none gains.
+  template <int kGroupCount>
+  bool MoveBranch(const TableToken& token, std::span<const Cost> link_costs);
   template <int kGroupCount>
   [[nodiscard]] LinkId SelectNextLink(const TableToken& token, MachineId machine, int slot,
                                       const SlotLanes<kGroupCount>& gaps) const;
