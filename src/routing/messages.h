@@ -5,8 +5,8 @@
 #include "routing/router.h"
 
 // The messages between routers, on the edges of the spanning tree. A source with a long step sends
-// a Request up. The root then sends Waves down, and each machine answers each with one Report, when
-// it has those of its children.
+// a Request up, with a sample of its tokens. The root sends Waves down, and each machine answers
+// each with one Report, when it has those of its children.
 namespace hulmesh {
 
 inline constexpr std::uint32_t kMaxWavesInFlight = 4;
@@ -16,6 +16,16 @@ static_assert(kCountedWaveCount >= kMaxWavesInFlight + 2);
 
 enum class MessageType : std::uint8_t { kRequest, kWave, kReport };
 
+// Some random tokens of one source's batch.
+struct SourceSample {
+  MachineId source = 0;
+  std::uint32_t batch_token_count = 0;
+  std::vector<MachineId> backup_holders;
+  std::uint16_t token_count = 0;
+  Bytes expert_ids;  // A result of PackIntegers for [token_count, top_k].
+  HULMESH_FIELDS(source, batch_token_count, backup_holders, token_count, expert_ids)
+};
+
 struct Request {
   RoutingStepId step;
   std::uint16_t layer = 0;
@@ -24,7 +34,9 @@ struct Request {
   // machine may drop such a request.
   bool is_optional = false;
   std::uint16_t source_count = 0;  // The ranks of the step.
-  HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count)
+  std::vector<SourceSample>
+      samples;  // Of the subtree's batches that have begun since the last one.
+  HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count, samples)
 };
 
 // When a source sends the tokens that are not due yet.
@@ -50,23 +62,12 @@ struct Wave {
   HULMESH_FIELDS(step, layer, number, is_last, schedule, surcharges, layer_surcharges)
 };
 
-// Some random tokens of one source's batch.
-struct SourceSample {
-  MachineId source = 0;
-  std::uint32_t batch_token_count = 0;
-  std::vector<MachineId> backup_holders;
-  std::uint16_t token_count = 0;
-  Bytes expert_ids;  // A result of PackIntegers for [token_count, top_k].
-  HULMESH_FIELDS(source, batch_token_count, backup_holders, token_count, expert_ids)
-};
-
 // What has happened in a subtree since its last report.
 struct Report {
   RoutingStepId step;
   std::uint32_t wave = 0;
-  Bytes counters;                     // A result of PackIntegers for the values of CounterLayout.
-  std::vector<SourceSample> samples;  // Of the batches that have begun.
-  HULMESH_FIELDS(step, wave, counters, samples)
+  Bytes counters;  // A result of PackIntegers for the values of CounterLayout.
+  HULMESH_FIELDS(step, wave, counters)
 };
 
 // The indexes of the counters of a Report.
@@ -83,10 +84,10 @@ class CounterLayout {
   static constexpr int kUnitsPerTerm = 4;
   static constexpr int kTermsPerOfferedUnit = 4;
 
-  // The index of the change in the step's number of tokens.
-  static constexpr std::uint32_t kTokenCountIndex = kCountedWaveCount;
+  // The index of the number of announced tokens that will not be sent.
+  static constexpr std::uint32_t kWithdrawnCountIndex = kCountedWaveCount;
   // The index of the number of sources that have begun the step so far.
-  static constexpr std::uint32_t kSourceCountIndex = kTokenCountIndex + 1;
+  static constexpr std::uint32_t kSourceCountIndex = kWithdrawnCountIndex + 1;
   // Returns the index of the count of tokens that were routed on the prices of `wave`.
   static constexpr std::uint32_t GetRoutedIndex(std::uint32_t wave) {
     return wave % kCountedWaveCount;

@@ -59,9 +59,9 @@ class TreeRouter final : public Router {
     for (auto& [id, step] : steps_) {
       step.controller.reset();
       step.relay->Reset();
+      step.samples.clear();
       if (step.batch == nullptr || step.batch->GetUnsentCount() == 0) continue;
       AnnounceBatch(step);
-      step.needs_request = !step.request.is_optional;
     }
   }
 
@@ -89,9 +89,9 @@ class TreeRouter final : public Router {
         "unexpected routing message of type={} on port={}", static_cast<int>(type), port);
     content = content.subspan(sizeof(type));
     if (type == MessageType::kRequest) {
-      const auto request = Decode<Request>(content);
+      auto request = Decode<Request>(content);
       RequireLayer(request.layer);
-      HandleRequest(request, now);
+      HandleRequest(std::move(request), now);
     } else if (type == MessageType::kWave) {
       const auto wave = Decode<Wave>(content);
       RequireLayer(wave.layer);
@@ -102,9 +102,6 @@ class TreeRouter final : public Router {
       auto report = Decode<Report>(content);
       const auto step = steps_.find(report.step);
       if (step == steps_.end()) return;
-      for (const SourceSample& sample : report.samples) {
-        if (!position_.parent_port) std::ignore = DecodeSample(context_, sample);
-      }
       step->second.relay->HandleReport(port, std::move(report));
     }
   }
@@ -113,7 +110,7 @@ class TreeRouter final : public Router {
     Time deadline = kNever;
     for (auto entry = steps_.begin(); entry != steps_.end();) {
       Step& step = entry->second;
-      if (std::exchange(step.needs_request, false)) HandleRequest(step.request, now);
+      if (step.is_urgent) SendSamples(step, now);
       if (step.batch != nullptr && step.batch->GetNextSendTime() <= now &&
           now < step.wave_time + kMaxReportDelay) {
         deadline = std::min(deadline, step.wave_time + kMaxReportDelay);
@@ -128,8 +125,8 @@ class TreeRouter final : public Router {
         }
       }
       if (step.controller) deadline = std::min(deadline, step.controller->GetNextDeadline());
-      const bool is_needed = step.batch != nullptr || step.relay->IsActive() ||
-                             step.relay->HasRequested() || now < step.expiry_time;
+      const bool is_needed =
+          step.batch != nullptr || step.relay->IsActive() || now < step.expiry_time;
       entry = is_needed ? std::next(entry) : steps_.erase(entry);
     }
     return deadline;
@@ -192,7 +189,7 @@ class TreeRouter final : public Router {
           now, {.remaining_seconds = static_cast<float>(context_.ConvertToLinkSeconds(bytes)),
                 .expected_seconds = static_cast<float>(ConvertToSeconds(expected_duration))});
     }
-    if (needs_waves) HandleRequest(step.request, now);
+    if (needs_waves && is_optional) HandleRequest(step.request, now);
     return batch;
   }
 
@@ -249,8 +246,9 @@ class TreeRouter final : public Router {
     PacedBatch* batch = nullptr;
     std::size_t sample_quota = 0;
     Time expiry_time{};
-    bool needs_request = false;
-    bool has_old_placement = false;  // Its prices do not suit the layer's later steps.
+    std::vector<SourceSample> samples;  // Of the subtree, and not yet passed on.
+    bool is_urgent = false;             // A source waits for the root to get them.
+    bool has_old_placement = false;     // Its prices do not suit the layer's later steps.
     Time wave_time{};
     std::unique_ptr<StepController> controller;  // At the root.
   };
@@ -297,12 +295,17 @@ class TreeRouter final : public Router {
   }
 
   static void AnnounceBatch(Step& step) {
-    step.relay->AddTokenCount(static_cast<std::int32_t>(step.batch->GetUnsentCount()));
-    step.relay->AddSample(step.batch->MakeSample(step.sample_quota));
+    step.samples.push_back(step.batch->MakeSample(step.sample_quota));
+    step.is_urgent |= !step.request.is_optional;
   }
 
-  static void WithdrawBatch(Step& step) {
-    step.relay->AddTokenCount(-static_cast<std::int32_t>(step.batch->GetUnsentCount()));
+  void WithdrawBatch(Step& step) const {
+    const std::size_t count = step.batch->GetUnsentCount();
+    const bool is_unannounced =
+        std::erase_if(step.samples, [&](const SourceSample& sample) {
+          return sample.source == context_.machine && sample.batch_token_count == count;
+        }) > 0;
+    if (!is_unannounced) step.relay->WithdrawTokens(static_cast<std::int32_t>(count));
     step.batch = nullptr;
   }
 
@@ -312,21 +315,45 @@ class TreeRouter final : public Router {
     step.relay->AddControlBytes(port, messages_.back().content.size());
   }
 
-  void HandleRequest(const Request& request, Time now) {
-    if (request.is_optional) {
-      const bool is_busy = std::ranges::any_of(
-          steps_, [](const auto& entry) { return entry.second.relay->IsActive(); });
-      if (is_busy || now - message_time_ < kRefreshInterval) return;
+  void HandleRequest(Request request, Time now) {
+    if (!request.samples.empty()) {
+      Step& step = GetStep(request.step);
+      std::ranges::move(std::exchange(request.samples, {}), std::back_inserter(step.samples));
+      step.is_urgent |= !request.is_optional;
+      if (step.batch == nullptr && step.is_urgent) step.request = request;
+      if (position_.parent_port) return;
+      // The root decodes them here, where the caller expects CorruptData.
+      if (step.is_urgent || step.controller) SendSamples(step, now);
+      step.samples.clear();
+      return;
     }
+    const bool is_busy = std::ranges::any_of(steps_, [](const auto& entry) {
+      return entry.second.relay->IsActive() || entry.second.controller;
+    });
+    if (is_busy || now - message_time_ < kRefreshInterval) return;
+    PassRequest(GetStep(request.step), request, now);
+  }
+
+  void SendSamples(Step& step, Time now) {
+    if (step.samples.empty()) return;
+    Request request = step.request;
+    request.is_optional = !std::exchange(step.is_urgent, false);
+    request.samples = std::exchange(step.samples, {});
+    PassRequest(step, std::move(request), now);
+  }
+
+  // Sends `request` to the parent, or at the root gives it to the step's controller.
+  void PassRequest(Step& step, Request request, Time now) {
     message_time_ = now;
-    Step& step = GetStep(request.step);
-    // No machine waits for the waves of an optional request.
-    if (!(request.is_optional && position_.parent_port) && !step.relay->TakeRequest()) return;
     if (position_.parent_port)
       return SendMessage(step, *position_.parent_port, MessageType::kRequest, request);
-    next_first_wave_ += kWaveNumbersPerStep;
-    step.controller = std::make_unique<StepController>(
-        context_, request, layers_[request.layer].levels, next_first_wave_, now);
+    const std::vector<SourceSample> samples = std::exchange(request.samples, {});
+    if (!step.controller) {
+      next_first_wave_ += kWaveNumbersPerStep;
+      step.controller = std::make_unique<StepController>(
+          context_, request, layers_[request.layer].levels, next_first_wave_, now);
+    }
+    step.controller->AddSamples(samples, now);
   }
 
   void HandleWave(const Wave& wave, Time now) {
@@ -354,16 +381,16 @@ class TreeRouter final : public Router {
     StepRelay& relay = *step.relay;
     while (relay.IsReportComplete(position_.child_ports)) {
       thread_local std::vector<std::int32_t> counters;
-      Report report = relay.TakeReport(now, links, counters);
+      SendSamples(step, now);
+      const std::uint32_t wave = relay.TakeReport(now, links, counters);
       const RoutingStepId& id = step.request.step;
       if (step.batch != nullptr || (begun_step_.job == id.job && begun_step_.index >= id.index))
         ++counters[CounterLayout::kSourceCountIndex];
       if (position_.parent_port) {
-        report.step = id;
-        report.counters = PackIntegers(counters);
-        SendMessage(step, *position_.parent_port, MessageType::kReport, report);
+        SendMessage(step, *position_.parent_port, MessageType::kReport,
+                    Report{id, wave, PackIntegers(counters)});
       } else if (step.controller) {
-        step.controller->HandleReport(counters, report.samples, now);
+        step.controller->HandleReport(counters, now);
       }
     }
   }

@@ -33,8 +33,6 @@ constexpr float kMinStartedShare = 0.9F;
 // A step whose sources send nothing during this many waves is left alone.
 constexpr int kMaxIdleReportCount = 16;
 
-}  // namespace
-
 std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSample& sample) {
   const ClusterConfig& config = context.config;
   std::vector<std::int32_t> values(std::size_t{sample.token_count} * config.top_k);
@@ -50,6 +48,8 @@ std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSa
       "the routing sample of source={} is invalid", sample.source);
   return {values.begin(), values.end()};
 }
+
+}  // namespace
 
 StepController::StepController(RoutingContext& context, const Request& request, LayerLevels& levels,
                                std::uint32_t first_wave, Time now)
@@ -70,16 +70,33 @@ StepController::StepController(RoutingContext& context, const Request& request, 
       offered_terms_(context.GetLinkIdCount()),
       stalled_terms_(context.GetLinkIdCount()) {}
 
-void StepController::HandleReport(std::span<const std::int32_t> counters,
-                                  std::span<const SourceSample> samples, Time now) {
-  const std::uint32_t wave = next_report_++;
-  round_trip_time_ = now - waves_[wave].time;
-  for (const SourceSample& sample : samples) AddSample(sample);
-  has_new_sources_ = !samples.empty();
-  source_count_ = counters[CounterLayout::kSourceCountIndex];
-  if (is_priced_ && sampled_batch_token_count_ > solved_batch_token_count_) ScheduleSolver(now);
+void StepController::AddSamples(std::span<const SourceSample> samples, Time now) {
+  for (const SourceSample& sample : samples) {
+    const BatchRequest& request =
+        solver_.AddSource(sample.source, request_.layer, DecodeSample(context_, sample),
+                          sample.backup_holders, sample.batch_token_count);
+    const auto token_count = static_cast<float>(sample.batch_token_count);
+    const float weight = token_count / static_cast<float>(sample.token_count);
+    demand_.AddTokens(request, sample.source, sample.token_count, weight, weight);
+    sampled_batch_token_count_ += token_count;
+    token_count_ += token_count;
+    source_count_ = std::max(source_count_, ++sample_count_);
+    has_new_sources_ = true;
+    sample_time_ = now;
+  }
+  if (!has_report_) round_trip_time_ = 2 * (now - start_time_);
+  ScheduleSolver(now);
+}
 
-  token_count_ += static_cast<float>(counters[CounterLayout::kTokenCountIndex]);
+void StepController::HandleReport(std::span<const std::int32_t> counters, Time now) {
+  const std::uint32_t wave = next_report_++;
+  has_report_ = true;
+  round_trip_time_ = now - waves_[wave].time;
+  has_new_sources_ = sample_time_ > waves_[wave].time;
+  source_count_ = std::max(source_count_, counters[CounterLayout::kSourceCountIndex]);
+  token_count_ -= static_cast<float>(counters[CounterLayout::kWithdrawnCountIndex]);
+  ScheduleSolver(now);
+
   LinkObjective::Progress progress;
   float report_token_count = 0;
   // Since its last report a machine has followed the wave before `wave`, and later ones.
@@ -104,29 +121,22 @@ void StepController::HandleReport(std::span<const std::int32_t> counters,
     const bool outweighs_solver = report_token_count > context_.options.sample_size;
     if (outweighs_solver)
       earlier_batch_count_ += static_cast<int>(context_.options.known_batch_count);
-    if (IsAwaitingSources() || (IsSolving() && !outweighs_solver)) weight = 0;
+    if (IsSolving() && !outweighs_solver) weight = 0;
     auto [phase_loads, overlapped_loads] = objectives_->ScaleLoads(loads_);
     AddUnplannedLoads(phase_loads, overlapped_loads);
     objectives_->phase.ApplyReportedLoads(std::move(phase_loads), progress, weight);
     objectives_->overlap.ApplyReportedLoads(std::move(overlapped_loads), progress, weight);
   }
-  if (!objectives_ || token_count_ <= 0 || idle_report_count_ >= kMaxIdleReportCount) {
+  if ((!objectives_ && !(is_priced_ && IsAwaitingSources())) || token_count_ <= 0 ||
+      idle_report_count_ >= kMaxIdleReportCount) {
     is_sending_finished_ = true;
   }
 }
 
-void StepController::AddSample(const SourceSample& sample) {
-  const BatchRequest& request =
-      solver_.AddSource(sample.source, request_.layer, DecodeSample(context_, sample),
-                        sample.backup_holders, sample.batch_token_count);
-  const float weight =
-      static_cast<float>(sample.batch_token_count) / static_cast<float>(sample.token_count);
-  demand_.AddTokens(request, sample.source, sample.token_count, weight, weight);
-  sampled_batch_token_count_ += sample.batch_token_count;
-}
-
 // Late sources give the solver more work, in proportion to their share of the step.
 void StepController::ScheduleSolver(Time now) {
+  if (!is_priced_ || IsAwaitingSources() || sampled_batch_token_count_ <= solved_batch_token_count_)
+    return;
   if (!objectives_) {
     LayerLevels prior;
     if (levels_.phase.empty()) {
@@ -136,7 +146,6 @@ void StepController::ScheduleSolver(Time now) {
     }
     objectives_.emplace(context_, levels_.phase.empty() ? prior : levels_);
   }
-  if (IsAwaitingSources()) return;
   const bool is_short = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) <=
                         kMinCorrectedRoundTripCount * ConvertToSeconds(round_trip_time_);
   if ((is_short || request_.is_optional) && solver_token_limit_ == 0 &&
@@ -182,8 +191,9 @@ Time StepController::GetNextDeadline() const {
 // The first sources to start are often neighbors. Prices and a pace for them alone would be worse
 // than those that they have.
 bool StepController::IsAwaitingSources() const {
-  return has_new_sources_ && static_cast<float>(source_count_) <
-                                 kMinStartedShare * static_cast<float>(request_.source_count);
+  return !objectives_ && has_new_sources_ &&
+         static_cast<float>(source_count_) <
+             kMinStartedShare * static_cast<float>(request_.source_count);
 }
 
 double StepController::GetMinWaveSeconds() const {
@@ -203,7 +213,7 @@ Time StepController::GetNextWaveTime() const {
   if (waves_.empty()) return start_time_;
   if (is_sending_finished_) return IsSolving() ? kNever : start_time_;
   // Until there are prices, a wave only asks for a report.
-  const bool has_prices = waves_.rbegin()->second.released_count > 0;
+  const bool has_prices = objectives_.has_value();
   if (next_wave_ - next_report_ >= (has_prices ? kMaxWavesInFlight : 1)) return kNever;
   // Only the reports tell whether the sources have kept up with the last release.
   if (has_prices && next_wave_ != next_report_ &&
@@ -295,7 +305,7 @@ float StepController::ReleaseTokens(Time now, Wave& wave) {
 Wave StepController::MakeWave(Time now) {
   Wave wave{.step = request_.step, .layer = request_.layer, .number = next_wave_};
   WaveRecord record{.time = now};
-  if (token_count_ > 0 && (is_sending_finished_ || !IsAwaitingSources())) {
+  if (token_count_ > 0 && (is_sending_finished_ || objectives_)) {
     record.released_count = ReleaseTokens(now, wave);
   }
   if (record.released_count == 0) next_wave_time_ = now + ConvertToDuration(GetMinWaveSeconds());

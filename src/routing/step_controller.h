@@ -9,9 +9,6 @@
 
 namespace hulmesh {
 
-// Returns the expert ids of `sample`. Throws CorruptData.
-std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSample& sample);
-
 // The root's part of one step: turns reports into waves.
 //
 // While the first tokens are sent, the prices come from the solver. After that they follow the
@@ -24,9 +21,10 @@ class StepController {
   StepController(RoutingContext& context, const Request& request, LayerLevels& levels,
                  std::uint32_t first_wave, Time now);
 
-  // Takes the sum of the reports for the oldest unanswered wave, with valid `samples`.
-  void HandleReport(std::span<const std::int32_t> counters, std::span<const SourceSample> samples,
-                    Time now);
+  // Throws CorruptData.
+  void AddSamples(std::span<const SourceSample> samples, Time now);
+  // Takes the sum of the reports for the oldest unanswered wave.
+  void HandleReport(std::span<const std::int32_t> counters, Time now);
   // Does a bounded amount of work, and returns the wave that is due, if any. The controller is done
   // after the last wave.
   [[nodiscard]] std::optional<Wave> Poll(Time now);
@@ -47,7 +45,6 @@ class StepController {
   [[nodiscard]] double GetMinWaveSeconds() const;
   // Returns kNever if the wave must wait for a report or for the solver.
   [[nodiscard]] Time GetNextWaveTime() const;
-  void AddSample(const SourceSample& sample);
   void ScheduleSolver(Time now);
   void AddLinkCounters(std::span<const std::int32_t> counters);
   void RunSolver(Time now);
@@ -61,7 +58,7 @@ class StepController {
                          std::vector<float>& overlapped_loads) const;
 
   RoutingContext& context_;
-  const Request request_;
+  const Request request_;  // Without samples.
   LayerLevels& levels_;
   // False also if the waves of a step start again for a few late sources, whose demand is not
   // typical.
@@ -74,8 +71,11 @@ class StepController {
   Duration round_trip_time_{};
   Time next_wave_time_{};
   bool is_sending_finished_ = false;
-  bool has_new_sources_ = false;  // In the last report, so more may be about to start.
-  int source_count_ = 0;
+  bool has_report_ = false;
+  Time sample_time_{};           // Of the latest sample.
+  bool has_new_sources_ = true;  // Since the last answered wave, so more may be about to start.
+  int sample_count_ = 0;
+  int source_count_ = 0;  // With those whose batches are too small for a sample.
   int idle_report_count_ = 0;
 
   DemandEstimate demand_;

@@ -21,11 +21,10 @@ StepRelay::StepRelay(const RoutingContext& context)
     : context_(context), layout_(context.GetLinkIdCount()) {}
 
 void StepRelay::Reset() {
-  is_active_ = has_requested_ = false;
+  is_active_ = false;
   packed_counters_.clear();
   additions_.clear();
   unguided_token_count_ = 0;
-  samples_.clear();
 }
 
 void StepRelay::HandleWave(const Wave& wave) {
@@ -46,7 +45,6 @@ void StepRelay::HandleReport(Port port, Report report) {
   ValidatePackedIntegers(report.counters, layout_.GetSize());
   ++next_child_reports_[port];
   packed_counters_.push_back(std::move(report.counters));
-  std::ranges::move(report.samples, std::back_inserter(samples_));
 }
 
 bool StepRelay::IsReportComplete(std::span<const Port> child_ports) const {
@@ -55,13 +53,13 @@ bool StepRelay::IsReportComplete(std::span<const Port> child_ports) const {
                               [&](Port port) { return next_child_reports_[port] == next_report_; });
 }
 
-Report StepRelay::TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links,
-                             std::vector<std::int32_t>& counters) {
+std::uint32_t StepRelay::TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links,
+                                    std::vector<std::int32_t>& counters) {
   if (measurement_time_) MeasureLinks(now, links);
   measurement_time_ = now;
   measured_links_ = links;
   TakeCounters(counters);
-  return {.wave = next_report_++, .samples = std::exchange(samples_, {})};
+  return next_report_++;
 }
 
 void StepRelay::TakeCounters(std::vector<std::int32_t>& counters) {

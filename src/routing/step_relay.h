@@ -17,9 +17,6 @@ class StepRelay {
 
   // True from a step's first wave to its last.
   [[nodiscard]] bool IsActive() const { return is_active_; }
-  [[nodiscard]] bool HasRequested() const { return has_requested_; }
-  // Returns true if the caller must pass a Request on, which is once until the waves end.
-  [[nodiscard]] bool TakeRequest() { return !is_active_ && !std::exchange(has_requested_, true); }
   // Forgets the waves and the subtree's unreported counts, for a new spanning tree.
   void Reset();
 
@@ -28,10 +25,9 @@ class StepRelay {
   void HandleReport(Port port, Report report);
   // Returns true if the oldest unanswered wave has the reports of all `child_ports`.
   [[nodiscard]] bool IsReportComplete(std::span<const Port> child_ports) const;
-  // Counts that wave as answered, and returns its report without the step and the counters.
-  // Overwrites `counters` with those.
-  [[nodiscard]] Report TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links,
-                                  std::vector<std::int32_t>& counters);
+  // Counts that wave as answered, and returns its number. Overwrites `counters` with its report.
+  [[nodiscard]] std::uint32_t TakeReport(Time now, const std::array<LinkUsage, kPortCount>& links,
+                                         std::vector<std::int32_t>& counters);
 
   // Returns the latest surcharges, which are empty if there are none. The pointer changes with
   // them.
@@ -41,10 +37,9 @@ class StepRelay {
   void AddEdge(LinkId edge, SlotMask slots);
   // Counts a message that this machine sends on `port`.
   void AddControlBytes(Port port, std::size_t byte_count);
-  void AddTokenCount(std::int32_t count) {
-    additions_.emplace_back(CounterLayout::kTokenCountIndex, count);
+  void WithdrawTokens(std::int32_t count) {
+    additions_.emplace_back(CounterLayout::kWithdrawnCountIndex, count);
   }
-  void AddSample(SourceSample sample) { samples_.push_back(std::move(sample)); }
 
  private:
   void AddToLink(CounterLayout::Array array, LinkId link, std::int32_t value) {
@@ -55,7 +50,6 @@ class StepRelay {
 
   const RoutingContext& context_;
   bool is_active_ = false;
-  bool has_requested_ = false;
   std::uint32_t latest_wave_ = 0;
   std::uint32_t next_report_ = 0;
   std::array<std::uint32_t, kPortCount> next_child_reports_{};
@@ -65,7 +59,6 @@ class StepRelay {
   std::vector<Bytes> packed_counters_;
   std::vector<std::pair<std::uint32_t, std::int32_t>> additions_;  // Counter indexes and values.
   std::int32_t unguided_token_count_ = 0;                          // Routed before the first wave.
-  std::vector<SourceSample> samples_;
 
   // What the integer counters could not take yet.
   float extra_combine_remainder_ = 0;
