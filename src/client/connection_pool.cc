@@ -148,7 +148,7 @@ ConnectionPool::PollingHint ConnectionPool::WaitForEvents(EventLoop& loop) {
     } else if (tag == &loop.timer) {
       std::uint64_t expiration_count = 0;
       std::ignore = read(loop.timer.Get(), &expiration_count, sizeof(expiration_count));
-      if (loop.is_calling_task) CheckConnections(loop, /*needs_wakeups=*/true);
+      if (loop.is_calling_task) RequestWakeups(loop);
     } else if (auto* const connection = static_cast<RankConnection*>(tag)) {
       const std::lock_guard lock(loop.mutex);
       hint = std::max(
@@ -159,14 +159,28 @@ ConnectionPool::PollingHint ConnectionPool::WaitForEvents(EventLoop& loop) {
   return hint;
 }
 
-ConnectionPool::PollingHint ConnectionPool::CheckConnections(EventLoop& loop, bool needs_wakeups) {
+void ConnectionPool::RequestWakeups(EventLoop& loop) {
   const std::lock_guard lock(loop.mutex);
-  if (loop.needs_wakeups != needs_wakeups) loop.needs_wakeups = needs_wakeups;
+  loop.needs_wakeups = true;
+  WriteOutput(loop);
+  for (RankConnection* connection : loop.connections) {
+    if (connection->CheckInput(/*needs_wakeups=*/true))
+      HandleEvents(*connection, ReadCause::kPolling);
+  }
+}
+
+// The task follows each connection, so that its work stays on this thread and never piles up.
+ConnectionPool::PollingHint ConnectionPool::ServeConnections(const std::stop_token& stop,
+                                                             EventLoop& loop) {
   WriteOutput(loop);
   PollingHint hint;
   for (RankConnection* connection : loop.connections) {
-    if (connection->CheckInput(needs_wakeups))
+    if (!connection->CheckInput(/*needs_wakeups=*/false)) continue;
+    {
+      const std::lock_guard lock(loop.mutex);
       hint = std::max(hint, HandleEvents(*connection, ReadCause::kPolling));
+    }
+    CallTask(stop, loop);
   }
   return hint;
 }
@@ -181,22 +195,23 @@ void ConnectionPool::CallTask(const std::stop_token& stop, EventLoop& loop) {
 void ConnectionPool::PollConnections(const std::stop_token& stop, EventLoop& loop,
                                      const PollingLayout& layout) {
   loop.poller.SetLayout(layout);
-  PollingHint hint;
-  const auto check_connections = [&](Time /*now*/) {
-    hint = CheckConnections(loop, /*needs_wakeups=*/false);
-    return hint || stop.stop_requested();
+  const auto has_work = [&](Time /*now*/) {
+    if (loop.needs_wakeups) loop.needs_wakeups = false;
+    return loop.has_output || stop.stop_requested() ||
+           std::ranges::any_of(loop.connections, [](RankConnection* connection) {
+             return connection->CheckInput(/*needs_wakeups=*/false);
+           });
   };
   loop.poller.FinishRound(0, /*expects_input=*/true, ReadClock());
   if (!loop.poller.IsPolling(ReadClock())) return;
   SetTimerInterval(loop.timer, kTakeoverInterval);
-  while (loop.poller.PollUntil(kNever, check_connections) && !stop.stop_requested()) {
-    CallTask(stop, loop);
-    if (is_computing_) break;
+  while (!is_computing_ && loop.poller.PollUntil(kNever, has_work) && !stop.stop_requested()) {
+    const PollingHint hint = ServeConnections(stop, loop);
     loop.poller.FinishRound(0, hint && hint->nodes_per_cpu > 0, ReadClock());
   }
   loop.poller.Stop();
   SetTimerInterval(loop.timer, {});
-  CheckConnections(loop, /*needs_wakeups=*/true);
+  RequestWakeups(loop);
 }
 
 void ConnectionPool::RunLoopThread(const std::stop_token& stop, EventLoop& loop) {

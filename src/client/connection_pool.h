@@ -74,8 +74,10 @@ class ConnectionPool {
   // These three return the highest polling hint of the connections that had input, if any had.
   using PollingHint = std::optional<PollingLayout>;
   PollingHint WaitForEvents(EventLoop& loop);
-  PollingHint CheckConnections(EventLoop& loop, bool needs_wakeups);
+  PollingHint ServeConnections(const std::stop_token& stop, EventLoop& loop);
   PollingHint HandleEvents(RankConnection& connection, ReadCause cause);
+  // Also handles the input that has arrived without a wake-up.
+  void RequestWakeups(EventLoop& loop);
   static void WriteOutput(EventLoop& loop);
   void CallTask(const std::stop_token& stop, EventLoop& loop);
   void PollConnections(const std::stop_token& stop, EventLoop& loop, const PollingLayout& layout);
