@@ -252,7 +252,9 @@ void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
                         !job.HasUnannouncedJoin();
   // The client has learned of the start from another node, and this one's log will follow.
   if (job_calls.skipped_call && job_calls.calls.contains(*job_calls.skipped_call)) return;
-  bool follows_open_dispatch = false;
+  // An earlier call that this rank has missed may be a dispatch.
+  bool follows_open_dispatch =
+      !job_calls.calls.empty() && job_calls.calls.begin()->first > job.next_index;
   bool follows_join = false;
   std::optional<CallIndex> unnoticed_index;
   for (auto& [index, call] : job_calls.calls) {
