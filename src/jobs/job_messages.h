@@ -46,7 +46,7 @@ struct CallReport {
 // The root delays such a call's commit by this much at most, so that later calls share it. Each
 // commit costs etcd, every disk and every node the same CPU time, however many calls it covers.
 // Measurements: journal/pipelined-layers.md.
-inline constexpr Duration kMaxCommitDelay = std::chrono::milliseconds(100);
+inline constexpr Duration kMaxCommitDelay = std::chrono::milliseconds(300);
 
 // To the root: a caller now waits for the outcomes of this call and all earlier ones.
 struct CommitRequest {
