@@ -1,0 +1,58 @@
+#include "jobs/call_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "exchange/test_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+class CallTrackerTest : public testing::Test, public ExchangeCluster, public ClientChannel {
+ protected:
+  void SendToClient(ConnectionId /*connection*/, ByteView /*messages*/) override {}
+  void CloseClient(ConnectionId /*connection*/) override {}
+
+  void SubmitCall(CallIndex index, bool allows_delay, const std::string& rejection = "") {
+    tracker_.HandleMessage(kFirstRank, Submit{.index = index,
+                                              .timeout_milliseconds = 60'000,
+                                              .rejection = rejection,
+                                              .allows_delay = allows_delay});
+    tracker_.Poll();
+    GetExchange(0).Poll(/*is_serving=*/true);
+    tracker_.Poll();
+  }
+
+  static constexpr CallTracker::Caller kFirstRank{kCaller, 1, kJob};
+  JobOutbox outbox_;
+  CallTracker tracker_{0, config, registry.jobs, GetExchange(0), *this, outbox_, now};
+};
+
+TEST_F(CallTrackerTest, RequestsACommitOnceWhenTheCallerWaitsForDelayedCalls) {
+  SubmitCall(0, /*allows_delay=*/false);
+  SubmitCall(1, /*allows_delay=*/true);
+  ASSERT_EQ(outbox_.own_reports.size(), 2);
+  EXPECT_FALSE(outbox_.own_reports[0].allows_delay);
+  EXPECT_TRUE(outbox_.own_reports[1].allows_delay);
+  EXPECT_TRUE(outbox_.to_root.empty());
+  tracker_.HandleMessage(kFirstRank, AwaitOutcomes{});
+  tracker_.HandleMessage(kFirstRank, AwaitOutcomes{});
+  ASSERT_EQ(outbox_.to_root.size(), 1);
+  EXPECT_EQ(std::get<CommitRequest>(outbox_.to_root[0]).call.index, 1);
+}
+
+TEST_F(CallTrackerTest, RequestsACommitForACallThatFollowsDelayedOnes) {
+  SubmitCall(0, /*allows_delay=*/false);
+  SubmitCall(1, /*allows_delay=*/true);
+  SubmitCall(2, /*allows_delay=*/false);
+  ASSERT_EQ(outbox_.to_root.size(), 1);
+  EXPECT_EQ(std::get<CommitRequest>(outbox_.to_root[0]).call.index, 2);
+}
+
+TEST_F(CallTrackerTest, HasAFailureAnnouncedAtOnceIfTheRankHasMissedAnEarlierCall) {
+  SubmitCall(1, /*allows_delay=*/false, "invalid");
+  ASSERT_EQ(outbox_.to_root.size(), 1);
+  EXPECT_TRUE(std::get<FailureRequest>(outbox_.to_root[0]).follows_open_dispatch);
+}
+
+}  // namespace
+}  // namespace hulmesh
