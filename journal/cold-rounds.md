@@ -53,6 +53,27 @@ Whole runs of `reference` on 512 processes with `--no-fsync`, one each, after th
 Longer rounds do save CPU time, but a token's round trip is about 25 rounds, so the step then waits for its last tokens. The delay pays only where
 the CPUs are short. It is now 0.65 ms for each node on a CPU, and a node with a CPU of its own hardly waits.
 
+## The schedule of a step
+
+The setting changed from step to step within one cluster of 512 processes, with syncs. Medians of three to five steps, in ms; equal settings differ by 20 ms.
+
+| Setting | `reference` | `balanced` | `two_replicas` |
+|---|---|---|---|
+| Unchanged; again | 910; 925 | 617; 688 | 749 |
+| All delays times 0.7 | 979 | 718 | |
+| All delays times 1.4, with the next row's limit | 1,018 | 623 | |
+| A delay is at most 1/25 of the step's remaining time, down to 2.5 ms | 891 | 649; 663 | 728 |
+| The same, down to 5 ms (4 ms was kept) | | 644 | 723 |
+| The same, and the last results leave deepest first | 868 | 665 | 724 |
+| The last results leave deepest first, alone | 905 | | |
+| A delay of at least 5 ms from the start | 932 | 638 | |
+| The full delay from 35% utilization, not 60% | 917 | 613 | |
+| No limit on the tokens in flight, and sending in 0.75 of the time | 894 | 632 | |
+| The same in 0.3 of the time | 908 | 670 | |
+
+The optimum is flat. In `reference`, the hottest machine's links reach their rate after 120 ms, since the CPUs first build trees, and finish after 770 ms;
+the last results need another 80 ms and the commit 20. The order by depth was meant to shorten that tail. Its gain was not resolved, and it costs a byte of each token's header.
+
 ## Links that are faster than the CPUs
 
 The delay followed the links' utilization, so unlimited links had none, and a step took 200 to 340 rounds. It now also follows the share of its CPU that a

@@ -27,6 +27,12 @@ class BatchingPolicy {
   static constexpr double kRemainingShare = 1.0 / 20;
   static constexpr double kDurationShare = 0.01;
 
+  // The last tokens need about 25 rounds, so busy links also shorten their delay toward the end of
+  // a step, down to a share of the full one. Other machines' tokens follow for at most kTailTime.
+  static constexpr double kTailRemainingShare = 1.0 / 25;
+  static constexpr double kMinTailShare = 0.4;
+  static constexpr Duration kTailTime = std::chrono::milliseconds(150);
+
   // A delay that collects more than this per link saves no further CPU time.
   static constexpr double kSufficientBatchBytes = 128 << 10;
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(20);
@@ -65,7 +71,10 @@ class BatchingPolicy {
     };
     update_rate(bytes_per_second_, kAveragingTime);
     update_rate(sustained_bytes_per_second_, kSustainedAveragingTime);
-    const Seconds delay = std::max(GetLinkDelay(progress), GetCpuDelay(link_bytes));
+    if (progress.remaining_time > Duration{})
+      step_end_time_ = round_start + progress.remaining_time;
+    const Seconds delay = std::min(std::max(GetLinkDelay(progress), GetCpuDelay(link_bytes)),
+                                   GetTailDelay(round_start));
     return round_start + std::chrono::duration_cast<Duration>(delay);
   }
 
@@ -90,6 +99,12 @@ class BatchingPolicy {
     return std::max(busy_delay, step_delay);
   }
 
+  [[nodiscard]] Seconds GetTailDelay(Time now) const {
+    if (now > step_end_time_ + kTailTime) return max_delay_;
+    return std::max<Seconds>(kMinTailShare * busy_delay_,
+                             (step_end_time_ - now) * kTailRemainingShare);
+  }
+
   [[nodiscard]] Seconds GetCpuDelay(std::size_t link_bytes) const {
     const double rate = std::min(bytes_per_second_, sustained_bytes_per_second_);
     const Seconds delay =
@@ -105,6 +120,7 @@ class BatchingPolicy {
   double bytes_per_second_ = 0;
   double sustained_bytes_per_second_ = 0;
   Time previous_round_start_{};
+  Time step_end_time_{};  // The latest estimate.
 };
 
 }  // namespace hulmesh

@@ -45,6 +45,16 @@ TEST(BatchingPolicyTest, DelaysLightTrafficOnlyInTheMiddleOfALongStep) {
   EXPECT_LE(get_delay(500s, 1000s), BatchingPolicy::kMaxDelay);
 }
 
+TEST(BatchingPolicyTest, ShortensDelayOfBusyLinksAroundTheEndOfAStep) {
+  BatchingPolicy policy(kRate, /*emulates_links=*/true, /*nodes_per_cpu=*/16);
+  Time now = 1s;
+  const Duration full_delay = RunRounds(policy, 0.9, now);
+  EXPECT_EQ(policy.FinishRound(0, now, {100ms, 500ms, 600ms}) - now, full_delay);
+  EXPECT_LT(policy.FinishRound(0, now, {590ms, 10ms, 600ms}) - now, full_delay / 2);
+  EXPECT_LT(policy.FinishRound(0, now, {}) - now, full_delay / 2);
+  EXPECT_EQ(RunRounds(policy, 0.9, now), full_delay);
+}
+
 TEST(BatchingPolicyTest, DelaysBrieflyIfNodeHasItsOwnCpu) {
   BatchingPolicy policy(kRate, /*emulates_links=*/true, /*nodes_per_cpu=*/1);
   Time now = 1s;
