@@ -88,8 +88,9 @@ node's bytes need. On 4x4x8 and 8 cores with unlimited links and `--no-fsync`, i
 The first version averaged the rate over 4 ms. The bursts of a pipelined pass with 8 tokens then counted as load, and the pass took 3.45 s instead of 2.82.
 With a second average over 50 ms, a shorter pass takes 0.82 and 0.90 s, against 0.80 and 0.90 with no delay.
 
-Starting rounds by the clock without a delay gained 4%, and a delay of 20 ms lost half of the gain. `--compression off` was 10% faster in one run
-at hidden size 7168, before this change; compression stays on, because a real network is slower than a Unix socket.
+Starting rounds by the clock without a delay gained 4%, and a delay of 20 ms lost half of the gain. Before this change, `--compression off` was 10% faster in one run
+at hidden size 7168, so plain rows on unlimited local links looked like a gain. With the delay they are none: steps took 0.99 to 1.20 s against 0.94 to 1.11 s
+on 4x4x8, and 0.11 to 0.15 s either way on 2x2x2.
 
 ## Wrong guesses
 
