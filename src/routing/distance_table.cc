@@ -9,6 +9,19 @@ HWY_BEFORE_NAMESPACE();
 namespace hulmesh::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
 namespace hn = hwy::HWY_NAMESPACE;
 
+// The compiler vectorizes this loop for each target.
+void MultiplyCosts(std::span<const Cost> costs, const std::uint16_t* HWY_RESTRICT noise,
+                   std::uint16_t* HWY_RESTRICT turns, Cost max_cost, Cost* HWY_RESTRICT results) {
+  for (std::size_t link = 0; link < costs.size(); ++link) {
+    // In this form it compiles to the high half of a 16-bit product.
+    const auto scaled_cost = static_cast<std::uint16_t>(costs[link] << (16 - kNoiseFractionBits));
+    const auto factor = static_cast<std::uint16_t>(noise[link] + turns[link]);
+    turns[link] -= static_cast<std::uint16_t>(turns[link] + 15) >> 4U;
+    const auto cost = static_cast<Cost>((std::uint32_t{scaled_cost} * factor) >> 16U);
+    results[link] = std::min(std::max<Cost>(cost, 1), max_cost);
+  }
+}
+
 // Bellman-Ford in place with Yen's ordering: sweeps alternate between the links to lower and to
 // higher machines, until one lowers no distance by more than `tolerance`. That doubles with each of
 // the later sweeps, which only correct a few paths that zigzag.
@@ -45,7 +58,13 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace hulmesh {
 
+HWY_EXPORT(MultiplyCosts);
 HWY_EXPORT(RelaxBlock);
+
+void PerturbCosts(std::span<const Cost> costs, const std::uint16_t* noise, std::uint16_t* turns,
+                  Cost max_cost, Cost* results) {
+  HWY_DYNAMIC_DISPATCH(MultiplyCosts)(costs, noise, turns, max_cost, results);
+}
 
 void DistanceTable::Reset(int machine_count) {
   Row unreached;

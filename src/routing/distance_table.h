@@ -14,6 +14,14 @@ inline constexpr int kHopCost = 32;
 inline constexpr int kMaxLinkCost = 4000;
 inline constexpr int kUnreachedCost = 24000;
 
+// Factors on costs are in fixed point.
+inline constexpr unsigned kNoiseFractionBits = 12;
+
+// Sets each of `results` to its cost times the sum of its `noise` and `turns`, within [1,
+// max_cost]. Takes a sixteenth off each of `turns`. All arrays have the size of `costs`.
+void PerturbCosts(std::span<const Cost> costs, const std::uint16_t* noise, std::uint16_t* turns,
+                  Cost max_cost, Cost* results);
+
 // The cost from each machine to the nearest destination of each of 32 columns. A machine's
 // distances are one cache line, so the table of 512 machines is computed within the L1 cache.
 class DistanceTable {

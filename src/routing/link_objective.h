@@ -25,7 +25,7 @@ class LinkObjective {
     std::map<std::uint32_t, float> reported_counts;
     std::map<std::uint32_t, float> pending_counts;
     float total_reported_count = 0;
-    float remaining_count = 0;  // That will follow the next prices, or later ones.
+    float remaining_count = 0;  // That make up for a backlog, on the next prices or later ones.
   };
 
   // `edge_weight` is the sum of a surcharge's coefficients in the costs of all edges. `context`

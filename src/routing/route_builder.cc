@@ -8,11 +8,9 @@ namespace hulmesh {
 namespace {
 
 constexpr int kNoiseWindowCount = 2048;
-constexpr unsigned kNoiseFractionBits = 12;
 
-// A use of a link delays its next turn for about 2^kTurnDecayBits blocks, and at most this many
-// uses count. So round robin decides only among paths whose costs are nearly equal.
-constexpr unsigned kTurnDecayBits = 4;
+// At most this many uses of a link count, so round robin decides only among paths whose costs are
+// nearly equal.
 constexpr int kMaxTurnCount = 4;
 
 // It holds nothing between calls.
@@ -100,20 +98,8 @@ void RouteBuilder::TakeTurn(LinkId edge) {
 bool RouteBuilder::ComputeTable(const LinkGraph& graph, std::span<const Cost> link_costs,
                                 int max_link_cost, std::span<const RouteQuery> queries,
                                 std::span<TokenRoute> routes) {
-  const std::uint16_t* const noise = &noise_[random_.DrawIndex(kNoiseWindowCount)];
-  std::uint16_t* __restrict const turns = turns_.data();
-  Cost* __restrict const table_costs = table_costs_.data();
-  for (std::size_t link = 0; link < link_costs.size(); ++link) {
-    // In this form it compiles to the high half of a 16-bit product.
-    const auto scaled_cost =
-        static_cast<std::uint16_t>(link_costs[link] << (16 - kNoiseFractionBits));
-    const auto factor = static_cast<std::uint16_t>(noise[link] + turns[link]);
-    turns[link] -=
-        static_cast<std::uint16_t>(turns[link] + (1U << kTurnDecayBits) - 1) >> kTurnDecayBits;
-    const auto cost = static_cast<Cost>((std::uint32_t{scaled_cost} * factor) >> 16U);
-    table_costs[link] = std::clamp<Cost>(cost, 1, static_cast<Cost>(max_link_cost));
-  }
-
+  PerturbCosts(link_costs, &noise_[random_.DrawIndex(kNoiseWindowCount)], turns_.data(),
+               static_cast<Cost>(max_link_cost), table_costs_.data());
   DistanceTable& table = GetThreadTable();
   table.Reset(graph.GetMachineCount());
   for (std::size_t index = 0; index < queries.size(); ++index) {

@@ -338,6 +338,24 @@ TEST(RouteTest, TreeRelaysThroughExpertHostsWhereUnicastRepeatsLinks) {
   EXPECT_EQ(RouteToHosts(Policy::kEcmp, {6, 12})[0].size(), 6U);
 }
 
+TEST(RouteTest, TreeDropsABranchWhenALaterPathPassesAnotherReplica) {
+  ClusterConfig config = MakeConfig({12, 1, 1}, Policy::kStaticTree);
+  config.expert_count = config.top_k = 2;
+  config.placement = {std::vector<ExpertId>(12, kNoExpert)};
+  config.placement[0][11] = config.placement[0][3] = 0;
+  config.placement[0][4] = 1;
+  // The only candidate first connects the nearest replica, on machine 11.
+  const auto router = MakeRouter(config, 0, {.candidate_count = 1});
+  router->BeginEpoch(MakeHealthyView(config.topology), {.parent_port = 0});
+  std::vector<ExpertId> expert_ids;
+  for (int token = 0; token < 20; ++token) expert_ids.insert(expert_ids.end(), {0, 1});
+  Time now{};
+  const auto batch = router->BeginBatch(
+      {}, {.placement = MakeSharedPlacement(config), .expert_ids = expert_ids}, false, now);
+  for (const TokenRoute& route : RouteTokens(*router, *batch, now))
+    EXPECT_THAT(DecodeRoute(config.topology, 0, route).slot_hosts[0], ElementsAre(3));
+}
+
 TEST(RouteTest, OnlyAdaptivePolicyDetoursAroundSlowLink) {
   EXPECT_EQ(RouteToHosts(Policy::kAdaptive, {1}, 0.1F)[0].size(), 3U);
   EXPECT_THAT(RouteToHosts(Policy::kStaticTree, {1}, 0.1F)[0], ElementsAre(0));

@@ -174,6 +174,50 @@ TEST(AdaptivePolicyTest, FirstSourcesToStartDoNotDecideThePrices) {
   EXPECT_LT(measure_busiest_link(50), 1.08 * measure_busiest_link(0));
 }
 
+TEST(AdaptivePolicyTest, PricesStayStableIfARoundTripTakesAThirdOfTheStep) {
+  ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  config.placement = MakeDefaultPlacement(config.topology, kExpertCount, 2);
+  const auto measure_worst_later_step = [&](Duration hop_latency) {
+    StepAccounting accounting(config, {.hop_latency = hop_latency});
+    RunSkewedStep(accounting, config, 0, 5);
+    std::uint64_t bytes = 0;
+    for (int step = 0; step < 6; ++step)
+      bytes =
+          std::max(bytes, std::ranges::max(RunSkewedStep(accounting, config, 0, 5).combine_bytes));
+    return static_cast<double>(bytes);
+  };
+  EXPECT_LT(measure_worst_later_step(std::chrono::milliseconds(15)),
+            1.15 * measure_worst_later_step(std::chrono::milliseconds(1)));
+}
+
+TEST(AdaptivePolicyTest, LayerForgetsItsPricesWhenItsExpertsMove) {
+  ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+  config.link_bytes_per_second = 0;  // The step follows only the prices that it starts with.
+  StepAccounting accounting = MakeAccounting(config);
+  for (int step = 0; step < 3; ++step) RunSkewedStep(accounting, config, 0, 5);
+  std::ranges::reverse(config.placement[0]);
+  accounting.SetPlacement(std::make_shared<Placement>(config.MakePlacement()));
+  StepAccounting fresh_accounting = MakeAccounting(config);
+  const auto measure_busiest_link = [&](StepAccounting& planner) {
+    return static_cast<double>(
+        std::ranges::max(RunSkewedStep(planner, config, 0, 5).combine_bytes));
+  };
+  EXPECT_LT(measure_busiest_link(accounting), 1.05 * measure_busiest_link(fresh_accounting));
+}
+
+TEST(StepAccountingTest, LinkLatencyFlattensTheTreesOfShortSteps) {
+  const auto measure_depth = [](Duration link_latency, int token_count) {
+    ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
+    config.link_latency = link_latency;
+    StepAccounting accounting = MakeAccounting(config);
+    return RunSkewedStep(accounting, config, 0, 5, token_count);
+  };
+  const Duration latency = std::chrono::milliseconds(5);
+  EXPECT_LE(measure_depth(latency, 8).max_tree_depth, 6);  // The diameter.
+  EXPECT_LT(static_cast<double>(measure_depth(latency, 12).tree_depth_sum),
+            0.95 * static_cast<double>(measure_depth({}, 12).tree_depth_sum));
+}
+
 TEST(AdaptivePolicyTest, ShortStepsAreSentAtOnceAndImproveOnTheirLayersPrices) {
   ClusterConfig config = MakeConfig(MakeTorus({4, 4, 4}));
   config.link_bytes_per_second = 0;

@@ -294,8 +294,10 @@ float StepController::ReleaseTokens(Time now, Wave& wave) {
   schedule.timeout_seconds = static_cast<float>(seconds);
   schedule.remaining_seconds = static_cast<float>(remaining_seconds - seconds);
   next_wave_time_ = now + ConvertToDuration(seconds);
-  // The last tokens cannot make up for everything.
-  progress.remaining_count += static_cast<float>(min_seconds / paced_seconds) * token_count_;
+  // Half of the remaining tokens make up for a backlog, since the gains are low for a single link.
+  // With a long lag or while the solver moves the levels, that would overshoot.
+  progress.remaining_count = progress.remaining_count / (IsSolving() ? 1 : 2) +
+                             static_cast<float>(1.5 * min_seconds / paced_seconds) * token_count_;
   wave.surcharges = EncodeSurcharges(
       objectives_->CombineLevels(objectives_->phase.ComputeWaveLevels(next_wave_, progress),
                                  objectives_->overlap.ComputeWaveLevels(next_wave_, progress)));
