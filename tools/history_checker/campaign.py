@@ -25,7 +25,7 @@ JOB_KINDS = " ".join(
 )
 CHANGE_KINDS = " ".join(CHANGE_EPISODES)
 STREAMING_FLAGS = "--expert-api streaming --replicas 2"
-WORKER_FLAGS = f"{STREAMING_FLAGS} --workers 4 --model-id model --window 2 --pipelined"
+WORKER_FLAGS = f"{STREAMING_FLAGS} --workers 16 --model-id model --window 2 --pipelined"
 REBALANCING_KINDS = f"crash pause rehosting split {PROCESS_FAULTS}"
 DECODING_FLAGS = "--tokens 4 --layers 16 --window 16 --pipelined --link-rate unlimited"
 

@@ -122,7 +122,7 @@ class ClientProcess:
             world=spec.world,
             group_name=str(spec.group),
             timeout=header.call_timeout,
-            **(make_worker_options(header, spec.ranks) if spec.serves_experts else {}),
+            **(make_worker_options(header) if spec.serves_experts else {}),
         ) as client:
             while not progress.is_stopping:
                 if progress.is_idle:

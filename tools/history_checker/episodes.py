@@ -395,13 +395,14 @@ UNPRIVILEGED_KINDS = [kind for kind in EPISODES if kind not in PRIVILEGED_KINDS]
 
 
 def run_episode(recorder: Recorder, kind: str) -> None:
-    """Runs an episode, awaits the recovery, and fetches the steps from before and during it."""
+    """Runs an episode, awaits the recovery, and fetches steps from before, during and after it."""
     step_before = recorder.get_latest_step()
     with recorder.record_episode(kind, fault_count=1) as episode:
         EPISODES[kind](recorder, episode)
         recorder.wait_for_recovery()
     resolved_steps = {client.progress.resolved_step for client in recorder.pool.clients}
-    steps = {step_before, recorder.random.randint(step_before, recorder.get_latest_step())}
+    step_after = recorder.get_latest_step()
+    steps = {step_before, recorder.random.randint(step_before, step_after), step_after}
     steps.update(step for step in resolved_steps if step > step_before)
     ranks = episode.affected_machines[:STORM_MACHINE_COUNT]
     node = ranks[0] if ranks else recorder.select_machine()

@@ -12,31 +12,32 @@ from .history import Header
 from .workload import run_client_expert, run_other_model
 
 
-def list_keys(rank: int, rows: list[list[int]]) -> set[tuple[int, int, int]]:
-    return {(rank, layer, expert) for layer, row in enumerate(rows) for expert in row}
+def list_keys(rows: list[list[int]]) -> list[tuple[int, int]]:
+    return [(layer, expert) for layer, row in enumerate(rows) for expert in row]
 
 
 class LoadedExperts:
     """Computes with wrong weights for an expert that none of its ranks has loaded."""
 
-    def __init__(self, ranks: list[int]) -> None:
-        self._ranks = ranks
-        self._experts: set[tuple[int, int, int]] = set()
+    def __init__(self) -> None:
+        self._loading_ranks: dict[tuple[int, int], set[int]] = {}
 
     def load_experts(self, rank: int, rows: list[list[int]]) -> None:
-        self._experts |= list_keys(rank, rows)
+        for key in list_keys(rows):
+            self._loading_ranks.setdefault(key, set()).add(rank)
 
     def drop_experts(self, rank: int, rows: list[list[int]]) -> None:
-        self._experts -= list_keys(rank, rows)
+        for key in list_keys(rows):
+            self._loading_ranks[key].discard(rank)
 
     def run_expert(self, layer: int, expert: int, rows: Any) -> np.ndarray:
-        is_loaded = any((rank, layer, expert) in self._experts for rank in self._ranks)
+        is_loaded = bool(self._loading_ranks.get((layer, expert)))
         return (run_client_expert if is_loaded else run_other_model)(layer, expert, rows)
 
 
-def make_worker_options(header: Header, ranks: list[int]) -> dict[str, Any]:
-    """Returns the arguments of `connect` that make a client the worker of `ranks`."""
-    experts = LoadedExperts(ranks)
+def make_worker_options(header: Header) -> dict[str, Any]:
+    """Returns the arguments of `connect` that make a client the worker of its ranks."""
+    experts = LoadedExperts()
     return {
         "expert_fn": experts.run_expert,
         "load_fn": experts.load_experts,
@@ -47,5 +48,5 @@ def make_worker_options(header: Header, ranks: list[int]) -> dict[str, Any]:
 
 def run_worker(header: Header, ranks: list[int], state_directory: Path) -> None:
     faulthandler.enable()
-    with hulmesh.connect(state_directory, ranks, **make_worker_options(header, ranks)) as client:
+    with hulmesh.connect(state_directory, ranks, **make_worker_options(header)) as client:
         client.serve()
