@@ -1,5 +1,7 @@
 # A router on dual prices
 
+[routing-lag.md](routing-lag.md) has the later changes to pacing, gains and trees.
+
 Figures are from the planner (`experiments/routing_study.cc`) with compression off, unless stated. A step's *limit* is 1.2, or 1.1
 times what an offline optimizer achieves if that is more, and its *excess* is its load ratio over that limit. "Top" is the mean excess
 of the worst quarter of steps. Constants were tuned on 32 generated scenarios and on one recorded trace (Inkling 2 Mini). "Small" is
