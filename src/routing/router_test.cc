@@ -290,6 +290,18 @@ TEST_P(RouterTest, PaddingDoesNotMakeASmallBatchSendMessagesOrWait) {
   EXPECT_TRUE(router->TakeMessages().empty());
 }
 
+TEST_P(RouterTest, RootHasAllSamplesBeforeItsFirstWave) {
+  const ClusterConfig config = MakeConfig({4, 4, 4}, GetParam());
+  const auto router = MakeIsolatedRouter(config, MakeHealthyView(config.topology), 0, true);
+  const std::vector<ExpertId> expert_ids(std::size_t{4000} * config.top_k, 5);
+  Time now{};
+  const auto batch = router->BeginBatch(
+      {}, {.placement = MakeSharedPlacement(config), .expert_ids = expert_ids, .source_count = 1},
+      false, now);
+  EXPECT_EQ(RouteTokens(*router, *batch, now).size(), 4000U);
+  EXPECT_GT(now, Time{});
+}
+
 TEST_P(RouterTest, RejectsMalformedMessage) {
   const ClusterConfig config = MakeConfig({2, 2, 2}, GetParam());
   const auto router = MakeIsolatedRouter(config, MakeHealthyView(config.topology), 1, false);

@@ -269,8 +269,8 @@ float StepController::ReleaseTokens(Time now, Wave& wave) {
   UpdateExpectedSeconds();
   const double paced_seconds = GetPacedSeconds();
   // If this wave is late, the sources have continued on the prices of the last one.
-  if (WaveRecord& last = waves_.rbegin()->second; last.released_count > 0) {
-    last.released_count +=
+  if (!waves_.empty() && waves_.rbegin()->second.released_count > 0) {
+    waves_.rbegin()->second.released_count +=
         static_cast<float>(ConvertToSeconds(now - next_wave_time_) / paced_seconds) * token_count_;
   }
   LinkObjective::Progress progress = GetProgress();
