@@ -46,9 +46,8 @@ class ChunkPool::Region {
     std::uint8_t* const bytes =
         mapping_.get() + (0 - reinterpret_cast<std::uintptr_t>(address)) % kRegionBytes;
     const bool is_contiguous = pool.page_size_ == PageSize::kContiguous;
-    if (is_contiguous || (pool.page_size_ == PageSize::kHuge && first_index == 0)) {
-      madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
-    }
+    is_huge_ = is_contiguous || (pool.page_size_ == PageSize::kHuge && first_index == 0);
+    if (is_huge_) madvise(bytes, kRegionBytes, MADV_HUGEPAGE);
     is_permanent_ = is_contiguous && first_index == 0;
     if (is_permanent_) KeepStartOfHugePage(bytes);
     ASAN_POISON_MEMORY_REGION(bytes, kRegionBytes);
@@ -60,14 +59,19 @@ class ChunkPool::Region {
   }
 
   Chunk& UseChunk(std::size_t index) {
-    was_used_ = true;
+    used_count_ = std::max(used_count_, index + 1);
     return chunks_[index];
   }
 
-  void UnmapIfUnused() {
-    const bool is_used =
-        std::ranges::any_of(chunks_, [](const Chunk& chunk) { return chunk.reference_count > 0; });
-    if (!std::exchange(was_used_, is_used) && !is_permanent_) *this = {};
+  void ReleaseUnusedMemory() {
+    if (used_count_ == 0 && !is_permanent_) {
+      *this = {};
+    } else if (!is_huge_ && used_count_ < chunks_.size()) {
+      const Chunk& first = chunks_[used_count_];
+      madvise(first.bytes, (chunks_.size() - used_count_) * first.pool->chunk_bytes_,
+              MADV_DONTNEED);
+    }
+    while (used_count_ > 0 && chunks_[used_count_ - 1].reference_count == 0) --used_count_;
   }
 
  private:
@@ -83,7 +87,8 @@ class ChunkPool::Region {
   std::unique_ptr<std::uint8_t, Unmapper> mapping_;
   std::vector<Chunk> chunks_;
   bool is_permanent_ = false;
-  bool was_used_ = false;  // At any time since the previous UnmapIfUnused.
+  bool is_huge_ = false;
+  std::size_t used_count_ = 0;  // No later chunk was used since the previous ReleaseUnusedMemory.
 };
 
 ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size)
@@ -122,9 +127,9 @@ ChunkReference ChunkPool::AllocateChunk() {
   return ChunkReference(&chunk);
 }
 
-void ChunkPool::ReleaseUnusedRegions() {
+void ChunkPool::ReleaseUnusedMemory() {
   for (ChunkPool* pool : GetThreadPools()) {
-    for (Region& region : pool->regions_) region.UnmapIfUnused();
+    for (Region& region : pool->regions_) region.ReleaseUnusedMemory();
   }
 }
 

@@ -69,8 +69,8 @@ class ChunkPool {
   [[nodiscard]] std::size_t GetMappedBytes() const;
   [[nodiscard]] ChunkReference AllocateChunk();
 
-  // Unmaps the regions that this thread's pools have not used since the previous call.
-  static void ReleaseUnusedRegions();
+  // Returns to the kernel what this thread's pools have not used since the previous call.
+  static void ReleaseUnusedMemory();
 
  private:
   friend class ChunkReference;

@@ -27,8 +27,18 @@ TEST(ChunkPoolTest, ContiguousPoolUsesAQuarterOfItsFirstRegionAndKeepsIt) {
   chunks.push_back(pool.AllocateChunk());
   EXPECT_EQ(pool.GetMappedBytes(), 2 * kRegionBytes);
   chunks.clear();
-  for (int index = 0; index < 3; ++index) ChunkPool::ReleaseUnusedRegions();
+  for (int index = 0; index < 3; ++index) ChunkPool::ReleaseUnusedMemory();
   EXPECT_EQ(pool.GetMappedBytes(), kRegionBytes);
+}
+
+TEST(ChunkPoolTest, ReleasesTheUnusedEndOfARegion) {
+  ChunkPool pool(kChunkBytes, ChunkPool::PageSize::kNormal);
+  std::vector<ChunkReference> chunks(3);
+  for (ChunkReference& chunk : chunks) (chunk = pool.AllocateChunk())->bytes[kChunkBytes - 1] = 7;
+  chunks.pop_back();
+  for (int index = 0; index < 2; ++index) ChunkPool::ReleaseUnusedMemory();
+  EXPECT_EQ(chunks.back()->bytes[kChunkBytes - 1], 7);
+  EXPECT_EQ(pool.AllocateChunk()->bytes[kChunkBytes - 1], 0);
 }
 
 TEST(ChunkPoolTest, UnmapsOnlyRegionsThatWereUnusedForWholeInterval) {
@@ -38,12 +48,12 @@ TEST(ChunkPoolTest, UnmapsOnlyRegionsThatWereUnusedForWholeInterval) {
   const ChunkReference kept = chunks.back();
   kept->bytes[0] = 7;
   chunks.clear();
-  ChunkPool::ReleaseUnusedRegions();
+  ChunkPool::ReleaseUnusedMemory();
   EXPECT_EQ(pool.GetMappedBytes(), 5 * kRegionBytes);
   std::ignore = pool.AllocateChunk();
-  ChunkPool::ReleaseUnusedRegions();
+  ChunkPool::ReleaseUnusedMemory();
   EXPECT_EQ(pool.GetMappedBytes(), 2 * kRegionBytes);
-  ChunkPool::ReleaseUnusedRegions();
+  ChunkPool::ReleaseUnusedMemory();
   EXPECT_EQ(pool.GetMappedBytes(), kRegionBytes);
   EXPECT_EQ(kept->bytes[0], 7);
 }

@@ -7,7 +7,9 @@
 namespace hulmesh {
 namespace {
 
-constexpr Duration kBusyTrimInterval = std::chrono::seconds(30);
+// Backlogs move from node to node, so a longer time keeps the sum of more peaks, and a shorter one
+// costs more page faults. Measurements: journal/node-memory.md.
+constexpr Duration kBusyTrimInterval = std::chrono::seconds(4);
 constexpr Duration kIdleTrimDelay = std::chrono::seconds(5);
 constexpr std::size_t kBusyRoundBytes = 16 << 10;
 
@@ -28,9 +30,9 @@ void MemoryTrimmer::FinishRound(std::size_t link_bytes, Time now) {
     busy_trim_time_ = std::min(busy_trim_time_, now + kBusyTrimInterval);
   }
   if (now < std::min(idle_trim_time_, busy_trim_time_)) return;
-  ChunkPool::ReleaseUnusedRegions();
+  ChunkPool::ReleaseUnusedMemory();
   if (now >= idle_trim_time_) {
-    ChunkPool::ReleaseUnusedRegions();  // All free regions are now unused since the previous call.
+    ChunkPool::ReleaseUnusedMemory();  // All free chunks are now unused since the previous call.
     idle_trim_time_ = kNever;
   }
   malloc_trim(0);

@@ -31,7 +31,7 @@ TEST(ByteQueueTest, MatchesDequeUnderRandomAppendsAndTakes) {
     ASSERT_TRUE(ConcatenateBytes(taken.parts) == Bytes(expected[index].begin(), end))
         << "operation=" << operation;
     expected[index].erase(expected[index].begin(), end);
-    if (operation % 100 == 0) ChunkPool::ReleaseUnusedRegions();
+    if (operation % 100 == 0) ChunkPool::ReleaseUnusedMemory();
   }
 }
 
