@@ -119,6 +119,8 @@ Surplus copies are no longer dropped. They expire as any other, and a fetch no l
 
 ## Slow disks
 
+The rest of this entry was superseded by [slow-disks.md](slow-disks.md) and [disk-bandwidth.md](disk-bandwidth.md).
+
 An absolute limit on the sync time would add copies exactly when a shared disk is saturated. So a disk is slow only in comparison with
 another holder of the same seal, and the holder reports its own wait, which leaves slow links out. The slow copy is not cancelled
 until its replacement has confirmed. A small sync says nothing about a disk whose bandwidth is capped, so only a real copy tests its

@@ -14,6 +14,8 @@ constexpr std::size_t kMessageBlockBytes = 96 << 10;
 constexpr std::size_t kRowMessageHeadBytes = 46;
 // Machines often share a disk, so a longer search would mostly delay the refusal.
 constexpr int kMaxFullDiskCount = 8;
+// Writing this much costs a disk about as much as a sync does.
+constexpr std::uint64_t kMaxSmallCopyBytes = 32 << 10;
 
 }  // namespace
 
@@ -43,6 +45,7 @@ BackupSource::BackupSource(const Dependencies& dependencies, std::uint64_t incar
       tracker_(dependencies.tracker),
       slow_disks_(dependencies.slow_disks),
       nearby_holders_(ListNearbyHolders(config_, peers_.GetMachine())),
+      small_copy_holders_(ListSmallCopyHolders(config_, peers_.GetMachine())),
       all_candidates_(ListHolderCandidates(config_, peers_.GetMachine())),
       next_attempt_(static_cast<std::uint32_t>(MixBits(incarnation))) {}
 
@@ -213,6 +216,10 @@ std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) 
   std::erase_if(candidates, [&](MachineId machine) { return !peers_.IsMember(machine); });
   host_.SortBackupHolders(backup.description.layer, candidates);
   candidates.insert(candidates.begin(), peers_.GetMachine());
+  if (config_.fsync && IsNextCall(backup.id.call) &&
+      store_.GetRequiredBytes(backup.description.row_count) <= kMaxSmallCopyBytes) {
+    candidates.insert(candidates.begin(), small_copy_holders_.begin(), small_copy_holders_.end());
+  }
   return candidates;
 }
 
@@ -327,10 +334,14 @@ std::span<const Port> BackupSource::FindPath(const BackupPaths& paths, MachineId
   return {};
 }
 
+bool BackupSource::IsNextCall(const CallId& call) const {
+  const Job* job = registry_.jobs.FindJob(call.job);
+  return job != nullptr && call.index == job->next_index;
+}
+
 // The later calls of a pipelined job share their syncs anyway.
 void BackupSource::AnnounceBackup(const Backup& backup, MachineId holder) {
-  const Job* job = registry_.jobs.FindJob(backup.id.call.job);
-  if (!config_.fsync || job == nullptr || backup.id.call.index != job->next_index) return;
+  if (!config_.fsync || !IsNextCall(backup.id.call)) return;
   const BackupReservation message{backup.id, backup.description.row_count};
   if (holder == peers_.GetMachine()) return local_holder_.HandleReservation(holder, message);
   peers_.SendBytes(holder, StoragePriority::kBackup, {}, Encode(BackupReservation::kType, message));

@@ -88,6 +88,8 @@ class BackupSource {
   void CancelHolders(Backup& backup);
   [[nodiscard]] ByteView StoreMessage(Backup& backup, const BackupRow& message);
   [[nodiscard]] std::span<const Port> FindPath(const BackupPaths& paths, MachineId holder) const;
+  // True if no earlier call of its job is undecided, so that the caller probably waits for it.
+  [[nodiscard]] bool IsNextCall(const CallId& call) const;
   void AnnounceBackup(const Backup& backup, MachineId holder);
   // Sends the row, if it is not empty, and with `seals` the seal.
   void SendToHolder(Backup& backup, MachineId holder, ByteView row_message, bool seals,
@@ -106,6 +108,7 @@ class BackupSource {
   ResultTracker& tracker_;
   SlowDiskList& slow_disks_;
   const std::vector<MachineId> nearby_holders_;
+  const std::vector<MachineId> small_copy_holders_;
   const std::vector<MachineId> all_candidates_;
   bool is_active_ = false;
   std::uint32_t next_attempt_;

@@ -447,6 +447,23 @@ TEST(BackupTest, SlowReplacementIsNotReplacedAgain) {
   EXPECT_TRUE(cluster.GetState(call, 0).is_confirmed);
 }
 
+TEST(BackupTest, SmallResultsOfManyMachinesOnOneHostShareFewHolders) {
+  TestStoreCluster cluster(MakeTestConfig("8x8x4"));
+  const std::vector<MachineId> ranks = MachineSet::MakeFull(256).ToVector();
+  const StepId step = cluster.CommitStep(cluster.CreateJob(), ranks, true, 1);
+  cluster.Run();
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts());
+  std::vector<MachineId> holders = ranks;
+  std::erase_if(holders,
+                [&](MachineId id) { return ListDurableCopies(cluster.machines[id].disk).empty(); });
+  ASSERT_LT(holders.size(), 40U);
+  cluster.Wipe(holders.back());
+  cluster.BeginEpoch();
+  cluster.Run();
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts());
+  EXPECT_EQ(cluster.GetFetchStatus(1, step, holders.back()), FetchStatus::kOk);
+}
+
 TEST(BackupTest, CheckpointIsDurableSoonAfterItIsSaved) {
   TestStoreCluster cluster;
   cluster.machines[1].store->SaveCheckpoint({kTestCluster, 1, 2, 3, 4});

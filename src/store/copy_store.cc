@@ -11,8 +11,8 @@ constexpr std::size_t kMaxReceiptRangeCount = 1024;
 constexpr std::size_t kCompactionBatchBytes = 1 << 20;
 constexpr std::size_t kSealRecordBytes = 80;
 // Metadata shares the sync of the next copy. It gets its own after kMetadataDelay, or later if
-// steps have been following each other within kMaxStepGap. While a copy is being written, it waits
-// for kBusyMetadataDelay. Measurements: journal/result-log.md.
+// copies or changes have been following each other within kMaxStepGap. While a copy is being
+// written, it waits for kBusyMetadataDelay. Measurements: journal/result-log.md and small-syncs.md.
 constexpr Duration kMetadataDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxStepGap = std::chrono::milliseconds(500);
 constexpr Duration kBusyMetadataDelay = std::chrono::seconds(2);
@@ -20,7 +20,10 @@ constexpr Duration kBusyMetadataDelay = std::chrono::seconds(2);
 }  // namespace
 
 CopyStore::CopyStore(Disk& disk, std::size_t row_bytes, std::uint64_t seed)
-    : row_bytes_(row_bytes), log_(disk, kRowRecordHeadBytes + row_bytes, seed) {
+    : row_bytes_(row_bytes),
+      log_(disk, kRowRecordHeadBytes + row_bytes, seed),
+      // Machines that share a disk must not all sync at the same moment.
+      max_metadata_delay_(kMaxStepGap + Duration(MixBits(seed) % (kMaxStepGap / 2).count())) {
   RecoverCopies();
 }
 
@@ -79,6 +82,11 @@ void CopyStore::RecoverCopies() {
   }
 }
 
+CopyStore::Copy& CopyStore::GetCopy(CopyNumber number) {
+  const auto [recent_number, copy] = recent_copies_[number % recent_copies_.size()];
+  return recent_number == number ? *copy : copies_.at(number);
+}
+
 std::vector<SealRecord> CopyStore::ListSealedCopies() const {
   std::vector<SealRecord> seals;
   for (const auto& [number, copy] : copies_) {
@@ -95,14 +103,14 @@ std::optional<CopyNumber> CopyStore::BeginCopy(std::uint32_t row_count) {
   if (!log_.ReserveSpace(GetRequiredBytes(row_count))) return std::nullopt;
   has_begun_copy_ = true;
   const CopyNumber number = BeginUnreservedCopy();
-  Copy& copy = copies_.at(number);
+  Copy& copy = GetCopy(number);
   copy.reserved_bytes = GetRequiredBytes(row_count);
   copy.rows.reserve(row_count);
   return number;
 }
 
 CopyNumber CopyStore::BeginUnreservedCopy() {
-  copies_[next_copy_];
+  recent_copies_[next_copy_ % recent_copies_.size()] = {next_copy_, &copies_[next_copy_]};
   live_copies_.Insert(next_copy_);
   return next_copy_++;
 }
@@ -110,7 +118,7 @@ CopyNumber CopyStore::BeginUnreservedCopy() {
 bool CopyStore::AppendRow(CopyNumber number, const StoredRow& row) {
   Require<CorruptData>(row.bytes.size() <= row_bytes_, "a stored row has {} bytes, above {}",
                        row.bytes.size(), row_bytes_);
-  Copy& copy = copies_.at(number);
+  Copy& copy = GetCopy(number);
   const std::uint64_t used_bytes = std::min(copy.reserved_bytes, kRowRecordHeadBytes + row_bytes_);
   copy.reserved_bytes -= used_bytes;
   log_.ReturnSpace(used_bytes);
@@ -124,7 +132,7 @@ bool CopyStore::AppendRow(CopyNumber number, const StoredRow& row) {
 
 bool CopyStore::SealCopy(CopyNumber number, const Seal& seal, std::optional<StepId> step) {
   HULMESH_CHECK(HasRowsOf(number, seal), "copy={} does not match its seal", number);
-  Copy& copy = copies_.at(number);
+  Copy& copy = GetCopy(number);
   log_.ReturnSpace(std::exchange(copy.reserved_bytes, 0));
   copy.seal = {number, seal, step};
   return WriteSeal(copy);
@@ -139,6 +147,8 @@ void CopyStore::CommitCopy(CopyNumber number, StepId step) {
 
 void CopyStore::DropCopy(CopyNumber number) {
   const auto entry = copies_.extract(number);
+  if (auto& recent = recent_copies_[number % recent_copies_.size()]; recent.first == number)
+    recent = {};
   const Copy& copy = entry.mapped();
   log_.ReturnSpace(copy.reserved_bytes);
   for (const RecordLocation& location : copy.rows) log_.ReleaseRecord(location);
@@ -243,13 +253,18 @@ Time CopyStore::GetNextDeadline() const {
 Time CopyStore::GetMetadataDeadline() const {
   return metadata_change_time_ + (log_.HasReservations()
                                       ? kBusyMetadataDelay
-                                      : std::max(kMetadataDelay, step_gap_ * 3 / 2));
+                                      : std::max(metadata_delay_, step_gap_ * 3 / 2));
 }
 
 // The state's size depends on what is retained, so it is written by time and not by step.
 void CopyStore::FlushMetadata(Time now) {
   if (!is_state_changed_) return;
-  if (metadata_change_time_ == kNever) metadata_change_time_ = now;
+  if (metadata_change_time_ == kNever) {
+    metadata_change_time_ = now;
+    metadata_delay_ =
+        std::clamp(now < state_write_time_ + kMaxStepGap ? 2 * metadata_delay_ : Duration(),
+                   kMetadataDelay, max_metadata_delay_);
+  }
   const bool shares_sync = log_.IsAboutToSync() && now >= state_write_time_ + kMetadataDelay / 2;
   if (!shares_sync && now < GetMetadataDeadline()) return;
   std::erase_if(unwritten_commits_,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <optional>
@@ -82,6 +83,7 @@ class CopyStore {
   };
 
   void RecoverCopies();
+  [[nodiscard]] Copy& GetCopy(CopyNumber number);
   [[nodiscard]] bool ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location);
   [[nodiscard]] bool WriteSeal(Copy& copy);
   [[nodiscard]] Time GetMetadataDeadline() const;
@@ -94,6 +96,9 @@ class CopyStore {
   const std::size_t row_bytes_;
   ResultLog log_;
   std::map<CopyNumber, Copy> copies_;
+  // By number modulo its size. A search of `copies_` for each row would miss the cache at each
+  // level.
+  std::array<std::pair<CopyNumber, Copy*>, 8> recent_copies_{};
   RangeSet live_copies_;
   CopyNumber next_copy_ = 1;
   std::set<CopyNumber> unwritten_commits_;
@@ -109,6 +114,8 @@ class CopyStore {
   Time gap_begin_time_{};        // kNever while a copy is being written.
   Duration step_gap_{};          // A decaying maximum of the times without such a copy.
   Time metadata_change_time_ = kNever;
+  const Duration max_metadata_delay_;
+  Duration metadata_delay_{};
   EncodedRecord record_;
   Bytes row_buffer_;
 };

@@ -177,6 +177,21 @@ TEST_F(CopyStoreTest, CopyThatIsDroppedWhileItsRowsAreMovedStaysDropped) {
   EXPECT_THAT(ListSteps(), ElementsAre(2));
 }
 
+TEST_F(CopyStoreTest, ChangingCheckpointStaysRecentWithFewSyncs) {
+  ResultLog& log = store_->GetLog();
+  for (std::uint64_t round = 1; round <= 1000; ++round) {
+    now_ += std::chrono::milliseconds(10);
+    store_->SetCheckpoint({.log_hash = round});
+    store_->Poll(now_);
+    log.StartRequestedSync(now_);
+    log.CompleteSyncs(now_);
+  }
+  EXPECT_LT(disk_.GetSyncCount(), 30U);
+  disk_.LoseAllUnsyncedData();
+  Reopen();
+  EXPECT_GT(store_->GetCheckpoint().value().log_hash, 920U);
+}
+
 TEST_F(CopyStoreTest, RefusesANewerFormatVersion) {
   disk_.SetFile("log-9", EncodeBlock(kStorageFormatVersion + 1, Bytes(26)));
   EXPECT_THAT([&] { Reopen(); }, testing::ThrowsMessage<IoError>(testing::HasSubstr(

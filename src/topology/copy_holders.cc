@@ -6,6 +6,8 @@ namespace hulmesh {
 namespace {
 
 constexpr int kMaxBoundaryDistance = 32;
+constexpr int kMinSharingMachineCount = 256;
+constexpr int kSmallCopyHopCount = 3;
 
 struct Candidate {
   int boundary_distance = 0;
@@ -43,6 +45,23 @@ std::vector<MachineId> SortMachinesByDistance(const Topology& topology, MachineI
   return machines;
 }
 
+// Returns `center` and the machines within kSmallCopyHopCount of it, nearest first.
+std::vector<MachineId> ListSurroundings(const Topology& topology, MachineId center) {
+  std::vector<MachineId> machines{center};
+  std::size_t index = 0;
+  for (int hop = 0; hop < kSmallCopyHopCount; ++hop) {
+    for (const std::size_t end_index = machines.size(); index < end_index; ++index) {
+      for (int port = 0; port < kPortCount; ++port) {
+        const MachineId neighbor = topology.GetEndpoint(MakeLinkId(machines[index], port)).machine;
+        if (neighbor != kNoMachine && std::ranges::count(machines, neighbor) == 0) {
+          machines.push_back(neighbor);
+        }
+      }
+    }
+  }
+  return machines;
+}
+
 }  // namespace
 
 std::vector<MachineId> ListNearbyHolders(const ClusterConfig& config, MachineId rank) {
@@ -58,6 +77,28 @@ std::vector<MachineId> ListNearbyHolders(const ClusterConfig& config, MachineId 
     }
   }
   return machines;
+}
+
+std::vector<MachineId> ListSmallCopyHolders(const ClusterConfig& config, MachineId rank) {
+  const std::vector<std::uint16_t>& hosts = config.host_indexes;
+  const auto sharing_count =
+      hosts.empty() ? config.GetMachineCount() : std::ranges::count(hosts, hosts[rank]);
+  if (sharing_count < kMinSharingMachineCount || config.copy_count == 1) return {};
+  MachineSet selected;
+  std::vector<int> nearby_counts(config.GetMachineCount());
+  // After pass `count`, each machine has that many in its surroundings, or is selected itself.
+  for (int count = 1; count <= config.copy_count; ++count) {
+    for (int index = 0; index < config.GetMachineCount(); ++index) {
+      const auto machine = static_cast<MachineId>(index);
+      if (nearby_counts[machine] >= count || selected.Contains(machine)) continue;
+      selected.Insert(machine);
+      for (const MachineId other : ListSurroundings(config.topology, machine))
+        ++nearby_counts[other];
+    }
+  }
+  std::vector<MachineId> holders = ListSurroundings(config.topology, rank);
+  std::erase_if(holders, [&](MachineId machine) { return !selected.Contains(machine); });
+  return holders;
 }
 
 std::vector<MachineId> ListHolderCandidates(const ClusterConfig& config, MachineId rank) {

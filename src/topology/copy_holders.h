@@ -18,6 +18,11 @@ namespace hulmesh {
 // Returns the distinct other machines that are best suited for the backups of `rank`: in each
 // direction the neighbor or, with several hosts, a nearby machine in another failure domain.
 [[nodiscard]] std::vector<MachineId> ListNearbyHolders(const ClusterConfig& config, MachineId rank);
+// Returns the nearest of a sparse set of machines, possibly `rank` itself, that can take the small
+// copies of their surroundings with one sync each. Returns none unless many machines share the
+// host of `rank`, and so probably a disk. Measurements: journal/small-syncs.md.
+[[nodiscard]] std::vector<MachineId> ListSmallCopyHolders(const ClusterConfig& config,
+                                                          MachineId rank);
 // Returns all machines: `rank`, its nearby holders, and then the others by distance.
 [[nodiscard]] std::vector<MachineId> ListHolderCandidates(const ClusterConfig& config,
                                                           MachineId rank);
