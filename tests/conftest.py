@@ -88,9 +88,9 @@ def start_dashboard(hulmesh_path):
     """Returns a function that starts `hulmesh dashboard` on a free port and returns its URL."""
     with contextlib.ExitStack() as cleanup:
 
-        def start_for_cluster(state_directory):
+        def start_for_cluster(state_directory, *flags):
             command = [hulmesh_path, "dashboard", "--state-dir", state_directory, "--port", "0"]
-            process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+            process = subprocess.Popen([*command, *flags], stdout=subprocess.PIPE, text=True)
             cleanup.enter_context(process)
             cleanup.callback(process.terminate)
             return process.stdout.readline().split()[1]

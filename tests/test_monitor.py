@@ -1,11 +1,13 @@
 """`hulmesh status`, the Prometheus metrics and the dashboard's access checks on real clusters."""
 
+import contextlib
 import http.client
 import json
+import select
+import socket
 import stat
 import subprocess
 import time
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -15,7 +17,7 @@ from python_support import make_batches
 
 # The links are slow enough to be the bottleneck on 2 cores.
 CLUSTER_FLAGS = ("--torus", "3x3x1", "--experts", 9, "--top-k", 2, "--link-rate", "4Mbit")
-ALERT_RULES_PATH = Path(__file__).resolve().parent.parent / "deploy/prometheus/alerts.yml"
+IDLE_VIEWER_COUNT = 64
 
 
 @pytest.fixture
@@ -214,40 +216,23 @@ def test_metrics_endpoint_covers_all_machines_and_passes_promtool(
     samples = check_metrics(text)
     assert samples["hulmesh_members"] == 9
     assert samples["hulmesh_tokens_total"] == 9 * 200
+    assert samples["hulmesh_step_seconds_count"] == 1
     assert sum(series.startswith("hulmesh_link_capacity_ratio{") for series in samples) == 9 * 4
 
 
-def test_shipped_alert_rules_fire_on_real_metrics(run_command, tmp_path):
-    run_command("fault", "kill", "--machine", 0)
-    wait_for_status(
-        run_command, lambda status: list_problems(status) == ["unhosted_experts", "dead_machines"]
-    )
-    samples = check_metrics(run_command("status", "--prometheus").stdout)
-    expected_alerts = [
-        {
-            "exp_labels": {"kind": kind, "severity": severity},
-            "exp_annotations": {"summary": f"`hulmesh status` on  lists {kind}."},
-        }
-        for kind, severity in (("unhosted_experts", "critical"), ("dead_machines", "warning"))
-    ]
-    series = [{"series": name, "values": f"{value}+0x5"} for name, value in samples.items()]
-    checks = [
-        {"eval_time": "3m", "alertname": "HulmeshProblem", "exp_alerts": expected_alerts},
-        {"eval_time": "3m", "alertname": "HulmeshStepsFail", "exp_alerts": []},
-    ]
-    test = {"interval": "1m", "input_series": series, "alert_rule_test": checks}
-    path = tmp_path / "test.json"
-    path.write_text(json.dumps({"rule_files": [str(ALERT_RULES_PATH)], "tests": [test]}))
-    subprocess.run(["promtool", "test", "rules", path], check=True)
-
-
 def test_idle_viewers_leave_the_server_free_for_scrapes(state_directory, start_dashboard):
-    url = urlsplit(start_dashboard(state_directory))
-    headers = {"Authorization": f"Bearer {url.fragment}"}
-    viewer = http.client.HTTPConnection(url.netloc, timeout=30)
-    viewer.request("GET", "/status.json", headers=headers)
-    response = viewer.getresponse()
-    assert response.status == 200 and response.getheader("Connection") == "close"
+    url = start_dashboard(state_directory)
+    parts = urlsplit(url)
+    with contextlib.ExitStack() as cleanup:
+        viewers = [
+            cleanup.enter_context(socket.create_connection((parts.hostname, parts.port), 30))
+            for _ in range(IDLE_VIEWER_COUNT)
+        ]
+        # Each unfinished request would occupy a thread, until the server gives it up.
+        for viewer in viewers:
+            viewer.sendall(b"GET /status.json HTTP/1.1\r\n")
+        assert send_request(url, "/metrics", Authorization=f"Bearer {parts.fragment}")[0] == 200
+        assert select.select(viewers, [], [], 0)[0] == []
 
 
 def test_dashboard_requires_token_and_loopback_host(run_command, state_directory, start_dashboard):

@@ -22,7 +22,7 @@ void HistoryReader::AdoptBatch(ByteView /*encoded_batch*/) {
 }
 
 void HistoryReader::AdoptSnapshot(ByteView encoded_snapshot) {
-  replica_.InstallSnapshot(Decode<LogSnapshot>(encoded_snapshot));
+  replica_.InstallSnapshot(DecodeSnapshot(encoded_snapshot));
 }
 
 template <typename Record, typename Visitor>

@@ -55,7 +55,9 @@ void HistoryWriter::AppendWrites(const LogBatch& batch, LogHead& head, StoreRequ
 void HistoryWriter::HandleCommit(ByteView encoded_batch, Duration duration, Time now) {
   if (duration < limits_.slow_step_time) return;
   AddSlowSteps(Decode<LogBatch>(encoded_batch), ConvertToMicroseconds(duration));
-  if (!slow_steps_.empty()) flush_time_ = std::min(flush_time_, now + kFlushDelay);
+  if (slow_steps_.empty()) return;
+  commit_delay_ = {ConvertToMicroseconds(duration)};
+  flush_time_ = std::min(flush_time_, now + kFlushDelay);
 }
 
 }  // namespace hulmesh

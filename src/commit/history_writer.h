@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "commit/log_format.h"
@@ -19,6 +20,10 @@ class HistoryWriter {
   void AppendWrites(const LogBatch& batch, LogHead& head, StoreRequest& request);
   // The transaction of the batch has taken `duration`.
   void HandleCommit(ByteView encoded_batch, Duration duration, Time now);
+  // Returns the last entry of the next batch, if the previous one had steps and was slow.
+  [[nodiscard]] std::optional<CommitDelayed> TakeCommitDelay() {
+    return std::exchange(commit_delay_, std::nullopt);
+  }
   // Returns the time by which what is pending should be written, even without an entry.
   [[nodiscard]] Time GetFlushTime() const { return flush_time_; }
 
@@ -28,6 +33,7 @@ class HistoryWriter {
   const LogLimits& limits_;
   std::vector<ClusterEvent> events_;
   std::vector<StepHistoryRecord> slow_steps_;
+  std::optional<CommitDelayed> commit_delay_;
   Time flush_time_ = kNever;
 };
 

@@ -42,6 +42,23 @@ LogHead DecodeHead(ByteView value) {
   return Decode<LogHead>(value.subspan(sizeof(version)));
 }
 
+void StepDurations::CountPending(Microseconds commit_microseconds) {
+  for (const std::uint64_t microseconds : pending) {
+    histogram.AddStep(microseconds + commit_microseconds);
+  }
+  pending.clear();
+}
+
+LogSnapshot DecodeSnapshot(ByteView value) {
+  Reader reader(value);
+  LogSnapshot snapshot{reader.Take<std::uint64_t>(), reader.Take<Registry>(),
+                       reader.Take<std::vector<Outcome>>()};
+  if (const ByteView rest = reader.GetRemainingBytes(); !rest.empty()) {
+    DecodeInto(rest, snapshot.step_times);
+  }
+  return snapshot;
+}
+
 LogCursor ComputeEndCursor(const LogBatch& batch, ByteView encoded_batch) {
   LogCursor cursor{batch.base.position + batch.entries.size(), batch.base.decided_step_count,
                    HashBytes(encoded_batch)};

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/step_time_histogram.h"
 #include "protocol/store_messages.h"
 #include "registry/registry.h"
 
@@ -36,11 +37,21 @@ struct LogBatch {
   HULMESH_FIELDS(base, entries)
 };
 
+// The durations of all steps since version 0.3.0.
+struct StepDurations {
+  StepTimeHistogram histogram;
+  std::vector<Microseconds> pending;  // Of the last batch, to which a CommitDelayed may add.
+  HULMESH_FIELDS(histogram, pending)
+
+  void CountPending(Microseconds commit_microseconds);
+};
+
 struct LogSnapshot {
   std::uint64_t log_hash = 0;
   Registry registry;
   std::vector<Outcome> outcomes;  // The latest; at least those that are not archived.
-  HULMESH_FIELDS(log_hash, registry, outcomes)
+  StepDurations step_times;       // Absent in the snapshots of version 0.2.0.
+  HULMESH_FIELDS(log_hash, registry, outcomes, step_times)
 };
 
 // The calls [begin_index, end_index) of one job. An archive chunk's index is a vector of these.
@@ -101,6 +112,8 @@ enum class KeySpace : std::uint8_t {
 [[nodiscard]] std::uint32_t ReadFormatVersion(ByteView value);
 // Throws Error for another format version.
 [[nodiscard]] LogHead DecodeHead(ByteView value);
+
+[[nodiscard]] LogSnapshot DecodeSnapshot(ByteView value);
 
 // Returns the log's cursor after `batch`, whose encoding is `encoded_batch`.
 [[nodiscard]] LogCursor ComputeEndCursor(const LogBatch& batch, ByteView encoded_batch);

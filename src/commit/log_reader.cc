@@ -78,7 +78,7 @@ void LogReader::AppendSnapshotParts(std::span<const KeyValue> parts) {
   }
   if (snapshot_.size() < head_.snapshot_bytes) return;
   scratch_ = std::make_unique<ScratchReplica>(config_, limits_);
-  scratch_->replica.InstallSnapshot(Decode<LogSnapshot>(std::exchange(snapshot_, {})));
+  scratch_->replica.InstallSnapshot(DecodeSnapshot(std::exchange(snapshot_, {})));
   snapshot_position_ = 0;
 }
 

@@ -57,7 +57,8 @@ LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica, 
                 "step={} does not begin a chunk", registry.decided_step_count);
   head.epoch = registry.epoch;
   head.cursor = {registry.position, registry.decided_step_count, HashBytes(Encode(head, now))};
-  const Bytes snapshot = Encode(LogSnapshot{head.cursor.hash, registry});
+  const Bytes snapshot =
+      Encode(LogSnapshot{head.cursor.hash, registry, {}, replica.GetStepDurations()});
   head.first_position = head.snapshot_position = registry.position;
   head.snapshot_bytes = snapshot.size();
   head.bytes_since_snapshot = 0;

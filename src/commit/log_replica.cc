@@ -11,6 +11,13 @@ const Outcome* LogReplica::FindRecentOutcome(StepId step) const {
   return &outcomes_[step - outcomes_.front().step];
 }
 
+StepTimeHistogram LogReplica::MakeHistogram(Duration commit_time) const {
+  StepDurations times = step_times_;
+  times.CountPending(commit_time >= limits_.slow_step_time ? ConvertToMicroseconds(commit_time)
+                                                           : 0);
+  return times.histogram;
+}
+
 bool LogReplica::IsNextBatch(const LogBatch& batch) const {
   if (batch.base.position < registry_.position) return false;
   Require<CorruptData>(batch.base.position == registry_.position && !batch.entries.empty(),
@@ -29,10 +36,13 @@ void LogReplica::ApplyBatch(const LogBatch& batch, ByteView encoded_batch,
     tail_bytes_ -= tail_.front().encoded_batch.size();
     tail_.pop_front();
   }
+  const auto* delay = std::get_if<CommitDelayed>(&batch.entries.back());
+  step_times_.CountPending(delay != nullptr ? delay->microseconds : 0);
   for (const LogEntry& entry : batch.entries) {
     registry_.ApplyEntry(entry);
     const auto* decision = std::get_if<CallDecided>(&entry);
     if (decision == nullptr) continue;
+    step_times_.pending.push_back(decision->outcome.timing.total);
     if (outcomes_.size() >= limits_.recent_outcome_count) outcomes_.pop_front();
     handle_outcome(outcomes_.emplace_back(decision->outcome));
   }
@@ -41,7 +51,8 @@ void LogReplica::ApplyBatch(const LogBatch& batch, ByteView encoded_batch,
 Bytes LogReplica::EncodeSnapshot() const {
   const auto outcome_count =
       std::min<std::ptrdiff_t>(std::ssize(outcomes_), limits_.archive_chunk_length);
-  return Encode(LogSnapshot{hash_, registry_, {outcomes_.end() - outcome_count, outcomes_.end()}});
+  return Encode(LogSnapshot{
+      hash_, registry_, {outcomes_.end() - outcome_count, outcomes_.end()}, step_times_});
 }
 
 void LogReplica::InstallSnapshot(LogSnapshot snapshot) {
@@ -50,6 +61,7 @@ void LogReplica::InstallSnapshot(LogSnapshot snapshot) {
   hash_ = snapshot.log_hash;
   outcomes_.assign(std::move_iterator(snapshot.outcomes.begin()),
                    std::move_iterator(snapshot.outcomes.end()));
+  step_times_ = std::move(snapshot.step_times);
   tail_.clear();
   tail_bytes_ = 0;
 }

@@ -32,6 +32,9 @@ class LogReplica {
   [[nodiscard]] const Outcome* FindRecentOutcome(StepId step) const;
   // Consecutive, up to the latest.
   [[nodiscard]] const std::deque<TailBatch>& GetTail() const { return tail_; }
+  [[nodiscard]] const StepDurations& GetStepDurations() const { return step_times_; }
+  // Counts all steps, given the duration of the last batch's transaction.
+  [[nodiscard]] StepTimeHistogram MakeHistogram(Duration commit_time) const;
 
   // Returns false if the replica already has the batch. Throws CorruptData if batches are missing
   // before it, and Error if it continues another history.
@@ -49,6 +52,7 @@ class LogReplica {
   Registry& registry_;
   std::uint64_t hash_ = 0;
   std::deque<Outcome> outcomes_;
+  StepDurations step_times_;
   std::deque<TailBatch> tail_;
   std::size_t tail_bytes_ = 0;
 };

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "commit/history_reader.h"
 #include "control/testing/test_cluster.h"
 
@@ -60,6 +62,19 @@ TEST_F(HistoryTest, KeepsStepWithSlowCommitAfterItsOutcomeHasExpired) {
   RunSteps(260);
   EXPECT_THAT(ListSteps({.minimum_step_time = 300ms}), ElementsAre(10));
   EXPECT_THAT(ListSteps({}), AllOf(testing::Contains(10), testing::Not(testing::Contains(11))));
+}
+
+TEST_F(HistoryTest, HistogramCountsSlowCommitAndSurvivesRestartOfAllMachines) {
+  lost_response_count = 2;
+  RunSteps(1);
+  RunSteps(200);
+  StartAllMachines();
+  ASSERT_TRUE(RunUntilSettled());
+  const auto counts = ReadHistory().GetReplica().MakeHistogram({}).step_counts;
+  const auto& bounds = StepTimeHistogram::kUpperMilliseconds;
+  const auto* slow_counts = counts.begin() + (std::ranges::find(bounds, 300) - bounds.begin());
+  EXPECT_EQ(std::reduce(counts.begin(), slow_counts), 210);
+  EXPECT_EQ(std::reduce(slow_counts, counts.end()), 1);
 }
 
 TEST_F(HistoryTest, EventsNameCauseOfEvictionAndSurviveRoot) {

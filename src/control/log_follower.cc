@@ -68,7 +68,7 @@ void LogFollower::AdoptBatch(ByteView encoded_batch) {
 }
 
 void LogFollower::AdoptSnapshot(ByteView encoded_snapshot) {
-  auto snapshot = Decode<LogSnapshot>(encoded_snapshot);
+  auto snapshot = DecodeSnapshot(encoded_snapshot);
   if (snapshot.registry.position <= state_.registry.position) return;
   CheckRegistry(checkpoint_, snapshot.registry);
   replica_.InstallSnapshot(std::move(snapshot));

@@ -81,6 +81,8 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .failed_step_count = registry.totals.failed_step_count,
                        .token_count = registry.totals.token_count,
                        .refused_token_count = registry.totals.refused_token_count,
+                       .step_times = replica.MakeHistogram(
+                           commit_times.GetDuration(registry.decided_step_count - 1)),
                        .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times)};
   AddLoads(state, telemetry, status);
   host.AddStatus(status);

@@ -9,6 +9,7 @@
 #include "deployment/credentials.h"
 #include "io/clock.h"
 #include "io/files.h"
+#include "io/tcp_socket.h"
 #include "monitor/page.h"
 #include "monitor/prometheus_metrics.h"
 #include "monitor/status_json.h"
@@ -16,11 +17,12 @@
 namespace hulmesh {
 namespace {
 
-constexpr char kLoopbackAddress[] = "127.0.0.1";
 constexpr std::size_t kTokenBytes = 16;
 constexpr Timeout kQueryTimeout{5};  // Below Prometheus's default scrape timeout of 10 s.
 constexpr Duration kSnapshotLifetime = std::chrono::seconds(1);
-constexpr int kThreadCount = 16;
+// A connection occupies a thread, also while a browser keeps it unused or reads slowly.
+constexpr int kThreadCount = 512;
+constexpr int kIdleTimeoutSeconds = 2;
 
 struct Documents {
   std::string status;
@@ -77,10 +79,10 @@ std::string LoadOrCreateToken(const std::filesystem::path& path) {
 
 // A page of another site reaches loopback through DNS rebinding only under its own host name. Any
 // port is accepted, because an SSH tunnel may change it.
-bool HasLoopbackHost(const httplib::Request& request) {
+bool HasLoopbackHost(const httplib::Request& request, const std::string& address) {
   const std::string authority = request.get_header_value("Host");
   const std::string host = authority.substr(0, authority.find(':'));
-  return host == kLoopbackAddress || host == "localhost";
+  return host == address || host == "127.0.0.1" || host == "localhost";
 }
 
 bool HasToken(const httplib::Request& request, const std::string& token) {
@@ -95,12 +97,14 @@ void SetError(httplib::Response& response, int status, const std::string& messag
   response.set_content(message + "\n", "text/plain; charset=utf-8");
 }
 
-void AddAccessChecks(httplib::Server& server, const std::string& token) {
+void AddAccessChecks(httplib::Server& server, const std::string& token,
+                     const std::string& address) {
+  const bool is_loopback = ResolveHost(address).starts_with("127.");
   server.set_default_headers({{"Cache-Control", "no-store"},
                               {"X-Content-Type-Options", "nosniff"},
                               {"X-Frame-Options", "DENY"}});
-  server.set_pre_routing_handler([token](const auto& request, auto& response) {
-    if (!HasLoopbackHost(request)) {
+  server.set_pre_routing_handler([=](const auto& request, auto& response) {
+    if (is_loopback && !HasLoopbackHost(request, address)) {
       SetError(response, 403, "the Host header must name 127.0.0.1 or localhost");
     } else if (request.method != "GET" && request.method != "HEAD") {
       SetError(response, 405, "only GET and HEAD are supported");
@@ -114,18 +118,35 @@ void AddAccessChecks(httplib::Server& server, const std::string& token) {
   });
 }
 
-int BindToLoopback(httplib::Server& server, int port) {
+std::unique_ptr<httplib::Server> CreateServer(const DashboardOptions& options) {
+  if (options.certificate_path.empty()) return std::make_unique<httplib::Server>();
+  auto server = std::make_unique<httplib::SSLServer>(options.certificate_path.c_str(),
+                                                     options.key_path.c_str());
+  Require(server->is_valid(), "{} and {} are not a PEM certificate and its key",
+          options.certificate_path, options.key_path);
+  return server;
+}
+
+// Returns the port.
+int BindServer(httplib::Server& server, const DashboardOptions& options) {
   // The library's default is SO_REUSEPORT, with which two dashboards would share one port.
-  server.set_socket_options([](socket_t descriptor) {
+  socket_t listener = -1;
+  server.set_socket_options([&listener](socket_t descriptor) {
     const int enabled = 1;
     setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+    listener = descriptor;
   });
-  const int bound_port = port == 0 ? server.bind_to_any_port(kLoopbackAddress)
-                                   : (server.bind_to_port(kLoopbackAddress, port) ? port : -1);
-  Require<IoError>(bound_port > 0,
-                   "cannot listen on {}:{}; choose another --port, or 0 for any free port",
-                   kLoopbackAddress, port);
-  return bound_port;
+  const std::string ip = ResolveHost(options.address);
+  const int port = options.port == 0 ? server.bind_to_any_port(ip)
+                                     : (server.bind_to_port(ip, options.port) ? options.port : -1);
+  server.set_socket_options(nullptr);
+  Require<IoError>(port > 0,
+                   "cannot listen on {}:{}; choose another --port, or 0 for any free port, and an "
+                   "--address of this host",
+                   ip, options.port);
+  // With the library's backlog of 5, a burst of viewers delays a scrape's connection by 1 s.
+  CheckSystemCall(listen(listener, SOMAXCONN), "listen on {}:{}", ip, port);
+  return port;
 }
 
 }  // namespace
@@ -135,16 +156,19 @@ std::filesystem::path GetDashboardTokenPath(const StateDirectory& state_director
 }
 
 void ServeDashboard(
-    const StateDirectory& state_directory, int port,
+    const StateDirectory& state_directory, const DashboardOptions& options,
     const std::function<void(const std::string& origin, const std::string& token)>& on_listening) {
   std::ignore = LoadClusterConfig(state_directory);  // Throws before a file is written there.
   DocumentCache cache(state_directory);
   const std::string token = LoadOrCreateToken(GetDashboardTokenPath(state_directory));
 
-  httplib::Server server;
+  const std::unique_ptr<httplib::Server> owned_server = CreateServer(options);
+  httplib::Server& server = *owned_server;
+  RaiseDescriptorLimit(kThreadCount);
   server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  server.set_keep_alive_max_count(1);  // An idle connection would occupy a thread.
-  AddAccessChecks(server, token);
+  server.set_keep_alive_max_count(1);
+  server.set_keep_alive_timeout(kIdleTimeoutSeconds);
+  AddAccessChecks(server, token, options.address);
   server.Get("/", [page = RenderDashboardPage()](const auto&, auto& response) {
     response.set_content(page, "text/html; charset=utf-8");
   });
@@ -162,8 +186,10 @@ void ServeDashboard(
   };
   serve("/status.json", &Documents::status, "application/json; charset=utf-8");
   serve("/metrics", &Documents::metrics, "text/plain; version=0.0.4; charset=utf-8");
-  on_listening(fmt::format("http://{}:{}", kLoopbackAddress, BindToLoopback(server, port)), token);
-  Require<IoError>(server.listen_after_bind(), "cannot accept connections on {}", kLoopbackAddress);
+  on_listening(fmt::format("{}://{}:{}", options.certificate_path.empty() ? "http" : "https",
+                           options.address, BindServer(server, options)),
+               token);
+  Require<IoError>(server.listen_after_bind(), "cannot accept connections on {}", options.address);
 }
 
 }  // namespace hulmesh

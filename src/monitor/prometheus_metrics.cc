@@ -2,6 +2,7 @@
 
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
@@ -34,6 +35,7 @@ constexpr std::array kFieldMetrics = std::to_array<FieldMetric>({
     {"unhosted_experts", "unhosted_experts", "Experts without a live host."},
     {"under_replicated_experts", "under_replicated_experts", "Experts below --min-replicas."},
     {"absent_workers", "absent_workers", "Members whose worker is absent or paused."},
+    {"drained_machines", "drained_machines", "Machines that are out of service."},
     {"slow_workers", "slow_workers",
      "Workers that limit the steps and are slower than the others."},
     {"slow_machines", "slow_machines", "Machines that send slowly on all links."},
@@ -104,6 +106,18 @@ void AddMachineMetrics(Registry& registry, const json& document) {
     family.Add({{"machine", machine.dump()}}).Set(0);
 }
 
+void AddStepHistogram(Registry& registry, const json& step_times) {
+  std::vector<double> upper_seconds = step_times["upper_milliseconds"];
+  for (double& bound : upper_seconds) bound /= std::milli::den;
+  prometheus::BuildHistogram()
+      .Name("hulmesh_step_seconds")
+      .Help("Time from a step's first submission to its recorded outcome.")
+      .Register(registry)
+      .Add({}, upper_seconds)
+      .ObserveMultiple(step_times["step_counts"],
+                       step_times["total_microseconds"].get<double>() / std::micro::den);
+}
+
 void AddStepMetrics(Registry& registry, const json& document) {
   double pending_seconds = 0;
   for (const json& job : document["jobs"])
@@ -167,6 +181,7 @@ std::string FormatPrometheusMetrics(const json& document) {
     AddMachineMetrics(registry, document);
     AddStepMetrics(registry, document);
     AddLayerMetrics(registry, document["layers"]);
+    AddStepHistogram(registry, document["step_times"]);
     AddLinkMetrics(registry, document["links"]);
   }
   return prometheus::TextSerializer().Serialize(registry.Collect());

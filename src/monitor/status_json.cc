@@ -240,6 +240,10 @@ json ConvertSnapshotToJson(const Snapshot& snapshot, bool includes_details) {
   document["problems"] = ListProblems(document);
   if (snapshot.status && includes_details) {
     document["links"] = DescribeLinks(config, snapshot.status->links, [](auto&) { return true; });
+    const StepTimeHistogram& step_times = snapshot.status->step_times;
+    document["step_times"] = {{"upper_milliseconds", StepTimeHistogram::kUpperMilliseconds},
+                              {"step_counts", step_times.step_counts},
+                              {"total_microseconds", step_times.total_microseconds}};
     document["expert_counts"] = snapshot.status->expert_counts;
   }
   return document;

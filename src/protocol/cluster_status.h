@@ -7,6 +7,7 @@
 #include "base/machine_set.h"
 #include "base/serialization.h"
 #include "base/types.h"
+#include "protocol/step_time_histogram.h"
 
 namespace hulmesh {
 
@@ -128,6 +129,7 @@ struct ClusterStatus {
   std::uint64_t failed_step_count = 0;
   std::uint64_t token_count = 0;
   std::uint64_t refused_token_count = 0;
+  StepTimeHistogram step_times;
   std::vector<StepStatus> recent_steps;            // Oldest first; at most 128.
   std::vector<LinkStatus> links;                   // Ascending; without unconnected ports.
   std::vector<std::uint32_t> expert_counts;        // Token copies per expert in the latest step.
@@ -136,7 +138,7 @@ struct ClusterStatus {
   bool is_loading_placement = false;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
-                 slow_disks, jobs, failed_step_count, token_count, refused_token_count,
+                 slow_disks, jobs, failed_step_count, token_count, refused_token_count, step_times,
                  recent_steps, links, expert_counts, layers, placement_changes,
                  is_loading_placement)
 };

@@ -61,6 +61,12 @@ struct RetentionAdvanced {
   HULMESH_FIELDS(expired_step_count)
 };
 
+// The transaction of the previous batch was slow, which its outcomes could not say.
+struct CommitDelayed {
+  std::uint32_t microseconds = 0;
+  HULMESH_FIELDS(microseconds)
+};
+
 // The first entry of a cluster that was created with format version 1.
 struct FormatUpgraded {
   ClusterId cluster_id = 0;

@@ -61,6 +61,7 @@ struct EntryApplier {
     registry.results.AdvanceServingTime(registry.serving_milliseconds, registry.decided_step_count);
   }
   void operator()(const ResultRetentionUpdated& entry) const { registry.results.ApplyEntry(entry); }
+  void operator()(const CommitDelayed& /*entry*/) const {}
   void operator()(const RetentionAdvanced& entry) const {
     registry.retention.ApplyEntry(
         entry, {registry.position, registry.decided_step_count, registry.serving_milliseconds},
