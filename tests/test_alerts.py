@@ -72,6 +72,7 @@ def prometheus(cluster, start_dashboard, run_hulmesh, tmp_path):
         "prometheus",
         f"--config.file={tmp_path}/prometheus.yml",
         f"--storage.tsdb.path={tmp_path}/data",
+        "--log.level=warn",
         f"--web.listen-address={address}:{PROMETHEUS_PORT}",
     ]
     with subprocess.Popen(command) as process:
@@ -110,9 +111,9 @@ def test_each_shipped_alert_fires_on_its_cause(cluster, prometheus, run_hulmesh,
         wait_until(lambda: prometheus.query("hulmesh_step_seconds_count == 21"))
         wait_for_alerts("HulmeshSlowSteps")
 
-        with pytest.raises(hulmesh.InvalidArgument):
-            client.exchange(batches, layer=client.settings.layer_count)
-        wait_for_alerts("HulmeshStepsFail")
+    with cluster.connect([0], world=[0, 1]) as client, pytest.raises(hulmesh.StepFailed):
+        client.exchange(batches, timeout=2)
+    wait_for_alerts("HulmeshStepsFail")
 
     for command in ["drain", "undrain"] * 5 + ["drain"]:
         run_hulmesh(command, "--state-dir", cluster.state_dir, "--machines=7")
