@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -30,9 +31,9 @@ class Hosts:
     def start(self, name, *flags, **options):
         return self._start_host(name, "--hidden=64", "--allow-faults", *flags, **options)
 
-    def start_all(self):
+    def start_all(self, *flags):
         with ThreadPoolExecutor() as executor:
-            list(executor.map(self.start, "abc"))
+            list(executor.map(lambda name: self.start(name, *flags), "abc"))
         self.wait_until_healthy()
 
     def run(self, name, *arguments, **options):
@@ -111,7 +112,7 @@ def test_promises_hold_through_changes_with_crashes(hulmesh_path, tmp_path):
 
 
 def test_spare_replaces_only_a_stopped_host_which_then_stays_out(hosts, tmp_path):
-    hosts.start_all()
+    hosts.start_all("--retain-steps=20")
     step, batches = hosts.run_step("c")
     hosts.change_address("c")
     (tmp_path / "c").rename(tmp_path / "old_c")
@@ -120,7 +121,9 @@ def test_spare_replaces_only_a_stopped_host_which_then_stays_out(hosts, tmp_path
         assert process.returncode == 1 and "host c still runs at" in process.stderr
     finally:
         hosts.run("old_c", "down")
-    hosts.start("c")
+    process = hosts.start("c", "--timeout=2", check=False)
+    assert process.returncode == 1 and "started with other cluster flags" in process.stderr
+    hosts.start("c", "--settings", tmp_path / "a/cluster.json")
     hosts.assert_refused("old_c", "has been replaced by a spare", "up")
     hosts.wait_until_healthy()
     hosts.assert_stored(step, batches)
@@ -148,6 +151,25 @@ def test_rotation_locks_out_an_absent_host_until_it_follows(hosts, tmp_path):
     hosts.start("c", keys="other_keys")
     hosts.wait_until_healthy()
     hosts.run_step("c")
+
+
+def test_rotation_has_the_service_manager_restart_a_member(hosts, hulmesh_path, tmp_path):
+    hosts.start_all()
+    hosts.run("a", "fault", "kill", "--etcd-member=0")
+    command = [hulmesh_path, "etcd", "--state-dir", tmp_path / "a", "--member=0"]
+    with ThreadPoolExecutor() as executor:
+        process = subprocess.Popen(command)
+        hosts.wait_until_healthy()
+        rotation = executor.submit(hosts.rotate, "abc", "other_keys")
+        for _ in range(3):  # One restart for each stage.
+            assert process.wait(60) == -signal.SIGKILL
+            process = subprocess.Popen(command)
+        rotation.result()
+    assert process.poll() is None
+    assert hosts.list_accepting_members("keys") == []
+    hosts.run_step()
+    hosts.run("a", "down")
+    process.wait()
 
 
 def test_recovery_keeps_results_that_the_last_member_has_missed(hosts, tmp_path):

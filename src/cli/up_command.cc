@@ -17,6 +17,7 @@ struct UpArguments {
 
   ClusterFlags cluster_flags;
   std::filesystem::path state_directory;
+  std::string settings_file;
   std::string host_file;
   std::string host_name;
   std::string wiring_file;
@@ -28,16 +29,20 @@ struct UpArguments {
   bool only_prepares = false;
 };
 
-ClusterConfig ResolveConfig(const StateDirectory& state_directory, const ClusterFlags& flags,
+ClusterConfig ResolveConfig(const StateDirectory& state_directory, const UpArguments& arguments,
                             const std::vector<HostEntry>& hosts) {
-  if (!std::filesystem::exists(state_directory.GetConfigPath())) {
+  const ClusterFlags& flags = arguments.cluster_flags;
+  if (arguments.settings_file.empty() &&
+      !std::filesystem::exists(state_directory.GetConfigPath())) {
     ClusterConfig config = flags.MakeConfig();
     AssignFailureDomains(hosts, config);
     flags.FitPlacementToDomains(config);
     TuneStaticWeights(config);
     return config;
   }
-  const ClusterConfig existing = LoadClusterConfig(state_directory);
+  const ClusterConfig existing = arguments.settings_file.empty()
+                                     ? LoadClusterConfig(state_directory)
+                                     : LoadConfigFile(arguments.settings_file);
   flags.RequireAgreement(existing);
   ClusterConfig config = flags.OverrideConfig(existing);
   config.placement = existing.placement;
@@ -54,7 +59,7 @@ int RunUp(const UpArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
   const std::vector<HostEntry> hosts =
       arguments.host_file.empty() ? std::vector<HostEntry>() : LoadHostFile(arguments.host_file);
-  const ClusterConfig config = ResolveConfig(state_directory, arguments.cluster_flags, hosts);
+  const ClusterConfig config = ResolveConfig(state_directory, arguments, hosts);
   LaunchOptions options{.client_group = arguments.client_group,
                         .credentials_directory = arguments.credentials_directory,
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
@@ -102,6 +107,8 @@ CommandRunner DefineUp(CLI::App& command) {
       .add_option("--base-port", arguments->base_port,
                   "First of 6 + machine count ports, for TCP and UDP")
       ->needs(host_file);
+  command.add_option("--settings", arguments->settings_file,
+                     "For a spare: a copy of another host's cluster.json, in place of the flags");
   command.add_option("--wiring", arguments->wiring_file,
                      "Gives each end of each link its own address");
   command.add_option_function<std::string>(

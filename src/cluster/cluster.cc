@@ -75,6 +75,7 @@ void ApplyHostFile(const StateDirectory& state_directory, const Deployment& requ
   Require(is_stopped || !has_new_ip,
           "this host runs at {}, not at {}; stop it with `hulmesh down` first",
           deployment.GetLocalIp(), requested.GetLocalIp());
+  if (deployment.host_names.empty()) deployment.host_names = requested.host_names;
   deployment.has_unpublished_address |= has_new_ip;
   deployment.SetAddress(host, requested.GetLocalIp(), requested.GetDnsName(host));
 }

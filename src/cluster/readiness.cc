@@ -109,12 +109,14 @@ std::string DescribeUnhealthyEtcd(const std::vector<EtcdMemberHealth>& members) 
 std::string FindRootCause(const StateDirectory& state_directory, const ClusterConfig& config,
                           const Deployment& deployment, const Readiness& readiness) {
   if (!readiness.is_host_serving) {
+    const std::string rejection = FindLastLine(state_directory.GetLogPath(), "rejected a link");
+    const std::string deficit =
+        readiness.deficit + (rejection.empty() ? "" : fmt::format(" (logged at {})", rejection));
     const std::vector<EtcdMemberHealth> members = ReadEtcdHealth(state_directory);
     if (2 * std::ranges::count_if(members, &EtcdMemberHealth::IsHealthy) > kEtcdMemberCount) {
-      return readiness.deficit;
+      return deficit;
     }
-    return fmt::format("{}; etcd has no quorum: {}", readiness.deficit,
-                       DescribeUnhealthyEtcd(members));
+    return fmt::format("{}; etcd has no quorum: {}", deficit, DescribeUnhealthyEtcd(members));
   }
   try {
     const MachineSet missing = MachineSet::MakeFull(config.GetMachineCount()) -

@@ -21,6 +21,10 @@ ClusterConfig LoadClusterConfig(const StateDirectory& state_directory) {
   Require(access(path.c_str(), F_OK) == 0 || errno == EACCES,
           "state directory {} holds no cluster; start one with `hulmesh up`",
           state_directory.GetRoot().native());
+  return LoadConfigFile(path);
+}
+
+ClusterConfig LoadConfigFile(const std::filesystem::path& path) {
   try {
     return ParseClusterConfig(nlohmann::json::parse(ReadWholeFile(path)));
   } catch (const nlohmann::json::exception& error) {

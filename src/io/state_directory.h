@@ -56,6 +56,8 @@ class StateDirectory {
 
 // Throws InvalidArgument if the directory holds no cluster.
 [[nodiscard]] ClusterConfig LoadClusterConfig(const StateDirectory& state_directory);
+// Reads a copy of a cluster.json. Throws IoError or CorruptData.
+[[nodiscard]] ClusterConfig LoadConfigFile(const std::filesystem::path& path);
 void SaveClusterConfig(const StateDirectory& state_directory, const ClusterConfig& config);
 
 // Returns the machines that run on this host, in ascending order: all of them without a host file.
