@@ -7,6 +7,7 @@ tokens back to back, and a refusal, a failure or a wrong row ends the run.
 
 import json
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -25,6 +26,7 @@ HOSTS = range(HOST_COUNT)
 OBSERVER = HOST_COUNT - 1
 temporary = tempfile.TemporaryDirectory(prefix="hulmesh-")
 root = Path(temporary.name)
+keys = root / "keys"
 addresses = {host: host + 1 for host in HOSTS}
 
 
@@ -50,9 +52,14 @@ def create_host(host: int) -> None:
     )
 
 
-def create_credentials(name: str) -> Path:
-    subprocess.run([PROGRAM, "credentials", f"--output={root / name}"], stdout=subprocess.DEVNULL)
-    return root / name
+def create_credentials() -> None:
+    shutil.rmtree(keys, ignore_errors=True)
+    subprocess.run([PROGRAM, "credentials", f"--output={keys}"], stdout=subprocess.DEVNULL)
+
+
+def rotate_credentials() -> None:
+    create_credentials()
+    run_everywhere("rotate", f"--credentials={keys}")
 
 
 def find_leader() -> tuple[int, int]:
@@ -78,10 +85,10 @@ ACTIONS = {
     "restart": lambda: restart_host(has_spare=False),
     "spare": lambda: restart_host(has_spare=True),
     "move": lambda: run_command(3, "move-etcd", f"--member={find_leader()[0]}"),
-    "rotate": lambda: run_everywhere("rotate", f"--credentials={create_credentials('new')}"),
+    "rotate": rotate_credentials,
 }
 
-keys = create_credentials("keys")
+create_credentials()
 try:
     with ThreadPoolExecutor(HOST_COUNT) as pool:
         list(pool.map(create_host, HOSTS))

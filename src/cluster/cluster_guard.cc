@@ -13,6 +13,7 @@
 #include "cluster/cluster_processes.h"
 #include "cluster/credential_rotation.h"
 #include "cluster/process.h"
+#include "cluster/start_reserve.h"
 #include "deployment/credentials.h"
 #include "runtime/cluster_log.h"
 
@@ -63,6 +64,7 @@ int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
     AppendToClusterLog(state_directory, fmt::format("stopped {} processes", process_count));
   }
   if (removal == Removal::kNothing) return process_count;
+  ReleaseStartReserve(state_directory);
   for (const std::filesystem::path& path :
        {state_directory.GetConfigPath(), state_directory.GetMachinesRoot(),
         state_directory.GetEtcdRoot(), state_directory.GetCredentialsDirectory(),

@@ -37,7 +37,8 @@ struct RemoteReplyHeader {
 // Names what `hulmesh bench` has measured on this host in the batch that follows `step`.
 [[nodiscard]] inline std::filesystem::path GetMeasurementsPath(
     const StateDirectory& state_directory, StepId step) {
-  return state_directory.GetRoot() / "measurements" / std::to_string(step);
+  return state_directory.GetMachineDirectory(ListLocalMachines(state_directory).at(0)) /
+         "measurements" / std::to_string(step);
 }
 
 struct NodeReport {
