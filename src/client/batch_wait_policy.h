@@ -16,8 +16,6 @@ class BatchWaitPolicy {
   // Waking another thread, or sleeping, is not worth less than this.
   static constexpr Duration kMinUsefulTime = std::chrono::microseconds(200);
   static constexpr Duration kMaxWait = std::chrono::milliseconds(100);
-  // The wait ends early when nothing has arrived for this share of it.
-  static constexpr int kQuietPeriodDivisor = 4;
 
   // Records a batch in which `expert_count` different experts had `row_count` rows in all.
   void RecordBatch(std::size_t expert_count, std::size_t row_count, Duration duration) {
@@ -56,6 +54,15 @@ class BatchWaitPolicy {
     const double seconds = GetSharedSeconds(row_count, remaining_count);
     const auto wait = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
     return wait < kMinUsefulTime ? Duration() : std::min(wait, kMaxWait);
+  }
+
+  // Returns after how long without new rows that wait ends. A small `remaining_count` is more often
+  // an error of the estimate than rows that are late, unless the node `awaits_source`.
+  [[nodiscard]] Duration GetQuietPeriod(std::size_t row_count, std::size_t remaining_count,
+                                        bool awaits_source) const {
+    const Duration wait = GetWait(row_count, remaining_count);
+    if (3 * remaining_count >= row_count) return wait / 4;
+    return awaits_source ? wait : wait / 16;
   }
 
   // Returns whether one call for two batches, of `byte_count` in all, saves more than copying their

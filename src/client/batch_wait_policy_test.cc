@@ -23,6 +23,9 @@ TEST(BatchWaitPolicyTest, WaitsAtMostForTheCostOfCallingTheExpertsAgain) {
   EXPECT_GT(policy.GetWait(200, 200), 25ms);
   EXPECT_LE(policy.GetWait(200, 200), 32ms);
   EXPECT_EQ(policy.GetWait(200, 0), 0ms);
+  EXPECT_GT(policy.GetQuietPeriod(200, 200, false), 6ms);
+  EXPECT_LT(policy.GetQuietPeriod(200, 50, false), 2ms);
+  EXPECT_EQ(policy.GetQuietPeriod(200, 50, true), policy.GetWait(200, 50));
   EXPECT_EQ(policy.GetWait(1, 1), 0ms);  // They hardly ever share an expert.
 }
 

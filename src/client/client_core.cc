@@ -80,7 +80,7 @@ void ClientCore::Start() {
 void ClientCore::HandleEvents(std::size_t connection, ConnectionEvents& events) {
   if (!events.expert_requests.GetRequests().empty()) {
     experts_.AddRequests(connection, events.generation, std::move(events.expert_requests),
-                         events.batch_end.value().remaining_slot_count);
+                         events.batch_end.value());
   }
   for (LoadExperts& request : events.load_requests) {
     loader_.AddRequest(connection, events.generation, std::move(request));

@@ -47,18 +47,18 @@ ExpertService::ExpertService(const GroupDescription& group, const ClientOptions&
 }
 
 void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
-                                ExpertRequests requests, std::size_t remaining_slot_count) {
+                                ExpertRequests requests, const ExpertBatchEnd& batch_end) {
   std::unique_lock<std::mutex> lock(mutex_);
   if (is_stopped_) return;
   Rank& rank = ranks_[rank_index];
-  rank.remaining_slot_count = remaining_slot_count;
+  rank.batch_end = batch_end;
   rank.queued_slot_count += requests.GetSlots().size();
   if (!rank.lease) rank.lease = std::make_shared<std::promise<void>>();
   rank.requests.push_back({connection_generation, std::move(requests), rank.lease});
   if (rank.requests.size() == 1) waiting_ranks_.push_back(rank_index);
-  const bool ends_wait = !rank.is_awaited && awaited_rank_count_ > 0 && free_call_count_ == 0;
+  const bool ends_wait = rank.is_awaited || (awaited_rank_count_ > 0 && free_call_count_ == 0);
   lock.unlock();
-  if (ends_wait) has_other_work_.notify_one();
+  if (ends_wait) has_requests_.notify_all();
 }
 
 std::future<void> ExpertService::AddBarrier(std::size_t rank_index) {
@@ -143,7 +143,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
 
 bool ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>& lock) {
   const auto get_wait = [&] {
-    return policy_.GetWait(rank.queued_slot_count, rank.remaining_slot_count);
+    return policy_.GetWait(rank.queued_slot_count, rank.batch_end.remaining_slot_count);
   };
   // Another rank can use the call meanwhile.
   const auto has_other_work = [&] { return !waiting_ranks_.empty() && free_call_count_ == 0; };
@@ -154,11 +154,12 @@ bool ExpertService::WaitForMoreRequests(Rank& rank, std::unique_lock<std::mutex>
   if (CanStartCall()) connections_.RequestTaskCall();
   for (const TimePoint start = Clock::now(); Clock::now() < start + wait; wait = get_wait()) {
     const std::size_t slot_count = rank.queued_slot_count;
-    if (has_other_work_.wait_for(lock, wait / BatchWaitPolicy::kQuietPeriodDivisor,
-                                 has_other_work) ||
-        rank.queued_slot_count == slot_count) {
-      break;
-    }
+    const Duration quiet_period = policy_.GetQuietPeriod(
+        slot_count, rank.batch_end.remaining_slot_count, rank.batch_end.awaits_source);
+    const auto has_requests = [&] {
+      return rank.queued_slot_count != slot_count || has_other_work();
+    };
+    if (!has_requests_.wait_for(lock, quiet_period, has_requests) || has_other_work()) break;
   }
   rank.is_awaited = false;
   --awaited_rank_count_;

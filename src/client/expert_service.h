@@ -23,9 +23,8 @@ class ExpertService {
   ExpertService(const GroupDescription& group, const ClientOptions& options,
                 ConnectionPool& connections, WorkerCalls& calls);
 
-  // `remaining_slot_count` is that of the ExpertBatchEnd.
   void AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
-                   ExpertRequests requests, std::size_t remaining_slot_count);
+                   ExpertRequests requests, const ExpertBatchEnd& batch_end);
   // The result is ready when no expert call is left for the rank's requests so far.
   [[nodiscard]] std::future<void> AddBarrier(std::size_t rank_index);
   // Drops the requests that wait, and later ones.
@@ -45,8 +44,8 @@ class ExpertService {
     std::deque<QueuedRequests> requests;
     std::size_t queued_slot_count = 0;
     Lease lease;
-    std::size_t remaining_slot_count = 0;
-    bool is_awaited = false;  // A thread waits for more of its requests.
+    ExpertBatchEnd batch_end;  // The latest one.
+    bool is_awaited = false;   // A thread waits for more of its requests.
   };
 
   // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
@@ -79,7 +78,7 @@ class ExpertService {
   Duration mean_batch_time_{};        // Decaying.
   std::size_t fast_batch_count_ = 0;  // Running ones, whose threads then take the next batch.
   std::size_t awaited_rank_count_ = 0;
-  std::condition_variable has_other_work_;
+  std::condition_variable has_requests_;
   std::size_t free_call_count_ = 0;
   bool is_stopped_ = false;
   std::jthread watchdog_;

@@ -95,7 +95,7 @@ void ExpertHost::RunExperts(const ExpertWork& work) {
   context_.host.SendToClient(worker_->connection,
                              EncodeExpertRequest(first_request_id_ + requests_.size(), work));
   requests_.push_back({work.relay, work.handle, slots});
-  batcher_.AddRequest(work.source, tag.GetCall(), work.slots.size(), work.row.size(), context_.now);
+  batcher_.AddRequest(work.source, tag.GetCall(), work.slots, work.row.size(), context_.now);
 }
 
 void ExpertHost::RunBuiltinExperts(const ExpertWork& work) {
@@ -179,7 +179,7 @@ void ExpertHost::Poll() {
   ReleaseDelayedTerms();
   if (context_.now >= batcher_.GetDeadline()) {
     context_.host.SendToClient(worker_ ? worker_->connection : 0,
-                               EncodeClientMessage(ExpertBatchEnd{batcher_.EndBatch()}));
+                               EncodeClientMessage(batcher_.EndBatch()));
   }
   if (!worker_ || !HasPendingLoad()) return;
   context_.host.SendToClient(worker_->connection,

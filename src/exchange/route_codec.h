@@ -9,14 +9,16 @@
 #include "topology/topology.h"
 
 // A route on the wire is its nodes in preorder. A node is one byte, with the child ports in bits
-// 0-5 and kHasSlots, followed by its slots. A slot is a byte with the slot index and kHasMoreSlots,
-// the expert and the weight. Each subtree is thus a contiguous range, and a relay sends each child
-// only its own.
+// 0-5, kHasCount and kHasSlots, followed by SlotAssignment::announced_slot_count if that is not 0,
+// and its slots. A slot is a byte with the slot index and kHasMoreSlots, the expert and the weight.
+// Each subtree is thus a contiguous range, and a relay sends each child only its own.
 namespace hulmesh {
 
 // Overwrites `route`. `expert_ids` and `weights` are the token's top_k entries.
+// `announced_counts` is empty, or has for each expert the count of its host.
 void EncodeRoute(std::span<const RouteNode> nodes, std::span<const ExpertId> expert_ids,
-                 std::span<const float> weights, Bytes& route);
+                 std::span<const float> weights, Bytes& route,
+                 std::span<const std::uint16_t> announced_counts = {});
 
 // Writes the machine that serves each slot of `nodes` into `hosts`.
 void FindSlotHosts(const Topology& topology, MachineId source, std::span<const RouteNode> nodes,

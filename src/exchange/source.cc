@@ -1,5 +1,6 @@
 #include "exchange/source.h"
 
+#include "exchange/expert_batcher.h"
 #include "exchange/route_codec.h"
 
 namespace hulmesh {
@@ -120,6 +121,10 @@ void Source::BeginRound(Relay& relay) {
     round.token_indexes.push_back(token_index);
     std::ranges::copy(GetExpertIds(token_index), std::back_inserter(round.expert_ids));
   }
+  if (context_.config.expert_mode == ExpertMode::kClient && tag_.is_two_call == 0) {
+    round.announced_counts = CountAnnouncedSlots(
+        *placement.placement, context_.config.GetMachineCount(), tag_.layer, round.expert_ids);
+  }
   round.backup_holders = context_.store.GetBackupHolders(tag_.GetCall());
   BatchRequest request{.layer = tag_.layer,
                        .placement = placement.placement,
@@ -237,7 +242,8 @@ void Source::ScheduleRetry(std::uint32_t token_index, Duration delay) {
 void Source::SendToken(std::uint32_t handle, std::uint32_t token_index,
                        std::span<const RouteNode> nodes) {
   thread_local Bytes route;
-  EncodeRoute(nodes, GetExpertIds(token_index), batch_->GetWeights(token_index), route);
+  EncodeRoute(nodes, GetExpertIds(token_index), batch_->GetWeights(token_index), route,
+              round_->announced_counts);
   const std::uint8_t progress =
       (round_->routed_count - 1) * RecordHeader::kProgressCount / round_->token_indexes.size();
   round_->relay->StartToken(handle, token_index, progress, route, batch_->GetRow(token_index));

@@ -107,6 +107,7 @@ class Source {
     std::vector<std::uint32_t> token_indexes;  // Maps the router's indexes to the client's.
     std::vector<ExpertId> expert_ids;
     std::vector<MachineId> backup_holders;
+    std::vector<std::uint16_t> announced_counts;  // As in EncodeRoute.
     std::unique_ptr<BatchRouter> router;
     std::size_t routed_count = 0;
     std::multimap<Time, std::uint32_t> retries;

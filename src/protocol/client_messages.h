@@ -288,6 +288,9 @@ struct SlotAssignment {
   std::uint8_t slot = 0;
   ExpertId expert = 0;
   float weight = 0;
+  // How many slots the token's source sends to this host in the call, or 0 if it does not say. It
+  // comes with the route, and is not passed on to the client.
+  std::uint16_t announced_slot_count = 0;
   HULMESH_FIELDS(slot, expert, weight)
 };
 
@@ -310,7 +313,8 @@ struct ExpertRequest {
 struct ExpertBatchEnd {
   static constexpr auto kType = ClientMessageType::kExpertBatchEnd;
   std::uint32_t remaining_slot_count = 0;  // An estimate of the requests that the step still sends.
-  HULMESH_FIELDS(remaining_slot_count)
+  bool awaits_source = false;              // Some of them are announced, or of a regular source.
+  HULMESH_FIELDS(remaining_slot_count, awaits_source)
 };
 
 struct ExpertReply {
