@@ -3,8 +3,9 @@
 Usage, with Transformers: PYTHONPATH=build/python taskset -c 0-7 python tools/compare_generate.py
 
 Both use the same processes and weights. The methods of gloo are those of compare_gloo.py, and
-those of Hulmesh are parallelize with its defaults and with lockstep=True. A figure
-is the time of a forward pass on the slowest rank, with one new token for each sequence.
+gloo_group, which is gloo_slots with the expert function of parallelize. Those of Hulmesh are
+parallelize with its defaults and with lockstep=True. A figure is the time of a forward pass on the
+slowest rank, with one new token for each sequence.
 """
 
 import argparse
@@ -19,6 +20,7 @@ import torch.distributed as dist
 import transformers
 from compare_gloo import (
     EXPERT_COUNT,
+    LOCAL_EXPERT_COUNT,
     RANK_COUNT,
     TOP_K,
     Experts,
@@ -29,6 +31,20 @@ from compare_gloo import (
 )
 
 from hulmesh.transformers import parallelize
+
+
+class GroupedGlooLayer(GlooLayer):
+    def __init__(self, rank: int, experts: Experts, run_experts: Any) -> None:
+        super().__init__(rank, experts)
+        self._run_experts = run_experts
+
+    def _run_sorted_rows(self, rows: Any, indexes: Any, row_counts: list[int]) -> None:
+        first_expert = self._rank * LOCAL_EXPERT_COUNT
+        experts = [first_expert + index for index, count in enumerate(row_counts) if count > 0]
+        if experts:
+            counts = [count for count in row_counts if count > 0]
+            outputs = self._run_experts(experts, counts, rows.index_select(0, indexes))
+            rows.index_copy_(0, indexes, outputs)
 
 
 def save_model(directory: Path, options: Any) -> None:
@@ -54,6 +70,12 @@ def list_methods(rank: int, model: Any, options: Any) -> dict[str, list[Any]]:
     for (layer, expert), weights in model.expert_parallelism.get_expert_parameters().items():
         experts[layer].weights[expert] = [weights["gate_up_proj"], weights["down_proj"]]
     layers = [GlooLayer(rank, each) for each in experts]
+    grouped_layers = [
+        GroupedGlooLayer(
+            rank, each, functools.partial(model.expert_parallelism._run_experts, layer)
+        )
+        for layer, each in enumerate(experts)
+    ]
 
     def run_on_gloo(method: Any, x: Any, ids: Any, weights: Any) -> Any:
         return method(x, ids, weights.float())
@@ -65,6 +87,9 @@ def list_methods(rank: int, model: Any, options: Any) -> dict[str, list[Any]]:
     return {
         "gloo_slots": [functools.partial(run_on_gloo, each.run_gloo_slots) for each in layers],
         "gloo_ranks": [functools.partial(run_on_gloo, each.run_gloo_ranks) for each in layers],
+        "gloo_group": [
+            functools.partial(run_on_gloo, each.run_gloo_slots) for each in grouped_layers
+        ],
         "default": [
             functools.partial(run_on_cluster, False, each.run_on_cluster) for each in modules
         ],

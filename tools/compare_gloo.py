@@ -116,12 +116,15 @@ class GlooLayer:
         if self._experts.intermediate_size > 0:
             local_ids = torch.arange(LOCAL_EXPERT_COUNT).repeat(RANK_COUNT)
             indexes = local_ids.repeat_interleave(expert_counts.flatten()).argsort()
-            groups = indexes.split(expert_counts.sum(0).tolist())
-            for expert, group in enumerate(groups, self._rank * LOCAL_EXPERT_COUNT):
-                if len(group) > 0:
-                    rows[group] = self._experts.run_one(expert, rows[group])
+            self._run_sorted_rows(rows, indexes, expert_counts.sum(0).tolist())
         outputs = send_rows(rows, sent, received)[order.argsort()].view(len(x), TOP_K, -1)
         return outputs.mul_(weights[..., None].bfloat16()).sum(dim=1)
+
+    def _run_sorted_rows(self, rows: Tensor, indexes: Tensor, row_counts: list[int]) -> None:
+        """Replaces `rows` with their outputs. `indexes` sorts them by local expert."""
+        for expert, group in enumerate(indexes.split(row_counts), self._rank * LOCAL_EXPERT_COUNT):
+            if len(group) > 0:
+                rows[group] = self._experts.run_one(expert, rows[group])
 
     def run_gloo_ranks(self, x: Tensor, ids: Tensor, weights: Tensor) -> Tensor:
         is_in_rank = torch.zeros(RANK_COUNT, len(x), dtype=torch.bool)

@@ -182,12 +182,12 @@ def run_experts(
         return received.x
     experts, order = received.topk_idx[rows, slots].sort(stable=True)
     distinct_experts, row_counts = experts.unique_consecutive(return_counts=True)
-    outputs = function(
-        layer, distinct_experts.tolist(), row_counts.tolist(), received.x[rows[order]]
-    )
+    inputs = received.x.index_select(0, rows[order])
+    outputs = function(layer, distinct_experts.tolist(), row_counts.tolist(), inputs)
     if received.x.requires_grad and not getattr(outputs, "requires_grad", False):
         raise Error("the output of the expert function is not a differentiable tensor")
-    return (outputs[order.argsort()] * received.topk_weights[rows, slots, None]).bfloat16()
+    terms = torch.as_tensor(outputs, device=rows.device).index_select(0, order.argsort()).float()
+    return terms.mul_(received.topk_weights[rows, slots, None]).bfloat16()
 
 
 def prepare_exchange(

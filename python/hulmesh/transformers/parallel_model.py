@@ -22,6 +22,7 @@ from hulmesh._rank_group import RankGroup
 from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh.client import connect
 from hulmesh.errors import FailureReason, InvalidArgument, StepFailed, Unavailable
+from hulmesh.steps import PendingStep
 from hulmesh.transformers._weights import (
     CheckpointWeights,
     ModelWeights,
@@ -46,23 +47,32 @@ ALL_EXPERTS_FUNCTIONS.register(_IMPLEMENTATION_NAME, _run_layer)
 
 
 def _project_rows(
-    module: Any, weights: list[Any], name: str, rows: torch.Tensor, row_counts: list[int]
+    module: Any,
+    weights: list[Any],
+    name: str,
+    rows: torch.Tensor,
+    row_counts: list[int],
+    output: torch.Tensor | None = None,
 ) -> torch.Tensor:
-    outputs = [
-        torch.nn.functional.linear(
-            expert_rows,
-            each[name].T if module.is_transposed else each[name],
-            each[f"{name}_bias"] if module.has_bias else None,
-        )
-        for each, expert_rows in zip(weights, rows.split(row_counts), strict=True)
-    ]
-    return outputs[0] if len(outputs) == 1 else torch.cat(outputs)
+    """Multiplies each expert's rows by its matrix `name`. `output` needs no gradients."""
+    parts = [None] * len(weights) if output is None else output.split(row_counts)
+    products = []
+    for each, expert_rows, part in zip(weights, rows.split(row_counts), parts, strict=True):
+        matrix = each[name] if module.is_transposed else each[name].T
+        if module.has_bias:
+            products.append(torch.addmm(each[f"{name}_bias"], expert_rows, matrix, out=part))
+        else:
+            products.append(torch.mm(expert_rows, matrix, out=part))
+    if output is not None:
+        return output
+    return products[0] if len(products) == 1 else torch.cat(products)
 
 
 def _run_grouped_experts(
     module: Any, weights: list[Any], rows: torch.Tensor, row_counts: list[int]
 ) -> torch.Tensor:
-    """`weights` has the parameters of each expert. They share one call of the activation."""
+    """`weights` has the parameters of each expert. They share one call of the activation. Without
+    gradients, the outputs overwrite `rows`."""
     rows = rows.to(weights[0]["down_proj"].dtype)
     if module.has_gate:
         hidden = module._apply_gate(
@@ -70,7 +80,8 @@ def _run_grouped_experts(
         )
     else:
         hidden = module.act_fn(_project_rows(module, weights, "up_proj", rows, row_counts))
-    return _project_rows(module, weights, "down_proj", hidden, row_counts).bfloat16()
+    output = rows if hidden.dtype == rows.dtype and not torch.is_grad_enabled() else None
+    return _project_rows(module, weights, "down_proj", hidden, row_counts, output).bfloat16()
 
 
 def _get_rank_and_size(group: Any) -> tuple[int, int]:
@@ -249,13 +260,20 @@ class ExpertParallelism:
             handle = self._group_client.dispatch({rank: batch}, layer)
             terms = {rank: run_experts(self._run_experts, layer, handle[rank])}
             step = self._group_client.submit_combine(terms, handle)
-            return step.get_outputs()[rank].output.to(x.dtype)
+            return self._wait_for_output(layer, step).to(x.dtype)
         with torch.no_grad():
-            output = self.client.submit({rank: batch}, layer, copy=False).get_outputs()[rank].output
+            output = self._wait_for_output(
+                layer, self.client.submit({rank: batch}, layer, copy=False)
+            )
         if needs_gradient(batch):
             reason = "the model is in evaluation mode; call model.train()"
             (output,) = record_missing_gradient([x, weights], [output], reason)
         return output.to(x.dtype)
+
+    def _wait_for_output(self, layer: int, step: PendingStep) -> torch.Tensor:
+        if layer == len(self._modules) - 1:
+            step.done()  # Ends the delay of the commit, which then overlaps with the model's head.
+        return step.get_outputs()[self._rank].output
 
     @run_eagerly
     def _synchronize(self, *hook_arguments: object) -> None:
@@ -333,6 +351,6 @@ def parallelize(
     for layer, module in enumerate(modules.values()):
         module.run_on_cluster = functools.partial(parallelism._run_layer, layer)
     model.set_experts_implementation(_IMPLEMENTATION_NAME)
-    model.base_model.register_forward_hook(parallelism._synchronize)
+    model.register_forward_hook(parallelism._synchronize)
     model.expert_parallelism = parallelism
     return model
