@@ -55,6 +55,8 @@ def check_deep_ep_rank(rank, state_dir):
     assert torch.equal(recv_ids, torch.where(is_local, all_ids % 4, -1)[rows])
     assert torch.equal(recv_weights, (all_weights * is_local)[rows])
     assert counts == [((all_ids == 4 * rank + e).sum().item() + 7) // 8 * 8 for e in range(4)]
+    source_counts = [(make_rank_input(r)[1] // 4 == rank).any(1).sum() for r in range(RANK_COUNT)]
+    assert torch.equal(handle[0][:, rank], torch.stack(source_counts).cumsum(0))
     expected = x * in_rank.sum(dim=1, keepdim=True)
     if rank == 0:  # An invalid call takes no step, so one rank can repeat it.
         for weights_or_bias in ({"topk_weights": recv_weights[1:]}, {"bias": x[1:]}):

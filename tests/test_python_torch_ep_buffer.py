@@ -117,6 +117,11 @@ def check_low_latency_calls(rank):
         assert rows.shape == (LOCAL_EXPERT_COUNT, RANK_COUNT * MAX_TOKEN_COUNT, HIDDEN_SIZE)
         for expert, (expert_rows, _) in enumerate(list_expert_inputs(rank)):
             assert torch.equal(rows[expert, : counts[expert]], expert_rows)
+            for source, row_range in enumerate(handle[1][expert].tolist()):
+                indexes = (row_range >> 32) + torch.arange(row_range % 2**32)
+                tokens = handle[0][expert, indexes]
+                assert torch.equal(rows[expert, indexes], make_input(source)[0][tokens])
+        assert torch.equal((handle[1] % 2**32).sum(dim=1), counts)
         outputs = rows * torch.arange(1, 1 + LOCAL_EXPERT_COUNT)[:, None, None]
         out = torch.empty_like(x)
         assert buffer.low_latency_combine(outputs, ids, weights, handle, out=out)[0] is out

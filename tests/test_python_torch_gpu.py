@@ -1,9 +1,10 @@
-"""Tensors on a GPU. Each result must equal that of the same call on the host."""
+"""Tensors on a real or emulated GPU. Each result must equal that of the same call on the host."""
 
 import numpy as np
 import pytest
 
 import hulmesh
+from emulated_gpu import provide_gpu
 from python_support import start_small_cluster
 from torch_support import needs_gpu, spawn_ranks, torch
 
@@ -37,7 +38,7 @@ def test_unsupported_and_unknown_devices_are_named():
 
 
 def run_differentiable_calls(device):
-    scale = torch.tensor(2.0, device=device, requires_grad=True)
+    scale = torch.tensor(2.0, device=device).requires_grad_()
 
     def run_experts(layer, experts, row_counts, rows):
         assert rows.device == scale.device
@@ -50,21 +51,21 @@ def run_differentiable_calls(device):
         x, ids, weights = (each.to(device) for each in make_tensors(40))
         x = x.T.contiguous().T.requires_grad_()
         result = client.exchange({0: (x, ids, weights)})
+        stored = client.fetch(result.step, 0)
         handle = client.dispatch({0: (result[0].output, ids, weights)})
         output = client.combine({rank: handle[rank].x for rank in handle}, handle)[0].output
         output.float().sum().backward()
         assert scale.grad != 0
         with torch.no_grad():
             early_outputs = client.submit({1: (x, ids, weights)}).get_outputs()
-        stored = client.fetch(result.step, 0)
         return [
             [result[1].output, result[0].refused, stored.output, stored.refused_experts],
-            [output, x.grad, early_outputs[1].output, list(vars(handle[1]).values())],
+            [output, x.grad.to(device), early_outputs[1].output, list(vars(handle[1]).values())],
         ]
 
 
-@needs_gpu
-def test_calls_experts_and_gradients_stay_on_the_gpu():
+def test_calls_experts_and_gradients_stay_on_the_gpu(monkeypatch):
+    provide_gpu(monkeypatch.setattr)
     assert_equal_on_gpu(run_differentiable_calls("cuda"), run_differentiable_calls("cpu"))
 
 
@@ -117,10 +118,11 @@ def run_deep_ep_calls(rank, device):
 
 def check_deep_ep(rank):
     expected = run_deep_ep_calls(rank, "cpu")
-    torch.set_default_device("cuda")  # As serving frameworks do.
+    provide_gpu()
+    if torch.cuda.is_available():
+        torch.set_default_device("cuda")  # As serving frameworks do.
     assert_equal_on_gpu(run_deep_ep_calls(rank, "cuda"), expected)
 
 
-@needs_gpu
 def test_deep_ep_buffers_return_tensors_on_the_gpu():
     spawn_ranks(2, check_deep_ep)

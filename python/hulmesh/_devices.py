@@ -14,6 +14,7 @@ from hulmesh.errors import InvalidArgument
 Device: TypeAlias = Any  # The torch.device of a GPU, or None for the host.
 
 _DLPACK_HOST_TYPES = (1, 3, 11)  # The CPU, and the pinned memory of CUDA and ROCm.
+_MAX_PART_COUNT = 3  # Those of a batch.
 
 
 def resolve_device(device: object) -> Device:
@@ -37,17 +38,17 @@ def _check_device(device: Any) -> Device:
 
 
 def _is_on_device(value: Any) -> bool:
-    if isinstance(value, np.ndarray):
-        return False
     if is_tensor(value):
         return not value.is_cpu
+    if isinstance(value, np.ndarray):
+        return False
     get_device = getattr(value, "__dlpack_device__", None)
     return get_device is not None and get_device()[0] not in _DLPACK_HOST_TYPES
 
 
 def _map_arrays(function: Callable[[Any], Any], value: Any, depth: int = 2) -> Any:
     """Two levels hold a batch with an FP8 pair; any deeper list has the numbers of an array."""
-    if depth == 0 or not isinstance(value, tuple | list) or len(value) > 5:
+    if depth == 0 or not isinstance(value, (tuple, list)) or len(value) > _MAX_PART_COUNT:
         return function(value)
     parts = [_map_arrays(function, part, depth - 1) for part in value]
     return parts if isinstance(value, list) else tuple(parts)
@@ -56,6 +57,8 @@ def _map_arrays(function: Callable[[Any], Any], value: Any, depth: int = 2) -> A
 def copy_to_host(value: Any) -> tuple[Any, Device]:
     """Returns `value`, an array or a short tuple of arrays and pairs, with tensors in pinned memory
     in place of the DLPack arrays on a GPU; and the GPU of the first such array."""
+    if not isinstance(value, (tuple, list)) and not _is_on_device(value):
+        return value, None
     devices: list[Device] = []
 
     def start_copy(array: Any) -> Any:
@@ -81,7 +84,10 @@ def copy_to_host(value: Any) -> tuple[Any, Device]:
 def copy_to_device(value: Any, device: Device) -> Any:
     """The inverse of `copy_to_host`. The copies run on the current stream of `device`."""
 
+    if device is None:
+        return value
+
     def start_copy(tensor: Any) -> Any:
         return None if tensor is None else tensor.pin_memory().to(device, non_blocking=True)
 
-    return value if device is None else _map_arrays(start_copy, value)
+    return _map_arrays(start_copy, value)
