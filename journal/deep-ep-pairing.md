@@ -46,3 +46,24 @@ a skipped `combine` from an overlapped one, unless the handle is dropped; then t
 I expected open dispatches to be harmless once the core allowed any order. But a job resumes after a failure only when its earlier
 steps are decided, so a `dispatch` after a failed one waited for a `combine` that its own caller had yet to make. The test hung
 for the whole timeout. A buffer now discards its open steps after any failure, and combines them later through placeholders.
+
+## A dispatch that all of a client's ranks lose
+
+Such a dispatch waited for its step's outcome, which needs the peers' combine. That is harmless while the client is absent or joining. But if one of its ranks returned for the
+next call before the other was lost, a peer that overlaps dispatches waited for that rank first, and both waited until the timeout.
+
+Raising `RankLost` at once could contradict the outcome, since a rank's part can be complete before its node dies. So the dispatch returns without rows, as it does when only some
+ranks are lost, and the combine reports the outcome. The case was found by reading; a unit test has it, and 1,500 seeds of the simulator pass with the change.
+
+## Running DeepEP's tests and the frameworks' files
+
+The [manual](../docs/deep-ep.md#what-has-been-run) lists the results. The harness is not in the repository, since it runs their code: it replaces the device name, NCCL and the timing helpers.
+
+| Found | Change |
+|---|---|
+| The legacy tests index the handles, which were opaque | The entries that they read are computed on demand |
+| The tests of two versions disagree on whether a handle has the caller's `topk_idx` or a copy | `do_handle_copy`, off by default |
+| The tests make the GPU the default device, as frameworks do while loading | Tensors for the host name their device |
+| With `bias`, DeepEP adds in float32 and rounds once; the relative difference is 3e-6 in its metric | None. The source has only the rounded sum, and a token with `top_k` different ranks has no slot for a further term. |
+
+Version 2.6's test fails with `--deterministic --do-cpu-sync 0` together, since it then compares rows that it has truncated with rows that it has not.

@@ -39,3 +39,42 @@ A thread that found rows for several ranks woke another one, even for an expert 
 so only if the same fit predicts 200 us of work. A watchdog starts the rows that wait behind a call which was
 predicted to be fast and is not. For `small_decode` on 4x4x4, the client's CPU time for 174 steps fell from
 4.2 and 4.4 s to 3.5 and 3.5 s (side by side).
+
+## Batches end at the node
+
+With identity experts the rule above never waits, and a pipelined layer of 32 tokens a rank called each worker ten times. Each call costs two
+wake-ups and about 100 us of Python on cold caches. Worse, the ranks drift apart, so each source's replies travel in frames of their own.
+
+| Option | Verdict |
+|---|---|
+| Each source tells each host how many rows it sends | Not built. With replicas, a source knows that only after it has routed its last token. |
+| Wait until 85% of the previous step's rows are there | Tried on top of the next row: 25 and 18 batches against 20. The count is noisy, and a layer waits for the host that guesses worst. |
+| **Wait for each source that had eight slots in both of the last two cycles** | Chosen. Such a source hardly ever sends nothing, and sparse traffic never waits. It also brings the ranks of separate jobs into step. |
+| Also collect for a millisecond while a quarter of the rows is still expected | Tried at 512 tokens: 325 batches in place of 535, and no gain (57 and 63 ms against 51 and 61). Larger batches lose in the cache what they save in calls. |
+
+The node decides, since rows that wait there wake nobody. It ends a batch with a message, and the client groups the rows straight from the ring.
+
+Real processes on 8 cores of a busy host, `tools/compare_gloo.py --hidden 2048 --tokens 32 --methods pipelined`, without compression. Identical runs differed by up to 25%.
+
+| | Layer, ms | CPU of the ranks, ms | Of the cluster | Batches |
+|---|---|---|---|---|
+| Before | 13.1, 10.8 | 24.5, 19.0 | 53, 41 | 84, 78 |
+| Only the node's wait, as a prototype | 10.1, 9.6 | 15.6, 11.9 | 42, 36 | 20, 18 |
+| With deferred wake-ups and one copy less | 9.0, 12.2, 8.8 | 13.0, 17.6, 13.9 | 38, 49, 36 | 18, 19, 20 |
+
+I had expected the nodes' time to fall with the calls. Their rounds halved, from 400 to 190 a layer, but they still wrote 560 frames, of which half were not rows.
+
+**The window.** A source's window of 1 MiB holds 73 tokens at hidden size 7168, so each expert read its weights at least seven times for 512 tokens. With workers, the
+sources now share 128 MiB if that is more. SwiGLU experts (`--hidden 2048 --intermediate 512 --tokens 512`) then ran in 8 batches a layer, the minimum; it had been 30.
+
+**The quiet period.** Half of all estimates are too high by chance, so some host always waited for rows that never came. One run each of SwiGLU, ms a layer and batches:
+
+| The wait ends after this share of it without a row | 32 tokens | 512 tokens |
+|---|---|---|
+| 1/4 | 84, 14 | 269, 8 |
+| 1/16 | 64, 10 | 299, 15 |
+
+It is now 1/16 if the expected rows are fewer than a third of those that wait, and 1/4 otherwise.
+
+**Merging.** Batches that wait for a busy worker are grouped a second time. That is now done only if the measured cost of a call exceeds that of the copy. For identity
+experts at hidden size 7168 and 512 tokens, the ranks' CPU time fell from 550 and 539 ms to 501 and 521.

@@ -19,6 +19,14 @@ have exactly the given number of layers.
 all parsed and gave a placement for the wrong loads. Each is now rejected by its pattern. A true table can match a
 pattern by chance, so each message names a form of the same counts that loads.
 
-The tests write their `.pt` files with PyTorch. Twenty placements from omni-infer's repository (4 to 256 ranks)
-were imported once by hand, and each gave back its mask exactly. The SGLang and TensorRT-LLM inputs follow those
-projects' documented layouts; no file from a running server was tried.
+The tests write their `.pt` files with PyTorch.
+
+**Published files**, compared outside the repository with what PyTorch, PyYAML and NumPy read:
+
+| Files | Result |
+|---|---|
+| Six SGLang dumps of `[61, 256]` in NVIDIA/srt-slurm (`4cac7e06`) | Three give the same placement with `--layers 58` as their numbers in a `.npy` file. The three FP8 dumps are all zeros, and get the message for that. |
+| Four TensorRT-LLM placements of 62 layers and 384 slots in the same repository (`24dd3b1d`) | Each layer keeps its experts |
+| The 189 different `.npy` files in omni-infer's history | Each expert keeps its number of slots in each layer |
+
+None needed a change.

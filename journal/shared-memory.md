@@ -51,3 +51,34 @@ Small steps were not measured separately. Their profile shows wake-ups, not byte
 The nodes' time, which this cannot change, differed by 6 to 10% in those runs, so about half of that gain is
 certain. Earlier, a fifth of the ranks' time had been one `std::ranges::copy`: libstdc++ 12 copies constant
 elements one at a time.
+
+## Following a row
+
+A token of `tools/compare_gloo.py` has 8 slots on 5.3 hosts. All figures are from real processes on 8 cores of a busy host.
+
+| Change | Effect |
+|---|---|
+| Requests are grouped straight from the ring, not from a copy of it | 5.3 of the client's 23 passes over a row. Measured only with the [batches](expert-batching.md#batches-end-at-the-node). |
+| Rows wake the client only after 160 KiB of results or 1 MiB of requests; one edge-triggered `epoll_wait` replaces four system calls | Not measured by itself |
+| Rings of up to 16 MiB on small clusters, in place of 2 | Hidden size 7168, 512 tokens: ranks' CPU 501 and 521 ms to 394 and 369; the layer 214 and 244 ms to 197 and 172 |
+
+The last one was a surprise: I had kept the rings small for the cache. But a full ring spills into fresh heap memory, which is cleared, written and copied again.
+
+**What a copy costs.** In the profile, each pass over a row of 4 KiB takes 0.8 to 0.95 us. Two threads that pass 160 rows through a ring show why, in ns a row:
+
+| Writer computes terms, reader copies | Same core | Near cores | Distant cores |
+|---|---|---|---|
+| Plain | 380 + 140 | 480 + 160 | 800 + 450 |
+| Prefetching the next row | 350 + 140 | 460 + 180 | 630 + 350 |
+| Non-temporal stores | 300 + 380 | 370 + 470 | 370 + 420 |
+
+So the cost is moving cache lines between cores, and the virtual machine does not say which cores share a cache. Neither variant wins everywhere, and the better one would save
+about 2% of a layer, so both were left out.
+
+| Tried | Result |
+|---|---|
+| Pinning each rank and its node to one core | No gain: 9.2 and 73 ms against 8.8 and 58 at 32 and 512 tokens. A pair can then no longer use an idle core. |
+| No compression on unlimited links | No gain, although the codec has 5% of the samples: 61, 68, 66 ms with it and 62, 68, 68 without. Smaller rows save as much in the copies. It stays on. |
+
+**The limit.** A token crosses cores about 58 times: 2 in the upload, 24 on links, 26 to and from the workers, and 6 as a result and its copies. At 0.8 us that is 190 ms of CPU
+time for a layer of 512 tokens a rank at hidden size 2048, before any sum, hash or route. Half of gloo's time allows 8 cores about 260 ms in all.
