@@ -79,7 +79,7 @@ class NamespaceTorus:
         self.etcd_machines = [len(self.machines) * index // 3 for index in range(3)]
         self.cluster_flags = (
             *("--torus", options.torus, "--link-rate", f"{options.mbit}Mbit"),
-            *("--compression", options.compression),
+            *("--compression", options.compression, "--experts", options.experts),
         )
         self.view = directory / "view"
 
@@ -215,9 +215,9 @@ class NamespaceTorus:
 
     def wait_for_status(self, field: str, length: int) -> float:
         start = time.monotonic()
-        while len(self.query_cluster("status")[field]) != length:
+        while len(items := self.query_cluster("status")[field]) != length:
             if time.monotonic() > start + 60:
-                raise RuntimeError(f"{field} did not reach length={length}")
+                raise RuntimeError(f"{field} has length={len(items)}, not {length}: {items[:6]}")
             time.sleep(0.1)
         return round(time.monotonic() - start, 1)
 
@@ -266,6 +266,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--mbit", type=int, default=50, help="rate of each direction of a link")
     parser.add_argument("--mtu", type=int, default=9000)
     parser.add_argument("--compression", choices=("on", "off"), default="on")
+    parser.add_argument("--experts", type=int, default=256)
     parser.add_argument("--workload", default="reference")
     parser.add_argument("--tokens", type=int, default=293)
     parser.add_argument("--steps", type=int, default=4, help="of each phase")
