@@ -38,8 +38,9 @@ swapped. Each half ran its own binary. Equal binaries gave 0.999 and 1.004. Two 
 | The heap on huge pages | 0.996, 1.033 | No |
 | A prefetch of the heap's first 160 pages at the start of a round | 0.964, 1.051 | No |
 | Rounds on a grid of 1 ms, so that timers share an interrupt | 0.952, 1.029 | No |
+| An inlined hash for record heads, a prefetch of all queues, and no setup for a merge's exceptions | 0.975, 1.029 | No; 1% of the receiving phase |
 
-The last three ran with a busier root, which makes the two figures differ; their mean counts. ISA-L's CRC32C and CRC64 took 90 ns for a row, and XXH3 70.
+The last four ran with a busier root, which makes the two figures differ; their mean counts. ISA-L's CRC32C and CRC64 took 90 ns for a row, and XXH3 70.
 
 Whole runs of `reference` on 512 processes with `--no-fsync`, one each, after the kept changes:
 
