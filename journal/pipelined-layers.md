@@ -71,3 +71,20 @@ Twice gloo's speed is reached for one token only. At 512 tokens the work differs
 one row per token and rank over one hop, and sums in float32 in the sender. Hulmesh moves a row per slot to
 and from the worker, forwards over relays, sums exactly at each of them, and writes and syncs two copies.
 That profile is flat too: 11% of the nodes' time is copying, 15% exact sums, 7% the codec and 31% the kernel.
+
+## The delay moves to the root
+
+With a slow etcd a pass took 2 to 4 commits longer. The cause was the first rule above: a holder whose job's next call was already
+confirmed synced nothing, each holder had stopped at another call, and so each commit released only some of them.
+
+Now every rank's report says whether its caller waits, and the root delays the commit if none does. A caller that starts to wait
+tells one node, and the root asks all holders to sync. It then waits for the last awaited call, for at most the time of its
+previous commit, since a partial commit would delay the rest by that much.
+
+| Delay | Effect |
+|---|---|
+| 15 ms | One commit in three layers of `small_decode`, and one a layer on 512 machines |
+| 100 ms | On 512 machines the mean layer still took 28.6 ms and the median 23.8 |
+| 300 ms (kept) | Only for calls with at most 1 MiB of results a rank and a timeout of at least 3 s |
+
+The results are in [Scheduling small steps](small-step-scheduling.md#results).

@@ -1,0 +1,102 @@
+# Scheduling small steps: nobody sleeps
+
+## Problem
+
+A pipelined pass of `small_decode` on 4x4x4 took 274 ms (target 90), and a layer of one token on each of 512 machines
+39 to 43 ms (target 13). A hop cost about 45 us. [Earlier attempts](small-step-latency.md) had found a flat profile.
+
+All figures are from real processes on 32 virtual Zen 5 cores, with unlimited links and client-hosted experts. "Idle host" is a
+machine that ran nothing else; "shared host" also ran builds, which were paused. Settings were switched from pass to pass within
+one run where that was possible, because two runs of one binary differ by 20%.
+
+## The floor
+
+`experiments/hop_floor.cc` has one process a machine, the same kind of trees, Unix sockets and epoll, and records of 1,200 bytes.
+It computes nothing and has no client. Layer p50 in ms on the idle host:
+
+| | 4x4x4, 140 tokens: 3,300 hops | 8x8x8, 512 tokens: 26,200 hops |
+|---|---|---|
+| Sleep in `epoll_wait` | 1.70 | 11.3 |
+| The same, pinned | 1.29 | 20.0 (11.0 to 11.9 on the shared host) |
+| Poll, with `sched_yield` between checks | 0.65 | 6.0 |
+| The same, pinned | 0.63 | 6.1 |
+
+So with wake-ups the bare sockets already use the whole budget of 1.55 and 13 ms. Without, they use 42% and 46% of it.
+
+## What a layer consists of
+
+Counted in the event loops and with `perf`, for `small_decode` on 4x4x4 before the changes:
+
+| | A layer |
+|---|---|
+| Rounds of the nodes; those that read a link; those that write one | 1,450; 1,250; 1,080 |
+| Record hops of tokens and sums | 3,400 |
+| Backups with their seals | 64 to 170 |
+| Runs of the client's threads, each after a wake-up | 700, for 26 ms of CPU time |
+| Runs of the disk threads | 100, for 5 ms |
+| Routing samples, prices and telemetry | None |
+| Reports, confirmations and outcomes | One wave in 3 layers |
+
+The plan had been to take control messages off the path. They were about a tenth of the messages; that was the wrong guess.
+The rounds took 73 of a layer's 208 core-milliseconds, so the CPUs were not the limit either. A trace of all rounds showed single
+nodes that did not run for 1 to 3 ms, and the scheduler's trace showed why:
+
+- With a poller on every CPU, the kernel finds no idle one, and stacks the client's woken threads on a few.
+- A thread that yields gives up a whole time slice of 3 ms of fair share, so those threads starve it.
+
+Longer polling in the nodes alone therefore gains nothing: 385 against 427 ms on the shared host, and 255 against 249 ms on the idle one.
+
+## The design
+
+1. Nodes poll their sockets and their clients' rings, at up to 32 nodes a CPU, for 2 ms and 1 ms more for each node of the CPU.
+2. They tell their clients, whose I/O threads then poll too and run the experts themselves. No wake-up is left in a layer but the caller's.
+3. A polling thread has a time slice of 100 us, or 60 us for each node of its CPU.
+4. Each has a home CPU. It moves there and then restores its affinity, so the kernel can take it away from a busy program,
+   and thread pools that an expert starts are not confined.
+5. After a round with only tokens, the node polls only the exchange. A changed call no longer scans all open calls of its job.
+
+Pass p50 in ms on the idle host; each row changes one thing:
+
+| | `small_decode`, 58 layers | One token on 512 machines, 20 layers |
+|---|---|---|
+| 1 to 3 and 5, with a slice of 100 us | 180 | 939 |
+| Nobody polls | 249 | 844 |
+| Only the nodes poll (another run) | 255 | |
+| A slice of 400 us; 1 ms; 3 ms | 190; not run; 206 | not run; 732; not run |
+| Every round polls all parts of the node | 190 | 1,009 |
+| Nodes are pinned | 162 | 730 |
+
+At 16 nodes a CPU the shortest slice is worse than sleeping: rounds are preempted and then wait for 15 other nodes. Home CPUs
+against none, on 8 cores: 430 against 488 ms for 29 layers on 4x4x8, and 93 against 99 ms for `small_decode` on 4x2x2.
+
+RESULTS
+
+## Where polling hurts
+
+The first version polled everywhere, and was slower in three places.
+
+| Case | Polling | Sleeping | Rule |
+|---|---|---|---|
+| 64 hosts with one core each, a pipelined pass | 1.9 s | 1.1 s | One of several hosts polls only with more than two CPUs a node |
+| Real experts on 8 ranks and 8 cores, speed relative to gloo | 0.62 to 0.68 | 0.85 to 0.98 | A worker whose batches average 500 us stops its own and its node's polling; 0.98 with it |
+| Large steps at one node a CPU, CPU ms a step | 90 to 101 | 61 | No polling for 1 s after a long batching delay |
+
+Beside busy programs a yield costs a whole slice. Polling is suspended once slow yields take a third of its time, and a node that
+does not poll no longer yields at all. With four busy loops a core, 16 tokens on 4x4x8 and 8 cores take 161 ms a step, against 171 ms
+with version 0.2.0 and 401 ms with the first release. A CPU quota shows as slow yields too; that has only a unit test.
+
+## What did not help
+
+| Option | Result |
+|---|---|
+| The program's code in huge pages; the heap too | Receiving took 23.5 and 30.8 us a round against 23.8, and the heap cost 0.9 GB |
+| 32 I/O threads for 64 ranks, without home CPUs | 219 against 180 ms, in separate runs |
+| No compression; no syncs | 191 and 186 ms, within the noise |
+| `balanced` with 32 tokens on 4x4x8 and 8 cores: the batching delay capped at 0, 1.9 or 4 ms | 95, 102 and 92 ms against 96. It needs 0.7 CPU seconds, or 88 ms. |
+| Running the experts after each connection and not after each sweep | 419 and 499 against 386 and 479 ms. Kept, because it bounds the shared queue, but no gain was shown. |
+
+## What remains
+
+A round of `small_decode` takes 29 us: 17 to receive, 3 in the node's logic and 9 to send, about half of it in the kernel. With the client
+that is 50 ms a layer, or 1.6 ms on perfectly balanced CPUs, and most of it falls into the dispatch. The caller needs another 0.28 ms
+from the last row to the next submission of 64 ranks. The target needs rounds of half that cost.
