@@ -69,7 +69,30 @@ Pass p50 in ms on the idle host; each row changes one thing:
 At 16 nodes a CPU the shortest slice is worse than sleeping: rounds are preempted and then wait for 15 other nodes. Home CPUs
 against none, on 8 cores: 430 against 488 ms for 29 layers on 4x4x8, and 93 against 99 ms for `small_decode` on 4x2x2.
 
-RESULTS
+## Results
+
+Commit 8a9a33e against version 0.2.0 on one idle host, which ran 0.2.0 about 30% slower than the host of its published figures.
+The first row has three alternating runs; each other figure is one run. All are `hulmesh bench`, except the groups and the etcd rows, which are
+`experiments/group_throughput.py` with one token a rank.
+
+| Case | 0.2.0 | Now | Target |
+|---|---|---|---|
+| `small_decode` on 4x4x4, pipelined pass p50, ms | 381, 357, 360 | 197, 178, 218 | 90 |
+| The same, one step at a time, step p50, ms | 9.8 | 10.9 | |
+| One token on 512 machines, pipelined, ms a layer | 46 | 23, 22; 18 with `--no-fsync` | 13 |
+| The same to the acknowledgement; with `--no-fsync`, ms | 48; 32 | 44; 24 | 40; 18 |
+| 16 groups, steps a second: pipelined; `exchange` | Not run | 5,726; 1,233 | 3,000 |
+| One group's pass, ms: p50, max | | 142, 273 | |
+| With 50 ms for each sync of etcd, where a commit takes about 100 ms | | 205, 352 | Two commits more |
+| With 2.5 ms for each write of etcd, where a commit takes about 16 ms more | | 157, 196 | Two commits more |
+| One token with 1 ms a hop, a layer over its shortest round trip: 4x4x4; 8x8x8 | | 1.19; 1.76 | 1.3 |
+| `balanced` with 32 tokens at 50 Mbit/s, ms | 162 | 155 | 75 |
+| Worst pass of `small_decode` with two replicas: a machine is killed; paused, ms | | 224; 889 | |
+| The same for a worker, with `experiments/decode_worker_faults.py`, whose other passes take 110 ms | | 121; 828 | |
+
+On 8x8x8 with a latency, frames no longer share rounds, and one host's CPUs are the limit. `balanced` needs 4.2 CPU seconds, or 132 ms.
+A step that waits for its commit gains little. Switched within one run on the shared host, polling took it from 9.9 to 8.3 ms.
+A polling time of 15 ms changed nothing, and one of 0.3 or 1 ms was slower than never polling: 14.1 and 13.1 against 10.6 ms.
 
 ## Where polling hurts
 
