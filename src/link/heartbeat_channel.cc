@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 constexpr Duration kOverdueTime = LinkMonitor::kHeartbeatInterval + 20ms;
 // The event loop spends a system call on the timer only to postpone it by at least this much.
 constexpr Duration kMinPostponement = 50ms;
+// Rounds are at most 250 ms apart unless the event loop is stalled.
+constexpr Duration kMaxRoundInterval = 500ms;
 // Per round, so that a flood of datagrams cannot hold up the event loop.
 constexpr int kMaxReceiveCount = 512;
 
@@ -115,6 +117,7 @@ void HeartbeatChannel::ReceiveDatagrams(const FileDescriptor& socket) {
 void HeartbeatChannel::SendHeartbeat(Port port, LinkHeartbeat heartbeat) const {
   const LinkState& link = links_[port];
   heartbeat.session = link.session;
+  heartbeat.is_loop_running = ReadClock() < round_time_.load() + kMaxRoundInterval ? 1 : 0;
   if (heartbeat.session == 0 || !link.addresses) return;
   std::unique_lock lock(remote_address_mutex_);
   const TcpAddress address = link.addresses->remote;

@@ -147,6 +147,7 @@ void LinkSet::FinishRound(std::size_t link_bytes, Duration batching_delay) {
   wakes_neighbors_ = batching_delay >= kMinInterruptedDelay;  // Their delays are similar.
   WakeNeighbors();
   const Time now = ReadClock();
+  heartbeats_.RecordRound(now);
   const std::uint64_t step_count = node_.GetDecidedStepCount();
   if (std::exchange(decided_step_count_, step_count) != step_count ||
       link_bytes >= kActiveRoundBytes) {
@@ -167,7 +168,8 @@ LinkConnector::Demands LinkSet::GetDemands() const {
 void LinkSet::HandleHeartbeat(Port port, const LinkHeartbeat& heartbeat) {
   const Time now = ReadClock();
   node_.GetLinkMonitor().RecordHeartbeat(heartbeat.session, now,
-                                         heartbeat.interval_milliseconds * 1ms);
+                                         heartbeat.interval_milliseconds * 1ms,
+                                         heartbeat.is_loop_running != 0);
   stalls_.RecordReport(port, heartbeat.stall_report, now);
 }
 

@@ -26,6 +26,9 @@ constexpr Duration kSuspicionTime = 60ms;
 // Heartbeats excuse a silent connection for this long. Then the neighbor's event loop or disk has
 // hung, or the network passes only small packets.
 constexpr Duration kMaxStallTime = 30s;
+// If the neighbor's event loop runs, the connection is at fault, and a new one is likely to work.
+// This is several of its longest retransmission timeouts.
+constexpr Duration kMaxConnectionStallTime = 6s;
 // Delays up to this are normal at full load, and do not lengthen the detection of a failure.
 constexpr Duration kNormalSchedulingDelay = 100ms;
 constexpr int kSchedulingDelayFactor = 4;
@@ -61,9 +64,16 @@ void LinkMonitor::RecordReceive(Port port, Time now) {
   links_[port].ClearSilence();
 }
 
-void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration interval) {
+void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration interval,
+                                  bool is_loop_running) {
   for (Link& link : links_) {
     if (link.session != session || now > link.last_receive_time + kMaxStallTime) continue;
+    if (!is_loop_running) link.last_stall_time = now;
+    // Only a link between hosts has a connection that can stall by itself.
+    if (link.announced_interval != Duration{} &&
+        now > std::max(link.last_receive_time, link.last_stall_time) + kMaxConnectionStallTime) {
+      continue;
+    }
     link.last_heartbeat_time = now;
     link.ClearSilence();
     if (interval == Duration{}) continue;

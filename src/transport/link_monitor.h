@@ -28,8 +28,10 @@ class LinkMonitor {
   void HandleLinkDown(Port port) { links_[port].session = 0; }
   void RecordReceive(Port port, Time now);
   // Records a heartbeat that has bypassed the connection. Ignores an unknown session. A nonzero
-  // `interval` announces the next one, which lets the link be suspected.
-  void RecordHeartbeat(std::uint32_t session, Time now, Duration interval = {});
+  // `interval` announces the next one, which lets the link be suspected. `is_loop_running` says
+  // that the neighbor could have sent frames.
+  void RecordHeartbeat(std::uint32_t session, Time now, Duration interval = {},
+                       bool is_loop_running = false);
   void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }
   void RecordCounters(Port port, const InterfaceCounters& counters);
   // Records how late this process sends heartbeats. Its neighbors are assumed to be as late.
@@ -89,6 +91,7 @@ class LinkMonitor {
     DecayingMaximum heartbeat_lateness;  // Through loss, queues and scheduling.
     Time last_receive_time{};
     Time last_heartbeat_time{};
+    Time last_stall_time{};  // Of the neighbor's event loop.
     Time last_send_time{};
     Time last_padding_time{};         // When TakeHeartbeat last returned true.
     Time confirmation_time = kNever;  // Of an expired silence timeout.
