@@ -184,7 +184,10 @@ class TreeRouter final : public Router {
     if (!step.request.is_optional) {
       // The mean link gives a rate that is rather too high. That fills the queues early, which pays
       // only if the layer has prices.
-      const double bytes = surcharges ? demand.GetMeanBytes(is_two_call) : peak_bytes;
+      const double mean_bytes = demand.GetMeanBytes(is_two_call);
+      const double unpriced_bytes =
+          IsAdaptive() && needs_waves ? kUnpricedPeakRatio * mean_bytes : 0;
+      const double bytes = surcharges ? mean_bytes : std::max(peak_bytes, unpriced_bytes);
       batch->SetSchedule(
           now, {.remaining_seconds = static_cast<float>(context_.ConvertToLinkSeconds(bytes)),
                 .expected_seconds = static_cast<float>(ConvertToSeconds(expected_duration))});

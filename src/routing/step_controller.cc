@@ -26,6 +26,8 @@ constexpr float kMinLearnedShare = 0.75F;
 // One report moves the levels at most this share of the way, which is stable even if the loads
 // respond three times as much as assumed.
 constexpr float kMaxReportWeight = 0.6F;
+// The solver and one correction need this many round trips.
+constexpr double kMinLearningRoundTripCount = 3;
 // However long a round trip is, sources take this share of the busiest link's time for feedback.
 constexpr double kMinPacedShare = 0.7;
 // Waves carry no prices while sources keep starting, and fewer than this share of them have.
@@ -206,7 +208,17 @@ double StepController::GetPacedSeconds() const {
   const double seconds = std::clamp(expected_seconds_ - ConvertToSeconds(round_trip_time_),
                                     kMinPacedShare * expected_seconds_,
                                     context_.options.paced_share * expected_seconds_);
-  return std::max(seconds, GetMinWaveSeconds());
+  // If a layer's first prices take long, its tokens wait for them as far as the links would be the
+  // limit without any.
+  const double unpriced_seconds =
+      kUnpricedPeakRatio *
+      context_.ConvertToLinkSeconds(demand_.GetMeanBytes(request_.is_two_call));
+  const double learning_seconds =
+      is_priced_ && levels_.phase.empty()
+          ? std::min(unpriced_seconds,
+                     kMinLearningRoundTripCount * ConvertToSeconds(round_trip_time_))
+          : 0;
+  return std::max({seconds, learning_seconds, GetMinWaveSeconds()});
 }
 
 Time StepController::GetNextWaveTime() const {
