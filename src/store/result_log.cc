@@ -264,7 +264,7 @@ std::optional<ResultLog::SparseSegment> ResultLog::ReclaimSpace(Time now) {
   if (is_idle) {
     busy_segment_bytes_ = peak_reserved_bytes_ = 0;
     const std::uint64_t size = SelectSegmentSize();
-    if (active_segment_ != nullptr && active_segment_->size > 2 * std::max(size, live_bytes_) &&
+    if (active_segment_ != nullptr && active_segment_->size > 2 * std::max(size, 2 * live_bytes_) &&
         AllocateSegment(size)) {
       EndSegment();
     }
@@ -310,7 +310,7 @@ std::uint64_t ResultLog::GetUnusedBytes() const {
 
 std::uint64_t ResultLog::SelectSegmentSize() const {
   const std::uint64_t step_bytes =
-      peak_reserved_bytes_ + std::min(peak_reserved_bytes_, kMaxBusySegmentBytes);
+      peak_reserved_bytes_ + 3 * std::min(peak_reserved_bytes_, kMaxBusySegmentBytes);
   const std::uint64_t size = std::max({step_bytes, live_bytes_ / 16, busy_segment_bytes_});
   return std::clamp(RoundUpToBlock(size), min_segment_bytes_, kMaxSegmentBytes);
 }
