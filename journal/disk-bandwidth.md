@@ -57,7 +57,7 @@ The writer also merges up to 8 waiting buffers into one `pwritev`, for the last 
 
 - A segment has 4 times the recent reservations, but at most 3 MiB more than they. With 1 MiB more, the first step at hidden size 7168 allocated
   7.6 GB, but a node created 7.5 files in 12 steps of `reference` on 32 machines and 11.4 in 52. Now it creates 5.2 and 6.9.
-- Sparse segments are compacted, and spare ones removed, only when they exceed a quarter of the live bytes. The reads between steps are gone.
+- Sparse segments are compacted only when their dead bytes exceed half of the live ones, and spare ones are removed beyond a quarter. The reads between steps are gone.
 - Creating a file took up to 2 ms, since ext4 without a journal steps over each recently deleted inode. That was 0.7% of a `reference`
   step and half of the disk threads' time in pipelined decoding. Small segments now grow eightfold and not twofold, up to 1 MiB.
 

@@ -24,9 +24,10 @@ constexpr std::uint64_t kMaxWriteBackBytes = 128 << 10;
 constexpr std::uint64_t kMaxReadBytes = 512 << 10;
 // The rows of about this many copies arrive in turns.
 constexpr std::size_t kInterleavedOwnerCount = 8;
-// Dead and spare space is reclaimed only beyond this fraction of the live bytes. Steps that go on
+// Dead and spare space is reclaimed only beyond these fractions of the live bytes. Steps that go on
 // would reuse it without copying a record or creating a file.
-constexpr std::uint64_t kToleratedWasteDivisor = 4;
+constexpr std::uint64_t kToleratedDeadDivisor = 2;
+constexpr std::uint64_t kToleratedSpareDivisor = 4;
 
 constexpr Duration kMaintenanceInterval = milliseconds(250);
 constexpr Duration kCompactionInterval = milliseconds(5);
@@ -376,7 +377,7 @@ std::optional<SegmentId> ResultLog::FindSparseSegment() const {
     dead_bytes += segment.size - segment.live_bytes;
     if (!sparse && (IsIdle() || now_ >= segment.change_time + kBusyReclaimDelay)) sparse = id;
   }
-  return dead_bytes > live_bytes_ / kToleratedWasteDivisor ? sparse : std::nullopt;
+  return dead_bytes > live_bytes_ / kToleratedDeadDivisor ? sparse : std::nullopt;
 }
 
 void ResultLog::RemoveSpareSegment(std::size_t index) {
@@ -389,7 +390,7 @@ void ResultLog::RemoveSpareSegment(std::size_t index) {
 
 // One spare segment stays, so that the log can go on when another program fills the disk.
 void ResultLog::RemoveSpareSegments() {
-  if (spare_bytes_ <= live_bytes_ / kToleratedWasteDivisor) return;
+  if (spare_bytes_ <= live_bytes_ / kToleratedSpareDivisor) return;
   if (IsIdle() && !spare_segments_.empty() &&
       segments_.at(spare_segments_.back()).size > 2 * SelectSegmentSize()) {
     std::ignore = AllocateSegment(SelectSegmentSize());
