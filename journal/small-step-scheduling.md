@@ -94,6 +94,10 @@ On 8x8x8 with a latency, frames no longer share rounds, and one host's CPUs are 
 A step that waits for its commit gains little. Switched within one run on the shared host, polling took it from 9.9 to 8.3 ms.
 A polling time of 15 ms changed nothing, and one of 0.3 or 1 ms was slower than never polling: 14.1 and 13.1 against 10.6 ms.
 
+The p99 of 100 passes was measured only on 4x2x2 with 8 cores: p50 93 ms, p99 120 and at most 212. On 4x4x4 the benchmark's
+checks between the passes made three such runs exceed their time limits. With `exchange`, 16 groups reach 1,688 and 1,801 steps a second
+with polling, and 1,669 and 1,702 without.
+
 ## Where polling hurts
 
 The first version polled everywhere, and was slower in three places.
