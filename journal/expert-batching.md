@@ -47,7 +47,7 @@ wake-ups and about 100 us of Python on cold caches. Worse, the ranks drift apart
 
 | Option | Verdict |
 |---|---|
-| Each source tells each host how many rows it sends | Not built. With replicas, a source knows that only after it has routed its last token. |
+| Each source tells each host how many rows it sends | Added later, for hosts without replicas (below). With replicas, a source knows that only after it has routed its last token. |
 | Wait until 85% of the previous step's rows are there | Tried on top of the next row: 25 and 18 batches against 20. The count is noisy, and a layer waits for the host that guesses worst. |
 | **Wait for each source that had eight slots in both of the last two cycles** | Chosen. Such a source hardly ever sends nothing, and sparse traffic never waits. It also brings the ranks of separate jobs into step. |
 | Also collect for a millisecond while a quarter of the rows is still expected | Tried at 512 tokens: 325 batches in place of 535, and no gain (57 and 63 ms against 51 and 61). Larger batches lose in the cache what they save in calls. |
@@ -78,3 +78,19 @@ It is now 1/16 if the expected rows are fewer than a third of those that wait, a
 
 **Merging.** Batches that wait for a busy worker are grouped a second time. That is now done only if the measured cost of a call exceeds that of the copy. For identity
 experts at hidden size 7168 and 512 tokens, the ranks' CPU time fell from 550 and 539 ms to 501 and 521.
+
+## Announced counts
+
+A host still could not tell a source's first row from its last. Rows that came just after a batch had ended made a second call, of 2 to 6 ms with real experts.
+A source knows its count for every expert that has one replica, so on clusters of up to 64 machines its routes now announce each host's slots.
+A waiting thread also wakes when rows arrive; it used to sleep through the whole quiet period.
+
+| Real processes, 8 ranks on 8 cores | Before | After |
+|---|---|---|
+| Identity experts, hidden size 2048, 32 tokens: batches a layer | 28 to 30 | 10 to 14 |
+| The same: ms a layer, two runs | 6.1, 6.6 | 7.3, 5.4 |
+| `generate()` with 32 sequences: speed relative to gloo, one run | 0.94 | 1.06 |
+
+The batch count fell, but the times are within the noise of the host.
+
+**Not kept:** waiting for the whole budget while a usual source is missing. SwiGLU at 32 tokens ran at 1.13 and 0.85 times gloo's speed with it, and at 1.01 and 1.14 without.

@@ -88,3 +88,21 @@ previous commit, since a partial commit would delay the rest by that much.
 | 300 ms (kept) | Only for calls with at most 1 MiB of results a rank and a timeout of at least 3 s |
 
 The results are in [Scheduling small steps](small-step-scheduling.md#results).
+
+## Against gloo, after batching at the node
+
+`tools/compare_gloo.py --methods gloo_slots gloo_ranks exchange pipelined`: real processes with identity experts, 8 ranks on 8 cores of a busy host.
+Identical runs differed by 25%, and more with one token, where gloo usually took about 7 ms at hidden size 2048.
+
+| Hidden size | Tokens a rank | Faster gloo variant, ms | `exchange`, ms | Pipelined, ms |
+|---|---|---|---|---|
+| 2048 | 1 | 11.2 | 10.6 | 1.45 |
+| 2048 | 32 | 10.1 | 13.1 | 6.5 |
+| 2048 | 512 | 77.9 | 78.3 | 65.0 |
+| 7168 | 1 | 36.7 | 21.3 | 12.1 |
+| 7168 | 32 | 15.4 | 18.8 | 12.2 |
+| 7168 | 512 | 376 | 166 | 156 |
+
+The nodes have about 70% of the CPU time. A token's row passes from one core to another about 58 times, at 0.8 us each for hidden size 2048. With 512 tokens
+that is 190 ms of CPU time, of the 260 that twice gloo's speed allows. `exchange` adds about 6.5 ms for the sync and the commit.
+Pinning processes to cores, prefetching, non-temporal stores and turning compression off gained nothing.
