@@ -247,6 +247,27 @@ TEST_F(SuspicionTest, MachineIsCutOffOnlyWhileNoNeighborHearsIt) {
   EXPECT_EQ(ReadHead().epoch, 1);
 }
 
+TEST_F(SuspicionTest, LinksThatFailOneAfterAnotherShareOneEpoch) {
+  SuspectNeighbor(GetInboundLink(0));
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (port + 1 < kPortCount) SuspectNeighbor(GetInboundLink(port + 1));
+    CutLink(GetInboundLink(port));
+    RunFor(100ms);
+  }
+  EXPECT_EQ(ReadHead().epoch, 2);
+  EXPECT_FALSE(machines[0]->state.view.members.Contains(13));
+}
+
+TEST_F(SuspicionTest, SuspicionDelaysEpochOnlyWhileItLasts) {
+  SuspectNeighbor(GetInboundLink(0));
+  StopMachine(26);
+  RunFor(200ms);
+  EXPECT_EQ(ReadHead().epoch, 1);
+  machines[GetSender(GetInboundLink(0))]->monitor.RecordReceive(GetPort(GetInboundLink(0)), now);
+  RunFor(100ms);
+  EXPECT_EQ(ReadHead().epoch, 2);
+}
+
 TEST_F(SuspicionTest, MachineThatHearsNobodyCutsOffNoNeighbor) {
   for (Port port = 0; port < kPortCount; ++port) SuspectNeighbor(MakeLinkId(13, port));
   EXPECT_FALSE(IsNeighborCutOff(MakeLinkId(13, 0)));

@@ -11,7 +11,8 @@ constexpr Duration kMaxUnstableTime = 1s;
 constexpr Duration kIncompleteStableTime = 700ms;  // While further links are expected.
 // A live machine confirms the loss of its link within one flood. One that does not is probably
 // behind a silent failure whose other links have yet to time out, and an epoch with it would be
-// void at once. See journal/decision-log.md.
+// void at once. So would one with a suspected link, on which no step can finish meanwhile. See
+// journal/decision-log.md.
 constexpr Duration kMaxConfirmationTime = 1s;
 // An epoch makes sources send their unfinished tokens again, so one that only adds machines or
 // links waits for the end of a step, but at most this long after the first difference.
@@ -34,16 +35,21 @@ EpochScheduler::EpochScheduler(const Topology& topology, const LinkStateDatabase
 
 EpochScheduler::LinkLoss EpochScheduler::FindLinkLoss(const MachineSet& component) const {
   LinkLoss loss = LinkLoss::kNone;
+  bool has_suspected_link = false;
   for (LinkId link = 0; link < sessions_.size(); ++link) {
-    if (sessions_[link] == 0 || link_states_.GetLiveSession(link) == sessions_[link]) continue;
+    if (sessions_[link] == 0) continue;
     const MachineId machine = GetSender(link);
+    if (link_states_.GetLiveSession(link) == sessions_[link]) {
+      has_suspected_link |= component.Contains(machine) && link_states_.IsSuspected(link);
+      continue;
+    }
     if (component.Contains(machine) &&
         link_states_.GetState(machine).sessions[GetPort(link)] == sessions_[link]) {
       return LinkLoss::kUnconfirmed;
     }
     loss = LinkLoss::kConfirmed;
   }
-  return loss;
+  return loss == LinkLoss::kConfirmed && has_suspected_link ? LinkLoss::kUnconfirmed : loss;
 }
 
 // Links that return together, such as those of a rack, do so over several attempts to connect.

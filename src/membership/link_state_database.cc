@@ -65,7 +65,6 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
   previous.version = state.version;
   previous.has_available_worker = state.has_available_worker;
   previous.compute_load = state.compute_load;
-  previous.suspected_ports = state.suspected_ports;
   if (previous != state) ++link_change_count_;
   MarkUpdated(state.machine, source_port);
 }
@@ -139,11 +138,8 @@ MachineSet LinkStateDatabase::FindComponent() const {
 }
 
 MachineSet LinkStateDatabase::FindUnsuspectedComponent() const {
-  const auto is_suspected = [&](LinkId link) {
-    return ((states_[GetSender(link)].suspected_ports >> GetPort(link)) & 1U) != 0;
-  };
   return SearchComponent([&](LinkId link) {
-    return !is_suspected(link) && !is_suspected(topology_.GetReverseLink(link));
+    return !IsSuspected(link) && !IsSuspected(topology_.GetReverseLink(link));
   });
 }
 

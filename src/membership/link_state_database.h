@@ -26,7 +26,7 @@ class LinkStateDatabase {
   // Returns and clears the states that the neighbor behind `port` has not been sent.
   [[nodiscard]] LinkStates TakeUpdates(Port port);
 
-  // Counts the changes of the states, without those that affect only the worker or suspicions.
+  // Counts the changes of the states, without those that affect only the worker.
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
@@ -34,6 +34,10 @@ class LinkStateDatabase {
   [[nodiscard]] std::vector<ComputeLoad> ListComputeLoads(const MachineSet& machines) const;
   // Returns the session of `link` if both ends report the same one, and otherwise 0.
   [[nodiscard]] std::uint32_t GetLiveSession(LinkId link) const;
+  // Returns whether the sender of `link` no longer hears the other end.
+  [[nodiscard]] bool IsSuspected(LinkId link) const {
+    return ((states_[GetSender(link)].suspected_ports >> GetPort(link)) & 1U) != 0;
+  }
   // Returns the machines that live links connect to this one.
   [[nodiscard]] MachineSet FindComponent() const;
   // Returns those that it still reaches if all suspected links have failed.
