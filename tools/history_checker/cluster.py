@@ -77,6 +77,14 @@ class Host:
     state_directory: Path
     creation_flags: list[str] = field(default_factory=list)  # Those of its first `up`.
     volume: LoopVolume | None = None  # Set if the state directory is on one.
+    log_text: str = ""  # What `collect_log` has taken from its log.
+
+    def collect_log(self) -> None:
+        """Moves the log to memory, where it outlasts the loss of the disk."""
+        path = self.state_directory / "cluster.log"
+        if path.exists():
+            self.log_text += path.read_text(errors="replace")
+            os.truncate(path, 0)
 
     def list_indexes(self, kind: str) -> list[int]:
         """Returns the host's "machines" or its "etcd" members."""
@@ -97,6 +105,7 @@ class Host:
             poller.register(descriptor, select.POLLIN)
             poller.poll()
             os.close(descriptor)
+        self.collect_log()
 
 
 class Cluster:
@@ -191,8 +200,9 @@ class Cluster:
 
     def save_logs(self, record_directory: Path) -> None:
         """Copies the logs of the hosts, and records their link resets."""
-        paths = [host.state_directory / "cluster.log" for host in self.hosts]
-        text = "".join(path.read_text(errors="replace") for path in paths if path.exists())
+        for host in self.hosts:
+            host.collect_log()
+        text = "".join(host.log_text for host in self.hosts)
         (record_directory / "cluster.log").write_text(text)
         for line in LINK_RESET_PATTERN.findall(text):
             self.writer.append_event(LinkReset(line, time.monotonic()))
