@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from selenium import webdriver
@@ -300,6 +301,32 @@ def test_dashboard_shows_each_layers_load_and_the_moves_also_under_a_new_root(
         wait_until(lambda _: "3 of 3 layers" in get_text(browser, "layers"))
         assert read_table(browser, "moves")[-1] == changes[-1]
     assert browser.get_log("browser") == []
+
+
+def test_dashboard_names_a_step_that_waits_for_etcd_and_then_shows_its_whole_time(
+    browser, run_hulmesh, start_cluster, start_dashboard
+):
+    state_directory = start_cluster("--torus=2x2x1", "--experts=8", "--allow-faults")
+    wait_until = WebDriverWait(browser, timeout=60).until
+    open_page(browser, start_dashboard(state_directory))
+
+    def signal_etcd_members(kind):
+        for member in (0, 1):
+            run_hulmesh("fault", "--state-dir", state_directory, kind, "--etcd-member", member)
+
+    with hulmesh.connect(state_directory, ranks=[2, 3]) as client, ThreadPoolExecutor() as executor:
+        client.exchange(make_batches(client, 2))
+        signal_etcd_members("pause")
+        try:
+            step = executor.submit(client.exchange, make_batches(client, 2), timeout=300)
+            wait_until(lambda _: "waits for etcd" in get_text(browser, "problems"))
+            assert "etcd has no quorum: member 0" in get_text(browser, "problems")
+            assert "oldest of 1 steps" in browser.find_element(By.CSS_SELECTOR, ".alert").text
+        finally:
+            signal_etcd_members("resume")
+        step.result()
+    wait_until(lambda _: len(read_chart(browser, "step-time")[0]["adaptive"]) == 2)
+    assert read_chart(browser, "step-time")[0]["adaptive"][1] >= 3
 
 
 def test_dashboard_names_hosts_and_etcd_members(

@@ -138,6 +138,7 @@ void CallCoordinator::HandleMessage(MachineId sender, const CallProgress& progre
 void CallCoordinator::ProposeEntries(std::set<JobId> changed_jobs) {
   if (commit_start_time_ != kNever)
     commit_duration_ = now_ - std::exchange(commit_start_time_, kNever);
+  committing_calls_.clear();
   changed_jobs.merge(changed_jobs_);
   changed_jobs_.clear();
   for (const auto& [job, deadline] : std::exchange(deadlines_, {})) changed_jobs.insert(job);
@@ -259,6 +260,7 @@ bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report, Ti
   commit_start_time_ = now_;
   StepTiming timing = report.timing;
   timing.AddElapsedTime(now_ - report_time);
+  committing_calls_.emplace_back(report.call, now_ - std::chrono::microseconds(timing.total));
   proposal_.AddEntry(
       CallDecided{{state.decided_step_count, report.call, state.epoch, layer, std::nullopt,
                    MachineRanges(report.ranks), report.totals, timing}});
@@ -309,7 +311,25 @@ bool CallCoordinator::ProposeFailure(const Job& job, std::uint16_t layer, Failur
   return true;
 }
 
+Time CallCoordinator::FindUnrecordedSubmission(const CallId& call) const {
+  const auto committing =
+      std::ranges::find(committing_calls_, call, &std::pair<CallId, Time>::first);
+  if (committing != committing_calls_.end()) return committing->second;
+  const auto reports = reports_.find(call.job);
+  if (reports == reports_.end() || !reports->second.calls.contains(call.index)) return kNever;
+  const PendingCall& pending = reports->second.calls.at(call.index);
+  return pending.finished
+             ? pending.finish_time - std::chrono::microseconds(pending.finished->timing.total)
+             : kNever;
+}
+
 void CallCoordinator::DescribeSlowCall(JobStatus& status) const {
+  if (const Time submission_time = FindUnrecordedSubmission({status.job, status.next_index});
+      submission_time <= now_ - kSlowCallInterval) {
+    status.pending_seconds = ConvertToSeconds(now_ - submission_time);
+    status.awaited = "it is finished, and waits for etcd to record its outcome";
+    return;
+  }
   const auto reports = reports_.find(status.job);
   if (reports == reports_.end()) return;
   const auto call = reports->second.calls.find(status.next_index);

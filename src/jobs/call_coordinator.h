@@ -74,6 +74,8 @@ class CallCoordinator {
   bool ProposeInquiryResult(const Job& job, PendingCall& call);
   bool ProposeEarlyRejection(const Job& job);
   bool ProposeFailure(const Job& job, std::uint16_t layer, Failure failure, bool is_consequence);
+  // Returns when a finished call was submitted whose outcome is not recorded yet, or kNever.
+  [[nodiscard]] Time FindUnrecordedSubmission(const CallId& call) const;
   void ScheduleJob(JobId job, Time time);
 
   const ClusterConfig& config_;
@@ -83,6 +85,7 @@ class CallCoordinator {
   std::map<JobId, JobReports> reports_;
   Time commit_start_time_ = kNever;  // While a transaction with a commit is in flight.
   Duration commit_duration_{};       // Of the latest one.
+  std::vector<std::pair<CallId, Time>> committing_calls_;  // Its calls, with their submissions.
   std::set<JobId> changed_jobs_;
   std::map<JobId, Time> deadlines_;
 };

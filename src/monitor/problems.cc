@@ -44,8 +44,8 @@ std::string DescribeUnhealthyEtcd(const json& document, bool lacks_quorum) {
       lacks_quorum != (2 * causes.size() > document["etcd_members"].size())) {
     return "";
   }
-  return fmt::format("etcd {} {}", lacks_quorum ? "has no quorum without" : "runs without",
-                     fmt::join(causes, " and "));
+  return fmt::format("etcd {} {}", lacks_quorum ? "has no quorum:" : "runs without",
+                     fmt::join(causes, lacks_quorum ? ", " : " and "));
 }
 
 std::string DescribeDeadMachines(const json& document) {

@@ -4,7 +4,8 @@ const SERIES_COLORS = ["#2563c9", "#e08214", "#1b9e77", "#8b5cc7", "#c2418c", "#
 const REFERENCE_COLOR = "#5d6878";
 const ALERT_COLOR = "#d1242f";
 const HISTOGRAM_BIN_COUNT = 40;
-const MARKER_ROW_COUNT = 4;
+const MARKER_ROW_COUNT = 3;
+const MARKER_ROW_PIXELS = 13;
 
 Chart.defaults.animation = false;
 Chart.defaults.maintainAspectRatio = false;
@@ -19,40 +20,43 @@ function getSeriesColor(index) {
   return SERIES_COLORS[index % SERIES_COLORS.length];
 }
 
-// Returns {x, left, right, row, label} for each marked step. A label takes the lowest row in which it
-// overlaps no other, and has no row if there is none.
+// Returns {x, left, right, row, label, color} for each marked step. A label takes the lowest row in
+// which it overlaps no other, and has no row if there is none. Earlier markers come first.
 function layOutMarkers({ ctx: context, chartArea, scales, markers = [] }) {
-  const labelsByStep = new Map();
-  for (const { step, label } of markers) labelsByStep.set(step, [...labelsByStep.get(step) ?? [], label]);
+  const markersByStep = new Map();
+  for (const marker of markers) markersByStep.set(marker.step, [...markersByStep.get(marker.step) ?? [], marker]);
   const boxes = [];
-  for (const [step, labels] of labelsByStep) {
+  for (const [step, group] of markersByStep) {
     const x = scales.x.getPixelForValue(step);
-    const label = formatList(labels, 1);
+    const label = formatList(group.map((marker) => marker.label), 1);
     const width = context.measureText(label).width;
-    const left = x + 4 + width < chartArea.right ? x + 4 : x - 4 - width;
+    const left = x + width < chartArea.right ? x : x - width;
     const right = left + width + 6;
     const isFree = (row) => boxes.every((box) => box.row !== row || box.right <= left || right <= box.left);
-    boxes.push({ x, left, right, label, row: [...Array(MARKER_ROW_COUNT).keys()].find(isFree) });
+    const row = [...Array(MARKER_ROW_COUNT).keys()].find(isFree);
+    boxes.push({ x, left, right, label, row, color: group[0].color ?? ALERT_COLOR });
   }
   return boxes;
 }
 
-// Draws a labeled vertical line for each {step, label} of `chart.markers`.
+// Draws a vertical line for each {step, label, color} of `chart.markers`, with its label above the
+// data. The color is optional.
 const markerPlugin = {
   id: "markers",
-  afterDatasetsDraw(chart) {
+  beforeDatasetsDraw(chart) {
     const { ctx: context, chartArea } = chart;
     context.save();
-    context.strokeStyle = context.fillStyle = ALERT_COLOR;
     context.setLineDash([3, 3]);
     context.font = `11px ${Chart.defaults.font.family}`;
     context.textAlign = "left";
-    for (const { x, left, row, label } of layOutMarkers(chart)) {
+    context.textBaseline = "bottom";
+    for (const { x, left, row, label, color } of layOutMarkers(chart)) {
+      context.strokeStyle = context.fillStyle = color;
       context.beginPath();
       context.moveTo(x, chartArea.top);
       context.lineTo(x, chartArea.bottom);
       context.stroke();
-      if (row !== undefined) context.fillText(label, left, chartArea.bottom - 8 - 14 * row);
+      if (row !== undefined) context.fillText(label, left, chartArea.top - 1 - MARKER_ROW_PIXELS * row);
     }
     context.restore();
   },
@@ -82,6 +86,7 @@ function addSeriesChart(container, axisTitle, formatValue) {
     `${item.dataset.label}: ${formatValue(item.parsed.y)}`;
   return (series, markers) => {
     chart.markers = markers;
+    chart.options.layout.padding = { top: markers.length > 0 ? MARKER_ROW_COUNT * MARKER_ROW_PIXELS : 0 };
     chart.data.datasets = series.map(({ label, color, isReference, points }) => ({
       label,
       data: points,

@@ -7,6 +7,7 @@ const REQUEST_TIMEOUT_MILLISECONDS = 15000;
 const MAX_ROW_COUNT = 24;
 const MAX_SHORT_ROW_COUNT = 8;
 const MAX_STEP_COUNT = 512;
+const MOVE_COLOR = getSeriesColor(2);
 
 const banner = addPanel("banner", "No live data", "wide banner current");
 const problemPanel = addPanel("problems", "Problems", "wide");
@@ -39,7 +40,10 @@ const degradationSteps = new Map(); // By link; -1 if the page opened after it.
 let isFirstStatus = true;
 
 function recordHistory(status) {
-  for (const step of status.recent_steps) stepsByNumber.set(step.step, step);
+  for (const step of status.recent_steps) {
+    // Only the root that has recorded a step knows how long etcd took.
+    if (step.step_seconds >= (stepsByNumber.get(step.step)?.step_seconds ?? 0)) stepsByNumber.set(step.step, step);
+  }
   const latestStep = status.decided_step_count - 1;
   if (status.estimated_ideal_seconds !== null) {
     idealSecondsByStep.set(latestStep, status.estimated_ideal_seconds);
@@ -60,14 +64,14 @@ function recordHistory(status) {
 }
 
 function listMarkers(steps, placementChanges) {
-  const markers = [
-    ...[...degradationSteps].map(([name, step]) => ({ step, label: `slow link ${name}` })),
-    ...placementChanges.filter(({ error }) => error === null)
-      .map(({ step, moved_slot_count: count }) => ({ step, label: `${formatCount(count)} moves` }))];
+  const markers = [...degradationSteps].map(([name, step]) => ({ step, label: `slow link ${name}` }));
   steps.forEach(({ step, epoch, status }, index) => {
     if (status === "failed") markers.push({ step, label: "failed" });
     if (index > 0 && epoch !== steps[index - 1].epoch) markers.push({ step, label: `epoch ${epoch}` });
   });
+  for (const { step, moved_slot_count: count, error } of placementChanges) {
+    if (error === null) markers.push({ step, label: `${formatCount(count)} moves`, color: MOVE_COLOR });
+  }
   return markers.filter((marker) => marker.step >= steps[0]?.step && marker.step <= steps.at(-1).step);
 }
 
