@@ -18,12 +18,7 @@ constexpr std::size_t kHotExpertCount = 3;
 }  // namespace
 
 PlacementMonitor::PlacementMonitor(const ClusterState& state, DemandSource& collector)
-    : state_(state),
-      collector_(collector),
-      layers_(state.config.layer_count),
-      outdated_layers_(layers_.size()) {
-  std::iota(outdated_layers_.begin(), outdated_layers_.end(), 0);
-}
+    : state_(state), collector_(collector), layers_(state.config.layer_count) {}
 
 void PlacementMonitor::HandleOutcome(const Outcome& outcome) {
   if (!outcome.IsCommitted() || outcome.layer >= layers_.size()) return;

@@ -21,7 +21,7 @@ class PlacementMonitor {
 
  private:
   struct Layer {
-    bool is_outdated = true;
+    bool is_outdated = false;
     std::vector<double> pick_rates;
   };
 
