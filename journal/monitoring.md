@@ -55,3 +55,21 @@ no root answers. Sixteen viewers had delayed a scrape by holding all server thre
 
 Redrawing by `replaceChildren` closed tooltips and dropped selections every 2 s. The page now patches the existing nodes. A graph that does not follow the grid is drawn as a ring in depth-first order, which
 needs no library and puts a ring of machines on a circle; a force layout would move between refreshes.
+
+## Layers and moves
+
+| Source of each layer's load | Verdict |
+|---|---|
+| The page asks for each layer's statistics | 58 waves of the tree for one refresh, and `status` and the metrics would lack them |
+| The root collects them all the time | It disturbs small steps on clusters that nobody watches |
+| The rebalancer's own counts | They exist only with a rebalancer, and a viewer must not change when it searches |
+| **The root collects four layers a second, for two minutes after a status request** | Chosen. The first status of a cluster has no layers. |
+
+Every machine records the changes of the placement as it applies the log, so a new root has them.
+
+A walk through the page on 32 and on 512 live machines found these faults:
+
+- With two etcd members paused, a finished step waited for 20 s and was not listed as stuck: only a step that waits for a rank had a diagnosis.
+- When the root resigned meanwhile, that step later showed with under 0.6 s. Its transaction had applied, and only the root that records a step knew its commit time.
+- Twenty labels of moves covered the step times, in the color of faults. Labels are now above the data, and faults get their rows first.
+- The ideal switch counted the links of a machine that is short of CPU as lost capacity, and gave a replica behind slow links an equal share.

@@ -203,11 +203,11 @@ the experts that lost their last host.
 
 ## Time in proportion to the slots
 
-Ten times the experts and slots (2,560 in 5,120, against 256 in 512) cost 39 times the CPU time of `hulmesh place --sweeps 30`. The shares are from `perf` at the larger size.
+Ten times the experts and slots (2,560 in 5,120, against 256 in 512) cost 25 times the CPU time of `hulmesh place --workload reference --steps 1 --sweeps 30`: 27.0 s against 1.03 to 1.23 s on idle cores. The shares are from `perf` at the larger size.
 
 | Cause | Share | Change |
 |---|---|---|
 | Each tree computed a likelihood for every expert in scalar doubles, and the trees grew with the slots | 57% | The number of trees stops growing at 512 slots, and each serves more experts instead. The lifts are BF16, in SIMD loops. |
 | Each slot considered a swap with every other, from tables of experts times slots | 20% | A sweep divides the experts into random groups of 1,024 slots, and swaps within a group |
 
-The tables no longer limit the slot count by the expert count.
+Both together give 5.0 to 6.0 s against 0.71 to 0.78 s in three runs, or 7.4 times. They were not timed apart. The tables no longer limit the slot count by the expert count.

@@ -127,3 +127,29 @@ worker whose experts have no other replica is named but keeps them.
 
 A repair used to wait for a refusal, so a lost replica of `--min-replicas` would never have been replaced. Repairing as soon as a machine leaves is wrong too: at the end of a job, or during
 `hulmesh down`, workers leave one by one, and the experts would pile up on the last. The rebalancer compares the serving machines at each committed step.
+
+## Prices after a move
+
+The router kept a layer's prices through any change. On real processes, the first step of a layer after a large change had a busiest link of 0.61 to 1.06 s, where later steps had 0.45 s. With the prices
+dropped when more than a quarter of the experts have other hosts, it has 0.54 to 0.63 s. Smaller changes keep them. That run also has other changes of the router.
+
+## Real processes
+
+512 processes on 32 otherwise idle cores, 50 Mbit/s, one run each, every token verified: `hulmesh bench --optimize 0 --retain-steps 8 --rebalance-slots 512` with the flags below, on commit 3979af2 with a
+guard for the router's first wave. "Client" adds `--expert-mode client --expert-load-time 1s`. The CPU time is a mean over all steps, and includes the searches.
+
+| Flags | Steps judged | Mean step, s | Busiest link, s | Links a token | CPU s a step | Moves |
+|---|---|---|---|---|---|---|
+| `--steps 110` | From 10 | 0.776 | 0.545 | 18.7 | 23.1 | 256 in step 1, then none |
+| The same for 24 steps, client, with the root killed in step 18 | From 10 | 0.951 | 0.613 | 19.0 | 26.2 | 256 in step 2; 1 in step 20 |
+| `--workload layer_cycle --steps 232` | Fourth pass | 0.776 | 0.532 | 16.7 | 25.8 | 761 a layer, the last in step 132 |
+| `--workload shifting --shift-period 20 --steps 44` | All | 0.774 | 0.569 | 19.1 | 22.0 | 256, then 24 one step after each shift |
+| The same, client | All | 1.000 | 0.679 | 19.2 | 26.2 | 256, then 24 two steps after each shift |
+| The same without a rebalancer, built-in | All | 0.893 | 0.764 | 25.1 | 25.1 | |
+| Inkling, six passes | From 12 | 0.661 | 0.448 | 12.4 | 21.1 | 888 a layer, the last in step 8 |
+| The same, client | From 12 | 0.858 | 0.482 | 12.3 | 24.5 | 884 a layer, the last in step 12 |
+
+- The CPUs limit all of these steps: 21 to 26 CPU seconds on 32 cores are 0.66 to 0.82 s. The busiest links are also 19% to 30% above the planner's.
+- The killed root was an expert's only host. Steps 18 to 20 had refusals, which includes the election and the load of 1 s.
+- A shift slows nothing: its steps took 0.77 and 0.91 s, against 1.04 and 0.99 s without a rebalancer. But step 38, in which nothing moved, took 1.87 s against 0.87 s, and a step of the client run 2.29 s.
+  Their cause was not found.
