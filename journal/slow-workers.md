@@ -56,6 +56,14 @@ Their experts run between the caller's calls, so the node takes the time from th
 for few rows as for many. By its time per row alone, a cold host would seem slow, lose load to a hot one, and seem slower still. So a host counts as slower only if it also computes 1.2 times as long
 in a step as its fastest replica. While it does, it keeps publishing the longer time, or it would get its load back as soon as the times are even.
 
+Eight ranks on 2x2x2 with two replicas and 12 tokens each, on idle cores, one run of 12 steps each:
+
+| The callers sleep | Steps, ms | Busiest machine's rows over the mean | Named |
+|---|---|---|---|
+| 10 ms a row on one rank | 513, 431, then 24 to 39 | 1.95, its replica | That rank |
+| 2 ms a row on all | 125 to 160 | 1.05 | None |
+| 100 ms whatever the rows | 120 to 154 | 1.05 | None |
+
 ## Limits
 
 Weights are per expert, and ignore what else a host computes. A worker that is slow and is an expert's only host is named, but keeps its load.
