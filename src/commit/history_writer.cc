@@ -43,13 +43,19 @@ void HistoryWriter::AddSlowSteps(const LogBatch& batch,
   }
 }
 
+void HistoryWriter::AppendCommitDelay(LogBatch& batch) {
+  if (!commit_delay_ || std::holds_alternative<EpochRecord>(batch.entries.front())) return;
+  batch.entries.emplace_back(*commit_delay_);
+  commit_delay_.reset();
+}
+
 void HistoryWriter::AppendWrites(const LogBatch& batch, LogHead& head, StoreRequest& request) {
   AddSlowSteps(batch, std::nullopt);
   AppendToRing(KeySpace::kEvents, limits_.history_key_count, events_, head.event_key_count,
                request);
   AppendToRing(KeySpace::kSlowSteps, limits_.history_key_count, slow_steps_,
                head.slow_step_key_count, request);
-  flush_time_ = kNever;
+  if (!commit_delay_) flush_time_ = kNever;
 }
 
 void HistoryWriter::HandleCommit(ByteView encoded_batch, Duration duration, Time now) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <utility>
 #include <vector>
 
 #include "commit/log_format.h"
@@ -20,10 +19,8 @@ class HistoryWriter {
   void AppendWrites(const LogBatch& batch, LogHead& head, StoreRequest& request);
   // The transaction of the batch has taken `duration`.
   void HandleCommit(ByteView encoded_batch, Duration duration, Time now);
-  // Returns the last entry of the next batch, if the previous one had steps and was slow.
-  [[nodiscard]] std::optional<CommitDelayed> TakeCommitDelay() {
-    return std::exchange(commit_delay_, std::nullopt);
-  }
+  // Adds an entry to `batch` if the latest batch with steps was slow. Call it before AppendWrites.
+  void AppendCommitDelay(LogBatch& batch);
   // Returns the time by which what is pending should be written, even without an entry.
   [[nodiscard]] Time GetFlushTime() const { return flush_time_; }
 

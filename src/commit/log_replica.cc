@@ -36,8 +36,11 @@ void LogReplica::ApplyBatch(const LogBatch& batch, ByteView encoded_batch,
     tail_bytes_ -= tail_.front().encoded_batch.size();
     tail_.pop_front();
   }
-  const auto* delay = std::get_if<CommitDelayed>(&batch.entries.back());
-  step_times_.CountPending(delay != nullptr ? delay->microseconds : 0);
+  // An epoch is the only entry of its batch, so a delay follows in the next.
+  if (!std::holds_alternative<EpochRecord>(batch.entries.back())) {
+    const auto* delay = std::get_if<CommitDelayed>(&batch.entries.back());
+    step_times_.CountPending(delay != nullptr ? delay->microseconds : 0);
+  }
   for (const LogEntry& entry : batch.entries) {
     registry_.ApplyEntry(entry);
     const auto* decision = std::get_if<CallDecided>(&entry);

@@ -34,10 +34,7 @@ StoreRequest LogWriter::MakeTransaction(std::deque<LogEntry>& entries) {
                 "the replica has position={}, but the head has position={}",
                 replica_.GetCursor().position, head_.cursor.position);
   LogBatch batch{head_.cursor, TakeEntries(entries, limits_.max_batch_bytes)};
-  if (const std::optional<CommitDelayed> delay = history_.TakeCommitDelay();
-      delay && !std::holds_alternative<EpochRecord>(batch.entries.front())) {
-    batch.entries.emplace_back(*delay);
-  }
+  history_.AppendCommitDelay(batch);
   encoded_batch_ = Encode(batch);
   StoreRequest request{.condition = KeyValue{kHeadKey, std::move(encoded_head_)},
                        .puts = {{MakeKey(KeySpace::kLog, batch.base.position), encoded_batch_}},

@@ -34,6 +34,10 @@ class LogWriter {
   [[nodiscard]] std::optional<Bytes> HandleResponse(const StoreResponse& response, Time start_time,
                                                     Time now);
 
+  // The log's last batch, which an earlier root wrote, has reached the machines after `delay`.
+  void RecordLateBatch(Duration delay, Time now) {
+    history_.HandleCommit(replica_.GetTail().back().encoded_batch, delay, now);
+  }
   // The next transaction records the event.
   void AddEvent(ClusterEvent event, Time now) { history_.AddEvent(std::move(event), now); }
   // Returns the time by which a transaction is needed for the history's sake.

@@ -77,6 +77,14 @@ TEST_F(HistoryTest, HistogramCountsSlowCommitAndSurvivesRestartOfAllMachines) {
   EXPECT_EQ(std::reduce(slow_counts, counts.end()), 1);
 }
 
+TEST_F(HistoryTest, CountsDelayOfStepWhoseRootHasResignedDuringItsCommit) {
+  lost_response_count = 20;
+  due_step_count = 1;
+  RunFor(10s);
+  EXPECT_THAT(ListSteps({.minimum_step_time = 3s}), ElementsAre(10));
+  EXPECT_GE(ReadHistory().GetReplica().MakeHistogram({}).total_microseconds, 3'000'000);
+}
+
 TEST_F(HistoryTest, EventsNameCauseOfEvictionAndSurviveRoot) {
   machines[1]->control.HandleLinkSilent(0);
   StopMachine(2);

@@ -111,6 +111,7 @@ void Leadership::EvaluateLinkStates() {
 void Leadership::StartRead() {
   StopLeading();
   last_read_time_ = now_;
+  read_start_position_ = state_.registry.position;
   Checkpoint seen = follower_.GetCheckpoint();
   seen.epoch = std::max(seen.epoch, state_.record.epoch);
   const LogReader& reader =
@@ -131,7 +132,26 @@ void Leadership::HandleStoreResponse(const StoreResponse& response) {
   reader_.reset();
 }
 
+void Leadership::MeasureLateBatch() {
+  const auto& tail = follower_.GetReplica().GetTail();
+  if (read_start_position_ == 0 || read_start_position_ == state_.registry.position ||
+      tail.empty()) {
+    return;
+  }
+  const auto batch = Decode<LogBatch>(tail.back().encoded_batch);
+  const auto& outcomes = follower_.GetReplica().GetRecentOutcomes();
+  if (batch.base.decided_step_count == state_.registry.decided_step_count) return;
+  // The decision's time is from the clock of the earlier root.
+  const UnixMilliseconds decision_time = outcomes.back().timing.decision_time;
+  late_batch_delay_ =
+      std::chrono::milliseconds(std::max(host_.GetUnixTime(), decision_time) - decision_time);
+  late_batch_end_position_ = state_.registry.position;
+  commit_times_.RecordSteps(batch.base.decided_step_count, state_.registry.decided_step_count,
+                            late_batch_delay_);
+}
+
 void Leadership::HandleRead(const LogReader& reader) {
+  MeasureLateBatch();
   must_check_store_ = false;
   evaluation_time_ = now_ + kEvaluationDelay;
   const LogReplica& replica = follower_.GetReplica();
@@ -145,8 +165,11 @@ void Leadership::HandleRead(const LogReader& reader) {
   const MachineSet component = state_.link_states.FindComponent();
   std::optional<FormatUpgraded> upgrade = reader.GetUpgrade();
   if (!upgrade && (!IsCandidate(component) || now_ < GetTakeoverTime(component))) return;
-  const LogWriter& writer =
+  LogWriter& writer =
       writer_.emplace(limits_, replica, state_.incarnation, head, reader.GetEncodedHead());
+  if (late_batch_end_position_ != 0 && late_batch_end_position_ == head.cursor.position) {
+    writer.RecordLateBatch(late_batch_delay_, now_);
+  }
   if (!upgrade) return ProposeEpoch(component);
   upgrade->cluster_id = writer.GetClusterId();
   const std::vector<LogEntry> entries{std::move(*upgrade)};

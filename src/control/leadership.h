@@ -61,6 +61,8 @@ class Leadership {
   void EvaluateLinkStates();
   void StartRead();
   void HandleRead(const LogReader& reader);
+  // Notes the delay of steps that a failed or resigned root has recorded and not announced.
+  void MeasureLateBatch();
   void HandleWrite(const Bytes& encoded_batch);
   void ProposeNextBatch(bool has_step_in_flight);
   void ProposeEpoch(const MachineSet& component);
@@ -82,6 +84,9 @@ class Leadership {
   std::deque<LogEntry> unwritten_entries_;
   std::vector<EventDescription> proposed_events_;
   CommitTimes commit_times_;
+  LogPosition read_start_position_ = 0;
+  LogPosition late_batch_end_position_ = 0;
+  Duration late_batch_delay_{};
   MachineSet drained_;  // For the next epoch.
   bool must_check_store_ = false;
   Time evaluation_time_;
