@@ -1,5 +1,6 @@
 """Workers that compete, die, pause, raise and are replaced."""
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -239,6 +240,31 @@ def test_cancelled_step_of_a_worker_refuses_no_token_of_another_job(cluster):
         worker.submit({0: large_batch}, copy=False).cancel()
         is_cancelled.set()
         assert_results_equal(step.result(), batches, expert_fn=run_scaling_expert)
+
+
+def test_worker_skips_the_waiting_rows_of_a_cancelled_step(cluster):
+    is_running, may_continue, row_counts = threading.Event(), threading.Event(), []
+
+    def run_expert(layer, expert, rows):
+        is_running.set()
+        may_continue.wait()
+        row_counts.append(len(rows))
+        return run_scaling_expert(layer, expert, rows)
+
+    worker = cluster.connect(expert_fn=run_expert, expert_concurrency=1)
+    with worker, cluster.connect([0]) as client:
+        step = client.submit(make_batches(client, 1000))
+        is_running.wait()
+        time.sleep(0.5)  # For the other rows to reach the worker.
+        step.cancel()
+        wait_until(lambda: cluster.get_status()["failed_step_count"] == 1)
+        time.sleep(0.5)  # For the outcome to reach all machines.
+        may_continue.set()
+        with contextlib.suppress(hulmesh.StepFailed):
+            client.synchronize()
+        batches = make_batches(client, 20)
+        assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
+    assert sum(row_counts) < 1000 * client.settings.top_k / 4
 
 
 def test_expert_function_never_runs_after_close(cluster):

@@ -78,6 +78,9 @@ void ClientCore::Start() {
 }
 
 void ClientCore::HandleEvents(std::size_t connection, ConnectionEvents& events) {
+  if (!events.cancelled_request_ids.IsEmpty()) {
+    experts_.CancelRequests(connection, events.generation, events.cancelled_request_ids);
+  }
   if (!events.expert_requests.GetRequests().empty()) {
     experts_.AddRequests(connection, events.generation, std::move(events.expert_requests),
                          events.batch_end.value());

@@ -12,6 +12,7 @@ constexpr std::size_t kMaxBatchBytes = 64 << 20;
 // From this mean time of a batch on, the worker counts as computing. A batch counts as at most four
 // times that, since a preempted one says nothing. Measurements: journal/small-step-scheduling.md.
 constexpr Duration kComputingBatchTime = std::chrono::microseconds(500);
+constexpr std::size_t kMaxCancelledRangeCount = 4096;
 constexpr int kAveragedBatchCount = 32;
 constexpr auto kWatchdogInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kReplyBatchBytes = 512 << 10;  // The node reads while more is written.
@@ -20,8 +21,10 @@ constexpr std::size_t kReplyBatchBytes = 512 << 10;  // The node reads while mor
 
 struct ExpertService::Workspace {
   RankConnection* connection = nullptr;
+  const Rank* rank = nullptr;
   std::uint64_t generation = 0;
-  TimePoint start_time;  // Of running the experts.
+  std::uint64_t cancellation_count = 0;  // When `requests` were last found to be needed.
+  TimePoint start_time;                  // Of running the experts.
   ExpertRequests requests;
   bool has_replied = false;
   std::size_t expert_count = 0;  // Of all layers of `requests`.
@@ -59,6 +62,34 @@ void ExpertService::AddRequests(std::size_t rank_index, std::uint64_t connection
   const bool ends_wait = rank.is_awaited || (awaited_rank_count_ > 0 && free_call_count_ == 0);
   lock.unlock();
   if (ends_wait) has_requests_.notify_all();
+}
+
+void ExpertService::CancelRequests(std::size_t rank_index, std::uint64_t connection_generation,
+                                   const RangeSet& request_ids) {
+  const std::lock_guard lock(mutex_);
+  Rank& rank = ranks_[rank_index];
+  if (std::exchange(rank.cancelled_generation, connection_generation) != connection_generation) {
+    rank.cancelled_ids = {};
+  }
+  rank.cancelled_ids.LimitRangeCount(kMaxCancelledRangeCount);
+  rank.cancelled_ids.Merge(request_ids);
+  ++cancellation_count_;
+}
+
+bool ExpertService::IsCancelled(const Rank& rank, std::uint64_t connection_generation,
+                                const ExpertRequests& requests) {
+  return rank.cancelled_generation == connection_generation &&
+         std::ranges::all_of(requests.GetRequests(), [&](const ExpertRequests::Request& request) {
+           return rank.cancelled_ids.Contains(request.request_id);
+         });
+}
+
+bool ExpertService::IsCancelled(Workspace& workspace) {
+  if (workspace.cancellation_count == cancellation_count_) return false;
+  const std::lock_guard lock(mutex_);
+  if (IsCancelled(*workspace.rank, workspace.generation, workspace.requests)) return true;
+  workspace.cancellation_count = cancellation_count_;
+  return false;
 }
 
 std::future<void> ExpertService::AddBarrier(std::size_t rank_index) {
@@ -99,6 +130,17 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     const bool has_waited = WaitForMoreRequests(rank, lock);
     if (is_stopped_) return;
     std::deque<QueuedRequests>& queue = rank.requests;
+    std::erase_if(queue, [&](const QueuedRequests& queued) {
+      if (!IsCancelled(rank, queued.connection_generation, queued.requests)) return false;
+      rank.queued_slot_count -= queued.requests.GetSlots().size();
+      return true;
+    });
+    if (queue.empty()) {
+      ++free_call_count_;
+      continue;
+    }
+    workspace.rank = &rank;
+    workspace.cancellation_count = cancellation_count_;
     workspace.connection = &connections_[rank_index];
     workspace.generation = queue.front().connection_generation;
     std::vector<Lease> leases;
@@ -240,6 +282,10 @@ void ExpertService::RunLayer(int rank, std::size_t begin, std::size_t end, Works
   }
   std::size_t first_row = 0;
   for (std::size_t index = 0; index < workspace.experts.size(); ++index) {
+    if (IsCancelled(workspace)) {
+      workspace.expert_count = 0;  // The batch's duration says nothing.
+      return;
+    }
     const std::size_t row_count = workspace.row_counts[index];
     const ExpertBatch batch{rank,
                             layer,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <future>
@@ -25,6 +26,9 @@ class ExpertService {
 
   void AddRequests(std::size_t rank_index, std::uint64_t connection_generation,
                    ExpertRequests requests, const ExpertBatchEnd& batch_end);
+  // Skips the batches that consist only of cancelled requests, even between two of their experts.
+  void CancelRequests(std::size_t rank_index, std::uint64_t connection_generation,
+                      const RangeSet& request_ids);
   // The result is ready when no expert call is left for the rank's requests so far.
   [[nodiscard]] std::future<void> AddBarrier(std::size_t rank_index);
   // Drops the requests that wait, and later ones.
@@ -45,7 +49,9 @@ class ExpertService {
     std::size_t queued_slot_count = 0;
     Lease lease;
     ExpertBatchEnd batch_end;  // The latest one.
-    bool is_awaited = false;   // A thread waits for more of its requests.
+    RangeSet cancelled_ids;
+    std::uint64_t cancelled_generation = 0;  // Of the connection that has `cancelled_ids`.
+    bool is_awaited = false;                 // A thread waits for more of its requests.
   };
 
   // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
@@ -55,6 +61,10 @@ class ExpertService {
   [[nodiscard]] bool CanStartCall() const {
     return !waiting_ranks_.empty() && free_call_count_ > 0;
   }
+  [[nodiscard]] static bool IsCancelled(const Rank& rank, std::uint64_t connection_generation,
+                                        const ExpertRequests& requests);
+  // Locks the mutex only if a cancellation has arrived since the previous call for `workspace`.
+  [[nodiscard]] bool IsCancelled(Workspace& workspace);
   // Starts the calls that wait behind one that was expected to be fast.
   void RunWatchdog(const std::stop_token& stop);
   // Returns how long the calls took.
@@ -80,6 +90,7 @@ class ExpertService {
   std::size_t awaited_rank_count_ = 0;
   std::condition_variable has_requests_;
   std::size_t free_call_count_ = 0;
+  std::atomic<std::uint64_t> cancellation_count_ = 0;
   bool is_stopped_ = false;
   std::jthread watchdog_;
 };

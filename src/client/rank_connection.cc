@@ -111,6 +111,9 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
     case ClientMessageType::kExpertBatchEnd:
       events.batch_end = Decode<ExpertBatchEnd>(message.body);
       return;
+    case ClientMessageType::kRequestsCancelled:
+      events.cancelled_request_ids.Merge(Decode<RequestsCancelled>(message.body).request_ids);
+      return;
     case ClientMessageType::kLoadExperts:
       events.batch_end.emplace();
       Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),

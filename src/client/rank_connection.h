@@ -19,6 +19,7 @@ struct ConnectionEvents {
   std::vector<StepPointer> completed_steps;  // The rank now has all their result rows.
   Bytes messages;                            // For the session.
   ExpertRequests expert_requests;
+  RangeSet cancelled_request_ids;
   std::optional<ExpertBatchEnd> batch_end;  // Set if there are `expert_requests`.
   std::vector<LoadExperts> load_requests;
   PollingLayout polling_hint;              // As in SharedStream.

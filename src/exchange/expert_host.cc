@@ -160,10 +160,29 @@ bool ExpertHost::HasOpenRequests(const Relay& relay) const {
 
 void ExpertHost::CancelRequests(const Relay& relay) {
   if (relay.GetOpenTokenCount() == 0) return;
-  for (Request& request : requests_) {
-    if (request.relay == &relay) request.relay = nullptr;
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    if (requests_[index].relay != &relay) continue;
+    requests_[index].relay = nullptr;
+    cancelled_ids_.Insert(first_request_id_ + index);
   }
   DiscardClosedRequests();
+}
+
+void ExpertHost::StopCancelledWork() {
+  const RangeSet request_ids = std::exchange(cancelled_ids_, {});
+  if (worker_) {
+    context_.host.SendToClient(worker_->connection,
+                               EncodeClientMessage(RequestsCancelled{request_ids}));
+  }
+  // The emulated device skips the rows too.
+  Time previous_time = context_.now;
+  Duration saved_time{};
+  for (DelayedTerms& terms : delayed_terms_) {
+    const Duration duration = std::max(terms.ready_time - previous_time, Duration{});
+    previous_time += duration;
+    if (request_ids.Contains(terms.request_id)) saved_time += duration;
+    terms.ready_time -= saved_time;
+  }
 }
 
 bool ExpertHost::HasPendingLoad() const {
@@ -171,11 +190,12 @@ bool ExpertHost::HasPendingLoad() const {
 }
 
 Time ExpertHost::GetNextDeadline() const {
-  if (HasPendingLoad()) return context_.now;
+  if (HasPendingLoad() || !cancelled_ids_.IsEmpty()) return context_.now;
   return delayed_terms_.empty() ? batcher_.GetDeadline() : delayed_terms_.front().ready_time;
 }
 
 void ExpertHost::Poll() {
+  if (!cancelled_ids_.IsEmpty()) StopCancelledWork();
   ReleaseDelayedTerms();
   if (context_.now >= batcher_.GetDeadline()) {
     context_.host.SendToClient(worker_ ? worker_->connection : 0,

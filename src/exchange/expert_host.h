@@ -29,7 +29,7 @@ class ExpertHost {
 
   void RunExperts(const ExpertWork& work);
   [[nodiscard]] bool HasOpenRequests(const Relay& relay) const;
-  // Forgets the requests of a relay that is about to be destroyed.
+  // Forgets the requests of a relay that is about to be destroyed, and stops their work.
   void CancelRequests(const Relay& relay);
   void Poll();
   [[nodiscard]] Time GetNextDeadline() const;
@@ -59,6 +59,7 @@ class ExpertHost {
 
   void RunBuiltinExperts(const ExpertWork& work);
   void ReleaseDelayedTerms();
+  void StopCancelledWork();
   // Returns nullptr unless the request is open.
   [[nodiscard]] Request* FindRequest(std::uint64_t request_id);
   // True if Poll would send a LoadExperts.
@@ -75,6 +76,7 @@ class ExpertHost {
   // Request ids are consecutive. A closed request stays until all earlier ones are closed.
   std::deque<Request> requests_;
   std::uint64_t first_request_id_ = 1;
+  RangeSet cancelled_ids_;  // Since the previous Poll.
   ExpertBatcher batcher_;
   std::deque<DelayedTerms> delayed_terms_;
 };

@@ -48,7 +48,8 @@ class TestMachine final : public ExchangeHost, public ResultWriter {
         loads.push_back(Decode<LoadExperts>(message->body));
       } else if (message->type == Sealed::kType) {
         seals.push_back(Decode<Sealed>(message->body));
-      } else if (message->type != ExpertBatchEnd::kType) {
+      } else if (message->type != ExpertBatchEnd::kType &&
+                 message->type != RequestsCancelled::kType) {
         EXPECT_EQ(message->type, DispatchComplete::kType);
         ++dispatch_complete_count;
       }

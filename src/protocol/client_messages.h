@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/machine_set.h"
+#include "base/range_set.h"
 #include "base/serialization.h"
 #include "protocol/cluster_status.h"
 #include "protocol/job_entries.h"
@@ -65,6 +66,7 @@ enum class ClientMessageType : std::uint8_t {
   kListResultsReply,
   kDemandReply,
   kExpertBatchEnd,
+  kRequestsCancelled,
 };
 
 // The first message. The node answers with Welcome once it is a member and has caught up, or with
@@ -315,6 +317,13 @@ struct ExpertBatchEnd {
   std::uint32_t remaining_slot_count = 0;  // An estimate of the requests that the step still sends.
   bool awaits_source = false;              // Some of them are announced, or of a regular source.
   HULMESH_FIELDS(remaining_slot_count, awaits_source)
+};
+
+// The node no longer needs replies to these one-call requests, so the worker may skip them.
+struct RequestsCancelled {
+  static constexpr auto kType = ClientMessageType::kRequestsCancelled;
+  RangeSet request_ids;
+  HULMESH_FIELDS(request_ids)
 };
 
 struct ExpertReply {

@@ -270,6 +270,8 @@ void SimulatedClient::HandleMessage(std::size_t connection, const ClientMessageV
     HandleExpertRequest(connection, message.body);
   } else if (message.type == ExpertBatchEnd::kType) {
     RunExpertBatch(connection);
+  } else if (message.type == RequestsCancelled::kType) {
+    return;  // This worker replies nonetheless, as one with a mixed batch does.
   } else if (message.type == LoadExperts::kType) {
     RunExpertBatch(connection);
     experts_.at(connection).HandleLoad(Decode<LoadExperts>(message.body));
