@@ -58,3 +58,4 @@ With 16 idle connections, a scrape of 27 machines took 4.0 and 5.0 s, and now 1 
 A cancelled step ended at once on the nodes, but its rows were already queued at the worker. With experts that take 2 ms a row, all 16,000 rows were
 computed, and the next step took 31.8 s instead of 0.1 s. No test had looked at the worker. The node now names the cancelled requests. The worker drops
 batches that have no other, and stops a running one between two experts; a call of its function cannot be interrupted.
+It then computed 280 rows, and the next step took 0.32 s. With `--expert-row-time 2ms`, that step went from 3.9 s to 0.07 s.

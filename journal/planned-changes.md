@@ -59,3 +59,9 @@ of 8 tokens back to back. Each change targets the host of etcd's leader. No step
 
 The median step stayed at 6 to 9 ms. The 200 ms match the root's retry interval, which points to a proposal that etcd drops during a change of its
 leader. The 5 s are etcd's: it adds no member until the others have been connected for that long.
+
+One run with 64 hosts and 256 machines, on 32 overloaded cores and with a median step of 33 ms: the rotation took 7.2 s with a longest step of 380 ms, the restart
+1.2 s with 91 ms, the spare 5.3 s with 117 ms, and the move 5.2 s with 74 ms.
+
+The history checker's stage `changes` passed with seeds 1 and 2, and so did a spare, a move and a rotation on 512 machines in 4 hosts, each with a crash.
+Clusters that versions 0.1.0 and 0.2.0 had created on three hosts were upgraded, rotated and given a spare by hand. Nothing here ran on separate hosts.
