@@ -29,6 +29,21 @@ I had expected requests to collect while a process computes its attention, so th
 sequences the ranks need 2.5 times the CPU time of lockstep; the likely cause is that an expert runs once for each source, on about one
 row. Neither mode needs less CPU time than gloo, and the difference is about the cluster's own: forwarding and two synced copies.
 
+## Against gloo, after batching at the node
+
+The ranks now [batch at the node](expert-batching.md), which also brings separate jobs into step, and the experts write their outputs in place. The baseline gained a variant, `gloo_group`.
+`tools/compare_generate.py --layers 4 --rounds 2`, real processes on 8 cores; milliseconds of a forward pass:
+
+| Sequences a rank | The faster gloo variant | Default | Lockstep | CPU time: gloo | Default: ranks + cluster |
+|---|---|---|---|---|---|
+| 1 | 74.5 | 71.6 | 67.4 | 348 | 286 + 152 |
+| 32 | 134 | 140 | 138 | 722 | 523 + 239 |
+| 512 | 529 | 563 | 789 | 3,208 | 2,529 + 1,240 |
+
+The ranks now need less CPU time than gloo's, but the cluster's own time cancels that on the same cores. The model's computation and the slowest rank decide
+most of a pass, and the wait for the commit at its end takes 6 to 12 ms. The target of 1.3 times gloo's speed for one sequence is missed. Why lockstep is slow
+with 512 sequences is not established. Polling nodes took cores from real experts (0.62 times gloo's speed) until they stopped polling beside batches of 500 us or more.
+
 ## A thread for each core
 
 The first run took 8,870 ms of the ranks' CPU time for one sequence, against 314 afterwards. `torch.set_num_threads(1)` reaches a new
