@@ -74,6 +74,26 @@ disk's backlog, nor a sync behind a creation. A segment that is being read is no
 
 With `--no-fsync`, writes above 32 KiB and removals also go to the writer, since the kernel throttles a process that dirties many pages.
 
+## Result
+
+512 processes, while other tests took up to a fifth of the CPU time and also wrote to the disk. Each row is one run, and the builds include other
+changes of the same day. All tokens were verified.
+
+| Case | Steps, s | CPU s a step | Peak memory, GB |
+|---|---|---|---|
+| Hidden size 7168, 100 Mbit/s, version 0.2.0 | 4.7, 4.2, 4.1 | 110 | 14.2 |
+| With contiguous buffers | 4.0, 4.2, 3.4 | 98 | 12.3 |
+| Two later builds | 4.8, 4.5, 4.7, 4.5, 4.3; 4.4, 4.2, 4.3 | 113; 110 | 11.1; 10.6 |
+| The last with `--no-fsync` | 5.2, 4.4, 4.4 | | |
+| Hidden size 7168, unlimited links | 3.8, 3.3, 3.3 | 101 | 12.1 |
+| With `--no-fsync` | 3.3, 3.0, 3.2 | 93 | 11.1 |
+| `balanced`, before the contiguous buffers | 1.06, 0.95, 0.89, 0.91, 0.89 | 24 | 5.0 |
+| `balanced`, after | 0.84, 0.73, 0.68, 0.64, 0.76 | 18 | 3.6 |
+
+The goals for hidden size 7168 are missed: 3.3 s at 100 Mbit/s, and 80,000 tokens a second without a limit, where we measured 43,000 and 47,000.
+The disk is no longer the cause, since `--no-fsync` changes little. 100 CPU seconds take 3.1 s of 32 cores. Why the later builds were slower at
+100 Mbit/s than on unlimited links was not found.
+
 ## What is left for the CPU
 
 In a saturated step on 128 machines, the store's own code has about 2% of the samples, `pwritev` 1.5%, the thread's wake-ups 0.5% and

@@ -42,7 +42,8 @@ of all peaks. A node now also returns the unused end of a region, and does so so
 | 8 s | 1.53 | 1.8% |
 | 3 s | 1.24, 1.21 | 2.4% |
 
-The interval is 4 s.
+The interval is 4 s. With both changes, and other work on the link queues, 10 steps of `reference` on 512 processes peaked at 3.0 GB. Five steps of
+`balanced` took 3.6 GB before the second change. Long runs on 512 processes were not repeated.
 
 ## What remains
 

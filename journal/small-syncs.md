@@ -37,6 +37,8 @@ They had always done so beside a job with few ranks. That delay now doubles whil
 | 2 | 62 | 42 | 69 |
 | **3** | 32 | 38, 40 | 71, 93 |
 
+A later run of the final code took 32 ms (p99 70), and 27 ms with `--no-fsync` (p99 78).
+
 On 128 machines the step took 21 ms either way, and on 64 it took 11.5 against 10.7 ms. So the set is used only where at least 256 machines
 share a host. Pipelined calls keep their own disk, since they share their syncs anyway and would pay the further hops in each layer; that
 variant was not measured.
