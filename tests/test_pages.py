@@ -303,7 +303,7 @@ def test_dashboard_shows_each_layers_load_and_the_moves_also_under_a_new_root(
     assert browser.get_log("browser") == []
 
 
-def test_dashboard_names_a_step_that_waits_for_etcd(
+def test_dashboard_names_a_step_that_waits_for_etcd_and_then_shows_its_whole_time(
     browser, run_hulmesh, start_cluster, start_dashboard
 ):
     state_directory = start_cluster("--torus=2x2x1", "--experts=8", "--allow-faults")
@@ -326,6 +326,7 @@ def test_dashboard_names_a_step_that_waits_for_etcd(
             signal_etcd_members("resume")
         step.result()
     wait_until(lambda _: len(read_chart(browser, "step-time")[0]["adaptive"]) == 2)
+    assert read_chart(browser, "step-time")[0]["adaptive"][1] >= 3
 
 
 def test_dashboard_names_hosts_and_etcd_members(
