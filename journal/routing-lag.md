@@ -52,7 +52,17 @@ Design 3 gains 0.04 s on a link that is not the limit, and leaves the CPUs idle 
 
 Planning a whole batch ahead of sending was only estimated. Eight rounds of 25-40 ms, with the sources throttled so that they stay that short, lose more link time than design 3.
 
-**So the first step of a layer on saturated CPUs remains nearly unpriced if *T* is under 0.4 s.** It is limited by the CPUs, and its round trip falls with their load.
+### Pacing a first step by the unpriced link
+
+Design 4 at first sent a layer's first step within 0.7 *T*, so most tokens had left before the solver's prices arrived. But without prices the busiest link needs 1.6 to 2 times the mean anyway.
+Sending at 1.5 times the mean link's time therefore idles neither that link nor the CPUs. A first step now takes that long, or three round trips if that is less.
+
+| Real processes, first steps | Step, s | *T*, s |
+|---|---|---|
+| `balanced`: with the rule; without it, right after | 0.61-0.70; 0.61-0.83 | 0.42-0.47; 0.44-0.51 |
+| Inkling, 512 slots: with it; without it, earlier and on a more disturbed host | 0.64-0.85; 0.82-0.89 | 0.45-0.56; 0.65-0.70 |
+
+On saturated CPUs, *T* thus stays 15-35% above the planner's. Before this rule, Inkling with 160 slots had 0.70-0.87 s (planner 0.63), and `reference` 0.74-0.82 s (planner 0.74).
 
 What design 4 gains over design 1:
 
@@ -86,6 +96,8 @@ and its load ratio from 2.65 to 2.59. On the hardest scenarios its effect is wit
 | Samples go to the root at once, not with the first report | Top of 19 first steps from 0.987 to 0.974 |
 | Prices wait for 90% of the sources, not 60%. Reports count idle and small ranks too, so those cost no round trip. | With starts spread over 50 ms, 1 miss of 20 against 8. With 62% of the sources, the solver had solved for the wrong topics. |
 | Tree size is estimated from the mean of replicas^(-1/3), not from the mean replica count | The first estimate of *T* on `balanced` is 0.31-0.33 s, not 0.19-0.24 s |
+
+The first of these crashed the root when the samples preceded its first wave, which no campaign seed reached, but a benchmark on 27 machines did. It has a test now.
 
 ## Trees
 
@@ -124,3 +136,30 @@ All backups go to the +x neighbor, so on `balanced` the -x links carry 0.90 of t
 
 The means of the six directions become equal, but the deviation within each doubles. That gains 0.5% on 512 machines and 3% on 64, and needs even dimensions, so it was not kept.
 A holder for each token would remove the imbalance, but a copy is complete on one machine, and sealing, repair and fetching rest on that.
+
+## Results
+
+Compression is off, and every step counts. The limit comes from an offline optimizer outside this project, except in the rows on `random`. The planner has 1.5 ms a hop.
+
+| Case | Goal | Measured |
+|---|---|---|
+| 200 generated scenarios, planner | 2% above the limit, none by 5% | Missed: 26 of 800 (3.3%, before 3.9% on 128 others), 13 of them first steps; 3 by more than 5%, worst 1.089 |
+| Recorded traffic: Inkling, DeepSeek-V2-Lite, DeepSeek-V4.1-Flash | 1 of 72 each | 0, 2 (missed) and 1, worst 1.031; before 10, 3 and 5 |
+| 12 of those scenarios, real processes on a disturbed host | The same, and within 5% of `plan` | Missed: 11 of 48 above the limit, worst 1.22; 15 more than 5% above `plan`, median 3%, worst 33% |
+| Named workloads, seed 301, mean of 4 steps | Within 0.02 of commit fbe2bc7 | `reference` 1.044, `regional` 1.042, `many_hot` 1.047, `incast` 1.027, `two_replicas` 1.086, `random_placement` 1.163, `hot_ring` 1.266, `prefill` 1.073. The old router had 1.031, 1.037, 1.043, 1.034, 1.078, 1.166, 1.274 and 1.089. |
+| Busiest link over the mean: `uniform`, `balanced` | 1.05 | Missed: 1.09 and 1.09 |
+| Their trees over exact ones, 256 samples | 3%, 5% | Missed: 3.7% and 7.7% |
+| `random` with a fault, its second step with it | 0 of 50 | Missed: 1, by 20% |
+| 32 of 384 real links capped at 10% (`experiments/capped_links.py`) | No relapse | 2.5 s, then 23 steps of 0.8-1.25 s; 0.7-0.8 s before the cap |
+| A machine pauses at a commit, 512 real processes | The next step is normal | 0.94 s, as before it; the step itself took 1.80 s |
+| Planning, CPU seconds a step | 2.5 | 2.2-2.9 in the planner on a busy host; about 2.3 in a profile of `balanced` on real processes |
+| `adaptive` against `dimension_order`, simulator, 4x4x4 | Never slower | 21 against 34 ms at 1 Gbit/s, 4.0 against 5.8 at 10, 0.21 against 0.34 at 100 and 0.07 against 0.10 at 400; the last two with a commit of 10 us |
+| `adaptive` against `static_tree` | Never slower | Simulator, 100 tokens or more: 1-38% faster. With 12-32 tokens, from 20% faster to 3% slower. Real processes, 4x4x4, 16 and 64 tokens: from 3% faster to 13% slower. |
+| Size | 15 constants, less code than 3,657 lines | Missed: 15 options and about 20 further constants; 4,100 lines |
+
+The named workloads and the simulator's rows precede the rule for first steps. Seven of the 200 scenarios were looked at before the final run, but no constant was changed for them.
+They all had a *T* of 0.15-0.31 s, which is 5 to 8 round trips, and none of seven changed constants helped. Steps under 0.2 s are counted although they are too short for feedback.
+
+**Open: a relapse after a slow link.** `routing_study random --first-seed 1035 --steps 5 --fault random` gives 1.18, 1.10, 1.47, 1.63 and 1.40; version 0.2.0 gives 1.16, 1.09, 1.31 and 1.43.
+Trees avoid the link in the first step with the fault, and use it again from the second. The excess is in the dispatch phase of other links. Holders play no part. A guess is that the unused link's price falls,
+and that its detours then load links whose prices do not see them, since the planner adds detours only after the step.
