@@ -20,6 +20,7 @@ from history_checker.history import (
     LinkReset,
     Outage,
     ProgressWindow,
+    Status,
     decode_array,
     encode_array,
     load_history,
@@ -157,6 +158,10 @@ def lose_stored_result(history, calls):
     find_fetch(history).status = "ResultLost"
 
 
+def count_lost_result(history, calls):
+    history.get_events(Status)[-1].document["lost_result_count"] = 1
+
+
 def expire_result_early(history, calls):
     find_fetch(history).status = "ResultExpired"
 
@@ -211,6 +216,7 @@ def reset_link(history, calls):
         (remove_explanations, "eviction"),
         (change_fetched_result, "P4"),
         (lose_stored_result, "P4"),
+        (count_lost_result, "P4"),
         (expire_result_early, "P4"),
         (fail_step, "availability"),
         (leave_outcome_unknown, "outcome"),

@@ -96,6 +96,7 @@ class HistoryChecker:
         )
         violations = [*self._check_order(), *self._check_progress(), *self._check_drains()]
         violations += [*self._check_announcements(), *self._check_ownership()]
+        violations += self._check_lost_counts()
         for command in self._history.get_events(Command):
             if command.error:
                 violations.append(
@@ -161,6 +162,13 @@ class HistoryChecker:
                     f"a second worker got error={attempt.error!r}, which must name the owner's "
                     f"process {attempt.owner_process_id}",
                 )
+
+    def _check_lost_counts(self) -> Iterator[Violation]:
+        """No schedule of the recorder destroys all copies of a result."""
+        for status in self._history.get_events(Status):
+            lost_count = status.document.get("lost_result_count")
+            if lost_count and not self._header.has_external_faults:
+                yield Violation("P4", status.time, f"the status has lost_result_count={lost_count}")
 
     def _check_progress(self) -> Iterator[Violation]:
         if not any(call.status == ACKNOWLEDGED for call in self._calls):

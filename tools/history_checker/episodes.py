@@ -400,6 +400,7 @@ def run_episode(recorder: Recorder, kind: str) -> None:
     with recorder.record_episode(kind, fault_count=1) as episode:
         EPISODES[kind](recorder, episode)
         recorder.wait_for_recovery()
+    recorder.record_status()
     resolved_steps = {client.progress.resolved_step for client in recorder.pool.clients}
     step_after = recorder.get_latest_step()
     steps = {step_before, recorder.random.randint(step_before, step_after), step_after}

@@ -19,6 +19,7 @@ PROGRESS_TIMEOUT_SECONDS = 40
 CLIENT_POLL_SECONDS = 0.001
 STATUS_POLL_SECONDS = 0.1
 FETCHED_RANK_COUNT = 8  # Random ranks per step, in addition to those next to a fault.
+MAX_FETCHED_RANK_COUNT = 64  # Of the latter. The status counts the lost results of all ranks.
 
 
 def wait_until(condition: Callable[[], bool], poll_seconds: float = CLIENT_POLL_SECONDS) -> bool:
@@ -157,6 +158,9 @@ class Recorder:
     def fetch_results(self, steps: Iterable[int], ranks: Iterable[int], node: int) -> None:
         """Fetches `ranks` and some random ones of each step, through `node`."""
         sample = self.random.sample(self.pool.ranks, min(FETCHED_RANK_COUNT, len(self.pool.ranks)))
+        ranks = list(ranks)
+        if len(ranks) > MAX_FETCHED_RANK_COUNT:
+            ranks = self.random.sample(ranks, MAX_FETCHED_RANK_COUNT)
         ranks = list(dict.fromkeys([*ranks, *sample]))
         with self._connect_to_node(node) as client:
             for step in steps:
