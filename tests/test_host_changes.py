@@ -1,5 +1,6 @@
 """Spares, moves of etcd members, rotations, DNS names and the recovery of etcd."""
 
+import base64
 import json
 import shutil
 import signal
@@ -11,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from history_checker.change_episodes import CHANGE_EPISODES
 from history_checker.checker import HistoryChecker
+from history_checker.etcd_gateway import post_to_etcd
 from history_checker.history import load_history
 from history_checker.scenario import Scenario, record_scenario
 
@@ -109,6 +111,24 @@ def test_promises_hold_through_changes_with_crashes(hulmesh_path, tmp_path):
     checker = HistoryChecker(load_history(tmp_path))
     assert checker.find_violations() == []
     assert checker.counts["faults"] >= len(kinds)
+
+
+def test_only_a_host_with_a_new_address_writes_a_record_that_all_hosts_read(hosts, tmp_path):
+    def list_host_keys():
+        start, end = (base64.b64encode(b"hulmesh/deployment/host" + byte) for byte in (b"/", b"0"))
+        request = {"key": start.decode(), "range_end": end.decode()}
+        entries = post_to_etcd(tmp_path / "a", 0, "/v3/kv/range", request).get("kvs", [])
+        return [base64.b64decode(entry["key"]) for entry in entries]
+
+    hosts.start_all()
+    # On a running cluster, `up` announces its host before it returns.
+    hosts.start_all()
+    assert list_host_keys() == []
+    hosts.run("c", "down")
+    hosts.change_address("c")
+    hosts.start("c")
+    hosts.wait_until_healthy()
+    assert list_host_keys() == [b"hulmesh/deployment/host/2"]
 
 
 def test_spare_replaces_only_a_stopped_host_which_then_stays_out(hosts, tmp_path):

@@ -13,6 +13,7 @@ using nlohmann::json;
 
 constexpr const char* kPrefix = "deployment/";
 constexpr const char* kVersionKey = "deployment/version";
+constexpr const char* kFirstAddressesKey = "deployment/first_addresses";
 constexpr const char* kMembersKey = "deployment/members";
 
 struct HostRecord {
@@ -21,6 +22,15 @@ struct HostRecord {
   std::string dns_name;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, generation, ip, dns_name)
+
+// The addresses of all hosts, as the first one to reach etcd knew them. They stand for the hosts
+// without a record. If each host wrote one, each would also read all the others many times, which
+// overloads etcd at 1,000 hosts; see journal/many-hosts.md.
+struct FirstAddressesRecord {
+  std::vector<std::string> ips;  // Empty if the record is absent.
+  std::vector<std::string> dns_names;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FirstAddressesRecord, ips, dns_names)
 
 struct EtcdHostsRecord {
   std::uint64_t generation = 0;
@@ -39,12 +49,21 @@ std::uint64_t MakeNextGeneration(std::uint64_t generation) {
 class DeploymentRecords {
  public:
   explicit DeploymentRecords(EtcdGateway& gateway)
-      : gateway_(gateway), entries_(gateway.ReadKeys(kPrefix)) {}
+      : gateway_(gateway),
+        entries_(gateway.ReadKeys(kPrefix)),
+        first_addresses_(Get<FirstAddressesRecord>(kFirstAddressesKey)) {}
 
   template <typename Record>
   [[nodiscard]] Record Get(const std::string& key) {
     const std::string& value = entries_[key].value;
     return value.empty() ? Record{} : json::parse(value).get<Record>();
+  }
+  [[nodiscard]] bool HasFirstAddresses() const { return !first_addresses_.ips.empty(); }
+  // A first address has generation 1.
+  [[nodiscard]] HostRecord GetHostRecord(int host) {
+    auto record = Get<HostRecord>(MakeHostKey(host));
+    if (record.generation != 0 || host >= std::ssize(first_addresses_.ips)) return record;
+    return {1, first_addresses_.ips[host], first_addresses_.dns_names.at(host)};
   }
   // Returns false if the record has changed since the read.
   bool Replace(const std::string& key, const json& record) {
@@ -55,11 +74,12 @@ class DeploymentRecords {
  private:
   EtcdGateway& gateway_;
   std::map<std::string, EtcdGateway::Entry> entries_;
+  FirstAddressesRecord first_addresses_;
 };
 
 void ApplyRecords(DeploymentRecords& records, Deployment& deployment) {
   for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
-    const auto record = records.Get<HostRecord>(MakeHostKey(host));
+    const HostRecord record = records.GetHostRecord(host);
     if (host == deployment.local_host_index || record.generation == 0 ||
         record.generation <= deployment.host_generations[host]) {
       continue;
@@ -94,11 +114,19 @@ void RequireStoppedPredecessor(const ClusterConfig& config, const Deployment& de
           deployment.GetHostName(deployment.local_host_index), ip, deployment.GetLocalIp());
 }
 
+void PublishFirstAddresses(DeploymentRecords& records, const Deployment& deployment) {
+  FirstAddressesRecord record{.ips = deployment.host_ips};
+  for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
+    record.dns_names.push_back(deployment.GetDnsName(host));
+  }
+  records.Replace(kFirstAddressesKey, record);
+}
+
 // Returns false if the records must be read again.
 bool PublishAddress(const ClusterConfig& config, DeploymentRecords& records,
                     Deployment& deployment) {
   const int host = deployment.local_host_index;
-  const auto record = records.Get<HostRecord>(MakeHostKey(host));
+  const HostRecord record = records.GetHostRecord(host);
   std::uint64_t& generation = deployment.host_generations[host];
   const bool is_current = record.generation != 0 && record.generation >= generation;
   if (is_current && record.ip != deployment.GetLocalIp()) {
@@ -128,6 +156,10 @@ void SynchronizeDeployment(const ClusterConfig& config, EtcdGateway& gateway,
                            Deployment& deployment) {
   while (deployment.successor_ip.empty()) {
     DeploymentRecords records(gateway);
+    if (!records.HasFirstAddresses()) {
+      PublishFirstAddresses(records, deployment);
+      continue;
+    }
     ApplyRecords(records, deployment);
     if (records.Get<EtcdHostsRecord>(kMembersKey).generation < deployment.etcd_generation) {
       records.Replace(kMembersKey,
