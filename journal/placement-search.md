@@ -211,3 +211,17 @@ Ten times the experts and slots (2,560 in 5,120, against 256 in 512) cost 25 tim
 | Each slot considered a swap with every other, from tables of experts times slots | 20% | A sweep divides the experts into random groups of 1,024 slots, and swaps within a group |
 
 Both together give 5.0 to 6.0 s against 0.71 to 0.78 s in three runs, or 7.4 times. They were not timed apart. The tables no longer limit the slot count by the expert count.
+
+## A test that measured the search's noise
+
+A test required 0.92 times the links a token of `balanced`, on one seed of 4x4x4 with 40 sweeps. It failed at 0.921 after the router and the search had both changed.
+Planner figures for that seed:
+
+| Router | `balanced` | Placement of 0.2.0's search | Of the new search |
+|---|---|---|---|
+| 0.2.0 | 3.823 | 3.494 | 3.494 |
+| New | 3.760 | 3.452 | 3.461 |
+
+The search is as good as before, and the new router gains more on `balanced`. Over eight seeds, using every tree for every replica (3.353) or twice the trees (3.347) is
+no better than the default (3.356), while each moves single seeds by up to 1%. So a change that passed would only have drawn other noise. The test now takes the mean of seeds 1 to 4,
+which is 0.905 on 0.2.0 and 0.904 now, against a limit of 0.91. That is the old test's margin of 0.6% over 0.2.0.
