@@ -40,6 +40,95 @@ def test_placement_from_trace_beats_balanced_on_unseen_steps(run_hulmesh, tmp_pa
     assert np.mean(ratios) < 0.91, ratios
 
 
+@pytest.mark.parametrize("dtype", ["<i8", "<f4", ">f8"])
+def test_counts_file_sets_experts_and_layers(run_hulmesh, tmp_path, dtype):
+    counts = np.ones((3, 12), dtype)
+    counts[[0, 1, 2], [4, 5, 6]] = 6
+    np.save(tmp_path / "counts.npy", np.asfortranarray(counts))
+    flags = "--counts counts.npy --torus 3x3x2 --top-k 2 --slots 18 -o placement.json"
+    run_hulmesh("place", *flags.split(), cwd=tmp_path)
+    replica_counts = [np.bincount(row) for row in load_rows(tmp_path / "placement.json")]
+    assert np.argmax(replica_counts, axis=1).tolist() == [4, 5, 6]
+    assert np.min(replica_counts) == 1
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (b"0,1,2,3,4,5,6,7\n9,9,9,9,9,9,9,9\n", "counts:1: the line holds the column indexes"),
+        (b"PK\x03\x04", "numpy.save"),
+        (b"", "has no counts"),
+        (b"0,0,0\n0,0,0\n", "all counts are 0"),
+        (b"5,6,7\n0,0,0\n5,6,7\n", "dense or unrecorded layers"),
+        (b"0,50\n1,70\n2,20\n3,90\n", "column 1 holds consecutive numbers"),
+        (b"3,0,50\n3,1,70\n3,2,20\n3,3,90\n", "column 2 holds consecutive numbers"),
+        (b"1,234\n12,500\n7,100\n", "counts:1: a comma may separate"),
+        (b"1,034,2,500\n", "counts:1: a comma may separate"),
+        (b"1,5\t2,25\n", "counts:1: a comma may separate"),
+        (str([list(range(16)), list(range(16))[::-1]]).encode(), "as a placement has"),
+        (b"[[[1, 0]], [[0, 1]]]", "has only 0 and 1"),
+        (b'{"physical_to_logical_map": [[0, 1]]}', "is a placement"),
+        (b'{"loads": [1, 2]}', "no key logical_count"),
+    ],
+)
+def test_invalid_counts_file_names_the_cause(run_hulmesh, tmp_path, content, message):
+    (tmp_path / "counts").write_bytes(content)
+    process = run_hulmesh("place", "--counts", "counts", "-o", "out", cwd=tmp_path, check=False)
+    assert process.returncode != 0
+    assert message in process.stderr
+    assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize(
+    ("hot_experts", "flags", "expected_experts", "expected_note"),
+    [
+        ([None, None, 4, 5], ["--layers", 2], [4, 5], "no load: 0, 1."),
+        ([None, None, 4, 5], [], [4, 5], "no load: 0, 1."),
+        ([None, 4, None, 5], ["--layers", 2], [4, 5], "no load: 0, 2."),
+        ([None, 4, 5, None], ["--layers", 3], [4, 5, None], "rows that have none: 3."),
+    ],
+)
+def test_plan_draws_tokens_from_counts_without_dense_rows(
+    run_hulmesh, tmp_path, hot_experts, flags, expected_experts, expected_note
+):
+    counts = [
+        [0 if hot is None else 11 if expert == hot else 1 for expert in range(12)]
+        for hot in hot_experts
+    ]
+    np.savetxt(tmp_path / "counts.csv", counts, delimiter=",")
+    command = "plan --counts counts.csv --torus 2x2x2 --top-k 1 --tokens 500 --json report.json"
+    flags = [*flags, "--steps", len(expected_experts), "--save-trace", "trace.npy"]
+    assert expected_note in run_hulmesh(*command.split(), *flags, cwd=tmp_path).stdout
+    steps = np.load(tmp_path / "trace.npy").reshape(len(expected_experts), 4000)
+    for ids, hot in zip(steps, expected_experts, strict=True):
+        weights = np.array([11 if expert == hot else 1 for expert in range(12)])
+        np.testing.assert_allclose(np.bincount(ids) / ids.size, weights / weights.sum(), atol=0.03)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert (report["config"]["workload"], report["config"]["tokens"]) == ("counts", 500)
+
+
+@pytest.mark.parametrize(
+    ("flags", "message"),
+    [
+        ("--workload uniform", "give --output"),
+        ("-o out.json", "give --trace, --workload or --counts"),
+        ("--counts counts.csv -o counts.csv", "is also an input"),
+        ("--counts counts.csv --experts 9 -o out.json", "has 3 experts; expected 9"),
+        ("--counts counts.csv --layers 5 -o out.json", "has 2 layers; expected 1 or 5"),
+        ("--counts counts.csv --layers 1 -o out.json", "2 rows have load"),
+        ("--counts counts.csv --slots 2 -o out.json", "--slots 2 is outside"),
+        ("--workload layer_cycle --steps 3 -o out.json", "3 steps do not cover"),
+    ],
+)
+def test_invalid_arguments_are_named_and_write_nothing(run_hulmesh, tmp_path, flags, message):
+    (tmp_path / "counts.csv").write_text("1,2,3\n4,5,6\n")
+    process = run_hulmesh("place", *flags.split(), cwd=tmp_path, check=False)
+    assert process.returncode != 0
+    assert message in process.stderr
+    assert [path.name for path in tmp_path.iterdir()] == ["counts.csv"]
+    assert (tmp_path / "counts.csv").read_text() == "1,2,3\n4,5,6\n"
+
+
 def test_apply_keeps_results_exact_and_exclude_dead_ends_refusals(
     run_hulmesh, start_cluster, tmp_path
 ):
