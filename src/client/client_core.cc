@@ -370,8 +370,10 @@ void ClientCore::LeaveJob() {
   const auto is_disconnected = [](const ClientSession& session) {
     return !session.HasOpenConnection();
   };
-  if (group_.session.HasPeers() || group_.session.client.serves_experts) {
-    // The next client of the group, or the next worker, then finds the ranks free.
+  const ClientDescription& client = group_.session.client;
+  if (group_.session.HasPeers() || client.serves_experts || client.has_fixed_placement) {
+    // The next client of the group or worker then finds the ranks free, and the placement can
+    // change.
     WaitInterruptibly(deadline, [&](TimePoint end) {
       return GetDriver().WaitUntil(end, is_disconnected, /*follows_connections=*/true);
     });
