@@ -65,3 +65,8 @@ One run with 64 hosts and 256 machines, on 32 overloaded cores and with a median
 
 The history checker's stage `changes` passed with seeds 1 and 2, and so did a spare, a move and a rotation on 512 machines in 4 hosts, each with a crash.
 Clusters that versions 0.1.0 and 0.2.0 had created on three hosts were upgraded, rotated and given a spare by hand. Nothing here ran on separate hosts.
+
+## The rate of polls
+
+At 100 polls a second, the management network of 64 namespaces carried up to 1.6 MB in a phase of `tools/real_links.py` with 194 MB on the links, and on a busy host more than
+the test's limit of 1%. At 20 a second it carries up to 0.4 MB. A cluster of 64 hosts then learns of a spare within 3.2 s instead of 0.6 s; up to 10 hosts, and from 500, nothing changes.

@@ -16,8 +16,8 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr Duration kFileInterval = 500ms;
-// Keeps the polls of all hosts together near 100 a second.
-constexpr Duration kPollIntervalPerHost = 10ms;
+// Keeps the polls of all hosts together near 20 a second, until the interval reaches its limit.
+constexpr Duration kPollIntervalPerHost = 50ms;
 constexpr Duration kMaxPollInterval = 5s;
 // After this delay, the poller is taken for dead or paused.
 constexpr Duration kTakeoverDelay = 2s;
