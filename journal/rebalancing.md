@@ -153,3 +153,9 @@ guard for the router's first wave. "Client" adds `--expert-mode client --expert-
 - The killed root was an expert's only host. Steps 18 to 20 had refusals, which includes the election and the load of 1 s.
 - A shift slows nothing: its steps took 0.77 and 0.91 s, against 1.04 and 0.99 s without a rebalancer. But step 38, in which nothing moved, took 1.87 s against 0.87 s, and a step of the client run 2.29 s.
   Their cause was not found.
+
+## Searches that see a mixture
+
+The searches just after a shift use statistics that still hold the old hot expert, and later ones need a gain of 6%. So the old expert could keep replicas that the new one
+needed. On 27 real processes with 24 slots, the new hot expert had its fifth replica within 8 steps in 22 of 36 runs. The next search after a shift now counts as prompted, and gave it
+one in 12 of the other 14. Traffic that never shifts is not affected. The rebalancer's published figures predate this change.

@@ -1,5 +1,7 @@
 #include "rebalancer/layer_schedule.h"
 
+#include <utility>
+
 #include "placer/host_lists.h"
 #include "rebalancer/demand_recorder.h"
 
@@ -43,11 +45,13 @@ std::optional<SearchEffort> LayerSchedule::GetDueSearch() const {
 
 bool LayerSchedule::FinishSearch(SearchEffort effort, const HostLists& hosts,
                                  const std::optional<LayerProposal>& proposal) {
-  const bool is_prompted = effort == SearchEffort::kReplicaCounts || search_interval_ == 0;
+  const bool is_prompted = effort == SearchEffort::kReplicaCounts || search_interval_ == 0 ||
+                           std::exchange(has_searched_mixed_traffic_, false);
   const bool is_installed = proposal && proposal->IsWorthwhile() &&
                             (is_prompted || proposal->GetGain() >= kMinUnpromptedGain);
   if (effort == SearchEffort::kReplicaCounts) {
     has_new_peak_ = false;
+    has_searched_mixed_traffic_ = searched_peak_load_ > 0;
     if (is_installed) RequestSearch();
   } else {
     unsearched_token_count_ = 0;

@@ -37,6 +37,8 @@ class LayerSchedule {
   std::vector<double> pick_rates_;
   double searched_peak_load_ = 0;
   bool has_new_peak_ = false;
+  // The searches just after a shift see the old traffic too, so the next one counts as prompted.
+  bool has_searched_mixed_traffic_ = false;
 };
 
 }  // namespace hulmesh
