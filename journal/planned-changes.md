@@ -14,7 +14,7 @@ its secret once. All figures are from real processes on loopback addresses.
 
 Records have generations and merge by the maximum, so a stale read or a recovery of etcd reverts nothing. One node of each host polls one key, through
 etcd's gateway, because the nodes' own reads pass through the Raft log and would each cost a sync. A watch would need its own detection of a dead
-connection. The interval grows with the hosts, to about 100 requests a second in all, so at 512 hosts a spare waits up to 5 s for its neighbors.
+connection. The interval grows with the hosts, to about 20 requests a second in all, so at 512 hosts a spare waits up to 5 s for its neighbors.
 
 Two guards keep one name from running twice. A spare refuses to take over while its predecessor's ports accept connections. A link's handshake
 covers both addresses, so a predecessor that was only partitioned cannot take the links back before it has read its successor's record and exited.

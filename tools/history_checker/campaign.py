@@ -75,6 +75,7 @@ STAGES: dict[str, dict[str, str]] = {
             "512_rebalancing": f"--torus 8x8x8 --tokens 293 {WORKER_FLAGS} --replicas 1 "
             f"--rebalance-slots 512 --kinds {REBALANCING_KINDS}",
             "512_decoding": f"--torus 8x8x8 {WORKER_FLAGS} {DECODING_FLAGS} --retain-steps 64",
+            "512_small_steps": "--torus 8x8x8 --tokens 2 --link-rate unlimited --retain-steps 512",
             "512_two_call": "--torus 8x8x8 --tokens 32 --expert-api two_call",
             "512_hosts": "--torus 8x8x8 --tokens 293 --hosts 4 --clients 2 "
             f"--kinds {HOST_FAULTS} crash pause",
