@@ -313,6 +313,7 @@ void ControlPlane::Poll() {
   const std::uint64_t change_count = state_.link_states.GetLinkChangeCount();
   if (std::exchange(link_change_count_, change_count) != change_count) {
     leadership_.HandleLinkStatesChanged();
+    status_.HandleLinkStatesChanged(now_);
   }
   if (now_ >= flooder_.GetNextDeadline()) {
     flooder_.Flood();

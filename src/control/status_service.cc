@@ -63,7 +63,19 @@ void StatusService::HandleUpdate(StatusUpdate update) {
   AnswerClients(request_count, std::move(status));
 }
 
+// A machine that was cut off has probably been evicted. It gets the link states before that epoch,
+// and would meanwhile report its old one as healthy.
+void StatusService::HandleLinkStatesChanged(Time now) {
+  if (!state_.is_member) return;
+  if (!IsQuorum(state_.link_states.FindComponent())) {
+    answer_time_ = kNever;
+  } else if (answer_time_ == kNever) {
+    answer_time_ = now + kRootTimeout;
+  }
+}
+
 void StatusService::HandleEpochEnd() {
+  answer_time_ = {};
   if (telemetry_.IsRoundOpen()) round_step_count_ = 0;
   children_ = {};
   needs_query_ = !requests_.empty();
@@ -72,9 +84,13 @@ void StatusService::HandleEpochEnd() {
 void StatusService::Poll(Time now) {
   deadline_ = kNever;
   if (!state_.IsServing() || (requests_.empty() && !HasChildQuery())) return;
+  if (now < answer_time_) {
+    deadline_ = answer_time_;
+    return;
+  }
   // The status of a side that cannot continue would contradict that of the cluster.
   const MachineSet component = state_.link_states.FindComponent();
-  if (!HasQuorum(component, state_.view.members, state_.config.GetMachineCount())) return;
+  if (!IsQuorum(component)) return;
   const bool has_suspected_members = !state_.view.members.IsSubsetOf(component);
   if (std::exchange(needs_query_, false)) StartQuery(has_suspected_members, now);
   if (state_.IsRoot()) return AnswerAsRoot(has_suspected_members, now);
@@ -86,6 +102,10 @@ void StatusService::Poll(Time now) {
       requests_.begin();
   if (late_count > 0) AnswerClients(late_count, BuildLocalStatus());
   if (!requests_.empty()) deadline_ = requests_.front().deadline;
+}
+
+bool StatusService::IsQuorum(const MachineSet& component) const {
+  return HasQuorum(component, state_.view.members, state_.config.GetMachineCount());
 }
 
 bool StatusService::HasChildQuery() const {

@@ -54,6 +54,7 @@ class StatusService {
   void HandleQuery(Port port, const StatusQuery& query);
   // Throws CorruptData.
   void HandleUpdate(StatusUpdate update);
+  void HandleLinkStatesChanged(Time now);
   void HandleEpochEnd();
 
   void Poll(Time now);
@@ -80,6 +81,7 @@ class StatusService {
     needs_query_ = true;
     return sequence_ + 1;
   }
+  [[nodiscard]] bool IsQuorum(const MachineSet& component) const;
   [[nodiscard]] bool HasChildQuery() const;
   [[nodiscard]] ClusterStatus BuildLocalStatus() const;
   [[nodiscard]] bool IsTelemetryStale(Time now) const;
@@ -100,6 +102,7 @@ class StatusService {
   std::uint64_t sequence_ = 0;  // Of the latest query.
   bool needs_query_ = false;
   Time deadline_ = kNever;
+  Time answer_time_{};  // No status is given before it. kNever while the machine lacks a quorum.
 
   // On the root.
   Time next_update_time_{};

@@ -109,6 +109,27 @@ TEST_F(StatusServiceTest, MachineAnswersFromItsReplicaIfRootIsLate) {
   EXPECT_EQ(reply.status.decided_step_count, 130);
 }
 
+TEST_F(StatusServiceTest, EvictedMachineGivesNoOldStatusWhileItsLinksReturn) {
+  for (Port port = 0; port < kPortCount; ++port) CutLink(MakeLinkId(kFarthestMachine, port));
+  RequestStatus(1);
+  RunFor(2s);
+  // The link states arrive, but the epoch that evicted the machine is delayed.
+  const LinkId link = MakeLinkId(kFarthestMachine, 0);
+  ConnectLink(link);
+  stalled_links.insert(config.topology.GetReverseLink(link));
+  RunFor(20ms);
+  LinkStates message;
+  for (const auto& machine : machines) {
+    message.states.push_back(machine->state.link_states.GetState(machine->state.machine));
+  }
+  machines[kFarthestMachine]->control.HandleMessage(0, kNoMachine, EncodeControlMessage(message));
+  RunFor(20ms);
+  EXPECT_TRUE(GetReplies().empty());
+  stalled_links.clear();
+  ASSERT_TRUE(RunUntil([&] { return !GetReplies().empty(); }));
+  EXPECT_EQ(DecodeReply(GetReplies().front()).status.epoch, ReadHead().epoch);
+}
+
 TEST_F(StatusServiceTest, ClosedConnectionGetsNoReply) {
   RequestStatus(1);
   machines[kFarthestMachine]->control.HandleConnectionClosed(1);
