@@ -132,3 +132,94 @@ link), and one pipelined token (52 ms a layer, with acknowledgements up to 2 s b
 membership changes, and `check-history attach` recorded that as "no machine is dead". Both need a fix, and then a repeat.
 
 One mistake of the method: the `static_tree` and pipelined runs on 512 hosts overlapped with the start of the other 488.
+
+## Version 0.3.0 on 64, 512 and 1,000 hosts
+
+Each machine is a virtual machine of one core, except the three with etcd (four cores) and machine 0, whose node is confined to one of eight so that the others can compute the report.
+The network is a software tunnel on the same cores. TCP's least round trip over a link had a median of 0.9-1.0 ms. The hosts' CPU speeds differ by up to a factor of two, and the
+slowest lost 20-24% of their time to steal. 64 hosts have `--experts 32`. All figures are from the first host's `bench` report, one run each, and no token was wrong.
+
+```sh
+hulmesh up --state-dir DIR --host-file hosts.txt --host NAME --credentials keys --torus 10x10x10 --dispatch-dtype fp8
+hulmesh bench --state-dir DIR --workload reference --steps 16 --optimize 0 --json report.json
+```
+
+`balanced` ran 10 steps, each the first of its layer, on a cluster with `--layers 58` and that workload's placement. A figure with * is from `f00eb88`, with the overload of etcd that is described below.
+
+| | 64 (`492a54e`) | 512 (`64078d9`) | 1,000 (`492a54e`) | Target |
+|---|---|---|---|---|
+| First `up`: first start to last return, s | 1.7 on machine 0 | 3.6 | 4.3 | 30 |
+| `reference` at 50 Mbit/s, s | 0.77-0.83 | 0.83-1.03 | 1.50-1.60 | |
+| Its `time_ratio` p99; largest load ratio | 0.78; 0.92 | 0.94; 0.92 | 0.77; 0.90 | 1.0; 1.2 |
+| `balanced` at 50 Mbit/s, s | 0.31-0.50 | 0.55-0.97 | 0.73-0.99 | |
+| Its median over the busiest link's | 1.31 | 1.29 | 1.38 | 1.25, missed |
+| With `static_tree`, s | 0.42-1.26 | 0.58-0.86 | 0.92-1.42* | Not faster |
+| Steps in which `static_tree` was faster | 0 of 10 | 3 of 10 | 2 of 10* | 0, missed |
+| `links measure` on unlimited links: median; suggestion, Mbit/s | 117; 82 (`a3ec965`) | 155; 100 | 154; 100* | |
+| `reference` at 100 Mbit/s without emulation, s | | 0.77-1.45 | 1.12-1.71* | |
+| `balanced` at that rate, s | | 0.53-1.30 | 0.68-0.95* | |
+| `reference` on unlimited links, s | 0.58-0.64 (`a3ec965`) | 0.61-1.10 | 1.11-2.03* | |
+| One token a machine, pipelined, ms a layer | 19-21 | 39-42 | 51-56 | 1.3 round trips, missed |
+| `small_decode`, pipelined, ms a layer | | 44 | 57-60* | |
+
+At 100 Mbit/s the hosts' one core is the limit, which the node, the tunnel and the client share: the busiest link needs only 0.4 s at 512 hosts. For the same reason a hop
+takes well over its idle 1 ms under load. The shortest round trip to the farthest of 8 experts is about 9 hops at 512 hosts, so a layer takes four times the idle network's time. The three
+steps of `balanced` that `static_tree` won were outliers of 0.76-0.97 s with an unchanged busiest link; their cause was not traced.
+
+### What grows with the cluster
+
+`uniform` with one expert a machine, and 600, 295 and 235 tokens, which put 3.5 MB on the mean link. The median node, in a step:
+
+| | 64 | 512 | 1,000 | Factor (target 1.3) |
+|---|---|---|---|---|
+| CPU time, ms | 99 | 95 | 126 | 1.28; 1.43 in a second run of 6 steps |
+| Memory, MB | 18.0 | 18.0 | 17.5 | 0.97 |
+| Control bytes, kB | 18 | 45 | 86 | 4.8, missed |
+| The root's CPU time, ms | 135 | Not the reporting host | 471 | 3.5, missed |
+
+The control bytes are the router's: every source needs the price of every link, and with `static_tree` a node sends 2-8 kB. They are 0.4% of a node's bytes at 1,000 hosts.
+The root is busy for half of a step, presumably with prices: with `static_tree` at 64 hosts it takes no more than the median node.
+
+### Faults
+
+| Case | 512 hosts | 1,000 hosts |
+|---|---|---|
+| A node is paused in the combine phase, which is as silent as a power loss (two replicas) | 0.86, 0.86 and 0.89 s for 0.67 | 1.65 s for 1.0-1.5*, and then the lost replica of a hot expert doubled the busiest link |
+| Six nodes are stopped for 0.25 s, ten times in all | No epoch | Not run |
+| One node has 3% of its core | Named; steps of 3.12, 1.03, 1.44, 1.00, 1.08 and 1.10 s for 0.85 | Not run; hosts that lacked CPU time by themselves were named |
+| All links are saturated | No eviction; two links were reset | No rank was lost; two new epochs* |
+| Power loss of one host, and of 5% | One epoch each | One epoch each |
+| A slab is cut off | 9 epochs over 3 s | 7 epochs over 10 s*; 1 in the last run |
+| It returns | 1 epoch, no degraded link | 1 epoch*; 4 over 5.5 s in the last run, no degraded link |
+| Histories that passed under the last three faults | 485 of 485 | 316 of 317 |
+| Rows verified; results fetched | 2,788,529; 12,477 | 2,972,762; none, since all had expired |
+
+The test bed applies a partition host by host, over seconds, so epochs count how long the links keep changing. After the run on 512 hosts the root learned to wait, for up to a second,
+while any other link is suspected. That leaves about one epoch a second. A checker ran on every host at 512 and on every third at 1,000; those on hosts that lost power gave no history. No host outside the slab ever
+lacked a status. The one failed history was a fault of the product: [status-under-polling.md](status-under-polling.md#a-stale-answer). It is fixed and has a test, but the run was not repeated.
+
+A first attempt had a checker on each of the 1,000 hosts. With their fetching clients they exceeded the limit of 1,024 jobs, and 642 ended with that error. The other 307 passed, with 2,492 results fetched.
+
+### What the hosts found
+
+**Polling took the only core.** Polling during small steps had been tuned on one host. On 64 hosts, twice in alternation:
+
+| | One token, a pass of 58 layers, s | Its CPU time a layer, ms | `balanced`: mean step, s | Its CPU time, ms |
+|---|---|---|---|---|
+| Polling | 1.88-1.95 | 18.7 | 0.44, 0.49 | 90, 101 |
+| No polling | 1.07-1.18 | 2.0 | 0.44, 0.43 | 62, 61 |
+| Also a batching delay of 2.6 ms for 0.65 (chosen) | | | 0.41, 0.41 | 54, 52 |
+| 6.5 ms | | | 0.48 | 51 |
+
+A node on one of several hosts now polls only if a CPU is to spare, and otherwise batches like four nodes a CPU.
+
+**Host records overloaded etcd.** Each host wrote a record of its address, and each new record made all hosts read all records. At 1,000 hosts those reads exceeded their timeout and were repeated, and
+an etcd member stayed at two cores. The first guess was that slow hosts delayed the spanning tree; the members' CPU time by age of the cluster refuted it. The first addresses are now one record.
+
+| `reference` on 1,000 hosts | Step, s | `time_ratio` p99 | Backup and commit, median, s |
+|---|---|---|---|
+| A record for each host | 1.74-2.63 | 1.26 | 0.48 |
+| One record | 1.50-1.60 | 0.77 | 0.10 |
+
+**A connection stalled for 30 s.** After `links measure` had saturated 512 hosts, one link carried nothing until the limit for a hung event loop reset it, and the new connection worked at once.
+The cause is unknown. Heartbeats now say whether the event loop runs, and if it does, the limit is 6 s.

@@ -67,3 +67,20 @@ raw sockets. With a strict `rp_filter`, the broadcasts are dropped and the link 
 `tools/real_links.py` turns ARP off and gives both ends of a cable one MAC address, because the kernel's neighbor table is shared by all
 namespaces and holds 1,024 entries by default. It limits segmentation offload to one segment, or the counters would miss the headers.
 One client drives all machines through their Unix sockets, which network namespaces do not separate.
+
+## Larger tori
+
+Permanent neighbor entries now replace the trick with one MAC address, since they do not count toward the kernel's table. `tools/real_links.py --compare --compression off` on 32 cores, commit `8574931`,
+`reference` with 256 experts, one run each. The first two runs waited for their virtual CPUs for 124 and 180 s. The interface ratio is the busiest interface's bytes over the ideal switch's, in both phases together.
+
+| Torus | Emulated wire, s | `tbf`, s | Interface ratio: healthy; drained; link down | The slow link's own, drained |
+|---|---|---|---|---|
+| 4x4x4, 50 Mbit/s | 0.37-0.41 | 0.38-0.40 | 1.32; 1.34; 1.33 | 0.43 |
+| 6x6x6, 25 Mbit/s | 1.23-1.29 | 2.36-3.26, later 1.57-2.01 | 1.16; 1.02; 1.00 | 0.50 |
+| 3x3x3 with 14 experts, 50 Mbit/s, 8 cores, `64078d9` | Not run | 0.47-0.52 | 0.97; 0.97; 0.97 | 0.29 |
+
+With four experts on every machine, 4x4x4 has little skew and a load ratio of 1.27-1.31; with an expert on every second machine, as on 8x8x8, it is below 1.2.
+
+6x6x6 is the largest torus that completed, but not within 10% of the emulated wire. The likely cause is the CPUs: each packet passes TCP, `tbf` and a veth pair, and each node takes itself for the only one on a host of 32 cores.
+8x8x8 at 10 Mbit/s started and verified its healthy, slowed and drained steps. But after `links measure` had overloaded the host, some links were still degraded 60 s later, and the run ended
+without its figures. At 4x4x4 and 6x6x6 that recovery took 15 and 27 s, and 3 s at 3x3x3. The cause is not traced; a link that has measured 1% of 10 Mbit/s is probed only every 52 s. 10x10x10 did not finish in 150 s.

@@ -35,3 +35,9 @@ a link's rate does.
 wait while machines and roots die. [many-hosts.md](many-hosts.md) has the runs on real hosts.
 
 What still grows with the pollers is outside the torus: `hulmesh status` asks each member of etcd for its health, over a new TLS connection.
+
+## A stale answer
+
+On 1,000 hosts, one checker inside the cut-off slab got the answer "serving, no dead machine", with the epoch from before its eviction. It therefore could not explain a failed step.
+A returning link delivers the link states first and the epoch after them. In between, the node had a quorum again, and a request whose 0.8 s had long passed. Now a node that has lacked a quorum
+gives no status until it has a new epoch, or has had the quorum back for 0.8 s. The test reproduces the stale answer without that rule.

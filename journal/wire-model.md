@@ -21,3 +21,15 @@ not model ([simulator-findings.md](simulator-findings.md#a-true-wire)). So the f
 - A process's CPU time is the wrong measure for `--record-time`. It includes the disk's thread and polling, neither of which holds up a record.
 
 One number for all records is crude: a source pays more than a relay. It is enough here because the fit and the prediction use the same workload.
+
+## Result
+
+3x3x3 with 54 experts and 500 tokens on a quiet host of 32 cores, commit `8574931`. The fit gave `--record-time 3.79us --commit-latency 2479us`.
+
+| Rate | `bench`, three runs, s | `simulate` | With the fit |
+|---|---|---|---|
+| 50 Mbit/s | 0.527, 0.522, 0.529 | 0% | +1% |
+| 200 Mbit/s | 0.135, 0.135, 0.136 | -1% | 0% |
+| 800 Mbit/s | 0.068, 0.062, 0.063 | -12% | +10% |
+
+Nodes that share CPUs are still not modeled, nor the time of planning.
