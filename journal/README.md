@@ -14,6 +14,7 @@ its time, and the [manual](../README.md#documentation) describes today's.
 
 ## Routing
 
+- [Routing when the price waves are slow](routing-lag.md)
 - [A router on dual prices](routing-duals.md)
 - [Building multicast trees at the source](routing-trees.md)
 - [Slow links and crowded ports at a hot machine](routing-slow-links.md)
@@ -31,6 +32,11 @@ its time, and the [manual](../README.md#documentation) describes today's.
 
 ## Data plane
 
+- [The cost of a round on cold caches](cold-rounds.md)
+- [A node's memory](node-memory.md)
+- [The instructions of a merge](sum-kernels.md)
+- [Scheduling small steps: nobody sleeps](small-step-scheduling.md)
+- [What one node forwards, and what 600 Gbit/s would need](forwarding-rate.md)
 - [Lossless row compression](row-compression.md)
 - [What limits a compressed step](data-plane-limits.md)
 - [Shared memory between a client and its node](shared-memory.md)
@@ -46,6 +52,9 @@ its time, and the [manual](../README.md#documentation) describes today's.
 ## Storage
 
 - [One synced log a machine](result-log.md)
+- [The disk's bandwidth in large steps](disk-bandwidth.md)
+- [Slow disks](slow-disks.md)
+- [Syncs of small steps on one host](small-syncs.md)
 - [Result storage](result-storage.md)
 
 ## Clients
@@ -55,6 +64,7 @@ its time, and the [manual](../README.md#documentation) describes today's.
 - [Experts hosted by a client](client-experts.md)
 - [The Python binding](python-binding.md)
 - [Pairing DeepEP's calls](deep-ep-pairing.md)
+- [Tensors on a GPU](gpu-tensors.md)
 - [Gradients](gradients.md)
 - [Whole Transformers models](whole-models.md)
 
@@ -66,6 +76,9 @@ its time, and the [manual](../README.md#documentation) describes today's.
 - [Busy time when a real network is the limit](slow-networks.md)
 - [TCP under packet loss between hosts](packet-loss.md)
 - [Starting and stopping a cluster](launcher.md)
+- [Spares, moves and rotations while serving](planned-changes.md)
+- [Recovery from one etcd member](etcd-recovery.md)
+- [The status under many pollers](status-under-polling.md)
 - [Monitoring: one source, the root](monitoring.md)
 - [Input files](input-files.md)
 - [Reading dumps and placements of other frameworks](foreign-files.md)
@@ -74,8 +87,12 @@ its time, and the [manual](../README.md#documentation) describes today's.
 
 - [The history checker](history-checker.md)
 - [The simulator and what it found](simulator-findings.md)
+- [The simulator's time against real processes](wire-model.md)
 - [Checking every token without disturbing the measurement](result-checker.md)
 - [Fuzzing: edits to live traffic instead of a corpus](fuzzing.md)
 - [Fitting all checks into 90 minutes on 2 cores](continuous-integration.md)
 - [The baseline](baseline.md)
+- [A manual for a newcomer](manual.md)
+- [Measuring version 0.3.0](measurements-0.3.0.md)
 - [Measuring version 0.2.0](measurements-0.2.0.md)
+- [All figures of version 0.2.0](figures-0.2.0.md)
