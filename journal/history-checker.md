@@ -230,3 +230,24 @@ that any machine may be dead, and the report counts those samples, so that a run
 
 The checker cannot know the rebalancer's placements, so it used to permit any refusal for as long as a machine was dead. The episode `rehosting` ends that permission
 once `status` lists no expert without a host, and keeps the machine dead for two more steps.
+
+## The check of version 0.3.0
+
+Real processes on one host with 32 cores, commit `f26d7e7`, hidden size 1024, one run of 70 to 100 s for each stage of the campaign. No run had a violation. A full-size episode takes
+10 to 45 s, so those runs have few faults, and the counts include the restarts that move a data directory.
+
+| Stage | Episodes | Faults | Verified rows |
+|---|---|---|---|
+| `512_small_steps` | Crashes with each kind of disk, second crashes, storms, pauses, isolation, splits, full disks, power losses | 45 | 462,189 |
+| `512` | Full disks, power loss | 7 | 7,935,592 |
+| `512_workers` | Worker death and pause, job restart, wiped disk, crash during a placement change | 5 | 10,441,720 |
+| `512_rebalancing` | Worker death, rehosting, rolling restart | 6 | 9,075,748 |
+| `512_hosts` | A host wiped, full and without power; a split | 4 | 4,252,670 |
+| `1000` | Pause, wiped root | 2 | 9,237,168 |
+| `1000_workers` | Worker death | 1 | 2,874,488 |
+
+`512_two_call` was not run. Two earlier runs failed on a host that other work overloaded. One got 3 cores for 512 machines, and its first step timed out. In one of 18 machines, 34 calls timed
+out waiting for disks, while two unrelated clusters stalled at the same times; a stall of the host's disk is the inferred cause.
+
+Campaigns of the simulator during development found two hangs: a dispatch that was cancelled at its barrier, and a `drain` and an `undrain` that started epochs in turn for ever.
+Both are fixed. Seeds 660000-661999 pass on that commit.
