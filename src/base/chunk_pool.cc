@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <bit>
 #include <new>
 
 #include "base/check.h"
@@ -14,7 +13,6 @@ namespace hulmesh {
 namespace {
 
 constexpr std::size_t kRegionBytes = 2 << 20;  // A huge page.
-constexpr std::size_t kWordBits = 64;
 constexpr std::size_t kFirstContiguousBytes = kRegionBytes / 4;
 
 // These calls affect only speed, so a refusal is ignored.
@@ -97,10 +95,9 @@ ChunkPool::ChunkPool(std::size_t chunk_bytes, PageSize page_size)
       region_chunk_count_(kRegionBytes / chunk_bytes_) {
   GetThreadPools().push_back(this);
   if (page_size != PageSize::kContiguous) return;
-  used_bits_.resize((region_chunk_count_ + kWordBits - 1) / kWordBits);
   for (std::size_t index = kFirstContiguousBytes / chunk_bytes_; index < region_chunk_count_;
        ++index) {
-    used_bits_[index / kWordBits] |= std::uint64_t{1} << (index % kWordBits);
+    chunk_indexes_.ReserveIndex(index);
   }
 }
 
@@ -111,17 +108,11 @@ std::size_t ChunkPool::GetMappedBytes() const {
 }
 
 ChunkReference ChunkPool::AllocateChunk() {
-  while (first_free_word_ < used_bits_.size() && ~used_bits_[first_free_word_] == 0) {
-    ++first_free_word_;
-  }
-  if (first_free_word_ == used_bits_.size()) used_bits_.push_back(0);
-  const int bit = std::countr_one(used_bits_[first_free_word_]);
-  const std::uint32_t index = first_free_word_ * kWordBits + bit;
+  const std::uint32_t index = chunk_indexes_.AllocateIndex();
   const std::uint32_t offset = index % region_chunk_count_;
   if (index / region_chunk_count_ == regions_.size()) regions_.emplace_back();
   Region& region = regions_[index / region_chunk_count_];
   if (!region.IsMapped()) region.Map(*this, index - offset);
-  used_bits_[first_free_word_] |= std::uint64_t{1} << bit;
   Chunk& chunk = region.UseChunk(offset);
   ASAN_UNPOISON_MEMORY_REGION(chunk.bytes, chunk_bytes_);
   return ChunkReference(&chunk);
@@ -140,8 +131,7 @@ void ChunkPool::RecycleChunk(Chunk& chunk) {
     chunk.has_abandoned_pages = 0;
   }
   ASAN_POISON_MEMORY_REGION(chunk.bytes, chunk_bytes_);
-  used_bits_[chunk.index / kWordBits] &= ~(std::uint64_t{1} << (chunk.index % kWordBits));
-  first_free_word_ = std::min(first_free_word_, chunk.index / kWordBits);
+  chunk_indexes_.FreeIndex(chunk.index);
 }
 
 ChunkArena::Block ChunkArena::AllocateBlock(std::size_t size) {

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/index_allocator.h"
 #include "base/types.h"
 
 // Reference-counted buffers that are recycled. None of these classes is thread-safe.
@@ -82,8 +83,7 @@ class ChunkPool {
   PageSize page_size_;
   std::uint32_t region_chunk_count_;
   std::vector<Region> regions_;
-  std::vector<std::uint64_t> used_bits_;  // By chunk index.
-  std::size_t first_free_word_ = 0;       // The earlier words of `used_bits_` are full.
+  IndexAllocator chunk_indexes_;
 };
 
 inline ChunkReference::ChunkReference(Chunk* chunk) : chunk_(chunk) {

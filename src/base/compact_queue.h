@@ -1,12 +1,11 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <bit>
 #include <cstdint>
 #include <vector>
 
 #include "base/cache_lines.h"
+#include "base/index_allocator.h"
 
 namespace hulmesh {
 
@@ -39,7 +38,7 @@ class CompactQueue {
 
   void Pop() {
     if (--size_ > 0 && ++head_offset_ < kBlockSize) return;
-    pool_->FreeBlock(head_);
+    pool_->indexes.FreeIndex(head_);
     head_ = pool_->blocks[head_].next;
     head_offset_ = 0;
   }
@@ -47,7 +46,6 @@ class CompactQueue {
  private:
   static constexpr std::uint32_t kBlockSize =
       (2 * kCacheLineBytes - sizeof(std::uint32_t)) / sizeof(Value);
-  static constexpr std::uint32_t kWordBits = 64;
 
   struct alignas(kCacheLineBytes) Block {
     std::uint32_t next = 0;
@@ -56,25 +54,13 @@ class CompactQueue {
 
   struct Pool {
     std::uint32_t AllocateBlock() {
-      while (first_free_word < used_bits.size() && ~used_bits[first_free_word] == 0) {
-        ++first_free_word;
-      }
-      if (first_free_word == used_bits.size()) {
-        used_bits.push_back(0);
-        blocks.resize(blocks.size() + kWordBits);
-      }
-      const int bit = std::countr_one(used_bits[first_free_word]);
-      used_bits[first_free_word] |= std::uint64_t{1} << bit;
-      return first_free_word * kWordBits + bit;
-    }
-    void FreeBlock(std::uint32_t index) {
-      used_bits[index / kWordBits] &= ~(std::uint64_t{1} << (index % kWordBits));
-      first_free_word = std::min(first_free_word, index / kWordBits);
+      const std::uint32_t index = indexes.AllocateIndex();
+      if (index == blocks.size()) blocks.emplace_back();
+      return index;
     }
 
     std::vector<Block> blocks;
-    std::vector<std::uint64_t> used_bits;
-    std::uint32_t first_free_word = 0;
+    IndexAllocator indexes;
   };
 
   static Pool* GetPool() {
