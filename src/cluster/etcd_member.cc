@@ -122,13 +122,17 @@ std::vector<EtcdMemberEntry> JoinCluster(const StateDirectory& state_directory, 
 }
 
 std::vector<std::string> MakeCommonArguments(const StateDirectory& state_directory, int member) {
-  return {std::filesystem::absolute(FindEtcdProgram()), fmt::format("--name=member{}", member),
-          "--data-dir=" + GetEtcdDataPath(state_directory, member).string(), "--pre-vote=true",
-          // Without compaction the database reaches its quota, and then all writes fail.
-          "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
-          "--snapshot-count=5000", "--max-txn-ops=4096", "--max-request-bytes=10485760",
-          "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
-          "--log-level=error"};
+  return {
+      std::filesystem::absolute(FindEtcdProgram()), fmt::format("--name=member{}", member),
+      "--data-dir=" + GetEtcdDataPath(state_directory, member).string(), "--pre-vote=true",
+      // Without compaction the database reaches its quota, and then all writes fail.
+      "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
+      // The largest supported quota, so that a database that has filled the default one shrinks.
+      "--quota-backend-bytes=8589934592",
+      "--max-wals=2",  // Of 64 MB each. etcd keeps any further one that it still needs.
+      "--snapshot-count=5000", "--max-txn-ops=4096", "--max-request-bytes=10485760",
+      "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
+      "--log-level=error"};
 }
 
 std::string MakeSocketUrl(const StateDirectory& state_directory, int member) {
