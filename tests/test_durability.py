@@ -1,4 +1,4 @@
-"""Stored results under failing, full and foreign disks, long absences and etcd's space quota."""
+"""Stored results under failing, full and foreign disks, and long absences."""
 
 import contextlib
 import json
@@ -9,12 +9,10 @@ import subprocess
 import sys
 import tempfile
 import time
-from http.client import HTTPException
 
 import numpy as np
 import pytest
 from history_checker.cluster import limit_file_size
-from history_checker.etcd_gateway import post_to_etcd
 from history_checker.recorder import wait_until
 
 import hulmesh
@@ -282,24 +280,3 @@ def test_result_survives_when_its_only_holder_misses_the_outcome_and_many_steps(
             client.fetch(outcome.step + 1, 2)
         restart_and_await_membership(cluster, 2)
         np.testing.assert_array_equal(client.fetch(outcome.step, 2).output, compute_expected(batch))
-
-
-def test_steps_continue_after_etcd_exceeds_its_space_quota(tmp_path, monkeypatch):
-    wrapper = tmp_path / "etcd"
-    wrapper.write_text(
-        f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --quota-backend-bytes=4000000\n'
-    )
-    wrapper.chmod(0o700)
-    monkeypatch.setenv("PATH", f"{tmp_path}{os.pathsep}{os.environ['PATH']}")
-    with start_small_cluster("2x1x1") as cluster, cluster.connect(timeout=120) as client:
-        batches = make_batches(client, 5)
-        before = client.exchange(batches)
-        with pytest.raises(HTTPException, match="database space exceeded"):
-            for _ in range(1000):  # Each revision of the key stays until it is compacted.
-                post_to_etcd(
-                    cluster.state_dir, 0, "/v3/kv/put", {"key": "AAAA", "value": "A" * 200_000}
-                )
-        result = client.exchange(batches)
-        assert result.step == before.step + 1
-        assert_results_equal(result, batches)
-        assert "etcd has exceeded its space quota" in read_log(cluster)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -7,6 +8,13 @@
 #include "base/types.h"
 
 namespace hulmesh {
+
+// Returns the interval of the ServingTimeAdvanced entries that resolves the period `retention`.
+[[nodiscard]] constexpr Duration ComputeTickInterval(Duration retention) {
+  constexpr int kTicksPerRetention = 8;
+  return std::clamp<Duration>(retention / kTicksPerRetention, std::chrono::milliseconds(250),
+                              std::chrono::seconds(30));
+}
 
 // The sizes and intervals of the decision log. Tests reduce them to reach the rare paths. All
 // machines of a cluster must use the same `archive_chunk_length`, for as long as it exists.
@@ -23,7 +31,10 @@ struct LogLimits {
   // An outcome is kept for both this many steps and this much serving time.
   std::uint64_t retained_step_count = 1 << 20;
   Duration retention_time = std::chrono::minutes(10);
-  std::uint64_t retention_interval_steps = 1 << 14;  // Between two RetentionAdvanced entries.
+  // At this rate, the outcomes of `retention_time` and their revisions fit etcd's quota of 8 GiB.
+  std::int64_t outcome_bytes_per_second = 4 << 20;
+  Duration outcome_burst_time = std::chrono::seconds(16);  // Whose unused rate is saved up.
+  std::uint64_t retention_interval_steps = 1 << 14;        // Between two RetentionAdvanced entries.
   // Events, and steps that have failed or taken `slow_step_time`, stay for this many keys each.
   std::uint64_t history_key_count = 4096;
   Duration slow_step_time = std::chrono::milliseconds(100);

@@ -89,8 +89,11 @@ bool IsRetentionDue(const LogLimits& limits, const Registry& registry) {
 }
 
 RetentionAdvanced MakeRetentionEntry(const LogLimits& limits, const Registry& registry) {
+  // A marker has the time of the tick before it.
   const std::uint64_t retention_milliseconds =
-      std::chrono::ceil<std::chrono::milliseconds>(limits.retention_time).count();
+      std::chrono::ceil<std::chrono::milliseconds>(limits.retention_time +
+                                                   ComputeTickInterval(limits.retention_time))
+          .count();
   const std::uint64_t previous_count =
       std::max(registry.retention.GetExpiredStepCount(), registry.format1_step_count);
   std::uint64_t expired_count = previous_count;

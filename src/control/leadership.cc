@@ -196,6 +196,17 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
   }
 }
 
+void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries) {
+  std::int64_t byte_count = 0;
+  for (const LogEntry& entry : entries) {
+    if (const auto* decision = std::get_if<CallDecided>(&entry)) {
+      byte_count += std::ssize(Encode(decision->outcome));
+    }
+  }
+  next_batch_time_ = std::max(next_batch_time_, now_ - limits_.outcome_burst_time) +
+                     Duration(1s) * byte_count / limits_.outcome_bytes_per_second;
+}
+
 void Leadership::ProposeNextBatch(bool has_step_in_flight) {
   if (scheduler_->IsEpochDue(has_step_in_flight, now_)) {
     const MachineSet component = state_.link_states.FindComponent();
@@ -208,11 +219,13 @@ void Leadership::ProposeNextBatch(bool has_step_in_flight) {
     return;
   }
   if (!unwritten_entries_.empty()) return StartWrite();
+  if (!CanPropose()) return;
   std::vector<LogEntry> entries = host_.CollectEntries();
   // Every transaction needs an entry.
   if (entries.empty() && now_ >= writer_->GetFlushTime())
     entries.emplace_back(ServingTimeAdvanced{});
   if (entries.empty()) return;
+  ChargeOutcomes(entries);
   std::vector<EventDescription> events = DescribeEntries(state_.registry, entries);
   ProposeEntries(std::move(entries), std::move(events));
 }
@@ -271,15 +284,15 @@ void Leadership::Poll(bool has_step_in_flight) {
     evaluation_time_ = now_ + kEvaluationDelay;
   }
   if (now_ >= evaluation_time_) EvaluateLinkStates();
-  if (CanPropose()) ProposeNextBatch(has_step_in_flight);
+  if (IsLeading() && !store_call_.IsBusy()) ProposeNextBatch(has_step_in_flight);
 }
 
 Time Leadership::GetNextDeadline() const {
   if (store_call_.IsBusy()) return std::min(resignation_end_, store_call_.GetNextDeadline());
-  return std::min({resignation_end_, evaluation_time_,
-                   IsLeading()
-                       ? std::min(scheduler_->GetNextDeadline(now_), writer_->GetFlushTime())
-                       : kNever});
+  const Time deadline = std::min(resignation_end_, evaluation_time_);
+  if (!IsLeading()) return deadline;
+  return std::min({deadline, scheduler_->GetNextDeadline(now_),
+                   CanPropose() ? writer_->GetFlushTime() : next_batch_time_});
 }
 
 }  // namespace hulmesh

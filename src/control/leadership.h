@@ -35,8 +35,10 @@ class Leadership {
 
   // True if this machine has written the current epoch and still holds the head.
   [[nodiscard]] bool IsLeading() const { return scheduler_ && state_.record.epoch == own_epoch_; }
-  // True while it leads and no transaction is in flight.
-  [[nodiscard]] bool CanPropose() const { return IsLeading() && !store_call_.IsBusy(); }
+  // True while it leads, no transaction is in flight, and the rate of outcomes permits another.
+  [[nodiscard]] bool CanPropose() const {
+    return IsLeading() && !store_call_.IsBusy() && now_ >= next_batch_time_;
+  }
   [[nodiscard]] bool HasResigned() const { return resignation_end_ != kNever; }
   [[nodiscard]] const CommitTimes& GetCommitTimes() const { return commit_times_; }
 
@@ -64,6 +66,7 @@ class Leadership {
   // Notes the delay of steps that a failed or resigned root has recorded and not announced.
   void MeasureLateBatch();
   void HandleWrite(const Bytes& encoded_batch);
+  void ChargeOutcomes(const std::vector<LogEntry>& entries);
   void ProposeNextBatch(bool has_step_in_flight);
   void ProposeEpoch(const MachineSet& component);
   void StartWrite();
@@ -93,6 +96,7 @@ class Leadership {
   Time last_change_time_;  // Of the link states.
   Time last_read_time_;
   Time candidacy_time_{};  // The earliest at which this machine may try to become the root.
+  Time next_batch_time_ = Time::min();  // The earliest for entries other than epochs.
   Time resignation_end_ = kNever;
 };
 

@@ -25,9 +25,9 @@ void SendBatches(std::vector<JobMessage>& messages, Send send) {
 
 }  // namespace
 
-JobService::JobService(const ClusterState& state, Transport& transport, Exchange& exchange,
-                       OutcomeFinder& outcomes, ClientChannel& clients, SyncHandler request_sync,
-                       const Time& now)
+JobService::JobService(const ClusterState& state, const LogLimits& limits, Transport& transport,
+                       Exchange& exchange, OutcomeFinder& outcomes, ClientChannel& clients,
+                       SyncHandler request_sync, const Time& now)
     : state_(state),
       transport_(transport),
       request_sync_(std::move(request_sync)),
@@ -36,7 +36,7 @@ JobService::JobService(const ClusterState& state, Transport& transport, Exchange
       sessions_(state, calls_, exchange, clients, outbox_, now),
       notifier_(state.registry.jobs, outcomes, clients, outbox_),
       aggregator_(state.registry.jobs, state.subtree, outbox_),
-      serving_clock_(state.config.unclaimed_retention) {}
+      serving_clock_(limits, state.config.unclaimed_retention) {}
 
 void JobService::HandleOutcomeQuery(ConnectionId connection, const OutcomeQuery& query) {
   notifier_.AddWaiter(connection, query);

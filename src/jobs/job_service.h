@@ -21,9 +21,9 @@ class JobService {
   using SyncHandler = std::function<void(const CallId&)>;
 
   // The references must outlive the service. `now` is the node's clock.
-  JobService(const ClusterState& state, Transport& transport, Exchange& exchange,
-             OutcomeFinder& outcomes, ClientChannel& clients, SyncHandler request_sync,
-             const Time& now);
+  JobService(const ClusterState& state, const LogLimits& limits, Transport& transport,
+             Exchange& exchange, OutcomeFinder& outcomes, ClientChannel& clients,
+             SyncHandler request_sync, const Time& now);
 
   [[nodiscard]] ClientSessions& GetSessions() { return sessions_; }
   [[nodiscard]] CallTracker& GetCalls() { return calls_; }

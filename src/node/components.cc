@@ -28,7 +28,7 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
       store(OpenResultStore(config, options.machine, options.incarnation, disk, state.registry,
                             control, storage_adapter)),
       exchange(config, options.machine, state.registry, *router, transport, *store, clients, now),
-      jobs(state, transport, exchange, control, clients,
+      jobs(state, options.log_limits, transport, exchange, control, clients,
            std::bind_front(&ResultStore::RequestSync, store.get()), now),
       demand_recorder(config, options.machine),
       demand_collector(state, transport, demand_recorder),

@@ -188,6 +188,17 @@ TEST_P(FaultScenarioTest, KeepsResultWhoseHoldersMissOutcomeAndOutlastLog) {
   CheckRecoveryOfResult(step);
 }
 
+TEST_P(FaultScenarioTest, ExpiresOutcomesAlthoughUnclaimedResultsNeverExpire) {
+  RandomSetup setup = MakeStorageSetup();
+  setup.config.unclaimed_retention.reset();
+  setup.options.log_limits.retention_time = 1s;
+  StartRun(std::move(setup));
+  run_->AwaitCondition("no outcome expires", [&] {
+    return run_->checker.history.GetRegistry().retention.GetExpiredStepCount() > 0;
+  });
+  EXPECT_GE(scheduler_.GetTime() - GetSteps().front().time, 1s);
+}
+
 TEST_P(FaultScenarioTest, KeepsResultWhoseHoldersLosePowerJustAfterOutcome) {
   StartRun(MakeStorageSetup());
   const StepId step = RunUntilCommit();
