@@ -10,6 +10,14 @@ const char* GetPrefix(KeySpace space) {
   return kPrefixes[static_cast<std::size_t>(space)];
 }
 
+// The fields that follow the outcomes. A snapshot may end before any of them, so new ones go last.
+template <typename Snapshot>
+auto TieTrailingFields(Snapshot& snapshot) {
+  auto& registry = snapshot.registry;
+  return std::tie(snapshot.step_times,  // The last one in format version 2.
+                  registry.results.job_absences, registry.results.forgotten_release_end);
+}
+
 }  // namespace
 
 std::string MakeKey(KeySpace space, std::uint64_t number) {
@@ -36,8 +44,8 @@ std::uint32_t ReadFormatVersion(ByteView value) { return Reader(value).Take<std:
 
 LogHead DecodeHead(ByteView value) {
   const std::uint32_t version = ReadFormatVersion(value);
-  Require<Error>(version == kLogFormatVersion,
-                 "etcd holds format version={}; this program reads 1 and {}", version,
+  Require<Error>(version >= 2 && version <= kLogFormatVersion,
+                 "etcd holds format version={}; this program reads 1 to {}", version,
                  kLogFormatVersion);
   return Decode<LogHead>(value.subspan(sizeof(version)));
 }
@@ -49,13 +57,24 @@ void StepDurations::CountPending(Microseconds commit_microseconds) {
   pending.clear();
 }
 
+Bytes EncodeSnapshot(const LogSnapshot& snapshot) {
+  return std::apply(
+      [&](const auto&... fields) {
+        return Encode(snapshot.log_hash, snapshot.registry, snapshot.outcomes, fields...);
+      },
+      TieTrailingFields(snapshot));
+}
+
 LogSnapshot DecodeSnapshot(ByteView value) {
   Reader reader(value);
   LogSnapshot snapshot{reader.Take<std::uint64_t>(), reader.Take<Registry>(),
                        reader.Take<std::vector<Outcome>>()};
-  if (const ByteView rest = reader.GetRemainingBytes(); !rest.empty()) {
-    DecodeInto(rest, snapshot.step_times);
-  }
+  const auto read_if_present = [&](auto& field) {
+    if (!reader.GetRemainingBytes().empty()) reader.Read(field);
+  };
+  std::apply([&](auto&... fields) { (read_if_present(fields), ...); }, TieTrailingFields(snapshot));
+  Require<CorruptData>(reader.GetRemainingBytes().empty(), "a snapshot has {} trailing bytes",
+                       reader.GetRemainingBytes().size());
   return snapshot;
 }
 

@@ -8,10 +8,11 @@
 #include "protocol/store_messages.h"
 #include "registry/registry.h"
 
-// The keys and values of etcd in format version 2.
+// The keys and values of etcd in format versions 2 and 3. Version 3 only adds trailing fields to
+// the snapshot, so data of version 2 needs no conversion.
 namespace hulmesh {
 
-inline constexpr std::uint32_t kLogFormatVersion = 2;
+inline constexpr std::uint32_t kLogFormatVersion = 3;
 inline constexpr const char* kHeadKey = "head";
 
 // Every write is conditional on this value, which never repeats. The key is absent at position 0.
@@ -46,12 +47,12 @@ struct StepDurations {
   void CountPending(Microseconds commit_microseconds);
 };
 
+// See EncodeSnapshot and DecodeSnapshot.
 struct LogSnapshot {
   std::uint64_t log_hash = 0;
   Registry registry;
   std::vector<Outcome> outcomes;  // The latest; at least those that are not archived.
-  StepDurations step_times;       // Absent in the snapshots of version 0.2.0.
-  HULMESH_FIELDS(log_hash, registry, outcomes, step_times)
+  StepDurations step_times;
 };
 
 // The calls [begin_index, end_index) of one job. An archive chunk's index is a vector of these.
@@ -110,9 +111,11 @@ enum class KeySpace : std::uint8_t {
 [[nodiscard]] Bytes EncodeHead(const LogHead& head);
 // Returns the format version of a head's value.
 [[nodiscard]] std::uint32_t ReadFormatVersion(ByteView value);
-// Throws Error for another format version.
+// Throws Error unless the format version is 2 or 3.
 [[nodiscard]] LogHead DecodeHead(ByteView value);
 
+[[nodiscard]] Bytes EncodeSnapshot(const LogSnapshot& snapshot);
+// The trailing fields that an earlier release has not written keep their default values.
 [[nodiscard]] LogSnapshot DecodeSnapshot(ByteView value);
 
 // Returns the log's cursor after `batch`, whose encoding is `encoded_batch`.

@@ -50,7 +50,7 @@ Registry MakeRecoveredRegistry(Registry registry) {
 LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica, LogHead head,
                             UnixMilliseconds now) {
   Require<Error>(replica.GetRegistry().epochs.GetLatestRecord().epoch != 0,
-                 "the member has no epoch of format version {}", kLogFormatVersion);
+                 "the member has no epoch of format version 2 or later");
   const std::uint64_t known_step_count = head.cursor.decided_step_count;
   const Registry registry = MakeRecoveredRegistry(replica.GetRegistry());
   HULMESH_CHECK(registry.decided_step_count % limits.archive_chunk_length == 0,
@@ -58,7 +58,7 @@ LogRecovery PlanLogRecovery(const LogLimits& limits, const LogReplica& replica, 
   head.epoch = registry.epoch;
   head.cursor = {registry.position, registry.decided_step_count, HashBytes(Encode(head, now))};
   const Bytes snapshot =
-      Encode(LogSnapshot{head.cursor.hash, registry, {}, replica.GetStepDurations()});
+      EncodeSnapshot({head.cursor.hash, registry, {}, replica.GetStepDurations()});
   head.first_position = head.snapshot_position = registry.position;
   head.snapshot_bytes = snapshot.size();
   head.bytes_since_snapshot = 0;

@@ -54,8 +54,8 @@ void LogReplica::ApplyBatch(const LogBatch& batch, ByteView encoded_batch,
 Bytes LogReplica::EncodeSnapshot() const {
   const auto outcome_count =
       std::min<std::ptrdiff_t>(std::ssize(outcomes_), limits_.archive_chunk_length);
-  return Encode(LogSnapshot{
-      hash_, registry_, {outcomes_.end() - outcome_count, outcomes_.end()}, step_times_});
+  return hulmesh::EncodeSnapshot(
+      {hash_, registry_, {outcomes_.end() - outcome_count, outcomes_.end()}, step_times_});
 }
 
 void LogReplica::InstallSnapshot(LogSnapshot snapshot) {

@@ -44,7 +44,8 @@ class DecisionLogTest : public testing::Test, public TestCluster {
   void ExpectEqualRegistries() {
     EXPECT_THAT(errors, Each(IsEmpty()));
     for (const auto& machine : machines) {
-      EXPECT_EQ(Encode(machine->state.registry), Encode(machines.back()->state.registry));
+      EXPECT_EQ(EncodeSnapshot({.registry = machine->state.registry}),
+                EncodeSnapshot({.registry = machines.back()->state.registry}));
     }
   }
   void WriteFormat1State(const PlacementRows& placement) {
@@ -243,7 +244,7 @@ TEST_F(DecisionLogTest, UpgradeKeepsStepCountPlacementAndOldOutcomes) {
   EXPECT_EQ(registry.decided_step_count, 71);
   EXPECT_EQ(registry.epoch, 8);
   EXPECT_EQ(registry.placements.GetCurrent().placement->GetRows(), placement);
-  EXPECT_EQ(ReadFormatVersion(store.values[kHeadKey]), 2);
+  EXPECT_EQ(ReadFormatVersion(store.values[kHeadKey]), kLogFormatVersion);
   EXPECT_TRUE(store.values.contains("outcome/00000000000000000040"));
   EXPECT_FALSE(FindOutcome(2, StepId{40}));
   EXPECT_TRUE(FindOutcome(2, StepId{41}));
@@ -258,6 +259,64 @@ TEST_F(DecisionLogTest, DoesNotUpgradeEtcdThatIsBehindCheckpoints) {
   RunFor(30s);
   EXPECT_THAT(errors[0], HasSubstr("restored from an old disk"));
   EXPECT_EQ(ReadFormatVersion(store.values[kHeadKey]), 1);
+}
+
+// Programs of format version 2 refuse any other version in the head.
+TEST_F(DecisionLogTest, FirstWriteRaisesFormatVersion2) {
+  StartCluster();
+  RunSteps(3);
+  StopCluster();
+  store.values[kHeadKey] = Encode(2U, ReadHead());
+  StartCluster();
+  EXPECT_EQ(ReadFormatVersion(store.values[kHeadKey]), 3);
+  EXPECT_TRUE(FindOutcome(2, StepId{2}));
+}
+
+TEST(LogFormatTest, SnapshotHasTheTrailingFieldsOfItsRelease) {
+  LogSnapshot snapshot{.log_hash = 7, .step_times = {.pending = {5}}};
+  snapshot.registry.results.job_absences = {{3, 9000}};
+  const Bytes encoded = EncodeSnapshot(snapshot);
+  EXPECT_EQ(DecodeSnapshot(encoded).registry.results.job_absences.at(0).begin_milliseconds, 9000);
+
+  const LogSnapshot of_format_2 = DecodeSnapshot(
+      Encode(snapshot.log_hash, snapshot.registry, snapshot.outcomes, snapshot.step_times));
+  EXPECT_THAT(of_format_2.step_times.pending, testing::ElementsAre(5));
+  EXPECT_THAT(of_format_2.registry.results.job_absences, IsEmpty());
+  EXPECT_EQ(
+      DecodeSnapshot(Encode(snapshot.log_hash, snapshot.registry, snapshot.outcomes)).log_hash, 7);
+}
+
+TEST_F(DecisionLogTest, KeepsOutcomeUntilTheTickAfterItsRetentionTime) {
+  StartCluster();
+  RunSteps(300);
+  // The steps may have been decided directly before the first of these four ticks.
+  due_entries.assign(4, ServingTimeAdvanced{250});
+  RunSteps(20);
+  EXPECT_TRUE(FindOutcome(1, StepId{0}));
+  due_entries = {ServingTimeAdvanced{250}};
+  RunSteps(20);
+  EXPECT_FALSE(FindOutcome(1, StepId{0}));
+}
+
+TEST_F(DecisionLogTest, LimitsTheRateOfOutcomesButNotOfEpochs) {
+  const auto outcome_bytes = static_cast<int>(Encode(Outcome()).size());
+  limits.outcome_bytes_per_second = 10 * outcome_bytes;
+  limits.outcome_burst_time = 2s;
+  StartCluster();
+  RunFor(60s);
+  due_step_count = 1000;
+  RunFor(1s);
+  EXPECT_NEAR(static_cast<double>(ReadHead().cursor.decided_step_count), 30, 2);
+  RunFor(10s);
+  EXPECT_NEAR(static_cast<double>(ReadHead().cursor.decided_step_count), 130, 2);
+
+  steps_per_batch = 300;
+  RunFor(1s);
+  const LogHead head = ReadHead();
+  StopMachine(2);
+  RunFor(2s);
+  EXPECT_EQ(ReadHead().epoch, head.epoch + 1);
+  EXPECT_EQ(ReadHead().cursor.decided_step_count, head.cursor.decided_step_count);
 }
 
 }  // namespace

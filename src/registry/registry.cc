@@ -16,7 +16,7 @@ struct EntryApplier {
                                    registry.decided_step_count);
     registry.jobs.EvictRanks(registry.members);
     registry.results.AddEpoch(previous_members - registry.members, registry.decided_step_count);
-    registry.results.RemoveInactiveJobs(registry.jobs);
+    registry.results.HandleClientsChanged(registry.jobs);
     registry.workers.DetachWorkers(registry.workers.GetAttachedMachines() - registry.members,
                                    registry.position);
   }
@@ -36,12 +36,13 @@ struct EntryApplier {
   }
   void operator()(const ClientAttached& entry) const {
     registry.jobs.GetJob(entry.job).ApplyEntry(entry);
+    registry.results.HandleClientsChanged(registry.jobs);
     if (!entry.client.serves_experts) return;
     registry.workers.AttachWorker(entry.client, entry.connected_ranks.ToSet(), registry.position);
   }
   void operator()(const RanksLost& entry) const {
     registry.jobs.GetJob(entry.job).ApplyEntry(entry);
-    registry.results.RemoveInactiveJobs(registry.jobs);
+    registry.results.HandleClientsChanged(registry.jobs);
   }
   void operator()(const JobStarted& entry) const {
     registry.jobs.GetJob(entry.job).ApplyEntry(entry, registry.position);
@@ -51,14 +52,15 @@ struct EntryApplier {
   }
   void operator()(const JobEnded& entry) const {
     registry.jobs.ApplyEntry(entry);
-    registry.results.RemoveInactiveJobs(registry.jobs);
+    registry.results.HandleClientsChanged(registry.jobs);
   }
   void operator()(const WorkersDetached& entry) const {
     registry.workers.DetachWorkers(entry.machines.ToSet(), registry.position);
   }
   void operator()(const ServingTimeAdvanced& entry) const {
     registry.serving_milliseconds += entry.milliseconds;
-    registry.results.AdvanceServingTime(registry.serving_milliseconds, registry.decided_step_count);
+    registry.results.AdvanceServingTime(registry.serving_milliseconds, registry.decided_step_count,
+                                        registry.jobs);
   }
   void operator()(const ResultRetentionUpdated& entry) const { registry.results.ApplyEntry(entry); }
   void operator()(const CommitDelayed& /*entry*/) const {}

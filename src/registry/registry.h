@@ -28,7 +28,9 @@ struct StepTotals {
 };
 
 // The replicated state machine: everything that follows from a prefix of the decision log. Its
-// encoding is part of the log's snapshot. Call `placements.BindConfig` before using `placements`.
+// encoding is part of the log's snapshot, and is fixed: new state goes into the snapshot's trailing
+// fields (TieTrailingFields in commit/log_format.cc). Call `placements.BindConfig` before using
+// `placements`.
 struct Registry {
   LogPosition position = 0;
   std::uint64_t decided_step_count = 0;

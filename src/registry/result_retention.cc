@@ -9,6 +9,11 @@ namespace {
 // Unclaimed results expire at most this fraction of their retention time late.
 constexpr std::uint64_t kTimeMarkCount = 64;
 constexpr std::size_t kMaxReleasedRangeCount = 1024;
+constexpr std::uint64_t kForgettingInterval =
+    32;  // In entries, which share the cost of the search.
+// The least time for which a job without a live rank keeps its window. A job whose clients have
+// died together with their nodes never ends, so the time must be finite.
+constexpr std::uint64_t kMinAbsenceMilliseconds = 3'600'000;
 
 bool IsJobLive(const JobTable& jobs, JobId id) {
   const Job* job = jobs.FindJob(id);
@@ -22,6 +27,13 @@ bool ResultRetention::IsRecent(StepId step, JobId job) const {
   const auto found = std::ranges::lower_bound(job_windows_, job, {}, &StepWindow::job);
   return found != job_windows_.end() && found->job == job && !found->runs.empty() &&
          step >= found->runs.front().steps.begin;
+}
+
+std::optional<JobId> ResultRetention::FindRecentJob(StepId step) const {
+  for (const StepRun& run : ListRecentSteps()) {
+    if (step >= run.steps.begin && step < run.steps.end) return run.job;
+  }
+  return std::nullopt;
 }
 
 std::vector<ResultRetention::StepRun> ResultRetention::ListRecentSteps() const {
@@ -40,20 +52,46 @@ bool ResultRetention::WasMemberSince(MachineId machine, StepId step) const {
 void ResultRetention::ApplyEntry(const ResultRetentionUpdated& entry) {
   ++update_count_;
   limits_ = entry.limits;
+  // Lower limits apply at once, since a full disk permits no further commit.
+  cluster_window_.LimitStepCount(limits_.cluster_step_count);
+  UpdateFirstRecentStep();
+  for (StepWindow& window : job_windows_) window.LimitStepCount(limits_.live_job_step_count);
   if (entry.released_steps.IsEmpty()) return;
-  released_steps_.LimitRangeCount(kMaxReleasedRangeCount);
+  ForgetOldReleases();
   released_steps_.Merge(entry.released_steps);
+}
+
+void ResultRetention::UpdateFirstRecentStep() {
+  if (cluster_window_.step_count == limits_.cluster_step_count && !cluster_window_.runs.empty()) {
+    first_recent_step_ = cluster_window_.runs.front().steps.begin;
+  }
+}
+
+// A recent step whose release was forgotten would count as lost.
+void ResultRetention::ForgetOldReleases() {
+  const std::vector<RangeSet::Range>& ranges = released_steps_.GetRanges();
+  if (ranges.size() <= kMaxReleasedRangeCount || update_count_ % kForgettingInterval != 0) return;
+  RangeSet kept_steps;
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    const RangeSet::Range& range = ranges[index];
+    const auto overlaps = [&](const StepWindow& window) { return window.Overlaps(range); };
+    if (index + kMaxReleasedRangeCount >= ranges.size() || overlaps(cluster_window_) ||
+        std::ranges::any_of(job_windows_, overlaps)) {
+      kept_steps.InsertRange(range);
+    } else {
+      forgotten_release_end = std::max(forgotten_release_end, range.end);
+    }
+  }
+  released_steps_ = std::move(kept_steps);
 }
 
 void ResultRetention::AddOutcome(const Outcome& outcome, const JobTable& jobs) {
   if (!outcome.IsCommitted()) return;
   cluster_window_.AddStep(outcome, limits_.cluster_step_count);
-  if (cluster_window_.step_count == limits_.cluster_step_count) {
-    first_recent_step_ =
-        cluster_window_.runs.empty() ? outcome.step + 1 : cluster_window_.runs.front().steps.begin;
-  }
+  if (cluster_window_.runs.empty()) first_recent_step_ = outcome.step + 1;
+  UpdateFirstRecentStep();
   const JobId job = outcome.call.job;
-  if (!IsJobLive(jobs, job)) return;
+  if (jobs.FindJob(job) == nullptr) return;
   auto window = std::ranges::lower_bound(job_windows_, job, {}, &StepWindow::job);
   if (window == job_windows_.end() || window->job != job) {
     window = job_windows_.insert(window, {job});
@@ -61,17 +99,38 @@ void ResultRetention::AddOutcome(const Outcome& outcome, const JobTable& jobs) {
   window->AddStep(outcome, limits_.live_job_step_count);
 }
 
-void ResultRetention::RemoveInactiveJobs(const JobTable& jobs) {
+void ResultRetention::HandleClientsChanged(const JobTable& jobs) {
   std::erase_if(job_windows_,
-                [&](const StepWindow& window) { return !IsJobLive(jobs, window.job); });
+                [&](const StepWindow& window) { return jobs.FindJob(window.job) == nullptr; });
+  std::erase_if(job_absences, [&](const JobAbsence& absence) {
+    return IsJobLive(jobs, absence.job) || jobs.FindJob(absence.job) == nullptr;
+  });
+}
+
+// An absence is counted from the first tick that follows its beginning, and so is never too long.
+void ResultRetention::ExpireAbsentJobs(const JobTable& jobs) {
+  const std::uint64_t retention =
+      std::max(limits_.unclaimed_milliseconds.value_or(0), kMinAbsenceMilliseconds);
+  std::erase_if(job_windows_, [&](const StepWindow& window) {
+    if (IsJobLive(jobs, window.job)) return false;
+    const auto absence = std::ranges::find(job_absences, window.job, &JobAbsence::job);
+    if (absence == job_absences.end()) {
+      job_absences.push_back({window.job, serving_milliseconds_});
+      return false;
+    }
+    if (serving_milliseconds_ - absence->begin_milliseconds < retention) return false;
+    job_absences.erase(absence);
+    return true;
+  });
 }
 
 void ResultRetention::AdvanceServingTime(std::uint64_t serving_milliseconds,
-                                         std::uint64_t decided_step_count) {
+                                         std::uint64_t decided_step_count, const JobTable& jobs) {
   // An entry that adds no time does not say how late it is.
   if (std::exchange(serving_milliseconds_, serving_milliseconds) == serving_milliseconds ||
       !limits_.unclaimed_milliseconds)
     return;
+  ExpireAbsentJobs(jobs);
   const std::uint64_t retention = *limits_.unclaimed_milliseconds;
   if (decided_step_count >
       (time_marks_.empty() ? first_unexpired_step_ : time_marks_.back().step_count)) {
@@ -100,13 +159,24 @@ void ResultRetention::AddEpoch(const MachineSet& removed_machines,
   }
 }
 
+bool ResultRetention::StepWindow::Overlaps(RangeSet::Range steps) const {
+  const auto run = std::ranges::upper_bound(runs, steps.begin, {},
+                                            [](const StepRun& other) { return other.steps.end; });
+  return run != runs.end() && run->steps.begin < steps.end;
+}
+
 void ResultRetention::StepWindow::AddStep(const Outcome& outcome, std::uint64_t max_step_count) {
   if (runs.empty() || runs.back().steps.end != outcome.step ||
       runs.back().job != outcome.call.job || runs.back().ranks != outcome.ranks) {
     runs.push_back({{outcome.step, outcome.step}, outcome.call.job, outcome.ranks});
   }
   ++runs.back().steps.end;
-  for (++step_count; step_count > max_step_count; --step_count) {
+  ++step_count;
+  LimitStepCount(max_step_count);
+}
+
+void ResultRetention::StepWindow::LimitStepCount(std::uint64_t max_step_count) {
+  for (; step_count > max_step_count; --step_count) {
     if (++runs.front().steps.begin == runs.front().steps.end) runs.erase(runs.begin());
   }
 }

@@ -24,7 +24,8 @@ struct ResultRetentionUpdated {
 };
 
 // Says for how long results are kept, as a function of the log. A step is recent while it is among
-// the latest committed steps of the cluster, or of its job while that has a live client.
+// the latest committed steps of the cluster, or of its job while that has a client that is live or
+// may return.
 class ResultRetention {
  public:
   // Consecutive committed steps of one job that have the same ranks.
@@ -34,14 +35,23 @@ class ResultRetention {
     MachineRanges ranks;
     HULMESH_FIELDS(steps, job, ranks)
   };
+  // A job with recent steps, none of whose ranks has been live since this serving time.
+  struct JobAbsence {
+    JobId job = 0;
+    std::uint64_t begin_milliseconds = 0;
+    HULMESH_FIELDS(job, begin_milliseconds)
+  };
 
   // Requires a committed step of `job`.
   [[nodiscard]] bool IsRecent(StepId step, JobId job) const;
+  // Returns the job whose window has `step`, if any.
+  [[nodiscard]] std::optional<JobId> FindRecentJob(StepId step) const;
   // Returns all recent steps, some of them twice.
   [[nodiscard]] std::vector<StepRun> ListRecentSteps() const;
   // An older step that is not recent has expired, even if no client has received its results.
   [[nodiscard]] StepId GetFirstUnexpiredStep() const { return first_unexpired_step_; }
-  // Old releases may be forgotten, but never those of the latest entry.
+  // Releases below `forgotten_release_end` may be missing, but not those of recent steps or of the
+  // latest entry.
   [[nodiscard]] const RangeSet& GetReleasedSteps() const { return released_steps_; }
   [[nodiscard]] std::uint64_t GetUpdateCount() const { return update_count_; }
   [[nodiscard]] const RetentionLimits& GetLimits() const { return limits_; }
@@ -54,12 +64,18 @@ class ResultRetention {
   void ForgetRecentSteps() {
     cluster_window_ = {};
     job_windows_.clear();
+    job_absences.clear();
   }
-  // Called after each entry that can take a job's last live client.
-  void RemoveInactiveJobs(const JobTable& jobs);
-  void AdvanceServingTime(std::uint64_t serving_milliseconds, std::uint64_t decided_step_count);
+  // Called after each entry that can attach or take a job's client.
+  void HandleClientsChanged(const JobTable& jobs);
+  void AdvanceServingTime(std::uint64_t serving_milliseconds, std::uint64_t decided_step_count,
+                          const JobTable& jobs);
   // Called for each epoch, with the machines that it removes.
   void AddEpoch(const MachineSet& removed_machines, std::uint64_t decided_step_count);
+
+  // Trailing fields of the snapshot, which are not part of this class's encoding.
+  std::vector<JobAbsence> job_absences;
+  StepId forgotten_release_end = 0;
 
  private:
   struct StepWindow {
@@ -68,7 +84,9 @@ class ResultRetention {
     std::vector<StepRun> runs;  // Ascending.
     HULMESH_FIELDS(job, step_count, runs)
 
+    [[nodiscard]] bool Overlaps(RangeSet::Range steps) const;
     void AddStep(const Outcome& outcome, std::uint64_t max_step_count);
+    void LimitStepCount(std::uint64_t max_step_count);
   };
   // All steps below `step_count` were decided by this serving time.
   struct TimeMark {
@@ -76,6 +94,10 @@ class ResultRetention {
     std::uint64_t milliseconds = 0;
     HULMESH_FIELDS(step_count, milliseconds)
   };
+
+  void UpdateFirstRecentStep();
+  void ForgetOldReleases();
+  void ExpireAbsentJobs(const JobTable& jobs);
 
   RetentionLimits limits_;
   std::uint64_t update_count_ = 0;

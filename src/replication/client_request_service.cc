@@ -86,6 +86,8 @@ void ClientRequestService::StartTask(Task& task, const FetchRequest& request) {
 void ClientRequestService::LocateCopies(Task& task, std::span<const MachineId> machines) {
   const auto add_holders = [this](Task& task, const LocateRequest::Reply& reply) {
     task.is_received |= reply.is_received;
+    task.may_be_received |= reply.may_be_received;
+    task.is_tracked |= reply.is_tracked;
     for (const MachineId holder : reply.holders) {
       if (task.tried_holders.Contains(holder) || !peers_.IsMember(holder)) continue;
       task.tried_holders.Insert(holder);
@@ -143,7 +145,10 @@ void ClientRequestService::LookUpOutcome(Task& task) {
   task.job = 0;
   if (step >= registry_.format1_step_count) {
     const auto classify = [this](Task& task, const Outcome* outcome) {
-      if (outcome == nullptr) return ContinueFetch(task);
+      if (outcome == nullptr) {
+        task.job = registry_.results.FindRecentJob(task.result.step).value_or(0);
+        return ContinueFetch(task);
+      }
       if (!outcome->IsCommitted()) return FailFetch(task, FetchStatus::kStepFailed);
       if (!outcome->ranks.Contains(task.result.rank)) {
         return FailFetch(task, FetchStatus::kRankMissing);
@@ -179,6 +184,12 @@ void ClientRequestService::ReportMissingResult(Task& task) {
     }
   }
   reply.status = reply.absent_machines.IsEmpty() ? FetchStatus::kLost : FetchStatus::kUnreachable;
+  // The receipt or the release that explains why no copy is left may have been forgotten.
+  if (reply.status == FetchStatus::kLost && !task.is_tracked &&
+      !registry_.results.IsRecent(task.result.step, task.job.value_or(0)) &&
+      (task.may_be_received || task.result.step < registry_.results.forgotten_release_end)) {
+    reply.status = FetchStatus::kExpired;
+  }
   FinishTask(task, reply);
 }
 

@@ -46,6 +46,8 @@ class ClientRequestService {
     std::vector<MachineId> untried_holders;
     std::uint64_t download_id = 0;
     bool is_received = false;
+    bool may_be_received = false;
+    bool is_tracked = false;
     bool has_asked_all_members = false;
     std::optional<JobId> job;  // Set once the outcome has been looked up; 0 if there is none.
     // For a list.

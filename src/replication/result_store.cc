@@ -421,8 +421,9 @@ class ReplicatedResultStore final : public ResultStore {
   }
 
   [[nodiscard]] LocateRequest::Reply LocateResult(ResultId id) {
-    LocateRequest::Reply reply{tracker_.GetHolders(id),
-                               store_.GetReceivedSteps(id.rank).Contains(id.step)};
+    LocateRequest::Reply reply{
+        tracker_.GetHolders(id), store_.GetReceivedSteps(id.rank).Contains(id.step),
+        store_.MayHaveForgottenReceipt(id.rank, id.step), tracker_.IsTracked(id)};
     if (catalog_.FindCopy(id)) reply.holders.push_back(peers_.GetMachine());
     return reply;
   }

@@ -38,6 +38,7 @@ class ResultTracker {
 
   // Returns std::nullopt until StartRepair.
   [[nodiscard]] std::optional<ResultCounts> GetCounts() const;
+  [[nodiscard]] bool IsTracked(ResultId id) const { return results_.GetEntries().contains(id); }
   [[nodiscard]] std::vector<MachineId> GetHolders(ResultId id);
   [[nodiscard]] std::vector<StoredStep> ListSteps(StepId first_step) const;
 

@@ -148,5 +148,114 @@ TEST(RetentionTest, ScatteredUnclaimedResultsAreCopiedForwardAndPinNoSegments) {
   for (const auto& machine : cluster.machines) EXPECT_EQ(machine.store->GetNextDeadline(), kNever);
 }
 
+// Returns a job whose only rank is 0.
+JobId CreateJobOfOneRank(TestStoreCluster& cluster) {
+  const JobId job = cluster.registry.jobs.GetNextJobId();
+  const MachineRanges world(MachineSet::MakeFull(1));
+  cluster.Append(JobCreated{job, job, world});
+  cluster.Append(ClientAttached{job, {kTestClient}, 1, world, world});
+  return job;
+}
+
+void AdvanceMinutes(TestStoreCluster& cluster, int minute_count) {
+  for (int minute = 0; minute < minute_count; ++minute) cluster.Append(ServingTimeAdvanced{60000});
+}
+
+class EvictedJobTest : public testing::Test {
+ protected:
+  // Step 0 is the job's only one, and is not among the cluster's recent steps.
+  void SetUp() override {
+    CommitSteps(cluster_, job_, 1);
+    CommitSteps(cluster_, cluster_.CreateJob(), 5, 3);
+    AdvanceMinutes(cluster_, 200);
+    EvictRank();
+  }
+  void EvictRank() {
+    cluster_.Kill(0);
+    cluster_.BeginEpoch();
+    cluster_.Run();
+  }
+  FetchStatus GetFetchStatus() { return cluster_.GetFetchStatus(2, 0, 0); }
+
+  TestStoreCluster cluster_;
+  const JobId job_ = CreateJobOfOneRank(cluster_);
+  const MachineRanges world_{MachineSet::MakeFull(1)};
+};
+
+TEST_F(EvictedJobTest, KeepsItsResultsForTheUnclaimedRetention) {
+  AdvanceMinutes(cluster_, 60);
+  EXPECT_EQ(GetFetchStatus(), FetchStatus::kOk);
+  AdvanceMinutes(cluster_, 1);
+  EXPECT_EQ(GetFetchStatus(), FetchStatus::kExpired);
+  EXPECT_EQ(cluster_.GetCounts(), ResultCounts());
+}
+
+TEST_F(EvictedJobTest, ReturnOfItsClientRestartsTheRetention) {
+  AdvanceMinutes(cluster_, 50);
+  cluster_.RestartAll();
+  cluster_.Append(ClientAttached{job_, {kTestClient}, 2, world_, world_});
+  EvictRank();
+  AdvanceMinutes(cluster_, 60);
+  EXPECT_EQ(GetFetchStatus(), FetchStatus::kOk);
+}
+
+TEST_F(EvictedJobTest, LosesItsResultsWhenItEnds) {
+  cluster_.Append(JobEnded{job_});
+  EXPECT_EQ(GetFetchStatus(), FetchStatus::kExpired);
+}
+
+TEST_F(EvictedJobTest, ResultWithoutItsOutcomeIsStillRetained) {
+  for (const MachineId machine : {1, 2}) cluster_.Kill(machine);
+  cluster_.Wipe(3);
+  cluster_.Start(3);
+  cluster_.BeginEpoch();
+  cluster_.outcomes.clear();
+  EXPECT_EQ(cluster_.Fetch(3, 0, 0).reply.status, FetchStatus::kUnreachable);
+}
+
+TEST(RetentionTest, LowerLimitAppliesWithoutACommit) {
+  TestStoreCluster cluster;
+  CommitSteps(cluster, cluster.CreateJob(), 3);
+  cluster.Append(ResultRetentionUpdated{{1, 1}});
+  EXPECT_EQ(cluster.GetFetchStatus(2, 1, 0), FetchStatus::kExpired);
+  EXPECT_EQ(cluster.GetFetchStatus(2, 2, 0), FetchStatus::kOk);
+}
+
+TEST(RetentionTest, ReleasedStepsStayExpiredAfterManyDisjointReleases) {
+  TestStoreCluster cluster;
+  const StepId recent_step = cluster.CommitStep(cluster.CreateJob(), {0});
+  const JobId job = cluster.CreateJob();
+  const StepId kept_step = cluster.CommitStep(job, {0}, false);
+  const StepId unclaimed_step = cluster.CommitStep(job, {0}, false);
+  cluster.Release(0, recent_step);
+  cluster.Release(0, unclaimed_step);
+  CommitSteps(cluster, job, 3);
+  for (int index = 0; index < 1100; ++index) {
+    cluster.Decide(cluster.GetNextCall(job), {});
+    cluster.Release(0, cluster.Decide(cluster.GetNextCall(job), {}));
+  }
+  cluster.RestartAll();
+  EXPECT_EQ(cluster.GetFetchStatus(2, recent_step, 0), FetchStatus::kExpired);
+  EXPECT_EQ(cluster.GetFetchStatus(2, unclaimed_step, 0), FetchStatus::kExpired);
+  EXPECT_EQ(cluster.GetFetchStatus(2, kept_step, 0), FetchStatus::kOk);
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 0, 1}));
+}
+
+TEST(RetentionTest, ReceivedResultStaysExpiredAfterManyUnclaimedSteps) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  for (int index = 0; index < 2200; ++index) cluster.CommitStep(job, {0}, index % 2 == 0);
+  cluster.Run();
+  EXPECT_EQ(cluster.GetFetchStatus(2, 0, 0), FetchStatus::kExpired);
+  EXPECT_EQ(cluster.GetFetchStatus(2, 1, 0), FetchStatus::kOk);
+
+  MemoryDisk& disk = cluster.machines[0].disk;
+  for (const FileDescription& file : disk.ListFiles()) disk.SetFile(file.name, Bytes(file.size));
+  cluster.Wipe(1);
+  cluster.Start(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.GetFetchStatus(2, 1, 0), FetchStatus::kLost);
+}
+
 }  // namespace
 }  // namespace hulmesh

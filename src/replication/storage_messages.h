@@ -204,7 +204,9 @@ struct LocateRequest {
   struct Reply {
     std::vector<MachineId> holders;  // As far as the sender knows.
     bool is_received = false;
-    HULMESH_FIELDS(holders, is_received)
+    bool may_be_received = false;  // The sender has forgotten the receipts of this age.
+    bool is_tracked = false;       // The sender is the tracker, and counts the result as retained.
+    HULMESH_FIELDS(holders, is_received, may_be_received, is_tracked)
   };
   ResultId id;
   HULMESH_FIELDS(id)

@@ -91,7 +91,8 @@ bool StorageChecker::MustBeRetained(StepId step, MachineId rank) const {
   }
   return cluster_step_count < config_.GetRetainedStepCount(/*is_job_live=*/false) ||
          (job_step_count < config_.GetRetainedStepCount(/*is_job_live=*/true) &&
-          HasLiveClient(recorded));
+          (history_.GetRegistry().jobs.FindJob(recorded.outcome.call.job) != nullptr ||
+           HasLiveClient(recorded)));
 }
 
 void StorageChecker::CheckFetch(const FetchRecord& fetch) {

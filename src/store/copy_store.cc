@@ -198,6 +198,12 @@ const RangeSet& CopyStore::GetReceivedSteps(MachineId rank) const {
   return found == receipts_.end() ? kNoSteps : found->second;
 }
 
+// Late receipts merge ranges, so a set that has been full can be smaller now.
+bool CopyStore::MayHaveForgottenReceipt(MachineId rank, StepId step) const {
+  const std::vector<RangeSet::Range>& ranges = GetReceivedSteps(rank).GetRanges();
+  return ranges.size() >= kMaxReceiptRangeCount / 2 && step < ranges.front().begin;
+}
+
 bool CopyStore::AddReceipt(const Receipt& receipt) {
   if (receipt.steps.IsEmpty()) return false;
   RangeSet& steps = receipts_[receipt.rank];

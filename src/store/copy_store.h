@@ -57,6 +57,8 @@ class CopyStore {
   // Receipts only accumulate, and a missing one only retains a result for longer.
   [[nodiscard]] const std::map<MachineId, RangeSet>& GetReceipts() const { return receipts_; }
   [[nodiscard]] const RangeSet& GetReceivedSteps(MachineId rank) const;
+  // Returns whether the receipts of `rank` may have had `step`, before they exceeded their bound.
+  [[nodiscard]] bool MayHaveForgottenReceipt(MachineId rank, StepId step) const;
   // Returns true if it has added a step.
   bool AddReceipt(const Receipt& receipt);
   [[nodiscard]] const std::optional<Checkpoint>& GetCheckpoint() const { return checkpoint_; }
