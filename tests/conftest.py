@@ -84,6 +84,25 @@ def start_host(tmp_path, run_hulmesh):
 
 
 @pytest.fixture
+def create_hosts(tmp_path, run_hulmesh):
+    """Returns a function that makes the `CustomHosts` of a ring, without starting them.
+
+    By default, the hosts a, b and c have one machine and one etcd member each.
+    """
+    from hosts_support import CustomHosts  # It needs the Python package, unlike some tests.
+
+    def create_with_options(*flags, **options):
+        options = options or {name: f"z={index} etcd" for index, name in enumerate("abc")}
+        length = sum("z=" in text for text in options.values())
+        defaults = (f"--torus=1x1x{length}", "--experts=8", "--top-k=2", "--hidden=32")
+        return CustomHosts(tmp_path, run_hulmesh, options, (*defaults, "--allow-faults", *flags))
+
+    yield create_with_options
+    for path in tmp_path.glob("*/deployment.json"):
+        run_hulmesh("down", "--state-dir", path.parent, "--remove", check=False)
+
+
+@pytest.fixture
 def start_dashboard(hulmesh_path):
     """Returns a function that starts `hulmesh dashboard` on a free port and returns its URL."""
     with contextlib.ExitStack() as cleanup:

@@ -1,16 +1,21 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/check.h"
 #include "cli/command_registry.h"
 #include "cluster/cluster_guard.h"
+#include "io/clock.h"
 #include "monitor/stop_effects.h"
 
 namespace hulmesh {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr Timeout kStatusTimeout{2};
+constexpr Duration kPollInterval = 100ms;
 
 struct DownArguments {
   std::filesystem::path state_directory;
@@ -19,12 +24,26 @@ struct DownArguments {
   int guard_removal = -1;
 };
 
+// Returns how long --if-safe waits for a verdict to change. Each new epoch counts the copies again,
+// and an election or one late answer makes an etcd member look unhealthy for a moment.
+Duration GetRetryTimeout(const Snapshot& snapshot) {
+  if (snapshot.running_process_count == 0) return 2s;
+  const std::optional<ClusterStatus>& status = snapshot.status;
+  return status && status->result_counts && status->result_counts->repair_count == 0 ? 2s : 10s;
+}
+
 // Other hosts may go on serving. Tells the operator what they lose, and spares them an election.
 void PrepareStop(const StateDirectory& state_directory, bool requires_safety) {
   if (!requires_safety && LoadDeployment(state_directory).host_ips.size() == 1) return;
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  const Snapshot snapshot = TakeSnapshot(state_directory, kStatusTimeout);
-  const std::vector<std::string> effects = ListStopEffects(snapshot);
+  const Time start = ReadClock();
+  Snapshot snapshot = TakeSnapshot(state_directory, kStatusTimeout);
+  std::vector<std::string> effects = ListStopEffects(snapshot);
+  while (requires_safety && !effects.empty() && ReadClock() < start + GetRetryTimeout(snapshot)) {
+    std::this_thread::sleep_for(kPollInterval);
+    snapshot = TakeSnapshot(state_directory, kStatusTimeout);
+    effects = ListStopEffects(snapshot);
+  }
   Require<Error>(!requires_safety || effects.empty(), "nothing was stopped, because {}",
                  fmt::join(effects, "; "));
   for (const std::string& effect : effects) fmt::print(stderr, "hulmesh: warning: {}\n", effect);

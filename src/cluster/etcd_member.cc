@@ -24,13 +24,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReplacementTimeout = 120s;
+constexpr Duration kPeerListTimeout = 30s;
 // Marks a member that has never run from this directory.
 constexpr const char* kNewMemberFileName = "is_new";
 
 // Marks a member whose latest process was not started by a command of this program.
 constexpr const char* kSupervisedFileName = "is_supervised";
-// The credentials that the member's latest process has loaded.
-constexpr const char* kIdentityFileName = "identity.pem";
+// The authorities that the member's latest process has loaded.
 constexpr const char* kAuthoritiesFileName = "authorities.pem";
 
 // etcd builds its first log in another directory, which then replaces this one.
@@ -87,6 +87,24 @@ void RequireLocalMember(const Deployment& deployment, int member) {
           "etcd member {} does not belong to this host", member);
 }
 
+// etcd takes the ids from the first peer that answers. With a list that lacks the latest change, it
+// exits, or takes the removed id of its predecessor. Throws IoError at the timeout.
+void WaitUntilPeersListEntry(const StateDirectory& state_directory, const Deployment& deployment,
+                             int member, const std::vector<EtcdMemberEntry>& entries) {
+  const auto is_current = [&](const auto& peer_and_list) {
+    return std::ranges::is_permutation(peer_and_list.second, entries, {}, &EtcdMemberEntry::id,
+                                       &EtcdMemberEntry::id);
+  };
+  const Time deadline = ReadClock() + kPeerListTimeout;
+  while (true) {
+    const auto lists = ReadPeerMemberLists(state_directory, deployment, member);
+    if (!lists.empty() && std::ranges::all_of(lists, is_current)) return;
+    Require<IoError>(ReadClock() < deadline, "the other members do not list member {} after {} s",
+                     member, kPeerListTimeout / 1s);
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
 // Returns the members, with this one as a new entry.
 std::vector<EtcdMemberEntry> JoinCluster(const StateDirectory& state_directory, int member) {
   const ClusterConfig config = LoadClusterConfig(state_directory);
@@ -98,18 +116,19 @@ std::vector<EtcdMemberEntry> JoinCluster(const StateDirectory& state_directory, 
       // After a recovery, one member and one that has not joined have no quorum for a removal.
       std::vector<EtcdMemberEntry> entries = ListEtcdMembers(gateway, deployment);
       if (const auto entry = FindEtcdMember(entries, member);
-          entries.size() == 2 && entry && !entry->has_joined &&
-          entry->peer_url == MakePeerUrl(state_directory, deployment, member)) {
-        return entries;
+          entries.size() != 2 || !entry || entry->has_joined ||
+          entry->peer_url != MakePeerUrl(state_directory, deployment, member)) {
+        if (deployment.host_ips.size() > 1) {
+          // The member may have moved to another host, where it must not be removed.
+          deployment = UpdateDeployment(state_directory, [&](Deployment& latest) {
+            SynchronizeDeployment(config, gateway, latest);
+          });
+          RequireLocalMember(deployment, member);
+        }
+        entries = ReplaceEtcdMemberEntry(state_directory, deployment, member, gateway);
       }
-      if (deployment.host_ips.size() > 1) {
-        // The member may have moved to another host, where it must not be removed.
-        deployment = UpdateDeployment(state_directory, [&](Deployment& latest) {
-          SynchronizeDeployment(config, gateway, latest);
-        });
-        RequireLocalMember(deployment, member);
-      }
-      return ReplaceEtcdMemberEntry(state_directory, deployment, member, gateway);
+      WaitUntilPeersListEntry(state_directory, deployment, member, entries);
+      return entries;
     } catch (const IoError& error) {
       // etcd refuses to add a member until the others have been connected for 5 s.
       Require<Error>(ReadClock() < deadline,
@@ -160,11 +179,12 @@ std::vector<std::string> MakeArguments(const StateDirectory& state_directory,
        fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
        fmt::format("--initial-cluster-state={}", is_new ? "new" : "existing")});
   const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
+  const std::string identity_path = GetMemberIdentityPath(state_directory, member);
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth=true");
     arguments.push_back(prefix + "trusted-ca-file=" + (directory / kAuthoritiesFileName).string());
-    arguments.push_back(prefix + "cert-file=" + (directory / kIdentityFileName).string());
-    arguments.push_back(prefix + "key-file=" + (directory / kIdentityFileName).string());
+    arguments.push_back(prefix + "cert-file=" + identity_path);
+    arguments.push_back(prefix + "key-file=" + identity_path);
   }
   return arguments;
 }
@@ -176,10 +196,7 @@ void WriteMemberCredentials(const StateDirectory& state_directory, const Deploym
   const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
   WritePrivateFile(directory / kAuthoritiesFileName, ReadAcceptedAuthorities(credentials),
                    Durability::kCached);
-  WritePrivateFile(directory / kIdentityFileName,
-                   IssueMemberCertificate(credentials, deployment.GetLocalIp(),
-                                          deployment.GetDnsName(deployment.local_host_index)),
-                   Durability::kCached);
+  WriteMemberIdentity(state_directory, deployment, member);
 }
 
 [[noreturn]] void ExecuteEtcd(const StateDirectory& state_directory, int member,
@@ -259,6 +276,7 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   }
   ValidateCredentials(state_directory.GetCredentialsDirectory(),
                       std::array{deployment.GetLocalIp()});
+  WriteMemberCredentials(state_directory, deployment, member);
 
   std::vector<EtcdMemberEntry> entries;
   for (int index = 0; index < kEtcdMemberCount; ++index) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "deployment/credentials.h"
+#include "io/files.h"
 
 namespace hulmesh {
 namespace {
@@ -11,13 +12,16 @@ namespace {
 using nlohmann::json;
 
 // The port identifies a member, since its address can change and it has no name until it joins.
-std::vector<EtcdMemberEntry> ParseMembers(const json& response, const Deployment& deployment) {
+// The client port calls the id "ID" and quotes it, unlike the peer port.
+std::vector<EtcdMemberEntry> ParseMembers(const json& members, const Deployment& deployment) {
   std::vector<EtcdMemberEntry> entries;
-  for (const json& entry : response.at("members")) {
+  for (const json& entry : members) {
     const std::string url = entry.at("peerURLs").at(0);
+    const std::string id =
+        entry.contains("ID") ? entry.at("ID").get<std::string>() : entry.at("id").dump();
     for (int member = 0; member < kEtcdMemberCount; ++member) {
       if (!url.ends_with(fmt::format(":{}", deployment.GetEtcdPeerAddress(member).port))) continue;
-      entries.push_back({member, entry.at("ID"), url, entry.contains("clientURLs")});
+      entries.push_back({member, id, url, entry.contains("clientURLs")});
     }
   }
   return entries;
@@ -25,8 +29,43 @@ std::vector<EtcdMemberEntry> ParseMembers(const json& response, const Deployment
 
 }  // namespace
 
+std::filesystem::path GetMemberIdentityPath(const StateDirectory& state_directory, int member) {
+  return state_directory.GetEtcdDirectory(member) / "identity.pem";
+}
+
+void WriteMemberIdentity(const StateDirectory& state_directory, const Deployment& deployment,
+                         int member) {
+  WritePrivateFile(
+      GetMemberIdentityPath(state_directory, member),
+      IssueMemberCertificate(state_directory.GetCredentialsDirectory(), deployment.GetLocalIp(),
+                             deployment.GetDnsName(deployment.local_host_index)),
+      Durability::kCached);
+}
+
+EtcdConnection ConnectToPeer(const StateDirectory& state_directory, const Deployment& deployment,
+                             int member, int peer) {
+  return {deployment.GetEtcdPeerAddress(peer), state_directory.GetCredentialsDirectory(),
+          GetMemberIdentityPath(state_directory, member), EtcdConnection::kTransferTimeout};
+}
+
+std::map<int, std::vector<EtcdMemberEntry>> ReadPeerMemberLists(
+    const StateDirectory& state_directory, const Deployment& deployment, int member) {
+  std::map<int, std::vector<EtcdMemberEntry>> lists;
+  for (int peer = 0; peer < kEtcdMemberCount; ++peer) {
+    if (peer == member) continue;
+    try {
+      const json members = ConnectToPeer(state_directory, deployment, member, peer).Get("/members");
+      lists[peer] = ParseMembers(members, deployment);
+    } catch (const IoError&) {
+      // The peer is down, or does not run etcd yet.
+    }
+  }
+  return lists;
+}
+
 std::vector<EtcdMemberEntry> ListEtcdMembers(EtcdGateway& gateway, const Deployment& deployment) {
-  return ParseMembers(gateway.Post("/v3/cluster/member/list", json::object()), deployment);
+  return ParseMembers(gateway.Post("/v3/cluster/member/list", json::object()).at("members"),
+                      deployment);
 }
 
 std::optional<EtcdMemberEntry> FindEtcdMember(const std::vector<EtcdMemberEntry>& entries,
@@ -51,8 +90,8 @@ std::vector<EtcdMemberEntry> ReplaceEtcdMemberEntry(const StateDirectory& state_
   if (const auto entry = FindEtcdMember(ListEtcdMembers(gateway, deployment), member)) {
     gateway.Post("/v3/cluster/member/remove", {{"ID", entry->id}});
   }
-  return ParseMembers(gateway.Post("/v3/cluster/member/add", {{"peerURLs", {peer_url}}}),
-                      deployment);
+  return ParseMembers(
+      gateway.Post("/v3/cluster/member/add", {{"peerURLs", {peer_url}}}).at("members"), deployment);
 }
 
 void UpdatePeerUrl(const StateDirectory& state_directory, const Deployment& deployment, int member,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,6 +16,20 @@ struct EtcdMemberEntry {
   std::string peer_url;
   bool has_joined = false;
 };
+
+// The certificate and key that a member of this host presents.
+[[nodiscard]] std::filesystem::path GetMemberIdentityPath(const StateDirectory& state_directory,
+                                                          int member);
+// Issues them for this host's address and DNS name. etcd loads the file at each handshake.
+void WriteMemberIdentity(const StateDirectory& state_directory, const Deployment& deployment,
+                         int member);
+// Connects this host's `member`, whose identity must exist, to the peer port of another one.
+[[nodiscard]] EtcdConnection ConnectToPeer(const StateDirectory& state_directory,
+                                           const Deployment& deployment, int member, int peer);
+// Returns the list of each other member that answers `member` on its peer port, by member index.
+// That needs no quorum, so a list may be outdated. A starting etcd gets its ids in the same way.
+[[nodiscard]] std::map<int, std::vector<EtcdMemberEntry>> ReadPeerMemberLists(
+    const StateDirectory& state_directory, const Deployment& deployment, int member);
 
 [[nodiscard]] std::vector<EtcdMemberEntry> ListEtcdMembers(EtcdGateway& gateway,
                                                            const Deployment& deployment);

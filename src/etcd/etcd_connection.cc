@@ -27,6 +27,14 @@ std::string DescribeFailure(httplib::Error error) {
   }
 }
 
+nlohmann::json ParseResponse(const TcpAddress& address, const httplib::Result& result) {
+  Require<IoError>(static_cast<bool>(result), "etcd at {}: {}", address.ToString(),
+                   DescribeFailure(result.error()));
+  Require<IoError>(result->status == 200, "etcd at {} returned status {}: {:.200}",
+                   address.ToString(), result->status, result->body);
+  return nlohmann::json::parse(result->body);
+}
+
 }  // namespace
 
 EtcdConnection::EtcdConnection(TcpAddress address,
@@ -36,6 +44,21 @@ EtcdConnection::EtcdConnection(TcpAddress address,
       client_(std::make_unique<httplib::SSLClient>(address_.ip, address_.port,
                                                    credentials_directory / kCertificateFileName,
                                                    credentials_directory / kKeyFileName)) {
+  ConfigureClient(credentials_directory, response_timeout);
+}
+
+EtcdConnection::EtcdConnection(TcpAddress address,
+                               const std::filesystem::path& credentials_directory,
+                               const std::filesystem::path& identity_path,
+                               std::chrono::milliseconds response_timeout)
+    : address_(std::move(address)),
+      client_(std::make_unique<httplib::SSLClient>(address_.ip, address_.port, identity_path,
+                                                   identity_path)) {
+  ConfigureClient(credentials_directory, response_timeout);
+}
+
+void EtcdConnection::ConfigureClient(const std::filesystem::path& credentials_directory,
+                                     std::chrono::milliseconds response_timeout) {
   Require<IoError>(client_->is_valid(), "cannot load the certificate and key in {}",
                    credentials_directory.native());
   client_->set_ca_cert_path(credentials_directory / kAuthorityFileName);
@@ -51,12 +74,11 @@ EtcdConnection::EtcdConnection(TcpAddress address,
 EtcdConnection::~EtcdConnection() = default;
 
 nlohmann::json EtcdConnection::Post(const std::string& path, const std::string& body) {
-  const httplib::Result result = client_->Post(path, body, "application/json");
-  Require<IoError>(static_cast<bool>(result), "etcd at {}: {}", address_.ToString(),
-                   DescribeFailure(result.error()));
-  Require<IoError>(result->status == 200, "etcd at {} returned status {}: {:.200}",
-                   address_.ToString(), result->status, result->body);
-  return nlohmann::json::parse(result->body);
+  return ParseResponse(address_, client_->Post(path, body, "application/json"));
+}
+
+nlohmann::json EtcdConnection::Get(const std::string& path) {
+  return ParseResponse(address_, client_->Get(path));
 }
 
 }  // namespace hulmesh

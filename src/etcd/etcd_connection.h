@@ -23,12 +23,21 @@ class EtcdConnection {
 
   EtcdConnection(TcpAddress address, const std::filesystem::path& credentials_directory,
                  std::chrono::milliseconds response_timeout = kTransferTimeout);
+  // Presents the certificate and key in `identity_path`. A peer port accepts only a certificate
+  // that names the caller's address.
+  EtcdConnection(TcpAddress address, const std::filesystem::path& credentials_directory,
+                 const std::filesystem::path& identity_path,
+                 std::chrono::milliseconds response_timeout);
   ~EtcdConnection();
 
   // After an exception, normally IoError, the effect of the request is unknown.
   nlohmann::json Post(const std::string& path, const std::string& body);
+  nlohmann::json Get(const std::string& path);
 
  private:
+  void ConfigureClient(const std::filesystem::path& credentials_directory,
+                       std::chrono::milliseconds response_timeout);
+
   TcpAddress address_;
   std::unique_ptr<httplib::SSLClient> client_;
 };
