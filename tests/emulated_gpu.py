@@ -1,11 +1,13 @@
 """Tensors in host memory that act as those of a GPU, for computers without one.
 
 They report the device cuda:0, have no address, and cannot be operands together with plain tensors.
-So they show which device each tensor is on, but nothing about streams or pinned memory.
+Their operations run at once, after the work that a test has queued on the current stream. They show
+nothing about pinned memory.
 """
 
+import contextlib
 import functools
-from unittest import mock
+import threading
 
 from torch_support import torch
 
@@ -13,6 +15,47 @@ GPU = torch.device("cuda", 0)
 _PROPERTIES = {"device": GPU, "is_cpu": False, "is_cuda": True}
 _FACTORIES = ["arange", "as_tensor", "empty", "full", "ones", "tensor", "zeros"]
 _convert_tensor = torch.Tensor.to
+
+
+class Stream:
+    """Runs its queued functions as late as possible."""
+
+    def __init__(self):
+        self._queue = []
+
+    def enqueue(self, function):
+        self._queue.append(function)
+
+    def query(self):
+        return not self._queue
+
+    def synchronize(self):
+        functions, self._queue = self._queue, []
+        for function in functions:
+            function()
+
+    def record_event(self):
+        return self
+
+    def wait_event(self, event):
+        self.enqueue(event.synchronize)
+
+
+_default_stream = Stream()
+_thread_state = threading.local()
+
+
+def _get_current_stream(device=None):
+    return getattr(_thread_state, "stream", _default_stream)
+
+
+@contextlib.contextmanager
+def _use_stream(stream):
+    previous_stream, _thread_state.stream = _get_current_stream(), stream
+    try:
+        yield
+    finally:
+        _thread_state.stream = previous_stream
 
 
 def _is_device(value):
@@ -29,7 +72,10 @@ def _copy_tensor(tensor, *arguments, device=None, **options):
         device, arguments = arguments[0], arguments[1:]
     if device is None or torch.device(device).type == "meta":
         return _convert_tensor(tensor, *filter(None, [device]), *arguments, **options)
-    return _move_tensor(_convert_tensor(tensor, "cpu", *arguments, **options).clone(), device)
+    copy = _move_tensor(_convert_tensor(tensor, "cpu", *arguments, **options).clone(), device)
+    if options.get("non_blocking"):
+        _get_current_stream().enqueue(lambda: None)
+    return copy
 
 
 def _create_tensor(factory, *arguments, device=None, **options):
@@ -44,6 +90,7 @@ class GpuTensor(torch.Tensor):
         name = (function.__self__ if function.__name__ == "__get__" else function).__name__
         if name in _PROPERTIES:
             return _PROPERTIES[name]
+        _get_current_stream().synchronize()
         if name == "cpu":
             return _copy_tensor(arguments[0], "cpu")
         if name in ("numpy", "__array__", "pin_memory"):
@@ -62,6 +109,8 @@ def provide_gpu(set_attribute=setattr):
         return
     set_attribute(torch.Tensor, "to", _copy_tensor)
     set_attribute(torch.Tensor, "pin_memory", torch.Tensor.clone)
-    set_attribute(torch.cuda, "current_stream", mock.Mock())
+    set_attribute(torch.cuda, "current_stream", _get_current_stream)
+    set_attribute(torch.cuda, "stream", _use_stream)
+    set_attribute(torch.cuda, "is_initialized", lambda: True)
     for name in _FACTORIES:
         set_attribute(torch, name, functools.partial(_create_tensor, getattr(torch, name)))

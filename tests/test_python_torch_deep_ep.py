@@ -153,7 +153,16 @@ def check_deep_ep_rank_with_dead_machine(rank, state_dir):
         assert next_x[:, 0].tolist() == [10, 10, 20, 20]
         assert torch.equal(buffer.combine(next_x, next_handle)[0], 20 * x)
         # The tokens of rank 0 are refused before they are sent, and rank 2 sends none.
-        assert buffer.dispatch(-x, handle)[0][:, 0].tolist() == [0, 0, -2, -2, 0, 0]
+        with pytest.raises(hulmesh.TokensRefused, match=r"ranks \[0, 2\]") as refusal:
+            buffer.dispatch(-x, handle)
+        result = refusal.value.result[rank]
+        assert result.output[:, 0].tolist() == [0, 0, -2, -2, 0, 0]
+        assert result.refused.tolist() == [True, True, False, False, True, True]
+        if rank == 0:
+            with pytest.raises(hulmesh.TokensRefused):
+                buffer.combine(result.output, handle)
+        else:
+            assert torch.equal(buffer.combine(result.output, handle)[0], -2 * x)
     torch.distributed.barrier()
     buffer.destroy()
 

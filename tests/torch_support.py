@@ -1,7 +1,10 @@
-"""Runs a test's function in the processes of a gloo group."""
+"""Runs a test's function in the processes of a gloo group, or in threads."""
 
 import os
 import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
@@ -23,3 +26,23 @@ def spawn_ranks(rank_count, function, *arguments):
     with tempfile.TemporaryDirectory() as directory:
         shared_arguments = (rank_count, f"{directory}/store", function, arguments)
         torch.multiprocessing.spawn(_run_rank, shared_arguments, rank_count)
+
+
+def run_thread_ranks(rank_count, function):
+    """Returns `function(rank, comm)` of one thread per rank. `comm` acts as mpi4py's."""
+    barrier, values = threading.Barrier(rank_count, timeout=60), [None] * rank_count
+
+    def run_rank(rank):
+        def gather_values(value):
+            values[rank] = value
+            barrier.wait()
+            gathered = list(values)
+            barrier.wait()
+            return gathered
+
+        comm = SimpleNamespace(Get_rank=lambda: rank, Get_size=lambda: rank_count)
+        comm.allgather, comm.Barrier = gather_values, barrier.wait
+        return function(rank, comm)
+
+    with ThreadPoolExecutor(rank_count) as pool:
+        return list(pool.map(run_rank, range(rank_count)))

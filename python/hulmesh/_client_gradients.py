@@ -22,7 +22,8 @@ if TYPE_CHECKING:
 
 _Recorder: TypeAlias = Callable[[dict[int, RankResult]], None]
 
-# Keeps a rank's backward steps from pairing with the forward steps of another.
+# Keeps a rank's backward steps from pairing with the forward steps of another. Those of a combined
+# dispatch subtract 1 plus its call index, so they do not pair with another route's either.
 _BACKWARD_LABEL = 2**64 - 1
 
 
@@ -57,6 +58,7 @@ class ClientRoute:
         self._ids = ids
         self._keys = [make_row_keys(received[rank]) for rank in self.ranks]
         self.local_slots = [received[rank].topk_idx >= 0 for rank in self.ranks]
+        self.label = _BACKWARD_LABEL
         self._handle: DispatchHandle | None = None
 
     def dispatch_rows(self, rows: Tensors) -> Tensors:
@@ -66,7 +68,7 @@ class ClientRoute:
             for rank, x, ids in zip(self.ranks, rows, self._ids, strict=True)
         }
         self._discard_step()
-        self._handle = self._client.dispatch(batches, self._layer, label=_BACKWARD_LABEL)
+        self._handle = self._client.dispatch(batches, self._layer, label=self.label)
         for rank, keys, slots in zip(self.ranks, self._keys, self.local_slots, strict=True):
             received = self._handle[rank]
             if not np.array_equal(make_row_keys(received), keys) or not torch.equal(
@@ -91,11 +93,11 @@ class ClientRoute:
 
     def reject_step(self, reason: str) -> None:
         self._discard_step()
-        self._client.reject_step(reason, label=_BACKWARD_LABEL)
+        self._client.reject_step(reason, label=self.label)
 
     def take_empty_step(self) -> list[int]:
         self._discard_step()
-        return self._client.exchange({}, self._layer, label=_BACKWARD_LABEL).lost_ranks
+        return self._client.exchange({}, self._layer, label=self.label).lost_ranks
 
     def _discard_step(self) -> None:
         handle, self._handle = self._handle, None
@@ -146,6 +148,9 @@ class TwoCallRecorder:
             received[rank] = dataclasses.replace(
                 received[rank], x=rank_rows, topk_weights=rank_weights
             )
+
+    def set_call_index(self, call_index: int) -> None:
+        self._route.label = _BACKWARD_LABEL - 1 - call_index
 
     def record_combine(self, terms: Mapping[int, Array], results: dict[int, RankResult]) -> None:
         ranks = self._route.ranks

@@ -82,7 +82,7 @@ def copy_to_host(value: Any) -> tuple[Any, Device]:
 
 
 def copy_to_device(value: Any, device: Device) -> Any:
-    """The inverse of `copy_to_host`. The copies run on the current stream of `device`."""
+    """The inverse of `copy_to_host`. The copies are complete, so any stream can read them."""
 
     if device is None:
         return value
@@ -90,4 +90,8 @@ def copy_to_device(value: Any, device: Device) -> Any:
     def start_copy(tensor: Any) -> Any:
         return None if tensor is None else tensor.pin_memory().to(device, non_blocking=True)
 
-    return _map_arrays(start_copy, value)
+    import torch
+
+    copy = _map_arrays(start_copy, value)
+    torch.cuda.current_stream(device).synchronize()
+    return copy

@@ -14,6 +14,9 @@ BackwardFunction: TypeAlias = Callable[[Tensors, Tensors], Sequence[torch.Tensor
 
 # A float32 is the exact sum of this many BF16 values.
 _BF16_PARTS_PER_FLOAT = 3
+# Each further part is multiplied by this once more, which keeps its bits in the range of BF16.
+_PART_SCALE = 256
+_BF16_BIT_MASK = -1 << 16  # Of a float32.
 
 
 class RepeatedRoute(Protocol):
@@ -77,7 +80,7 @@ def record_missing_gradient(inputs: Sequence[Any], outputs: Tensors, reason: str
 
 
 def split_weights(weights: torch.Tensor, top_k: int, hidden_size: int) -> torch.Tensor:
-    """Returns BF16 rows in which the parts of each float32 weight add up to it exactly."""
+    """Returns BF16 rows in which the scaled parts of each float32 weight add up to it exactly."""
     column_count = _BF16_PARTS_PER_FLOAT * top_k
     if weights.shape[1:] != (top_k,) or column_count > hidden_size:
         raise InvalidArgument(
@@ -87,15 +90,17 @@ def split_weights(weights: torch.Tensor, top_k: int, hidden_size: int) -> torch.
     rows = weights.new_zeros(len(weights), hidden_size, dtype=torch.bfloat16)
     remainder = weights.detach().float()
     for part in rows[:, :column_count].split(top_k, dim=1):
-        part.copy_(remainder)
-        remainder = (remainder - part).nan_to_num(0, 0, 0)
+        # Rounding to nearest would overflow above the largest BF16 value.
+        truncated = (remainder.view(torch.int32) & _BF16_BIT_MASK).view(torch.float32)
+        part.copy_(truncated.masked_fill(remainder.isnan(), torch.nan))
+        remainder = (remainder - part).nan_to_num(0, 0, 0) * _PART_SCALE
     return rows
 
 
 def join_weights(rows: torch.Tensor, top_k: int) -> torch.Tensor:
     """The inverse of `split_weights`."""
-    parts = rows[:, : _BF16_PARTS_PER_FLOAT * top_k].double()
-    return parts.view(len(rows), _BF16_PARTS_PER_FLOAT, top_k).sum(dim=1).float()
+    first, second, third = rows[:, : _BF16_PARTS_PER_FLOAT * top_k].double().split(top_k, dim=1)
+    return (first + (second + third / _PART_SCALE) / _PART_SCALE).float()
 
 
 @contextlib.contextmanager

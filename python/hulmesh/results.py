@@ -52,6 +52,7 @@ class RankResult:
     def _move_to_device(self, device: Device) -> None:
         self._device = device
         self.output = copy_to_device(self.output, device)
+        vars(self).pop("refused", None)  # The cached mask is on the host.
 
     def __repr__(self) -> str:
         return f"RankResult(output={self.output!r}, refused={self.refused!r})"

@@ -156,4 +156,7 @@ class DispatchHandle(Mapping[int, ReceivedTokens]):
             record_gradient = prepare_combine(self._recorder, terms)
             output_format = output_format._replace(as_tensor=True, record_gradient=record_gradient)
         with self._lock:
-            return PendingStep(client.submit_combine(self._native, entries, timeout), output_format)
+            step = PendingStep(client.submit_combine(self._native, entries, timeout), output_format)
+        if self._recorder is not None:
+            self._recorder.set_call_index(step.ticket.call_index)
+        return step

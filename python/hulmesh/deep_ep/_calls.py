@@ -1,7 +1,7 @@
 """A differentiable dispatch and combine with DeepEP's conventions, which all its interfaces use."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +16,7 @@ from hulmesh._row_keys import arrange_rows, make_row_keys
 from hulmesh._torch_support import needs_gradient
 from hulmesh.deep_ep._steps import BufferSteps, Route
 from hulmesh.errors import InvalidArgument, RankLost, TokensRefused
+from hulmesh.results import RankResult, StepResult
 
 # Only some ranks of a step get these, so they must not change the number of steps of a call.
 _RANK_ERRORS = (TokensRefused, RankLost)
@@ -30,6 +31,7 @@ class Handle:
     local_ids: NDArray[np.int64]  # [rows, top_k]; -1 in the slots of other ranks.
     gradient_link: torch.Tensor | None = None
     device: Device = None  # Of the rows of the latest dispatch.
+    received_keys: Any = None  # Of the rows that arrived in the latest dispatch.
 
     def convert_array(self, array: NDArray[Any], dtype: torch.dtype) -> torch.Tensor:
         """Returns a copy of `array` on the device."""
@@ -43,6 +45,53 @@ class Handle:
         """Returns the number of received slots of each local expert."""
         local_expert_count = self.route.expert_count // self.steps.ranks.size
         return np.bincount(self.local_ids[self.local_ids >= 0], minlength=local_expert_count)
+
+
+class _PartialRows(RankResult):
+    def __init__(self, rows: Rows, refused: torch.Tensor, top_k: int) -> None:
+        self.output = rows
+        self.refused = refused
+        self.refused_experts = refused[:, None].expand(-1, top_k)
+
+
+class _PartialResult(StepResult):
+    def __init__(self, rank: int, result: RankResult) -> None:
+        self.step = None
+        self.lost_ranks = []
+        self._results = {rank: result}
+
+
+def check_received_rows(
+    handle: Handle, rows: Rows, apply_layout: Callable[[torch.Tensor], torch.Tensor]
+) -> None:
+    """Raises TokensRefused with the caller's `rows` unless the latest dispatch of `handle` received
+    the tokens of its first. `apply_layout` pads or expands a matrix as it has `rows`."""
+    keys, expected_keys = handle.received_keys, handle.route.row_keys
+    if np.array_equal(keys, expected_keys):
+        return
+    differing_keys = np.setxor1d(keys, expected_keys)
+    if len(differing_keys) == 0:
+        return
+    is_missing = ~np.isin(expected_keys, keys)
+    refused = apply_layout(handle.convert_array(is_missing[:, None], torch.bool))[:, 0]
+    rank = handle.steps.ranks.rank
+    raise TokensRefused(
+        f"rank {rank} received other tokens of ranks {np.unique(differing_keys >> 32).tolist()} "
+        f"than in the handle's first dispatch, and lacks {is_missing.sum()} of its "
+        f"{len(is_missing)} rows; these ranks, or those of their tokens' experts, were lost",
+        _PartialResult(rank, _PartialRows(rows, refused, handle.local_ids.shape[1])),
+    )
+
+
+@contextlib.contextmanager
+def move_refusal(device: Device) -> Iterator[None]:
+    """Copies the result of a TokensRefused to `device`."""
+    try:
+        yield
+    except TokensRefused as refusal:
+        for result in refusal.result.values():
+            result._move_to_device(device)
+        raise
 
 
 @dataclass
@@ -94,8 +143,10 @@ def dispatch(
     create_route: Callable[[], Route],
 ) -> tuple[Handle, Rows, torch.Tensor]:
     """Takes the route of `earlier_handle`, unless that is None. Returns the received rows and
-    weights, ordered by source rank and token."""
-    (x, topk_weights), device = copy_to_host((x, topk_weights))
+    weights, ordered by source rank and token, with zeros for those that did not arrive again; see
+    `check_received_rows`."""
+    with steps.prepare_dispatch():
+        (x, topk_weights), device = copy_to_host((x, topk_weights))
     handle, rows, weights = _dispatch_on_host(steps, x, topk_weights, earlier_handle, create_route)
     handle.device = device
     return handle, copy_to_device(rows, device), copy_to_device(weights, device)
@@ -123,6 +174,7 @@ def _dispatch_on_host(
     else:
         handle = check_handle(steps, earlier_handle)
     weights = arrange_rows(received.topk_weights, *keys)
+    handle.received_keys = keys[0]
     handle.gradient_link = None
     if isinstance(received.x, tuple):
         rows = _restore_scales(tuple(arrange_rows(part, *keys) for part in received.x), x)
@@ -162,6 +214,29 @@ def _list_biases(bias: Any, shape: tuple[int, int]) -> list[torch.Tensor]:
         raise InvalidArgument(f"bias does not fit the shape {list(shape)}: {error}") from None
 
 
+def _combine_rows_and_weights(
+    handle: Handle, rows: torch.Tensor, weight_rows: torch.Tensor | None
+) -> tuple[torch.Tensor, torch.Tensor | None]:
+    """Takes a step for each. The result of a TokensRefused has the sums of `rows`."""
+    steps, route = handle.steps, handle.route
+    try:
+        combined = steps.combine(route, rows)
+    except _RANK_ERRORS:
+        if weight_rows is not None:
+            with contextlib.suppress(*_RANK_ERRORS):
+                steps.combine(route, weight_rows)
+        raise
+    if weight_rows is None:
+        return combined, None
+    try:
+        weight_sums = steps.combine(route, weight_rows)
+    except TokensRefused as refusal:
+        result = refusal.result[steps.ranks.rank]
+        result.output = combined.masked_fill(result.refused[:, None], torch.nan)
+        raise
+    return combined, _gradients.join_weights(weight_sums, route.topk_idx.shape[1])
+
+
 def combine(
     handle: Handle,
     x: torch.Tensor,
@@ -183,19 +258,11 @@ def combine(
         weight_rows = _check_terms(handle, parts, "topk_weights")
     addends = _list_biases(bias, (token_count, hidden_size))
 
-    try:
-        combined = steps.combine(route, rows)
-    except _RANK_ERRORS:
-        if weight_rows is not None:
-            with contextlib.suppress(*_RANK_ERRORS):
-                steps.combine(route, weight_rows)
-        raise
-    weights = None
-    if weight_rows is not None:
-        weights = _gradients.join_weights(steps.combine(route, weight_rows), top_k)
-        if needs_gradient((topk_weights,)):
-            reason = "it is the sum of the topk_weights of combine"
-            (weights,) = _gradients.record_missing_gradient([topk_weights], [weights], reason)
+    with move_refusal(device):
+        combined, weights = _combine_rows_and_weights(handle, rows, weight_rows)
+    if weights is not None and needs_gradient((topk_weights,)):
+        reason = "it is the sum of the topk_weights of combine"
+        (weights,) = _gradients.record_missing_gradient([topk_weights], [weights], reason)
     if needs_gradient((x, handle.gradient_link)):
         (combined,) = _gradients.record_combine(
             _RepeatedRoute(steps, route), handle.gradient_link, [x], [combined], [None]

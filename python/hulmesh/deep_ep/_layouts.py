@@ -7,6 +7,8 @@ import torch
 from numpy.typing import NDArray
 
 from hulmesh._arrays import Rows
+from hulmesh._gradients import record_missing_gradient
+from hulmesh._torch_support import needs_gradient
 from hulmesh.deep_ep._calls import Handle
 from hulmesh.errors import InvalidArgument
 
@@ -60,6 +62,8 @@ class ExpandedLayout:
     def expand_rows(self, rows: Rows) -> Rows:
         if isinstance(rows, tuple):
             values = self.expand_rows(rows[0].view(torch.uint8)).view(rows[0].dtype)
+            if needs_gradient(rows[:1]):  # A view as integers is outside the autograd graph.
+                (values,) = record_missing_gradient(rows[:1], [values], "its rows are FP8")
             return values, self.expand_rows(rows[1])
         if rows.is_cpu and self.row_count > 0:
             # Untouched pages of NumPy's zeros need no memory, and most rows can be padding.

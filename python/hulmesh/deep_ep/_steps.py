@@ -3,13 +3,14 @@
 A dispatch opens a step, and the first combine of its route completes it. Any other combine first
 dispatches placeholder rows, since sums return only along the trees of a dispatch. A rank that omits
 such a combine takes one step less than the others, so each step has a label, and labels ascend. If
-they differ, the call with the smallest raises and the others are repeated in the next step.
+they differ, the call with the smallest raises and the others are repeated in the next step. After a
+join all callers restart at a common point, and so do the labels.
 """
 
 import contextlib
 import os
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -22,18 +23,26 @@ from hulmesh._rank_group import RankGroup
 from hulmesh._row_keys import arrange_rows, make_row_keys
 from hulmesh.client import Client
 from hulmesh.deep_ep._clusters import AutomaticClusters, RunningCluster, Shape
-from hulmesh.errors import Error, FailureReason, InvalidArgument, RankLost, StepFailed
+from hulmesh.errors import (
+    Error,
+    FailureReason,
+    InvalidArgument,
+    RankLost,
+    StepFailed,
+    TokensRefused,
+)
 from hulmesh.results import ReceivedTokens
-from hulmesh.steps import DispatchHandle
+from hulmesh.steps import DispatchHandle, PendingStep
 
 _Result = TypeVar("_Result")
 
 # An open step delays the acknowledgement of all later ones, so it is discarded after this many.
 _MAX_OPEN_STEP_AGE = 8
 # From its high bits on, a label has the number of the latest dispatch, the count of other steps
-# since then, and the low bits of the number of the dispatch whose route the step takes.
+# since then, and the number of the route that the step repeats, which is 0 for a new route.
 _DISPATCH_SHIFT = 24
-_STEP_SHIFT = 8
+_STEP_SHIFT = 14
+_MAX_ROUTE_NUMBER = (1 << _STEP_SHIFT) - 1
 
 
 @dataclass(eq=False)
@@ -44,7 +53,7 @@ class Route:
     topk_idx: torch.Tensor
     has_free_width: bool = False  # Whether `topk_idx` adopts the cluster's number of columns.
     client: Any = None
-    dispatch_number: int = 0
+    number: int = 0  # In [1, _MAX_ROUTE_NUMBER] after the first dispatch.
     row_keys: Any = None  # Of the caller's rows: the distinct ones of the first dispatch.
     step: DispatchHandle | None = None
     step_index: int = 0  # Among the buffer's steps.
@@ -86,16 +95,38 @@ class BufferSteps:
         self._dispatch_count = 0
         self._step_count = 0
         self._label = 0  # Without the route's bits.
+        self._labeled_dispatch_count = 0  # Since the latest join.
+        # Each client's latest combine that has returned, unless a call has raised a failure since.
+        self._returned_combines: dict[Client, PendingStep] = {}
         # Dropping a route discards its step.
         self._open_routes: weakref.WeakSet[Route] = weakref.WeakSet()
 
     def close(self) -> None:
+        """Raises if the step of a combine that has returned fails, and no call has reported it."""
         clusters, self._clusters = self._clusters, None
-        if clusters is not None:
-            self._discard_steps(self._step_count)
-            # A failure that no call has raised only kept valid outputs from being stored.
+        if clusters is None:
+            return
+        self._discard_steps(self._step_count)
+        try:
+            while self._returned_combines:
+                with contextlib.suppress(TokensRefused):
+                    # Indexing raises RankLost if the step has committed without this rank.
+                    self._returned_combines.popitem()[1].result()[self.ranks.rank]
+        finally:
+            # The other steps are dispatches without a combine, which have no result.
             with contextlib.suppress(StepFailed, RankLost):
                 clusters.close()
+
+    @contextlib.contextmanager
+    def prepare_dispatch(self) -> Iterator[None]:
+        """An exception in the block counts as an invalid dispatch, which fails the other ranks'."""
+        try:
+            yield
+        except Exception as error:
+            if self._clusters is not None:
+                self._count_dispatch()
+                self._reject_dispatch(None, error)
+            raise
 
     def dispatch(
         self, x: Rows, topk_weights: torch.Tensor | None, get_route: Callable[[], Route]
@@ -103,9 +134,7 @@ class BufferSteps:
         """Opens a step. An exception of `get_route` fails that step for the other ranks."""
         if self._clusters is None:
             raise Error("the buffer is destroyed")
-        self._dispatch_count += 1
-        self._step_count += 1
-        self._label = self._dispatch_count << _DISPATCH_SHIFT
+        self._count_dispatch()
         client = None
         try:
             route = get_route()
@@ -115,14 +144,12 @@ class BufferSteps:
             client = self._clusters.select_client(self._dispatch_count, shape, has_tokens)
             batches = self._make_batches(route, client, x, topk_weights, has_tokens)
         except Exception as error:
-            self._discard_steps(self._step_count)
-            with contextlib.suppress(Error):
-                client = client or self._clusters.select_client(self._dispatch_count, None, False)
-                client.reject_step(f"rank {self.ranks.rank}: {error}", label=self._label)
+            self._reject_dispatch(client, error)
             raise
-        route.client, route.dispatch_number = client, self._dispatch_count
-        received = self._open_step(route, batches, self._label)
+        route.client = client
+        received = self._open_step(route, batches, self._label | route.number)
         if route.row_keys is None:
+            route.number = self._labeled_dispatch_count % _MAX_ROUTE_NUMBER + 1
             keys = make_row_keys(received)
             route.row_keys = keys if (keys[1:] > keys[:-1]).all() else np.unique(keys)
         return route, received
@@ -144,10 +171,16 @@ class BufferSteps:
                 )
             rows = arrange_rows(rows, route.row_keys, keys)
         try:
-            return route.client.submit_combine({rank: rows}, step).get_outputs()[rank].output
-        except StepFailed:
-            self._discard_steps(self._step_count)
+            pending = route.client.submit_combine({rank: rows}, step)
+            output = pending.get_outputs()[rank].output
+        except StepFailed as failure:
+            self._handle_failure(route.client, failure)
             raise
+        except TokensRefused:
+            self._returned_combines[route.client] = pending  # The caller gets the other sums.
+            raise
+        self._returned_combines[route.client] = pending
+        return output
 
     def dispatch_placeholders(
         self, route: Route, topk_weights: torch.Tensor | None
@@ -166,12 +199,25 @@ class BufferSteps:
         """Waits for the acknowledgement of all steps, and returns the lost ranks."""
         self._discard_steps(self._step_count)
         label = self._make_label(route)
-        return self._take_labeled_step(route.client.exchange, {}, label).lost_ranks
+        return self._take_labeled_step(route.client, route.client.exchange, {}, label).lost_ranks
+
+    def _count_dispatch(self) -> None:
+        self._dispatch_count += 1
+        self._labeled_dispatch_count += 1
+        self._step_count += 1
+        self._label = self._labeled_dispatch_count << _DISPATCH_SHIFT
+
+    def _reject_dispatch(self, client: Client | None, error: Exception) -> None:
+        assert self._clusters is not None
+        self._discard_steps(self._step_count)
+        with contextlib.suppress(Error):
+            client = client or self._clusters.select_client(self._dispatch_count, None, False)
+            client.reject_step(f"rank {self.ranks.rank}: {error}", label=self._label)
 
     def _make_label(self, route: Route) -> int:
         self._step_count += 1
         self._label += 1 << _STEP_SHIFT
-        return self._label | route.dispatch_number % (1 << _STEP_SHIFT)
+        return self._label | route.number
 
     def _make_batches(
         self,
@@ -204,27 +250,41 @@ class BufferSteps:
         age = min(route.client.settings.window, _MAX_OPEN_STEP_AGE)
         self._discard_steps(self._step_count - age)
         with torch.no_grad():
-            step = route.step = self._take_labeled_step(route.client.dispatch, batches, label)
-        route.step_index = self._step_count
+            step = self._take_labeled_step(route.client, route.client.dispatch, batches, label)
+        route.step, route.step_index = step, self._step_count
         self._open_routes.add(route)
         return step[self.ranks.rank]
 
     def _take_labeled_step(
-        self, call: Callable[..., _Result], batches: object, label: int
+        self, client: Client, call: Callable[..., _Result], batches: object, label: int
     ) -> _Result:
         while True:
             try:
                 return call(batches, label=label)
-            except Error as error:
-                # A job resumes after a failure only when its earlier steps have ended.
-                self._discard_steps(self._step_count)
-                is_ahead = (
-                    isinstance(error, StepFailed)
-                    and error.reason == FailureReason.MISMATCH
-                    and error.minimum_label < label
-                )
-                if not is_ahead:
+            except StepFailed as failure:
+                if failure.reason != FailureReason.MISMATCH:
+                    self._handle_failure(client, failure)
                     raise
+                if failure.minimum_label < label:
+                    self._discard_steps(self._step_count)
+                    continue
+                self._handle_failure(client, failure)
+                raise StepFailed(
+                    f"{failure}; another rank has skipped or reordered this call and does not "
+                    "raise, so continue with the next call and do not restart",
+                    *failure.args[1:],
+                ) from None
+            except Error:
+                self._discard_steps(self._step_count)
+                raise
+
+    def _handle_failure(self, client: Client, failure: StepFailed) -> None:
+        """For a failure that the caller gets."""
+        # A job resumes after a failure only when its earlier steps have ended.
+        self._discard_steps(self._step_count)
+        self._returned_combines.pop(client, None)
+        if failure.reason == FailureReason.JOIN:
+            self._labeled_dispatch_count = self._label = 0
 
     def _discard_steps(self, last_index: int) -> None:
         """Refuses the rows of open steps. A rank that combines one of them gets TokensRefused."""

@@ -1,5 +1,6 @@
 """DeepEP's version 1 `Buffer`."""
 
+import functools
 import os
 from dataclasses import dataclass
 from typing import Any
@@ -14,7 +15,7 @@ from hulmesh._torch_support import run_eagerly
 from hulmesh.deep_ep import _calls
 from hulmesh.deep_ep._layouts import align_counts, pad_rows, remove_padding
 from hulmesh.deep_ep._steps import BufferSteps, Route
-from hulmesh.deep_ep.events import EventOverlap
+from hulmesh.deep_ep.events import EventOverlap, wait_for_event
 from hulmesh.deep_ep.low_latency import LowLatencyCalls
 from hulmesh.errors import InvalidArgument
 
@@ -101,7 +102,10 @@ class Buffer(LowLatencyCalls):
         self.low_latency_mode = low_latency_mode
 
     def destroy(self) -> None:
-        """Disconnects. A local cluster stops when all ranks have called this or exited."""
+        """Disconnects, and raises if the step of the last `combine` failed after that returned.
+
+        A local cluster stops when all ranks have called this or exited.
+        """
         self._steps.close()
 
     @staticmethod
@@ -137,9 +141,10 @@ class Buffer(LowLatencyCalls):
         """Returns this rank's tokens per rank [R], None, its tokens per expert [E], whether each
         token goes to each rank [T, R], and an event. Ids outside [0, E) are not counted."""
         local_expert_count = self._ranks.count_local_experts(num_experts)
-        # An invalid id is left for dispatch to reject, which also tells the other ranks.
+        wait_for_event(previous_event)
+        # An invalid id or shape is left for dispatch to reject, which also tells the other ranks.
         host_ids, device = copy_to_host(topk_idx)
-        ids = host_ids.numpy()
+        ids = host_ids.numpy() if host_ids.ndim == 2 else np.empty((0, 0))
         tokens, slots = np.nonzero((ids >= 0) & (ids < num_experts))
         experts = ids[tokens, slots].astype(np.int64)
         in_rank = np.zeros((len(ids), self.group_size), bool)
@@ -172,7 +177,8 @@ class Buffer(LowLatencyCalls):
 
         Returns the received rows, ordered by source rank and token; their local expert ids and
         weights, with -1 and 0 in other ranks' slots; the slot count of each local expert; a handle;
-        and an event. With `handle`, repeats its routing and returns only rows and an event.
+        and an event. With `handle`, repeats its routing and returns only rows and an event, or
+        raises TokensRefused if a lost rank changes the received tokens.
         Without `topk_idx`, `is_token_in_rank` gives the routing, and ids and weights are None.
         """
 
@@ -192,9 +198,14 @@ class Buffer(LowLatencyCalls):
             ids = _select_experts(copy_to_host(is_token_in_rank)[0], local_expert_count, top_k)
             return Route(expert_count, ids, has_free_width=True)
 
+        with self._steps.prepare_dispatch():
+            wait_for_event(previous_event)
         inner, rows, weights = _calls.dispatch(self._steps, x, topk_weights, handle, create_route)
         if handle is not None:
-            return pad_rows(rows, handle.padded_row_count), None, None, None, None, EventOverlap()
+            apply_layout = functools.partial(pad_rows, row_count=handle.padded_row_count)
+            rows = apply_layout(rows)
+            _calls.check_received_rows(inner, rows, apply_layout)
+            return rows, None, None, None, None, EventOverlap()
         local_ids = local_weights = None
         if topk_idx is None:
             totals = self._ranks.add_counts(num_tokens_per_expert, self._timeout)
@@ -233,6 +244,7 @@ class Buffer(LowLatencyCalls):
         if one of this rank's tokens needed a rank that is dead.
         """
         inner = _calls.check_handle(self._steps, handle)
+        wait_for_event(previous_event)
         counts = (len(inner.local_ids), handle.padded_row_count)
         x, topk_weights = remove_padding(x, *counts), remove_padding(topk_weights, *counts)
         return *_calls.combine(inner, x, topk_weights, bias), EventOverlap()

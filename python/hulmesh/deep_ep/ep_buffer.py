@@ -1,5 +1,6 @@
 """DeepEP's `EPBuffer`, which its version 2.0 calls `ElasticBuffer`."""
 
+import functools
 import os
 from typing import Any
 
@@ -18,7 +19,7 @@ from hulmesh.deep_ep._layouts import (
     remove_padding,
 )
 from hulmesh.deep_ep._steps import BufferSteps, Route
-from hulmesh.deep_ep.events import EventHandle, EventOverlap
+from hulmesh.deep_ep.events import EventHandle, EventOverlap, wait_for_event
 from hulmesh.errors import InvalidArgument
 
 _SM_COUNT = 4  # DeepEP's minimum.
@@ -76,11 +77,14 @@ class EPHandle:
         columns = np.full((row_count, 2 + top_k), -1)
         columns[:, 0], columns[:, 1] = sources * max_token_count + tokens, sources
         metadata = handle.convert_array(columns, torch.int32)
-        self._layout = None
+        self._expert_offsets = offsets
         if do_expand:
-            self._layout = ExpandedLayout(handle, offsets, self.num_expanded_tokens)
             metadata[:, 2:] = self._layout.get_positions()
         self.recv_src_metadata = pad_rows(metadata, self.num_recv_tokens, -1)
+
+    @functools.cached_property
+    def _layout(self) -> ExpandedLayout:
+        return ExpandedLayout(self._handle, self._expert_offsets, self.num_expanded_tokens)
 
 
 def _add_event(results: tuple[Any, ...], defer_epilogue: bool) -> Any:
@@ -95,7 +99,7 @@ class EPBuffer:
     """Dispatch and combine among the ranks of `group`, on a cluster as for `Buffer`.
 
     `num_gpu_timeout_secs` limits each call. The arguments and results are DeepEP's; those that
-    select kernels, streams and buffer sizes have no effect.
+    select kernels and buffer sizes have no effect.
     """
 
     def __init__(
@@ -158,6 +162,7 @@ class EPBuffer:
         num_max_tokens_per_rank: int | None = None,
         expert_alignment: int | None = None,
         *,
+        previous_event: EventHandle | None = None,
         handle: EPHandle | None = None,
         do_handle_copy: bool = False,
         do_cpu_sync: bool | None = None,
@@ -170,8 +175,11 @@ class EPBuffer:
 
         With `do_expand` there is one row and weight per local slot, grouped by expert, and no ids.
         With `defer_epilogue`, returns an event whose `current_stream_wait` returns the others.
+        With `handle`, raises TokensRefused if a lost rank changes the received tokens.
         """
-        max_token_count = num_max_tokens_per_rank or self.num_max_tokens_per_rank
+        with self._steps.prepare_dispatch():
+            wait_for_event(previous_event)
+            max_token_count = num_max_tokens_per_rank or self.num_max_tokens_per_rank
         alignment = 1 if expert_alignment is None else expert_alignment
 
         def create_route() -> Route:
@@ -194,16 +202,18 @@ class EPBuffer:
             )
         if cumulative_local_expert_recv_stats is not None:
             cumulative_local_expert_recv_stats += handle.num_unaligned_recv_tokens_per_expert
-        if handle._layout is None:
-            ids = pad_rows(
-                inner.convert_array(inner.local_ids, torch.int64), handle.num_recv_tokens, -1
-            )
-            rows, weights = pad_rows((rows, weights), handle.num_recv_tokens)
+        apply_layout: Any
+        if do_expand:
+            apply_layout = handle._layout.expand_rows
+            ids, weights = None, handle._layout.expand_weights(weights)
         else:
-            ids = None
-            rows, weights = handle._layout.expand_rows(rows), handle._layout.expand_weights(weights)
+            apply_layout = functools.partial(pad_rows, row_count=handle.num_recv_tokens)
+            ids = apply_layout(inner.convert_array(inner.local_ids, torch.int64), fill_value=-1)
+            weights = apply_layout(weights)
+        rows = apply_layout(rows)
         if use_tma_aligned_col_major_sf and isinstance(rows, tuple):
             rows = (rows[0], convert_to_column_major(rows[1]))
+        _calls.check_received_rows(inner, rows, apply_layout)
         results = (rows, ids, None if topk_weights is None else weights, handle)
         return _add_event(results, defer_epilogue)
 
@@ -215,13 +225,15 @@ class EPBuffer:
         topk_weights: torch.Tensor | None = None,
         bias: torch.Tensor | tuple[torch.Tensor, torch.Tensor] | None = None,
         *,
+        previous_event: EventHandle | None = None,
         defer_epilogue: bool = False,
         use_fp32_output: bool = False,
         **kernel_options: object,
     ) -> Any:
         """Returns the sums of `x` plus `bias`, those of `topk_weights`, and an event."""
         inner = _calls.check_handle(self._steps, handle)
-        if handle._layout is None:
+        wait_for_event(previous_event)
+        if not handle.do_expand:
             counts = (len(inner.local_ids), handle.num_recv_tokens)
             x, topk_weights = remove_padding(x, *counts), remove_padding(topk_weights, *counts)
         else:

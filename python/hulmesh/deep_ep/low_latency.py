@@ -59,8 +59,9 @@ def _pack_exponents(scales: torch.Tensor) -> torch.Tensor:
     return torch.nn.functional.pad(exponents, (0, -scales.shape[1] % 4)).view(torch.int32)
 
 
-def _make_hook(is_requested: bool) -> Callable[[], None] | None:
-    return (lambda: None) if is_requested else None
+def _make_event_and_hook(has_hook: bool) -> tuple[EventOverlap, Callable[[], None] | None]:
+    event = EventOverlap()
+    return event, event.event.current_stream_wait if has_hook else None
 
 
 class LowLatencyCalls:
@@ -98,8 +99,12 @@ class LowLatencyCalls:
         of valid rows of each expert, a handle, an event and a hook. With `use_fp8`, the rows are
         quantized and paired with scales."""
         ranks = self._steps.ranks
-        is_quantized = use_fp8 and x.dtype == torch.bfloat16 and x.ndim == 2
-        is_quantized = is_quantized and x.shape[1] % FP8_BLOCK_SIZE == 0
+        with self._steps.prepare_dispatch():
+            if not isinstance(x, torch.Tensor):
+                raise InvalidArgument(f"x is a {type(x).__name__}; expected a bfloat16 tensor")
+            is_quantized = use_fp8 and x.dtype == torch.bfloat16 and x.ndim == 2
+            is_quantized = is_quantized and x.shape[1] % FP8_BLOCK_SIZE == 0
+            sent = _quantize_rows(x.contiguous(), round_scale) if is_quantized else x
 
         def create_route() -> Route:
             ranks.count_local_experts(num_experts)
@@ -116,7 +121,6 @@ class LowLatencyCalls:
                 raise InvalidArgument("use_ue8m0 needs round_scale")
             return Route(num_experts, topk_idx)
 
-        sent = _quantize_rows(x.contiguous(), round_scale) if is_quantized else x
         inner, rows, _ = _calls.dispatch(self._steps, sent, None, None, create_route)
         counts = inner.count_slots()
         capacity = num_max_dispatch_tokens_per_rank * ranks.size
@@ -139,7 +143,7 @@ class LowLatencyCalls:
         if cumulative_local_expert_recv_stats is not None:
             cumulative_local_expert_recv_stats += expert_counts
         handle = LowLatencyHandle(inner, layout, shape)
-        return rows, expert_counts, handle, EventOverlap(), _make_hook(return_recv_hook)
+        return rows, expert_counts, handle, *_make_event_and_hook(return_recv_hook)
 
     @run_eagerly
     def low_latency_combine(
@@ -171,7 +175,7 @@ class LowLatencyCalls:
         ):
             raise InvalidArgument("topk_idx or the shape of topk_weights is not that of dispatch")
         has_gradient = needs_gradient((x, topk_weights))
-        with torch.no_grad():
+        with torch.no_grad(), _calls.move_refusal(inner.device):
             # Relays add up weighted rows, so the weights first travel to the experts' ranks.
             received = self._steps.dispatch_placeholders(route, host_weights)
             weights = arrange_rows(received.topk_weights, make_row_keys(received), route.row_keys)
@@ -182,7 +186,7 @@ class LowLatencyCalls:
             reason = "it is low_latency_combine"
             (combined,) = _gradients.record_missing_gradient([x, topk_weights], [combined], reason)
         output = combined if out is None else out.copy_(combined)
-        return output, EventOverlap(), _make_hook(return_recv_hook)
+        return output, *_make_event_and_hook(return_recv_hook)
 
     def get_next_low_latency_combine_buffer(self, handle: LowLatencyHandle) -> torch.Tensor:
         """Returns the rows that `low_latency_combine(zero_copy=True)` reads in place of its `x`."""

@@ -1,0 +1,241 @@
+"""DeepEP's calls return their complete result or raise, after faults and unusual arguments."""
+
+import pytest
+
+import hulmesh
+from emulated_gpu import provide_gpu
+from python_support import start_small_cluster, wait_for_member_count
+from torch_support import run_thread_ranks, spawn_ranks, torch
+
+HIDDEN_SIZE = 128
+
+
+def start_cluster(rank_count):
+    """Machine r has expert r."""
+    flags = {"experts": rank_count, "top_k": rank_count, "hidden": HIDDEN_SIZE}
+    flags |= {"placement": [range(rank_count)], "expert_mode": "client", "allow_faults": True}
+    return start_small_cluster(f"{rank_count}x1x1", **flags)
+
+
+def run_buffers(cluster, rank_count, check_rank, timeout=60):
+    from hulmesh import deep_ep
+
+    def run_rank(rank, comm):
+        buffer = deep_ep.Buffer(None, comm=comm, state_dir=cluster.state_dir, timeout=timeout)
+        try:
+            return check_rank(rank, buffer)
+        finally:
+            buffer.destroy()
+
+    return run_thread_ranks(rank_count, run_rank)
+
+
+def make_rows(value, row_count=1):
+    return torch.full((row_count, HIDDEN_SIZE), value, dtype=torch.bfloat16)
+
+
+def dispatch_rows(buffer, x, ids=None):
+    """By default, sends each row to all ranks. Returns the received rows, weights and handle."""
+    if ids is None:
+        ids = torch.arange(buffer.group_size).repeat(len(x), 1)
+    counts = buffer.get_dispatch_layout(ids, buffer.group_size)[2]
+    rows, _, weights, _, handle, _ = buffer.dispatch(
+        x, num_tokens_per_expert=counts, topk_idx=ids, topk_weights=torch.ones(ids.shape)
+    )
+    return rows, weights, handle
+
+
+def run_layer(buffer, layer):
+    """Returns the sum of all ranks' experts, each of which gives `layer`."""
+    rows, _, handle = dispatch_rows(buffer, make_rows(1))
+    return buffer.combine(rows * layer, handle)[0][0, 0].item()
+
+
+def test_ranks_that_restart_after_a_join_pair_the_same_layers():
+    def check_rank(rank, buffer):
+        assert run_layer(buffer, 1) == 3
+        buffer.group.Barrier()
+        if rank == 2:
+            cluster.inject_fault("kill", machine=2)
+        buffer.group.Barrier()
+        for layer in range(2, 5) if rank != 2 else ():
+            with pytest.raises(hulmesh.TokensRefused):
+                run_layer(buffer, layer)
+        buffer.group.Barrier()
+        if rank == 2:
+            cluster.inject_fault("restart", machine=2)
+            wait_for_member_count(cluster, 3)
+        buffer.group.Barrier()
+        sums = None  # Since the latest join.
+        while sums is None or len(sums) < 6:
+            try:
+                value = run_layer(buffer, len(sums or ()) + 1)
+            except hulmesh.Error as error:
+                value = error
+            if getattr(value, "reason", None) == hulmesh.FailureReason.JOIN:
+                sums = []
+            elif sums is not None:
+                sums.append(value)
+        return sums
+
+    with start_cluster(3) as cluster:
+        assert run_buffers(cluster, 3, check_rank) == [[3, 6, 9, 12, 15, 18]] * 3
+
+
+def test_argument_error_before_the_step_shifts_no_layer():
+    def check_rank(rank, buffer):
+        ids = torch.tensor([[0, 1]])
+        pair = (make_rows(1).to(torch.float8_e4m3fn), torch.ones(1, 1))
+        for layer, x in enumerate([pair, None, make_rows(1).to("meta")], 1):
+            with pytest.raises(hulmesh.InvalidArgument if rank == 1 else hulmesh.StepFailed):
+                buffer.low_latency_dispatch(x if rank == 1 else make_rows(1), ids, 1, 2)
+            assert run_layer(buffer, layer) == 2 * layer
+
+    with start_cluster(2) as cluster:
+        run_buffers(cluster, 2, check_rank, timeout=20)
+
+
+def test_idle_rank_may_have_one_dimensional_ids():
+    def check_rank(rank, buffer):
+        batch = (make_rows(1, 0), torch.tensor([])) if rank == 1 else (make_rows(3),)
+        rows, _, handle = dispatch_rows(buffer, *batch)
+        assert torch.equal(buffer.combine(rows, handle)[0], make_rows(6, 1 - rank))
+
+    with start_cluster(2) as cluster:
+        run_buffers(cluster, 2, check_rank, timeout=20)
+
+
+def test_reordered_dispatches_with_handles_mix_no_rows():
+    def check_rank(rank, buffer):
+        handles = {}
+        for value in (1, 2):
+            rows, _, handles[value] = dispatch_rows(buffer, make_rows(value))
+            buffer.combine(rows, handles[value])
+        for value in (1, 2) if rank == 0 else (2, 1):
+            with pytest.raises(hulmesh.StepFailed, match="do not restart"):
+                buffer.dispatch(make_rows(value), handles[value])
+        assert run_layer(buffer, 3) == 6
+
+    with start_cluster(2) as cluster:
+        run_buffers(cluster, 2, check_rank)
+
+
+def test_reordered_backward_passes_of_a_client_raise():
+    def check_rank(rank, comm):
+        with cluster.connect([rank], world=range(2)) as client:
+            losses = []
+            for value in (1, 2):
+                batch = (make_rows(1).requires_grad_(), torch.tensor([[0, 1]]), torch.ones(1, 2))
+                handle = client.dispatch({rank: batch})
+                output = client.combine({rank: handle[rank].x}, handle)[rank].output
+                losses.append(value * output.sum())
+            with pytest.raises(hulmesh.StepFailed) as failure:
+                losses[rank].backward()
+            assert failure.value.reason == hulmesh.FailureReason.MISMATCH
+
+    with start_cluster(2) as cluster:
+        run_thread_ranks(2, check_rank)
+
+
+@pytest.mark.parametrize("device", ["cpu", "cuda"])
+def test_refusal_in_the_step_of_the_weights_has_the_sums_of_the_rows(device, monkeypatch):
+    def check_rank(rank, buffer):
+        ids = torch.tensor([[0, 1, -1], [0, 1, 2]])
+        rows, weights, handle = dispatch_rows(buffer, make_rows(5, 2), ids)
+        if rank == 2:  # It takes only the first step.
+            buffer.combine(rows, handle)
+            return
+        with pytest.raises(hulmesh.TokensRefused) as refusal:
+            buffer.combine(rows.to(device), handle, weights.to(device))
+        result = refusal.value.result[rank]
+        assert result.output.device.type == result.refused.device.type == device
+        assert result.refused.tolist() == [False, True]
+        assert (result.output[0] == 10).all() and result.output[1].isnan().all()
+
+    if device == "cuda":
+        provide_gpu(monkeypatch.setattr)
+    with start_cluster(3) as cluster:
+        run_buffers(cluster, 3, check_rank)
+
+
+def test_combined_weights_are_exact_in_the_whole_range_of_float32():
+    def check_rank(rank, buffer):
+        bits = torch.randint(-(2**31), 2**31, (4000, 1), generator=torch.Generator().manual_seed(0))
+        extremes = torch.tensor([1e-34, 1e-45, torch.finfo().max, -torch.inf, torch.nan])
+        low_nan = torch.tensor([[0x7F800001]])
+        weights = torch.cat(
+            [torch.cat([bits, low_nan]).int().view(torch.float32), extremes[:, None]]
+        )
+        rows, _, handle = dispatch_rows(buffer, make_rows(1, len(weights)))
+        combined = buffer.combine(rows, handle, weights)[1]
+        torch.testing.assert_close(combined, weights, rtol=0, atol=0, equal_nan=True)
+
+    with start_cluster(1) as cluster:
+        run_buffers(cluster, 1, check_rank)
+
+
+def test_destroy_raises_the_failure_of_the_last_combine():
+    def check_rank(rank, buffer):
+        rows, _, handle = dispatch_rows(buffer, make_rows(1), torch.tensor([[rank, -1]]))
+        if rank == 0:
+            assert (buffer.combine(rows, handle)[0] == 1).all()
+            cluster.inject_fault("kill", machine=1)
+            with pytest.raises(hulmesh.StepFailed, match="1 of 2 machines is left"):
+                buffer.destroy()
+        buffer.group.Barrier()
+
+    with start_cluster(2) as cluster:
+        run_buffers(cluster, 2, check_rank, timeout=20)
+
+
+def check_layouts_of_handles(rank):
+    from hulmesh import deep_ep
+
+    buffer = deep_ep.EPBuffer(torch.distributed.group.WORLD, num_max_tokens_per_rank=2)
+    x, ids = torch.cat([make_rows(1), make_rows(2)]), torch.tensor([[1, -1], [0, 1]])
+    expected = {False: [1, 2], True: [2, 1, 2]}
+    for is_first_expanded in (False, True):
+        rows, _, _, handle, _ = buffer.dispatch(x, ids, num_experts=2, do_expand=is_first_expanded)
+        for do_expand in (False, True):
+            repeated, local_ids, *_ = buffer.dispatch(x, handle=handle, do_expand=do_expand)
+            assert repeated[:, 0].tolist() == expected[do_expand]
+            assert local_ids is None if do_expand else torch.equal(local_ids, ids)
+        assert buffer.combine(rows, handle)[0][:, 0].tolist() == [1, 2 + 2 * is_first_expanded]
+    buffer.destroy()
+
+
+def test_dispatch_with_a_handle_follows_do_expand():
+    spawn_ranks(1, check_layouts_of_handles)
+
+
+def check_expanded_refusal(rank):
+    from hulmesh import deep_ep
+
+    provide_gpu()
+    buffer = deep_ep.EPBuffer(torch.distributed.group.WORLD, num_max_tokens_per_rank=2)
+    x, ids = make_rows(rank + 1).to("cuda"), torch.tensor([[0, 1]])
+    options = {"num_experts": 4, "expert_alignment": 3, "do_expand": True}
+    rows, _, _, handle, _ = buffer.dispatch(x, ids, **options)
+    buffer.combine(rows, handle)
+    if rank == 0:
+        with pytest.raises(hulmesh.TokensRefused) as refusal:
+            buffer.dispatch(x, handle=handle, do_expand=True)
+        result = refusal.value.result[0]
+        assert result.output.is_cuda and result.output[:, 0].tolist() == [1, 0, 0] * 2
+        assert result.refused.is_cuda and result.refused.tolist() == [False, True, False] * 2
+    buffer.destroy()
+
+
+def test_refusals_have_the_layout_and_device_of_the_call():
+    spawn_ranks(2, check_expanded_refusal)
+
+
+def test_backward_through_expanded_fp8_rows_raises():
+    def check_rank(rank, buffer):
+        x = make_rows(1).requires_grad_()
+        values = buffer.low_latency_dispatch(x, torch.tensor([[0]]), 1, 1)[0][0]
+        with pytest.raises(hulmesh.Error, match="its rows are FP8"):
+            (x + values.float()).sum().backward()
+
+    with start_cluster(1) as cluster:
+        run_buffers(cluster, 1, check_rank)
