@@ -40,12 +40,52 @@ void ComputeTerm(float weight, const std::uint8_t* expert_output, int hidden_siz
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
+#if HWY_ARCH_X86
+#include <xmmintrin.h>
+#else
+#include <cfenv>
+#endif
+
 namespace hulmesh {
+namespace {
+
+// While it exists, the thread rounds to nearest even and keeps subnormal numbers, whatever mode an
+// expert function has set.
+class DefaultFloatMode {
+ public:
+  DefaultFloatMode(const DefaultFloatMode&) = delete;
+  DefaultFloatMode& operator=(const DefaultFloatMode&) = delete;
+#if HWY_ARCH_X86
+  // Reading the register takes a few cycles, and fegetenv about a hundred.
+  DefaultFloatMode() {
+    if ((saved_ & kModeBits) != 0) _mm_setcsr(saved_ & ~kModeBits);
+  }
+  ~DefaultFloatMode() {
+    if ((saved_ & kModeBits) != 0) _mm_setcsr(saved_);
+  }
+
+ private:
+  static constexpr unsigned kModeBits = 0xE040;  // Flush-to-zero, rounding and denormals-are-zero.
+  const unsigned saved_ = _mm_getcsr();
+#else
+  DefaultFloatMode() {
+    std::fegetenv(&saved_);
+    std::fesetenv(FE_DFL_ENV);
+  }
+  ~DefaultFloatMode() { std::fesetenv(&saved_); }
+
+ private:
+  std::fenv_t saved_{};
+#endif
+};
+
+}  // namespace
 
 HWY_EXPORT(ComputeTerm);
 
 void ComputeTerm(float weight, const std::uint8_t* expert_output, int hidden_size,
                  std::uint8_t* term) {
+  const DefaultFloatMode mode;
   HWY_DYNAMIC_DISPATCH(ComputeTerm)(weight, expert_output, hidden_size, term);
 }
 

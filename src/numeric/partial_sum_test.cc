@@ -4,6 +4,10 @@
 #include <boost/multiprecision/cpp_int.hpp>
 #include <numeric>
 
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
+
 #include "hulmesh/error.h"
 #include "numeric/testing/sample_terms.h"
 #include "numeric/testing/simd_targets.h"
@@ -218,6 +222,29 @@ TEST_P(PartialSumTest, ComputesTermInPlaceForEveryBf16Value) {
     EXPECT_EQ(term, MakeTerm(expected).bytes) << "weight=" << weight;
   }
 }
+
+#ifdef __x86_64__
+TEST_P(PartialSumTest, ComputesTermIndependentlyOfTheThreadsFloatMode) {
+  Bf16Row outputs(0x10000 + 7);
+  std::iota(outputs.begin(), outputs.end(), std::uint16_t{0});
+  const auto compute_term = [&](float weight) {
+    Bytes term = MakeTerm(outputs).bytes;
+    ComputeTerm(weight, term.data(), static_cast<int>(outputs.size()), term.data());
+    return term;
+  };
+  const unsigned default_mode = _mm_getcsr();
+  const unsigned mode = default_mode | 0xE040;  // Flushes subnormals, and rounds toward zero.
+  for (const float weight : {0x1p-10F, -0.3F, 1e-40F, 3e38F}) {
+    const Bytes expected = compute_term(weight);
+    _mm_setcsr(mode);
+    const Bytes term = compute_term(weight);
+    const unsigned mode_afterwards = _mm_getcsr();
+    _mm_setcsr(default_mode);
+    EXPECT_TRUE(term == expected) << "weight=" << weight;
+    EXPECT_EQ(mode_afterwards, mode);
+  }
+}
+#endif
 
 TEST_P(PartialSumTest, RejectsTruncatedAndExtendedInputs) {
   std::mt19937_64 random(1);
