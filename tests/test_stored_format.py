@@ -38,7 +38,7 @@ def read_files(directory):
     return {path.name: path.read_bytes() for path in directory.iterdir()}
 
 
-@pytest.fixture(params=["format_1", "format_2"])
+@pytest.fixture(params=["format_1", "format_2", "format_2_invalid_placement"])
 def fixture_directory(request):
     return DATA_DIRECTORY / request.param
 

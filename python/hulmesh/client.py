@@ -260,9 +260,11 @@ class Client:
         Raises OutcomeUnknown if it may still be installed, and any other Error if it is not.
         """
         limit = self.settings.expert_count
+        has_rows = isinstance(placement, list | tuple) and all(map(np.ndim, placement))
         rows = [
             [_convert_integer(expert, "placement expert", -1, limit) for expert in row]
-            for row in np.atleast_2d(np.asarray(placement)).tolist()
+            # NumPy has no array for rows of unequal length.
+            for row in (placement if has_rows else np.atleast_2d(np.asarray(placement)).tolist())
         ]
         self._native.apply_placement(rows, _convert_timeout(timeout))
 

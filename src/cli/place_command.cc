@@ -165,14 +165,16 @@ class PlaceCommand {
     return SearchPlacement(config, members, demands, search_options_);
   }
 
-  // Returns the used slots of the current placement, as far as `members` have room for them.
+  // Returns the used slots of the current placement's fullest layer, as far as `members` have room.
   [[nodiscard]] static int CountUsableSlots(const ClusterConfig& config,
                                             const MachineSet& members) {
-    const std::vector<ExpertId>& row = config.placement[0];
-    const auto used_count = std::ssize(row) - std::ranges::count(row, kNoExpert);
-    const auto capacity = std::ssize(row) / config.GetMachineCount() * members.GetCount();
-    return std::max(config.expert_count * config.min_replica_count,
-                    static_cast<int>(std::min(used_count, capacity)));
+    int slot_count = config.expert_count * config.min_replica_count;
+    for (const std::vector<ExpertId>& row : config.placement) {
+      const auto used_count = std::ssize(row) - std::ranges::count(row, kNoExpert);
+      const auto capacity = std::ssize(row) / config.GetMachineCount() * members.GetCount();
+      slot_count = std::max(slot_count, static_cast<int>(std::min(used_count, capacity)));
+    }
+    return slot_count;
   }
 
   [[nodiscard]] PlacementRows AdaptExistingRows() const {

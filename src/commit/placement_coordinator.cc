@@ -110,16 +110,22 @@ void PlacementCoordinator::BeginChange(const ApplyPlacementRequest& request,
     entries.emplace_back(PlacementAbandoned{request.request_id});
     return;
   }
+  PlacementRows rows;
   try {
     const Placement placement(request.rows, config_.GetMachineCount(), config_.expert_count,
                               config_.layer_count);
+    rows = PadPlacementRows(request.rows, config_.GetMachineCount());
+    if (rows == current.placement->GetRows()) {
+      entries.emplace_back(PlacementAbandoned{request.request_id});
+      return;
+    }
     if (fixed_client != nullptr) throw InvalidArgument(DescribeFixedPlacement(*fixed_client));
     CheckSpareSlots(placement);
   } catch (const InvalidArgument& error) {
     entries.emplace_back(PlacementAbandoned{request.request_id, error.what()});
     return;
   }
-  for (PlacementStaged& part : StagePlacement(current, request.rows, limits_.max_batch_bytes / 2)) {
+  for (PlacementStaged& part : StagePlacement(current, rows, limits_.max_batch_bytes / 2)) {
     entries.emplace_back(std::move(part));
   }
   entries.emplace_back(PlacementPrepared{request.request_id, request.timeout_milliseconds});

@@ -13,8 +13,11 @@ std::vector<PlacementStaged> StagePlacement(const VersionedPlacement& current,
                                             const PlacementRows& rows, std::size_t max_bytes) {
   const PlacementRows& current_rows = current.placement->GetRows();
   const std::size_t row_length = rows.front().size();
+  const auto has_row_length = [&](const auto& row) { return row.size() == row_length; };
+  HULMESH_CHECK(std::ranges::all_of(rows, has_row_length), "not all rows have row_length={}",
+                row_length);
   const bool starts_from_current = current.version != 0 && current_rows.size() == rows.size() &&
-                                   current_rows.front().size() == row_length;
+                                   std::ranges::all_of(current_rows, has_row_length);
   const std::vector<ExpertId> empty_row(row_length, kNoExpert);
   const std::size_t max_run_length = std::max<std::size_t>(1, max_bytes / sizeof(ExpertId));
 

@@ -116,6 +116,34 @@ TEST_F(PlacementChangeTest, RejectsInvalidRows) {
   EXPECT_TRUE(GetTable().IsInitial());
 }
 
+TEST_F(PlacementChangeTest, KeepsTheHostsOfRowsOfUnequalLength) {
+  const std::vector<ExpertId> short_row{1, 0, 2, 3};
+  const std::vector<ExpertId> padded_row{1, -1, 0, -1, 2, -1, 3, -1};
+  const std::vector<ExpertId> long_row{0, 1, 0, 1, 2, 3, 2, 3};
+  SendRequest({short_row, long_row});
+  EXPECT_EQ(WaitForReply(), "");
+  EXPECT_THAT(GetTable().GetCurrent().placement->GetRows(), ElementsAre(padded_row, long_row));
+  SendRequest({long_row, short_row});
+  EXPECT_EQ(WaitForReply(), "");
+  EXPECT_THAT(GetTable().GetCurrent().placement->GetRows(), ElementsAre(long_row, padded_row));
+}
+
+TEST_F(PlacementChangeTest, TreatsRecordedInvalidPlacementAsAbandoned) {
+  for (const SlotRun& run : {SlotRun{0, 0, {0, 1, 0, 1}}, SlotRun{0, 2, {0, 1, 2, 3}}}) {
+    due_entries = {PlacementStaged{1, 4, false, {run}}, PlacementPrepared{++last_id}};
+    const std::uint64_t request_id = last_id;
+    ASSERT_TRUE(RunUntilSettled());
+    StartAllMachines();
+    ASSERT_TRUE(RunUntilSettled());
+    ASSERT_THAT(errors, testing::Each(""));
+    EXPECT_NE(GetTable().FindResult(request_id)->error, "");
+    EXPECT_TRUE(GetTable().IsInitial());
+  }
+  SendRequest(reversed_rows_);
+  EXPECT_EQ(WaitForReply(), "");
+  EXPECT_EQ(GetTable().GetCurrent().placement->GetRows(), reversed_rows_);
+}
+
 TEST_F(PlacementChangeTest, AppliesPlacementLargerThanBatchAndThenOnlyItsChanges) {
   PlacementRows rows(2, std::vector<ExpertId>(4000));
   for (std::size_t slot = 0; slot < 4000; ++slot) {

@@ -369,7 +369,7 @@ PlacementRows SearchPlacement(const ClusterConfig& config, const MachineSet& mem
     rows[layer] = MakePlacementRow(search.GetHosts(), graph.GetMachineCount(), slots_per_machine);
     if (options.on_layer_placed) options.on_layer_placed(layer);
   });
-  return rows;
+  return PadPlacementRows(std::move(rows), graph.GetMachineCount());
 }
 
 }  // namespace hulmesh

@@ -60,6 +60,11 @@ PlacementRows PlacementTable::GetRequiredExperts(MachineId machine) const {
   return ListHostedExperts(placements, machine, config_->GetMachineCount());
 }
 
+MachineSet PlacementTable::GetRequiredHosts() const {
+  const MachineSet& hosts = current_.placement->GetAllHosts();
+  return phase_ == Phase::kStable ? hosts : hosts | other_.placement->GetAllHosts();
+}
+
 const PlacementResult* PlacementTable::FindResult(std::uint64_t request_id) const {
   const auto found = std::ranges::find(results_, request_id, &PlacementResult::request_id);
   return found == results_.end() ? nullptr : &*found;
@@ -85,20 +90,28 @@ void PlacementTable::ApplyEntry(const PlacementStaged& entry, LogPosition /*posi
                        : PlacementRows(entry.row_count, std::vector(entry.row_length, kNoExpert));
   }
   for (const SlotRun& run : entry.runs) {
-    HULMESH_CHECK(run.row < staged_rows_.size() &&
-                      run.first_slot + run.experts.size() <= staged_rows_[run.row].size(),
-                  "row={} and first_slot={} are outside the staged placement", run.row,
-                  run.first_slot);
+    // Version 0.3.0 could record such runs. Without rows, the PlacementPrepared is abandoned.
+    if (run.row >= staged_rows_.size() ||
+        run.first_slot + run.experts.size() > staged_rows_[run.row].size()) {
+      return staged_rows_.clear();
+    }
     std::ranges::copy(run.experts, staged_rows_[run.row].begin() + run.first_slot);
   }
 }
 
 void PlacementTable::ApplyEntry(const PlacementPrepared& entry, LogPosition position) {
   HULMESH_CHECK(phase_ == Phase::kStable, "position={} prepares a second placement", position);
+  StoredPlacement stored{last_version_ + 1, std::exchange(staged_rows_, {})};
+  try {
+    other_ = BuildPlacement(stored);
+  } catch (const InvalidArgument& error) {
+    // Version 0.3.0 could record invalid rows. All machines stopped here, so no Switch follows.
+    return AppendResult({entry.request_id, error.what()});
+  }
   phase_ = Phase::kPrepared;
   preparation_ = entry;
-  stored_other_ = {++last_version_, std::exchange(staged_rows_, {})};
-  other_ = BuildPlacement(stored_other_);
+  last_version_ = stored.version;
+  stored_other_ = std::move(stored);
   change_position_ = position;
 }
 

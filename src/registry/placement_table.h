@@ -37,6 +37,8 @@ class PlacementTable {
   [[nodiscard]] const VersionedPlacement* FindRetiring() const;
   // Returns the experts of `machine` in all of these: one row, or one per layer; each ascending.
   [[nodiscard]] PlacementRows GetRequiredExperts(MachineId machine) const;
+  // Returns the machines that have an expert in any of these.
+  [[nodiscard]] MachineSet GetRequiredHosts() const;
   // True if no other placement than the initial one was ever prepared.
   [[nodiscard]] bool IsInitial() const { return last_version_ == 0; }
   // Returns the position of the latest entry that changed any of the values above.

@@ -10,6 +10,8 @@
 namespace hulmesh {
 namespace {
 
+constexpr std::size_t kMaxPaddedSlotCount = 1 << 24;  // Of all rows.
+
 void ValidateExpertCount(int expert_count) {
   Require(expert_count >= 1 && expert_count <= kMaxExpertCount, "experts={} is outside [1, {}]",
           expert_count, kMaxExpertCount);
@@ -78,6 +80,27 @@ Placement::Placement(PlacementRows rows, int machine_count, int expert_count, in
       host_offsets_.push_back(static_cast<std::uint32_t>(hosts_.size()));
     }
   }
+  all_hosts_ = MachineSet(hosts_);
+}
+
+PlacementRows PadPlacementRows(PlacementRows rows, int machine_count) {
+  const std::size_t row_length =
+      std::ranges::max_element(rows, {}, &std::vector<ExpertId>::size)->size();
+  for (std::vector<ExpertId>& row : rows) {
+    if (row.size() == row_length) continue;
+    Require(rows.size() * row_length <= kMaxPaddedSlotCount,
+            "placement has {} rows of unequal length, and the longest has {} slots; the limit for "
+            "their product is {}",
+            rows.size(), row_length, kMaxPaddedSlotCount);
+    const std::ptrdiff_t slot_count = std::ssize(row) / machine_count;
+    std::vector<ExpertId> padded_row(row_length, kNoExpert);
+    for (int machine = 0; machine < machine_count; ++machine) {
+      std::copy_n(row.begin() + machine * slot_count, slot_count,
+                  &padded_row[machine * (row_length / machine_count)]);
+    }
+    row = std::move(padded_row);
+  }
+  return rows;
 }
 
 HostLists Placement::ListLiveHosts(int layer, const MachineSet& members) const {

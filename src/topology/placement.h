@@ -30,6 +30,8 @@ class Placement {
     const std::size_t index = (rows_.size() == 1 ? 0 : layer) * expert_count_ + expert;
     return {hosts_.data() + host_offsets_[index], hosts_.data() + host_offsets_[index + 1]};
   }
+  // Returns the machines that have an expert in any layer.
+  [[nodiscard]] const MachineSet& GetAllHosts() const { return all_hosts_; }
   // Returns the hosts of each expert that are among `members`, in ascending order.
   [[nodiscard]] HostLists ListLiveHosts(int layer, const MachineSet& members) const;
 
@@ -38,7 +40,12 @@ class Placement {
   int expert_count_ = 0;
   std::vector<std::uint32_t> host_offsets_;
   std::vector<MachineId> hosts_;
+  MachineSet all_hosts_;
 };
+
+// Returns the rows of a valid placement with empty slots after each machine's, so that all rows
+// have the length of the longest. Throws InvalidArgument if that takes too many slots.
+[[nodiscard]] PlacementRows PadPlacementRows(PlacementRows rows, int machine_count);
 
 // Returns the number of replicas, in all layers, that `next` has and `previous` lacks.
 [[nodiscard]] std::size_t CountMovedSlots(const Placement& previous, const Placement& next,

@@ -1,8 +1,12 @@
 """Writes the fixture of a storage format into a new directory. format_1 comes from commit 51d1da9.
 
 Usage: PYTHONPATH=build/python:tools:tests python3 tests/data/generate_fixture.py PROGRAM DIRECTORY
+
+With `--invalid-placement` at the end, the last request has rows of unequal length. Commit 615ae9a
+records them truncated, and then cannot start any more.
 """
 
+import contextlib
 import json
 import shutil
 import subprocess
@@ -28,8 +32,10 @@ def write_fixture(program: str, state_directory: Path, fixture_directory: Path) 
             rank: make_batch(client.settings, TOKEN_COUNT, [step, rank]) for rank in client.ranks
         }
 
+    has_invalid_placement = "--invalid-placement" in sys.argv
     fixture_directory.mkdir()
-    run_program("up", *CLUSTER_FLAGS, "--hidden", 128)  # The smallest size that is compressed.
+    # 128 is the smallest hidden size that is compressed.
+    run_program("up", *CLUSTER_FLAGS, "--hidden", 128, "--layers", 1 + has_invalid_placement)
     try:
         with hulmesh.connect(state_directory, ranks=range(4)) as client:
             for step in range(134):
@@ -45,6 +51,12 @@ def write_fixture(program: str, state_directory: Path, fixture_directory: Path) 
             }
             time.sleep(3)  # The nodes sync their checkpoints and remove their spare files.
             np.savez(fixture_directory / "results.npz", **arrays)
+            if has_invalid_placement:
+                path = state_directory / "rows.json"
+                rows = [[*range(8)], [*[-1] * 8, *range(8)]]
+                path.write_text(json.dumps({"physical_to_logical_map": rows}))
+                with contextlib.suppress(subprocess.CalledProcessError):
+                    run_program("place", "--placement", path, "--apply", "--timeout", 3)
         entries = post_to_etcd(state_directory, 0, "/v3/kv/range", ALL_KEYS)["kvs"]
     finally:
         run_program("down")
