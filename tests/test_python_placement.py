@@ -141,3 +141,43 @@ def test_change_is_rejected_while_a_client_assumes_a_fixed_placement(cluster):
             operator.apply_placement(SWAPPED)
         assert operator.get_placement() == INITIAL
         operator.apply_placement(SWAPPED)
+
+
+def test_fixed_placement_without_ranks_is_invalid(cluster):
+    with pytest.raises(hulmesh.InvalidArgument, match="fixed placement needs ranks"):
+        cluster.connect([], fixed_placement=True)
+
+
+@pytest.mark.parametrize("callback_name", ["load_fn", "placement_fn"])
+def test_load_that_fails_during_a_change_abandons_it_and_does_not_end_serve(cluster, callback_name):
+    def load_experts(rank, experts):
+        if rank == 0 and 2 in experts[0]:
+            raise MemoryError("no room for the weights")
+
+    options = {callback_name: load_experts}
+    with cluster.connect(expert_fn=run_scaling_expert, **options) as worker:
+        with pytest.raises(hulmesh.Error, match="no room for the weights"):
+            worker.apply_placement(SWAPPED)
+        worker.serve(timeout=0.1)
+        assert worker.get_placement() == INITIAL
+        exchange_and_check(worker)
+
+
+def test_load_of_the_placement_in_use_that_fails_ends_serve(cluster):
+    def load_experts(rank, experts):
+        raise MemoryError("no room for the weights")
+
+    with (
+        cluster.connect([0], expert_fn=run_scaling_expert, load_fn=load_experts) as worker,
+        pytest.raises(hulmesh.ExpertFailed, match="no room for the weights"),
+    ):
+        worker.serve(timeout=60)
+
+
+def test_rows_of_unequal_length_keep_their_hosts(cluster):
+    with cluster.connect([]) as operator:
+        operator.apply_placement([SWAPPED[0], [0, 1, 2, 3, -1, -1, 4, 5, -1, 6, 7, 0]])
+        assert operator.get_placement() == [
+            [2, 1, -1, 0, 3, -1, 4, 5, -1, 6, 7, -1],
+            [0, 1, 2, 3, -1, -1, 4, 5, -1, 6, 7, 0],
+        ]

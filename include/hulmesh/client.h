@@ -208,7 +208,9 @@ class Client {
   // Blocks until `duration` has passed (by default, forever) or StopServing or Close is called, and
   // returns whether one was called. Experts are served in the background with or without this
   // call. Throws ClientRejected, or ExpertFailed if one of the worker's functions has thrown since
-  // the last report, which is either this exception or the message of a TokensRefused.
+  // the last report, which is either this exception or the message of a TokensRefused. A load that
+  // fails during a change of the placement only abandons that change, whose requester gets the
+  // error.
   bool Serve(std::optional<Timeout> duration = {});
   // Makes all current and later calls of Serve return.
   void StopServing();

@@ -53,10 +53,8 @@ class Drainer {
       TransferEtcdLeadership(state_directory_, ReadEtcdHealth(state_directory_),
                              snapshot_.deployment.GetEtcdMembers(*host_index_));
     }
-    WaitUntil("the root and the copies of all results have moved", [&] {
-      return machines_.IsSubsetOf(status_.drained) && !machines_.Contains(status_.root) &&
-             status_.result_counts && status_.result_counts->repair_count == 0;
-    });
+    WaitUntil("the root, the open steps and the copies of all results have left the machines",
+              [&] { return IsSafeToStop(); });
     for (const JobStatus& job : status_.jobs) {
       if (const MachineSet ranks = (job.world - job.lost_ranks) & machines_; !ranks.IsEmpty()) {
         fmt::print("Job {} will lose its ranks {}.\n", job.job, ranks.ToString());
@@ -117,6 +115,15 @@ class Drainer {
                    (status_.drained | machines_).ToString());
     Require<Error>(!host_index_ || !HoldsEtcdQuorum(snapshot_, *host_index_),
                    "etcd would lose its quorum without --host {}", options_.host.value_or(""));
+  }
+
+  [[nodiscard]] bool IsSafeToStop() const {
+    const std::optional<ResultCounts>& counts = status_.result_counts;
+    // A result whose copies are all on evicted machines counts as lost, and not as one to repair.
+    return machines_.IsSubsetOf(status_.drained) && !machines_.Contains(status_.root) &&
+           (machines_ & status_.required_hosts).IsEmpty() && status_.suspected.IsEmpty() &&
+           counts && counts->repair_count == 0 &&
+           (machines_.IsSubsetOf(status_.members) || counts->lost_count == 0);
   }
 
   [[nodiscard]] bool AreConnected(const MachineSet& machines) const {

@@ -52,6 +52,7 @@ ClientDescription DescribeClient(const ClusterSettings& settings, const ClientOp
   Require(!serves_experts || settings.has_client_experts,
           "an expert function needs a cluster with --expert-mode client; this one is builtin");
   Require(!serves_experts || !options.ranks.empty(), "an expert function needs ranks");
+  Require(!options.has_fixed_placement || !options.ranks.empty(), "a fixed placement needs ranks");
   Require(!options.placement_callback || serves_experts,
           "a placement callback needs an expert function");
   Require(options.expert_slot_count >= 0 && options.expert_slot_count <= kMaxExpertCount,
@@ -103,7 +104,8 @@ GroupDescription DescribeGroup(const StateDirectory& state_directory,
   const std::vector<MachineId> sorted_ranks = ranks.ToVector();
   return {.settings = settings,
           .ranks{sorted_ranks.begin(), sorted_ranks.end()},
-          .session{client, group, sorted_ranks, world, local_machines, settings.window}};
+          .session{client, group, sorted_ranks, world, local_machines, settings.window,
+                   settings.has_client_experts}};
 }
 
 }  // namespace internal

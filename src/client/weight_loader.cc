@@ -83,10 +83,14 @@ std::string WeightLoader::ProcessRequest(std::size_t rank_index, const LoadExper
   PlacementMap experts = ExpandRows(request.experts, layer_count);
   PlacementMap& held = ranks_[rank_index].held_experts;
   held.resize(layer_count);
-  if (load_experts_) return ReplaceExperts(rank_index, experts);
+  const PlacementMap added = SubtractExperts(experts, held);
+  const PlacementMap current_additions =
+      SubtractExperts(added, ExpandRows(request.transient_experts, layer_count));
+  // A failure that costs only a change of the placement goes to its requester, and not to Serve.
+  const bool is_failure_reported = HasExperts(added) && added == current_additions;
+  if (load_experts_) return ReplaceExperts(rank_index, experts, is_failure_reported);
 
   // Such a worker has loaded the initial placement by itself.
-  const PlacementMap added = SubtractExperts(experts, held);
   if (!request.is_initial_placement && (HasExperts(added) || !request.prepared_experts.empty())) {
     const bool lacks_current_experts =
         HasExperts(SubtractExperts(added, ExpandRows(request.prepared_experts, layer_count)));
@@ -96,14 +100,16 @@ std::string WeightLoader::ProcessRequest(std::size_t rank_index, const LoadExper
           placement_callback_(rank,
                               lacks_current_experts ? request.experts : request.prepared_experts);
         },
-        [&] { return fmt::format("the placement callback of rank {} failed", rank); });
+        [&] { return fmt::format("the placement callback of rank {} failed", rank); },
+        is_failure_reported);
     if (!error.empty()) return error;
   }
   held = std::move(experts);
   return {};
 }
 
-std::string WeightLoader::ReplaceExperts(std::size_t rank_index, const PlacementMap& experts) {
+std::string WeightLoader::ReplaceExperts(std::size_t rank_index, const PlacementMap& experts,
+                                         bool is_failure_reported) {
   const int rank = group_.ranks[rank_index];
   PlacementMap& held = ranks_[rank_index].held_experts;
   const PlacementMap dropped = SubtractExperts(held, experts);
@@ -128,7 +134,7 @@ std::string WeightLoader::ReplaceExperts(std::size_t rank_index, const Placement
         }
         load_experts_(rank, added);
       },
-      [&] { return fmt::format("rank {} failed to load experts", rank); });
+      [&] { return fmt::format("rank {} failed to load experts", rank); }, is_failure_reported);
   if (error.empty()) held = experts;
   return error;
 }
@@ -136,8 +142,9 @@ std::string WeightLoader::ReplaceExperts(std::size_t rank_index, const Placement
 void WeightLoader::SendReply(std::size_t rank_index, const Request& request,
                              const std::string& error) {
   connections_[rank_index].SendReplies(
-      request.generation, EncodeClientMessage(ExpertsLoaded{request.message.request_id,
-                                                            error.substr(0, kMaxTextBytes)}));
+      request.generation,
+      EncodeClientMessage(ExpertsLoaded{request.message.request_id, error.substr(0, kMaxTextBytes),
+                                        placement_callback_ || load_experts_}));
 }
 
 bool WeightLoader::WaitForFirstLoads(TimePoint quiet_time, TimePoint deadline) {

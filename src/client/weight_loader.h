@@ -39,7 +39,8 @@ class WeightLoader {
   void RunThread();
   // Returns the error, or an empty string.
   [[nodiscard]] std::string ProcessRequest(std::size_t rank_index, const LoadExperts& request);
-  [[nodiscard]] std::string ReplaceExperts(std::size_t rank_index, const PlacementMap& experts);
+  [[nodiscard]] std::string ReplaceExperts(std::size_t rank_index, const PlacementMap& experts,
+                                           bool is_failure_reported);
   void SendReply(std::size_t rank_index, const Request& request, const std::string& error);
 
   const GroupDescription& group_;

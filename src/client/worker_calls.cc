@@ -21,7 +21,8 @@ WorkerCalls::RunningCall::~RunningCall() {
   calls_.has_changed_.notify_all();
 }
 
-std::string WorkerCalls::RecordFailure(std::string failure) {
+std::string WorkerCalls::RecordFailure(std::string failure, bool is_reported) {
+  if (!is_reported) return failure;
   const std::lock_guard lock(mutex_);
   if (failure_.empty()) failure_ = failure;
   has_changed_.notify_all();

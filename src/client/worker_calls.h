@@ -20,20 +20,21 @@ namespace hulmesh::internal {
 class WorkerCalls {
  public:
   // Returns an empty string if `function` has run and returned. Otherwise the result starts with
-  // that of `describe`.
+  // that of `describe`, and is kept if `is_reported`.
   template <typename Function, typename Describe>
-  [[nodiscard]] std::string Run(const Function& function, const Describe& describe) {
+  [[nodiscard]] std::string Run(const Function& function, const Describe& describe,
+                                bool is_reported = true) {
     const RunningCall call(*this);
     if (is_closed_) return describe() + ": the client is closed";
     try {
       function();
       return {};
     } catch (const std::exception& error) {
-      return RecordFailure(describe() + ": " + error.what());
+      return RecordFailure(describe() + ": " + error.what(), is_reported);
     } catch (const abi::__forced_unwind&) {
       throw;  // An interpreter that shuts down ends its threads this way.
     } catch (...) {
-      return RecordFailure(describe() + ": an exception that is no std::exception");
+      return RecordFailure(describe() + ": an exception that is no std::exception", is_reported);
     }
   }
   // Returns whether the calling thread is in a function of this worker.
@@ -60,7 +61,7 @@ class WorkerCalls {
     WorkerCalls& calls_;
   };
 
-  std::string RecordFailure(std::string failure);
+  std::string RecordFailure(std::string failure, bool is_reported);
 
   static inline thread_local const WorkerCalls* current_ = nullptr;
   std::atomic<int> running_count_ = 0;

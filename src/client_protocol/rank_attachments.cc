@@ -73,8 +73,9 @@ void RankAttachments::Connect(std::size_t rank_index) {
   rank = {State::kAwaitingWelcome, generation_};
   --closed_count_;
   ++awaited_welcome_count_;
-  host_.SendMessage(rank_index, EncodeClientMessage(Hello{kProtocolVersion, cluster_,
-                                                          options_.group, options_.client}));
+  host_.SendMessage(rank_index,
+                    EncodeClientMessage(Hello{kProtocolVersion, cluster_, options_.group,
+                                              options_.client, options_.has_client_experts}));
 }
 
 void RankAttachments::HandleWelcome(std::size_t rank_index, const Welcome& welcome, Time now) {

@@ -12,6 +12,7 @@ struct SessionOptions {
   MachineSet world;
   std::vector<MachineId> local_machines;  // Those that the host can connect to; ascending.
   int window = 1;
+  std::optional<bool> has_client_experts;  // As in Hello.
 
   // Returns whether other clients take part in the steps.
   [[nodiscard]] bool HasPeers() const { return world.GetCount() > std::ssize(ranks); }

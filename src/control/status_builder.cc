@@ -7,21 +7,6 @@ namespace {
 
 constexpr std::ptrdiff_t kMaxRecentStepCount = CommitTimes::kMaxStepCount;
 
-MachineSet FindAbsentWorkers(const ClusterState& state) {
-  MachineSet machines;
-  const std::vector<MachineId> absent_machines = state.absent_workers.ToVector();
-  for (const std::span<const ExpertId> row :
-       state.registry.placements.GetCurrent().placement->GetRows()) {
-    const std::size_t slot_count = row.size() / state.config.GetMachineCount();
-    for (const MachineId machine : absent_machines) {
-      if (std::ranges::max(row.subspan(machine * slot_count, slot_count)) != kNoExpert) {
-        machines.Insert(machine);
-      }
-    }
-  }
-  return machines;
-}
-
 MachineSet FindSlowWorkers(int machine_count, std::span<const MachineTelemetry> telemetry) {
   std::vector<ComputeLoad> loads(machine_count);
   for (const MachineTelemetry& machine : telemetry) loads[machine.machine] = machine.compute_load;
@@ -75,7 +60,8 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .decided_step_count = registry.decided_step_count,
                        .placement_version = registry.placements.GetCurrent().version,
                        .available_workers = state.view.members - state.absent_workers,
-                       .absent_workers = FindAbsentWorkers(state),
+                       .absent_workers = state.absent_workers &
+                                         registry.placements.GetCurrent().placement->GetAllHosts(),
                        .slow_workers = FindSlowWorkers(state.config.GetMachineCount(), telemetry) &
                                        state.view.members,
                        .failed_step_count = registry.totals.failed_step_count,
@@ -83,7 +69,8 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .refused_token_count = registry.totals.refused_token_count,
                        .step_times = replica.MakeHistogram(
                            commit_times.GetDuration(registry.decided_step_count - 1)),
-                       .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times)};
+                       .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times),
+                       .required_hosts = registry.placements.GetRequiredHosts()};
   AddLoads(state, telemetry, status);
   host.AddStatus(status);
   // The counts include the copies on the suspected machines.

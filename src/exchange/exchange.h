@@ -81,7 +81,7 @@ class Exchange final : private StepRecordHandler {
   // Takes the replies of the worker and of two-call clients. Throws CorruptData.
   void HandleExpertReply(ConnectionId connection, const ExpertReply& reply);
   void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
-  // True with built-in experts, or if a worker is set, is not paused, and has confirmed a load.
+  // True with built-in experts, or if a worker is set, is not paused, and holds its experts.
   [[nodiscard]] bool IsWorkerAvailable() const;
   [[nodiscard]] ExpertLoadState GetLoadState() const;
   // Returns the oldest version that an unfinished source uses, or else the current one.

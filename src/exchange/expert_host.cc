@@ -7,15 +7,29 @@ namespace hulmesh {
 
 void ExpertHost::SetWorker(ConnectionId connection) {
   if (connection == (worker_ ? worker_->connection : 0)) return;
-  FailOpenRequests();
-  worker_.reset();
-  is_paused_ = false;
+  DetachWorker();
   if (connection == 0) return;
   const WorkerRecord& record = context_.registry.workers.GetWorker(context_.machine);
-  worker_ = Worker{connection, record.client.id, HashModelId(record.client.model_id),
-                   record.change_position};
+  worker_ = std::exchange(detached_worker_, std::nullopt);
+  if (worker_ && worker_->connection == connection && worker_->client == record.client.id) {
+    worker_->loader.RepeatRequest();
+  } else {
+    worker_ = Worker{connection, record.client.id, HashModelId(record.client.model_id)};
+  }
+  worker_->change_position = record.change_position;
   has_had_worker_ = true;
   HandleRegistryChanged();
+}
+
+void ExpertHost::DetachWorker() {
+  FailOpenRequests();
+  is_paused_ = false;
+  if (worker_) detached_worker_ = std::exchange(worker_, std::nullopt);
+}
+
+ExpertHost::Worker* ExpertHost::FindWorker(ConnectionId connection) {
+  std::optional<Worker>& worker = worker_ ? worker_ : detached_worker_;
+  return worker && worker->connection == connection ? &*worker : nullptr;
 }
 
 void ExpertHost::SetWorkerPaused(bool is_paused) {
@@ -24,15 +38,15 @@ void ExpertHost::SetWorkerPaused(bool is_paused) {
 }
 
 void ExpertHost::HandleConnectionClosed(ConnectionId connection) {
-  if (worker_ && worker_->connection == connection) SetWorker(0);
+  if (FindWorker(connection) == nullptr) return;
+  DetachWorker();
+  detached_worker_.reset();
 }
 
 void ExpertHost::HandleRegistryChanged() {
   if (!worker_) return;
   if (worker_->client != context_.registry.workers.GetWorker(context_.machine).client.id) {
-    FailOpenRequests();
-    worker_.reset();
-    return;
+    return DetachWorker();
   }
   if (worker_->loader.FollowPlacement(context_.registry.placements, context_.machine,
                                       context_.config.GetMachineCount())) {
@@ -57,12 +71,12 @@ void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) 
 }
 
 void ExpertHost::HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply) {
-  if (worker_ && worker_->connection == connection) worker_->loader.HandleReply(reply);
+  if (Worker* worker = FindWorker(connection)) worker->loader.HandleReply(reply);
 }
 
 bool ExpertHost::IsWorkerAvailable() const {
   return context_.config.expert_mode == ExpertMode::kBuiltin ||
-         (worker_ && !is_paused_ && worker_->loader.HasLoadedOnce());
+         (worker_ && !is_paused_ && worker_->loader.HoldsCurrentExperts());
 }
 
 ExpertLoadState ExpertHost::GetLoadState() const {

@@ -57,6 +57,9 @@ class ExpertHost {
     Bytes terms;
   };
 
+  void DetachWorker();
+  // Returns the attached or detached worker of `connection`, or nullptr.
+  [[nodiscard]] Worker* FindWorker(ConnectionId connection);
   void RunBuiltinExperts(const ExpertWork& work);
   void ReleaseDelayedTerms();
   void StopCancelledWork();
@@ -71,6 +74,8 @@ class ExpertHost {
 
   ExchangeContext& context_;
   std::optional<Worker> worker_;
+  // One that the log has detached, for as long as its connection lasts. Its load may still run.
+  std::optional<Worker> detached_worker_;
   bool is_paused_ = false;
   bool has_had_worker_ = false;
   // Request ids are consecutive. A closed request stays until all earlier ones are closed.

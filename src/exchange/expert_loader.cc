@@ -27,6 +27,15 @@ PlacementRows IntersectRows(const PlacementRows& left, const PlacementRows& righ
   return rows;
 }
 
+PlacementRows SubtractRows(const PlacementRows& left, const PlacementRows& right) {
+  PlacementRows rows(std::max(left.size(), right.size()));
+  for (std::size_t layer = 0; layer < rows.size(); ++layer) {
+    std::ranges::set_difference(GetLayerRow(left, layer), GetLayerRow(right, layer),
+                                std::back_inserter(rows[layer]));
+  }
+  return rows;
+}
+
 }  // namespace
 
 bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId machine,
@@ -42,30 +51,44 @@ bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId m
     is_new_preparation = std::exchange(prepared_version_, prepared->version) != prepared->version;
     prepared_experts_ = ListHostedExperts({{prepared->placement.get()}}, machine, machine_count);
   }
+  current_experts_ =
+      ListHostedExperts({{placements.GetCurrent().placement.get()}}, machine, machine_count);
+  gains_experts_ = prepared != nullptr && !IsSubset(prepared_experts_, current_experts_);
+  const bool drops_experts = !IsSubset(confirmed_experts_, required_experts);
+  SetConfirmedExperts(IntersectRows(confirmed_experts_, required_experts));
   // The worker may reject any new placement. A failed load is repeated for each change.
   if (required_experts == required_experts_ && !is_new_preparation && error_.empty()) return false;
   required_experts_ = std::move(required_experts);
-  needs_request_ = true;
-  error_.clear();
-  const bool drops_experts = !IsSubset(confirmed_experts_, required_experts_);
-  confirmed_experts_ = IntersectRows(confirmed_experts_, required_experts_);
+  RepeatRequest();
   if (requested_experts_)
     requested_experts_ = IntersectRows(*requested_experts_, required_experts_);
   is_loaded_ = !is_new_preparation && IsSubset(required_experts_, confirmed_experts_);
   return drops_experts;
 }
 
+void ExpertLoader::RepeatRequest() {
+  needs_request_ = true;
+  error_.clear();
+}
+
+void ExpertLoader::SetConfirmedExperts(PlacementRows experts) {
+  confirmed_experts_ = std::move(experts);
+  holds_current_experts_ = has_loaded_once_ && IsSubset(current_experts_, confirmed_experts_);
+}
+
 LoadExperts ExpertLoader::TakeRequest() {
   needs_request_ = false;
   requested_experts_ = required_experts_;
-  return LoadExperts{++request_id_, is_initial_placement_, required_experts_, prepared_experts_};
+  return LoadExperts{++request_id_, is_initial_placement_, required_experts_, prepared_experts_,
+                     SubtractRows(required_experts_, current_experts_)};
 }
 
 void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {
   if (!requested_experts_ || reply.request_id != request_id_) return;
+  has_callback_ = reply.has_callback;
   if (reply.error.empty()) {
-    confirmed_experts_ = std::move(*requested_experts_);
     has_loaded_once_ = true;
+    SetConfirmedExperts(std::move(*requested_experts_));
     is_loaded_ |= !needs_request_;
   } else if (!needs_request_) {
     error_ = reply.error.substr(0, kMaxTextBytes);

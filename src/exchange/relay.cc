@@ -26,7 +26,7 @@ std::vector<UnavailableSlots> ParseUnavailableSlots(ByteView payload, SlotMask s
     const SlotMask entry_slots = entry.slots;
     Require<CorruptData>(entry_slots != 0 && (entry_slots & ~slots) == 0 &&
                              entry.host < machine_count &&
-                             entry.reason <= UnavailableReason::kOwnerChanged,
+                             entry.reason <= UnavailableReason::kPastBarrier,
                          "unavailable slots={:#x} are malformed", entry_slots);
     slots &= ~entry_slots;
     entries.push_back(entry);

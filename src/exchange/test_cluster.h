@@ -141,6 +141,18 @@ class ExchangeCluster {
     GetExchange(machine).SetWorker(kWorker);
     GetExchange(machine).Poll(true);
   }
+  // The log detaches the machine's worker and attaches it again, on the same connection.
+  void ReattachWorker(MachineId machine) {
+    GetExchange(machine).SetWorker(0);
+    GetExchange(machine).SetWorker(kWorker);
+    RunUntilIdle();
+  }
+  // Prepares a placement that also has expert 1 on machine 1.
+  void PrepareReplica() {
+    ApplyEntry(PlacementStaged{1, 16, false, {{0, 2, {0, 1, 0, -1, 1, -1, 1}}}});
+    ApplyEntry(PlacementPrepared{1});
+    RunUntilIdle();
+  }
   void ConfirmLoad(MachineId machine, const std::string& error = {}) {
     GetExchange(machine).HandleExpertsLoaded(kWorker,
                                              {machines[machine].loads.back().request_id, error});

@@ -238,7 +238,7 @@ bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
     ScheduleJob(job.id, worker_deadline);
     return false;
   }
-  // If the clients disagree, the nodes of those with another id fail their first one-call step.
+  // If the clients disagree, the nodes of those with another id fail their first step.
   proposal_.AddEntry(JobStarted{job.id, models.empty()
                                             ? FindLatestModel(workers, config_.GetMachineCount())
                                             : models.rbegin()->first});

@@ -13,10 +13,11 @@ constexpr Duration kMaxInquiryTimeout = std::chrono::seconds(1);
 constexpr std::size_t kMaxDelayedResultBytes = 1 << 20;
 
 // A start that no one-call step has caused does not compare the clients' models.
-std::optional<Failure> FindModelMismatch(const Job& job, ClientId client) {
+std::optional<Failure> FindModelMismatch(const Job& job, ClientId client, bool is_two_call) {
   const ClientDescription& description = job.FindClient(client)->description;
   const std::string& model_id = job.start.value().model_id;
-  if (!description.HasModel() || description.model_id == model_id) return std::nullopt;
+  const bool has_model = is_two_call ? !description.model_id.empty() : description.HasModel();
+  if (!has_model || description.model_id == model_id) return std::nullopt;
   return Failure{FailureCode::kModelMismatch,
                  fmt::format("{} has model_id='{}', but the job runs with model_id='{}'",
                              description.process, description.model_id, model_id)};
@@ -145,6 +146,7 @@ void CallTracker::FailCall(const CallId& id, OpenCall& call, Failure failure) {
 }
 
 void CallTracker::HandleBarrier(const CallId& call) {
+  two_call_jobs_.insert(call.job);
   const auto job_calls = job_calls_.find(call.job);
   if (job_calls == job_calls_.end()) return;
   const auto found = job_calls->second.calls.find(call.index);
@@ -164,6 +166,7 @@ void CallTracker::HandleEpochEnd() {
 }
 
 void CallTracker::HandleRegistryChanged() {
+  std::erase_if(two_call_jobs_, [&](JobId job) { return jobs_.FindJob(job) == nullptr; });
   for (auto entry = job_calls_.begin(); entry != job_calls_.end();) {
     const Job* job = jobs_.FindJob(entry->first);
     if (job == nullptr) {
@@ -303,8 +306,9 @@ void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const C
   if (call.stage == Stage::kHeld) {
     // The caller may have restarted after an exception, and the job may be about to be suspended.
     if (call.error_end_index > job.next_index) return;
-    if (std::optional<Failure> mismatch = FindModelMismatch(job, job_calls.client);
-        mismatch && config_.expert_mode == ExpertMode::kClient && !call.shape.is_two_call) {
+    if (std::optional<Failure> mismatch =
+            FindModelMismatch(job, job_calls.client, call.shape.is_two_call);
+        mismatch && config_.expert_mode == ExpertMode::kClient) {
       RequestFailure(job, id, call, *mismatch, true);
       return;
     }
@@ -402,6 +406,11 @@ CallIndex CallTracker::FindFirstIncompleteCall(const Job& job) const {
 std::size_t CallTracker::GetOpenCallCount(JobId job) const {
   const auto job_calls = job_calls_.find(job);
   return job_calls == job_calls_.end() ? 0 : job_calls->second.calls.size();
+}
+
+MachineSet CallTracker::GetTwoCallRanks(const Job& job) const {
+  if (!two_call_jobs_.contains(job.id)) return {};
+  return job.GetRanks(RankStatus::kActive) | job.GetRanks(RankStatus::kJoining);
 }
 
 CallIndex CallTracker::GetUsedEndIndex(JobId job) const {

@@ -26,8 +26,13 @@ ClientSessions::ClientSessions(const ClusterState& state, const CallTracker& cal
 
 void ClientSessions::HandleHello(ConnectionId connection, const Hello& hello) {
   Require<CorruptData>(hello.group == kNoGroup || hello.client.id != 0, "hello has no client id");
-  Require(!hello.client.serves_experts || state_.config.expert_mode == ExpertMode::kClient,
+  const bool has_client_experts = state_.config.expert_mode == ExpertMode::kClient;
+  Require(!hello.client.serves_experts || has_client_experts,
           "an expert function needs a cluster with --expert-mode client");
+  Require(hello.has_client_experts.value_or(has_client_experts) == has_client_experts,
+          "the cluster has restarted with --expert-mode {}, and this client has connected under "
+          "the other mode",
+          has_client_experts ? "client" : "builtin");
   if (hello.group != kNoGroup) RefuseConflicts(hello);
   sessions_[connection] = {hello, now_};
   is_changed_ = true;

@@ -180,6 +180,7 @@ void JobService::AddStatus(ClusterStatus& status) const {
     status.jobs.push_back({job.id, job.next_index, job.is_running, job.GetWorld(),
                            job.GetRanks(RankStatus::kAwaited), job.GetRanks(RankStatus::kJoining),
                            job.GetRanks(RankStatus::kLost)});
+    status.jobs.back().two_call_ranks = calls_.GetTwoCallRanks(job);
     if (root_) root_->GetCalls().DescribeSlowCall(status.jobs.back());
     // The root hears of a call that its own rank has not submitted only when it is slow.
     status.pending_step_count += std::max<std::size_t>(calls_.GetOpenCallCount(job.id),

@@ -45,6 +45,8 @@ enum class ClientMessageType : std::uint8_t {
   kDemandRequest,
   kDrainRequest,
   kAwaitOutcomes,
+  kExpertCallsEnded,
+  kPlacementPart,  // Also from the node.
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -70,15 +72,17 @@ enum class ClientMessageType : std::uint8_t {
 };
 
 // The first message. The node answers with Welcome once it is a member and has caught up, or with
-// FatalError: for another cluster, or if another connected client has this rank in `group` or
-// serves its experts. The client sends only Heartbeats before the Welcome.
+// FatalError: for another cluster or expert mode, or if another connected client has this rank in
+// `group` or serves its experts. The client sends only Heartbeats before the Welcome.
 struct Hello {
   static constexpr auto kType = ClientMessageType::kHello;
   std::uint32_t protocol_version = 0;
   ClusterId cluster = 0;  // From the client's first Welcome.
   std::uint64_t group = 0;
   ClientDescription client;
-  HULMESH_FIELDS(protocol_version, cluster, group, client)
+  // The expert mode that the client read when it connected. Empty if it does not depend on it.
+  std::optional<bool> has_client_experts;
+  HULMESH_FIELDS(protocol_version, cluster, group, client, has_client_experts)
 };
 
 struct Welcome {
@@ -323,7 +327,14 @@ struct ExpertBatchEnd {
 struct RequestsCancelled {
   static constexpr auto kType = ClientMessageType::kRequestsCancelled;
   RangeSet request_ids;
-  HULMESH_FIELDS(request_ids)
+  bool needs_reply = false;  // Their step has timed out. Answered with an ExpertCallsEnded.
+  HULMESH_FIELDS(request_ids, needs_reply)
+};
+
+// The expert calls that ran when a RequestsCancelled arrived, on any rank, have returned.
+struct ExpertCallsEnded {
+  static constexpr auto kType = ClientMessageType::kExpertCallsEnded;
+  HULMESH_FIELDS()
 };
 
 struct ExpertReply {
@@ -348,14 +359,18 @@ struct LoadExperts {
   std::vector<std::vector<ExpertId>> experts;  // One row, or one per layer; each ascending.
   // Those of them that are in the prepared placement. No row if none is prepared.
   std::vector<std::vector<ExpertId>> prepared_experts;
-  HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts)
+  // Those of them that only the prepared or the retiring placement has. If their load fails,
+  // another request follows without them.
+  std::vector<std::vector<ExpertId>> transient_experts;
+  HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts, transient_experts)
 };
 
 struct ExpertsLoaded {
   static constexpr auto kType = ClientMessageType::kExpertsLoaded;
   std::uint64_t request_id = 0;
-  std::string error;  // If not empty, no additional expert is confirmed.
-  HULMESH_FIELDS(request_id, error)
+  std::string error;          // If not empty, no additional expert is confirmed.
+  bool has_callback = false;  // The worker learns of new experts. Otherwise it confirms any.
+  HULMESH_FIELDS(request_id, error, has_callback)
 };
 
 // Two-call mode: all ExpertRequests of the call have been sent on this connection.
@@ -460,11 +475,33 @@ struct PlacementRequest {
   HULMESH_FIELDS(request_id, is_before_drain)
 };
 
+// The first rows of the connection's next PlacementReply or ApplyPlacementRequest, if they do not
+// all fit one message.
+struct PlacementPart {
+  static constexpr auto kType = ClientMessageType::kPlacementPart;
+  PlacementRows rows;
+  HULMESH_FIELDS(rows)
+};
+
+// The state from which a placement is computed.
+struct PlacementBasis {
+  std::uint32_t version = 0;  // Of the placement in use.
+  MachineSet drained;
+  HULMESH_FIELDS(version, drained)
+  bool operator==(const PlacementBasis&) const = default;
+};
+
+inline constexpr int kUnlimitedSlotCount = INT32_MAX;
+
 struct PlacementReply {
   static constexpr auto kType = ClientMessageType::kPlacementReply;
   std::uint64_t request_id = 0;
   PlacementRows rows;
-  HULMESH_FIELDS(request_id, rows)
+  PlacementBasis basis;
+  // Per machine: the experts that its worker can hold in one layer. 0 if it has no worker, or one
+  // that cannot take other experts than those that it has.
+  std::vector<int> slot_limits;
+  HULMESH_FIELDS(request_id, rows, basis, slot_limits)
 };
 
 // Answered with a RequestReply once the placement is in use, or is certain not to be installed.
@@ -473,8 +510,14 @@ struct ApplyPlacementRequest {
   std::uint64_t request_id = 0;  // Random, so that the root recognizes a repeated request.
   std::uint32_t timeout_milliseconds = 0;  // After it, the root abandons the change.
   PlacementRows rows;
-  HULMESH_FIELDS(request_id, timeout_milliseconds, rows)
+  // Set if `rows` are computed from the cluster's state. The request then fails with
+  // kOutdatedBasisError if that state has changed, and takes no expert's last serving host.
+  std::optional<PlacementBasis> basis;
+  HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis)
 };
+
+inline constexpr const char* kOutdatedBasisError =
+    "the placement or the drained machines have changed since this placement was computed";
 
 // Takes machines out of service, or back. Answered with a RequestReply once an epoch records that.
 struct DrainRequest {

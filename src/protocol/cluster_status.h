@@ -71,8 +71,10 @@ struct JobStatus {
   MachineSet lost_ranks;
   double pending_seconds = 0;  // The age of the next call once it is a few seconds old; else 0.
   std::string awaited;         // What that call waits for.
+  // The connected ranks, if the job has made a two-call step: only they can compute its experts.
+  MachineSet two_call_ranks;
   HULMESH_FIELDS(job, next_index, is_running, world, awaited_ranks, joining_ranks, lost_ranks,
-                 pending_seconds, awaited)
+                 pending_seconds, awaited, two_call_ranks)
 };
 
 // Counts of results, each of one rank in one step. They are those of the current epoch.
@@ -136,11 +138,13 @@ struct ClusterStatus {
   std::vector<LayerStatus> layers;                 // Those whose counts have been collected.
   std::vector<PlacementChange> placement_changes;  // The latest ones, oldest first.
   bool is_loading_placement = false;
+  // The machines with experts in the current, the prepared or the retiring placement.
+  MachineSet required_hosts;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_disks, jobs, failed_step_count, token_count, refused_token_count, step_times,
                  recent_steps, links, expert_counts, layers, placement_changes,
-                 is_loading_placement)
+                 is_loading_placement, required_hosts)
 };
 
 }  // namespace hulmesh

@@ -39,13 +39,15 @@ struct LinkState {
   std::uint64_t version = 0;  // 0 means that nothing is known about the machine.
   bool has_resigned = false;  // The machine could not reach etcd and should not be the root.
   bool has_available_worker = false;
+  bool has_worker_callback = false;  // As in ExpertsLoaded.
   std::uint8_t silent_ports = 0;     // Bit p: the link of port p is down because it was silent.
   std::uint8_t suspected_ports = 0;  // Bit p: that link is still up, but has fallen silent.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   ComputeLoad compute_load;
-  HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, silent_ports,
-                 suspected_ports, sessions, capacities, compute_load)
+  HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker,
+                 has_worker_callback, silent_ports, suspected_ports, sessions, capacities,
+                 compute_load)
   bool operator==(const LinkState&) const = default;
 };
 
@@ -93,7 +95,8 @@ struct SubtreeReport {
   LogPosition position = 0;
   MachineRanges pending_machines;
   std::string error;  // Of the first machine that has failed.
-  HULMESH_FIELDS(topic, position, pending_machines, error)
+  MachineRanges failed_machines;
+  HULMESH_FIELDS(topic, position, pending_machines, error, failed_machines)
   bool operator==(const SubtreeReport&) const = default;
 };
 

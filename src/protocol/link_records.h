@@ -42,6 +42,7 @@ enum class UnavailableReason : std::uint8_t {
   kFailed,        // The worker is paused, has exited, has raised or does not hold the expert.
   kOtherModel,    // The worker's model id is not the job's.
   kOwnerChanged,  // The worker was replaced after the job's start.
+  kPastBarrier,   // Two-call mode: the host's caller already has its tokens.
 };
 
 [[nodiscard]] inline std::uint64_t HashModelId(const std::string& model_id) {
