@@ -75,10 +75,13 @@ def start_shared_cluster(
 @contextlib.contextmanager
 def hold_directory(path: Path) -> Iterator[None]:
     """Keeps the clusters of the ClusterDirectory at `path` running. Works in any process."""
+    process_id = os.getpid()
     with (path / "lock").open("a") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_SH)
         yield
-        fcntl.flock(lock_file, fcntl.LOCK_UN)  # Forked children share the descriptor.
+        # Forked children share the lock, so closing does not release it, and they must not.
+        if os.getpid() == process_id:
+            fcntl.flock(lock_file, fcntl.LOCK_UN)
 
 
 class ClusterDirectory:
@@ -90,6 +93,7 @@ class ClusterDirectory:
 
     def __init__(self) -> None:
         self.path = Path(tempfile.mkdtemp(prefix="hulmesh-"))
+        self._process_id = os.getpid()
         self._hold = contextlib.ExitStack()
         self._hold.enter_context(hold_directory(self.path))
         self._watchdog = subprocess.Popen(
@@ -105,9 +109,9 @@ class ClusterDirectory:
         self._hold.close()
 
     def remove(self) -> None:
-        """Calls `release` and waits for the watchdog."""
+        """Calls `release` and, unless this is a forked child, waits for the watchdog."""
         self.release()
-        if (exit_code := self._watchdog.wait()) != 0:
+        if os.getpid() == self._process_id and (exit_code := self._watchdog.wait()) != 0:
             raise Error(f"hulmesh down in {self.path} exited with code {exit_code}")
 
 

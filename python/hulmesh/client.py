@@ -302,8 +302,8 @@ class Client:
                     is_fp8, has_tokens = native[3] is not None, native[1] > 0
                 elif native[1] > 0 and is_fp8 != (native[3] is not None):
                     raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
-        except Exception as error:
-            self.reject_step(str(error), timeout=seconds, label=checked_label)
+        except BaseException as error:
+            self.reject_step(str(error) or repr(error), timeout=seconds, label=checked_label)
             raise
         options = (layer, seconds, bool(allow_refused), is_fp8, checked_label)
         device = next(filter(None, devices.values()), self._worker.device)

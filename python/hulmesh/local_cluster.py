@@ -71,5 +71,5 @@ class LocalCluster:
         run_program("fault", kind, state_dir=self.state_dir, **flags)
 
     def stop(self) -> None:
-        """Stops all processes of the cluster and waits for them."""
+        """Stops all processes of the cluster and waits for them. Not so in a forked child."""
         self._directory.remove()

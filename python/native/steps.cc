@@ -96,15 +96,34 @@ std::shared_ptr<void> CopyBatches(std::vector<TokenBatch>& batches, internal::Me
   return storage;
 }
 
+// An exception uses up the call's index, as one in the client does, so that later calls still pair.
+std::vector<TokenBatch> BorrowOrReject(Client& client, const std::vector<BatchTuple>& tuples,
+                                       const OptionsTuple& options, BorrowedBuffers& buffers) {
+  try {
+    return BorrowBatches(tuples, buffers);
+  } catch (const std::exception& error) {
+    const std::string reason = error.what();
+    CallWithoutGil([&] { client.RejectStep(reason, ConvertOptions(options)); });
+    throw;
+  }
+}
+
 // Calls `start` without the GIL, on a copy of the inputs that the step owns.
 template <typename Start>
-auto StartOnCopy(const std::vector<BatchTuple>& tuples, const OptionsTuple& options, Start start) {
+auto StartOnCopy(Client& client, const std::vector<BatchTuple>& tuples, const OptionsTuple& options,
+                 Start start) {
   BorrowedBuffers buffers;
-  std::vector<TokenBatch> batches = BorrowBatches(tuples, buffers);
+  std::vector<TokenBatch> batches = BorrowOrReject(client, tuples, options, buffers);
   const auto pool = GetArrayPool();
   return CallWithoutGil([&] {
     StepOptions step_options = ConvertOptions(options);
-    step_options.storage = CopyBatches(batches, *pool);
+    try {
+      step_options.storage = CopyBatches(batches, *pool);
+    } catch (const std::exception& error) {
+      client.RejectStep(std::string("the inputs could not be copied: ") + error.what(),
+                        step_options);
+      throw;
+    }
     return start(batches, step_options);
   });
 }
@@ -112,7 +131,7 @@ auto StartOnCopy(const std::vector<BatchTuple>& tuples, const OptionsTuple& opti
 StepResult Exchange(Client& client, const std::vector<BatchTuple>& tuples,
                     const OptionsTuple& options) {
   BorrowedBuffers buffers;
-  const std::vector<TokenBatch> batches = BorrowBatches(tuples, buffers);
+  const std::vector<TokenBatch> batches = BorrowOrReject(client, tuples, options, buffers);
   return CallWithoutGil([&] { return client.Exchange(batches, ConvertOptions(options)); });
 }
 
@@ -125,9 +144,10 @@ std::unique_ptr<Pending> Submit(const std::shared_ptr<Client>& client,
     return new OwnedStep{client->Submit(batches, step_options), !copy};
   };
   if (copy) {
-    pending->owned.reset(StartOnCopy(tuples, options, start));
+    pending->owned.reset(StartOnCopy(*client, tuples, options, start));
   } else {
-    const std::vector<TokenBatch> batches = BorrowBatches(tuples, pending->inputs);
+    const std::vector<TokenBatch> batches =
+        BorrowOrReject(*client, tuples, options, pending->inputs);
     pending->owned.reset(CallWithoutGil([&] { return start(batches, ConvertOptions(options)); }));
   }
   return pending;
@@ -138,7 +158,7 @@ Dispatched Dispatch(const std::shared_ptr<Client>& client, const std::vector<Bat
   const auto start = [&](std::span<const TokenBatch> batches, const StepOptions& step_options) {
     return client->Dispatch(batches, step_options);
   };
-  return {client, StartOnCopy(tuples, options, start)};
+  return {client, StartOnCopy(*client, tuples, options, start)};
 }
 
 py::list ListReceived(const Dispatched& dispatched) {
