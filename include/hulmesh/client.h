@@ -180,9 +180,11 @@ class Client {
   // Fails the group's next step with `reason`, for a caller that cannot produce its batches.
   void RejectStep(const std::string& reason, const StepOptions& options = {});
   // Waits until all earlier steps are decided, and returns the ranks of the group that any step
-  // since the previous Synchronize has lost. Throws the first exception of these steps that no call
-  // has thrown yet, or OutcomeUnknown at the timeout. If the latest step has failed, the next call
-  // pairs with the other ranks' next call after their Synchronize, however many each had submitted.
+  // since the previous Synchronize has lost. Throws OutcomeUnknown at the timeout. Otherwise throws
+  // the first exception of these steps that no call has reported, and a StepFailed before any
+  // other. One StepFailed reports all steps that failed together. If the latest step has failed,
+  // the next call pairs with the other ranks' next call after their Synchronize, however many each
+  // had submitted.
   std::vector<int> Synchronize(std::optional<Timeout> timeout = {});
 
   // The first half of a step in which the caller runs the experts between two calls. Returns when
@@ -216,9 +218,9 @@ class Client {
   void StopServing();
 
   // Discards the open handles, waits for the other steps, each until its timeout, and disconnects.
-  // Then throws a failure of a step that no call has reported. When it returns or throws, none of
-  // the caller's functions runs any more. Later calls throw InvalidArgument, except Close and
-  // Abort; pending steps keep their results. Must not be called from an expert function.
+  // Then throws a failure of a step, or RankLost, if no call has reported it. When it returns or
+  // throws, none of the caller's functions runs any more. Later calls throw InvalidArgument, except
+  // Close and Abort; pending steps keep their results. Must not be called from an expert function.
   void Close();
   // Like Close, but cancels the pending steps, and reports nothing.
   void Abort();

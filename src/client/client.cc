@@ -253,6 +253,10 @@ StepOutcome Client::GetOutcome(const StepTicket& ticket, std::optional<Timeout> 
   } catch (const Unavailable& error) {
     throw OutcomeUnknown(error.what(), ticket);
   }
+  if (!GetRanks().empty()) {
+    core_->GetDriver().Update(
+        [&](ClientSession& session, Time) { session.RecordOutcomeDelivery(outcome); });
+  }
   if (outcome.failure) {
     return {outcome.step,
             false,

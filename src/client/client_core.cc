@@ -16,6 +16,11 @@ constexpr Timeout kFlushPollInterval{0.001};
 
 const ClientStep& GetStep(const CallPointer& call) { return static_cast<const ClientStep&>(*call); }
 
+RankLost MakeRankLost(const GroupDescription& group, StepId step) {
+  return RankLost(fmt::format("ranks {} were lost in step {}",
+                              MachineSet(group.session.ranks).ToString(), step));
+}
+
 }  // namespace
 
 std::shared_ptr<ClientCore> ClientCore::Connect(const StateDirectory& state_directory,
@@ -298,8 +303,7 @@ std::vector<int> ClientCore::Synchronize(std::optional<Timeout> timeout) {
   };
   WaitInterruptibly(deadline, [&](TimePoint end) { return driver_->WaitUntil(end, is_finished); });
   std::exception_ptr error;
-  StepPointer step;
-  MachineSet lost_ranks;
+  SessionDriver::Report report;
   driver_->Update([&](ClientSession& session, Time) {
     if (!is_finished(session)) {
       const CallId id = session.GetCalls().front()->id.value_or(CallId{});
@@ -308,16 +312,17 @@ std::vector<int> ClientCore::Synchronize(std::optional<Timeout> timeout) {
                       id.index, session.DescribeConnections()),
           {id.job, id.index});
     }
-    error = session.Synchronize();
-    std::tie(step, lost_ranks) = driver_->TakeReport();
+    const ClientSession::SynchronizeResult result = session.Synchronize();
+    error = result.error;
+    if (result.has_failed_step) driver_->ClearReport();
+    if (!error) report = driver_->TakeReport();
   });
   if (error) std::rethrow_exception(error);
-  if (step) {
-    Require<RankLost>(step->HasRefusals(), "ranks {} were lost in step {}",
-                      MachineSet(group_.session.ranks).ToString(), step->outcome.value().step);
+  if (report.lost_step) throw MakeRankLost(group_, *report.lost_step);
+  if (const StepPointer& step = report.refused_step) {
     ThrowRefusals(step->DescribeRefusals(group_), step->MakeResult(group_));
   }
-  const std::vector<MachineId> ranks = lost_ranks.ToVector();
+  const std::vector<MachineId> ranks = report.lost_ranks.ToVector();
   return {ranks.begin(), ranks.end()};
 }
 
@@ -332,8 +337,11 @@ std::exception_ptr ClientCore::Close(bool waits_for_steps, bool is_interruptible
   try {
     if (waits_for_steps) WaitForAllSteps();
     if (waits_for_steps && !was_closed) {
-      error = driver_->Inspect(
-          [](const ClientSession& session) { return session.FindUnreportedFailure(); });
+      driver_->Update([&](ClientSession& session, Time) {
+        error = session.FindUnreportedFailure();
+        const std::optional<StepId> lost_step = driver_->TakeReport().lost_step;
+        if (!error && lost_step) error = std::make_exception_ptr(MakeRankLost(group_, *lost_step));
+      });
     }
     LeaveJob();
     experts_.Stop();

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <future>
@@ -553,6 +554,41 @@ TEST_F(ClientTest, RefusesCallsInForkedChildAndKeepsParentConnected) {
   PendingStep step = client_->Submit(MakeBatches());
   EXPECT_EQ(nodes_[1]->Receive<Submit>().token_count, 2U);
   step.Cancel();
+}
+
+TEST_F(ClientTest, ReadsNoRowsOfFailedDispatchWhenItsHandleIsDestroyed) {
+  Connect();
+  // These fill the window, so that the dispatch keeps its rows.
+  const auto unused_storage = std::make_shared<int>();
+  for (int index = 0; index < client_->GetSettings().window; ++index) {
+    std::ignore = client_->Submit({}, {.storage = unused_storage});
+  }
+  std::array batches = MakeBatches();
+  const std::size_t size = batches[0].rows.size();
+  void* const rows = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  batches[0].rows = {static_cast<const std::byte*>(rows), size};
+  bool is_released = false;
+  const auto protect_rows = [&](void* address) {
+    is_released = mprotect(address, size, PROT_NONE) == 0;
+  };
+  {
+    const DispatchHandle handle = client_->SubmitDispatch(batches, {.storage{rows, protect_rows}});
+    client_->Abort();
+    EXPECT_TRUE(is_released);
+  }
+  munmap(rows, size);
+}
+
+TEST_F(ClientTest, ThrowsRankLostOnCloseForStepWhoseEarlyOutputsWereUsed) {
+  Connect();
+  {
+    PendingStep step = client_->Submit(MakeBatches());
+    nodes_[1]->Receive<TokenRows>();
+    SendRows(0);
+    ExpectRows(step.GetOutputs());
+  }
+  nodes_[0]->Send(OutcomeNotice{{kStep, {kJob, 0}, kEpoch}});
+  EXPECT_THAT([&] { client_->Close(); }, ThrowsMessage<RankLost>(HasSubstr("step 41")));
 }
 
 }  // namespace

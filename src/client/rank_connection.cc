@@ -272,6 +272,8 @@ void RankConnection::ReleaseStep(ClientStep& step, bool continues) {
   const auto is_step = [&](const AttachedStep& attached) { return attached.step.get() == &step; };
   std::erase_if(uploads_, is_step);
   std::erase_if(downloads_, is_step);
+  RankStep& rank = step.rank_steps[index_];
+  rank.rows = rank.scales = {};
 }
 
 RequestBuffer RankConnection::CollectDispatch(CallIndex index) {

@@ -181,15 +181,32 @@ void SessionDriver::HandleCallRetired(const CallPointer& call) {
   if (!lost_ranks.IsEmpty()) lost_ranks_ = lost_ranks_ | lost_ranks;
   const bool has_refusals =
       !step->allow_refused && !step->are_refusals_reported && step->HasRefusals();
-  const bool is_lost = std::ranges::none_of(step->ranks, &CallRank::is_verified);
-  if ((has_refusals || is_lost) && std::ssize(steps_to_report_) < group_.settings.window) {
-    steps_to_report_.emplace(step->serial, step);
+  if (std::ranges::none_of(step->ranks, &CallRank::is_verified)) {
+    lost_steps_.emplace(step->serial, step->outcome.value().step);
+  } else if (has_refusals) {
+    // Each one holds its rows. At the limit, the first ones stay, and the latest one.
+    if (std::ssize(refused_steps_) > group_.settings.window)
+      refused_steps_.erase(std::prev(refused_steps_.end()));
+    refused_steps_.emplace(step->serial, step);
   }
 }
 
-std::pair<StepPointer, MachineSet> SessionDriver::TakeReport() {
-  const auto steps = std::exchange(steps_to_report_, {});
-  return {steps.empty() ? nullptr : steps.begin()->second, std::exchange(lost_ranks_, {})};
+void SessionDriver::ForgetStep(const ClientStep& step) {
+  lost_steps_.erase(step.serial);
+  refused_steps_.erase(step.serial);
+}
+
+SessionDriver::Report SessionDriver::TakeReport() {
+  if (!lost_steps_.empty()) return {.lost_step = std::exchange(lost_steps_, {}).begin()->second};
+  if (!refused_steps_.empty())
+    return {.refused_step = std::exchange(refused_steps_, {}).begin()->second};
+  return {.lost_ranks = std::exchange(lost_ranks_, {})};
+}
+
+void SessionDriver::ClearReport() {
+  lost_steps_.clear();
+  refused_steps_.clear();
+  lost_ranks_ = {};
 }
 
 void SessionDriver::FetchResults(const CallPointer& call, std::size_t rank_index) {

@@ -53,13 +53,19 @@ class SessionDriver final : private SessionHost {
     return result;
   }
 
-  // The next three must be called from the function of Update.
+  // The next four must be called from the function of Update.
   void DiscardStep(ClientStep& step);
   // The caller has been told all that `step` has to report.
-  void ForgetStep(const ClientStep& step) { steps_to_report_.erase(step.serial); }
-  // Returns the first acknowledged step that the caller has not waited for, and in which its ranks
-  // were lost or its refusals are unreported; and the ranks lost since the previous call.
-  [[nodiscard]] std::pair<StepPointer, MachineSet> TakeReport();
+  void ForgetStep(const ClientStep& step);
+  // On the acknowledged steps that the caller has not waited for. At most one member is set.
+  struct Report {
+    std::optional<StepId> lost_step;  // The first one that has lost all ranks of this client.
+    StepPointer refused_step;         // The first one with unreported refusals.
+    MachineSet lost_ranks;            // Those of any step.
+  };
+  // Removes what the result stands for.
+  [[nodiscard]] Report TakeReport();
+  void ClearReport();
 
  private:
   struct FetchTask {
@@ -98,8 +104,9 @@ class SessionDriver final : private SessionHost {
   std::vector<FetchTask> rowless_ranks_;  // Just submitted, and without a token that needs a row.
   bool has_changed_call_ = false;
   int connection_waiter_count_ = 0;
-  std::condition_variable has_progress_;                  // For callers.
-  std::map<std::uint64_t, StepPointer> steps_to_report_;  // By serial.
+  std::condition_variable has_progress_;        // For callers.
+  std::map<std::uint64_t, StepId> lost_steps_;  // By serial, as is the next.
+  std::map<std::uint64_t, StepPointer> refused_steps_;
   MachineSet lost_ranks_;
 
   Time wakeup_time_ = kNever;

@@ -29,7 +29,13 @@ void CallNumbering::RecordErrorDelivery(const CallPointer& call) {
     if (!latest || latest->serial < call->serial) latest = call;
   };
   keep_latest(error_call_);
-  if (call->failed_step_) keep_latest(failed_call_);
+  if (!call->failed_step_) return;
+  // A RejectionNotice precedes the outcomes of earlier calls, and does not tell their failures.
+  const FailureCode code = call->failed_code_;
+  if (call->failed_step_ != kNoStep || code == FailureCode::kJoin ||
+      code == FailureCode::kOwnerChange) {
+    keep_latest(failed_call_);
+  }
 }
 
 bool CallNumbering::HandleAttachReply(const AttachReply& reply) {

@@ -49,6 +49,7 @@ ResultExpired MakeExpiredError(const CallId& call) {
 
 void CallQueue::AddCall(const CallPointer& call, Time now) {
   call->serial = ++serial_;
+  errors_.BeginCall(*call);
   call->ranks.resize(options_.ranks.size());
   for (const CallRank& rank : call->ranks) call->CountRank(rank, 1);
   StartTimeout(*call, call->description.timeout, now);
@@ -183,13 +184,8 @@ void CallQueue::RetireCall(const CallPointer& call, Time now) {
   // A cancelled call can retire before earlier ones that still fetch their rows.
   if (call->outcome && !call->is_stale_ && call->serial > retired_serial_) {
     retired_serial_ = call->serial;
-    latest_failure_.reset();
-    if (const std::optional<Failure>& failure = call->outcome->failure) {
-      const bool was_thrown = call->failed_step_ && !undelivered_calls_.contains(call->serial);
-      const bool is_own_rejection = call->is_withdrawn_ && failure->code == FailureCode::kRejected;
-      latest_failure_ = {MakeStepFailed(*failure, call->outcome->step), call->serial,
-                         was_thrown || is_own_rejection};
-    }
+    latest_failed_call_ = call->outcome->failure ? call : nullptr;
+    if (!latest_failed_call_) errors_.RecordCommit(*call);
   }
   if (!call->error) {
     receipts_.resize(call->ranks.size());
@@ -231,6 +227,7 @@ void CallQueue::FailCall(const CallPointer& call, const Failure& failure, StepId
   if (call->is_complete) return;
   call->failure_ = failure;
   call->failed_step_ = step;
+  call->failed_code_ = failure.code;
   call->cancellation_ = failure.message;
   CompleteCall(call, std::make_exception_ptr(MakeStepFailed(failure, step)));
 }
@@ -240,27 +237,8 @@ void CallQueue::CompleteCall(const CallPointer& call, std::exception_ptr error) 
   call->error = std::move(error);
   call->is_dispatched = call->has_outputs = call->is_complete = true;
   call->deadline_ = kNever;
-  if (call->error && !call->is_discarded && undelivered_calls_.size() < kMaxOpenCallCount) {
-    undelivered_calls_.emplace(call->serial, call);
-  }
+  if (call->error && !call->is_discarded) errors_.AddError(call);
   host_.HandleCallChanged(call);
-}
-
-void CallQueue::RecordErrorDelivery(const ClientCall& call) {
-  undelivered_calls_.erase(call.serial);
-  if (!call.failed_step_) return;
-  delivered_failure_ = call.failure_;
-  if (latest_failure_ && latest_failure_->serial == call.serial)
-    latest_failure_->is_delivered = true;
-}
-
-std::exception_ptr CallQueue::FindUndeliveredError(bool is_closing) const {
-  for (const auto& [serial, call] : undelivered_calls_) {
-    const bool is_known = call->failed_step_ && call->failure_ == delivered_failure_;
-    const bool is_unused = call->description.is_two_call && !call->is_combined;
-    if (!is_closing || (!is_known && !is_unused)) return call->error;
-  }
-  return nullptr;
 }
 
 std::string CallQueue::DescribeWait(const ClientCall& call) const {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "client_protocol/rank_attachments.h"
+#include "client_protocol/unreported_errors.h"
 #include "hulmesh/types.h"
 
 namespace hulmesh {
@@ -20,8 +20,9 @@ namespace hulmesh {
 class CallQueue {
  public:
   // The references must outlive the object.
-  CallQueue(const SessionOptions& options, SessionHost& host, RankAttachments& ranks)
-      : options_(options), host_(host), ranks_(ranks) {}
+  CallQueue(const SessionOptions& options, SessionHost& host, RankAttachments& ranks,
+            UnreportedErrors& errors)
+      : options_(options), host_(host), ranks_(ranks), errors_(errors) {}
 
   void AddCall(const CallPointer& call, Time now);
   // Sets the deadlines of `call` to `timeout` after `now`.
@@ -38,19 +39,9 @@ class CallQueue {
   // Does nothing if `call` is complete. A null `error` acknowledges it.
   void CompleteCall(const CallPointer& call, std::exception_ptr error);
 
-  void RecordErrorDelivery(const ClientCall& call);
-  // With `is_closing`, ignores dispatches that were never combined, and the steps that failed for
-  // the same reason as the one whose StepFailed reached the caller last.
-  [[nodiscard]] std::exception_ptr FindUndeliveredError(bool is_closing) const;
-  void ClearUndeliveredErrors() { undelivered_calls_.clear(); }
-  struct LatestFailure {
-    StepFailed error;
-    std::uint64_t serial = 0;
-    bool is_delivered = false;
-  };
-  // Returns the failure of the latest retired call, if it has failed.
-  [[nodiscard]] std::optional<LatestFailure> TakeLatestFailure() {
-    return std::exchange(latest_failure_, std::nullopt);
+  // Returns the latest retired call if it has failed, or else null.
+  [[nodiscard]] CallPointer TakeLatestFailedCall() {
+    return std::exchange(latest_failed_call_, nullptr);
   }
 
   [[nodiscard]] const std::deque<CallPointer>& GetCalls() const { return calls_; }
@@ -72,12 +63,11 @@ class CallQueue {
   const SessionOptions& options_;
   SessionHost& host_;
   RankAttachments& ranks_;
+  UnreportedErrors& errors_;
   std::deque<CallPointer> calls_;
   std::uint64_t serial_ = 0;
-  std::uint64_t retired_serial_ = 0;                        // The highest one with an outcome.
-  std::map<std::uint64_t, CallPointer> undelivered_calls_;  // By serial.
-  std::optional<Failure> delivered_failure_;
-  std::optional<LatestFailure> latest_failure_;
+  std::uint64_t retired_serial_ = 0;  // The highest one with an outcome.
+  CallPointer latest_failed_call_;
   std::vector<Bytes> receipts_;  // Per rank.
   Time receipt_time_ = kNever;
 };

@@ -79,6 +79,7 @@ class ClientCall {
   friend class CallNumbering;
   friend class CallQueue;
   friend class ClientSession;
+  friend class UnreportedErrors;
 
   // How many ranks are in each condition, so that no message costs a pass over the ranks.
   struct RankCounts {
@@ -115,6 +116,8 @@ class ClientCall {
   std::string cancellation_;        // Sent as the rejection to the ranks that do not have the call.
   std::optional<Failure> failure_;  // From the outcome, a RejectionNotice or the client's join.
   std::optional<StepId> failed_step_;   // Set if `error` is a StepFailed.
+  FailureCode failed_code_{};           // Of that StepFailed. The outcome may have another one.
+  std::uint64_t delivery_count_ = 0;    // Of the exceptions that had reached the caller before it.
   bool is_withdrawn_ = false;           // The caller has rejected or cancelled it.
   bool is_admitted_ = false;            // By the window.
   bool is_sent_ = false;                // To at least one node.

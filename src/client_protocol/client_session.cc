@@ -26,7 +26,7 @@ ClientSession::ClientSession(SessionOptions options, SessionHost& host)
       has_peers_(options_.HasPeers()),
       ranks_(options_, host),
       spare_(options_, host),
-      calls_(options_, host, ranks_) {}
+      calls_(options_, host, ranks_, errors_) {}
 
 Time ClientSession::Poll(Time now) {
   if (!std::exchange(has_input_, false) && now < next_poll_time_) return next_poll_time_;
@@ -296,7 +296,7 @@ void ClientSession::HandleMessage(std::size_t connection, const ClientMessageVie
 
 void ClientSession::HandleAttachReply(const AttachReply& reply) {
   if (!ranks_.HandleAttachReply(reply) || !numbering_.HandleAttachReply(reply)) return;
-  std::ignore = calls_.TakeLatestFailure();
+  std::ignore = calls_.TakeLatestFailedCall();
   for (const CallPointer& call : calls_.GetCalls()) {
     if (!call->id) break;
     // One that was sent may have been committed before the ranks were lost.
@@ -431,31 +431,58 @@ void ClientSession::AwaitAcknowledgements() {
 void ClientSession::RecordErrorDelivery(const CallPointer& call) {
   if (call->serial == 0) return;
   has_input_ = true;
-  calls_.RecordErrorDelivery(*call);
+  errors_.RecordDelivery(*call);
   numbering_.RecordErrorDelivery(call);
 }
 
-std::exception_ptr ClientSession::Synchronize() {
+void ClientSession::RecordOutcomeDelivery(const Outcome& outcome) {
+  if (outcome.call.job != numbering_.GetJob()) return;
+  if (outcome.failure) errors_.RecordFailedOutcome();
+}
+
+std::exception_ptr ClientSession::GetFinalError(const ClientCall& call) {
+  if (!call.failure_) return call.error;
+  const StepId step = call.outcome ? call.outcome->step : call.failed_step_.value_or(kNoStep);
+  return std::make_exception_ptr(MakeStepFailed(*call.failure_, step));
+}
+
+std::exception_ptr ClientSession::FindUnreportedFailure() const {
+  const CallPointer call = errors_.FindCall(/*is_closing=*/true);
+  return call ? GetFinalError(*call) : nullptr;
+}
+
+ClientSession::SynchronizeResult ClientSession::Synchronize() {
   has_input_ = true;
-  std::exception_ptr error = calls_.FindUndeliveredError(/*is_closing=*/false);
-  calls_.ClearUndeliveredErrors();
-  if (ranks_.GetFatalError()) return ranks_.GetFatalError();
+  if (ranks_.GetFatalError()) {
+    errors_.RecordAllDelivered(FailureCode::kJoin);
+    return {ranks_.GetFatalError()};
+  }
   if (const JoinFailure* join = numbering_.FindUnnoticedJoin()) {
-    error =
-        std::make_exception_ptr(MakeStepFailed({FailureCode::kJoin, join->message}, join->step));
+    const StepFailed error = MakeStepFailed({FailureCode::kJoin, join->message}, join->step);
+    errors_.RecordAllDelivered(FailureCode::kJoin);
     numbering_.NoticeJoin();
-    return error;
+    return {std::make_exception_ptr(error), /*has_failed_step=*/true};
   }
-  // Another thread has made a call meanwhile, which has its position in the sequence.
-  if (!calls_.GetCalls().empty()) return error;
-  const auto failure = calls_.TakeLatestFailure();
-  if (!failure) return error;
-  numbering_.NoticeAllFailures(/*skips=*/has_peers_);
-  for (std::size_t index = 0; index < options_.ranks.size() && numbering_.IsSkipping(); ++index) {
-    if (ranks_.GetAvailability(index) != Availability::kActive) continue;
-    host_.SendMessage(index, EncodeClientMessage(Skip{numbering_.GetNextIndex()}));
+  // A call that another thread has made meanwhile has its position in the sequence.
+  const CallPointer latest = calls_.GetCalls().empty() ? calls_.TakeLatestFailedCall() : nullptr;
+  if (latest) {
+    numbering_.NoticeAllFailures(/*skips=*/has_peers_);
+    for (std::size_t index = 0; index < options_.ranks.size() && numbering_.IsSkipping(); ++index) {
+      if (ranks_.GetAvailability(index) != Availability::kActive) continue;
+      host_.SendMessage(index, EncodeClientMessage(Skip{numbering_.GetNextIndex()}));
+    }
+    // Its own error may have been another one, or that of a discarded dispatch.
+    if (!latest->is_withdrawn_ || latest->failure_.value().code != FailureCode::kRejected)
+      errors_.AddError(latest);
   }
-  return error || failure->is_delivered ? error : std::make_exception_ptr(failure->error);
+  const CallPointer call = errors_.FindCall(/*is_closing=*/false);
+  if (!call) return {};
+  if (call->failure_) {
+    errors_.RecordAllDelivered(call->failure_->code);
+  } else {
+    RecordErrorDelivery(call);
+  }
+  return {GetFinalError(*call), call->failure_.has_value()};
 }
 
 void ClientSession::Leave() {

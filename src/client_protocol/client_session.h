@@ -45,17 +45,20 @@ class ClientSession {
   void AwaitAcknowledgements();
   // Must be called whenever `call->error` reaches the caller, and only then.
   void RecordErrorDelivery(const CallPointer& call);
+  // Must be called whenever the caller gets an outcome by asking for it.
+  void RecordOutcomeDelivery(const Outcome& outcome);
 
   // The calls that are not retired, oldest first.
   [[nodiscard]] const std::deque<CallPointer>& GetCalls() const { return calls_.GetCalls(); }
-  // To be called when the caller's calls are retired. Counts their failures as delivered, and skips
-  // to the job's next start if the latest call has failed. Returns the exception that the caller
-  // must get, or null.
-  [[nodiscard]] std::exception_ptr Synchronize();
-  // Returns the first error that has reached the caller through no call, or null.
-  [[nodiscard]] std::exception_ptr FindUnreportedFailure() const {
-    return calls_.FindUndeliveredError(/*is_closing=*/true);
-  }
+  struct SynchronizeResult {
+    std::exception_ptr error;      // Which the caller must get, or null.
+    bool has_failed_step = false;  // `error` is a StepFailed, which stands for all errors so far.
+  };
+  // To be called when the caller's calls are retired. Skips to the job's next start if the latest
+  // call has failed.
+  [[nodiscard]] SynchronizeResult Synchronize();
+  // Returns the error that Close must throw, or null.
+  [[nodiscard]] std::exception_ptr FindUnreportedFailure() const;
 
   // Cancels all calls and sends Leave. The session no longer connects.
   void Leave();
@@ -79,6 +82,8 @@ class ClientSession {
   void FailAllCalls();
   void FollowRankStates();
   void NumberCalls();
+  // Returns the error of `call`; if its step has failed, as a StepFailed.
+  [[nodiscard]] static std::exception_ptr GetFinalError(const ClientCall& call);
   void SendCalls(Time now);
   void SendCall(const CallPointer& call, bool is_pipelined, Time now);
   // Asks other nodes about the calls whose own nodes are gone or silent.
@@ -92,6 +97,7 @@ class ClientSession {
   RankAttachments ranks_;
   SpareConnection spare_;
   CallNumbering numbering_;
+  UnreportedErrors errors_;
   CallQueue calls_;
 
   bool has_input_ = true;  // Something has changed since the previous Poll.

@@ -107,6 +107,11 @@ class ClientSessionTest : public testing::Test, private SessionHost {
     Advance(0s);
     std::rethrow_exception(call->error);
   }
+  void Synchronize() {
+    const std::exception_ptr error = session_->Synchronize().error;
+    Advance(0s);
+    if (error) std::rethrow_exception(error);
+  }
 
   template <typename Message>
   void Deliver(std::size_t connection, const Message& message) {
@@ -296,8 +301,8 @@ TEST_F(ClientSessionTest, SynchronizeThrowsOnceAndContinuesAtTheNextStart) {
   AddCall();
   Fail(0);
   Fail(1);
-  EXPECT_THROW(std::rethrow_exception(session_->Synchronize()), StepFailed);
-  EXPECT_FALSE(session_->Synchronize());
+  EXPECT_THROW(std::rethrow_exception(session_->Synchronize().error), StepFailed);
+  EXPECT_FALSE(session_->Synchronize().error);
   EXPECT_EQ(TakeSent<Skip>(0).at(0).next_index, 2U);
   std::ignore = TakeSent<Submit>(0);
   const CallPointer call = AddCall();
@@ -317,7 +322,7 @@ TEST_F(ClientSessionTest, SynchronizeSkipsAlthoughEarlierCommitRetiresAfterTheFa
   Fail(1, FailureCode::kRejected);
   session_->HandleFetchReply(*committed, 0, {.digest = kDigest, .client = kClient}, kDigest);
   Advance(0s);
-  EXPECT_FALSE(session_->Synchronize());
+  EXPECT_FALSE(session_->Synchronize().error);
   EXPECT_THAT(TakeSent<Skip>(0), SizeIs(1));
 }
 
@@ -540,6 +545,123 @@ TEST_F(ClientSessionTest, IsUnavailableAtOnceWhenNoNodeAcceptsConnections) {
   dead_machines_ = {0, 1};
   CreateSession(2, 2);
   EXPECT_THROW(std::rethrow_exception(session_->GetFatalError()), Unavailable);
+}
+
+TEST_F(ClientSessionTest, SynchronizeThrowsFailedStepBehindCallThatTimedOutAndCommitted) {
+  ConnectSession(1, 1);
+  AddCall({.timeout = 1s});
+  AddCall({.timeout = 1s});
+  Advance(1s);
+  Commit(0, 0);
+  Fail(1);
+  EXPECT_THAT([&] { Synchronize(); }, ThrowsMessage<StepFailed>("step 101 failed: the cause"));
+  EXPECT_NO_THROW(Synchronize());
+}
+
+TEST_F(ClientSessionTest, SynchronizeThrowsEachOutcomeUnknownOnce) {
+  ConnectSession(1, 1);
+  AddCall({.timeout = 1s});
+  AddCall({.timeout = 1s});
+  Advance(1s);
+  Commit(0, 0);
+  Commit(0, 1);
+  EXPECT_THAT([&] { Synchronize(); }, ThrowsMessage<OutcomeUnknown>(HasSubstr("call 0")));
+  EXPECT_THAT([&] { Synchronize(); }, ThrowsMessage<OutcomeUnknown>(HasSubstr("call 1")));
+  EXPECT_NO_THROW(Synchronize());
+}
+
+// Call 0 has had its early outputs. The caller learns of its failure through call 1, and restarts.
+class RepeatedPassTest : public ClientSessionTest {
+ protected:
+  RepeatedPassTest() {
+    ConnectSession(1, 2);
+    DeliverRows(0, AddCall());
+    Fail(0);
+  }
+  void RepeatPass() {
+    const CallPointer call = AddCall();
+    DeliverRows(0, call);
+    Commit(0, call->id.value().index);
+  }
+};
+
+TEST_F(RepeatedPassTest, ThrowsNoOldFailureAfterStepFailed) {
+  const CallPointer call = AddCall();
+  Fail(1);
+  EXPECT_THROW(ThrowError(call), StepFailed);
+  RepeatPass();
+  EXPECT_NO_THROW(Synchronize());
+  EXPECT_FALSE(session_->FindUnreportedFailure());
+}
+
+TEST_F(RepeatedPassTest, ThrowsNoOldFailureAfterResolvedOutcomeUnknown) {
+  const CallPointer call = AddCall({.timeout = 1s});
+  Advance(1s);
+  EXPECT_THROW(ThrowError(call), OutcomeUnknown);
+  Fail(1);
+  session_->RecordOutcomeDelivery(call->outcome.value());
+  RepeatPass();
+  EXPECT_NO_THROW(Synchronize());
+  EXPECT_FALSE(session_->FindUnreportedFailure());
+}
+
+TEST_F(RepeatedPassTest, LeavesOldFailureToCloseAfterOwnRejection) {
+  AddCall({.rejection = "bad rows"});
+  Fail(1, FailureCode::kRejected);
+  RepeatPass();
+  EXPECT_NO_THROW(Synchronize());
+  EXPECT_THAT([&] { std::rethrow_exception(session_->FindUnreportedFailure()); },
+              ThrowsMessage<StepFailed>(HasSubstr("step 100")));
+}
+
+TEST_F(RepeatedPassTest, ThrowsFailureThatTheCallerHasOnlyLookedUp) {
+  session_->RecordOutcomeDelivery({kFirstStep, {kJob, 0}, kEpoch, 0, Failure{}});
+  EXPECT_THROW(Synchronize(), StepFailed);
+}
+
+TEST_F(RepeatedPassTest, ThrowsJoinThatFollowsTheDeliveredFailure) {
+  const CallPointer call = AddCall();
+  AddCall();
+  Fail(1);
+  Fail(2, FailureCode::kJoin);
+  EXPECT_THROW(ThrowError(call), StepFailed);
+  EXPECT_THAT([&] { Synchronize(); }, testing::Throws<StepFailed>(testing::Property(
+                                          &StepFailed::GetKind, FailureKind::kJoin)));
+}
+
+TEST_F(ClientSessionTest, ReportsNewFailureWithTheTextOfAnOldOneThatIsReadLater) {
+  ConnectSession(1, 2);
+  const std::array old_calls = {AddCall(), AddCall()};
+  Fail(0);
+  Fail(1);
+  EXPECT_THROW(ThrowError(old_calls[0]), StepFailed);
+  DeliverRows(0, AddCall());
+  Fail(2);
+  EXPECT_THROW(ThrowError(old_calls[1]), StepFailed);
+  ASSERT_TRUE(session_->FindUnreportedFailure());
+  EXPECT_THAT([&] { std::rethrow_exception(session_->FindUnreportedFailure()); },
+              ThrowsMessage<StepFailed>("step 102 failed: the cause"));
+}
+
+TEST_F(ClientSessionTest, SynchronizeThrowsFailureOfDiscardedDispatch) {
+  ConnectSession(1, 2);
+  const CallPointer call = AddCall({.is_two_call = true});
+  Deliver(0, DispatchComplete{0});
+  session_->DiscardCall(*call);
+  Fail(0);
+  EXPECT_THROW(Synchronize(), StepFailed);
+}
+
+TEST_F(ClientSessionTest, CountsNoJoinAsNoticedAfterEarlyRejectionOfLaterCall) {
+  ConnectSession(1, 2);
+  AddCall({.is_two_call = true});
+  const CallPointer rejected = AddCall({.is_two_call = true});
+  Deliver(0, RejectionNotice{{kJob, 1}, {FailureCode::kRejected, "bad rows"}});
+  EXPECT_THROW(ThrowError(rejected), StepFailed);
+  AddCall();
+  const Submit submit = TakeSent<Submit>(0).at(2);
+  EXPECT_EQ(submit.error_end_index, 2U);
+  EXPECT_EQ(submit.failed_end_index, 0U);
 }
 
 }  // namespace

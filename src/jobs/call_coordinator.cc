@@ -227,11 +227,12 @@ bool CallCoordinator::ProposeStart(const Job& job, const PendingCall& call) {
   const bool needs_workers = config_.expert_mode == ExpertMode::kClient && call.submitted &&
                              call.submitted->shape && !call.submitted->shape->is_two_call;
   if (needs_workers && models.size() > 1) {
-    return ProposeFailure(job, call.layer,
-                          {FailureCode::kModelMismatch,
-                           fmt::format("{}, but {}", DescribeModel(*models.begin()->second),
-                                       DescribeModel(*models.rbegin()->second))},
-                          false);
+    // All callers have noticed the previous failure, so this one keeps its code.
+    return AddFailure(job, call.layer,
+                      {FailureCode::kModelMismatch,
+                       fmt::format("{}, but {}", DescribeModel(*models.begin()->second),
+                                   DescribeModel(*models.rbegin()->second))},
+                      false);
   }
   const Time worker_deadline = call.submission_time + kWorkerStartTimeout;
   if (needs_workers && models.empty() && !job.start && now_ < worker_deadline) {
@@ -277,7 +278,7 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
   Failure diagnosis = DiagnoseWait(job.GetCallRanks(job.next_index), members, inquiry.answers);
   call.awaited = diagnosis.message;
   if (inquiry.reason == InquiryReason::kExpired) {
-    if (diagnosis.code == FailureCode::kTimeout) diagnosis.message.insert(0, "timeout: ");
+    if (diagnosis.code == FailureCode::kTimeout) diagnosis.message.insert(0, kTimeoutPrefix);
     return ProposeFailure(job, call.layer, std::move(diagnosis), false);
   }
   if (inquiry.reason == InquiryReason::kQueried &&
@@ -302,6 +303,15 @@ bool CallCoordinator::ProposeEarlyRejection(const Job& job) {
 
 bool CallCoordinator::ProposeFailure(const Job& job, std::uint16_t layer, Failure failure,
                                      bool is_consequence) {
+  // It replaces the job's latest failure, which a late caller may not have seen.
+  if (job.NeedsStepFailed() && failure.code != FailureCode::kJoin) {
+    failure.code = job.failure.value().failure.code;
+  }
+  return AddFailure(job, layer, std::move(failure), is_consequence);
+}
+
+bool CallCoordinator::AddFailure(const Job& job, std::uint16_t layer, Failure failure,
+                                 bool is_consequence) {
   const Registry& state = proposal_.GetState();
   Outcome outcome{
       state.decided_step_count, {job.id, job.next_index}, state.epoch, layer, std::move(failure)};

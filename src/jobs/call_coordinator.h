@@ -74,6 +74,8 @@ class CallCoordinator {
   bool ProposeInquiryResult(const Job& job, PendingCall& call);
   bool ProposeEarlyRejection(const Job& job);
   bool ProposeFailure(const Job& job, std::uint16_t layer, Failure failure, bool is_consequence);
+  // Unlike ProposeFailure, keeps the code of `failure` although Job::NeedsStepFailed.
+  bool AddFailure(const Job& job, std::uint16_t layer, Failure failure, bool is_consequence);
   // Returns when a finished call was submitted whose outcome is not recorded yet, or kNever.
   [[nodiscard]] Time FindUnrecordedSubmission(const CallId& call) const;
   void ScheduleJob(JobId job, Time time);

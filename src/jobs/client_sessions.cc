@@ -234,9 +234,7 @@ std::optional<RankDetachment> ClientSessions::FindDetachment(const Job& job) con
   if (const ConnectionId connection = job.is_superseded ? 0 : FindConnection(rank->client)) {
     // A paused client is late for one timeout, and then lost. One without peers sends no
     // heartbeats.
-    const bool has_timed_out =
-        !job.is_running && job.failure && job.failure->failure.code == FailureCode::kTimeout;
-    if (!has_timed_out || !sessions_.at(connection).is_silent || !HasPeers(job, rank->client)) {
+    if (!job.HasTimedOut() || !sessions_.at(connection).is_silent || !HasPeers(job, rank->client)) {
       return std::nullopt;
     }
   } else if (IsGone(rank->client)) {

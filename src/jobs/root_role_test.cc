@@ -357,5 +357,24 @@ TEST_F(RootRoleTest, AggregatorMergesASubtreeAndReportsAMismatchInsteadOfACommit
   EXPECT_EQ(std::get<FailureRequest>(outbox_.to_root.at(0)).failure.code, FailureCode::kMismatch);
 }
 
+TEST_F(RootRoleTest, KeepsTheCodeOfAJoinOrOwnerChangeUntilTheJobResumes) {
+  const JobId job = StartJob();
+  for (const FailureCode code : {FailureCode::kOwnerChange, FailureCode::kJoin}) {
+    const CallIndex index = GetJob(job).next_index;
+    RequestFailure(job, index, {code, "the first cause"});
+    EXPECT_FALSE(GetJob(job).HasTimedOut());
+    root_->HandleMessage(
+        0, InquiryRequest{{job, index + 1}, GetJob(job).version, InquiryReason::kExpired});
+    const Failure failure = RecordEntries().at(0).failure.value();
+    EXPECT_EQ(failure.code, code);
+    EXPECT_THAT(failure.message, HasSubstr("timeout"));
+    EXPECT_TRUE(GetJob(job).HasTimedOut());
+    EXPECT_FALSE(GetJob(job).IsNoticed(index + 2, 0));
+  }
+  SendReport(job, ReportKind::kSubmitted);
+  const Failure rejection{FailureCode::kRejected, "invalid"};
+  EXPECT_EQ(RequestFailure(job, GetJob(job).next_index, rejection).at(0).failure, rejection);
+}
+
 }  // namespace
 }  // namespace hulmesh

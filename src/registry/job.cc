@@ -115,12 +115,22 @@ const Failure* Job::FindRejection(CallIndex index) const {
   return found == rejections.end() ? nullptr : &found->failure;
 }
 
+bool Job::HasTimedOut() const {
+  if (is_running || !failure) return false;
+  return failure->failure.code == FailureCode::kTimeout ||
+         (NeedsStepFailed() && failure->failure.message.starts_with(kTimeoutPrefix));
+}
+
+// OutcomeUnknown would not tell a caller that its peers or its weights have changed.
+bool Job::NeedsStepFailed() const {
+  return !is_running && failure &&
+         (failure->failure.code == FailureCode::kJoin ||
+          failure->failure.code == FailureCode::kOwnerChange);
+}
+
 bool Job::IsNoticed(CallIndex error_end_index, CallIndex failed_end_index) const {
   if (is_running || !failure) return true;
-  // OutcomeUnknown would not tell a caller that its peers or its weights have changed.
-  const bool needs_step_failed = failure->failure.code == FailureCode::kJoin ||
-                                 failure->failure.code == FailureCode::kOwnerChange;
-  return (needs_step_failed ? failed_end_index : error_end_index) > failure->index;
+  return (NeedsStepFailed() ? failed_end_index : error_end_index) > failure->index;
 }
 
 void Job::ApplyEntry(const ClientAttached& entry) {

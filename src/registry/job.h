@@ -2,12 +2,16 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/client_messages.h"
 #include "protocol/job_entries.h"
 
 namespace hulmesh {
+
+// Starts the message of a timeout, which may be recorded with another FailureCode.
+inline constexpr std::string_view kTimeoutPrefix = "timeout: ";
 
 // One client of a job.
 struct JobClient {
@@ -95,6 +99,10 @@ struct Job {
   [[nodiscard]] bool HasUnannouncedJoin() const;
   [[nodiscard]] Failure MakeJoinFailure() const;
   [[nodiscard]] const Failure* FindRejection(CallIndex index) const;
+  // True if it is suspended, and its latest failure was a timeout.
+  [[nodiscard]] bool HasTimedOut() const;
+  // True if it is suspended by a failure that every caller must get as StepFailed.
+  [[nodiscard]] bool NeedsStepFailed() const;
   // Returns whether the caller of a Submit with these fields had noticed the latest failure.
   [[nodiscard]] bool IsNoticed(CallIndex error_end_index, CallIndex failed_end_index) const;
 

@@ -65,8 +65,21 @@ void LogChecker::CheckDecision(const CallDecided& entry) {
     return;
   }
   failed_jobs_.insert(job->id);
-  Require<Error>(IsFailureExplained(outcome), "availability: nothing explains {}",
-                 DescribeEntry(entry));
+  const FailureCode code = outcome.failure->code;
+  bool is_explained = IsFailureExplained(outcome, code);
+  if (job->NeedsStepFailed()) {
+    const FailureCode previous_code = job->failure.value().failure.code;
+    Require<Error>(
+        code == previous_code || code == FailureCode::kJoin || code == FailureCode::kModelMismatch,
+        "pairing: a failure hides a join or an owner change: {}", DescribeEntry(entry));
+    // The code then does not say which of these has caused the failure.
+    for (const FailureCode cause :
+         {FailureCode::kRejected, FailureCode::kMismatch, FailureCode::kTimeout,
+          FailureCode::kNoCapacity, FailureCode::kAbandoned}) {
+      is_explained |= code == previous_code && IsFailureExplained(outcome, cause);
+    }
+  }
+  Require<Error>(is_explained, "availability: nothing explains {}", DescribeEntry(entry));
 }
 
 void LogChecker::CheckCommit(const Outcome& outcome) {
@@ -154,11 +167,11 @@ bool LogChecker::LacksHolders(const Outcome& outcome) const {
                                    std::ssize(hosts) < std::min(config.copy_count, 2));
 }
 
-bool LogChecker::IsFailureExplained(const Outcome& outcome) {
+bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
   const std::span<const SimulatedCallPointer> calls = history_.GetCalls(outcome.call);
   const Registry& registry = history_.GetRegistry();
   const JobRun* run = history_.FindRun(outcome.call);
-  switch (outcome.failure.value().code) {
+  switch (cause) {
     case FailureCode::kRejected:
       return std::ranges::any_of(calls, [](const SimulatedCallPointer& call) {
         return !call->description.rejection.empty() || call->error;
@@ -177,9 +190,12 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome) {
       });
     case FailureCode::kJoin:
       // Each rank may reject the call behind its own open dispatch.
-      return registry.jobs.FindJob(outcome.call.job)->FindRejection(outcome.call.index) !=
-                 nullptr ||
-             unannounced_join_counts_[outcome.call.job]-- > 0;
+      if (registry.jobs.FindJob(outcome.call.job)->FindRejection(outcome.call.index) != nullptr) {
+        return true;
+      }
+      if (unannounced_join_counts_[outcome.call.job] == 0) return false;
+      --unannounced_join_counts_[outcome.call.job];
+      return true;
     case FailureCode::kOwnerChange:
       return run != nullptr && run->has_other_worker;
     case FailureCode::kModelMismatch:

@@ -29,7 +29,7 @@ class LogChecker {
   void CheckLostRank(const Outcome& outcome, MachineId rank) const;
   // Returns whether full disks can have left a recent epoch without a set of holders.
   [[nodiscard]] bool LacksHolders(const Outcome& outcome) const;
-  [[nodiscard]] bool IsFailureExplained(const Outcome& outcome);
+  [[nodiscard]] bool IsFailureExplained(const Outcome& outcome, FailureCode cause);
 
   const RunHistory& history_;
   std::map<std::pair<JobId, MachineId>, LatestCommit> latest_commits_;

@@ -48,6 +48,7 @@ bool SimulatedCaller::ResolveOutcome() {
                          std::ranges::any_of(unresolved_call_->rank_data, &RankData::is_sent);
   if (has_expired_outcome_) return false;
   const std::optional<Outcome> outcome = std::exchange(unresolved_call_, nullptr)->outcome;
+  if (outcome) client_.EditSession().RecordOutcomeDelivery(*outcome);
   if (!outcome || !outcome->IsCommitted()) RestartPass(options_.kind == CallerKind::kSynchronize);
   return true;
 }
@@ -55,7 +56,7 @@ bool SimulatedCaller::ResolveOutcome() {
 bool SimulatedCaller::Synchronize() {
   if (!client_.GetSession().GetCalls().empty()) return AwaitAcknowledgements();
   scheduler_.Trace("{} has synchronized", client_.GetName());
-  if (client_.EditSession().Synchronize()) ++error_count_;
+  if (client_.EditSession().Synchronize().error) ++error_count_;
   is_synchronizing_ = false;
   return true;
 }
