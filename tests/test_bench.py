@@ -88,26 +88,33 @@ def test_replays_trace_with_unused_and_repeated_slots(run_report, tmp_path):
     assert_all_verified(run_report("bench", *flags, "--torus", "2x2x2", "--steps", 5, *UNLIMITED))
 
 
+def assert_loads_equal_plan(report, plan):
+    for measured, planned in zip(report["steps"], plan["steps"], strict=True):
+        for field in ("load_ratio", "overlapped_ratio", "mean_link_bytes", "links_per_token"):
+            assert measured[field] == pytest.approx(planned[field], rel=0.03), field
+
+
+@pytest.mark.parametrize("policy", ["adaptive", "static_tree"])
 @pytest.mark.parametrize("compression", ["on", "off"])
-def test_report_is_consistent_with_kernel_link_rate_and_planner(run_report, compression):
+def test_report_is_consistent_with_kernel_link_rate_and_planner(run_report, compression, policy):
     flags = ("--torus", "4x4x2", "--experts", 16, "--top-k", 4, "--tokens", 500, "--steps", 3)
-    flags += ("--compression", compression)
-    report = run_report("bench", *flags, "--link-rate", "50Mbit")
+    flags += ("--compression", compression, "--policy", policy, "--link-rate", "50Mbit")
+    report = run_report("bench", *flags)
     assert_all_verified(report)
     summary = report["summary"]
     assert summary["kernel_counter_error"] < 0.01
     assert summary["link_rate_fraction_max"] <= 1
     assert min(summary["peak_memory_bytes"], summary["cpu_seconds"]) > 0
     assert summary["tokens_per_second"] <= summary["token_count"] / summary["step_seconds_total"]
-    for measured, planned in zip(report["steps"], run_report("plan", *flags)["steps"], strict=True):
-        assert 0 < measured["bound_ratio"] <= measured["load_ratio"]
-        assert measured["overlapped_ratio"] <= measured["time_ratio"]
-        assert measured["time_ratio"] == measured["step_seconds"] / measured["ideal_seconds"]
-        for field in ("mean_link_bytes", "links_per_token"):
-            assert measured[field] == pytest.approx(planned[field], rel=0.03), field
-        # The busiest link depends on when the prices arrive, and thus on the host's scheduler.
-        for field in ("load_ratio", "overlapped_ratio"):
-            assert measured[field] == pytest.approx(planned[field], rel=0.1), field
+    for step in report["steps"]:
+        assert 0 < step["bound_ratio"] <= step["load_ratio"]
+        assert step["overlapped_ratio"] <= step["time_ratio"]
+        assert step["time_ratio"] == step["step_seconds"] / step["ideal_seconds"]
+    if policy == "adaptive":
+        # Its routes depend on when the prices arrive, which only virtual time makes repeatable.
+        assert summary["load_ratio_p50"] <= 1.2
+        report = run_report("simulate", *flags)
+    assert_loads_equal_plan(report, run_report("plan", *flags))
 
 
 @pytest.mark.parametrize("moment", ["dispatch", "combine", "commit"])
