@@ -15,10 +15,15 @@ constexpr double kRoutingTolerance = 1.1;
 // Returns "routing", "placement", "routing and placement", or nothing if that is not known.
 std::string FindCauseOfMiss(const StepMetrics& metrics) {
   if (std::isnan(metrics.achievable_ratio)) {
-    return metrics.load_ratio <= kRoutingTolerance * metrics.bound.ratio ? "placement" : "";
+    return metrics.bound.ratio > kPromisedLoadRatio &&
+                   metrics.load_ratio <= kRoutingTolerance * metrics.bound.ratio
+               ? "placement"
+               : "";
   }
-  if (metrics.load_ratio <= kRoutingTolerance * metrics.achievable_ratio) return "placement";
-  return metrics.achievable_ratio > kPromisedLoadRatio ? "routing and placement" : "routing";
+  if (metrics.achievable_ratio <= kPromisedLoadRatio) return "routing";
+  return metrics.load_ratio <= kRoutingTolerance * metrics.achievable_ratio
+             ? "placement"
+             : "routing and placement";
 }
 
 std::string DescribePromiseMiss(const StepMetrics& metrics) {
