@@ -76,6 +76,12 @@ def test_is_within_the_limit_from_the_second_step_after_a_fault(run_plan, kind):
     assert step["load_ratio"] <= max(1.2, 1.1 * (step["achievable_ratio"] or 0))
 
 
+def test_traffic_does_not_return_to_a_slow_link_of_a_hot_machine(run_plan):
+    flags = ("--workload", "random", "--seed", 1035, "--layers", 1, "--steps", 5, "--optimize", 0)
+    report = run_plan(*flags, "--fault", "step=1,kind=slow_link,machine=219,direction=-z")
+    assert max(step["load_ratio"] for step in report["steps"]) <= 1.2
+
+
 def test_compression_lowers_link_bytes_and_the_bound_but_not_the_switch(run_plan):
     flags = ("--torus", "4x4x4", "--experts", 32, "--steps", 1)
     plain, compressed = (run_plan(*flags, compression=mode)["steps"][0] for mode in ("off", "on"))

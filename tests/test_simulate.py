@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 SMALL_RUN = (
     "--torus",
     "3x2x2",
@@ -42,3 +44,15 @@ def test_campaign_rejects_workload_flags(run_hulmesh):
     result = run_hulmesh("simulate", "--campaign", "0-9", "--steps", "3", check=False)
     assert result.returncode != 0
     assert "--steps does not apply to --campaign" in result.stderr
+
+
+@pytest.mark.parametrize("directions", ["", ",one_way"])
+def test_slow_link_of_a_hot_machine_stays_drained_in_short_steps(run_hulmesh, tmp_path, directions):
+    flags = "--torus 4x4x4 --experts 32 --top-k 4 --hidden 256 --tokens 16 --layers 4 --steps 60"
+    fault = f"step=4,kind=slow_link,machine=13,direction=-z{directions}"
+    path = tmp_path / "report.json"
+    flags += " --optimize 0 --link-rate 200Mbit"
+    run_hulmesh("simulate", *flags.split(), "--fault", fault, "--json", path)
+    steps = json.loads(path.read_text())["steps"]
+    # Without a fault, these steps reach 1.5. Traffic on the slow link gives 3 to 5.
+    assert max(step["load_ratio"] for step in steps[5:]) < 1.7

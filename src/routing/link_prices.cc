@@ -17,6 +17,9 @@ constexpr float kMessageCodesPerLevel = 160;
 constexpr std::size_t kMessageCodeCount = 1024;
 // A token that takes a link with one very slow direction may need a detour of this many extra hops.
 constexpr float kDetourHopCount = 4;
+// A very slow edge costs at least this many times its most expensive alternative. Prices would make
+// the two a near-tie, in which noise or a small price error multiplies the slow edge's load.
+constexpr float kMinSlowEdgeCostRatio = 1.5F;
 // What an edge into a machine that is about to stop costs more, which keeps transit traffic off it.
 constexpr int kDrainedHopCount = 8;
 
@@ -32,6 +35,24 @@ std::vector<float> MakeDecodingTable(float codes_per_level, std::size_t code_cou
     table[code] = kLinearRange * std::expm1(static_cast<float>(code) / codes_per_level);
   }
   return table;
+}
+
+float GetMeasuredEdgeCapacity(const LinkGraph& graph, LinkId edge) {
+  const std::vector<float>& capacities = graph.GetView().link_capacities;
+  return std::min(capacities[edge], capacities[graph.GetReverseLink(edge)]);
+}
+
+// Returns the largest cost of the healthy edges out of the sender of `edge` and into its receiver.
+Cost FindMaxAlternativeCost(const LinkGraph& graph, std::span<const Cost> costs, LinkId edge) {
+  Cost max_cost = 0;
+  for (int port = 0; port < kPortCount; ++port) {
+    for (const LinkId other : {MakeLinkId(GetSender(edge), port),
+                               graph.GetReverseLink(MakeLinkId(graph.GetReceiver(edge), port))}) {
+      if (GetMeasuredEdgeCapacity(graph, other) >= kMinUndetouredCapacity)
+        max_cost = std::max(max_cost, costs[other]);
+    }
+  }
+  return max_cost;
 }
 
 }  // namespace
@@ -84,13 +105,18 @@ std::vector<Cost> ComputeLinkCosts(const ClusterConfig& config, const LinkGraph&
     std::ranges::transform(surcharges, costs.begin(),
                            [&](float surcharge) { return convert_to_cost(1 + surcharge); });
     for (const LinkId edge : graph.GetSlowEdges()) {
-      const std::vector<float>& measured = graph.GetView().link_capacities;
       const float capacity = graph.GetEdgeCapacity(edge);
-      const bool has_detour =
-          std::min(measured[edge], measured[graph.GetReverseLink(edge)]) < capacity;
+      const bool has_detour = GetMeasuredEdgeCapacity(graph, edge) < capacity;
       const float surcharge = surcharges.empty() ? 0 : surcharges[edge];
       costs[edge] =
           convert_to_cost((1 + surcharge) / capacity + (has_detour ? kDetourHopCount : 0));
+    }
+    for (const LinkId edge : graph.GetSlowEdges()) {
+      // An edge with one healthy direction stays useful, and detours take the other one's tokens.
+      if (graph.GetEdgeCapacity(edge) >= kMinUndetouredCapacity) continue;
+      const float alternative_cost = FindMaxAlternativeCost(graph, costs, edge);
+      costs[edge] = std::max(costs[edge],
+                             convert_to_cost(kMinSlowEdgeCostRatio * alternative_cost / kHopCost));
     }
   }
   for (const MachineId machine : graph.GetView().drained.ToVector()) {

@@ -16,7 +16,7 @@ std::vector<Detour> FindDetours(const Topology& topology, const NetworkView& vie
     if (capacity == 0 || capacity == 1) continue;
     const MachineId neighbor = topology.GetEndpoint(degraded_link).machine;
     const float reverse_capacity = view.link_capacities[topology.GetReverseLink(degraded_link)];
-    const bool takes_all_dispatch = ComputeDetouredCapacity(capacity, reverse_capacity) > capacity;
+    const bool takes_all_tokens = ComputeDetouredCapacity(capacity, reverse_capacity) > capacity;
 
     std::vector<std::uint8_t> costs(topology.GetLinkIdCount());
     for (std::size_t link = 0; link < costs.size(); ++link) {
@@ -32,7 +32,7 @@ std::vector<Detour> FindDetours(const Topology& topology, const NetworkView& vie
       std::vector<Port> path = tree.GetPath(neighbor);
       path.insert(path.begin(), port);
       shortest = std::min(shortest, path.size());
-      candidates.push_back({degraded_port, capacity, std::move(path), takes_all_dispatch});
+      candidates.push_back({degraded_port, capacity, std::move(path), takes_all_tokens});
     }
     for (Detour& candidate : candidates) {
       if (candidate.path.size() <= shortest + kMaxExtraHops)

@@ -12,8 +12,8 @@ struct Detour {
   float degraded_capacity = 1;
   std::vector<Port> path;
   // True if routes load the link beyond its capacity, for the sake of its faster reverse. It would
-  // then send dispatch records for the whole step, far longer than the other links do.
-  bool takes_all_dispatch = false;
+  // then need far longer for its dispatch and combine records than the other links do.
+  bool takes_all_tokens = false;
 };
 
 // Returns the detours around the degraded links of `machine`: at most one through each of its

@@ -10,8 +10,12 @@ namespace {
 constexpr std::size_t kMaxBudgetBytes = kMaxFrameBytes / 4;
 // A degraded link keeps the records that it can send within this time.
 constexpr double kRetainedBacklogSeconds = 0.005;
-// Detours that take all of a link's dispatch share it evenly, within this many bytes.
+// Detours that take all of a link's tokens share them evenly, within this many bytes.
 constexpr std::size_t kMaxDetourLeadBytes = 16 << 10;
+
+bool IsTokenCategory(ByteCategory category) {
+  return category == ByteCategory::kDispatch || category == ByteCategory::kCombine;
+}
 
 // Collects the bytes of one frame.
 class FrameBuilder {
@@ -154,8 +158,8 @@ void Transport::HandleFrame(Port port, Epoch epoch, std::span<const ReceivedReco
 bool Transport::IsWaitingForDetour(Port port) const {
   const LinkQueue& queue = links_[port].queue;
   return std::ranges::any_of(detours_, [&](const Detour& detour) {
-    return detour.degraded_port == port && detour.takes_all_dispatch && !queue.IsEmpty() &&
-           queue.GetFrontAttributes().category == ByteCategory::kDispatch &&
+    return detour.degraded_port == port && detour.takes_all_tokens && !queue.IsEmpty() &&
+           IsTokenCategory(queue.GetFrontAttributes().category) &&
            queue.GetFrontAttributes().allows_detour;
   });
 }
@@ -164,8 +168,8 @@ bool Transport::IsAheadOfOtherDetours(const Detour& detour) const {
   return std::ranges::any_of(detours_, [&](const Detour& other) {
     const Link& link = links_[other.path.front()];
     return other.degraded_port == detour.degraded_port && link.is_in_epoch &&
-           link.detoured_dispatch_bytes + kMaxDetourLeadBytes <
-               links_[detour.path.front()].detoured_dispatch_bytes;
+           link.detoured_token_bytes + kMaxDetourLeadBytes <
+               links_[detour.path.front()].detoured_token_bytes;
   });
 }
 
@@ -240,7 +244,8 @@ Frame Transport::FillFrame(Port port, std::size_t budget_bytes) {
     run.GetByteCount(record.category) +=
         size - std::reduce(run.byte_counts.begin(), run.byte_counts.end());
     if (detour != nullptr) {
-      links_[port].detoured_dispatch_bytes += run.GetByteCount(ByteCategory::kDispatch);
+      links_[port].detoured_token_bytes +=
+          run.GetByteCount(ByteCategory::kDispatch) + run.GetByteCount(ByteCategory::kCombine);
     }
     has_control_message |= run.wakes_receiver;
     CountSentBytes(port, record, run);

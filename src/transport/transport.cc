@@ -53,7 +53,7 @@ void Transport::SetView(const NetworkView& view) {
   if (config_.policy != Policy::kAdaptive) return;
   detours_ = FindDetours(config_.topology, view, machine_);
   for (Port port = 0; port < kPortCount; ++port) {
-    links_[port].detoured_dispatch_bytes = 0;
+    links_[port].detoured_token_bytes = 0;
     const float capacity = view.link_capacities[MakeLinkId(machine_, port)];
     if (capacity >= std::exchange(links_[port].capacity, capacity)) continue;
     for (StepStream& stream : streams_) stream.predates_slowdown = true;

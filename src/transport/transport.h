@@ -101,8 +101,8 @@ class Transport {
   struct Link {
     LinkQueue queue;
     LinkByteCounts counts;
-    float capacity = 1;                       // In the last view.
-    std::size_t detoured_dispatch_bytes = 0;  // Since the last view.
+    float capacity = 1;                    // In the last view.
+    std::size_t detoured_token_bytes = 0;  // Since the last view.
     bool is_connected = false;
     bool is_in_epoch = false;  // Live in the current epoch, and connected since it began.
   };

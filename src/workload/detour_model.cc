@@ -23,14 +23,9 @@ void ModelDetours(const ClusterConfig& config, const NetworkView& view, PlannedT
     std::erase_if(detours,
                   [&](const Detour& detour) { return detour.degraded_port != GetPort(link); });
     if (detours.empty()) continue;
-    const bool moves_all_dispatch = detours.front().takes_all_dispatch;
-    const double offered_bytes =
-        moves_all_dispatch ? static_cast<double>(traffic.combine_bytes[link]) : get_bytes(link);
-    const double excess_share =
-        offered_bytes > sendable_bytes ? 1 - sendable_bytes / offered_bytes : 0;
-    for (const auto& [bytes, share] :
-         {std::pair(&traffic.dispatch_bytes, moves_all_dispatch ? 1 : excess_share),
-          std::pair(&traffic.combine_bytes, excess_share)}) {
+    const double kept_bytes = detours.front().takes_all_tokens ? 0 : sendable_bytes;
+    const double share = get_bytes(link) > kept_bytes ? 1 - kept_bytes / get_bytes(link) : 0;
+    for (auto* bytes : {&traffic.dispatch_bytes, &traffic.combine_bytes}) {
       const auto moved_bytes = static_cast<std::uint64_t>(
           share * static_cast<double>((*bytes)[link]) / static_cast<double>(detours.size()));
       for (const Detour& detour : detours) {
