@@ -164,6 +164,35 @@ def test_array_with_layers_first_is_transposed(run_import, token_count, flags, e
     np.testing.assert_array_equal(extract_routes(np.load(trace_path)), routes)
 
 
+def import_arrays(run_hulmesh, directory, name_pattern, arrays):
+    """Imports one file for each array, and returns the output and the trace's routes."""
+    paths = [directory / name_pattern.format(index) for index in range(len(arrays))]
+    for path, array in zip(paths, arrays, strict=True):
+        path.parent.mkdir(exist_ok=True)
+        np.save(path, array)
+    process = run_hulmesh("import", "trace", *paths, "--torus=2x2x1", "-o", directory / "trace.npy")
+    return process.stdout, extract_routes(np.load(directory / "trace.npy"))
+
+
+@pytest.mark.parametrize(
+    "name_pattern",
+    ["{}.npy", "layer{}/ids.npy", "layer{}/7.npy", "layer_idx_{}.npy", "4layers_16e_layer{}.npy"],
+)
+def test_files_that_are_named_after_layers_stay_apart(run_hulmesh, tmp_path, name_pattern):
+    routes = make_routes(token_count=20, layer_count=4)
+    output, imported = import_arrays(run_hulmesh, tmp_path, name_pattern, routes.swapaxes(0, 1))
+    np.testing.assert_array_equal(imported, routes)
+    assert ("Read file names that are numbers as layers" in output) == (name_pattern == "{}.npy")
+    assert "Joined" not in output
+
+
+def test_joining_files_into_one_layer_is_reported(run_hulmesh, tmp_path):
+    routes = make_routes(token_count=20, layer_count=1)
+    output, imported = import_arrays(run_hulmesh, tmp_path, "ids{}.npy", np.split(routes[:, 0], 2))
+    np.testing.assert_array_equal(imported, routes)
+    assert "Joined several files of [tokens, top_k] into one layer" in output
+
+
 def test_ambiguous_axis_order_is_reported(run_import):
     process, _ = run_import("trace", encode_npy(make_routes(48, 100)))
     assert "--first-axis layers" in process.stdout

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <fnmatch.h>
 
-#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <regex>
 
@@ -34,13 +33,20 @@ std::int64_t GetInteger(const json& value, std::string_view meaning, const std::
   return value.get<std::int64_t>();
 }
 
-// Returns the number in a label such as "12" or "layer_12_ids".
-std::optional<std::int64_t> ParseLayerLabel(const std::string& label) {
-  static const std::regex kPattern(R"(^([0-9]{1,9})$|layers?[_. -]?([0-9]{1,9}))",
+// Returns the last layer number in a label such as "layer_12_ids" or "layer_idx=12".
+std::optional<std::int64_t> FindLayerNumber(const std::string& label) {
+  static const std::regex kPattern(R"(layers?(?:[_. -]?(?:id|idx|index))?[_. =-]?([0-9]{1,9}))",
                                    std::regex::icase);
-  std::smatch match;
-  if (!std::regex_search(label, match, kPattern)) return std::nullopt;
-  return std::stoll(match[match[1].matched ? 1 : 2]);
+  std::optional<std::int64_t> layer;
+  for (std::sregex_iterator match(label.begin(), label.end(), kPattern), end; match != end; ++match)
+    layer = std::stoll((*match)[1]);
+  return layer;
+}
+
+// Also accepts a bare number, such as "12".
+std::optional<std::int64_t> ParseLayerLabel(const std::string& label) {
+  static const std::regex kNumber("[0-9]{1,9}");
+  return std::regex_match(label, kNumber) ? std::stoll(label) : FindLayerNumber(label);
 }
 
 bool IsListOfLists(const json& value) {
@@ -52,7 +58,8 @@ bool IsListOfLists(const json& value) {
 void CaptureReader::AppendFile(std::string_view content, const std::string& name) {
   const std::size_t previous_id_count = CountIds();
   if (IsNpyFile(content)) {
-    AppendSavedArray(ParseNpyFile(content, name), std::filesystem::path(name).filename());
+    const NpyArray array = ParseNpyFile(content, name);
+    AppendSavedArray(array, array.GetShape().size() == 2 ? SelectLayerOfFile(name) : 0);
   } else if (IsZipArchive(content)) {
     AppendArchive(content, name);
   } else {
@@ -121,7 +128,7 @@ void CaptureReader::AppendArchive(std::string_view content, const std::string& n
     const NpyArray array = ParseNpyFile(member, fmt::format("{}: array {}", name, label));
     if (array.GetShape().size() < 2) return;
     try {
-      AppendSavedArray(array, label);
+      AppendSavedArray(array, ParseLayerLabel(label).value_or(0));
     } catch (const InvalidArgument& error) {
       throw InvalidArgument(
           fmt::format("{}; if only some arrays hold expert ids, select them with --array PATTERN",
@@ -151,12 +158,30 @@ bool CaptureReader::HasLayersFirst(const std::vector<std::size_t>& shape) {
   return has_layers_first;
 }
 
-void CaptureReader::AppendSavedArray(const NpyArray& array, const std::string& label) {
+std::int64_t CaptureReader::SelectLayerOfFile(const std::filesystem::path& path) {
+  std::optional<std::int64_t> layer = FindLayerNumber(path.stem());
+  if (!layer) layer = FindLayerNumber(path.parent_path().filename());
+  if (!layer) {
+    layer = ParseLayerLabel(path.stem());
+    if (layer) {
+      notes_.insert(
+          "Read file names that are numbers as layers; to join parts of one layer, name them like "
+          "layer0_part1.npy.");
+    }
+  }
+  if (layers_.contains(layer.value_or(0))) {
+    notes_.insert(
+        "Joined several files of [tokens, top_k] into one layer; if they are different layers, "
+        "name them like layer12.npy.");
+  }
+  return layer.value_or(0);
+}
+
+void CaptureReader::AppendSavedArray(const NpyArray& array, std::int64_t layer) {
   array.RequireIntegers();
   const std::vector<std::size_t>& shape = array.GetShape();
   if (shape.size() != 2) return AppendArray(array, shape.size() == 3 && HasLayersFirst(shape));
-  std::vector<ExpertId>& ids =
-      GetLayer(ParseLayerLabel(label).value_or(0), std::nullopt, shape[1], array.GetName());
+  std::vector<ExpertId>& ids = GetLayer(layer, std::nullopt, shape[1], array.GetName());
   const std::vector<std::size_t>& strides = array.GetStrides();
   for (std::size_t index = 0; index < shape[0] * shape[1]; ++index) {
     const std::size_t offset = index / shape[1] * strides[0] + index % shape[1] * strides[1];

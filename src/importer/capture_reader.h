@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -64,8 +65,10 @@ class CaptureReader {
 
   void AppendArchive(std::string_view content, const std::string& name);
   [[nodiscard]] bool HasLayersFirst(const std::vector<std::size_t>& shape);
-  // An array of [tokens, top_k] belongs to the layer that `label` names, or to layer 0.
-  void AppendSavedArray(const NpyArray& array, const std::string& label);
+  // Returns the layer that a file of [tokens, top_k] or its directory is named after, or else 0.
+  [[nodiscard]] std::int64_t SelectLayerOfFile(const std::filesystem::path& path);
+  // `layer` is that of an array of [tokens, top_k].
+  void AppendSavedArray(const NpyArray& array, std::int64_t layer);
   void AppendArray(const NpyArray& array, bool has_layers_first);
 
   void SearchDocument(const nlohmann::json& value, int depth, const std::string& name,

@@ -4,15 +4,14 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <regex>
 #include <set>
 
 #include "base/check.h"
 #include "importer/input_formats.h"
 #include "importer/torch_file.h"
 #include "io/files.h"
+#include "placer/counts_table.h"
 #include "topology/text_parsing.h"
-#include "topology/text_table.h"
 
 namespace hulmesh {
 namespace {
@@ -21,86 +20,7 @@ using Json = nlohmann::json;
 
 constexpr const char* kCountsKey = "logical_count";
 constexpr std::size_t kMaxAxisCount = 3;
-constexpr std::size_t kMinHeaderColumnCount = 8;  // A shorter row may be such counts by chance.
-constexpr std::size_t kMinIndexRowCount = 4;
 constexpr std::size_t kMinPlacementExpertCount = 16;
-
-// True for the line "0,1,2,..." that pandas writes above the rows.
-bool IsIndexHeader(const Json& row) {
-  for (std::size_t column = 0; column < row.size(); ++column) {
-    if (row[column] != column) return false;
-  }
-  return row.size() >= kMinHeaderColumnCount;
-}
-
-// True for a column that starts with consecutive numbers, as one of layers or experts does.
-bool IsIndexColumn(const Json& rows, std::size_t column) {
-  for (std::size_t index = 0; index < std::min(rows.size(), kMinHeaderColumnCount); ++index) {
-    if (rows[index].size() < 2 ||
-        rows[index][column] != rows[0][column].get<double>() + static_cast<double>(index))
-      return false;
-  }
-  return rows.size() >= kMinIndexRowCount;
-}
-
-// Rejects commas that may group thousands or mark decimals: those before a leading zero, those next
-// to other separators, and those that give each of several lines one more cell of three digits.
-void RejectAmbiguousCommas(std::string_view content, const std::string& name) {
-  static const std::regex kLeadingZero(R"(\d,0\d)");
-  static const std::regex kComma(R"(\d,\d)");
-  static const std::regex kSpace(R"(\d"?[ \t]{1,32}"?\d)");
-  static const std::regex kGroupedNumber(R"( {0,32}[1-9]\d{0,2},\d{3} {0,32})");
-  const std::vector<TextLine> lines = SplitLines(content, name);
-  const bool has_grouped_numbers =
-      lines.size() > 1 && std::ranges::all_of(lines, [](const TextLine& line) {
-        return std::regex_match(line.text, kGroupedNumber);
-      });
-  for (const auto& [number, text] : lines) {
-    Require(!has_grouped_numbers && !std::regex_search(text, kLeadingZero) &&
-                !(std::regex_search(text, kComma) && std::regex_search(text, kSpace)),
-            "{}:{}: a comma may separate columns, thousands or decimals; save the counts without "
-            "thousands separators and with decimal points, or as JSON or .npy",
-            name, number);
-  }
-}
-
-// Rejects tables whose cells are numbers, but probably not the counts of one expert each.
-void RejectAmbiguousTable(const std::vector<TableRow>& table, const Json& rows,
-                          const std::string& name) {
-  Require(rows.size() == 1 || !IsIndexHeader(rows.front()),
-          "{}: the line holds the column indexes; expected one line of counts per layer, with no "
-          "header",
-          table.front().location);
-  for (const std::size_t column : {0U, 1U}) {
-    Require(!IsIndexColumn(rows, column),
-            "{}: column {} holds consecutive numbers, which may be indexes of layers or experts; "
-            "remove it, or save the counts as JSON or .npy",
-            name, column + 1);
-  }
-}
-
-Json ParseTable(std::string_view content, const std::string& name) {
-  RejectAmbiguousCommas(content, name);
-  const std::vector<TableRow> table = SplitTable(content, name);
-  Json rows = Json::array();
-  for (const auto& [location, cells] : table) {
-    Json& row = rows.emplace_back();
-    for (const std::string& cell : cells) {
-      const std::optional<double> count = ParseNumber<double>(cell);
-      Require(count.has_value(),
-              "{}: '{:.20}' is not a number; expected one line of counts per layer, with no header",
-              location, cell);
-      row.push_back(count.value_or(0));
-    }
-  }
-  Require(!rows.empty(), "{} has no counts", name);
-  RejectAmbiguousTable(table, rows, name);
-  // One count per line is a single layer, not a model with a single expert.
-  if (std::ranges::all_of(rows, [](const Json& row) { return row.size() == 1; })) {
-    for (Json& row : rows) row = Json(row.front());
-  }
-  return rows;
-}
 
 Json SelectCounts(Json document, const std::string& name) {
   if (!document.is_object()) return document;
@@ -126,7 +46,7 @@ Json ParseDocument(std::string_view content, const std::string& name) {
   if (content.starts_with(kByteOrderMark)) content.remove_prefix(kByteOrderMark.size());
   const std::size_t start = content.find_first_not_of(" \t\r\n");
   if (start == std::string_view::npos || (content[start] != '[' && content[start] != '{')) {
-    return ParseTable(content, name);
+    return ParseCountsTable(content, name);
   }
   try {
     return SelectCounts(Json::parse(content), name);

@@ -153,7 +153,13 @@ TEST(CountsFileTest, LoadsJsonAndTextAsUsersSaveThem) {
         "# numpy.savetxt\n1.0e+00 2.0e+00\n3\t4"}) {
     EXPECT_EQ(LoadCountsText(content), (ExpertCounts{{1, 2}, {3, 4}})) << content;
   }
-  EXPECT_EQ(LoadCountsText("1\n2\n3\n"), (ExpertCounts{{1, 2, 3}}));
+  for (const char* content : {"1\n2\n3\n", "1\r\r\n2\r\r\n3\r\r\n", "1\n2\n3\n\n\n",
+                              "#MoE counts\n\n1\n#-----\n2\t\t# hot\n#TODO check\n3"}) {
+    EXPECT_EQ(LoadCountsText(content), (ExpertCounts{{1, 2, 3}})) << content;
+  }
+  EXPECT_EQ(LoadCountsText("1 200 300\n4 5 6"), (ExpertCounts{{1, 200, 300}, {4, 5, 6}}));
+  EXPECT_EQ(LoadCountsText("1.125;0.5;10"), (ExpertCounts{{1.125, 0.5, 10}}));
+  EXPECT_EQ(LoadCountsText("1.125;2.500;0"), (ExpertCounts{{1.125, 2.5, 0}}));
   EXPECT_EQ(LoadCountsText("[1, 2, 3]"), (ExpertCounts{{1, 2, 3}}));
 }
 

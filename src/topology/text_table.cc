@@ -34,7 +34,7 @@ std::vector<std::string> SplitCells(const std::string& text, const std::string& 
 
 }  // namespace
 
-std::vector<TextLine> SplitLines(std::string_view content, std::string_view name) {
+std::vector<TextLine> SplitAllLines(std::string_view content, std::string_view name) {
   if (content.starts_with(kByteOrderMark)) content.remove_prefix(kByteOrderMark.size());
   Require(content.find('\0') == content.npos, "{} has null bytes; save it as UTF-8 text", name);
   std::vector<TextLine> lines;
@@ -45,13 +45,19 @@ std::vector<TextLine> SplitLines(std::string_view content, std::string_view name
     if (content.starts_with('\n')) content.remove_prefix(1);
 
     const std::string_view text = line.substr(0, line.find('#'));
+    const std::string_view comment = line.substr(text.size());
     for (const std::string_view error : kSpreadsheetErrors) {
-      Require(!line.substr(text.size()).starts_with(error),
-              "{}:{}: a cell holds the spreadsheet error {}", name, number, error);
+      Require(!comment.starts_with(error), "{}:{}: a cell holds the spreadsheet error {}", name,
+              number, error);
     }
-    if (text.find_first_not_of(" \t\v\f") != text.npos)
-      lines.push_back({number, std::string(text)});
+    lines.push_back({number, std::string(text), std::string(comment)});
   }
+  return lines;
+}
+
+std::vector<TextLine> SplitLines(std::string_view content, std::string_view name) {
+  std::vector<TextLine> lines = SplitAllLines(content, name);
+  std::erase_if(lines, [](const TextLine& line) { return line.IsBlank(); });
   return lines;
 }
 

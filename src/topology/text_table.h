@@ -10,6 +10,9 @@ namespace hulmesh {
 struct TextLine {
   int number = 0;  // From 1.
   std::string text;
+  std::string comment;  // From the first `#`, which ends `text`.
+
+  [[nodiscard]] bool IsBlank() const { return text.find_first_not_of(" \t\v\f") == text.npos; }
 };
 
 struct TableRow {
@@ -17,8 +20,11 @@ struct TableRow {
   std::vector<std::string> cells;
 };
 
-// Returns the lines that are not blank, without a byte-order mark, `#` comments and line endings of
-// any kind. Throws InvalidArgument, naming `name`, for null bytes and spreadsheet error values.
+// Returns the lines without a byte-order mark and line endings of any kind. Throws InvalidArgument,
+// naming `name`, for null bytes and spreadsheet error values.
+[[nodiscard]] std::vector<TextLine> SplitAllLines(std::string_view content, std::string_view name);
+
+// The same, without the blank lines.
 [[nodiscard]] std::vector<TextLine> SplitLines(std::string_view content, std::string_view name);
 
 // Also splits each line at white space, and at semicolons if it has any, or else at commas. Removes

@@ -1,0 +1,193 @@
+#include "placer/counts_table.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <regex>
+
+#include "base/check.h"
+#include "topology/text_parsing.h"
+#include "topology/text_table.h"
+
+namespace hulmesh {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::size_t kMinHeaderColumnCount = 8;  // A shorter row may be such counts by chance.
+constexpr std::size_t kMinIndexRowCount = 4;
+
+// True for the line "0,1,2,..." that pandas writes above the rows.
+bool IsIndexHeader(const Json& row) {
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    if (row[column] != column) return false;
+  }
+  return row.size() >= kMinHeaderColumnCount;
+}
+
+// True for a column that starts with consecutive numbers, as one of layers or experts does.
+bool IsIndexColumn(const Json& rows, std::size_t column) {
+  for (std::size_t index = 0; index < std::min(rows.size(), kMinHeaderColumnCount); ++index) {
+    if (rows[index].size() < 2 ||
+        rows[index][column] != rows[0][column].get<double>() + static_cast<double>(index))
+      return false;
+  }
+  return rows.size() >= kMinIndexRowCount;
+}
+
+// True if each of several lines is one number whose thousands `separator` may group.
+bool IsColumnOfGroupedNumbers(const std::vector<TextLine>& lines, char separator) {
+  const std::regex pattern(R"( {0,32}[1-9]\d{0,2})" + std::string{separator} + R"(\d{3} {0,32})");
+  return lines.size() > 1 && std::ranges::all_of(lines, [&](const TextLine& line) {
+           return std::regex_match(line.text, pattern);
+         });
+}
+
+// Rejects commas that may group thousands or mark decimals: those before a leading zero, those next
+// to other separators, and those that give each of several lines one more cell of three digits.
+void RejectAmbiguousCommas(const std::vector<TextLine>& lines, const std::string& name) {
+  static const std::regex kLeadingZero(R"(\d,0\d)");
+  static const std::regex kComma(R"(\d,\d)");
+  static const std::regex kSpace(R"(\d"?[ \t]{1,32}"?\d)");
+  const bool has_grouped_numbers = IsColumnOfGroupedNumbers(lines, ',');
+  for (const auto& [number, text, comment] : lines) {
+    Require(!has_grouped_numbers && !std::regex_search(text, kLeadingZero) &&
+                !(std::regex_search(text, kComma) && std::regex_search(text, kSpace)),
+            "{}:{}: a comma may separate columns, thousands or decimals; save the counts without "
+            "thousands separators and with decimal points, or as JSON or .npy",
+            name, number);
+  }
+}
+
+// Rejects tables whose cells are numbers, but probably not the counts of one expert each.
+void RejectAmbiguousTable(const std::vector<TableRow>& table, const Json& rows,
+                          const std::string& name) {
+  Require(rows.size() == 1 || !IsIndexHeader(rows.front()),
+          "{}: the line holds the column indexes; expected one line of counts per layer, with no "
+          "header",
+          table.front().location);
+  for (const std::size_t column : {0U, 1U}) {
+    Require(!IsIndexColumn(rows, column),
+            "{}: column {} holds consecutive numbers, which may be indexes of layers or experts; "
+            "remove it, or save the counts as JSON or .npy",
+            name, column + 1);
+  }
+}
+
+// Rejects spaces that may group thousands, since something else separates the cells.
+void RejectAmbiguousSpaces(const std::vector<TextLine>& lines, const std::string& name) {
+  static const std::regex kSpace(R"(\d[ \t]{1,32}\d)");
+  static const std::regex kThousandsSpace(R"(\d \d{3}(\D|$))");
+  static const std::regex kOtherSeparator(R"([,\t][ "]{0,32}\d)");
+  const bool has_grouped_numbers = IsColumnOfGroupedNumbers(lines, ' ');
+  for (const auto& [number, text, comment] : lines) {
+    const bool is_ambiguous =
+        text.find(';') != text.npos
+            ? std::regex_search(text, kSpace)
+            : std::regex_search(text, kThousandsSpace) && std::regex_search(text, kOtherSeparator);
+    Require(!has_grouped_numbers && !is_ambiguous,
+            "{}:{}: a space may separate columns or thousands; save the counts with one kind of "
+            "separator and without thousands separators, or as JSON or .npy",
+            name, number);
+  }
+}
+
+// Rejects points that may group thousands: all of them fit that reading, and other counts have
+// none. If all counts have one, both readings give the same shares.
+void RejectAmbiguousPoints(const std::vector<TableRow>& table, const std::string& name) {
+  static const std::regex kGroupedNumber(R"([1-9]\d{0,2}\.\d{3})");
+  const std::string* grouped_cell = nullptr;
+  bool has_small_integer = false;
+  for (const TableRow& row : table) {
+    for (const std::string& cell : row.cells) {
+      if (cell.find('.') == cell.npos) {
+        if (cell.size() > 3) return;  // This count would have been grouped too.
+        has_small_integer |= cell != "0";
+      } else if (std::regex_match(cell, kGroupedNumber)) {
+        if (grouped_cell == nullptr) grouped_cell = &cell;
+      } else {
+        return;
+      }
+    }
+  }
+  Require(grouped_cell == nullptr || !has_small_integer,
+          "{}: the point in '{}' may separate thousands or decimals; save the counts without "
+          "thousands separators, or as JSON or .npy",
+          name, grouped_cell == nullptr ? "" : *grouped_cell);
+}
+
+// Rejects cells that SplitTable would skip, which shifts the later counts: empty ones between tabs,
+// and the error values of spreadsheets in any language, which start like comments.
+void RejectSkippedCells(const std::vector<TextLine>& all_lines, const std::string& name) {
+  static const std::regex kEmptyCell(R"((^|\t {0,32})\t {0,32}\S)");
+  static const std::regex kErrorValue(
+      R"(^(#([A-Z][A-Z/]|[^\s\w,;]{1,4}/[^\s\w/]|[^\sa-z,;]{2,32}[!?])[^\sa-z,;]{0,32})([,;\t]| {0,32}$))");
+  for (const auto& [number, text, comment] : all_lines) {
+    Require(!std::regex_search(comment, kErrorValue),
+            "{}:{}: a cell holds the spreadsheet error {}; a comment needs a space after the #",
+            name, number, comment.substr(0, comment.find_first_of(",;\t ")));
+    Require(text.find_first_of(",;") != text.npos || !std::regex_search(text, kEmptyCell),
+            "{}:{}: a cell between tabs is empty; write 0 for an expert without load", name,
+            number);
+  }
+}
+
+// Rejects a row without counts above other rows. That is a line of separators, or in a single
+// column a blank line, unless one follows every count.
+void RejectSkippedRows(const std::vector<TextLine>& all_lines, bool is_single_column,
+                       const std::string& name) {
+  std::vector<int> count_line_numbers;
+  int empty_line_number = 0;
+  for (const TextLine& line : all_lines) {
+    if (line.text.find_first_not_of(" \t\v\f,;") != line.text.npos) {
+      count_line_numbers.push_back(line.number);
+    } else if (empty_line_number == 0 && line.comment.empty() &&
+               (is_single_column || !line.IsBlank()) &&
+               (line.number == 1 ? is_single_column : !count_line_numbers.empty())) {
+      empty_line_number = line.number;
+    }
+  }
+  const bool is_double_spaced =
+      count_line_numbers.size() > 2 &&
+      std::ranges::adjacent_find(count_line_numbers, [](int number, int next_number) {
+        return next_number != number + 2;
+      }) == count_line_numbers.end();
+  Require(
+      empty_line_number == 0 || empty_line_number > count_line_numbers.back() || is_double_spaced,
+      "{}:{}: the line may be a row of empty cells; remove it, or write 0 in its cells", name,
+      empty_line_number);
+}
+
+}  // namespace
+
+Json ParseCountsTable(std::string_view content, const std::string& name) {
+  const std::vector<TextLine> all_lines = SplitAllLines(content, name);
+  const std::vector<TextLine> lines = SplitLines(content, name);
+  RejectSkippedCells(all_lines, name);
+  RejectAmbiguousCommas(lines, name);
+  RejectAmbiguousSpaces(lines, name);
+  const std::vector<TableRow> table = SplitTable(content, name);
+  Json rows = Json::array();
+  for (const auto& [location, cells] : table) {
+    Json& row = rows.emplace_back();
+    for (const std::string& cell : cells) {
+      const std::optional<double> count = ParseNumber<double>(cell);
+      Require(count.has_value(),
+              "{}: '{:.20}' is not a number; expected one line of counts per layer, with no header",
+              location, cell);
+      row.push_back(count.value_or(0));
+    }
+  }
+  Require(!rows.empty(), "{} has no counts", name);
+  RejectAmbiguousTable(table, rows, name);
+  RejectAmbiguousPoints(table, name);
+  // One count per line is a single layer, not a model with a single expert.
+  const bool is_single_column =
+      std::ranges::all_of(rows, [](const Json& row) { return row.size() == 1; });
+  RejectSkippedRows(all_lines, is_single_column, name);
+  if (is_single_column) {
+    for (Json& row : rows) row = Json(row.front());
+  }
+  return rows;
+}
+
+}  // namespace hulmesh

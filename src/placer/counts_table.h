@@ -1,0 +1,13 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+
+namespace hulmesh {
+
+// Returns the counts of a text table as [layers, experts], or those of a single column as
+// [experts]. Throws InvalidArgument, naming `name`, if the text has another plausible reading.
+[[nodiscard]] nlohmann::json ParseCountsTable(std::string_view content, const std::string& name);
+
+}  // namespace hulmesh
