@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "format/result_log_format.h"
 #include "io/files.h"
 
 namespace hulmesh {
@@ -42,6 +43,27 @@ Bytes ReadFileRange(const std::filesystem::path& path, std::uint64_t offset, std
   return {buffer.get() + skipped_bytes, buffer.get() + std::min(read_bytes, skipped_bytes + size)};
 }
 
+void RewriteFile(const FileDescriptor& file, const std::filesystem::path& path) {
+  Bytes buffer(FileWriter::kBufferBytes);
+  for (off_t offset = 0;;) {
+    const ssize_t size = CheckSystemCall(pread(file.Get(), buffer.data(), buffer.size(), offset),
+                                         "read {}", path.native());
+    if (size == 0) return;
+    offset +=
+        CheckSystemCall(pwrite(file.Get(), buffer.data(), size, offset), "write {}", path.native());
+  }
+}
+
+// Makes all that can be read from the file durable. The previous process may have ended before a
+// sync, or after one that has failed: its pages then stay in the cache, and no sync writes them.
+void SyncExistingFile(const std::filesystem::path& path) {
+  const FileDescriptor file = OpenDataFile(path, O_RDWR, /*uses_direct_io=*/true);
+  if ((fcntl(file.Get(), F_GETFL) & O_DIRECT) == 0) RewriteFile(file, path);
+  CheckSystemCall(fdatasync(file.Get()), "sync {}", path.native());
+  // Some file systems accept O_DIRECT, and use their cache nevertheless.
+  posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 bool AllocateFile(const std::filesystem::path& path, std::uint64_t size) {
   const int descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC | O_CREAT | O_EXCL, 0600);
   int error_number = errno;
@@ -62,13 +84,11 @@ FileDisk::FileDisk(std::filesystem::path directory, bool fsync)
       completion_event_(
           CheckSystemCall(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")) {
   CreatePrivateDirectory(directory_);
-  if (!fsync_) return;
-  // The previous process may have ended between a write and its sync.
   for (const FileDescription& file : FileDisk::ListFiles()) {
-    const std::filesystem::path path = directory_ / file.name;
-    CheckSystemCall(fdatasync(OpenDataFile(path, O_RDONLY, fsync_).Get()), "sync {}",
-                    path.native());
+    if (ParseSegmentName(file.name)) writer_.WatchFile(file.name);
+    if (fsync_) SyncExistingFile(directory_ / file.name);
   }
+  if (!fsync_) return;
   SyncDirectory(directory_);
   SyncDirectory(directory_ / "..");
 }

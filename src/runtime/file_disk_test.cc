@@ -82,6 +82,31 @@ TEST_P(FileDiskTest, SyncFailsAfterTheDirectoryIsRemoved) {
               testing::ThrowsMessage<IoError>(testing::HasSubstr("log was removed or replaced")));
 }
 
+void ExpectFailureWithoutASync(FileDisk& disk, const std::string& message) {
+  const auto wait_for_failure = [&] {
+    pollfd descriptor{disk.GetCompletionDescriptor().Get(), POLLIN, 0};
+    while (poll(&descriptor, 1, 20000) == 1) {
+      disk.ClearCompletionDescriptor();
+      std::ignore = disk.PollSyncs({});
+    }
+  };
+  EXPECT_THAT(wait_for_failure, testing::ThrowsMessage<IoError>(testing::HasSubstr(message)));
+}
+
+TEST_P(FileDiskTest, IdleDiskFailsAfterItsDirectoryIsRemoved) {
+  disk_.Write(Bytes{1}, {});
+  WaitForSync(disk_);
+  std::filesystem::remove_all(path_);
+  ExpectFailureWithoutASync(disk_, "log was removed or replaced");
+}
+
+TEST_P(FileDiskTest, IdleDiskFailsAfterASegmentOfAnEarlierProcessIsRemoved) {
+  ASSERT_TRUE(disk_.StartAllocation("log-7", kFileBytes).get());
+  FileDisk reopened_disk(path_, GetParam());
+  std::filesystem::remove(path_ / "log-7");
+  ExpectFailureWithoutASync(reopened_disk, "log-7: No such file");
+}
+
 TEST_P(FileDiskTest, SyncFailsIfTheFileIsRemovedBeforeItsFirstWrite) {
   std::filesystem::remove(path_ / "log");
   disk_.Write(Bytes{1}, {});

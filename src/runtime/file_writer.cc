@@ -16,19 +16,16 @@ namespace hulmesh {
 namespace {
 
 constexpr std::size_t kMaxBatchOperationCount = 8;
-// Copying this much into the page cache takes about as long as waking the thread.
-constexpr std::size_t kMaxInlineWriteBytes = 32 << 10;
+constexpr Duration kFileCheckInterval = std::chrono::seconds(1);
+constexpr std::size_t kMaxCheckedFileCount = 64;  // In one interval.
 
 }  // namespace
 
-// Direct I/O also keeps a restarted node from reading cached pages whose sync has failed.
 FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode, bool uses_direct_io) {
-  const int result = open(path.c_str(), mode | O_CLOEXEC);
+  int result = open(path.c_str(), mode | O_CLOEXEC | (uses_direct_io ? O_DIRECT : 0));
+  if (result < 0 && errno == EINVAL) result = open(path.c_str(), mode | O_CLOEXEC);
   if (result < 0 && errno == ENOENT) return {};
-  FileDescriptor descriptor(CheckSystemCall(result, "open {}", path.native()));
-  // A file system without direct I/O rejects the flag, and fdatasync then does the writing.
-  if (uses_direct_io) fcntl(descriptor.Get(), F_SETFL, O_DIRECT);
-  return descriptor;
+  return FileDescriptor(CheckSystemCall(result, "open {}", path.native()));
 }
 
 FileWriter::FileWriter(std::filesystem::path directory, bool fsync,
@@ -47,6 +44,11 @@ FileWriter::~FileWriter() {
   thread_.join();
 }
 
+void FileWriter::WatchFile(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  watched_names_.insert(name);
+}
+
 ChunkReference FileWriter::TakeBuffer() {
   ReleaseWrittenBuffers();
   return pool_.AllocateChunk();
@@ -56,10 +58,6 @@ void FileWriter::SubmitOperation(FileOperation operation) {
   if (has_failed_) return;
   {
     const std::lock_guard lock(mutex_);
-    if (!fsync_ && operations_.empty() && operation.size <= kMaxInlineWriteBytes &&
-        !operation.removes_file) {
-      return RunBatch(std::array{&std::as_const(operation)});
-    }
     operations_.push_back(std::move(operation));
   }
   has_work_.notify_one();
@@ -81,13 +79,27 @@ SyncId FileWriter::PollSyncs() {
 void FileWriter::RunThread() {
   std::vector<const FileOperation*> batch;
   std::unique_lock lock(mutex_);
-  while (true) {
-    has_work_.wait(lock, [&] { return is_stopping_ || !operations_.empty(); });
-    if (operations_.empty()) return;
+  for (Time check_time = ReadClock() + kFileCheckInterval;;) {
+    has_work_.wait_for(lock, check_time - ReadClock(),
+                       [&] { return is_stopping_ || !operations_.empty(); });
+    if (is_stopping_ && operations_.empty()) return;
     SelectBatch(batch);
+    std::vector<std::string> checked_names;
+    if (ReadClock() >= check_time) {
+      check_time = ReadClock() + kFileCheckInterval;
+      checked_names = SelectCheckedFiles();
+    }
     lock.unlock();
-    RunBatch(batch);
-    if (has_failed_ || batch.back()->sync != 0) eventfd_write(completion_event_.Get(), 1);
+    try {
+      if (!checked_names.empty()) CheckFiles(checked_names);
+      if (!batch.empty()) RunBatch(batch);
+    } catch (const IoError&) {
+      error_ = std::current_exception();
+      has_failed_ = true;
+    }
+    if (has_failed_ || (!batch.empty() && batch.back()->sync != 0)) {
+      eventfd_write(completion_event_.Get(), 1);
+    }
     if (has_failed_) return;
     lock.lock();
     for (std::size_t index = 0; index < batch.size(); ++index) {
@@ -98,7 +110,9 @@ void FileWriter::RunThread() {
 }
 
 void FileWriter::SelectBatch(std::vector<const FileOperation*>& batch) const {
-  batch.assign(1, &operations_.front());
+  batch.clear();
+  if (operations_.empty()) return;
+  batch.push_back(&operations_.front());
   while (batch.size() < std::min(operations_.size(), kMaxBatchOperationCount)) {
     const FileOperation& last = *batch.back();
     const FileOperation& next = operations_[batch.size()];
@@ -113,15 +127,9 @@ void FileWriter::SelectBatch(std::vector<const FileOperation*>& batch) const {
 void FileWriter::RunBatch(std::span<const FileOperation* const> batch) {
   const Time start_time = ReadClock();
   const FileOperation& last = *batch.back();
-  try {
-    if (last.size > 0) WriteBuffers(batch);
-    if (last.sync != 0) SyncFile();
-    if (last.removes_file) RemoveFile(last.name);
-  } catch (const IoError&) {
-    error_ = std::current_exception();
-    has_failed_ = true;
-    return;
-  }
+  if (last.size > 0) WriteBuffers(batch);
+  if (last.sync != 0) SyncFile();
+  if (last.removes_file) RemoveFile(last.name);
   busy_time_ = busy_time_.load() + (ReadClock() - start_time);
   if (last.sync != 0) completed_sync_ = last.sync;
 }
@@ -138,6 +146,7 @@ void FileWriter::SwitchFile(const std::string& name) {
   struct stat status {};
   CheckSystemCall(fstat(file_.Get(), &status), "query {}", file_path_);
   file_inode_ = status.st_ino;
+  watched_names_.insert(name);
 }
 
 void FileWriter::WriteBuffers(std::span<const FileOperation* const> batch) {
@@ -162,16 +171,40 @@ void FileWriter::WriteBuffers(std::span<const FileOperation* const> batch) {
   }
 }
 
-// A write to a deleted file succeeds, so the path must still lead to the file.
 void FileWriter::SyncFile() {
   if (!std::exchange(has_unsynced_writes_, false)) return;
   if (fsync_) CheckSystemCall(fdatasync(file_.Get()), "sync {}", file_path_);
+  CheckCurrentFile();
+}
+
+// A write to a deleted file succeeds, so the path must still lead to the file.
+void FileWriter::CheckCurrentFile() const {
   struct stat status {};
   Require<IoError>(stat(file_path_.c_str(), &status) == 0 && status.st_ino == file_inode_,
                    "{} was removed or replaced while the node was writing it", file_path_);
 }
 
+// The copies in a file count until it is read, which an idle node never does.
+void FileWriter::CheckFiles(std::span<const std::string> names) const {
+  if (file_.IsOpen()) CheckCurrentFile();
+  for (const std::string& name : names) {
+    const std::filesystem::path path = directory_ / name;
+    CheckSystemCall(access(path.c_str(), F_OK), "find {}", path.native());
+  }
+}
+
+std::vector<std::string> FileWriter::SelectCheckedFiles() {
+  std::vector<std::string> names;
+  auto name = watched_names_.upper_bound(last_checked_name_);
+  while (names.size() < std::min(watched_names_.size(), kMaxCheckedFileCount)) {
+    if (name == watched_names_.end()) name = watched_names_.begin();
+    last_checked_name_ = names.emplace_back(*name++);
+  }
+  return names;
+}
+
 void FileWriter::RemoveFile(const std::string& name) {
+  watched_names_.erase(name);
   if (name == file_name_) {
     file_name_.clear();
     file_.Close();

@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/chunk_pool.h"
@@ -16,7 +17,8 @@
 
 namespace hulmesh {
 
-// Returns a closed descriptor if the file is absent.
+// Returns a closed descriptor if the file is absent. A file system without direct I/O uses its
+// cache.
 [[nodiscard]] FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode,
                                           bool uses_direct_io);
 
@@ -30,7 +32,8 @@ struct FileOperation {
   bool removes_file = false;
 };
 
-// Writes, syncs and removes the files of one directory in order, on a thread of its own.
+// Writes, syncs and removes the files of one directory in order, on a thread of its own. It fails
+// if another program removes a file that it has written or watches.
 // Measurements: journal/result-log.md and journal/disk-bandwidth.md.
 class FileWriter {
  public:
@@ -42,6 +45,8 @@ class FileWriter {
   FileWriter& operator=(const FileWriter&) = delete;
   ~FileWriter();
 
+  // Requires that no operation has been submitted.
+  void WatchFile(const std::string& name);
   [[nodiscard]] ChunkReference TakeBuffer();
   void SubmitOperation(FileOperation operation);
   // Visits those that may not have reached their file, oldest first.
@@ -60,6 +65,10 @@ class FileWriter {
   void SwitchFile(const std::string& name);
   void WriteBuffers(std::span<const FileOperation* const> batch);
   void SyncFile();
+  void CheckCurrentFile() const;
+  void CheckFiles(std::span<const std::string> names) const;
+  // Returns the watched files whose turn it is. Requires the lock.
+  [[nodiscard]] std::vector<std::string> SelectCheckedFiles();
   void RemoveFile(const std::string& name);
   void ReleaseWrittenBuffers();
 
@@ -70,7 +79,7 @@ class FileWriter {
                   fsync_ ? ChunkPool::PageSize::kContiguous : ChunkPool::PageSize::kNormal};
   SyncId polled_sync_ = 0;
 
-  // The file that was written last. These belong to the thread while `operations_` has any.
+  // The file that was written last. These belong to the thread.
   std::string file_name_;
   std::string file_path_;
   FileDescriptor file_;
@@ -87,6 +96,8 @@ class FileWriter {
   std::condition_variable has_work_;
   std::deque<FileOperation> operations_;         // The first ones may be in progress.
   std::vector<ChunkReference> written_buffers_;  // Only the caller's thread may release them.
+  std::set<std::string> watched_names_;  // After the first operation, they belong to the thread.
+  std::string last_checked_name_;
   bool is_stopping_ = false;
   std::thread thread_;
 };

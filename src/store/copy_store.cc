@@ -324,9 +324,11 @@ void CopyStore::MoveRows(std::span<const RowId> rows, std::span<const LogRecordV
     const auto [number, row_index] = rows[index];
     const auto found = copies_.find(number);
     if (found == copies_.end()) continue;
-    if (index == records.size()) {
+    // A record's checksum does not cover its row.
+    if (index == records.size() ||
+        !DecodeStoredRow(Decode<RowRecord>(records[index].fields).row, row_bytes_, row_buffer_)) {
       corrupt_copies_.insert(number);
-      return;
+      continue;
     }
     EncodeRecord(Decode<RowRecord>(records[index].fields), record_);
     const std::optional<RecordLocation> location = log_.AppendRecord(number, record_);

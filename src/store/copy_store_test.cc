@@ -198,5 +198,25 @@ TEST_F(CopyStoreTest, RefusesANewerFormatVersion) {
                                      "file log-9 has storage format version=3")));
 }
 
+TEST_F(CopyStoreTest, CompactionReportsACopyWithACorruptRow) {
+  const CopyNumber large_number = WriteCopy(0, 500);
+  const CopyNumber number = WriteCopy(1, 20);
+  WriteCopy(2, 20);
+  Bytes row;
+  store_->StartRead(number, 0, 1, [&](std::optional<std::span<const StoredRow>> rows) {
+    row.assign(rows.value().front().bytes.begin(), rows.value().front().bytes.end());
+  });
+  Sync();
+  for (const FileDescription& file : disk_.ListFiles()) {
+    Bytes content = ReadFileContent(disk_, file);
+    const auto found = std::search(content.begin(), content.end(), row.begin(), row.end());
+    if (found != content.end()) *found ^= 1U;
+    disk_.SetFile(file.name, content);
+  }
+  store_->DropCopy(large_number);
+  for (int poll = 0; poll < 30; ++poll) Sync();
+  EXPECT_THAT(store_->TakeCorruptCopies(), ElementsAre(number));
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -49,7 +49,7 @@ class Disk {
   // without syncs, only a crash of the process. The next Write needs a new position.
   virtual SyncId StartSync(Time now) = 0;
   // Returns the latest complete sync, or 0. Syncs complete in order. Throws if a write or a sync
-  // has failed, or if the directory was removed.
+  // has failed, or if another program has removed a file.
   [[nodiscard]] virtual SyncId PollSyncs(Time now) = 0;
   // Returns the total duration of the complete writes and syncs.
   [[nodiscard]] virtual Duration GetBusyTime() const = 0;
