@@ -5,6 +5,8 @@ import random
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPSConnection
 
 import hulmesh
 from python_support import assert_results_equal, make_batches, wait_until
@@ -126,6 +128,17 @@ class CustomHosts(Hosts):
 
     def read_deployment(self, name):
         return json.loads((self.directory / name / "deployment.json").read_text())
+
+    def post_to_etcd(self, member, method, request):
+        deployment = self.read_deployment("a")
+        ip = deployment["host_ips"][deployment["etcd_host_indexes"][member]]
+        address = ip, deployment["base_port"] + 2 * member
+        keys = self.directory / "a/credentials"
+        context = ssl.create_default_context(cafile=keys / "authority.crt")
+        context.load_cert_chain(keys / "cluster.crt", keys / "cluster.key")
+        with closing(HTTPSConnection(*address, timeout=30, context=context)) as connection:
+            connection.request("POST", f"/v3/{method}", json.dumps(request))
+            return json.load(connection.getresponse())
 
 
 def run_in_parallel(function, items):

@@ -33,16 +33,18 @@ Duration GetRetryTimeout(const Snapshot& snapshot) {
 }
 
 // Other hosts may go on serving. Tells the operator what they lose, and spares them an election.
-void PrepareStop(const StateDirectory& state_directory, bool requires_safety) {
+void PrepareStop(const StateDirectory& state_directory, const DownArguments& arguments) {
+  const bool requires_safety = arguments.requires_safety;
   if (!requires_safety && LoadDeployment(state_directory).host_ips.size() == 1) return;
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const Time start = ReadClock();
   Snapshot snapshot = TakeSnapshot(state_directory, kStatusTimeout);
-  std::vector<std::string> effects = ListStopEffects(snapshot);
+  std::vector<std::string> effects =
+      ListStopEffects(snapshot, requires_safety && arguments.removes_files);
   while (requires_safety && !effects.empty() && ReadClock() < start + GetRetryTimeout(snapshot)) {
     std::this_thread::sleep_for(kPollInterval);
     snapshot = TakeSnapshot(state_directory, kStatusTimeout);
-    effects = ListStopEffects(snapshot);
+    effects = ListStopEffects(snapshot, requires_safety && arguments.removes_files);
   }
   Require<Error>(!requires_safety || effects.empty(), "nothing was stopped, because {}",
                  fmt::join(effects, "; "));
@@ -53,21 +55,38 @@ void PrepareStop(const StateDirectory& state_directory, bool requires_safety) {
   }
 }
 
+// Directories named like a cluster's are deleted only next to its own files, one of which may be
+// damaged. An operator also keeps a copy of cluster.json for spares, but without those of a host.
+bool HoldsCluster(const StateDirectory& state_directory) {
+  namespace fs = std::filesystem;
+  try {
+    if (!LoadDeployment(state_directory).host_ips.empty()) return true;
+  } catch (const Error&) {
+    // cluster.json decides.
+  }
+  try {
+    std::ignore = LoadClusterConfig(state_directory);
+    return fs::exists(state_directory.GetMachinesRoot()) &&
+           fs::exists(state_directory.GetLogPath());
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 int RunDown(const DownArguments& arguments) {
   const StateDirectory state_directory(arguments.state_directory);
   if (arguments.guard_removal >= 0) {
     RunGuardProcess(state_directory, static_cast<Removal>(arguments.guard_removal));
     return 0;
   }
-  // Directories named like a cluster's are deleted only next to its settings.
-  Require(!arguments.removes_files || std::filesystem::exists(state_directory.GetConfigPath()),
+  Require(!arguments.removes_files || HoldsCluster(state_directory),
           "state directory {} holds no cluster, so nothing was removed",
           state_directory.GetRoot().native());
   Require(std::filesystem::is_directory(state_directory.GetRoot()),
           "state directory {} does not exist", state_directory.GetRoot().native());
   try {
-    if (std::filesystem::exists(state_directory.GetConfigPath())) {
-      PrepareStop(state_directory, arguments.requires_safety);
+    if (arguments.requires_safety || std::filesystem::exists(state_directory.GetConfigPath())) {
+      PrepareStop(state_directory, arguments);
     }
   } catch (const Error& error) {
     if (arguments.requires_safety) throw;

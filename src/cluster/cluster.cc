@@ -10,6 +10,7 @@
 #include "cluster/client_access.h"
 #include "cluster/cluster_guard.h"
 #include "cluster/cluster_processes.h"
+#include "cluster/etcd_changes.h"
 #include "cluster/etcd_member.h"
 #include "cluster/host_addresses.h"
 #include "cluster/host_checks.h"
@@ -160,22 +161,11 @@ void PrepareMachines(const StateDirectory& state_directory, std::span<const Mach
   SyncDirectoryAndAncestors(state_directory.GetMachinesRoot());
 }
 
-// A member that has moved ends by itself when etcd removes it.
-void RemoveMovedEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment) {
-  for (int member = 0; member < kEtcdMemberCount; ++member) {
-    if (deployment.etcd_generation != 0 && !deployment.IsLocalEtcdMember(member) &&
-        !FindProcess(state_directory.GetEtcdPidPath(member))) {
-      fs::remove_all(state_directory.GetEtcdDirectory(member));
-    }
-  }
-}
-
 // A new member queries its peers, and waits 1 s for each that listens but is still starting. So the
 // members start one after another.
 void StartEtcdMembers(const StateDirectory& state_directory, std::span<const int> members,
                       const fs::path& executable) {
   for (const int member : members) {
-    CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
     SpawnEtcdMember(state_directory, member, executable);
     const Time deadline = ReadClock() + std::chrono::milliseconds(500);
     while (!HasEtcdData(state_directory, member) && ReadClock() < deadline) {
@@ -202,6 +192,7 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
       std::ranges::none_of(ListPidPaths(state_directory),
                            [](const fs::path& path) { return FindProcess(path).has_value(); });
   const bool has_other_hosts = deployment.host_ips.size() > 1;
+  std::vector<int> retained_members;
   if (is_new) {
     ApplyHostOptions(options, deployment);
   } else {
@@ -211,7 +202,7 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
     }
     deployment = UpdateExistingDeployment(state_directory, config, options, was_stopped);
     UpdateSettings(state_directory, config, was_stopped);
-    RemoveMovedEtcdMembers(state_directory, deployment);
+    retained_members = RemoveMovedEtcdMembers(state_directory, deployment);
   }
   const ProcessList missing =
       ListMissingProcesses(state_directory, ListLocalProcesses(config, deployment));
@@ -225,6 +216,9 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
   }
   if (is_new)
     CreateClusterFiles(state_directory, config, deployment, options.credentials_directory);
+  for (const int member : missing.etcd_members) {
+    CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
+  }
   PrepareMachines(state_directory, missing.machines, /*clears_link_faults=*/was_stopped);
   if (!deployment.client_group.empty() || had_client_group) {
     SetClientAccess(state_directory, deployment.client_group);
@@ -241,6 +235,10 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
                                    missing.etcd_members.size(), deployment.GetLocalIp()));
     StartEtcdMembers(state_directory, missing.etcd_members, options.executable);
     SpawnLocalNodes(state_directory, options.executable);
+  }
+  if (options.last_stage >= LaunchStage::kSpawned) {
+    // etcd may need them for its quorum until their successors have joined.
+    StartEtcdMembers(state_directory, retained_members, options.executable);
   }
   const Time start = ReadClock();
   Readiness readiness{.is_host_serving = true};

@@ -51,6 +51,7 @@ class CredentialRotator {
   }
 
   std::vector<std::string> Rotate() {
+    DropObsoleteAlternate();
     for (RotationStage stage = FindStage();; stage = EnterNextStage(stage)) {
       if (stage == RotationStage::kNotBegun) continue;
       RestartOutdatedMembers(stage);
@@ -74,6 +75,35 @@ class CredentialRotator {
     return kStageDescriptions.at(static_cast<std::size_t>(stage));
   }
 
+  // Abandons this host's unfinished rotation if the cluster has passed a barrier of the one to
+  // `target_` without this host. No other host takes part in the former then.
+  void DropObsoleteAlternate() {
+    const auto has_other_rotation = [&] {
+      const std::vector<LinkKey> keys = LoadAcceptedLinkKeys(own_directory_);
+      return keys.size() > 1 && std::ranges::count(keys, target_) == 0;
+    };
+    if (!has_other_rotation()) return;
+    try {
+      EtcdGateway gateway(ListEtcdAddresses(deployment_), options_.credentials_directory,
+                          EtcdConnection::kTransferTimeout);
+      if (!HasReached(gateway.ReadKeys(kBarrierKey)[kBarrierKey].value,
+                      RotationStage::kAccepting)) {
+        return;
+      }
+    } catch (const IoError&) {
+      return;  // FindStage names the unfinished rotation.
+    }
+    const FileDescriptor lock = LockWhenFree();
+    if (has_other_rotation()) DeleteAlternate();
+  }
+
+  void DeleteAlternate() {
+    const fs::path scratch_directory = GetRotationScratchDirectory(state_directory_);
+    fs::remove_all(scratch_directory);
+    fs::rename(alternate_directory_, scratch_directory);
+    fs::remove_all(scratch_directory);
+  }
+
   [[nodiscard]] RotationStage FindStage() const {
     const std::vector<LinkKey> keys = LoadAcceptedLinkKeys(own_directory_);
     if (keys.front() == target_) {
@@ -85,7 +115,7 @@ class CredentialRotator {
     if (keys.size() == 1) return RotationStage::kNotBegun;
     Require(keys.back() == target_,
             "a rotation between the credentials in {} and in {} is unfinished; run `hulmesh "
-            "rotate` with either of them first",
+            "rotate` with either of them first, or with those that the running cluster has now",
             own_directory_.native(), alternate_directory_.native());
     return RotationStage::kAccepting;
   }
@@ -105,8 +135,7 @@ class CredentialRotator {
       }
       ExchangeDirectories(own_directory_, alternate_directory_);
     } else {
-      fs::rename(alternate_directory_, scratch_directory);
-      fs::remove_all(scratch_directory);
+      DeleteAlternate();
     }
     SyncDirectory(state_directory_.GetRoot());
     stage = FindStage();
@@ -128,7 +157,8 @@ class CredentialRotator {
         return DescribeLaggingHosts(hosts, stage);
       });
       const FileDescriptor lock = LockWhenFree();
-      RestartEtcdMember(state_directory_, member, options_.executable, deadline_);
+      RestartEtcdMember(state_directory_, member, options_.executable, deadline_,
+                        options_.report_progress);
     }
   }
 

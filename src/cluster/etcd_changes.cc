@@ -54,9 +54,8 @@ void WaitUntilHealthy(const StateDirectory& state_directory, int member, bool is
   }
 }
 
-}  // namespace
-
-void AssignEtcdMember(const StateDirectory& state_directory, int member) {
+// Returns false if another member has moved since the check of their health.
+bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
   const ClusterConfig config = LoadClusterConfig(state_directory);
   const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
   EtcdGateway gateway(ListEtcdAddresses(LoadDeployment(state_directory)), credentials);
@@ -64,7 +63,7 @@ void AssignEtcdMember(const StateDirectory& state_directory, int member) {
     SynchronizeDeployment(config, gateway, deployment);
   });
   RequireUnreplacedHost(planned);
-  if (planned.IsLocalEtcdMember(member)) return;
+  if (planned.IsLocalEtcdMember(member)) return true;
   const std::string source = planned.GetHostName(planned.etcd_host_indexes.at(member));
   planned.etcd_host_indexes.at(member) = planned.local_host_index;
   ValidateCredentials(credentials, planned.ListEtcdIps());
@@ -74,14 +73,62 @@ void AssignEtcdMember(const StateDirectory& state_directory, int member) {
   CheckPorts(config, planned, {.etcd_members = {member}});
   PrepareMemberStop(state_directory, member);
 
+  // The other two have a quorum, so it loses nothing if etcd still counts this copy.
   std::filesystem::remove_all(state_directory.GetEtcdDirectory(member));
   CreatePrivateDirectory(state_directory.GetEtcdRoot());
   CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
   SyncDirectoryAndAncestors(state_directory.GetEtcdRoot());
-  UpdateDeployment(state_directory,
-                   [&](Deployment& deployment) { ClaimEtcdMember(gateway, member, deployment); });
+  const Deployment result = UpdateDeployment(state_directory, [&](Deployment& deployment) {
+    ClaimEtcdMember(gateway, member, planned.etcd_generation, deployment);
+  });
+  if (!result.IsLocalEtcdMember(member)) {
+    std::filesystem::remove(state_directory.GetEtcdDirectory(member));
+    return false;
+  }
   AppendToClusterLog(state_directory,
                      fmt::format("etcd member {} moves here from host {}", member, source));
+  return true;
+}
+
+// Returns whether a quorum of etcd confirms that `member` has joined on the host of its record.
+bool HasFinishedMove(const StateDirectory& state_directory, const Deployment& deployment,
+                     int member) {
+  try {
+    // Only a member that has joined answers on its client port.
+    EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
+                        state_directory.GetCredentialsDirectory());
+    std::ignore = ReadDeploymentVersion(gateway);
+    return true;
+  } catch (const IoError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+void AssignEtcdMember(const StateDirectory& state_directory, int member) {
+  // An unfinished move fails the next check, since its member does not answer at its new address.
+  while (!TryAssignEtcdMember(state_directory, member)) {
+  }
+}
+
+std::vector<int> RemoveMovedEtcdMembers(const StateDirectory& state_directory,
+                                        const Deployment& deployment) {
+  std::vector<int> retained_members;
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    // A member that has moved ends by itself when etcd removes it.
+    if (deployment.IsLocalEtcdMember(member) ||
+        FindProcess(state_directory.GetEtcdPidPath(member))) {
+      continue;
+    }
+    if (HasEtcdData(state_directory, member) &&
+        !HasFinishedMove(state_directory, deployment, member)) {
+      retained_members.push_back(member);
+    } else {
+      std::filesystem::remove_all(state_directory.GetEtcdDirectory(member));
+    }
+  }
+  return retained_members;
 }
 
 void StartEtcdMember(const StateDirectory& state_directory, int member,
@@ -93,7 +140,8 @@ void StartEtcdMember(const StateDirectory& state_directory, int member,
 }
 
 void RestartEtcdMember(const StateDirectory& state_directory, int member,
-                       const std::filesystem::path& executable, Time deadline) {
+                       const std::filesystem::path& executable, Time deadline,
+                       const std::function<void(const std::string&)>& report_progress) {
   for (bool is_prepared = false; !is_prepared;) {
     try {
       PrepareMemberStop(state_directory, member);
@@ -104,7 +152,20 @@ void RestartEtcdMember(const StateDirectory& state_directory, int member,
     }
   }
   const bool is_supervised = IsEtcdMemberSupervised(state_directory, member);
-  KillProcesses(std::array{state_directory.GetEtcdPidPath(member)});
+  const std::filesystem::path pid_path = state_directory.GetEtcdPidPath(member);
+  if (const auto process = FindProcess(pid_path); process && !process->IsVisible()) {
+    report_progress(
+        fmt::format("etcd member {} runs in another container; restart it now", member));
+    while (HasOutdatedCredentials(state_directory, member)) {
+      Require<Error>(ReadClock() < deadline,
+                     "etcd member {} runs in another container, and was not restarted before the "
+                     "timeout; the rotation is unfinished, and can be repeated",
+                     member);
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return WaitUntilHealthy(state_directory, member, /*is_supervised=*/true, deadline);
+  }
+  KillProcesses(std::array{pid_path});
   if (!is_supervised) SpawnEtcdMember(state_directory, member, executable);
   WaitUntilHealthy(state_directory, member, is_supervised, deadline);
 }

@@ -1,6 +1,7 @@
 #include "cluster/etcd_member.h"
 
 #include <fmt/format.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -27,7 +28,8 @@ constexpr Duration kReplacementTimeout = 120s;
 constexpr Duration kPeerListTimeout = 30s;
 // Marks a member that has never run from this directory.
 constexpr const char* kNewMemberFileName = "is_new";
-
+// Marks data that `recover` has written, and from which the member has not run yet.
+constexpr const char* kRecoveredFileName = "is_recovered";
 // Marks a member whose latest process was not started by a command of this program.
 constexpr const char* kSupervisedFileName = "is_supervised";
 // The authorities that the member's latest process has loaded.
@@ -140,7 +142,27 @@ std::vector<EtcdMemberEntry> JoinCluster(const StateDirectory& state_directory, 
   }
 }
 
-std::vector<std::string> MakeCommonArguments(const StateDirectory& state_directory, int member) {
+// No member can have joined a recovered one before its first start, so any that runs is an old one.
+// Two of those are a quorum, whose commits the recovered member would discard by removing them.
+void CheckFirstStartAfterRecovery(const StateDirectory& state_directory,
+                                  const Deployment& deployment, int member) {
+  const std::filesystem::path data_path = GetEtcdDataPath(state_directory, member);
+  if (!std::filesystem::exists(data_path / kRecoveredFileName)) return;
+  if (const auto lists = ReadPeerMemberLists(state_directory, deployment, member); !lists.empty()) {
+    const int peer = lists.begin()->first;
+    throw Error(fmt::format(
+        "member {} of host {} runs with its data from before `hulmesh recover`. If both other "
+        "members have their data, they may have committed steps: delete {} to rejoin them. "
+        "Otherwise stop that one and delete its data",
+        peer, deployment.GetHostName(deployment.etcd_host_indexes[peer]), data_path.native()));
+  }
+  std::filesystem::remove(data_path / kRecoveredFileName);
+  SyncDirectory(data_path);
+}
+
+// etcd saves a snapshot once `snapshot_entry_count` log entries follow the previous one.
+std::vector<std::string> MakeCommonArguments(const StateDirectory& state_directory, int member,
+                                             int snapshot_entry_count) {
   return {
       std::filesystem::absolute(FindEtcdProgram()), fmt::format("--name=member{}", member),
       "--data-dir=" + GetEtcdDataPath(state_directory, member).string(), "--pre-vote=true",
@@ -149,7 +171,8 @@ std::vector<std::string> MakeCommonArguments(const StateDirectory& state_directo
       // The largest supported quota, so that a database that has filled the default one shrinks.
       "--quota-backend-bytes=8589934592",
       "--max-wals=2",  // Of 64 MB each. etcd keeps any further one that it still needs.
-      "--snapshot-count=5000", "--max-txn-ops=4096", "--max-request-bytes=10485760",
+      fmt::format("--snapshot-count={}", snapshot_entry_count), "--max-txn-ops=4096",
+      "--max-request-bytes=10485760",
       "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
       "--log-level=error"};
 }
@@ -168,7 +191,7 @@ std::vector<std::string> MakeArguments(const StateDirectory& state_directory,
     peers.push_back(fmt::format("member{}={}", entry.member, entry.peer_url));
   }
   const std::string client_url = "https://" + deployment.GetEtcdClientAddress(member).ToString();
-  std::vector<std::string> arguments = MakeCommonArguments(state_directory, member);
+  std::vector<std::string> arguments = MakeCommonArguments(state_directory, member, 5000);
   arguments.insert(
       arguments.end(),
       {fmt::format("--listen-client-urls={},{}", client_url,
@@ -235,10 +258,14 @@ std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory, int
 }
 
 bool HasEtcdData(const StateDirectory& state_directory, int member) {
-  std::error_code ignored;
-  return std::ranges::any_of(
-      std::filesystem::directory_iterator(GetLogDirectory(state_directory, member), ignored),
-      [](const auto& entry) { return entry.path().extension() == ".wal"; });
+  const std::filesystem::path directory = GetLogDirectory(state_directory, member);
+  std::error_code error;
+  const std::filesystem::directory_iterator entries(directory, error);
+  if (error && error != std::errc::no_such_file_or_directory) {
+    ThrowSystemError(error.value(), "list " + directory.string());
+  }
+  return std::ranges::any_of(entries,
+                             [](const auto& entry) { return entry.path().extension() == ".wal"; });
 }
 
 void WipeEtcdMember(const StateDirectory& state_directory, int member) {
@@ -259,6 +286,10 @@ bool HasOutdatedCredentials(const StateDirectory& state_directory, int member) {
 
 void RunEtcdMember(const StateDirectory& state_directory, int member) {
   Deployment deployment = LoadDeployment(state_directory);
+  if (member >= 0 && member < kEtcdMemberCount && HasEtcdData(state_directory, member)) {
+    // `up` also starts a member whose move is unfinished. etcd ends it if it has been removed.
+    deployment.etcd_host_indexes[member] = deployment.local_host_index;
+  }
   RequireLocalMember(deployment, member);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const std::filesystem::path supervised_path =
@@ -277,6 +308,7 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   ValidateCredentials(state_directory.GetCredentialsDirectory(),
                       std::array{deployment.GetLocalIp()});
   WriteMemberCredentials(state_directory, deployment, member);
+  CheckFirstStartAfterRecovery(state_directory, deployment, member);
 
   std::vector<EtcdMemberEntry> entries;
   for (int index = 0; index < kEtcdMemberCount; ++index) {
@@ -297,8 +329,10 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
 }
 
 void RunIsolatedEtcdMember(const StateDirectory& state_directory, int member) {
+  CheckSystemCall(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the member to its parent");
+  WritePrivateFile(GetEtcdDataPath(state_directory, member) / kRecoveredFileName, "");
   const std::string client_url = MakeSocketUrl(state_directory, member);
-  std::vector<std::string> arguments = MakeCommonArguments(state_directory, member);
+  std::vector<std::string> arguments = MakeCommonArguments(state_directory, member, 1);
   arguments.insert(arguments.end(),
                    {"--force-new-cluster", "--listen-client-urls=" + client_url,
                     "--advertise-client-urls=" + client_url, "--listen-peer-urls=unix://peer:0"});

@@ -14,6 +14,7 @@ namespace hulmesh {
 void PrepareEtcdMember(const StateDirectory& state_directory, int member);
 [[nodiscard]] std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory,
                                                     int member);
+// Throws IoError if that is unknown.
 [[nodiscard]] bool HasEtcdData(const StateDirectory& state_directory, int member);
 // Deletes the data of a member that is not running.
 void WipeEtcdMember(const StateDirectory& state_directory, int member);
@@ -27,7 +28,8 @@ void WipeEtcdMember(const StateDirectory& state_directory, int member);
 // votes, so it first has the other two remove it and add it under a new identity.
 [[noreturn]] void RunEtcdMember(const StateDirectory& state_directory, int member);
 // Turns the calling process into the member, and makes that the only one of its cluster. It listens
-// on nothing but its Unix socket.
+// on nothing but its Unix socket, saves a snapshot after every second entry, and ends with its
+// parent.
 [[noreturn]] void RunIsolatedEtcdMember(const StateDirectory& state_directory, int member);
 
 }  // namespace hulmesh

@@ -25,6 +25,10 @@ namespace fs = std::filesystem;
 
 constexpr Duration kStoreTimeout = std::chrono::seconds(60);
 
+fs::path GetScratchPath(const StateDirectory& state_directory) {
+  return state_directory.GetEtcdRoot() / "recovery";
+}
+
 int FindSurvivor(const StateDirectory& state_directory, const Deployment& deployment) {
   std::vector<int> members = deployment.GetLocalEtcdMembers();
   std::erase_if(members, [&](int member) { return !HasEtcdData(state_directory, member); });
@@ -35,6 +39,11 @@ int FindSurvivor(const StateDirectory& state_directory, const Deployment& deploy
                  "if a member's data is corrupt, move its directory `data` away",
                  fmt::join(members, " and "));
   const int survivor = members.front();
+  if (fs::exists(GetScratchPath(state_directory)) &&
+      !IsAnyPortOpen(std::array{deployment.GetEtcdPeerAddress(survivor)})) {
+    // The isolated member of an interrupted recovery may not have ended yet.
+    KillProcesses(std::array{state_directory.GetEtcdPidPath(survivor)});
+  }
   Require<Error>(!FindProcess(state_directory.GetEtcdPidPath(survivor)),
                  "etcd member {} runs; stop this host with `hulmesh down` first", survivor);
   for (int member = 0; member < kEtcdMemberCount; ++member) {
@@ -69,6 +78,26 @@ EtcdRecoveryResult RewriteLog(const ClusterConfig& config, BlockingStore& store)
           .next_step = recovery.next_step};
 }
 
+// --force-new-cluster cuts the log at the stored commit index, but the database keeps the later
+// transactions. A member whose log starts at a snapshot sends joiners its database instead.
+void WriteUntilSnapshot(const fs::path& data_path, BlockingStore& store) {
+  const auto find_latest_snapshot = [&] {
+    fs::path latest;  // The names have the term and the index, with leading zeros.
+    for (const auto& entry : fs::directory_iterator(data_path / "member/snap")) {
+      if (entry.path().extension() == ".snap") latest = std::max(latest, entry.path());
+    }
+    return latest;
+  };
+  const Time deadline = ReadClock() + kStoreTimeout;
+  // A snapshot counts once the log names it and has a later commit index, which follows its file.
+  for (int snapshot_count = 0; snapshot_count < 3; ++snapshot_count) {
+    for (const fs::path previous = find_latest_snapshot(); find_latest_snapshot() == previous;) {
+      Require<Error>(ReadClock() < deadline, "etcd has saved no snapshot; nothing was changed");
+      store.RunRequest({});  // Each request is an entry of the log.
+    }
+  }
+}
+
 }  // namespace
 
 EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::path& executable) {
@@ -80,7 +109,7 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
 
   // No node may see the member alone before its log has skipped the lost numbers. The scratch
   // directory has no credentials, so the store can reach only the isolated member.
-  const StateDirectory scratch(state_directory.GetEtcdRoot() / "recovery");
+  const StateDirectory scratch(GetScratchPath(state_directory));
   fs::remove_all(scratch.GetRoot());
   CreatePrivateDirectory(scratch.GetEtcdDirectory(member));
   CopyDurably(GetEtcdDataPath(state_directory, member), GetEtcdDataPath(scratch, member));
@@ -94,6 +123,7 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   try {
     BlockingStore store(deployment, scratch, kStoreTimeout);
     result = RewriteLog(config, store);
+    WriteUntilSnapshot(GetEtcdDataPath(scratch, member), store);
   } catch (const Error& error) {
     KillProcesses(pid_paths);
     throw Error(

@@ -9,6 +9,7 @@
 #include "cluster/etcd_member.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
+#include "cluster/state_changes.h"
 #include "deployment/deployment.h"
 #include "link/link_fault.h"
 #include "runtime/cluster_log.h"
@@ -78,6 +79,7 @@ std::function<void()> PrepareFaults(const StateDirectory& state_directory,
                                     const std::filesystem::path& executable) {
   const ClusterConfig config = LoadClusterConfig(state_directory);
   const Deployment deployment = LoadDeployment(state_directory);
+  if (!faults.empty()) RequireOwner(state_directory.GetRoot());
   for (const Fault& fault : faults)
     CheckFaultIsPermitted(state_directory, config, deployment, fault);
   return [=] {

@@ -37,7 +37,8 @@ ProcessState GetNodeProcessState(const StateDirectory& state_directory, MachineI
 std::uint64_t MeasureNodeMemoryBytes(const StateDirectory& state_directory) {
   std::uint64_t bytes = 0;
   for (const MachineId machine : ListLocalMachines(state_directory)) {
-    if (const auto process = FindProcess(state_directory.GetNodePidPath(machine))) {
+    if (const auto process = FindProcess(state_directory.GetNodePidPath(machine));
+        process && process->IsVisible()) {
       bytes += ReadMemoryField(fmt::format("/proc/{}/smaps_rollup", process->pid), "Pss:");
     }
   }

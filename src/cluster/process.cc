@@ -189,13 +189,68 @@ FileDescriptor CreatePidFile(const std::filesystem::path& path) {
   return file;
 }
 
+std::filesystem::path GetLockPath(const std::filesystem::path& pid_path) {
+  return pid_path.string() + ".lock";
+}
+
+// Locks a new file, which no hard link of an earlier one shares, until the process ends. Its
+// descriptor stays open, also across exec, because closing any descriptor releases the lock.
+void AcquireProcessLock(const std::filesystem::path& pid_path) {
+  static std::pair<pid_t, std::filesystem::path> claim;  // A fork does not inherit the lock.
+  if (const std::pair next{getpid(), pid_path}; std::exchange(claim, next) == next) return;
+  const std::filesystem::path path = GetLockPath(pid_path);
+  FileDescriptor file = CreatePidFile(path);
+  const int descriptor = CheckSystemCall(dup(file.Get()), "keep {} open", path.native());
+  file.Close();
+  struct flock lock {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  CheckSystemCall(fcntl(descriptor, F_SETLK, &lock), "lock {}", path.native());
+}
+
+// Returns the pid, in the caller's PID namespace, of the process that holds the lock. It is 0 if
+// that process is outside the namespace.
+std::optional<pid_t> FindLockHolder(const std::filesystem::path& pid_path) {
+  const std::filesystem::path path = GetLockPath(pid_path);
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.IsOpen() && errno == ENOENT) return std::nullopt;
+  CheckSystemCall(file.Get(), "open {}", path.native());
+  struct flock lock {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  CheckSystemCall(fcntl(file.Get(), F_GETLK, &lock), "test the lock of {}", path.native());
+  return lock.l_type == F_UNLCK ? std::nullopt : std::optional(std::max(lock.l_pid, 0));
+}
+
+std::optional<ProcessStat> ReadProcessStat(pid_t pid) {
+  return ParseStat(ReadProcessFile(fmt::format("/proc/{}/stat", pid)));
+}
+
+// Throws Error if the process is outside the caller's PID namespace, or belongs to another user.
+void SendSignal(const std::filesystem::path& pid_path, pid_t pid, int signal) {
+  Require<Error>(pid > 0,
+                 "the process of {} runs in another container; stop it there, or run this command "
+                 "outside of containers",
+                 pid_path.native());
+  if (kill(pid, signal) != 0 && errno != ESRCH) {
+    ThrowSystemError(errno, fmt::format("signal process {} of {}", pid, pid_path.native()));
+  }
+}
+
 }  // namespace
 
 std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path) {
   const std::optional<ProcessStat> recorded = ReadPidFile(pid_path);
   if (!recorded) return std::nullopt;
-  const auto current = ParseStat(ReadProcessFile(fmt::format("/proc/{}/stat", recorded->pid)));
-  if (!current || current->start_time != recorded->start_time) return std::nullopt;
+  std::optional<ProcessStat> current = ReadProcessStat(recorded->pid);
+  if (!current || current->start_time != recorded->start_time) {
+    // The process has ended, or has recorded its pid in another PID namespace.
+    const std::optional<pid_t> holder = FindLockHolder(pid_path);
+    if (!holder) return std::nullopt;
+    if (*holder == 0) return ProcessInfo{};
+    current = ReadProcessStat(*holder);
+    if (!current) return std::nullopt;
+  }
   // A zombie keeps its sockets until its last thread has ended.
   if ((current->state == 'Z' || current->state == 'X') && current->thread_count <= 1) {
     waitpid(current->pid, nullptr, WNOHANG);  // Has an effect only in its parent.
@@ -207,11 +262,14 @@ std::optional<ProcessInfo> FindProcess(const std::filesystem::path& pid_path) {
 }
 
 bool ClaimPidFile(const std::filesystem::path& pid_path) {
-  if (const std::optional<ProcessInfo> process = FindProcess(pid_path)) {
-    Require<Error>(process->pid == getpid(), "{} is in use by process {}",
-                   pid_path.parent_path().native(), process->pid);
-    return false;
+  const std::optional<ProcessInfo> process = FindProcess(pid_path);
+  if (process) {
+    Require<Error>(process->pid == getpid(), "{} is in use by {}", pid_path.parent_path().native(),
+                   process->IsVisible() ? fmt::format("process {}", process->pid)
+                                        : "a process in another container");
   }
+  AcquireProcessLock(pid_path);
+  if (process) return false;
   const FileDescriptor file = CreatePidFile(pid_path);
   if (!PidFileTemplate(pid_path).WriteTo(file.Get())) {
     ThrowSystemError(errno, "write " + pid_path.string());
@@ -291,9 +349,9 @@ int KillProcesses(std::span<const std::filesystem::path> pid_paths) {
   for (const std::filesystem::path& path : pid_paths) {
     if (const auto process = FindProcess(path)) targets.emplace_back(path, process->pid);
   }
-  // All stop before any dies, so that none reacts to the death of another.
-  for (const int signal : {SIGSTOP, SIGKILL}) {
-    for (const auto& [path, pid] : targets) kill(pid, signal);
+  // Signal 0 only checks. All stop before any dies, so that none reacts to the death of another.
+  for (const int signal : {0, SIGSTOP, SIGKILL}) {
+    for (const auto& [path, pid] : targets) SendSignal(path, pid, signal);
   }
   // A process that has started since then was not signalled, and is left to the next call.
   for (const auto& [path, pid] : targets) {
@@ -305,7 +363,7 @@ int KillProcesses(std::span<const std::filesystem::path> pid_paths) {
 bool SetProcessPaused(const std::filesystem::path& pid_path, bool is_paused) {
   const std::optional<ProcessInfo> target = FindProcess(pid_path);
   if (!target) return false;
-  kill(target->pid, is_paused ? SIGSTOP : SIGCONT);
+  SendSignal(pid_path, target->pid, is_paused ? SIGSTOP : SIGCONT);
   WaitForProcess(pid_path,
                  [&](const auto& process) { return !process || process->is_paused == is_paused; });
   return true;

@@ -12,13 +12,16 @@
 
 // A pid file has four lines: the pid, the boot id, a copy of /proc/PID/stat, whose start time tells
 // the process from a later one with the same pid, and the file's own path, which tells the file
-// from a copy. Processes are signalled only through such files.
+// from a copy. Processes are signalled only through such files. A pid means nothing in another PID
+// namespace, so a process that claims the file also holds a lock on the file PATH.lock.
 namespace hulmesh {
 
 struct ProcessInfo {
-  pid_t pid = 0;
+  pid_t pid = 0;  // In the caller's PID namespace; 0 if the process is outside of it.
   bool is_paused = false;
   double cpu_seconds = 0;
+
+  [[nodiscard]] bool IsVisible() const { return pid != 0; }
 };
 
 // Returns std::nullopt if the file is absent, is a copy, or its process has ended.
@@ -53,6 +56,7 @@ pid_t SpawnProcess(const SpawnRequest& request);
 [[nodiscard]] std::vector<char*> MakeArgumentArray(const std::vector<std::string>& arguments);
 
 // Kills the live ones of these processes and waits until they have ended. Returns their number.
+// Throws Error, and kills none, if the caller cannot signal one of them.
 int KillProcesses(std::span<const std::filesystem::path> pid_paths);
 
 // Stops or continues a process, and waits until that has taken effect. Returns false if it is dead.

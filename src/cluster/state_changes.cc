@@ -15,14 +15,26 @@ namespace hulmesh {
 
 namespace fs = std::filesystem;
 
+void RequireOwner(const fs::path& root) {
+  struct stat status {};
+  CheckSystemCall(stat(root.c_str(), &status), "inspect {}", root.native());
+  Require(status.st_uid == geteuid(),
+          "state directory {} belongs to another user; run this command as uid={}", root.native(),
+          status.st_uid);
+}
+
 FileDescriptor LockStateDirectory(const fs::path& root) {
-  if (!fs::is_directory(root) || fs::is_empty(root)) CreatePrivateDirectory(root);
+  if (!fs::is_directory(root)) CreatePrivateDirectory(root);
+  RequireOwner(root);
+  if (fs::is_empty(root)) CreatePrivateDirectory(root);
   FileDescriptor lock(CheckSystemCall(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
                                       "open {}", root.native()));
-  struct stat status {};
-  CheckSystemCall(fstat(lock.Get(), &status), "inspect {}", root.native());
-  Require(status.st_uid == geteuid() && (status.st_mode & S_IWOTH) == 0,
-          "state directory {} belongs to another user or is writable by all", root.native());
+  const fs::perms permissions = fs::status(root).permissions();
+  Require((permissions & fs::perms::others_write) == fs::perms::none,
+          "state directory {} is writable by all", root.native());
+  if ((permissions & fs::perms::group_write) != fs::perms::none) {
+    fs::permissions(root, fs::perms::group_write, fs::perm_options::remove);
+  }
   Require<Unavailable>(flock(lock.Get(), LOCK_EX | LOCK_NB) == 0,
                        "another `hulmesh up`, `rotate`, `move-etcd` or `recover` is using state "
                        "directory {}",

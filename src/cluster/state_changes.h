@@ -6,8 +6,13 @@
 
 namespace hulmesh {
 
-// Creates the directory if needed, and excludes the other commands that start processes while the
-// result is open. Throws Unavailable if one of them holds the lock.
+// Throws InvalidArgument unless the caller owns the directory. The owner could not use the files or
+// stop the processes of another user, such as root.
+void RequireOwner(const std::filesystem::path& root);
+
+// Creates the directory if needed, leaves only its owner able to write it, and excludes the other
+// commands that start processes while the result is open. Throws Unavailable if one of them holds
+// the lock.
 [[nodiscard]] FileDescriptor LockStateDirectory(const std::filesystem::path& root);
 
 // Swaps two directories of one file system atomically and durably. Throws IoError.

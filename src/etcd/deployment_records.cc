@@ -169,11 +169,12 @@ void SynchronizeDeployment(const ClusterConfig& config, EtcdGateway& gateway,
   }
 }
 
-void ClaimEtcdMember(EtcdGateway& gateway, int member, Deployment& deployment) {
+void ClaimEtcdMember(EtcdGateway& gateway, int member, std::uint64_t checked_generation,
+                     Deployment& deployment) {
   while (true) {
     DeploymentRecords records(gateway);
     ApplyRecords(records, deployment);
-    if (deployment.IsLocalEtcdMember(member)) return;
+    if (deployment.etcd_generation != checked_generation) return;
     EtcdHostsRecord record{MakeNextGeneration(deployment.etcd_generation),
                            deployment.etcd_host_indexes};
     record.host_indexes.at(member) = deployment.local_host_index;

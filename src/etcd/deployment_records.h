@@ -20,7 +20,9 @@ namespace hulmesh {
 void SynchronizeDeployment(const ClusterConfig& config, EtcdGateway& gateway,
                            Deployment& deployment);
 
-// Records that `member` runs on this host.
-void ClaimEtcdMember(EtcdGateway& gateway, int member, Deployment& deployment);
+// Records that `member` runs on this host, unless a member has moved since `checked_generation` of
+// Deployment::etcd_generation. Applies the records to `deployment`, which thus has the result.
+void ClaimEtcdMember(EtcdGateway& gateway, int member, std::uint64_t checked_generation,
+                     Deployment& deployment);
 
 }  // namespace hulmesh

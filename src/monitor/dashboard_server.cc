@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "cluster/state_changes.h"
 #include "deployment/credentials.h"
 #include "io/clock.h"
 #include "io/files.h"
@@ -159,6 +160,7 @@ void ServeDashboard(
     const StateDirectory& state_directory, const DashboardOptions& options,
     const std::function<void(const std::string& origin, const std::string& token)>& on_listening) {
   std::ignore = LoadClusterConfig(state_directory);  // Throws before a file is written there.
+  RequireOwner(state_directory.GetRoot());
   DocumentCache cache(state_directory);
   const std::string token = LoadOrCreateToken(GetDashboardTokenPath(state_directory));
 

@@ -7,6 +7,7 @@
 
 #include "client/status_query.h"
 #include "cluster/node_probe.h"
+#include "cluster/process.h"
 #include "deployment/credentials.h"
 #include "hulmesh/client.h"
 
@@ -57,6 +58,10 @@ Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
   for (const MachineId machine : ListLocalMachines(state_directory)) {
     snapshot.running_process_count +=
         GetNodeProcessState(state_directory, machine) != ProcessState::kDead;
+  }
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    snapshot.has_running_etcd_member |=
+        FindProcess(state_directory.GetEtcdPidPath(member)).has_value();
   }
   QueryRoot(state_directory, timeout, snapshot);
   snapshot.etcd_members = etcd_members.get();

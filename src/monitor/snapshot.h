@@ -20,8 +20,9 @@ struct Snapshot {
   std::uint64_t free_disk_bytes = 0;  // For the state directory of this host.
   bool has_credentials = false;       // Members of --client-group do not, and cannot ask etcd.
   std::vector<EtcdMemberHealth> etcd_members;
-  std::string credentials_error;  // Says why this host cannot use its credentials now.
-  int running_process_count = 0;  // Node processes of this host, paused ones included.
+  bool has_running_etcd_member = false;  // On this host; it may be paused.
+  std::string credentials_error;         // Says why this host cannot use its credentials now.
+  int running_process_count = 0;         // Node processes of this host, paused ones included.
   std::optional<ClusterStatus> status;
   std::string error;  // Says why `status` is absent.
 };

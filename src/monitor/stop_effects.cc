@@ -3,57 +3,104 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "monitor/diagnosis.h"
 #include "monitor/problems.h"
+#include "transport/path_tree.h"
 
 namespace hulmesh {
 namespace {
 
-// Returns the experts that have a host now, and have none without `local_machines`.
-std::vector<int> FindLastHostedExperts(const ClusterConfig& config, const ClusterStatus& status,
-                                       const MachineSet& local_machines) {
-  const MachineSet hosts = status.members - status.absent_workers;
-  std::vector<int> experts;
-  std::ranges::set_difference(FindUnhostedExperts(config, hosts - local_machines),
-                              FindUnhostedExperts(config, hosts), std::back_inserter(experts));
+// Returns the experts that have a host now, and have none among `remaining`. A worker does not
+// compute for a two-call job, nor the reverse, so each set of hosts counts by itself.
+std::set<int> FindLastHostedExperts(const ClusterConfig& config, const ClusterStatus& status,
+                                    const MachineSet& remaining) {
+  std::vector<MachineSet> host_sets = {status.members - status.absent_workers};
+  host_sets.push_back(status.members);  // For the workers and ranks that have not connected yet.
+  std::set<int> experts;
+  for (const MachineSet& hosts : host_sets) {
+    std::ranges::set_difference(FindUnhostedExperts(config, hosts & remaining),
+                                FindUnhostedExperts(config, hosts),
+                                std::inserter(experts, experts.end()));
+  }
   return experts;
+}
+
+// A member that does not answer may belong to a quorum again in a moment, so silence proves
+// nothing.
+bool HasQuorumWithout(const Snapshot& snapshot, int host_index) {
+  const auto is_remaining = [&](const EtcdMemberHealth& health) {
+    return health.IsHealthy() && snapshot.deployment.etcd_host_indexes[health.member] != host_index;
+  };
+  return 2 * std::ranges::count_if(snapshot.etcd_members, is_remaining) > kEtcdMemberCount;
+}
+
+void AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus& status,
+                            const MachineSet& local_machines, std::vector<std::string>& effects) {
+  const MachineSet others = status.members - local_machines;
+  const MachineSet in_service = others - status.drained;
+  MachineSet remaining = others;
+  if (!in_service.IsEmpty()) {
+    const MachineSet component =
+        FindComponent(snapshot.config.topology, status, others, in_service.ToVector().front());
+    if (in_service.IsSubsetOf(component)) {
+      remaining = component;
+    } else {
+      effects.emplace_back("the other members are connected only through this host");
+    }
+  }
+  if (2 * remaining.GetCount() < status.members.GetCount()) {
+    effects.emplace_back("fewer than half of the members remain, so no step commits");
+  }
+  const std::set<int> experts = FindLastHostedExperts(snapshot.config, status, remaining);
+  if (!experts.empty()) {
+    effects.push_back(fmt::format("experts {} lose their last host", FormatList(experts)));
+  }
 }
 
 }  // namespace
 
 bool HoldsEtcdQuorum(const Snapshot& snapshot, int host_index) {
-  int healthy_count = 0;
-  int remote_count = 0;
-  for (const EtcdMemberHealth& health : snapshot.etcd_members) {
-    if (!health.IsHealthy()) continue;
-    ++healthy_count;
-    if (snapshot.deployment.etcd_host_indexes[health.member] != host_index) ++remote_count;
-  }
-  return 2 * healthy_count > kEtcdMemberCount && 2 * remote_count <= kEtcdMemberCount;
+  return !snapshot.deployment.GetEtcdMembers(host_index).empty() &&
+         !HasQuorumWithout(snapshot, host_index);
 }
 
-std::vector<std::string> ListStopEffects(const Snapshot& snapshot) {
+MachineSet FindComponent(const Topology& topology, const ClusterStatus& status,
+                         const MachineSet& machines, MachineId origin) {
+  std::vector<std::uint8_t> link_costs(topology.GetLinkIdCount());
+  for (const LinkStatus& link : status.links) {
+    if (link.is_live && machines.Contains(topology.GetEndpoint(link.link).machine))
+      link_costs[link.link] = 1;
+  }
+  return PathTree(topology, link_costs, origin).GetSubtree(origin);
+}
+
+std::vector<std::string> ListStopEffects(const Snapshot& snapshot, bool deletes_data) {
   std::vector<std::string> effects;
-  if (HoldsEtcdQuorum(snapshot, snapshot.deployment.local_host_index))
+  const Deployment& deployment = snapshot.deployment;
+  const bool affects_etcd = snapshot.has_running_etcd_member ||
+                            (deletes_data && !deployment.GetLocalEtcdMembers().empty());
+  if (affects_etcd && !HasQuorumWithout(snapshot, deployment.local_host_index))
     effects.emplace_back("etcd loses its quorum, so no step commits");
-  if (snapshot.running_process_count == 0) return effects;
+  const MachineSet local_machines(deployment.GetLocalMachines(snapshot.config));
+  if (snapshot.running_process_count == 0) {
+    if (deletes_data && !local_machines.IsEmpty()) {
+      effects.emplace_back("no node runs here to tell whether this host has a result's only copy");
+    }
+    return effects;
+  }
   if (!snapshot.status) {
     effects.emplace_back("the effect on experts and results is unknown, since no root answers");
     return effects;
   }
   const ClusterStatus& status = *snapshot.status;
-  const MachineSet local_machines =
-      MachineSet(snapshot.deployment.GetLocalMachines(snapshot.config)) & status.members;
-  if (2 * local_machines.GetCount() > status.members.GetCount()) {
-    effects.emplace_back("fewer than half of the members remain, so no step commits");
-  }
-  const std::vector<int> experts = FindLastHostedExperts(snapshot.config, status, local_machines);
-  if (!experts.empty()) {
-    effects.push_back(fmt::format("experts {} lose their last host", FormatList(experts)));
-  }
+  AppendEffectsOnMembers(snapshot, status, local_machines, effects);
+  // The disk of a dead machine can hold results that count as lost.
+  const bool deletes_uncounted_data = deletes_data && !local_machines.IsSubsetOf(status.members);
   if (snapshot.config.copy_count == 1 || !status.result_counts ||
-      status.result_counts->under_replicated_count > 0) {
+      status.result_counts->under_replicated_count > 0 ||
+      (deletes_uncounted_data && status.result_counts->lost_count > 0)) {
     effects.emplace_back("this host may have the only copy of some results");
   }
   return effects;

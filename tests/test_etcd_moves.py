@@ -1,0 +1,37 @@
+"""A member or its data is removed only on current evidence from etcd."""
+
+from hosts_support import run_in_parallel
+from python_support import wait_until
+
+SIX_HOSTS = {name: f"z={index}" + " etcd" * (index < 3) for index, name in enumerate("abcdef")}
+
+
+def test_only_one_of_several_simultaneous_moves_is_accepted(create_hosts):
+    hosts = create_hosts(**SIX_HOSTS)
+    hosts.start_all()
+
+    def prepare_move(member):
+        flags = ("--member", member, "--prepare-only")
+        return hosts.run("def"[member], "move-etcd", *flags, check=False)
+
+    refusals = [each.stderr for each in run_in_parallel(prepare_move, range(3)) if each.returncode]
+    assert len(refusals) == 2 and all("would lose its quorum" in text for text in refusals)
+
+
+def test_old_member_serves_until_its_successor_has_joined(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    hosts.start_all()
+    hosts.run("d", "move-etcd", "--member=0", "--prepare-only")
+    wait_until(lambda: hosts.read_deployment("a")["etcd_host_indexes"] == [3, 1, 2])
+    hosts.run("a", "down")
+    hosts.run("a", "up")
+    hosts.run("b", "fault", "kill", "--etcd-member=1")
+    hosts.run_step()  # Its commit needs the old member 0.
+    hosts.run("b", "up")
+    hosts.run("d", "move-etcd", "--member=0")
+
+    def is_source_clean():
+        hosts.run("a", "up")
+        return not (tmp_path / "a/etcd/0").exists()
+
+    wait_until(is_source_clean)

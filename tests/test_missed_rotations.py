@@ -1,0 +1,22 @@
+"""Each stage of a rotation has a way to the cluster's current credentials."""
+
+
+def test_host_follows_the_cluster_after_a_rotation_to_other_credentials(
+    create_hosts, run_hulmesh, tmp_path
+):
+    hosts = create_hosts("--replicas=2", a="z=0 etcd", b="z=1", c="z=2")
+    hosts.start_all()
+    for name in ("wrong_keys", "new_keys", "unused_keys"):
+        run_hulmesh("credentials", "--output", tmp_path / name)
+    hosts.run("c", "down")
+    hosts.rotate("ab", "new_keys")
+
+    def make_rotation(name):
+        return "rotate", "--credentials", tmp_path / name, "--timeout=1"
+
+    hosts.assert_refused("c", "unfinished after 1 s", *make_rotation("wrong_keys"))
+    hosts.assert_refused("c", "is unfinished; run", *make_rotation("unused_keys"))
+    hosts.rotate("c", "new_keys")
+    hosts.run("c", "up")
+    hosts.wait_until_healthy()
+    hosts.run_step("c")
