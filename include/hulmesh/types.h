@@ -175,7 +175,7 @@ using PlacementCallback = std::function<void(int rank, const PlacementMap& exper
 using WeightCallback = std::function<void(int rank, const PlacementMap& experts)>;
 
 // What one rank received in Client::Dispatch: one row per token that has experts on this rank,
-// sorted by source rank and token index. After a fault a token may appear twice.
+// sorted by source rank and token index.
 struct ReceivedTokens {
   int rank = 0;
   std::size_t row_count = 0;

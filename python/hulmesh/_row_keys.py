@@ -19,7 +19,7 @@ def make_row_keys(received: ReceivedTokens) -> RowKeys:
 def arrange_rows(rows: Array, keys: RowKeys, output_keys: RowKeys, fill_value: int = 0) -> Array:
     """Returns the row of each of `output_keys`, with `fill_value` for absent rows.
 
-    The keys differ only after a fault, which can remove a source's rows or deliver a row twice.
+    The keys differ only after a fault, which can remove a source's rows or move rows to a replica.
     """
     if np.array_equal(keys, output_keys):
         return rows

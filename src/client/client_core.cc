@@ -86,6 +86,9 @@ void ClientCore::HandleEvents(std::size_t connection, ConnectionEvents& events) 
   if (!events.cancelled_request_ids.IsEmpty()) {
     experts_.CancelRequests(connection, events.generation, events.cancelled_request_ids);
   }
+  for (int count = 0; count < events.timeout_count; ++count) {
+    experts_.ReportEndOfCalls(connection, events.generation);
+  }
   if (!events.expert_requests.GetRequests().empty()) {
     experts_.AddRequests(connection, events.generation, std::move(events.expert_requests),
                          events.batch_end.value());

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -11,16 +12,22 @@
 
 namespace hulmesh::internal {
 
+// The layers and experts of one rank's two-call requests. None is dropped while the lease exists.
+using ExpertLease = std::set<std::pair<std::size_t, ExpertId>>;
+
 // Two-call requests of one rank. A reply is valid only on the connection that carried them.
 struct RequestBuffer {
   std::uint64_t connection_generation = 0;
   MessageLog messages;
+  std::shared_ptr<const ExpertLease> lease;
 };
 
 // The two-call requests of one rank that still need a reply, in the order of ReceivedTokens.
 struct OpenRequests {
   std::uint64_t connection_generation = 0;
   std::vector<ExpertReply> refusals;
+  std::vector<std::size_t> rows;  // Of each. After a fault, several requests can share a row.
+  std::shared_ptr<const ExpertLease> lease;
 };
 
 // One rank's rows in a step. Guarded by the rank's connection while the step is attached to it.

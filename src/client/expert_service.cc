@@ -74,6 +74,40 @@ void ExpertService::CancelRequests(std::size_t rank_index, std::uint64_t connect
   rank.cancelled_ids.LimitRangeCount(kMaxCancelledRangeCount);
   rank.cancelled_ids.Merge(request_ids);
   ++cancellation_count_;
+  // If all calls are blocked, no thread frees these rows. One that awaits the rank is about to.
+  if (rank.is_awaited) return;
+  DropCancelledRequests(rank);
+  if (rank.requests.empty()) std::erase(waiting_ranks_, rank_index);
+}
+
+void ExpertService::DropCancelledRequests(Rank& rank) {
+  std::erase_if(rank.requests, [&](const QueuedRequests& queued) {
+    if (queued.connection_generation >= rank.cancelled_generation &&
+        !IsCancelled(rank, queued.connection_generation, queued.requests)) {
+      return false;
+    }
+    rank.queued_slot_count -= queued.requests.GetSlots().size();
+    return true;
+  });
+}
+
+void ExpertService::ReportEndOfCalls(std::size_t rank_index, std::uint64_t connection_generation) {
+  std::unique_lock<std::mutex> lock(mutex_);
+  pending_reports_.push_back({rank_index, connection_generation, batch_count_});
+  SendDueReports(lock);
+}
+
+void ExpertService::SendDueReports(std::unique_lock<std::mutex>& lock) {
+  while (!pending_reports_.empty() &&
+         (running_batch_numbers_.empty() ||
+          running_batch_numbers_.front() >= pending_reports_.front().end_batch_number)) {
+    const PendingReport report = pending_reports_.front();
+    pending_reports_.pop_front();
+    lock.unlock();
+    connections_[report.rank_index].SendReplies(report.connection_generation,
+                                                EncodeClientMessage(ExpertCallsEnded{}));
+    lock.lock();
+  }
 }
 
 bool ExpertService::IsCancelled(const Rank& rank, std::uint64_t connection_generation,
@@ -130,11 +164,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     const bool has_waited = WaitForMoreRequests(rank, lock);
     if (is_stopped_) return;
     std::deque<QueuedRequests>& queue = rank.requests;
-    std::erase_if(queue, [&](const QueuedRequests& queued) {
-      if (!IsCancelled(rank, queued.connection_generation, queued.requests)) return false;
-      rank.queued_slot_count -= queued.requests.GetSlots().size();
-      return true;
-    });
+    DropCancelledRequests(rank);
     if (queue.empty()) {
       ++free_call_count_;
       continue;
@@ -164,6 +194,7 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     if (!queue.empty()) waiting_ranks_.push_back(rank_index);
     const bool is_slow = policy_.IsSlow(slot_count * (1 + waiting_ranks_.size()));
     fast_batch_count_ += is_slow ? 0 : 1;
+    const std::uint64_t batch_number = running_batch_numbers_.emplace_back(batch_count_++);
     unlock_and_request_thread(is_slow && CanStartCall());
     const Duration duration = RunExperts(group_.ranks[rank_index], workspace);
     leases.clear();
@@ -180,6 +211,8 @@ void ExpertService::ServeRequests(const std::stop_token& stop, bool may_block) {
     workspace.requests = {};
     lock.lock();
     fast_batch_count_ -= is_slow ? 0 : 1;
+    std::erase(running_batch_numbers_, batch_number);
+    SendDueReports(lock);
   }
 }
 

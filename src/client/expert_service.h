@@ -29,6 +29,8 @@ class ExpertService {
   // Skips the batches that consist only of cancelled requests, even between two of their experts.
   void CancelRequests(std::size_t rank_index, std::uint64_t connection_generation,
                       const RangeSet& request_ids);
+  // Sends an ExpertCallsEnded once the running expert calls of all ranks have returned.
+  void ReportEndOfCalls(std::size_t rank_index, std::uint64_t connection_generation);
   // The result is ready when no expert call is left for the rank's requests so far.
   [[nodiscard]] std::future<void> AddBarrier(std::size_t rank_index);
   // Drops the requests that wait, and later ones.
@@ -54,6 +56,12 @@ class ExpertService {
     bool is_awaited = false;                 // A thread waits for more of its requests.
   };
 
+  struct PendingReport {
+    std::size_t rank_index = 0;
+    std::uint64_t connection_generation = 0;
+    std::uint64_t end_batch_number = 0;  // It waits for the earlier batches.
+  };
+
   // With `may_block`, returns when no request waits, or the limit on concurrent calls is reached.
   void ServeRequests(const std::stop_token& stop, bool may_block);
   // Returns whether more were worth waiting for.
@@ -65,6 +73,9 @@ class ExpertService {
                                         const ExpertRequests& requests);
   // Locks the mutex only if a cancellation has arrived since the previous call for `workspace`.
   [[nodiscard]] bool IsCancelled(Workspace& workspace);
+  static void DropCancelledRequests(Rank& rank);
+  // Releases `lock` while it sends.
+  void SendDueReports(std::unique_lock<std::mutex>& lock);
   // Starts the calls that wait behind one that was expected to be fast.
   void RunWatchdog(const std::stop_token& stop);
   // Returns how long the calls took.
@@ -84,6 +95,9 @@ class ExpertService {
   AdaptiveMutex mutex_;
   std::vector<Rank> ranks_;
   std::deque<std::size_t> waiting_ranks_;  // Those with requests that no thread has taken.
+  std::uint64_t batch_count_ = 0;
+  std::vector<std::uint64_t> running_batch_numbers_;  // Ascending.
+  std::deque<PendingReport> pending_reports_;
   BatchWaitPolicy policy_;
   Duration mean_batch_time_{};        // Decaying.
   std::size_t fast_batch_count_ = 0;  // Running ones, whose threads then take the next batch.

@@ -111,9 +111,12 @@ void RankConnection::HandleMessage(const ClientMessageView& message, ByteView en
     case ClientMessageType::kExpertBatchEnd:
       events.batch_end = Decode<ExpertBatchEnd>(message.body);
       return;
-    case ClientMessageType::kRequestsCancelled:
-      events.cancelled_request_ids.Merge(Decode<RequestsCancelled>(message.body).request_ids);
+    case ClientMessageType::kRequestsCancelled: {
+      const auto cancellation = Decode<RequestsCancelled>(message.body);
+      events.cancelled_request_ids.Merge(cancellation.request_ids);
+      events.timeout_count += cancellation.needs_reply ? 1 : 0;
       return;
+    }
     case ClientMessageType::kLoadExperts:
       events.batch_end.emplace();
       Require<CorruptData>(group_.session.client.serves_experts && index_ < group_.ranks.size(),
@@ -160,6 +163,25 @@ void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded) {
   const auto found = dispatches_.find(request.call.index);
   if (found == dispatches_.end()) return stream_->Append(EncodeClientMessage(MakeRefusal(request)));
   found->second.requests.Append(encoded, *group_.memory_pool);
+  if (group_.session.client.expert_slot_count == 0) return;
+  std::shared_ptr<ExpertLease>& lease = found->second.lease;
+  if (!lease) {
+    std::erase_if(leases_, [](const auto& other) { return other.expired(); });
+    leases_.push_back(lease = std::make_shared<ExpertLease>());
+  }
+  for (const SlotAssignment& slot : request.slots) lease->insert({request.layer, slot.expert});
+}
+
+bool RankConnection::HasLeasedExpert(const PlacementMap& experts) {
+  const std::lock_guard lock(mutex_);
+  const auto is_listed = [&](const ExpertLease::value_type& entry) {
+    return entry.first < experts.size() &&
+           std::ranges::binary_search(experts[entry.first], entry.second);
+  };
+  return std::ranges::any_of(leases_, [&](const std::weak_ptr<const ExpertLease>& pointer) {
+    const std::shared_ptr<const ExpertLease> lease = pointer.lock();
+    return lease && std::ranges::any_of(*lease, is_listed);
+  });
 }
 
 void RankConnection::CopyRequests(ConnectionEvents& events) {
@@ -279,7 +301,8 @@ void RankConnection::ReleaseStep(ClientStep& step, bool continues) {
 RequestBuffer RankConnection::CollectDispatch(CallIndex index) {
   const std::lock_guard lock(mutex_);
   auto entry = dispatches_.extract(index);
-  return {generation_, entry ? std::move(entry.mapped().requests) : MessageLog()};
+  if (!entry) return {generation_};
+  return {generation_, std::move(entry.mapped().requests), std::move(entry.mapped().lease)};
 }
 
 void RankConnection::RefuseDispatch(CallIndex index) {

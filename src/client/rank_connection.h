@@ -20,6 +20,7 @@ struct ConnectionEvents {
   Bytes messages;                            // For the session.
   ExpertRequests expert_requests;
   RangeSet cancelled_request_ids;
+  int timeout_count = 0;                    // The cancellations that need a reply.
   std::optional<ExpertBatchEnd> batch_end;  // Set if there are `expert_requests`.
   std::vector<LoadExperts> load_requests;
   PollingLayout polling_hint;              // As in SharedStream.
@@ -62,6 +63,8 @@ class RankConnection {
   [[nodiscard]] RequestBuffer CollectDispatch(CallIndex index);
   // Refuses them instead, when they are complete.
   void RefuseDispatch(CallIndex index);
+  // Returns whether the caller has, or will get, a token for one of `experts` (one row per layer).
+  [[nodiscard]] bool HasLeasedExpert(const PlacementMap& experts);
 
   // Writes `messages`, unless the connection has been replaced since `generation`.
   void SendReplies(std::uint64_t generation, ByteView messages);
@@ -87,6 +90,7 @@ class RankConnection {
   };
   struct Dispatch {
     MessageLog requests;
+    std::shared_ptr<ExpertLease> lease;  // Null unless the client drops experts.
     bool is_complete = false;
     bool is_refused = false;
   };
@@ -119,6 +123,7 @@ class RankConnection {
   std::deque<AttachedStep> uploads_;    // Those with unsent rows.
   std::deque<AttachedStep> downloads_;  // Those with missing result rows.
   std::map<CallIndex, Dispatch> dispatches_;
+  std::vector<std::weak_ptr<const ExpertLease>> leases_;  // Also of earlier connections.
   ExpertRequests expert_requests_;  // Those that wait for their ExpertBatchEnd.
 };
 

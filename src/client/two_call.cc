@@ -1,6 +1,7 @@
 #include "client/two_call.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 #include "base/parallel.h"
@@ -18,6 +19,24 @@ void ForEachRank(std::size_t rank_count, std::size_t byte_count,
   const auto thread_count = std::min<std::size_t>(rank_count, GetAvailableCpuCount());
   if (byte_count >= kMinBytesPerThread * thread_count) return RunInParallel(rank_count, function);
   for (std::size_t index = 0; index < rank_count; ++index) function(index);
+}
+
+// Sets the refusals and the rows of `open_requests`, for `requests` in the order of their tokens. A
+// token has a second request if a slot of a lost rank has moved here.
+void AssignRows(std::span<const ExpertRequest> requests, OpenRequests& open_requests) {
+  SlotMask row_slots = 0;
+  for (std::size_t index = 0, row = 0; index < requests.size(); ++index) {
+    const ExpertRequest& request = requests[index];
+    const SlotMask slots = open_requests.refusals.emplace_back(MakeRefusal(request)).failed_slots;
+    const ExpertRequest& previous = requests[index > 0 ? index - 1 : 0];
+    if (request.source != previous.source || request.token_index != previous.token_index ||
+        (slots & row_slots) != 0) {
+      ++row;
+      row_slots = 0;
+    }
+    row_slots |= slots;
+    open_requests.rows.push_back(row);
+  }
 }
 
 // Refuses the requests of another dtype than `dtype`, unless all have that other one.
@@ -40,24 +59,29 @@ ReceivedTokens DecodeRequests(const GroupDescription& group, DispatchDtype dtype
   });
   if (!refusals.empty()) connection.SendReplies(buffer.connection_generation, refusals);
   open_requests.connection_generation = buffer.connection_generation;
+  open_requests.lease = buffer.lease;
   std::sort(requests.begin(), requests.end(), [](const auto& left, const auto& right) {
     return std::tie(left.source, left.token_index, left.request_id) <
            std::tie(right.source, right.token_index, right.request_id);
   });
+  AssignRows(requests, open_requests);
+  const std::size_t row_count = requests.empty() ? 0 : open_requests.rows.back() + 1;
   const std::size_t top_k = settings.top_k;
-  ReceivedTokens tokens{.row_count = requests.size(), .dtype = ConvertDtype(dtype)};
+  ReceivedTokens tokens{.row_count = row_count, .dtype = ConvertDtype(dtype)};
   const std::size_t row_bytes = settings.GetRowBytes(tokens.dtype);
-  tokens.storage = group.memory_pool->Allocate(requests.size() * row_bytes);
+  tokens.storage = group.memory_pool->Allocate(row_count * row_bytes);
   auto* const rows = static_cast<std::byte*>(tokens.storage.get());
-  tokens.rows = {rows, requests.size() * row_bytes};
-  tokens.expert_ids.assign(requests.size() * top_k, kNoExpert);
-  tokens.weights.resize(requests.size() * top_k);
-  for (std::size_t row = 0; row < requests.size(); ++row) {
-    const ExpertRequest& request = requests[row];
-    open_requests.refusals.push_back(MakeRefusal(request));
-    std::memcpy(rows + row * row_bytes, request.row.data(), row_bytes);
-    tokens.source_ranks.push_back(request.source);
-    tokens.token_indexes.push_back(static_cast<std::int32_t>(request.token_index));
+  tokens.rows = {rows, row_count * row_bytes};
+  tokens.expert_ids.assign(row_count * top_k, kNoExpert);
+  tokens.weights.resize(row_count * top_k);
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    const ExpertRequest& request = requests[index];
+    const std::size_t row = open_requests.rows[index];
+    if (row == tokens.source_ranks.size()) {
+      std::memcpy(rows + row * row_bytes, request.row.data(), row_bytes);
+      tokens.source_ranks.push_back(request.source);
+      tokens.token_indexes.push_back(static_cast<std::int32_t>(request.token_index));
+    }
     for (const SlotAssignment& slot : request.slots) {
       tokens.expert_ids[row * top_k + slot.slot] = slot.expert;
       tokens.weights[row * top_k + slot.slot] = slot.weight;
@@ -68,6 +92,29 @@ ReceivedTokens DecodeRequests(const GroupDescription& group, DispatchDtype dtype
 
 std::size_t CountSlots(std::span<const std::int32_t> expert_ids) {
   return expert_ids.size() - std::count(expert_ids.begin(), expert_ids.end(), kNoExpert);
+}
+
+// Appends the replies to the requests that share one row. `terms` has one term for each of their
+// slots, or one for all, which the first request gets.
+void AppendSplitReplies(std::span<const ExpertReply> refusals, ByteView terms,
+                        std::size_t term_bytes, Bytes& messages) {
+  SlotMask row_slots = 0;
+  for (const ExpertReply& refusal : refusals) row_slots |= refusal.failed_slots;
+  for (const ExpertReply& refusal : refusals) {
+    Bytes own_terms;
+    if (terms.size() == term_bytes) {
+      own_terms.resize(term_bytes);
+      if (&refusal == refusals.data()) std::ranges::copy(terms, own_terms.begin());
+    } else {
+      for (SlotMask slots = refusal.failed_slots; slots != 0; slots &= slots - 1) {
+        const SlotMask lower_slots = row_slots & ((SlotMask{1} << std::countr_zero(slots)) - 1);
+        const ByteView term = terms.subspan(std::popcount(lower_slots) * term_bytes, term_bytes);
+        own_terms.insert(own_terms.end(), term.begin(), term.end());
+      }
+    }
+    AppendClientMessage(ExpertReply{.request_id = refusal.request_id, .terms = own_terms},
+                        messages);
+  }
 }
 
 }  // namespace
@@ -126,14 +173,26 @@ void SendTerms(const GroupDescription& group, ConnectionPool& connections, Clien
     const bool has_term_per_row =
         rank_terms[index].size() == received[index].row_count * term_bytes;
     Reader reader(rank_terms[index]);
-    auto [generation, replies] = std::exchange(step.open_requests[index], {});
-    for (std::size_t row = 0; row < replies.size(); ++row) {
+    const OpenRequests requests = std::exchange(step.open_requests[index], {});
+    std::vector<ExpertReply> replies;
+    replies.reserve(requests.rows.size());
+    Bytes split_replies;
+    for (std::size_t begin = 0, end = 0; begin < requests.rows.size(); begin = end) {
+      const std::size_t row = requests.rows[begin];
+      while (end < requests.rows.size() && requests.rows[end] == row) ++end;
       const std::size_t term_count =
           has_term_per_row ? 1 : CountSlots(expert_ids.subspan(row * top_k, top_k));
-      replies[row].failed_slots = 0;
-      replies[row].terms = reader.TakeBytes(term_count * term_bytes);
+      const ByteView row_terms = reader.TakeBytes(term_count * term_bytes);
+      if (end == begin + 1) {
+        replies.push_back({.request_id = requests.refusals[begin].request_id, .terms = row_terms});
+      } else {
+        AppendSplitReplies(std::span(requests.refusals).subspan(begin, end - begin), row_terms,
+                           term_bytes, split_replies);
+      }
     }
-    connections[index].SendBorrowedReplies(generation, replies);
+    if (!split_replies.empty())
+      connections[index].SendReplies(requests.connection_generation, split_replies);
+    connections[index].SendBorrowedReplies(requests.connection_generation, replies);
   });
 }
 

@@ -7,6 +7,8 @@
 namespace hulmesh::internal {
 namespace {
 
+constexpr auto kLeasePollInterval = std::chrono::milliseconds(10);
+
 // Returns the experts of each layer that are in `left` and not in `right`.
 PlacementMap SubtractExperts(const PlacementMap& left, const PlacementMap& right) {
   PlacementMap difference(left.size());
@@ -14,6 +16,14 @@ PlacementMap SubtractExperts(const PlacementMap& left, const PlacementMap& right
     std::ranges::set_difference(left[layer], right[layer], std::back_inserter(difference[layer]));
   }
   return difference;
+}
+
+PlacementMap MergeExperts(const PlacementMap& left, const PlacementMap& right) {
+  PlacementMap merged(left.size());
+  for (std::size_t layer = 0; layer < left.size(); ++layer) {
+    std::ranges::set_union(left[layer], right[layer], std::back_inserter(merged[layer]));
+  }
+  return merged;
 }
 
 PlacementMap ExpandRows(PlacementMap rows, std::size_t layer_count) {
@@ -112,16 +122,22 @@ std::string WeightLoader::ReplaceExperts(std::size_t rank_index, const Placement
                                          bool is_failure_reported) {
   const int rank = group_.ranks[rank_index];
   PlacementMap& held = ranks_[rank_index].held_experts;
+  PlacementMap& undropped = ranks_[rank_index].undropped_experts;
   const PlacementMap dropped = SubtractExperts(held, experts);
   const PlacementMap added = SubtractExperts(experts, held);
   held = SubtractExperts(held, dropped);
-  if (HasExperts(dropped) && drop_experts_) {
+  undropped.resize(held.size());
+  if (drop_experts_) undropped = MergeExperts(undropped, dropped);
+  // A failed drop is repeated only with another, or if a load needs its slots.
+  if (HasExperts(undropped) && (HasExperts(dropped) || HasExperts(added))) {
     // The node no longer waits for the requests of a worker that it has suspected.
     experts_.AddBarrier(rank_index).wait();
+    if (!WaitForLeases(rank_index, undropped)) return "the client is closed";
     std::string error =
-        calls_.Run([&] { drop_experts_(rank, dropped); },
+        calls_.Run([&] { drop_experts_(rank, undropped); },
                    [&] { return fmt::format("rank {} failed to drop experts", rank); });
     if (!error.empty()) return error;
+    undropped.clear();
   }
   if (!HasExperts(added)) return {};
   std::string error = calls_.Run(
@@ -137,6 +153,15 @@ std::string WeightLoader::ReplaceExperts(std::size_t rank_index, const Placement
       [&] { return fmt::format("rank {} failed to load experts", rank); }, is_failure_reported);
   if (error.empty()) held = experts;
   return error;
+}
+
+bool WeightLoader::WaitForLeases(std::size_t rank_index, const PlacementMap& experts) {
+  while (connections_[rank_index].HasLeasedExpert(experts)) {
+    std::this_thread::sleep_for(kLeasePollInterval);
+    const std::lock_guard lock(mutex_);
+    if (is_stopped_) return false;
+  }
+  return true;
 }
 
 void WeightLoader::SendReply(std::size_t rank_index, const Request& request,

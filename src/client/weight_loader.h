@@ -33,7 +33,8 @@ class WeightLoader {
   struct Rank {
     std::deque<Request> requests;  // The first one may be in progress.
     bool has_had_request = false;
-    PlacementMap held_experts;  // One row per layer. Used by the thread of its first request.
+    PlacementMap held_experts;       // One row per layer. Used by the thread of its first request.
+    PlacementMap undropped_experts;  // Those whose drop has failed. They may still take slots.
   };
 
   void RunThread();
@@ -41,6 +42,8 @@ class WeightLoader {
   [[nodiscard]] std::string ProcessRequest(std::size_t rank_index, const LoadExperts& request);
   [[nodiscard]] std::string ReplaceExperts(std::size_t rank_index, const PlacementMap& experts,
                                            bool is_failure_reported);
+  // Waits until no dispatch has a token for `experts`. Returns false after Stop.
+  [[nodiscard]] bool WaitForLeases(std::size_t rank_index, const PlacementMap& experts);
   void SendReply(std::size_t rank_index, const Request& request, const std::string& error);
 
   const GroupDescription& group_;

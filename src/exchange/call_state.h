@@ -33,7 +33,7 @@ struct CallWait {
 
 // The worker's progress with registry.placements.GetRequiredExperts.
 struct ExpertLoadState {
-  bool is_loaded = true;  // Also if there is no worker.
+  bool is_loaded = true;  // Also if there is no worker, or the change does not need it.
   std::string error;      // Of the latest load, if it failed.
 };
 

@@ -40,6 +40,7 @@ ComputeLoad Exchange::SelectPublishedComputeLoad() {
 
 void Exchange::HandleOutcome(const Outcome& outcome) {
   context_->compute_meter.RecordStep(std::chrono::microseconds(outcome.timing.exchange));
+  if (Step* step = FindStep(outcome.call)) step->HandleOutcome(outcome);
 }
 
 void Exchange::HandleRegistryChanged() {
@@ -134,6 +135,12 @@ void Exchange::HandleExpertReply(ConnectionId connection, const ExpertReply& rep
 void Exchange::HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply) {
   expert_host_->HandleExpertsLoaded(connection, reply);
 }
+
+void Exchange::HandleExpertCallsEnded(ConnectionId connection) {
+  expert_host_->HandleExpertCallsEnded(connection);
+}
+
+bool Exchange::HasWorkerCallback() const { return expert_host_->HasWorkerCallback(); }
 
 bool Exchange::IsWorkerAvailable() const { return expert_host_->IsWorkerAvailable(); }
 

@@ -2,8 +2,17 @@
 
 #include "exchange/expert_messages.h"
 #include "numeric/builtin_expert.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
+namespace {
+
+// A job that has run without this machine's worker waits this long for a new one's experts.
+constexpr Duration kReplacementLoadTimeout = std::chrono::seconds(1);
+// A change of the placement waits this long for a paused worker that must load an expert.
+constexpr auto kPausedLoadTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 void ExpertHost::SetWorker(ConnectionId connection) {
   if (connection == (worker_ ? worker_->connection : 0)) return;
@@ -17,13 +26,14 @@ void ExpertHost::SetWorker(ConnectionId connection) {
     worker_ = Worker{connection, record.client.id, HashModelId(record.client.model_id)};
   }
   worker_->change_position = record.change_position;
+  worker_->attach_time = context_.now;
   has_had_worker_ = true;
   HandleRegistryChanged();
 }
 
 void ExpertHost::DetachWorker() {
   FailOpenRequests();
-  is_paused_ = false;
+  pause_time_ = kNever;
   if (worker_) detached_worker_ = std::exchange(worker_, std::nullopt);
 }
 
@@ -33,7 +43,7 @@ ExpertHost::Worker* ExpertHost::FindWorker(ConnectionId connection) {
 }
 
 void ExpertHost::SetWorkerPaused(bool is_paused) {
-  is_paused_ = is_paused;
+  pause_time_ = is_paused ? std::min(pause_time_, context_.now) : kNever;
   if (is_paused) FailOpenRequests();
 }
 
@@ -44,6 +54,9 @@ void ExpertHost::HandleConnectionClosed(ConnectionId connection) {
 }
 
 void ExpertHost::HandleRegistryChanged() {
+  std::erase_if(attach_deadlines_, [&](const auto& entry) {
+    return context_.registry.jobs.IsDecided({entry.first, UINT64_MAX}) || IsWorkerAvailable();
+  });
   if (!worker_) return;
   if (worker_->client != context_.registry.workers.GetWorker(context_.machine).client.id) {
     return DetachWorker();
@@ -74,13 +87,26 @@ void ExpertHost::HandleExpertsLoaded(ConnectionId connection, const ExpertsLoade
   if (Worker* worker = FindWorker(connection)) worker->loader.HandleReply(reply);
 }
 
+void ExpertHost::HandleExpertCallsEnded(ConnectionId connection) {
+  Worker* worker = FindWorker(connection);
+  if (worker != nullptr && worker->awaited_reply_count > 0) --worker->awaited_reply_count;
+}
+
 bool ExpertHost::IsWorkerAvailable() const {
   return context_.config.expert_mode == ExpertMode::kBuiltin ||
-         (worker_ && !is_paused_ && worker_->loader.HoldsCurrentExperts());
+         (worker_ && !IsPaused() && worker_->awaited_reply_count == 0 &&
+          worker_->loader.HoldsCurrentExperts());
 }
 
 ExpertLoadState ExpertHost::GetLoadState() const {
-  return worker_ ? worker_->loader.GetState() : ExpertLoadState{};
+  // The root must know that the worker is gone when it decides on the Switch.
+  if (!worker_) return {!context_.registry.workers.GetWorker(context_.machine).is_attached};
+  ExpertLoadState state = worker_->loader.GetState();
+  if (IsWorkerAvailable() || context_.registry.placements.FindPrepared() == nullptr) return state;
+  if (!worker_->loader.GainsExperts()) return {};
+  if (!state.is_loaded && pause_time_ <= context_.now - kPausedLoadTimeout)
+    state.error = fmt::format("it has been silent for {} s", kPausedLoadTimeout.count());
+  return state;
 }
 
 void ExpertHost::RunExperts(const ExpertWork& work) {
@@ -91,25 +117,52 @@ void ExpertHost::RunExperts(const ExpertWork& work) {
   const StepTag& tag = work.relay->GetTag();
   const SlotMask slots = GetSlotMask(work.slots);
   const std::optional<UnavailableReason> reason = FindUnavailableReason(tag);
+  if (reason == UnavailableReason::kNoWorker)
+    attach_deadlines_.try_emplace(tag.GetCall().job, context_.now + kWorkerStartTimeout);
   if (reason || !worker_) {
     work.relay->AddUnavailableSlots(work.handle, slots, slots,
                                     reason.value_or(UnavailableReason::kNoWorker));
     return;
   }
-  SlotMask unconfirmed_slots = 0;
-  for (const SlotAssignment& slot : work.slots) {
-    if (!worker_->loader.IsConfirmed(tag.layer, slot.expert)) unconfirmed_slots |= 1U << slot.slot;
-  }
-  if (unconfirmed_slots != 0) {
-    work.relay->AddUnavailableSlots(
-        work.handle, slots, unconfirmed_slots,
-        worker_->loader.IsLoading() ? UnavailableReason::kStarting : UnavailableReason::kFailed);
+  if (const SlotMask unconfirmed_slots = FindUnconfirmedSlots(*worker_, work)) {
+    work.relay->AddUnavailableSlots(work.handle, slots, unconfirmed_slots,
+                                    SelectUnconfirmedReason(*worker_, tag));
     return;
   }
   context_.host.SendToClient(worker_->connection,
                              EncodeExpertRequest(first_request_id_ + requests_.size(), work));
   requests_.push_back({work.relay, work.handle, slots});
   batcher_.AddRequest(work.source, tag.GetCall(), work.slots, work.row.size(), context_.now);
+}
+
+Delivery ExpertHost::SelectConfirmedSlots(ClientId client, const ExpertWork& work) {
+  // The log either attaches the client soon, or records that its rank is lost.
+  if (!worker_ || worker_->client != client) return {};
+  const SlotMask slots = FindUnconfirmedSlots(*worker_, work);
+  const bool has_failed = slots != 0 && SelectUnconfirmedReason(*worker_, work.relay->GetTag()) !=
+                                            UnavailableReason::kStarting;
+  return {GetSlotMask(work.slots) & ~slots, has_failed ? slots : 0};
+}
+
+SlotMask ExpertHost::FindUnconfirmedSlots(const Worker& worker, const ExpertWork& work) {
+  SlotMask slots = 0;
+  for (const SlotAssignment& slot : work.slots) {
+    if (!worker.loader.IsConfirmed(work.relay->GetTag().layer, slot.expert))
+      slots |= 1U << slot.slot;
+  }
+  return slots;
+}
+
+UnavailableReason ExpertHost::SelectUnconfirmedReason(const Worker& worker, const StepTag& tag) {
+  if (!worker.loader.IsLoading()) return UnavailableReason::kFailed;
+  const JobId job = tag.job;
+  if (context_.registry.workers.GetWorker(context_.machine).detach_position > tag.start_position)
+    attach_deadlines_[job] = Time::min();
+  const auto deadline = attach_deadlines_.find(job);
+  const bool is_late = deadline != attach_deadlines_.end() &&
+                       deadline->second < worker.attach_time &&
+                       context_.now >= worker.attach_time + kReplacementLoadTimeout;
+  return is_late ? UnavailableReason::kNoWorker : UnavailableReason::kStarting;
 }
 
 void ExpertHost::RunBuiltinExperts(const ExpertWork& work) {
@@ -162,7 +215,7 @@ std::optional<UnavailableReason> ExpertHost::FindUnavailableReason(const StepTag
     if (is_log_behind || awaits_reconnection) return UnavailableReason::kStarting;
     return UnavailableReason::kNoWorker;
   }
-  if (is_paused_) return UnavailableReason::kFailed;
+  if (IsPaused()) return UnavailableReason::kFailed;
   if (worker_->model_hash != tag.model_hash) return UnavailableReason::kOtherModel;
   if (worker_->change_position > tag.start_position) return UnavailableReason::kOwnerChanged;
   return std::nullopt;
@@ -184,9 +237,11 @@ void ExpertHost::CancelRequests(const Relay& relay) {
 
 void ExpertHost::StopCancelledWork() {
   const RangeSet request_ids = std::exchange(cancelled_ids_, {});
+  const bool needs_reply = std::exchange(has_timeout_, false);
   if (worker_) {
+    worker_->awaited_reply_count += needs_reply ? 1 : 0;
     context_.host.SendToClient(worker_->connection,
-                               EncodeClientMessage(RequestsCancelled{request_ids}));
+                               EncodeClientMessage(RequestsCancelled{request_ids, needs_reply}));
   }
   // The emulated device skips the rows too.
   Time previous_time = context_.now;

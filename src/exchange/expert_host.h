@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "exchange/call_state.h"
 #include "exchange/exchange_context.h"
@@ -24,10 +25,16 @@ class ExpertHost {
   void HandleRegistryChanged();
   void HandleReply(ConnectionId connection, const ExpertReply& reply);
   void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
+  void HandleExpertCallsEnded(ConnectionId connection);
   [[nodiscard]] bool IsWorkerAvailable() const;
+  [[nodiscard]] bool HasWorkerCallback() const { return worker_ && worker_->loader.HasCallback(); }
   [[nodiscard]] ExpertLoadState GetLoadState() const;
 
   void RunExperts(const ExpertWork& work);
+  // Returns which slots of a two-call step `client`, this machine's worker, has the experts for.
+  [[nodiscard]] Delivery SelectConfirmedSlots(ClientId client, const ExpertWork& work);
+  // A step with open requests has timed out. Precedes their CancelRequests.
+  void HandleTimeout() { has_timeout_ = true; }
   [[nodiscard]] bool HasOpenRequests(const Relay& relay) const;
   // Forgets the requests of a relay that is about to be destroyed, and stops their work.
   void CancelRequests(const Relay& relay);
@@ -43,6 +50,8 @@ class ExpertHost {
     ExpertLoader loader;
     // The requests below this id may need an expert that the next LoadExperts omits.
     std::uint64_t drop_request_id = 0;
+    Time attach_time{};
+    int awaited_reply_count = 0;  // Of the type ExpertCallsEnded.
   };
   struct Request {
     Relay* relay = nullptr;  // Null once it is answered or cancelled.
@@ -57,6 +66,7 @@ class ExpertHost {
     Bytes terms;
   };
 
+  [[nodiscard]] bool IsPaused() const { return pause_time_ != kNever; }
   void DetachWorker();
   // Returns the attached or detached worker of `connection`, or nullptr.
   [[nodiscard]] Worker* FindWorker(ConnectionId connection);
@@ -69,6 +79,9 @@ class ExpertHost {
   [[nodiscard]] bool HasPendingLoad() const;
   // Returns why the worker may serve no slot of the step, if so.
   [[nodiscard]] std::optional<UnavailableReason> FindUnavailableReason(const StepTag& tag) const;
+  [[nodiscard]] static SlotMask FindUnconfirmedSlots(const Worker& worker, const ExpertWork& work);
+  // Returns the answer for an expert that `worker` has not confirmed.
+  [[nodiscard]] UnavailableReason SelectUnconfirmedReason(const Worker& worker, const StepTag& tag);
   void FailOpenRequests();
   void DiscardClosedRequests();
 
@@ -76,7 +89,11 @@ class ExpertHost {
   std::optional<Worker> worker_;
   // One that the log has detached, for as long as its connection lasts. Its load may still run.
   std::optional<Worker> detached_worker_;
-  bool is_paused_ = false;
+  Time pause_time_ = kNever;  // Since when the worker counts as paused.
+  bool has_timeout_ = false;  // Since the previous Poll.
+  // Per job that has missed a worker here: it awaits the load of one that attaches before this
+  // time.
+  std::map<JobId, Time> attach_deadlines_;
   bool has_had_worker_ = false;
   // Request ids are consecutive. A closed request stays until all earlier ones are closed.
   std::deque<Request> requests_;

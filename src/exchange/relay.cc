@@ -154,7 +154,7 @@ void Relay::HandleRecord(Port port, const ReceivedRecord& record) {
   const auto header = ReadHeader<CombineHeader>(record.head);
   const std::uint32_t handle = ReturnHandle(header.handle).GetEntryIndex();
   if (type == RecordType::kDelivered) {
-    AddDelivery(handle, header.slots);
+    AddDelivery(handle, payload.empty() ? Delivery{header.slots} : ReadHeader<Delivery>(payload));
   } else if (type == RecordType::kUnavailable) {
     AddAnswer(handle, header.slots,
               ParseUnavailableSlots(payload, header.slots, config_.GetMachineCount()), {});
@@ -215,10 +215,11 @@ void Relay::DistributeToken(Port parent_port, DispatchHeader header, ByteView ro
   ++open_token_count_;
   ++total_open_token_count_;
 
-  const bool is_accepted =
-      !local_slots.empty() && listener_.RunExperts({this, handle, header.source, header.token_index,
-                                                    local_slots, plain_row});
-  if (is_two_call) AddDelivery(handle, is_accepted ? GetSlotMask(local_slots) : 0);
+  const Delivery delivery =
+      local_slots.empty() ? Delivery{}
+                          : listener_.RunExperts({this, handle, header.source, header.token_index,
+                                                  local_slots, plain_row});
+  if (is_two_call) AddDelivery(handle, delivery);
 }
 
 Relay::Entry& Relay::GetEntry(std::uint32_t handle) {
@@ -226,15 +227,19 @@ Relay::Entry& Relay::GetEntry(std::uint32_t handle) {
   return entries_[handle];
 }
 
-void Relay::AddDelivery(std::uint32_t handle, SlotMask accepted_slots) {
+void Relay::AddDelivery(std::uint32_t handle, const Delivery& delivery) {
   Entry& entry = GetEntry(handle);
   Require<CorruptData>(entry.undelivered_count > 0, "delivery is confirmed twice");
-  entry.accepted_slots |= accepted_slots;
+  Delivery& total = entry.delivery;
+  total.accepted_slots |= delivery.accepted_slots;
+  total.failed_slots |= delivery.failed_slots;
+  total.late_slots |= delivery.late_slots;
   if (--entry.undelivered_count > 0) return;
   if (entry.parent_port == kLocalPort) {
-    listener_.HandleTokenDelivered(*this, entry.parent_handle, entry.accepted_slots == entry.slots);
+    listener_.HandleTokenDelivered(*this, entry.parent_handle, total);
   } else {
-    SendToParent(entry, RecordType::kDelivered, entry.accepted_slots, {});
+    SendToParent(entry, RecordType::kDelivered, total.accepted_slots,
+                 total.failed_slots == 0 ? HashedBytes{} : MakeHashedBytes(ViewAsBytes(total)));
   }
   if (entry.missing_slots == 0) entries_.Remove(handle);
 }

@@ -30,22 +30,30 @@ struct ExpertWork {
   return mask;
 }
 
+// Two-call mode: what the hosts have done with a token's slots. They have rejected all others than
+// `accepted_slots`, and may take those later that are not among `failed_slots`.
+struct Delivery {
+  SlotMask accepted_slots = 0;
+  SlotMask failed_slots = 0;
+  SlotMask late_slots = 0;  // Those of `failed_slots` whose hosts have passed the barrier.
+};
+
 // No method may start a token.
 class RelayListener {
  public:
   virtual ~RelayListener() = default;
 
-  // Must lead to one answer for each slot, in this call or later. Returns false if the token of a
-  // two-call step does not count as delivered.
-  virtual bool RunExperts(const ExpertWork& work) = 0;
+  // Must lead to one answer for each slot, in this call or later. The result matters only
+  // in a two-call step.
+  virtual Delivery RunExperts(const ExpertWork& work) = 0;
   // All slots of a token that StartToken sent are answered. `sums` cover them if `unavailable` is
   // empty.
   virtual void HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
                                    std::span<const UnavailableSlots> unavailable,
                                    std::span<const PartialSumView> sums) = 0;
-  // Two-call mode: such a token has reached all its hosts, and `is_accepted` if they all took it.
+  // Two-call mode: such a token has reached all its hosts.
   virtual void HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle,
-                                    bool is_accepted) = 0;
+                                    const Delivery& delivery) = 0;
 };
 
 // One machine's part in the trees of one step in one epoch. It copies each token to its children,
@@ -92,7 +100,7 @@ class Relay {
     bool has_unavailable_slots = false;
     SlotMask slots = 0;
     SlotMask missing_slots = 0;  // 0 for a free entry.
-    SlotMask accepted_slots = 0;
+    Delivery delivery;
     SumList held_sums;
   };
 
@@ -105,7 +113,7 @@ class Relay {
   void DistributeToken(Port parent_port, DispatchHeader header, ByteView route,
                        const HashedBytes& row);
   [[nodiscard]] Entry& GetEntry(std::uint32_t handle);
-  void AddDelivery(std::uint32_t handle, SlotMask accepted_slots);
+  void AddDelivery(std::uint32_t handle, const Delivery& delivery);
   // The spans need to stay valid only during the call.
   void AddAnswer(std::uint32_t handle, SlotMask slots,
                  std::span<const UnavailableSlots> unavailable,

@@ -39,10 +39,10 @@ class RelayTest : public testing::Test, public RelayListener {
     network.DeliverFrames();
   }
 
-  bool RunExperts(const ExpertWork& work) override {
+  Delivery RunExperts(const ExpertWork& work) override {
     EXPECT_EQ(work.slots[0].expert, 7 + work.slots[0].slot);
     handles[work.slots[0].slot] = work.handle;
-    return true;
+    return {GetSlotMask(work.slots)};
   }
   void HandleTokenComplete(const Relay& /*relay*/, std::uint32_t source_handle,
                            std::span<const UnavailableSlots> unavailable,
@@ -55,7 +55,7 @@ class RelayTest : public testing::Test, public RelayListener {
     results.push_back(LoadUnaligned<std::uint16_t>(row.data()));
   }
   void HandleTokenDelivered(const Relay& /*relay*/, std::uint32_t /*source_handle*/,
-                            bool /*is_accepted*/) override {}
+                            const Delivery& /*delivery*/) override {}
 
   void AddTerm(unsigned slot, std::uint16_t value) {
     relays[slot + 1].AddTerms(handles[slot], 1U << slot,

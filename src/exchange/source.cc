@@ -113,6 +113,7 @@ void Source::BeginRound(Relay& relay) {
   BeginResults();
   const VersionedPlacement& placement = context_.registry.placements.GetCurrent();
   round_ = std::make_unique<Round>(Round{&relay, context_.now, placement.version});
+  if (!first_placement_version_) first_placement_version_ = placement.version;
   Round& round = *round_;
   round.token_indexes.reserve(unfinished_count_);
   round.expert_ids.reserve(std::size_t{unfinished_count_} * context_.config.top_k);
@@ -207,6 +208,8 @@ Time Source::GetNextDeadline() const {
 }
 
 std::optional<PlacementVersion> Source::GetPlacementVersion() const {
+  // The tokens of a two-call step keep their hosts in later rounds.
+  if (tag_.is_two_call != 0 && batch_ != nullptr) return first_placement_version_;
   if (!IsRunning()) return std::nullopt;
   return round_->placement_version;
 }

@@ -40,7 +40,7 @@ class Source {
   virtual void HandleTokenComplete(std::uint32_t handle,
                                    std::span<const UnavailableSlots> unavailable,
                                    std::span<const PartialSumView> sums) = 0;
-  virtual void HandleTokenDelivered(std::uint32_t /*handle*/, bool /*is_accepted*/) {}
+  virtual void HandleTokenDelivered(std::uint32_t /*handle*/, const Delivery& /*delivery*/) {}
 
   [[nodiscard]] bool IsDropped() const { return is_dropped_; }
   [[nodiscard]] ConnectionId GetConnection() const { return connection_; }
@@ -136,6 +136,7 @@ class Source {
   bool has_sent_seal_ = false;  // In this epoch.
   std::optional<Failure> failure_;
   std::unique_ptr<Round> round_;
+  std::optional<PlacementVersion> first_placement_version_;  // Of the first round.
   Bytes client_output_;
 };
 

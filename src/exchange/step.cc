@@ -72,11 +72,19 @@ void Step::EndEpoch() {
 
 CallWait Step::DescribeWait() const {
   CallWait wait = source_ ? source_->DescribeWait() : CallWait{};
-  wait.has_open_requests = (two_call_host_ && two_call_host_->HasOpenRequests()) ||
-                           std::ranges::any_of(relays_, [&](const Relay& relay) {
-                             return expert_host_.HasOpenRequests(relay);
-                           });
+  wait.has_open_requests =
+      (two_call_host_ && two_call_host_->HasOpenRequests()) || HasOpenWorkerRequests();
   return wait;
+}
+
+bool Step::HasOpenWorkerRequests() const {
+  return std::ranges::any_of(
+      relays_, [&](const Relay& relay) { return expert_host_.HasOpenRequests(relay); });
+}
+
+void Step::HandleOutcome(const Outcome& outcome) {
+  if (outcome.failure && outcome.failure->code == FailureCode::kTimeout && HasOpenWorkerRequests())
+    expert_host_.HandleTimeout();
 }
 
 StepTelemetry Step::GetTelemetry() const {
@@ -103,19 +111,19 @@ Relay& Step::OpenRelay(const StepTag& tag) {
                               context_.router.GetTraffic(), listener, context_.open_token_count);
 }
 
-bool Step::RunExperts(const ExpertWork& work) {
+Delivery Step::RunExperts(const ExpertWork& work) {
   expert_counts_.resize(context_.config.expert_count);
   for (const SlotAssignment& slot : work.slots) ++expert_counts_[slot.expert];
   if (work.relay->GetTag().is_two_call == 0) {
     expert_host_.RunExperts(work);
-    return true;
+    return {};
   }
   TwoCallHost& host = OpenTwoCallHost();
-  const bool is_accepted = host.AddToken(work);
+  const Delivery delivery = host.AddToken(work);
   if (const std::optional<Failure>& failure = host.GetFailure(); failure && source_) {
     source_->Fail(*failure);
   }
-  return is_accepted;
+  return delivery;
 }
 
 void Step::HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
@@ -125,12 +133,14 @@ void Step::HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
     source_->HandleTokenComplete(source_handle, unavailable, sums);
 }
 
-void Step::HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle, bool is_accepted) {
-  if (source_->IsSendingThrough(relay)) source_->HandleTokenDelivered(source_handle, is_accepted);
+void Step::HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle,
+                                const Delivery& delivery) {
+  if (source_->IsSendingThrough(relay)) source_->HandleTokenDelivered(source_handle, delivery);
 }
 
 TwoCallHost& Step::OpenTwoCallHost() {
-  if (two_call_host_ == nullptr) two_call_host_ = std::make_unique<TwoCallHost>(context_, call_);
+  if (two_call_host_ == nullptr)
+    two_call_host_ = std::make_unique<TwoCallHost>(context_, expert_host_, call_);
   return *two_call_host_;
 }
 

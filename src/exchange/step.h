@@ -24,6 +24,7 @@ class Step final : private RelayListener {
   void HandleBarrier();
   void HandleConnectionClosed(ConnectionId connection);
   void HandleRegistryChanged();
+  void HandleOutcome(const Outcome& outcome);
   void EndEpoch();
   [[nodiscard]] CallWait DescribeWait() const;
   [[nodiscard]] StepTelemetry GetTelemetry() const;
@@ -35,14 +36,15 @@ class Step final : private RelayListener {
   [[nodiscard]] Relay& OpenRelay(const StepTag& tag);
 
  private:
-  bool RunExperts(const ExpertWork& work) override;
+  Delivery RunExperts(const ExpertWork& work) override;
   void HandleTokenComplete(const Relay& relay, std::uint32_t source_handle,
                            std::span<const UnavailableSlots> unavailable,
                            std::span<const PartialSumView> sums) override;
   void HandleTokenDelivered(const Relay& relay, std::uint32_t source_handle,
-                            bool is_accepted) override;
+                            const Delivery& delivery) override;
 
   [[nodiscard]] TwoCallHost& OpenTwoCallHost();
+  [[nodiscard]] bool HasOpenWorkerRequests() const;
   void CloseRelays();
 
   ExchangeContext& context_;

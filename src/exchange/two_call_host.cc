@@ -3,9 +3,29 @@
 #include "exchange/expert_messages.h"
 
 namespace hulmesh {
+namespace {
 
-TwoCallHost::TwoCallHost(ExchangeContext& context, const CallId& call)
-    : context_(context), call_(call), number_(context.two_call_host_count++ & INT32_MAX) {
+// The result is valid while `buffer` is unchanged.
+ExpertWork SelectSlots(ExpertWork work, SlotMask slots, std::vector<SlotAssignment>& buffer) {
+  buffer.clear();
+  std::ranges::copy_if(work.slots, std::back_inserter(buffer),
+                       [&](const SlotAssignment& slot) { return (slots >> slot.slot) & 1U; });
+  work.slots = buffer;
+  return work;
+}
+
+void FailSlots(Relay& relay, std::uint32_t handle, SlotMask slots,
+               UnavailableReason reason = UnavailableReason::kFailed) {
+  if (slots != 0) relay.AddUnavailableSlots(handle, slots, slots, reason);
+}
+
+}  // namespace
+
+TwoCallHost::TwoCallHost(ExchangeContext& context, ExpertHost& expert_host, const CallId& call)
+    : context_(context),
+      expert_host_(expert_host),
+      call_(call),
+      number_(context.two_call_host_count++ & INT32_MAX) {
   context.two_call_hosts.emplace(number_, this);
 }
 
@@ -17,8 +37,27 @@ void TwoCallHost::SetCaller(ConnectionId connection) {
   if (state_ != State::kAwaitingCaller) ForgetTokens();
   state_ = State::kDispatching;
   connection_ = connection;
-  if (!held_messages_.empty())
-    context_.host.SendToClient(connection, std::exchange(held_messages_, {}));
+  if (!held_messages_.empty()) SendHeldRequests();
+}
+
+// If a token's source is gone, its placement can have been retired, and the expert dropped.
+void TwoCallHost::SendHeldRequests() {
+  const Bytes messages = std::exchange(held_messages_, {});
+  const PlacementTable& table = context_.registry.placements;
+  if (table.GetChangePosition() == held_change_position_)
+    return context_.host.SendToClient(connection_, messages);
+  const PlacementRows rows = table.GetRequiredExperts(context_.machine);
+  ByteView input = messages;
+  while (const std::optional<ClientMessageView> message = TakeClientMessage(input)) {
+    const auto held = Decode<ExpertRequest>(message->body);
+    if (std::ranges::all_of(held.slots, [&](const SlotAssignment& slot) {
+          return std::ranges::binary_search(rows[held.layer % rows.size()], slot.expert);
+        })) {
+      context_.host.SendToClient(connection_, EncodeClientMessage(held));
+    } else {
+      FailRequest(requests_[static_cast<std::uint32_t>(held.request_id)]);
+    }
+  }
 }
 
 void TwoCallHost::RemoveCaller() {
@@ -38,60 +77,80 @@ void TwoCallHost::HandleRegistryChanged() {
   if (!first_indexes_.empty() && !TakesTokens(start_position_)) ForgetTokens();
 }
 
-bool TwoCallHost::AddToken(const ExpertWork& work) {
+// The caller may return one term for all of a token's requests. So only an attempt that has all of
+// their slots gets terms. Any other is older, since a source moves no slot that was accepted.
+Delivery TwoCallHost::AddToken(const ExpertWork& work) {
   const LogPosition start_position = work.relay->GetTag().start_position;
-  SlotMask new_slots = GetSlotMask(work.slots);
+  const SlotMask slots = GetSlotMask(work.slots);
   if (!TakesTokens(start_position)) {
     // If the source's log is ahead and has this rank back in the call, it sends the token again.
-    work.relay->AddUnavailableSlots(work.handle, new_slots, new_slots, UnavailableReason::kFailed);
-    return false;
+    FailSlots(*work.relay, work.handle, slots);
+    return {};
   }
   if (std::exchange(start_position_, start_position) != start_position) ForgetTokens();
   const std::uint64_t key = (std::uint64_t{work.source} << 32U) | work.token_index;
   std::uint32_t& first_index = first_indexes_.try_emplace(key, kNoRequest).first->second;
+  SlotMask known_slots = 0;
+  for (std::uint32_t index = first_index; index != kNoRequest; index = requests_[index].next_index)
+    known_slots |= requests_[index].slots;
+  if ((known_slots & ~slots) != 0) {
+    FailSlots(*work.relay, work.handle, slots);
+    return {slots};
+  }
+
+  thread_local std::vector<SlotAssignment> buffer;
+  Delivery delivery;
+  if (slots != known_slots) delivery = AdmitSlots(SelectSlots(work, slots & ~known_slots, buffer));
+  const SlotMask new_slots = delivery.accepted_slots;
   for (std::uint32_t index = first_index; index != kNoRequest;
        index = requests_[index].next_index) {
     Request& request = requests_[index];
-    if ((request.slots & ~new_slots) != 0) continue;
-    new_slots &= ~request.slots;
-    if (request.relay != nullptr) {  // Its source has given up that attempt.
-      request.relay->AddUnavailableSlots(request.handle, request.slots, request.slots,
-                                         UnavailableReason::kFailed);
+    if (new_slots != 0) {
+      for (const auto [relay, handle] : std::exchange(request.attempts, {}))
+        FailSlots(*relay, handle, request.slots);
     }
-    request.relay = work.relay;
-    request.handle = work.handle;
+    request.attempts.push_back({work.relay, work.handle});
     ForwardReply(request);
   }
-  if (new_slots == 0) return true;
+  if (new_slots != 0) AddRequest(SelectSlots(work, new_slots, buffer), first_index);
+  delivery.accepted_slots |= known_slots;
+  FailSlots(
+      *work.relay, work.handle, slots & ~delivery.accepted_slots,
+      delivery.late_slots != 0 ? UnavailableReason::kPastBarrier : UnavailableReason::kFailed);
+  return delivery;
+}
 
-  const bool is_before_barrier = state_ == State::kAwaitingCaller || state_ == State::kDispatching;
-  if (is_before_barrier && !failure_) {
+Delivery TwoCallHost::AdmitSlots(const ExpertWork& work) {
+  const SlotMask slots = GetSlotMask(work.slots);
+  if (state_ == State::kCombining) return {0, slots, slots};
+  if (state_ == State::kWithoutCaller) return {0, slots};
+  const Registry& registry = context_.registry;
+  // The caller is not known yet.
+  if (state_ == State::kAwaitingCaller && registry.position < start_position_) return {};
+  const Job* job = registry.jobs.FindJob(call_.job);
+  const JobRank* rank = job == nullptr ? nullptr : job->FindRank(context_.machine);
+  const JobClient* caller = rank == nullptr ? nullptr : job->FindClient(rank->client);
+  const Delivery delivery = caller != nullptr && caller->description.serves_experts
+                                ? expert_host_.SelectConfirmedSlots(rank->client, work)
+                                : Delivery{slots};
+  if (delivery.accepted_slots != 0 && !failure_) {
     failure_ = context_.memory.AdmitBytes(work.row.size() + context_.config.GetResultRowBytes(),
                                           "the tokens that are dispatched to it");
   }
-  if (!is_before_barrier || failure_) {
-    work.relay->AddUnavailableSlots(work.handle, new_slots, new_slots, UnavailableReason::kFailed);
-    return true;
-  }
-  thread_local std::vector<SlotAssignment> slots;
-  slots.clear();
-  std::ranges::copy_if(work.slots, std::back_inserter(slots),
-                       [&](const SlotAssignment& slot) { return (new_slots >> slot.slot) & 1U; });
-  ExpertWork new_work = work;
-  new_work.slots = slots;
-  AddRequest(new_work, first_index);
-  return true;
+  return failure_ ? Delivery{0, slots} : delivery;
 }
 
 void TwoCallHost::AddRequest(const ExpertWork& work, std::uint32_t& first_index) {
   const std::uint32_t index = requests_.size();
   requests_.push_back(
-      {GetSlotMask(work.slots), std::exchange(first_index, index), work.relay, work.handle});
+      {GetSlotMask(work.slots), std::exchange(first_index, index), {{work.relay, work.handle}}});
   const ByteView message =
       EncodeExpertRequest(kRequestIdFlag | (std::uint64_t{number_} << 32U) | index, work);
   if (state_ == State::kDispatching) {
     context_.host.SendToClient(connection_, message);
   } else {
+    if (held_messages_.empty())
+      held_change_position_ = context_.registry.placements.GetChangePosition();
     held_messages_.insert(held_messages_.end(), message.begin(), message.end());
   }
 }
@@ -120,22 +179,26 @@ void TwoCallHost::RecordComputeTime() {
 }
 
 void TwoCallHost::EndEpoch() {
-  for (Request& request : requests_) request.relay = nullptr;
+  for (Request& request : requests_) request.attempts.clear();
 }
 
 void TwoCallHost::FailOpenRequests() {
   held_messages_ = Bytes();
-  for (Request& request : requests_) {
-    if (std::exchange(request.is_answered, true)) continue;
-    request.failed_slots = request.slots;
-    ForwardReply(request);
-  }
+  for (Request& request : requests_) FailRequest(request);
+}
+
+void TwoCallHost::FailRequest(Request& request) {
+  if (std::exchange(request.is_answered, true)) return;
+  request.failed_slots = request.slots;
+  ForwardReply(request);
 }
 
 void TwoCallHost::ForwardReply(Request& request) {
-  if (!request.is_answered || request.relay == nullptr) return;
-  ApplyExpertReply({.failed_slots = request.failed_slots, .terms = request.terms},
-                   *std::exchange(request.relay, nullptr), request.handle, request.slots);
+  if (!request.is_answered) return;
+  for (const auto [relay, handle] : std::exchange(request.attempts, {})) {
+    ApplyExpertReply({.failed_slots = request.failed_slots, .terms = request.terms}, *relay, handle,
+                     request.slots);
+  }
 }
 
 void TwoCallHost::ForgetTokens() {

@@ -3,14 +3,14 @@
 #include <unordered_map>
 #include <vector>
 
-#include "exchange/exchange_context.h"
-#include "exchange/relay.h"
+#include "exchange/expert_host.h"
 
 namespace hulmesh {
 
 // Gives the tokens of one two-call step to this rank's own caller, and never to the worker. The
 // caller sees each slot of a token once, so requests and replies are kept for the tokens that their
-// sources send again: in a new epoch, or after the loss of another host.
+// sources send again: in a new epoch, or after the loss of another host. A caller that is the
+// worker gets only the slots of experts that it has confirmed.
 class TwoCallHost {
  public:
   // The request ids of two-call steps have this bit, the host's number, and then 32 bits of index.
@@ -19,7 +19,7 @@ class TwoCallHost {
     return (request_id & ~kRequestIdFlag) >> 32U;
   }
 
-  TwoCallHost(ExchangeContext& context, const CallId& call);
+  TwoCallHost(ExchangeContext& context, ExpertHost& expert_host, const CallId& call);
   TwoCallHost(const TwoCallHost&) = delete;
   TwoCallHost& operator=(const TwoCallHost&) = delete;
   ~TwoCallHost() { context_.two_call_hosts.erase(number_); }
@@ -36,7 +36,7 @@ class TwoCallHost {
   void HandleBarrier();
   void HandleRegistryChanged();
   // Has the contract of RelayListener::RunExperts.
-  [[nodiscard]] bool AddToken(const ExpertWork& work);
+  [[nodiscard]] Delivery AddToken(const ExpertWork& work);
   void HandleReply(ConnectionId connection, const ExpertReply& reply);
   // All relays are about to be destroyed.
   void EndEpoch();
@@ -46,21 +46,31 @@ class TwoCallHost {
 
   enum class State : std::uint8_t { kAwaitingCaller, kDispatching, kCombining, kWithoutCaller };
 
+  // A relay's entry for one sending of a token.
+  struct Attempt {
+    Relay* relay = nullptr;
+    std::uint32_t handle = 0;
+  };
   // Some slots of one token.
   struct Request {
     SlotMask slots = 0;
     std::uint32_t next_index = kNoRequest;  // Of a request for other slots of the token.
-    Relay* relay = nullptr;                 // With `handle`, the entry that waits for the reply.
-    std::uint32_t handle = 0;
+    // Those that wait for the reply. They take different routes, so any may be the source's latest.
+    std::vector<Attempt> attempts;
     bool is_answered = false;
     SlotMask failed_slots = 0;
     Bytes terms;
   };
 
+  // Returns what becomes of slots for which there is no request yet.
+  [[nodiscard]] Delivery AdmitSlots(const ExpertWork& work);
   void AddRequest(const ExpertWork& work, std::uint32_t& first_index);
+  void SendHeldRequests();
   void RecordComputeTime();
   void FailOpenRequests();
-  // Passes the reply to the entry that waits for it, if both exist.
+  // Does nothing if it is answered.
+  static void FailRequest(Request& request);
+  // Passes the reply to the attempts that wait for it, if it exists.
   static void ForwardReply(Request& request);
   // Later tokens get new requests.
   void ForgetTokens();
@@ -68,12 +78,14 @@ class TwoCallHost {
   [[nodiscard]] bool TakesTokens(LogPosition start_position) const;
 
   ExchangeContext& context_;
+  ExpertHost& expert_host_;
   const CallId call_;
   const std::uint32_t number_;
   State state_ = State::kAwaitingCaller;
   ConnectionId connection_ = 0;
-  LogPosition start_position_ = 0;  // Of the tokens in `first_indexes_`.
-  Bytes held_messages_;             // For the caller that is awaited.
+  LogPosition start_position_ = 0;        // Of the tokens in `first_indexes_`.
+  Bytes held_messages_;                   // For the caller that is awaited.
+  LogPosition held_change_position_ = 0;  // Of the placement, at the first of them.
   std::vector<Request> requests_;
   std::unordered_map<std::uint64_t, std::uint32_t> first_indexes_;  // By source and token index.
   std::optional<Failure> failure_;

@@ -5,8 +5,10 @@
 namespace hulmesh {
 namespace {
 
-// A host rejects a token only until it or the source has read the next entries of the log.
-constexpr Duration kRejectionRetryDelay = std::chrono::milliseconds(10);
+// The wait for a host that reads the next entries of the log, or loads its experts, doubles between
+// these.
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(10);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -17,6 +19,16 @@ SourceState TwoCallSource::GetState() const {
                        (IsRunning() && AreTokensRouted() && undelivered_count_ == 0);
   if (!has_passed_barrier_) state.confirmed.reset();
   return state;
+}
+
+CallWait TwoCallSource::DescribeWait() const {
+  CallWait wait = Source::DescribeWait();
+  for (const auto& [token_index, rejected] : rejected_tokens_) {
+    const Stage stage = tokens_[token_index].stage;
+    if (stage == Stage::kScheduled || stage == Stage::kSent)
+      wait.loading_hosts = wait.loading_hosts | rejected.awaited_hosts;
+  }
+  return wait;
 }
 
 void TwoCallSource::HandleBarrier() {
@@ -50,19 +62,28 @@ void TwoCallSource::HandleTokenComplete(std::uint32_t handle,
   }
 }
 
-void TwoCallSource::HandleTokenDelivered(std::uint32_t handle, bool is_accepted) {
+void TwoCallSource::HandleTokenDelivered(std::uint32_t handle, const Delivery& delivery) {
   Token* token = FindToken(handle);
   if (token == nullptr) return;
-  if (is_accepted || has_passed_barrier_) {
-    SetStage(*token, Stage::kDelivered);
-    return;
+  if (has_passed_barrier_) return SetStage(*token, Stage::kDelivered);
+  const std::uint32_t token_index = attempt_tokens_[handle];
+  const std::span<MachineId> hosts = GetSlotHosts(token_index);
+  bool is_accepted = true;
+  for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
+    if (hosts[slot] == kNoMachine || ((delivery.accepted_slots >> slot) & 1U) != 0) continue;
+    rejected_tokens_[token_index].rejections.push_back(
+        {slot, std::exchange(hosts[slot], kNoMachine),
+         ((delivery.failed_slots >> slot) & 1U) != 0});
+    is_accepted = false;
   }
-  ScheduleResend(attempt_tokens_[handle], kRejectionRetryDelay);
+  if (is_accepted) return SetStage(*token, Stage::kDelivered);
+  ScheduleResend(token_index, {});
 }
 
 void TwoCallSource::EndEpoch() {
   Source::EndEpoch();
   tokens_.clear();
+  rejected_tokens_.clear();
   attempt_tokens_.clear();
   undelivered_count_ = 0;
 }
@@ -123,11 +144,28 @@ void TwoCallSource::RetryToken(std::uint32_t token_index) {
     if (!has_passed_barrier_ && lost_hosts_.Contains(hosts[slot])) hosts[slot] = kNoMachine;
     if (hosts[slot] == kNoMachine) excluded_hosts[slot] = lost_hosts_;
   }
+  RejectedToken& rejected = rejected_tokens_[token_index];
+  SlotMask awaited_slots = 0;
+  for (const auto [slot, host, is_final] : rejected.rejections) {
+    if (hosts[slot] != kNoMachine) continue;
+    excluded_hosts[slot].Insert(host);
+    if (!is_final && !lost_hosts_.Contains(host)) awaited_slots |= SlotMask{1} << slot;
+  }
   BatchRequest request = MakeRetryRequest(token_index);
   request.pinned_hosts = hosts;
   request.excluded_hosts = excluded_hosts;
   TokenRoute route;
   GetContext().router.RouteToken(request, route);
+  if (route.refused_slots != 0 && (route.refused_slots & ~awaited_slots) == 0) {
+    rejected.awaited_hosts = {};
+    std::erase_if(rejected.rejections, [&](const Rejection& entry) {
+      if (!entry.is_final) rejected.awaited_hosts.Insert(entry.host);
+      return !entry.is_final;
+    });
+    rejected.retry_delay = std::clamp(2 * rejected.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+    return ScheduleResend(token_index, rejected.retry_delay);
+  }
+  route.refused_slots &= ~awaited_slots;
   HandleRoutedToken(token_index, route);
 }
 

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <map>
+
 #include "exchange/source.h"
 
 namespace hulmesh {
 
 // The source of a step whose experts run between the callers' dispatch and combine. Only the host
 // that got a slot has its result, so a token that is sent again keeps its hosts. Before the
-// barrier, the slots of a lost rank move to replicas; after it, an unavailable slot is refused.
+// barrier, the slots that a host rejects and those of a lost rank move to replicas; after it, an
+// unavailable slot is refused.
 class TwoCallSource final : public Source {
  public:
   TwoCallSource(ExchangeContext& context, const CallId& call, ConnectionId connection,
@@ -14,11 +17,12 @@ class TwoCallSource final : public Source {
       : Source(context, call, connection, client, std::move(submit)) {}
 
   [[nodiscard]] SourceState GetState() const override;
+  [[nodiscard]] CallWait DescribeWait() const override;
   void HandleBarrier() override;
   void HandleRegistryChanged() override;
   void HandleTokenComplete(std::uint32_t handle, std::span<const UnavailableSlots> unavailable,
                            std::span<const PartialSumView> sums) override;
-  void HandleTokenDelivered(std::uint32_t handle, bool is_accepted) override;
+  void HandleTokenDelivered(std::uint32_t handle, const Delivery& delivery) override;
   void EndEpoch() override;
 
  private:
@@ -34,6 +38,17 @@ class TwoCallSource final : public Source {
     std::uint32_t handle = 0;        // Of the latest attempt.
     SlotMask unavailable_slots = 0;  // Of an attempt that was answered before the barrier.
     BackupPaths backup_paths;
+  };
+
+  struct Rejection {
+    std::size_t slot = 0;
+    MachineId host = 0;
+    bool is_final = false;
+  };
+  struct RejectedToken {
+    std::vector<Rejection> rejections;
+    Duration retry_delay{};
+    MachineSet awaited_hosts;  // As of the latest delay.
   };
 
   void ConstrainRound(std::span<const std::uint32_t> token_indexes, BatchRequest& request) override;
@@ -54,12 +69,13 @@ class TwoCallSource final : public Source {
   bool has_passed_barrier_ = false;
   std::optional<std::uint32_t> job_version_;
   MachineSet lost_hosts_;              // The machines that take no part in the call.
-  std::vector<MachineId> slot_hosts_;  // [token_count, top_k]; kNoMachine until it is first sent.
+  std::vector<MachineId> slot_hosts_;  // [token_count, top_k]; kNoMachine if it has no host yet.
   // Of the current round.
   std::vector<MachineId> pinned_hosts_;
   std::vector<Token> tokens_;
-  std::vector<std::uint32_t> attempt_tokens_;  // The token index of each handle.
-  std::size_t undelivered_count_ = 0;          // Of the tokens that are kScheduled or kSent.
+  std::map<std::uint32_t, RejectedToken> rejected_tokens_;  // By token index.
+  std::vector<std::uint32_t> attempt_tokens_;               // The token index of each handle.
+  std::size_t undelivered_count_ = 0;  // Of the tokens that are kScheduled or kSent.
 };
 
 }  // namespace hulmesh

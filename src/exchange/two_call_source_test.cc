@@ -117,5 +117,77 @@ TEST_F(TwoCallSourceTest, KeepsRequestsAndRepliesAcrossEpochs) {
   ExpectResult({0, 31});
 }
 
+TEST_F(TwoCallSourceTest, KeepsTheOldPlacementAcrossEpochsUntilItsTokensAreFinished) {
+  SubmitAtHosts();
+  PassBarrier();
+  PrepareReplica();
+  ApplyEntry(PlacementSwitched{});
+  BeginEpoch();
+  EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 0);
+  RunUntilIdle();
+  EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 0);
+  AnswerRequests({1, 3});
+  EXPECT_EQ(GetExchange(0).GetOldestPlacementVersion(), 1);
+}
+
+TEST_F(TwoCallSourceTest, GivesCallerNoHeldTokenOfAnExpertThatHasMovedAway) {
+  LoseRank(0);
+  ApplyEntry(PlacementStaged{1, 8, false, {{0, 2, {0, 1}}}});
+  ApplyEntry(PlacementPrepared{1});
+  ApplyEntry(PlacementSwitched{});
+  ApplyEntry(PlacementRetired{});
+  SubmitAtHosts();
+  EXPECT_THAT(machines[1].requests, IsEmpty());
+  EXPECT_THAT(machines[3].requests, SizeIs(1));
+}
+
+// The job's client is also the worker. It has loaded expert 1 on machine 3, and not yet expert 0.
+class TwoCallWorkerTest : public testing::Test, public ExchangeCluster {
+ public:
+  TwoCallWorkerTest() {
+    const MachineRanges world(MachineSet::MakeFull(kMachineCount));
+    ApplyEntry(ClientAttached{kJob, {.id = 2, .serves_experts = true}, 1, world, world});
+    for (MachineId host = 1; host <= 4; ++host) {
+      GetExchange(host).SetWorker(kWorker);
+      StartCall(host, MakeSubmit({}, /*is_two_call=*/true));
+    }
+    ConfirmLoad(3);
+  }
+
+  void StartToken() { StartCall(0, MakeSubmit({0, 1}, /*is_two_call=*/true)); }
+  void ExpectResult(const Result& result) {
+    EXPECT_TRUE(GetExchange(0).GetSourceState(kCall).is_delivered);
+    for (TestMachine& machine : machines) machine.exchange.HandleBarrier(kCall);
+    EXPECT_THAT(machines[1].requests, IsEmpty());
+    AnswerRequests({2, 3});
+    EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, result)));
+  }
+};
+
+TEST_F(TwoCallWorkerTest, UsesTheReplicaThatHasLoadedTheExpert) {
+  ConfirmLoad(2);
+  StartToken();
+  ExpectResult({0, 32});
+}
+
+TEST_F(TwoCallWorkerTest, WaitsForALoadIfTheOtherReplicasHasFailed) {
+  ConfirmLoad(1, "out of memory");
+  StartToken();
+  for (int count = 0; count < 10; ++count) AdvanceTime(std::chrono::seconds(1));
+  EXPECT_FALSE(GetExchange(0).GetSourceState(kCall).is_delivered);
+  EXPECT_THAT(GetExchange(0).DescribeWait(kCall).loading_hosts.ToVector(), ElementsAre(2));
+  EXPECT_THAT(machines[2].requests, IsEmpty());
+  ConfirmLoad(2);
+  AdvanceTime(std::chrono::seconds(1));
+  EXPECT_THAT(machines[3].requests, SizeIs(1));
+  ExpectResult({0, 32});
+}
+
+TEST_F(TwoCallWorkerTest, RefusesOnlyTheSlotWhoseLoadsHaveAllFailed) {
+  for (const MachineId host : {1, 2}) ConfirmLoad(host, "out of memory");
+  StartToken();
+  ExpectResult({1, 0});
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -90,6 +90,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
       return exchange_.HandleExpertReply(connection, Decode<ExpertReply>(body));
     case ExpertsLoaded::kType:
       return exchange_.HandleExpertsLoaded(connection, Decode<ExpertsLoaded>(body));
+    case ExpertCallsEnded::kType:
+      return exchange_.HandleExpertCallsEnded(connection);
     case ResultsReceived::kType:
       return store_.MarkReceived(Decode<ResultsReceived>(body).step);
     case FetchRequest::kType:

@@ -196,10 +196,10 @@ std::string OutputChecker::FindSumViolation(const Token& token,
 
 std::string OutputChecker::FindDefect(const Token& token, const Execution& execution) const {
   if (execution.client == nullptr) return "";
+  if (!execution.has_weights) return "weights that are not loaded";
   if (execution.position) {
     return execution.position == token.call.position ? "" : "a call at another position";
   }
-  if (!execution.has_weights) return "weights that are not loaded";
   const JobRun* run = token.run;
   if (run == nullptr) return "a job that has not started";
   const std::string& model_id = execution.client->model_id;
@@ -300,8 +300,11 @@ std::pair<MachineSet, MachineSet> OutputChecker::FindTwoCallHosts(const Token& t
         history_.GetMemberBounds(std::min(call->first_epoch, token.call.first_epoch)).certain;
     for (std::size_t index = 0; index < ranks.size(); ++index) {
       if (!call->rank_data[index].is_sent) continue;
-      if (history_.GetReturnTime(call->id.value().job, ranks[index]) <
-          token.call.start_time - kMaxLogDelay) {
+      const bool has_weights =
+          !call->client->GetOptions().client.serves_experts ||
+          call->client->GetServingTime(index) < token.call.start_time - kMaxDeliveryDelay;
+      if (has_weights && history_.GetReturnTime(call->id.value().job, ranks[index]) <
+                             token.call.start_time - kMaxLogDelay) {
         hosts.Insert(ranks[index]);
       }
       // A rank that has returned into the call may have missed its barrier.

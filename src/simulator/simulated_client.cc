@@ -271,7 +271,11 @@ void SimulatedClient::HandleMessage(std::size_t connection, const ClientMessageV
   } else if (message.type == ExpertBatchEnd::kType) {
     RunExpertBatch(connection);
   } else if (message.type == RequestsCancelled::kType) {
-    return;  // This worker replies nonetheless, as one with a mixed batch does.
+    // This worker replies to the requests nonetheless, as one with a mixed batch does.
+    if (!Decode<RequestsCancelled>(message.body).needs_reply) return;
+    StartConnectionTimer(connection, expert_options_.max_run_time, [this, connection] {
+      SendMessage(connection, EncodeClientMessage(ExpertCallsEnded{}));
+    });
   } else if (message.type == LoadExperts::kType) {
     RunExpertBatch(connection);
     experts_.at(connection).HandleLoad(Decode<LoadExperts>(message.body));

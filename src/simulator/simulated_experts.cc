@@ -97,7 +97,7 @@ void SimulatedExperts::RunExperts(const ExpertRequest& request, int layer,
                               machine_,
                               options_.variant + noise,
                               &client_,
-                              position || HasWeights(layer, slot.expert),
+                              !client_.serves_experts || HasWeights(layer, slot.expert),
                               position};
     RunExpertVariant(execution.variant, layer, slot.expert, request.dtype, request.row.data(),
                      config_.hidden_size, term);

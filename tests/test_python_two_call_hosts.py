@@ -1,0 +1,80 @@
+"""A rank of a two-call step gets each token once, and keeps the experts of its open handles."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import hulmesh
+from python_support import (
+    assert_results_equal,
+    combine_slot_terms,
+    make_batch,
+    run_scaling_expert,
+    start_small_cluster,
+    wait_for_member_count,
+    wait_until,
+)
+
+
+def start_four_machines(placement):
+    return start_small_cluster(
+        "2x2x1", experts=4, top_k=2, placement=placement, expert_mode="client", allow_faults=True
+    )
+
+
+def test_experts_of_an_open_handle_stay_loaded_after_their_tokens_source_has_left():
+    dropped = []
+    callbacks = {"load_fn": lambda *_: None, "drop_fn": lambda *each: dropped.append(each)}
+    with (
+        start_four_machines([0, -1, 1, -1, 2, 3, -1, -1]) as cluster,
+        cluster.connect(
+            range(3), world=range(4), expert_fn=run_scaling_expert, **callbacks
+        ) as host,
+        cluster.connect([3], world=range(4)) as source,
+        ThreadPoolExecutor() as executor,
+    ):
+        source_dispatch = executor.submit(source.dispatch, {3: make_batch(source.settings, 30)})
+        handle = host.dispatch({})
+        source_dispatch.result()
+        assert 0 in handle[0].topk_idx
+        host.apply_placement([-1, -1, 0, 1, 2, 3, -1, -1])
+        source.close(wait=False)
+        time.sleep(1)
+        assert dropped == []
+        with pytest.raises(hulmesh.StepFailed, match="cancelled"):
+            combine_slot_terms(host, handle)
+        assert wait_until(lambda: dropped) == [(0, [[0], [0]])]
+
+
+@pytest.mark.parametrize("has_term_per_slot", [True, False])
+def test_slot_that_moves_to_a_replica_joins_the_row_of_its_token(has_term_per_slot):
+    with (
+        start_four_machines([2, -1, 3, -1, 1, -1, 0, 1]) as cluster,
+        cluster.connect([0, 2, 3], world=range(4)) as client,
+        cluster.connect([1], world=range(4)) as late_client,
+        ThreadPoolExecutor() as executor,
+    ):
+
+        def run_late_rank():
+            late_client.combine({}, late_client.dispatch({}))
+
+        first_call = executor.submit(run_late_rank)
+        client.combine({}, client.dispatch({}))
+        first_call.result()
+        rows, _, weights = make_batch(client.settings, 50)
+        batch = (rows, np.tile([[0, 1], [1, 0]], (25, 1)), weights)
+        dispatch = executor.submit(client.dispatch, {0: batch})
+        time.sleep(0.5)
+        cluster.inject_fault("kill", machine=2)
+        wait_for_member_count(cluster, 3)
+        executor.submit(run_late_rank)
+        handle = dispatch.result()
+        assert list(handle[3].token_indexes) == list(range(50))
+        np.testing.assert_array_equal(handle[3].topk_idx, batch[1])
+        if has_term_per_slot:
+            result = combine_slot_terms(client, handle)
+            assert_results_equal(result, {0: batch}, expert_fn=run_scaling_expert)
+        else:
+            np.testing.assert_array_equal(client.combine({3: rows}, handle)[0].output, rows)
