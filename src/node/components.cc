@@ -185,6 +185,10 @@ void StorageAdapter::SendToClient(ConnectionId connection, ByteView messages) {
   node_.clients.SendToClient(connection, messages);
 }
 
+std::size_t StorageAdapter::GetUnreadBytes(ConnectionId connection) const {
+  return node_.environment.GetUnreadBytes(connection);
+}
+
 void StorageAdapter::SendStoreRequest(const StoreRequest& request) {
   node_.environment.SendStoreRequest(request);
 }

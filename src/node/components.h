@@ -51,6 +51,7 @@ class StorageAdapter final : public StorageHost {
   void SendStorageMessage(MachineId destination, StoragePriority priority,
                           std::span<const Port> path, ByteView message) override;
   void SendToClient(ConnectionId connection, ByteView messages) override;
+  [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId connection) const override;
   void SendStoreRequest(const StoreRequest& request) override;
   void SortBackupHolders(int layer, std::span<MachineId> candidates) override;
   void LogWarning(const std::string& message) override;

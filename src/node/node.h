@@ -27,6 +27,8 @@ class NodeEnvironment {
 
   // Appends to the connection's output. Ignored if the connection is closed.
   virtual void SendToClient(ConnectionId connection, ByteView bytes) = 0;
+  // Returns the connection's output that waits in this process. By default there is none.
+  [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId /*connection*/) const { return 0; }
   // Closes the connection after its output is written. HandleClientClosed is not called.
   virtual void CloseClient(ConnectionId connection) = 0;
   // Closes the link's connection and starts to reconnect. HandleLinkDown is not called.

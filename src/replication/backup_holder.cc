@@ -89,7 +89,8 @@ void BackupHolder::HandleSeal(MachineId rank, const BackupSeal& message) {
   Require<CorruptData>(seal.rank == rank && seal.epoch == peers_.GetEpoch(),
                        "machine={} has sealed rank={} in epoch={}", rank, seal.rank, seal.epoch);
   const BackupId id{seal.call, message.attempt};
-  if (PendingCopy* copy = OpenCopy(rank, id, seal.row_count)) {
+  // A seal from before a refusal can arrive beside its repetition, whose write could drop the copy.
+  if (PendingCopy* copy = OpenCopy(rank, id, seal.row_count); copy != nullptr && !copy->is_sealed) {
     copy->awaited_seal = seal;
     SealIfComplete(*copy, id);
   }
@@ -166,8 +167,8 @@ BackupHolder::PendingCopy* BackupHolder::OpenCopy(MachineId rank, const BackupId
   bool is_new = false;
   PendingCopy* copy = FindOrAddCopy(rank, id, is_new);
   if (copy == nullptr) return nullptr;
-  if (is_new || (inquiry != nullptr && copy->is_refused_as_slow)) {
-    copy->row_count = row_count;
+  if (is_new || (inquiry != nullptr && copy->is_refused)) {
+    *copy = {.rank = rank, .attempt = id.attempt, .row_count = row_count};
     BeginCopy(*copy, id, inquiry != nullptr && inquiry->accepts_slow_disk);
   }
   if (!copy->number) return nullptr;
@@ -176,12 +177,13 @@ BackupHolder::PendingCopy* BackupHolder::OpenCopy(MachineId rank, const BackupId
 }
 
 void BackupHolder::BeginCopy(PendingCopy& copy, const BackupId& id, bool accepts_slow_disk) {
-  copy.is_refused_as_slow = health_.IsSlow() && !accepts_slow_disk;
-  if (copy.is_refused_as_slow) {
+  copy.is_refused = health_.IsSlow() && !accepts_slow_disk;
+  if (copy.is_refused) {
     return peers_.SendBackupMessage(copy.rank, BackupReply{id, BackupStatus::kDiskSlow});
   }
   copy.initial_busy_time = store_.GetLog().GetDiskBusyTime();
-  copy.number = store_.BeginCopy(copy.row_count);
+  copy.number = store_.BeginCopy(copy.row_count, accepts_slow_disk ? AllocationWait::kUnlimited
+                                                                   : AllocationWait::kUntilTimeout);
   if (!copy.number) RefuseCopy(copy, id);
 }
 
@@ -238,8 +240,12 @@ void BackupHolder::RequestDueSync(Time now) {
 
 void BackupHolder::RefuseCopy(PendingCopy& copy, const BackupId& id) {
   DropRows(copy);
+  copy.is_refused = true;
+  ResultLog& log = store_.GetLog();
   peers_.SendBackupMessage(
-      copy.rank, BackupReply{id, BackupStatus::kDiskFull, {}, store_.GetLog().GetAvailableBytes()});
+      copy.rank, log.IsAllocating()
+                     ? BackupReply{id, BackupStatus::kDiskSlow}
+                     : BackupReply{id, BackupStatus::kDiskFull, {}, log.GetAvailableBytes()});
 }
 
 void BackupHolder::DropRows(PendingCopy& copy) {

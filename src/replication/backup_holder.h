@@ -47,7 +47,7 @@ class BackupHolder {
     std::uint32_t stored_row_count = 0;
     Bytes token_bitmap;
     Duration initial_busy_time{};  // Of the disk.
-    bool is_refused_as_slow = false;
+    bool is_refused = false;
     bool is_sealed = false;            // In this epoch.
     bool is_in_epoch = false;          // Its source has used it in this epoch.
     std::optional<Seal> awaited_seal;  // Has arrived, but is not written.
@@ -70,6 +70,7 @@ class BackupHolder {
   [[nodiscard]] bool HasUnsealedCopy(const CallId& call) const;
   void RequestDueSync(Time now);
   [[nodiscard]] Time GetReportTime() const;
+  // For a copy that has not got its space.
   void RefuseCopy(PendingCopy& copy, const BackupId& id);
   void DropRows(PendingCopy& copy);
   // Returns the call's sealed copies, and drops its other ones.

@@ -12,17 +12,19 @@ namespace {
 // Below the size at which malloc maps new pages for each block.
 constexpr std::size_t kMessageBlockBytes = 96 << 10;
 constexpr std::size_t kRowMessageHeadBytes = 46;
-// Machines often share a disk, so a longer search would mostly delay the refusal.
-constexpr int kMaxFullDiskCount = 8;
+// The first reclamation can coincide with the other ranks' attempts, and busy jobs can give each
+// one something to free.
+constexpr int kMinReclamationCount = 2;
+constexpr int kMaxReclamationCount = 8;
 // Writing this much costs a disk about as much as a sync does.
 constexpr std::uint64_t kMaxSmallCopyBytes = 32 << 10;
 
 }  // namespace
 
 bool BackupSource::Backup::IsConfirmed() const {
-  return !holders.empty() && std::ranges::all_of(holders, [](const Holder& holder) {
-    return holder.state == HolderState::kConfirmed;
-  });
+  return !holders.empty() && !is_awaiting_space &&
+         std::ranges::all_of(
+             holders, [](const Holder& holder) { return holder.state == HolderState::kConfirmed; });
 }
 
 std::vector<MachineId> BackupSource::Backup::ListHolders() const {
@@ -54,6 +56,7 @@ void BackupSource::EndEpoch() {
   std::erase_if(backups_, [](const auto& entry) { return entry.second.is_abandoned; });
   for (auto& [call, backup] : backups_) {
     backup.full_disks = {};
+    backup.is_awaiting_space = false;
     for (Holder& holder : backup.holders) holder.state = HolderState::kAwaitingInventory;
   }
 }
@@ -179,6 +182,7 @@ BackupState BackupSource::GetBackupState(const CallId& call) const {
   for (const Holder& holder : backup.holders) {
     if (holder.state != HolderState::kConfirmed) state.awaited_holders.Insert(holder.machine);
   }
+  if (backup.is_awaiting_space) state.awaited_holders.Insert(backup.last_full_disk);
   return state;
 }
 
@@ -203,8 +207,7 @@ bool BackupSource::AddHolders(Backup& backup, HolderState state,
   std::vector<MachineId> candidates = SortNearbyCandidates(backup);
   candidates.insert(candidates.begin(), preferred_holders.begin(), preferred_holders.end());
   while (!policy_.IsSufficient(backup.ListHolders())) {
-    std::optional<MachineId> holder = SelectHolder(backup, candidates, /*accepts_slow_disk=*/false);
-    if (!holder) holder = SelectHolder(backup, candidates, /*accepts_slow_disk=*/true);
+    const auto holder = SelectHolder(backup, candidates, /*accepts_slow_disk=*/true);
     if (!holder) return false;
     AddHolder(backup, *holder, state);
   }
@@ -226,14 +229,9 @@ std::vector<MachineId> BackupSource::SortNearbyCandidates(const Backup& backup) 
 std::optional<MachineId> BackupSource::SelectHolder(const Backup& backup,
                                                     std::span<const MachineId> first_candidates,
                                                     bool accepts_slow_disk) const {
-  const auto is_usable = [&](MachineId machine) {
-    return !backup.full_disks.Contains(machine) &&
-           (accepts_slow_disk || !slow_disks_.IsAvoided(machine));
-  };
-  const std::vector<MachineId> holders = backup.ListHolders();
-  const std::optional<MachineId> holder =
-      policy_.SelectHolder(holders, first_candidates, is_usable);
-  return holder ? holder : policy_.SelectHolder(holders, all_candidates_, is_usable);
+  return policy_.SelectHolder(backup.ListHolders(), first_candidates, all_candidates_,
+                              {backup.full_disks, slow_disks_.ListAvoidedDisks()},
+                              accepts_slow_disk);
 }
 
 void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState state) {
@@ -251,7 +249,7 @@ void BackupSource::AddHolder(Backup& backup, MachineId machine, HolderState stat
 
 void BackupSource::ReplaceSlowHolder(Backup& backup, Holder& holder) {
   // One replacement at a time: on a shared device, each further copy would slow all the others.
-  if (std::ranges::any_of(backup.holders, &Holder::is_replaced)) return;
+  if (backup.is_awaiting_space || std::ranges::any_of(backup.holders, &Holder::is_replaced)) return;
   holder.is_replaced = true;
   if (const std::optional<MachineId> machine =
           SelectHolder(backup, SortNearbyCandidates(backup), /*accepts_slow_disk=*/false)) {
@@ -268,6 +266,7 @@ void BackupSource::ConfirmHolder(Backup& backup, Holder& holder) {
     if (other.state == HolderState::kConfirmed) confirmed_holders.push_back(other.machine);
   }
   if (!policy_.IsSufficient(confirmed_holders)) return;
+  backup.is_awaiting_space = false;
   std::erase_if(backup.holders, [&](const Holder& other) {
     if (other.state == HolderState::kConfirmed) return false;
     peers_.SendBackupMessage(other.machine, BackupCancellation{backup.id, other.is_replaced});
@@ -285,10 +284,30 @@ void BackupSource::ReplaceRefusingHolder(Backup& backup, MachineId machine,
     backup.last_full_disk = machine;
     backup.free_bytes = reply.free_bytes;
   }
-  if (backup.full_disks.GetCount() < kMaxFullDiskCount &&
-      AddHolders(backup, HolderState::kAwaitingInventory)) {
-    return;
-  }
+  if (!backup.is_awaiting_space) CompleteHolders(backup);
+}
+
+void BackupSource::RequestSpace(Backup& backup) {
+  backup.is_awaiting_space = true;
+  const auto retry_holders = [this, id = backup.id](const ReclaimRequest::Reply& reply) {
+    const auto found = backups_.find(id.call);
+    if (found == backups_.end() || found->second.id.attempt != id.attempt) return;
+    Backup& backup = found->second;
+    if (!std::exchange(backup.is_awaiting_space, false)) return;
+    ++backup.reclamation_count;
+    backup.may_get_space = backup.reclamation_count <
+                           (reply.has_freed_space ? kMaxReclamationCount : kMinReclamationCount);
+    backup.full_disks = {};
+    CompleteHolders(backup);
+  };
+  peers_.SendRequest(peers_.GetRoot(),
+                     ReclaimRequest{store_.GetRequiredBytes(backup.description.row_count)},
+                     retry_holders);
+}
+
+void BackupSource::CompleteHolders(Backup& backup) {
+  if (AddHolders(backup, HolderState::kAwaitingInventory)) return;
+  if (backup.may_get_space) return RequestSpace(backup);
   CancelHolders(backup);
   backup.messages.clear();
   backup.failure = {
@@ -302,6 +321,7 @@ void BackupSource::ReplaceRefusingHolder(Backup& backup, MachineId machine,
 }
 
 void BackupSource::CancelHolders(Backup& backup) {
+  backup.is_awaiting_space = false;
   for (const Holder& holder : std::exchange(backup.holders, {})) {
     peers_.SendBackupMessage(holder.machine, BackupCancellation{backup.id});
   }

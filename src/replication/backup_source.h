@@ -62,6 +62,9 @@ class BackupSource {
     MachineSet full_disks;
     MachineId last_full_disk = kNoMachine;
     std::uint64_t free_bytes = 0;                // Of `last_full_disk`.
+    int reclamation_count = 0;                   // That it has requested.
+    bool is_awaiting_space = false;              // Its holders do not suffice until one has ended.
+    bool may_get_space = true;                   // A further one is worth a request.
     std::optional<Duration> shortest_disk_time;  // Among the holders that have confirmed.
     std::optional<Epoch> seal_epoch;
     std::optional<Failure> failure;
@@ -83,6 +86,10 @@ class BackupSource {
                                                       bool accepts_slow_disk) const;
   void AddHolder(Backup& backup, MachineId machine, HolderState state);
   void ReplaceRefusingHolder(Backup& backup, MachineId machine, const BackupReply& reply);
+  // Adds holders until they suffice, or else has space reclaimed for them, or else fails the
+  // backup.
+  void CompleteHolders(Backup& backup);
+  void RequestSpace(Backup& backup);
   void ReplaceSlowHolder(Backup& backup, Holder& holder);
   void ConfirmHolder(Backup& backup, Holder& holder);
   void CancelHolders(Backup& backup);

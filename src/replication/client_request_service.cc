@@ -47,8 +47,14 @@ void ClientRequestService::EndEpoch() { is_active_ = false; }
 
 void ClientRequestService::BeginEpoch() {
   is_active_ = true;
-  for (const auto& [id, task] : std::exchange(tasks_, {}))
-    AddRequest(task.connection, task.request);
+  for (auto& [id, task] : std::exchange(tasks_, {})) {
+    if (transfer_.HasDownload(task.download_id)) {
+      task.is_outdated = true;
+      tasks_[id] = std::move(task);
+    } else {
+      AddRequest(task.connection, task.request);
+    }
+  }
 }
 
 void ClientRequestService::AddRequest(ConnectionId connection, const ClientRequest& request) {
@@ -106,6 +112,14 @@ void ClientRequestService::ContinueFetch(Task& task) {
     task.untried_holders.pop_back();
     return DownloadCopy(task, holder);
   }
+  if (!task.slow_holders.empty()) {
+    if (!std::exchange(task.has_asked_all_members, true)) {
+      return LocateCopies(task, peers_.GetMembers());
+    }
+    task.timeout_count = IncrementTimeoutCount(task.timeout_count);
+    task.untried_holders.swap(task.slow_holders);
+    return ContinueFetch(task);
+  }
   if (!task.job) return LookUpOutcome(task);
   const StepId step = task.result.step;
   if (IsResultExpired(registry_.results, step, *task.job, task.is_received)) {
@@ -130,14 +144,27 @@ void ClientRequestService::DownloadCopy(Task& task, MachineId holder) {
     host_.SendToClient(task.connection, EncodeClientMessage(FetchRow{
                                             request_id, seal.summary.token_count, result.value()}));
   };
-  const auto end_download = [this](Task& task, const Seal* seal) {
-    if (seal == nullptr) return ContinueFetch(task);
-    FinishTask(task, FetchReply{.token_count = seal->summary.token_count,
-                                .digest = seal->summary.digest,
-                                .client = seal->client});
+  const auto end_download = [this, holder](Task& task, DownloadStatus status, const Seal* seal) {
+    EndDownload(task, holder, status, seal);
   };
-  task.download_id = transfer_.StartDownload(task.result, holder, BindTask(task, send_row),
-                                             BindTask(task, end_download));
+  task.download_id =
+      transfer_.StartDownload({task.result, holder, task.timeout_count, BindTask(task, send_row),
+                               BindTask(task, end_download), task.connection});
+}
+
+void ClientRequestService::EndDownload(Task& task, MachineId holder, DownloadStatus status,
+                                       const Seal* seal) {
+  if (status == DownloadStatus::kComplete) {
+    return FinishTask(task, FetchReply{.token_count = seal->summary.token_count,
+                                       .digest = seal->summary.digest,
+                                       .client = seal->client});
+  }
+  if (task.is_outdated || status == DownloadStatus::kInterrupted) {
+    const auto entry = tasks_.extract(TaskId{task.id});
+    return AddRequest(entry.mapped().connection, entry.mapped().request);
+  }
+  if (status == DownloadStatus::kDiskSlow) task.slow_holders.push_back(holder);
+  ContinueFetch(task);
 }
 
 void ClientRequestService::LookUpOutcome(Task& task) {

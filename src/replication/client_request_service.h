@@ -10,7 +10,7 @@
 namespace hulmesh {
 
 // Serves the requests of this machine's clients to fetch, release and list results. A request
-// starts over in each epoch.
+// starts over in each epoch, except that a fetch first continues its download.
 class ClientRequestService {
  public:
   using ClientRequest = std::variant<FetchRequest, ReleaseRequest, ListResultsRequest>;
@@ -44,7 +44,10 @@ class ClientRequestService {
     ResultId result;
     MachineSet tried_holders;
     std::vector<MachineId> untried_holders;
+    std::vector<MachineId> slow_holders;  // Of the attempts with `timeout_count`.
+    std::uint8_t timeout_count = 0;
     std::uint64_t download_id = 0;
+    bool is_outdated = false;  // An epoch has begun during the download.
     bool is_received = false;
     bool may_be_received = false;
     bool is_tracked = false;
@@ -72,6 +75,7 @@ class ClientRequestService {
   void LocateCopies(Task& task, std::span<const MachineId> machines);
   void ContinueFetch(Task& task);
   void DownloadCopy(Task& task, MachineId holder);
+  void EndDownload(Task& task, MachineId holder, DownloadStatus status, const Seal* seal);
   void LookUpOutcome(Task& task);
   void FailFetch(Task& task, FetchStatus status);
   void ReportMissingResult(Task& task);

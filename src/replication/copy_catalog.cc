@@ -14,6 +14,13 @@ std::optional<CopyNumber> CopyCatalog::FindCopy(ResultId id) {
   return number != nullptr ? std::optional(*number) : std::nullopt;
 }
 
+std::optional<CopyDescription> CopyCatalog::DescribeSyncedCopy(ResultId id) const {
+  const auto found = GetCopies().find(id);
+  if (found == GetCopies().end() || !store_.IsCopySynced(found->second.value)) return std::nullopt;
+  const auto& [job, number] = found->second;
+  return CopyDescription{id, job, store_.FindSeal(number)->summary.token_count};
+}
+
 void CopyCatalog::AddCopy(ResultId id, JobId job, CopyNumber number) {
   if (copies_.Find(id) != nullptr || copies_.IsExpired(id, job)) {
     store_.DropCopy(number);

@@ -4,6 +4,7 @@
 
 #include "registry/registry.h"
 #include "replication/retained_results.h"
+#include "replication/storage_messages.h"
 
 namespace hulmesh {
 
@@ -14,6 +15,8 @@ class CopyCatalog {
 
   [[nodiscard]] const auto& GetCopies() const { return copies_.GetEntries(); }
   [[nodiscard]] std::optional<CopyNumber> FindCopy(ResultId id);
+  // Returns std::nullopt if the copy is absent, or would not survive a power loss.
+  [[nodiscard]] std::optional<CopyDescription> DescribeSyncedCopy(ResultId id) const;
   // Takes a copy that has a commit record, and drops it if it is expired or a duplicate.
   void AddCopy(ResultId id, JobId job, CopyNumber number);
   void DropCopy(ResultId id) { copies_.Erase(id); }

@@ -8,20 +8,32 @@ namespace {
 constexpr std::size_t kWindowBytes = 256 << 10;
 // A link sends a message whole, so a larger one would delay control messages.
 constexpr std::size_t kChunkBytes = 8 << 10;
+constexpr std::size_t kMaxUnreadBytes = 1 << 20;
+// A client tries another node after 2 s without a row.
+constexpr Duration kFirstReadTimeout = std::chrono::seconds(1);
+constexpr Duration kMinPauseTime = std::chrono::microseconds(200);
 
 }  // namespace
 
 void CopyTransfer::EndEpoch() {
-  downloads_.clear();
-  syncing_repairs_.clear();
-  for (const Repair& repair : std::exchange(repairs_, {})) {
-    if (repair.number) store_.DropCopy(*repair.number);
+  for (PendingRead& read : reads_) read.address.reset();
+}
+
+void CopyTransfer::BeginEpoch() {
+  std::vector<std::uint64_t> download_ids;
+  download_ids.reserve(downloads_.size());
+  for (const auto& [id, download] : downloads_) download_ids.push_back(id);
+  for (const std::uint64_t id : download_ids) {
+    if (peers_.IsMember(downloads_.at(id).request.holder)) {
+      RequestWindow(id);
+    } else {
+      EndDownload(id, DownloadStatus::kInterrupted);
+    }
   }
 }
 
-std::uint64_t CopyTransfer::StartDownload(ResultId id, MachineId holder, RowHandler handle_row,
-                                          EndHandler handle_end) {
-  downloads_[++download_id_] = {id, holder, std::move(handle_row), std::move(handle_end)};
+std::uint64_t CopyTransfer::StartDownload(DownloadRequest request) {
+  downloads_[++download_id_] = {std::move(request)};
   RequestWindow(download_id_);
   return download_id_;
 }
@@ -36,18 +48,27 @@ void CopyTransfer::DiscardCorruptCopy(ResultId id) {
 }
 
 void CopyTransfer::HandleReadRequest(const ReplyAddress& address, const ReadRequest& request) {
-  const auto report_missing_copy = [this, address, id = request.id] {
+  const auto report_missing_copy = [this, id = request.id](const ReplyAddress& requester) {
     DiscardCorruptCopy(id);
-    peers_.SendReply(address, ReadRequest::Reply{}, StoragePriority::kBulk);
+    peers_.SendReply(requester, ReadRequest::Reply{}, StoragePriority::kBulk);
   };
   const std::optional<CopyNumber> number = catalog_.FindCopy(request.id);
-  if (!number) return report_missing_copy();
+  if (!number) return report_missing_copy(address);
+  // The last timeout is unlimited, since the requester would repeat that attempt without a delay.
+  const Duration timeout = request.timeout_count < kMaxTimeoutCount
+                               ? ScaleTimeout(kFirstReadTimeout, request.timeout_count)
+                               : kNever;
+  if (now_ >= GetReadDeadline(timeout)) return SendSlowReply(address);
+  reads_.push_back({address, timeout});
+  const RowChunk chunk{request.download_id, *store_.FindSeal(*number),
+                       MixBits(incarnation_) + *number, request.row_index};
   store_.StartRead(*number, request.row_index, kWindowBytes,
-                   [=, this, epoch = peers_.GetEpoch(), seal = *store_.FindSeal(*number)](
-                       std::optional<std::span<const StoredRow>> rows) {
-                     if (epoch != peers_.GetEpoch()) return;
-                     if (!rows) return report_missing_copy();
-                     SendWindow(address, request.download_id, seal, *rows);
+                   [=, this](std::optional<std::span<const StoredRow>> rows) {
+                     const std::optional<ReplyAddress> requester = reads_.front().address;
+                     reads_.pop_front();
+                     if (!requester) return;
+                     if (!rows) return report_missing_copy(*requester);
+                     SendWindow(*requester, chunk, *rows);
                    });
 }
 
@@ -55,104 +76,107 @@ void CopyTransfer::HandleRowChunk(const RowChunk& chunk) {
   const auto found = downloads_.find(chunk.download_id);
   if (found == downloads_.end()) return;
   Download& download = found->second;
+  if (!download.order_id) download.order_id = chunk.order_id;
+  download.has_order_changed |= download.order_id != chunk.order_id;
+  // The chunk before it may have been lost at the end of an epoch.
+  if (download.has_order_changed || chunk.row_index != download.row_count) return;
   for (Reader reader(chunk.rows); !reader.GetRemainingBytes().empty();) {
     const auto row = reader.Take<StoredRow>();
     ++download.row_count;
     download.digest += row.hash;
-    download.handle_row(chunk.seal, row);
+    download.request.handle_row(chunk.seal, row);
   }
 }
 
-void CopyTransfer::HandleRepairRequest(const ReplyAddress& address, RepairRequest request) {
-  if (health_.IsSlow() && !request.accepts_slow_disk) {
-    return peers_.SendReply(address, RepairRequest::Reply::kDiskSlow);
+void CopyTransfer::Poll(Time now) {
+  now_ = now;
+  for (PendingRead& read : reads_) {
+    read.start_time = std::min(read.start_time, now);
+    if (!read.address || now < GetReadDeadline(read.timeout)) continue;
+    SendSlowReply(*read.address);
+    read.address.reset();
   }
-  ContinueRepair(repairs_.insert(repairs_.end(), {address, std::move(request)}));
+  for (const auto& [id, download] : downloads_) {
+    if (download.pause_time != kNever) RequestWindow(id);
+  }
 }
 
-void CopyTransfer::CompleteSyncedRepairs() {
-  for (; !syncing_repairs_.empty() && store_.GetLog().IsSynced(syncing_repairs_.front().ticket);
-       syncing_repairs_.pop_front()) {
-    peers_.SendReply(syncing_repairs_.front().address, RepairRequest::Reply::kSynced);
+Time CopyTransfer::GetNextDeadline() const {
+  Time deadline = kNever;
+  for (const PendingRead& read : reads_) {
+    if (read.start_time == kNever) return {};
+    if (read.address) deadline = std::min(deadline, GetReadDeadline(read.timeout));
   }
+  // No event says that a client has read, so the checks become rarer while it does not.
+  for (const auto& [id, download] : downloads_) {
+    if (download.pause_time == kNever) continue;
+    deadline = std::min(deadline, now_ + kMinPauseTime + (now_ - download.pause_time) / 4);
+  }
+  return deadline;
 }
 
-void CopyTransfer::SendWindow(const ReplyAddress& address, std::uint64_t download_id,
-                              const Seal& seal, std::span<const StoredRow> rows) {
-  Bytes chunk;
+void CopyTransfer::SendWindow(const ReplyAddress& address, RowChunk chunk,
+                              std::span<const StoredRow> rows) {
+  Bytes bytes;
+  std::uint32_t row_index = chunk.row_index;
   for (const StoredRow& row : rows) {
-    Writer(chunk).Write(row);
-    if (chunk.size() < kChunkBytes && &row != &rows.back()) continue;
-    peers_.SendNotice(address.machine, RowChunk{download_id, seal, chunk}, StoragePriority::kBulk);
-    chunk.clear();
+    Writer(bytes).Write(row);
+    ++row_index;
+    if (bytes.size() < kChunkBytes && &row != &rows.back()) continue;
+    chunk.rows = bytes;
+    peers_.SendNotice(address.machine, chunk, StoragePriority::kBulk);
+    chunk.row_index = row_index;
+    bytes.clear();
   }
-  peers_.SendReply(address, ReadRequest::Reply{seal}, StoragePriority::kBulk);
+  peers_.SendReply(address, ReadRequest::Reply{.seal = chunk.seal, .end_row_index = row_index},
+                   StoragePriority::kBulk);
+}
+
+void CopyTransfer::SendSlowReply(const ReplyAddress& address) {
+  peers_.SendReply(address, ReadRequest::Reply{.is_disk_slow = true});
+}
+
+Time CopyTransfer::GetReadDeadline(Duration timeout) const {
+  return reads_.empty() || reads_.front().start_time == kNever || timeout == kNever
+             ? kNever
+             : reads_.front().start_time + timeout;
 }
 
 void CopyTransfer::RequestWindow(std::uint64_t download_id) {
-  const Download& download = downloads_.at(download_id);
-  const std::uint32_t first_index = download.row_count;
-  peers_.SendRequest(download.holder, ReadRequest{download_id, download.id, first_index},
-                     [this, download_id, first_index](const ReadRequest::Reply& reply) {
-                       const auto found = downloads_.find(download_id);
-                       if (found == downloads_.end()) return;
-                       const std::optional<Seal>& seal = reply.seal;
-                       const std::uint32_t row_count = found->second.row_count;
-                       if (seal && row_count > first_index && row_count < seal->row_count) {
-                         return RequestWindow(download_id);
-                       }
-                       const Download ended = std::move(downloads_.extract(found).mapped());
-                       const bool is_complete = seal && seal->rank == ended.id.rank &&
-                                                row_count == seal->row_count &&
-                                                ended.digest == seal->summary.digest;
-                       ended.handle_end(is_complete ? &*seal : nullptr);
-                     });
-}
-
-void CopyTransfer::ContinueRepair(std::list<Repair>::iterator repair) {
-  std::vector<MachineId>& holders = repair->request.holders;
-  if (catalog_.FindCopy(repair->request.id)) {
-    syncing_repairs_.push_back({store_.GetLog().RequestSync(), repair->address});
-  } else if (repair->is_disk_full) {
-    peers_.SendReply(repair->address, RepairRequest::Reply::kDiskFull);
-  } else if (holders.empty()) {
-    peers_.SendReply(repair->address, RepairRequest::Reply::kUnavailable);
-  } else {
-    const auto store_row = [this, repair](const Seal& seal, const StoredRow& row) {
-      OpenRepairCopy(*repair, seal);
-      if (!repair->is_disk_full && !store_.AppendRow(repair->number.value(), row)) {
-        repair->is_disk_full = true;
-      }
-    };
-    StartDownload(repair->request.id, holders.back(), store_row,
-                  [this, repair](const Seal* seal) { EndRepairDownload(repair, seal); });
-    holders.pop_back();
+  Download& download = downloads_.at(download_id);
+  const DownloadRequest& request = download.request;
+  if (request.connection && host_.GetUnreadBytes(*request.connection) > kMaxUnreadBytes) {
+    download.pause_time = std::min(download.pause_time, now_);
     return;
   }
-  repairs_.erase(repair);
+  download.pause_time = kNever;
+  peers_.SendRequest(
+      request.holder,
+      ReadRequest{download_id, request.id, download.row_count, request.timeout_count},
+      std::bind_front(&CopyTransfer::HandleWindowEnd, this, download_id, download.row_count));
 }
 
-void CopyTransfer::OpenRepairCopy(Repair& repair, const Seal& seal) {
-  if (repair.number || repair.is_disk_full) return;
-  Require<CorruptData>(seal.row_count <= kMaxBatchTokenCount, "row_count={} is above {}",
-                       seal.row_count, kMaxBatchTokenCount);
-  repair.number = store_.BeginCopy(seal.row_count);
-  repair.is_disk_full = !repair.number;
-}
-
-void CopyTransfer::EndRepairDownload(std::list<Repair>::iterator repair, const Seal* seal) {
-  if (seal != nullptr) OpenRepairCopy(*repair, *seal);
-  if (const std::optional<CopyNumber> number = std::exchange(repair->number, std::nullopt)) {
-    const ResultId id = repair->request.id;
-    const bool is_complete = seal != nullptr && !repair->is_disk_full;
-    if (is_complete && store_.SealCopy(*number, *seal, id.step)) {
-      catalog_.AddCopy(id, seal->call.job, *number);
-    } else {
-      repair->is_disk_full |= is_complete;
-      store_.DropCopy(*number);
-    }
+void CopyTransfer::HandleWindowEnd(std::uint64_t download_id, std::uint32_t first_index,
+                                   const ReadRequest::Reply& reply) {
+  const auto found = downloads_.find(download_id);
+  if (found == downloads_.end()) return;
+  const Download& download = found->second;
+  if (reply.is_disk_slow) return EndDownload(download_id, DownloadStatus::kDiskSlow);
+  if (!reply.seal) return EndDownload(download_id, DownloadStatus::kMissing);
+  if (download.has_order_changed) return EndDownload(download_id, DownloadStatus::kInterrupted);
+  const Seal& seal = *reply.seal;
+  if (reply.end_row_index > first_index && download.row_count < seal.row_count) {
+    return RequestWindow(download_id);
   }
-  ContinueRepair(repair);
+  if (seal.rank != download.request.id.rank || download.row_count != seal.row_count ||
+      download.digest != seal.summary.digest) {
+    return EndDownload(download_id, DownloadStatus::kMissing);
+  }
+  EndDownload(download_id, DownloadStatus::kComplete, &seal);
+}
+
+void CopyTransfer::EndDownload(std::uint64_t download_id, DownloadStatus status, const Seal* seal) {
+  downloads_.extract(download_id).mapped().request.handle_end(status, seal);
 }
 
 }  // namespace hulmesh

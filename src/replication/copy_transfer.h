@@ -1,78 +1,99 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
-#include <list>
 #include <map>
 
 #include "replication/copy_catalog.h"
-#include "replication/disk_health.h"
 #include "replication/store_peers.h"
 
 namespace hulmesh {
 
+// Each timeout of a disk doubles the next one, so that a transfer leaves a stalled disk, and yet
+// completes on disks that are all slow.
+inline constexpr std::uint8_t kMaxTimeoutCount = 10;
+[[nodiscard]] inline std::uint8_t IncrementTimeoutCount(std::uint8_t timeout_count) {
+  return std::min<int>(timeout_count + 1, kMaxTimeoutCount);
+}
+[[nodiscard]] inline Duration ScaleTimeout(Duration first_timeout, std::uint8_t timeout_count) {
+  return first_timeout * (1U << std::min(timeout_count, kMaxTimeoutCount));
+}
+
+enum class DownloadStatus : std::uint8_t {
+  kComplete,
+  kMissing,      // The holder has no intact copy.
+  kDiskSlow,     // The holder's disk has not read a window in time.
+  kInterrupted,  // The holder is no longer a member, or has the rows in another order now.
+};
+
 // Moves committed copies between machines, for fetches and for repair. The receiver pulls one
-// window at a time, and the sender keeps no state.
+// window at a time, and continues in the next epoch.
 class CopyTransfer {
  public:
-  using RowHandler = std::function<void(const Seal&, const StoredRow&)>;
-  // Gets nullptr if the holder has no intact copy.
-  using EndHandler = std::function<void(const Seal*)>;
+  struct DownloadRequest {
+    ResultId id;
+    MachineId holder = 0;
+    std::uint8_t timeout_count = 0;
+    std::function<void(const Seal&, const StoredRow&)> handle_row;
+    // Gets a seal with kComplete, and otherwise nullptr.
+    std::function<void(DownloadStatus, const Seal*)> handle_end;
+    // The next window waits while this client connection has much unread output.
+    std::optional<ConnectionId> connection;
+  };
 
   CopyTransfer(StorageHost& host, StorePeers& peers, CopyStore& store, CopyCatalog& catalog,
-               const DiskHealth& health)
-      : host_(host), peers_(peers), store_(store), catalog_(catalog), health_(health) {}
+               std::uint64_t incarnation)
+      : host_(host), peers_(peers), store_(store), catalog_(catalog), incarnation_(incarnation) {}
 
-  // Ends all downloads and repairs, without calling their handlers.
   void EndEpoch();
+  void BeginEpoch();
   // Returns an id for CancelDownload. The handlers are called later.
-  std::uint64_t StartDownload(ResultId id, MachineId holder, RowHandler handle_row,
-                              EndHandler handle_end);
+  std::uint64_t StartDownload(DownloadRequest request);
   void CancelDownload(std::uint64_t download_id) { downloads_.erase(download_id); }
+  [[nodiscard]] bool HasDownload(std::uint64_t id) const { return downloads_.contains(id); }
   // Drops this machine's copy, and tells the tracker.
   void DiscardCorruptCopy(ResultId id);
 
   void HandleReadRequest(const ReplyAddress& address, const ReadRequest& request);
   void HandleRowChunk(const RowChunk& chunk);
-  void HandleRepairRequest(const ReplyAddress& address, RepairRequest request);
-  void CompleteSyncedRepairs();
+  // Both require an epoch.
+  void Poll(Time now);
+  [[nodiscard]] Time GetNextDeadline() const;
 
  private:
   struct Download {
-    ResultId id;
-    MachineId holder = 0;
-    RowHandler handle_row;
-    EndHandler handle_end;
+    DownloadRequest request;
     std::uint32_t row_count = 0;
     std::uint64_t digest = 0;
+    std::optional<std::uint64_t> order_id;
+    bool has_order_changed = false;
+    Time pause_time = kNever;  // Since when it has waited for its connection.
   };
-  struct Repair {
-    ReplyAddress address;
-    RepairRequest request;
-    std::optional<CopyNumber> number;
-    bool is_disk_full = false;
-  };
-  struct SyncingRepair {
-    SyncTicket ticket = 0;
-    ReplyAddress address;
+  struct PendingRead {
+    std::optional<ReplyAddress> address;  // Empty once no reply is awaited.
+    Duration timeout{};
+    Time start_time = kNever;  // Until the next Poll.
   };
 
-  void SendWindow(const ReplyAddress& address, std::uint64_t download_id, const Seal& seal,
-                  std::span<const StoredRow> rows);
+  void SendWindow(const ReplyAddress& address, RowChunk chunk, std::span<const StoredRow> rows);
+  void SendSlowReply(const ReplyAddress& address);
+  // Reads complete in order, so all of them wait for the oldest.
+  [[nodiscard]] Time GetReadDeadline(Duration timeout) const;
   void RequestWindow(std::uint64_t download_id);
-  void ContinueRepair(std::list<Repair>::iterator repair);
-  void OpenRepairCopy(Repair& repair, const Seal& seal);
-  void EndRepairDownload(std::list<Repair>::iterator repair, const Seal* seal);
+  void HandleWindowEnd(std::uint64_t download_id, std::uint32_t first_index,
+                       const ReadRequest::Reply& reply);
+  void EndDownload(std::uint64_t download_id, DownloadStatus status, const Seal* seal = nullptr);
 
   StorageHost& host_;
   StorePeers& peers_;
   CopyStore& store_;
   CopyCatalog& catalog_;
-  const DiskHealth& health_;
+  const std::uint64_t incarnation_;
+  Time now_{};
   std::uint64_t download_id_ = 0;
   std::map<std::uint64_t, Download> downloads_;
-  std::list<Repair> repairs_;
-  std::deque<SyncingRepair> syncing_repairs_;
+  std::deque<PendingRead> reads_;
 };
 
 }  // namespace hulmesh

@@ -25,7 +25,7 @@ void DiskHealth::MarkSlow(std::uint32_t row_count) {
 
 void DiskHealth::Poll(Time now) {
   now_ = now;
-  if (now >= GetNextDeadline()) StartProbe();
+  if (now >= GetProbeTime()) StartProbe();
   if (!probe_ || !store_.GetLog().IsSynced(probe_->ticket)) return;
   is_slow_ = now - probe_->start_time >= kSlowSyncTime;
   if (is_slow_) probe_time_ = now + kProbeInterval;
@@ -33,18 +33,27 @@ void DiskHealth::Poll(Time now) {
 }
 
 Time DiskHealth::GetNextDeadline() const {
+  return std::min(GetProbeTime(),
+                  IsStalled() ? kNever : store_.GetLog().GetSyncDeadline(kDiskTimeout));
+}
+
+Time DiskHealth::GetProbeTime() const {
   return is_slow_ && !probe_ && !store_.GetLog().IsSyncing() ? probe_time_ : kNever;
 }
 
 // A small sync says nothing about a disk whose bandwidth is capped, so the probe has rows. On a
 // full disk it has none.
 void DiskHealth::StartProbe() {
-  if (const std::optional<CopyNumber> number = store_.BeginCopy(probe_row_count_)) {
+  if (const std::optional<CopyNumber> number =
+          store_.BeginCopy(probe_row_count_, AllocationWait::kNone)) {
     const Bytes row(row_bytes_);
     for (std::uint32_t index = 0; index < probe_row_count_; ++index) {
       if (!store_.AppendRow(*number, {.token_index = index, .bytes = row})) break;
     }
     store_.DropCopy(*number);
+  } else if (store_.GetLog().IsAllocating() && !store_.GetLog().HasLastAllocationFailed()) {
+    probe_time_ = now_ + kSlowSyncTime;
+    return;
   }
   probe_ = {store_.GetLog().RequestSync(), now_};
 }

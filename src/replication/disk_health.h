@@ -19,6 +19,11 @@ class DiskHealth {
   // A copy of `row_count` rows was stored sooner on another disk that started later.
   void MarkSlow(std::uint32_t row_count);
   [[nodiscard]] bool IsSlow() const { return is_slow_; }
+  // True while a sync has lasted kDiskTimeout. That alone refuses no copy, since all other disks
+  // may be the same device.
+  [[nodiscard]] bool IsStalled() const {
+    return now_ >= store_.GetLog().GetSyncDeadline(kDiskTimeout);
+  }
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const;
 
@@ -28,6 +33,7 @@ class DiskHealth {
     Time start_time{};
   };
 
+  [[nodiscard]] Time GetProbeTime() const;
   void StartProbe();
 
   CopyStore& store_;

@@ -1,8 +1,16 @@
 #include "replication/holder_policy.h"
 
 #include <algorithm>
+#include <map>
 
 namespace hulmesh {
+namespace {
+
+constexpr int kHostLevel = 1;
+// Of one host. A longer search would mostly delay the refusal.
+constexpr int kMaxFullDiskCount = 8;
+
+}  // namespace
 
 HolderPolicy::HolderPolicy(const ClusterConfig& config)
     : config_(config),
@@ -22,7 +30,36 @@ bool HolderPolicy::IsSufficient(std::span<const MachineId> all_holders) const {
   return !FindDeficientLevel(RemoveExcluded(all_holders), required_counts_);
 }
 
-std::optional<MachineId> HolderPolicy::SelectHolder(
+std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> holders,
+                                                    std::span<const MachineId> first_candidates,
+                                                    std::span<const MachineId> all_candidates,
+                                                    const DiskConditions& disks,
+                                                    bool accepts_slow_disk) const {
+  std::map<int, int> full_disk_counts;  // For each host with a full or slow disk.
+  for (const MachineId machine : disks.full_disks.ToVector()) {
+    ++full_disk_counts[GetDomain(kHostLevel, machine)];
+  }
+  for (const MachineId machine : disks.slow_disks) {
+    full_disk_counts.try_emplace(GetDomain(kHostLevel, machine));
+  }
+  enum class Tier : std::uint8_t { kHealthyHost, kFastDisk, kSlowDisk };
+  for (const Tier tier : {Tier::kHealthyHost, Tier::kFastDisk, Tier::kSlowDisk}) {
+    if (tier == Tier::kSlowDisk && !accepts_slow_disk) break;
+    const auto is_usable = [&](MachineId machine) {
+      const auto host = full_disk_counts.find(GetDomain(kHostLevel, machine));
+      if (host == full_disk_counts.end()) return true;
+      if (host->second >= kMaxFullDiskCount || disks.full_disks.Contains(machine)) return false;
+      if (std::ranges::count(disks.slow_disks, machine) > 0) return tier == Tier::kSlowDisk;
+      return tier != Tier::kHealthyHost || machine == all_candidates.front();
+    };
+    for (const std::span<const MachineId> candidates : {first_candidates, all_candidates}) {
+      if (const auto holder = FindCandidate(holders, candidates, is_usable)) return holder;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<MachineId> HolderPolicy::FindCandidate(
     std::span<const MachineId> all_holders, std::span<const MachineId> candidates,
     const std::function<bool(MachineId)>& is_usable) const {
   const std::vector<MachineId> holders = RemoveExcluded(all_holders);

@@ -10,6 +10,12 @@
 
 namespace hulmesh {
 
+// What a machine knows of other disks when it selects a holder.
+struct DiskConditions {
+  const MachineSet& full_disks;
+  std::vector<MachineId> slow_disks;
+};
+
 // Says which sets of machines may hold the copies of a result. They are spread over failure
 // domains of three levels: racks, hosts and machines.
 class HolderPolicy {
@@ -21,16 +27,24 @@ class HolderPolicy {
   // Both compare with what the cluster is configured for, and with what its members allow.
   [[nodiscard]] bool IsFullyReplicated(std::span<const MachineId> holders) const;
   [[nodiscard]] bool IsSufficient(std::span<const MachineId> all_holders) const;
-  // Returns the first candidate that is a member, is usable, and brings the holders closer to being
-  // sufficient without taking the place of another failure domain.
-  [[nodiscard]] std::optional<MachineId> SelectHolder(
-      std::span<const MachineId> all_holders, std::span<const MachineId> candidates,
-      const std::function<bool(MachineId)>& is_usable) const;
+  // Returns a further holder, from `first_candidates` or else from `all_candidates`, which begin
+  // with the result's rank. Machines often share their host's disk, so it prefers the rank and the
+  // hosts without a full or slow one, and gives up on a host with many full ones.
+  [[nodiscard]] std::optional<MachineId> SelectHolder(std::span<const MachineId> holders,
+                                                      std::span<const MachineId> first_candidates,
+                                                      std::span<const MachineId> all_candidates,
+                                                      const DiskConditions& disks,
+                                                      bool accepts_slow_disk) const;
 
  private:
   static constexpr int kLevelCount = 3;
   using DomainCounts = std::array<int, kLevelCount>;
 
+  // Returns the first candidate that is a member, is usable, and brings the holders closer to being
+  // sufficient without taking the place of another failure domain.
+  [[nodiscard]] std::optional<MachineId> FindCandidate(
+      std::span<const MachineId> all_holders, std::span<const MachineId> candidates,
+      const std::function<bool(MachineId)>& is_usable) const;
   [[nodiscard]] std::vector<MachineId> RemoveExcluded(std::span<const MachineId> holders) const;
   [[nodiscard]] int GetDomain(int level, MachineId machine) const;
   [[nodiscard]] DomainCounts CountDomains(std::span<const MachineId> machines) const;

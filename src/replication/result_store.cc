@@ -6,7 +6,9 @@
 #include "replication/backup_source.h"
 #include "replication/client_request_service.h"
 #include "replication/format1_importer.h"
+#include "replication/repair_target.h"
 #include "replication/root_storage_service.h"
+#include "replication/space_reclaimer.h"
 
 namespace hulmesh {
 namespace {
@@ -30,6 +32,7 @@ class ReplicatedResultStore final : public ResultStore {
         source_({config, registry, outcome_finder, host, peers_, policy_, store_, holder_, tracker_,
                  slow_disks_},
                 incarnation),
+        transfer_(host, peers_, store_, catalog_, incarnation),
         requests_({config, registry, outcome_finder, host, peers_, transfer_, archive_}) {
     if (const std::optional<SegmentHeader>& header = log_.GetRecoveredHeader()) {
       Require<IoError>(header->machine == machine,
@@ -66,6 +69,8 @@ class ReplicatedResultStore final : public ResultStore {
     holder_.EndEpoch();
     tracker_.EndEpoch();
     transfer_.EndEpoch();
+    repair_target_.EndEpoch();
+    reclaimer_.EndEpoch();
     root_service_.EndEpoch();
     requests_.EndEpoch();
   }
@@ -114,6 +119,8 @@ class ReplicatedResultStore final : public ResultStore {
       ReportCounts(now);
     }
     store_.Poll(now);
+    if (is_active_) transfer_.Poll(now);
+    reclaimer_.Poll();
     DiscardCorruptCopies();
     if (log_.IsAboutToSync()) {
       log_.StartRequestedSync(now);
@@ -133,6 +140,7 @@ class ReplicatedResultStore final : public ResultStore {
     if (!is_active_) return deadline;
     return std::min({deadline, holder_.GetNextDeadline(), tracker_.GetNextDeadline(),
                      slow_disks_.GetNextDeadline(), health_.GetNextDeadline(),
+                     transfer_.GetNextDeadline(), repair_target_.GetNextDeadline(),
                      MakeCountReport() != last_report_ ? next_report_time_ : kNever});
   }
 
@@ -208,6 +216,7 @@ class ReplicatedResultStore final : public ResultStore {
     tracker_.BeginEpoch();
     source_.BeginEpoch();
     requests_.BeginEpoch();
+    transfer_.BeginEpoch();
   }
 
   void UpdateHolderPolicy() {
@@ -242,7 +251,7 @@ class ReplicatedResultStore final : public ResultStore {
     log_.CompleteSyncs(now);
     holder_.Poll(now);
     if (is_active_) health_.Poll(now);
-    transfer_.CompleteSyncedRepairs();
+    repair_target_.Poll(now);
     if (log_.IsOpen() && followed_position_ == registry_.position) catalog_.UpdateDurablePosition();
   }
 
@@ -271,12 +280,16 @@ class ReplicatedResultStore final : public ResultStore {
     std::map<MachineId, std::vector<Inventory>> inventories;
     for (const auto& [rank, steps] : store_.GetReceipts()) inventories[rank] = {{{rank, steps}}};
     for (const auto& [id, entry] : catalog_.GetCopies()) {
+      const std::optional<CopyDescription> description = catalog_.DescribeSyncedCopy(id);
+      if (!description) {
+        repair_target_.ReportAfterSync(id);
+        continue;
+      }
       std::vector<Inventory>& parts = inventories[id.rank];
       if (parts.empty() || parts.back().copies.size() == kMaxInventoryCopyCount) {
         parts.push_back({{id.rank}});
       }
-      parts.back().copies.push_back(
-          {id, entry.job, store_.FindSeal(entry.value)->summary.token_count});
+      parts.back().copies.push_back(*description);
     }
     const auto count_reply = [this](EmptyReply) {
       if (--awaited_inventory_count_.value() == 0) {
@@ -297,7 +310,7 @@ class ReplicatedResultStore final : public ResultStore {
     const std::optional<ResultCounts> counts = tracker_.GetCounts();
     if (!counts) return std::nullopt;
     CountReport report{*counts, slow_disks_.ListDisks()};
-    if (health_.IsSlow()) report.slow_disks.push_back(peers_.GetMachine());
+    if (health_.IsSlow() || health_.IsStalled()) report.slow_disks.push_back(peers_.GetMachine());
     return report;
   }
 
@@ -361,7 +374,7 @@ class ReplicatedResultStore final : public ResultStore {
       case StorageMessageType::kCopyMissing:
         return tracker_.RemoveCopy(Decode<CopyMissing>(fields).id, sender);
       case StorageMessageType::kRepairRequest:
-        return transfer_.HandleRepairRequest(address, Decode<RepairRequest>(fields));
+        return repair_target_.HandleRequest(address, Decode<RepairRequest>(fields));
       case StorageMessageType::kReadRequest:
         return transfer_.HandleReadRequest(address, Decode<ReadRequest>(fields));
       case StorageMessageType::kRowChunk:
@@ -373,6 +386,10 @@ class ReplicatedResultStore final : public ResultStore {
         return AnswerLists();
       case StorageMessageType::kLogReleaseRequest:
         return root_service_.HandleReleaseRequest(address, Decode<LogReleaseRequest>(fields));
+      case StorageMessageType::kReclaimRequest:
+        return reclaimer_.HandleRequest(address, Decode<ReclaimRequest>(fields));
+      case StorageMessageType::kReclaimCommand:
+        return reclaimer_.HandleCommand(address, Decode<ReclaimCommand>(fields));
       case StorageMessageType::kPing:
         return peers_.SendReply(address, EmptyReply{});
       default:
@@ -451,7 +468,9 @@ class ReplicatedResultStore final : public ResultStore {
   BackupHolder holder_{registry_, peers_, store_, catalog_, health_};
   ResultTracker tracker_{config_, registry_, peers_, policy_, store_, slow_disks_};
   BackupSource source_;
-  CopyTransfer transfer_{host_, peers_, store_, catalog_, health_};
+  CopyTransfer transfer_;
+  RepairTarget repair_target_{peers_, store_, catalog_, transfer_, health_};
+  SpaceReclaimer reclaimer_{peers_, log_};
   RootStorageService root_service_{config_, registry_, peers_};
   ClientRequestService requests_;
 

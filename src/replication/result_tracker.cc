@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/copy_transfer.h"
 #include "topology/copy_holders.h"
 
 namespace hulmesh {
@@ -12,7 +13,6 @@ constexpr Duration kReceiptDelay = std::chrono::milliseconds(100);
 constexpr Duration kUnclaimedInterval = std::chrono::milliseconds(250);
 constexpr Duration kRepairRetryInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxRepairCount = 4;
-constexpr int kMaxFullDiskCount = 8;
 
 void SetMembership(std::set<ResultId>& ids, ResultId id, bool is_member) {
   if (is_member) {
@@ -51,6 +51,7 @@ void ResultTracker::EndEpoch() {
   repairs_in_flight_.clear();
   postponed_repairs_.clear();
   full_disks_ = {};
+  is_reclaiming_ = false;
   candidates_.clear();
   for (const auto& [id, entry] : results_.GetEntries()) {
     Result& result = *results_.Find(id);
@@ -96,6 +97,7 @@ void ResultTracker::AddCopies(const CopyDescription& description,
   Result* result = FindOrAddResult(description);
   if (result == nullptr) return;
   result->token_count = description.token_count;
+  result->timeout_count = 0;
   for (const MachineId holder : holders) {
     if (std::ranges::count(result->holders, holder) == 0) result->holders.push_back(holder);
   }
@@ -236,39 +238,46 @@ void ResultTracker::RepairResults(Time now) {
 }
 
 bool ResultTracker::RequestRepair(ResultId id) {
-  if (full_disks_.GetCount() >= kMaxFullDiskCount) return false;
   std::vector<MachineId>& candidates = candidates_[id.rank];
   if (candidates.empty()) candidates = ListHolderCandidates(config_, id.rank);
-  const std::vector<MachineId> holders = GetHolders(id);
-  const auto select_target = [&](bool accepts_slow_disk) {
-    return policy_.SelectHolder(holders, candidates, [&](MachineId machine) {
-      return !full_disks_.Contains(machine) &&
-             (accepts_slow_disk || !slow_disks_.IsAvoided(machine));
-    });
-  };
-  std::optional<MachineId> target = select_target(/*accepts_slow_disk=*/false);
-  if (!target) target = select_target(/*accepts_slow_disk=*/true);
-  if (!target) return false;
-
-  const auto& entry = results_.GetEntries().at(id);
-  const CopyDescription description{id, entry.job, entry.value.token_count};
-  peers_.SendRequest(*target, RepairRequest{id, holders, slow_disks_.IsAvoided(*target)},
-                     [this, description, machine = *target](RepairRequest::Reply reply) {
-                       const ResultId id = description.id;
-                       repairs_in_flight_.erase(id);
-                       if (reply == RepairRequest::Reply::kSynced) {
-                         return AddCopies(description, {&machine, 1});
-                       }
-                       ClassifyResult(id, results_.Find(id));
-                       if (reply == RepairRequest::Reply::kDiskFull) {
-                         full_disks_.Insert(machine);
-                       } else if (reply == RepairRequest::Reply::kDiskSlow) {
-                         slow_disks_.AvoidDisk(machine);
-                       } else if (repair_queue_.erase(id) > 0) {
-                         postponed_repairs_.insert(id);
-                       }
-                     });
+  const auto& [job, result] = results_.GetEntries().at(id);
+  const std::optional<MachineId> target = policy_.SelectHolder(
+      result.holders, {}, candidates, {full_disks_, slow_disks_.ListAvoidedDisks()},
+      /*accepts_slow_disk=*/true);
+  if (!target) {
+    if (!full_disks_.IsEmpty() && !std::exchange(is_reclaiming_, true)) {
+      peers_.SendRequest(peers_.GetRoot(),
+                         ReclaimRequest{store_.GetRequiredBytes(result.token_count)},
+                         [this](const ReclaimRequest::Reply&) { is_reclaiming_ = false; });
+    }
+    return false;
+  }
+  const bool accepts_slow_disk = slow_disks_.IsAvoided(*target);
+  peers_.SendRequest(
+      *target, RepairRequest{id, result.holders, accepts_slow_disk, result.timeout_count},
+      std::bind_front(&ResultTracker::HandleRepairReply, this,
+                      CopyDescription{id, job, result.token_count}, *target, accepts_slow_disk));
   return true;
+}
+
+void ResultTracker::HandleRepairReply(const CopyDescription& description, MachineId target,
+                                      bool accepts_slow_disk, RepairRequest::Reply reply) {
+  using Reply = RepairRequest::Reply;
+  const ResultId id = description.id;
+  repairs_in_flight_.erase(id);
+  if (reply == Reply::kSynced) return AddCopies(description, {&target, 1});
+  Result* result = results_.Find(id);
+  ClassifyResult(id, result);
+  if (reply == Reply::kDiskFull) {
+    full_disks_.Insert(target);
+    return;
+  }
+  if (result != nullptr && reply != Reply::kUnavailable) {
+    result->timeout_count = IncrementTimeoutCount(result->timeout_count);
+  }
+  if (reply == Reply::kDiskSlow) slow_disks_.AvoidDisk(target);
+  const bool has_other_target = reply == Reply::kDiskSlow && !accepts_slow_disk;
+  if (!has_other_target && repair_queue_.erase(id) > 0) postponed_repairs_.insert(id);
 }
 
 }  // namespace hulmesh

@@ -46,6 +46,7 @@ class ResultTracker {
   struct Result {
     std::uint32_t token_count = 0;
     std::vector<MachineId> holders;
+    std::uint8_t timeout_count = 0;  // Of its repair.
   };
 
   // Returns nullptr if the result has expired.
@@ -56,6 +57,8 @@ class ResultTracker {
   void RepairResults(Time now);
   // Returns false if no machine can take a copy now.
   [[nodiscard]] bool RequestRepair(ResultId id);
+  void HandleRepairReply(const CopyDescription& description, MachineId target,
+                         bool accepts_slow_disk, RepairRequest::Reply reply);
 
   const ClusterConfig& config_;
   const Registry& registry_;
@@ -81,6 +84,7 @@ class ResultTracker {
   std::set<ResultId> repairs_in_flight_;
   std::set<ResultId> postponed_repairs_;
   MachineSet full_disks_;
+  bool is_reclaiming_ = false;  // A ReclaimRequest is in flight.
   Time retry_time_ = kNever;
   std::map<MachineId, std::vector<MachineId>> candidates_;  // Per rank.
 };

@@ -10,7 +10,6 @@ namespace {
 // A further copy costs a disk about the time that the first holder's has needed. That time is long
 // on a saturated device that machines share, where the copy would only add to the load.
 constexpr int kSlowFactor = 2;
-constexpr Duration kVerySlowSyncTime = std::chrono::seconds(2);
 constexpr Duration kAvoidanceTime = std::chrono::seconds(5);
 
 }  // namespace
@@ -20,7 +19,7 @@ bool SlowDiskList::RecordSyncWait(MachineId machine, Duration wait,
   const bool is_slower =
       wait >= kSlowSyncTime && other_disk_time && wait >= kSlowFactor * *other_disk_time;
   if (is_slower) AvoidDisk(machine);
-  if (wait >= kVerySlowSyncTime) entries_[machine].listing_end_time = now_ + kAvoidanceTime;
+  if (wait >= kDiskTimeout) entries_[machine].listing_end_time = now_ + kAvoidanceTime;
   return is_slower;
 }
 
@@ -39,6 +38,12 @@ Time SlowDiskList::GetNextDeadline() const {
 bool SlowDiskList::IsAvoided(MachineId machine) const {
   const auto found = entries_.find(machine);
   return found != entries_.end() && now_ < found->second.avoidance_end_time;
+}
+
+std::vector<MachineId> SlowDiskList::ListAvoidedDisks() const {
+  std::vector<MachineId> machines = ListDisks();
+  std::erase_if(machines, [&](MachineId machine) { return !IsAvoided(machine); });
+  return machines;
 }
 
 std::vector<MachineId> SlowDiskList::ListDisks() const {

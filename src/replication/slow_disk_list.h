@@ -20,6 +20,7 @@ class SlowDiskList {
   [[nodiscard]] Time GetNextDeadline() const;
 
   [[nodiscard]] bool IsAvoided(MachineId machine) const;
+  [[nodiscard]] std::vector<MachineId> ListAvoidedDisks() const;
   // Also returns the disks that are very slow, but no slower than the others.
   [[nodiscard]] std::vector<MachineId> ListDisks() const;
 

@@ -29,6 +29,8 @@ class StorageHost {
                                   std::span<const Port> path, ByteView message) = 0;
   // Sends encoded client messages. Ignored if the connection is closed.
   virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
+  // Returns the output that waits in this process for the client to read it.
+  [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId connection) const = 0;
   // Leads to one call of ResultStore::HandleArchiveResponse.
   virtual void SendStoreRequest(const StoreRequest& request) = 0;
   // As Router::SortBackupHolders.

@@ -34,6 +34,8 @@ enum class StorageMessageType : std::uint8_t {
   kListRequest,
   kLogReleaseRequest,
   kPing,
+  kReclaimRequest,
+  kReclaimCommand,
 };
 
 // The results of the sender's rank in one call.
@@ -70,11 +72,12 @@ struct BackupSeal {
 };
 
 // Asks a holder that joins a backup late, or in a new epoch, for its rows. Answered with kAccepted.
+// A holder that has refused the copy decides anew.
 struct BackupInquiry {
   static constexpr auto kType = StorageMessageType::kBackupInquiry;
   BackupId id;
   std::uint32_t row_count = 0;
-  bool accepts_slow_disk = false;  // Also reverses an earlier kDiskSlow.
+  bool accepts_slow_disk = false;
   HULMESH_FIELDS(id, row_count, accepts_slow_disk)
 };
 
@@ -131,7 +134,8 @@ struct CopyDescription {
   HULMESH_FIELDS(id, job, token_count)
 };
 
-// Starts an epoch: some of what the sender has of one rank, for the machine that tracks that rank.
+// Some of the synced copies that the sender has of one rank, for the machine that tracks that rank.
+// Inventories start an epoch, and a later one reports a copy for which no request waits.
 struct Inventory {
   static constexpr auto kType = StorageMessageType::kInventory;
   using Reply = EmptyReply;
@@ -171,32 +175,39 @@ struct CopyMissing {
 // The receiver is to download a copy from one of `holders`.
 struct RepairRequest {
   static constexpr auto kType = StorageMessageType::kRepairRequest;
-  enum class Reply : std::uint8_t { kSynced, kDiskFull, kDiskSlow, kUnavailable };
+  enum class Reply : std::uint8_t { kSynced, kDiskFull, kDiskSlow, kSourceSlow, kUnavailable };
   ResultId id;
   std::vector<MachineId> holders;
   bool accepts_slow_disk = false;
-  HULMESH_FIELDS(id, holders, accepts_slow_disk)
+  std::uint8_t timeout_count = 0;  // As in ReadRequest; also for the receiver's sync.
+  HULMESH_FIELDS(id, holders, accepts_slow_disk, timeout_count)
 };
 
 // Asks for one window of a committed copy. RowChunks precede the reply.
 struct ReadRequest {
   static constexpr auto kType = StorageMessageType::kReadRequest;
   struct Reply {
-    std::optional<Seal> seal;  // Empty if the sender has no intact copy.
-    HULMESH_FIELDS(seal)
+    std::optional<Seal> seal;  // Empty if the sender has no intact copy, or `is_disk_slow`.
+    bool is_disk_slow = false;
+    std::uint32_t end_row_index = 0;  // Of the window.
+    HULMESH_FIELDS(seal, is_disk_slow, end_row_index)
   };
   std::uint64_t download_id = 0;
   ResultId id;
   std::uint32_t row_index = 0;  // In the receiver's order.
-  HULMESH_FIELDS(download_id, id, row_index)
+  std::uint8_t timeout_count =
+      0;  // Of the earlier attempts. Each doubles the timeout for the disk.
+  HULMESH_FIELDS(download_id, id, row_index, timeout_count)
 };
 
 struct RowChunk {
   static constexpr auto kType = StorageMessageType::kRowChunk;
   std::uint64_t download_id = 0;
   Seal seal;
+  std::uint64_t order_id = 0;  // Two chunks with the same one have the same order of rows.
+  std::uint32_t row_index = 0;
   ByteView rows;  // Encoded StoredRows.
-  HULMESH_FIELDS(download_id, seal, rows)
+  HULMESH_FIELDS(download_id, seal, order_id, row_index, rows)
 };
 
 struct LocateRequest {
@@ -231,6 +242,25 @@ struct LogReleaseRequest {
   using Reply = EmptyReply;
   RangeSet::Range steps;
   HULMESH_FIELDS(steps)
+};
+
+// To the root: disks have refused a copy. Answered once all members have answered a ReclaimCommand.
+struct ReclaimRequest {
+  static constexpr auto kType = StorageMessageType::kReclaimRequest;
+  struct Reply {
+    bool has_freed_space = false;
+    HULMESH_FIELDS(has_freed_space)
+  };
+  std::uint64_t required_bytes = 0;
+  HULMESH_FIELDS(required_bytes)
+};
+
+// From the root. Answered once the receiver has ended its ResultLog::StartReclamation.
+struct ReclaimCommand {
+  static constexpr auto kType = StorageMessageType::kReclaimCommand;
+  using Reply = ReclaimRequest::Reply;
+  std::uint64_t required_bytes = 0;
+  HULMESH_FIELDS(required_bytes)
 };
 
 struct Ping {

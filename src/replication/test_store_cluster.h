@@ -56,9 +56,13 @@ class TestStoreCluster {
       messages.insert(messages.begin() + static_cast<std::ptrdiff_t>(index),
                       {id_, destination, {message.begin(), message.end()}});
       if (priority == StoragePriority::kBackup) cluster_.backup_bytes += message.size();
+      if (priority == StoragePriority::kBulk) cluster_.bulk_bytes += message.size();
     }
     void SendToClient(ConnectionId /*connection*/, ByteView messages) override {
       client_bytes.insert(client_bytes.end(), messages.begin(), messages.end());
+    }
+    [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId /*connection*/) const override {
+      return is_client_paused ? client_bytes.size() : 0;
     }
     void SendStoreRequest(const StoreRequest& request) override {
       StoreResponse response{request.request_id, StoreStatus::kApplied};
@@ -88,6 +92,7 @@ class TestStoreCluster {
     std::vector<std::function<void()>> lookups;
     Bytes client_bytes;
     std::string warnings;
+    bool is_client_paused = false;
     bool is_lagging = false;  // It does not follow the log.
 
    private:
@@ -226,6 +231,30 @@ class TestStoreCluster {
     }
   }
 
+  // Delivers the messages that are in flight. Returns false if nothing was due.
+  bool RunRound() {
+    bool has_run = !messages_.empty();
+    for (const Message& message : std::exchange(messages_, {})) {
+      if (const auto& store = machines[message.destination].store) {
+        store->HandleMessage(message.sender, message.bytes);
+        store->Poll(now);
+      }
+    }
+    for (Machine& machine : machines) {
+      const bool has_lookups = is_etcd_reachable && !machine.lookups.empty();
+      if (!has_lookups && GetDeadline(machine) > now) continue;
+      if (has_lookups) {
+        for (const auto& lookup : std::exchange(machine.lookups, {})) lookup();
+      }
+      machine.store->Poll(now);
+      has_run = true;
+    }
+    std::vector<LogEntry> entries;
+    if (is_etcd_reachable && machines[root].store) machines[root].store->ProposeEntries(entries);
+    for (const LogEntry& entry : entries) Append(entry);
+    return has_run || !entries.empty();
+  }
+
   // Runs the cluster, and returns what the machine has sent to its client.
   Bytes TakeClientBytes(MachineId id) {
     Run(std::chrono::milliseconds(1));
@@ -239,6 +268,7 @@ class TestStoreCluster {
         fetched.reply = Decode<FetchReply>(message->body);
         return fetched;
       }
+      ++fetched_row_count;
       const TokenResult result = Decode<FetchRow>(message->body).result;
       fetched.rows[result.token_index].assign(result.row.begin(), result.row.end());
     }
@@ -280,6 +310,8 @@ class TestStoreCluster {
   std::map<std::string, Bytes> etcd;
   bool is_etcd_reachable = true;
   std::size_t backup_bytes = 0;
+  std::size_t bulk_bytes = 0;
+  std::size_t fetched_row_count = 0;  // With repetitions.
   MachineId root = 0;
   Time now = std::chrono::hours(1);
   std::mt19937_64 random{1};
@@ -310,30 +342,6 @@ class TestStoreCluster {
       machine.store->HandleRegistryChanged();
       machine.store->Poll(now);
     }
-  }
-
-  // Returns false if nothing was due.
-  bool RunRound() {
-    bool has_run = !messages_.empty();
-    for (const Message& message : std::exchange(messages_, {})) {
-      if (const auto& store = machines[message.destination].store) {
-        store->HandleMessage(message.sender, message.bytes);
-        store->Poll(now);
-      }
-    }
-    for (Machine& machine : machines) {
-      const bool has_lookups = is_etcd_reachable && !machine.lookups.empty();
-      if (!has_lookups && GetDeadline(machine) > now) continue;
-      if (has_lookups) {
-        for (const auto& lookup : std::exchange(machine.lookups, {})) lookup();
-      }
-      machine.store->Poll(now);
-      has_run = true;
-    }
-    std::vector<LogEntry> entries;
-    if (is_etcd_reachable && machines[root].store) machines[root].store->ProposeEntries(entries);
-    for (const LogEntry& entry : entries) Append(entry);
-    return has_run || !entries.empty();
   }
 
   std::vector<LogEntry> log_;

@@ -15,7 +15,8 @@ AdminServer::AdminServer(const StateDirectory& state_directory, MachineId machin
     : state_directory_(state_directory),
       machine_(machine),
       node_(node),
-      listener_(ListenOnUnixSocket(state_directory.GetAdminSocketPath(machine))),
+      listener_(ListenOnUnixSocket(state_directory.GetAdminSocketPath(machine)),
+                kReservedDescriptorCount),
       handler_(std::move(handler)) {}
 
 void AdminServer::AddTo(PollSet& poll_set) const {

@@ -30,7 +30,8 @@ FileDescriptor WatchPeerProcess(ClientSocket& socket) {
 }  // namespace
 
 ClientServer::ClientServer(const std::filesystem::path& socket_path, ClientOutputLimit limit)
-    : listener_(ListenOnUnixSocket(socket_path, kSocketMode)), output_limit_(limit) {}
+    : listener_(ListenOnUnixSocket(socket_path, kSocketMode), kReservedDescriptorCount),
+      output_limit_(limit) {}
 
 void ClientServer::AddTo(PollSet& poll_set) const {
   listener_.AddTo(poll_set);
@@ -97,6 +98,11 @@ void ClientServer::Flush(const PollSet& poll_set) {
 void ClientServer::SendToClient(ConnectionId client, ByteView bytes) {
   const auto found = clients_.find(client);
   if (found != clients_.end() && !found->second.is_closing) found->second.socket.Queue(bytes);
+}
+
+std::size_t ClientServer::GetUnreadBytes(ConnectionId client) const {
+  const auto found = clients_.find(client);
+  return found == clients_.end() ? 0 : found->second.socket.GetOutputBytes();
 }
 
 void ClientServer::CloseClient(ConnectionId client) {

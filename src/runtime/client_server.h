@@ -48,6 +48,7 @@ class ClientServer {
 
   // As in NodeEnvironment.
   void SendToClient(ConnectionId client, ByteView bytes);
+  [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const;
   void CloseClient(ConnectionId client);
 
  private:

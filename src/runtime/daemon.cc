@@ -60,7 +60,8 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         admin_(state_directory_, machine, node_,
                [this](const AdminRequest& request) { return HandleAdminRequest(request); }),
         etcd_(deployment_, state_directory),
-        disk_(state_directory.GetDataDirectory(machine), config_.fsync),
+        disk_(state_directory.GetDataDirectory(machine), config_.fsync,
+              state_directory.GetEtcdRoot()),
         poller_(SelectPollingLayout(deployment_.GetLocalMachines(config_), machine)),
         is_short_of_cpus_(IsShortOfCpus(config_, deployment_)),
         batching_(config_.link_bytes_per_second, config_.emulates_links,
@@ -97,6 +98,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
   void SendToClient(ConnectionId client, ByteView bytes) override {
     clients_.SendToClient(client, bytes);
+  }
+  [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const override {
+    return clients_.GetUnreadBytes(client);
   }
   void CloseClient(ConnectionId client) override { clients_.CloseClient(client); }
   void RunInBackground(std::function<void()> task) override {

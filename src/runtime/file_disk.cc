@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,14 +11,17 @@
 
 #include "base/check.h"
 #include "format/result_log_format.h"
+#include "io/clock.h"
 #include "io/files.h"
 
 namespace hulmesh {
 namespace {
 
-// Results leave this much of a file system to etcd, to logs and to the store's own metadata.
-constexpr std::uint64_t kMaxHeadroomBytes = 512 << 20;
-constexpr std::uint64_t kHeadroomDivisor = 16;
+constexpr Duration kMeasurementInterval = std::chrono::seconds(1);
+// All machines of a host may allocate at once, so each takes at most this fraction of the free
+// space before it looks again.
+constexpr std::int64_t kMaxConcurrentAllocationCount = 1024;
+constexpr std::int64_t kMinAllocationStepBytes = 256 << 10;
 
 Bytes ReadFileRange(const std::filesystem::path& path, std::uint64_t offset, std::size_t size,
                     bool uses_direct_io) {
@@ -64,11 +66,29 @@ void SyncExistingFile(const std::filesystem::path& path) {
   posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
-bool AllocateFile(const std::filesystem::path& path, std::uint64_t size) {
-  const int descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC | O_CREAT | O_EXCL, 0600);
+// Returns an error number, or 0.
+int GrowFile(const FileDescriptor& file, std::int64_t size, const DiskBudget& budget,
+             AllocationPurpose purpose) {
+  for (std::int64_t offset = 0;;) {
+    const std::int64_t free_bytes = budget.QueryFreeBytes(purpose);
+    if (free_bytes < size - offset) return ENOSPC;
+    if (offset == size) return 0;
+    const std::int64_t step_bytes =
+        std::min(size - offset,
+                 std::max(kMinAllocationStepBytes, free_bytes / kMaxConcurrentAllocationCount));
+    if (const int error_number = posix_fallocate(file.Get(), offset, step_bytes))
+      return error_number;
+    offset += step_bytes;
+  }
+}
+
+bool AllocateFile(const std::filesystem::path& path, std::uint64_t size, const DiskBudget& budget,
+                  AllocationPurpose purpose) {
+  const int descriptor = OpenWithRetries(path, O_RDWR | O_CREAT | O_EXCL);
   int error_number = errno;
   if (descriptor >= 0) {
-    error_number = posix_fallocate(FileDescriptor(descriptor).Get(), 0, static_cast<off_t>(size));
+    error_number =
+        GrowFile(FileDescriptor(descriptor), static_cast<std::int64_t>(size), budget, purpose);
     if (error_number != 0) unlink(path.c_str());
   }
   if (error_number == ENOSPC || error_number == EDQUOT) return false;
@@ -78,12 +98,14 @@ bool AllocateFile(const std::filesystem::path& path, std::uint64_t size) {
 
 }  // namespace
 
-FileDisk::FileDisk(std::filesystem::path directory, bool fsync)
+FileDisk::FileDisk(std::filesystem::path directory, bool fsync, std::filesystem::path etcd_root)
     : directory_(std::move(directory)),
       fsync_(fsync),
+      budget_(directory_, std::move(etcd_root)),
       completion_event_(
           CheckSystemCall(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an eventfd")) {
   CreatePrivateDirectory(directory_);
+  budget_.MeasureEtcdMembers();
   for (const FileDescription& file : FileDisk::ListFiles()) {
     if (ParseSegmentName(file.name)) writer_.WatchFile(file.name);
     if (fsync_) SyncExistingFile(directory_ / file.name);
@@ -143,17 +165,20 @@ std::future<Bytes> FileDisk::StartRead(const std::string& name, std::uint64_t of
 }
 
 std::uint64_t FileDisk::GetFreeBytes() {
-  struct statvfs usage {};
-  CheckSystemCall(statvfs(directory_.c_str(), &usage), "query the free space of {}",
-                  directory_.native());
-  const std::uint64_t free_bytes = usage.f_bavail * usage.f_frsize;
-  return free_bytes - std::min({free_bytes, kMaxHeadroomBytes,
-                                usage.f_blocks * usage.f_frsize / kHeadroomDivisor});
+  const std::int64_t free_bytes = budget_.QueryFreeBytes(AllocationPurpose::kResults);
+  // An old measurement counts etcd's growth twice, which matters only when space is short.
+  if (std::cmp_less(free_bytes, 3 * kEtcdPeakBytes) && ReadClock() >= measurement_time_ &&
+      (!measurement_.valid() || IsFutureReady(measurement_))) {
+    measurement_time_ = ReadClock() + kMeasurementInterval;
+    measurement_ = StartTask([this] { budget_.MeasureEtcdMembers(); });
+  }
+  return std::max<std::int64_t>(free_bytes, 0);
 }
 
-std::future<bool> FileDisk::StartAllocation(const std::string& name, std::uint64_t size) {
-  return StartTask([this, name, size] {
-    const bool is_allocated = AllocateFile(directory_ / name, size);
+std::future<bool> FileDisk::StartAllocation(const std::string& name, std::uint64_t size,
+                                            AllocationPurpose purpose) {
+  return StartTask([this, name, size, purpose] {
+    const bool is_allocated = AllocateFile(directory_ / name, size, budget_, purpose);
     writer_.MarkDirectoryChanged();
     return is_allocated;
   });

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "runtime/disk_budget.h"
 #include "runtime/file_writer.h"
 #include "runtime/task_thread.h"
 #include "store/disk.h"
@@ -14,8 +15,8 @@ namespace hulmesh {
 // With `fsync` they use direct I/O, and otherwise the page cache.
 class FileDisk final : public Disk {
  public:
-  // Creates `directory` if it is absent.
-  FileDisk(std::filesystem::path directory, bool fsync);
+  // Creates `directory` if it is absent. `etcd_root` is as in DiskBudget.
+  FileDisk(std::filesystem::path directory, bool fsync, std::filesystem::path etcd_root = {});
 
   // Becomes readable when a sync or a future has a result. Clear it before looking for them.
   [[nodiscard]] const FileDescriptor& GetCompletionDescriptor() const { return completion_event_; }
@@ -26,7 +27,11 @@ class FileDisk final : public Disk {
   std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
                                std::size_t size) override;
   std::uint64_t GetFreeBytes() override;
-  std::future<bool> StartAllocation(const std::string& name, std::uint64_t size) override;
+  [[nodiscard]] std::uint64_t GetMaxFileBytes() const override {
+    return budget_.QueryHeadroomBytes() / 16;
+  }
+  std::future<bool> StartAllocation(const std::string& name, std::uint64_t size,
+                                    AllocationPurpose purpose) override;
   void RemoveFile(const std::string& name) override;
   void SetWritePosition(const std::string& name, std::uint64_t offset) override;
   void Write(ByteView head, ByteView tail) override;
@@ -44,6 +49,9 @@ class FileDisk final : public Disk {
 
   const std::filesystem::path directory_;
   const bool fsync_;
+  DiskBudget budget_;
+  Time measurement_time_{};  // The earliest for the next measurement of etcd's members.
+  std::future<void> measurement_;
   FileDescriptor completion_event_;
   FileWriter writer_{directory_, fsync_, completion_event_};
   TaskThread task_thread_;

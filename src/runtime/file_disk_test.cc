@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include <numeric>
 #include <random>
@@ -27,7 +28,7 @@ void WaitForSync(FileDisk& disk) {
 class FileDiskTest : public testing::TestWithParam<bool> {
  protected:
   FileDiskTest() {
-    EXPECT_TRUE(disk_.StartAllocation("log", kFileBytes).get());
+    EXPECT_TRUE(disk_.StartAllocation("log", kFileBytes, AllocationPurpose::kResults).get());
     disk_.SetWritePosition("log", 0);
   }
 
@@ -56,7 +57,7 @@ TEST_P(FileDiskTest, ReadSeesWritesBeforeAndAfterTheyReachTheFile) {
 
 TEST_P(FileDiskTest, SyncCoversEveryFileThatWasWritten) {
   disk_.Write(Bytes{1}, {});
-  ASSERT_TRUE(disk_.StartAllocation("other", kFileBytes).get());
+  ASSERT_TRUE(disk_.StartAllocation("other", kFileBytes, AllocationPurpose::kResults).get());
   disk_.SetWritePosition("other", kDiskBlockBytes);
   disk_.Write(Bytes{2}, {});
   WaitForSync(disk_);
@@ -101,7 +102,7 @@ TEST_P(FileDiskTest, IdleDiskFailsAfterItsDirectoryIsRemoved) {
 }
 
 TEST_P(FileDiskTest, IdleDiskFailsAfterASegmentOfAnEarlierProcessIsRemoved) {
-  ASSERT_TRUE(disk_.StartAllocation("log-7", kFileBytes).get());
+  ASSERT_TRUE(disk_.StartAllocation("log-7", kFileBytes, AllocationPurpose::kResults).get());
   FileDisk reopened_disk(path_, GetParam());
   std::filesystem::remove(path_ / "log-7");
   ExpectFailureWithoutASync(reopened_disk, "log-7: No such file");
@@ -112,6 +113,23 @@ TEST_P(FileDiskTest, SyncFailsIfTheFileIsRemovedBeforeItsFirstWrite) {
   disk_.Write(Bytes{1}, {});
   EXPECT_THAT([&] { WaitForSync(disk_); },
               testing::ThrowsMessage<IoError>(testing::HasSubstr("log: No such file")));
+}
+
+TEST_P(FileDiskTest, ThreadsWaitForAFreeDescriptor) {
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit no_descriptors{0, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &no_descriptors), 0);
+  disk_.Write(Bytes{7}, {});
+  disk_.StartSync({});
+  std::future<bool> is_allocated =
+      disk_.StartAllocation("other", kFileBytes, AllocationPurpose::kResults);
+  std::future<Bytes> content = disk_.StartRead("log", 0, 1);
+  EXPECT_EQ(is_allocated.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(is_allocated.get());
+  EXPECT_THAT(content.get(), testing::ElementsAre(7));
+  WaitForSync(disk_);
 }
 
 TEST_P(FileDiskTest, BacklogOfWritesReachesItsOffsets) {

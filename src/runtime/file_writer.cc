@@ -10,20 +10,28 @@
 
 #include "base/check.h"
 #include "io/clock.h"
-#include "io/files.h"
 
 namespace hulmesh {
 namespace {
 
 constexpr std::size_t kMaxBatchOperationCount = 8;
+constexpr Duration kOpenRetryInterval = std::chrono::milliseconds(20);
 constexpr Duration kFileCheckInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxCheckedFileCount = 64;  // In one interval.
 
 }  // namespace
 
+int OpenWithRetries(const std::filesystem::path& path, int flags) {
+  while (true) {
+    const int result = open(path.c_str(), flags | O_CLOEXEC, 0600);
+    if (result >= 0 || (errno != EMFILE && errno != ENFILE)) return result;
+    std::this_thread::sleep_for(kOpenRetryInterval);
+  }
+}
+
 FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode, bool uses_direct_io) {
-  int result = open(path.c_str(), mode | O_CLOEXEC | (uses_direct_io ? O_DIRECT : 0));
-  if (result < 0 && errno == EINVAL) result = open(path.c_str(), mode | O_CLOEXEC);
+  int result = OpenWithRetries(path, mode | (uses_direct_io ? O_DIRECT : 0));
+  if (result < 0 && errno == EINVAL) result = OpenWithRetries(path, mode);
   if (result < 0 && errno == ENOENT) return {};
   return FileDescriptor(CheckSystemCall(result, "open {}", path.native()));
 }
@@ -138,7 +146,12 @@ void FileWriter::RunBatch(std::span<const FileOperation* const> batch) {
 // sync.
 void FileWriter::SwitchFile(const std::string& name) {
   SyncFile();
-  if (has_new_files_.exchange(false) && fsync_) SyncDirectory(directory_);
+  file_.Close();
+  if (has_new_files_.exchange(false) && fsync_) {
+    const FileDescriptor directory(CheckSystemCall(
+        OpenWithRetries(directory_, O_RDONLY | O_DIRECTORY), "open {}", directory_.native()));
+    CheckSystemCall(fsync(directory.Get()), "sync {}", directory_.native());
+  }
   file_name_ = name;
   file_path_ = directory_ / name;
   file_ = OpenDataFile(file_path_, O_WRONLY, fsync_);

@@ -17,6 +17,9 @@
 
 namespace hulmesh {
 
+// Returns the result of open(2). It waits while the process or the system has no free descriptor,
+// so the event loop must not call it.
+[[nodiscard]] int OpenWithRetries(const std::filesystem::path& path, int flags);
 // Returns a closed descriptor if the file is absent. A file system without direct I/O uses its
 // cache.
 [[nodiscard]] FileDescriptor OpenDataFile(const std::filesystem::path& path, int mode,

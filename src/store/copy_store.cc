@@ -99,12 +99,13 @@ std::uint64_t CopyStore::GetRequiredBytes(std::uint32_t row_count) const {
   return row_count * (kRowRecordHeadBytes + row_bytes_) + kSealRecordBytes;
 }
 
-std::optional<CopyNumber> CopyStore::BeginCopy(std::uint32_t row_count) {
-  if (!log_.ReserveSpace(GetRequiredBytes(row_count))) return std::nullopt;
+std::optional<CopyNumber> CopyStore::BeginCopy(std::uint32_t row_count, AllocationWait wait) {
+  if (!log_.ReserveSpace(GetRequiredBytes(row_count), wait)) return std::nullopt;
   has_begun_copy_ = true;
   const CopyNumber number = BeginUnreservedCopy();
   Copy& copy = GetCopy(number);
   copy.reserved_bytes = GetRequiredBytes(row_count);
+  copy.wait = wait;
   copy.rows.reserve(row_count);
   return number;
 }
@@ -123,7 +124,7 @@ bool CopyStore::AppendRow(CopyNumber number, const StoredRow& row) {
   copy.reserved_bytes -= used_bytes;
   log_.ReturnSpace(used_bytes);
   EncodeRecord(RowRecord{number, row}, record_);
-  const std::optional<RecordLocation> location = log_.AppendRecord(number, record_);
+  const std::optional<RecordLocation> location = log_.AppendRecord(number, record_, copy.wait);
   if (!location) return false;
   copy.rows.push_back(*location);
   copy.digest += row.hash;
@@ -135,7 +136,8 @@ bool CopyStore::SealCopy(CopyNumber number, const Seal& seal, std::optional<Step
   Copy& copy = GetCopy(number);
   log_.ReturnSpace(std::exchange(copy.reserved_bytes, 0));
   copy.seal = {number, seal, step};
-  return WriteSeal(copy);
+  copy.seal_ticket = log_.GetNextSync();
+  return WriteSeal(copy, copy.wait);
 }
 
 void CopyStore::CommitCopy(CopyNumber number, StepId step) {
@@ -218,11 +220,11 @@ void CopyStore::SetCheckpoint(const Checkpoint& checkpoint) {
   is_state_changed_ = true;
 }
 
-bool CopyStore::WriteState() {
+bool CopyStore::WriteState(AllocationWait wait) {
   StateRecord state{checkpoint_.value_or(Checkpoint()), next_copy_, live_copies_};
   for (const auto& [rank, steps] : receipts_) state.receipts.push_back({rank, steps});
   EncodeRecord(state, record_);
-  if (!ReplaceRecord(kStateOwner, state_location_)) return false;
+  if (!ReplaceRecord(kStateOwner, state_location_, wait)) return false;
   is_state_changed_ = HasUnwrittenCommits();
   metadata_change_time_ = kNever;
   log_.RequestSync();
@@ -276,29 +278,32 @@ void CopyStore::FlushMetadata(Time now) {
   std::erase_if(unwritten_commits_,
                 [&](CopyNumber number) { return WriteSeal(copies_.at(number)); });
   state_write_time_ = now;
-  WriteState();
-  if (is_state_changed_) metadata_change_time_ = now + kBusyMetadataDelay;  // The disk is full.
+  WriteState(AllocationWait::kNone);
+  if (!is_state_changed_) return;
+  const bool is_disk_full = !log_.IsAllocating() || log_.HasLastAllocationFailed();
+  metadata_change_time_ = is_disk_full ? now + kBusyMetadataDelay : kNever;
 }
 
-bool CopyStore::ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location) {
-  const std::optional<RecordLocation> new_location = log_.AppendRecord(owner, record_);
+bool CopyStore::ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location,
+                              AllocationWait wait) {
+  const std::optional<RecordLocation> new_location = log_.AppendRecord(owner, record_, wait);
   if (!new_location) return false;
   if (location) log_.ReleaseRecord(*location);
   location = new_location;
   return true;
 }
 
-bool CopyStore::WriteSeal(Copy& copy) {
+bool CopyStore::WriteSeal(Copy& copy, AllocationWait wait) {
   const SealRecord& seal = copy.seal.value();
   EncodeRecord(seal, record_);
-  return ReplaceRecord(seal.copy, copy.seal_location);
+  return ReplaceRecord(seal.copy, copy.seal_location, wait);
 }
 
 bool CopyStore::CompactSegment(const ResultLog::SparseSegment& sparse) {
   const auto is_in_segment = [&](const std::optional<RecordLocation>& location) {
     return location && location->segment == sparse.segment;
   };
-  if (is_in_segment(state_location_) && !WriteState()) return false;
+  if (is_in_segment(state_location_) && !WriteState(AllocationWait::kNone)) return false;
   std::vector<RowId> rows;
   std::vector<RecordLocation> locations;
   std::size_t size = 0;
@@ -331,7 +336,8 @@ void CopyStore::MoveRows(std::span<const RowId> rows, std::span<const LogRecordV
       continue;
     }
     EncodeRecord(Decode<RowRecord>(records[index].fields), record_);
-    const std::optional<RecordLocation> location = log_.AppendRecord(number, record_);
+    const std::optional<RecordLocation> location =
+        log_.AppendRecord(number, record_, AllocationWait::kNone);
     if (!location) return log_.PostponeCompaction();
     log_.ReleaseRecord(std::exchange(found->second.rows[row_index], *location));
   }

@@ -30,21 +30,29 @@ class CopyStore {
   [[nodiscard]] std::size_t GetCorruptCopyCount() const { return corrupt_copy_count_; }
 
   [[nodiscard]] std::uint64_t GetRequiredBytes(std::uint32_t row_count) const;
-  // Reserves the space of `row_count` rows. Returns std::nullopt if the disk lacks it.
-  [[nodiscard]] std::optional<CopyNumber> BeginCopy(std::uint32_t row_count);
-  // Starts a copy that may use the space that reservations leave free.
+  // Reserves the space of `row_count` rows. Returns std::nullopt if the disk lacks it or `wait` has
+  // ended. `wait` also applies to the copy's rows and seal.
+  [[nodiscard]] std::optional<CopyNumber> BeginCopy(
+      std::uint32_t row_count, AllocationWait wait = AllocationWait::kUntilTimeout);
+  // Starts a copy that may use the space that reservations leave free, and wait without a limit.
   [[nodiscard]] CopyNumber BeginUnreservedCopy();
-  // Both return false if the disk is full. AppendRow throws CorruptData if the row is too long.
+  // Both return false if the disk is full or slow. AppendRow throws CorruptData if the row is too
+  // long.
   [[nodiscard]] bool AppendRow(CopyNumber number, const StoredRow& row);
   // Requires HasRowsOf. A copy may be sealed again.
   [[nodiscard]] bool SealCopy(CopyNumber number, const Seal& seal, std::optional<StepId> step);
-  // Records the step of a sealed copy. On a full disk that happens later; see HasUnwrittenCommits.
+  // Records the step of a sealed copy. On a full or slow disk that happens later; see
+  // HasUnwrittenCommits.
   void CommitCopy(CopyNumber number, StepId step);
   [[nodiscard]] bool HasUnwrittenCommits() const { return !unwritten_commits_.empty(); }
   void DropCopy(CopyNumber number);
 
   // Returns whether the copy has exactly the rows that `seal` describes.
   [[nodiscard]] bool HasRowsOf(CopyNumber number, const Seal& seal) const;
+  // Returns whether the rows and the latest seal of a sealed copy are durable.
+  [[nodiscard]] bool IsCopySynced(CopyNumber number) const {
+    return log_.IsSynced(copies_.at(number).seal_ticket);
+  }
   // Returns nullptr if the copy is not sealed.
   [[nodiscard]] const Seal* FindSeal(CopyNumber number) const;
   // Reads the rows from `first_index` on, up to about `budget_bytes`. A later Poll calls
@@ -64,8 +72,8 @@ class CopyStore {
   [[nodiscard]] const std::optional<Checkpoint>& GetCheckpoint() const { return checkpoint_; }
   void SetCheckpoint(const Checkpoint& checkpoint);
   // Appends the receipts, the checkpoint and the drops, which otherwise Poll does.
-  // Returns false if the disk is full.
-  bool WriteState();
+  // Returns false if the disk is full or `wait` has ended.
+  bool WriteState(AllocationWait wait = AllocationWait::kUnlimited);
 
   // Completes reads, writes what is due, and moves the live records out of sparse segments.
   void Poll(Time now);
@@ -76,6 +84,8 @@ class CopyStore {
     std::vector<RecordLocation> rows;
     std::uint64_t digest = 0;
     std::uint64_t reserved_bytes = 0;
+    AllocationWait wait = AllocationWait::kUnlimited;
+    SyncTicket seal_ticket = 0;
     std::optional<SealRecord> seal;
     std::optional<RecordLocation> seal_location;
   };
@@ -86,8 +96,9 @@ class CopyStore {
 
   void RecoverCopies();
   [[nodiscard]] Copy& GetCopy(CopyNumber number);
-  [[nodiscard]] bool ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location);
-  [[nodiscard]] bool WriteSeal(Copy& copy);
+  [[nodiscard]] bool ReplaceRecord(CopyNumber owner, std::optional<RecordLocation>& location,
+                                   AllocationWait wait);
+  [[nodiscard]] bool WriteSeal(Copy& copy, AllocationWait wait = AllocationWait::kNone);
   [[nodiscard]] Time GetMetadataDeadline() const;
   void MeasureStepGap(Time now);
   void FlushMetadata(Time now);

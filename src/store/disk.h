@@ -13,6 +13,13 @@ inline constexpr std::size_t kDiskBlockBytes = 4096;
 
 using SyncId = std::uint64_t;  // Counts the calls of Disk::StartSync from 1.
 
+// Says how much of the space that results leave free an allocation may take.
+enum class AllocationPurpose : std::uint8_t {
+  kResults,     // None.
+  kCompaction,  // A part, since it frees a larger file.
+  kMetadata,    // All.
+};
+
 struct FileDescription {
   std::string name;
   std::uint64_t size = 0;
@@ -31,12 +38,16 @@ class Disk {
   // Sees all earlier writes. Yields fewer bytes at the end of the file, and none if it is absent.
   [[nodiscard]] virtual std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
                                                      std::size_t size) = 0;
-  // Returns the space that results may still take; an allocation may succeed beyond it.
+  // Returns the space that results may still take.
   [[nodiscard]] virtual std::uint64_t GetFreeBytes() = 0;
+  // Returns the size of a file of which AllocationPurpose::kCompaction permits several on a full
+  // disk.
+  [[nodiscard]] virtual std::uint64_t GetMaxFileBytes() const = 0;
   // Creates a file of `size` zeros, so that no write within it needs further space. Yields false,
   // and leaves no file, if the disk is full.
   [[nodiscard]] virtual std::future<bool> StartAllocation(const std::string& name,
-                                                          std::uint64_t size) = 0;
+                                                          std::uint64_t size,
+                                                          AllocationPurpose purpose) = 0;
   virtual void RemoveFile(const std::string& name) = 0;
 
   // Selects where Write continues. The rest of the block that was written last may become zeros.

@@ -10,14 +10,24 @@ namespace {
 
 constexpr std::size_t kSectorBytes = 512;
 
+}  // namespace
+
 template <typename Result>
-std::future<Result> MakeReadyFuture(Result result) {
-  std::promise<Result> promise;
-  promise.set_value(std::move(result));
-  return promise.get_future();
+std::future<Result> MemoryDisk::MakeFuture(Result result) {
+  const auto promise = std::make_shared<std::promise<Result>>();
+  if (is_stalled_) {
+    stalled_completions_.emplace_back([promise, result] { promise->set_value(result); });
+  } else {
+    promise->set_value(std::move(result));
+  }
+  return promise->get_future();
 }
 
-}  // namespace
+void MemoryDisk::SetStalled(bool is_stalled) {
+  is_stalled_ = is_stalled;
+  if (is_stalled) return;
+  for (const auto& complete : std::exchange(stalled_completions_, {})) complete();
+}
 
 std::vector<FileDescription> MemoryDisk::ListFiles() {
   std::vector<FileDescription> files;
@@ -29,24 +39,26 @@ std::vector<FileDescription> MemoryDisk::ListFiles() {
 std::future<Bytes> MemoryDisk::StartRead(const std::string& name, std::uint64_t offset,
                                          std::size_t size) {
   const auto found = files_.find(name);
-  if (found == files_.end() || offset >= found->second.size) return MakeReadyFuture(Bytes());
+  if (found == files_.end() || offset >= found->second.size) return MakeFuture(Bytes());
   const File& file = found->second;
   Bytes content(std::min<std::size_t>(size, file.size - offset));
   const ByteView rest = ByteView(file.content).subspan(std::min(offset, file.content.size()));
   CopyBytes(rest.first(std::min(content.size(), rest.size())), content.data());
-  return MakeReadyFuture(std::move(content));
+  return MakeFuture(std::move(content));
 }
 
 std::uint64_t MemoryDisk::GetFreeBytes() {
   return capacity_bytes_ - std::min(capacity_bytes_, used_bytes_);
 }
 
-std::future<bool> MemoryDisk::StartAllocation(const std::string& name, std::uint64_t size) {
+std::future<bool> MemoryDisk::StartAllocation(const std::string& name, std::uint64_t size,
+                                              AllocationPurpose purpose) {
   Require<IoError>(!files_.contains(name), "cannot create {}: file exists", name);
-  if (size > GetFreeBytes()) return MakeReadyFuture(false);
+  const std::size_t headroom_bytes = purpose == AllocationPurpose::kResults ? 0 : headroom_bytes_;
+  if (used_bytes_ + size > capacity_bytes_ + headroom_bytes) return MakeFuture(false);
   files_[name] = {{}, size, started_sync_ + 1};
   used_bytes_ += size;
-  return MakeReadyFuture(true);
+  return MakeFuture(true);
 }
 
 void MemoryDisk::RemoveFile(const std::string& name) {
@@ -107,13 +119,14 @@ SyncId MemoryDisk::PollSyncs(Time now) {
 }
 
 Time MemoryDisk::GetNextCompletionTime() const {
-  return pending_syncs_.empty() ? kNever : pending_syncs_.front().completion_time;
+  return pending_syncs_.empty() || is_stalled_ ? kNever : pending_syncs_.front().completion_time;
 }
 
 // The next process syncs the files that it finds.
 void MemoryDisk::EndProcess() {
   UndoWritesAfter(started_sync_);
   pending_syncs_.clear();
+  stalled_completions_.clear();
   completed_sync_ = started_sync_;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <random>
 #include <string>
 
@@ -15,12 +16,13 @@ class MemoryDisk final : public Disk {
  public:
   [[nodiscard]] std::string GetName() const override { return "in memory"; }
   [[nodiscard]] std::vector<FileDescription> ListFiles() override;
-  // All futures are ready at once.
+  // All futures are ready at once, unless the disk is stalled.
   [[nodiscard]] std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
                                              std::size_t size) override;
   [[nodiscard]] std::uint64_t GetFreeBytes() override;
-  [[nodiscard]] std::future<bool> StartAllocation(const std::string& name,
-                                                  std::uint64_t size) override;
+  [[nodiscard]] std::uint64_t GetMaxFileBytes() const override { return UINT64_MAX; }
+  [[nodiscard]] std::future<bool> StartAllocation(const std::string& name, std::uint64_t size,
+                                                  AllocationPurpose purpose) override;
   void RemoveFile(const std::string& name) override;
   void SetWritePosition(const std::string& name, std::uint64_t offset) override;
   void Write(ByteView head, ByteView tail) override;
@@ -37,8 +39,14 @@ class MemoryDisk final : public Disk {
   void SetSyncsDurable(bool are_durable) { are_syncs_durable_ = are_durable; }
   // A failing sync loses its writes, and makes PollSyncs throw.
   void SetSyncFailure(bool fails) { fails_syncs_ = fails; }
-  // Allocations that would raise the total size of the files above `capacity_bytes` fail.
-  void SetCapacity(std::size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  // Allocations that would raise the total size of the files above `capacity_bytes` fail. Those
+  // that are not for results may exceed it by `headroom_bytes`.
+  void SetCapacity(std::size_t capacity_bytes, std::size_t headroom_bytes = 0) {
+    capacity_bytes_ = capacity_bytes;
+    headroom_bytes_ = headroom_bytes;
+  }
+  // While the disk is stalled, no read, allocation or sync completes.
+  void SetStalled(bool is_stalled);
 
   // Models the end of the process: the writes since the last StartSync are lost, and the other
   // writes stay readable.
@@ -74,6 +82,8 @@ class MemoryDisk final : public Disk {
     Time completion_time{};
   };
 
+  template <typename Result>
+  [[nodiscard]] std::future<Result> MakeFuture(Result result);
   void UndoWrite(const UnsyncedWrite& write, std::size_t begin_offset, std::size_t end_offset);
   void UndoWritesAfter(SyncId sync);
   void RemoveUnsyncedFiles(const std::function<bool()>& should_remove);
@@ -91,7 +101,10 @@ class MemoryDisk final : public Disk {
   bool are_syncs_durable_ = true;
   bool fails_syncs_ = false;
   std::size_t capacity_bytes_ = std::size_t{1} << 60U;
+  std::size_t headroom_bytes_ = 0;
   std::size_t used_bytes_ = 0;
+  bool is_stalled_ = false;
+  std::vector<std::function<void()>> stalled_completions_;
 };
 
 }  // namespace hulmesh

@@ -5,43 +5,28 @@
 #include <utility>
 
 #include "format/file_block.h"
+#include "store/result_log_limits.h"
 
 namespace hulmesh {
 namespace {
 
-using std::chrono::milliseconds;
-using std::chrono::seconds;
-
 constexpr std::uint64_t kMinSegmentBytes = 32 << 10;
 constexpr std::uint64_t kMaxBusySegmentBytes = 1 << 20;
 constexpr std::uint64_t kMaxSegmentBytes = 16 << 20;
-// A disk with less free space than this many segments may be shared with other machines, so it gets
-// no larger and no earlier file than needed.
-constexpr std::uint64_t kAmpleSpaceFactor = 16;
 constexpr std::size_t kSegmentHeaderBytes = kBlockOverheadBytes + 26;
 constexpr std::uint64_t kMinWriteBackBytes = 32 << 10;
 constexpr std::uint64_t kMaxWriteBackBytes = 128 << 10;
 constexpr std::uint64_t kMaxReadBytes = 512 << 10;
 // The rows of about this many copies arrive in turns.
 constexpr std::size_t kInterleavedOwnerCount = 8;
-// Dead and spare space is reclaimed only beyond these fractions of the live bytes. Steps that go on
-// would reuse it without copying a record or creating a file.
-constexpr std::uint64_t kToleratedDeadDivisor = 2;
-constexpr std::uint64_t kToleratedSpareDivisor = 4;
-
-constexpr Duration kMaintenanceInterval = milliseconds(250);
-constexpr Duration kCompactionInterval = milliseconds(5);
-// After this time without a reservation, all spare space returns to the file system.
-constexpr Duration kIdleTimeout = seconds(1);
-// While steps run, a spare segment gets this long to be reused, and a sparse one for its records to
-// expire by themselves.
-constexpr Duration kBusyReclaimDelay = seconds(5);
 
 }  // namespace
 
 ResultLog::ResultLog(Disk& disk, std::size_t row_record_bytes, std::uint64_t seed)
     : disk_(disk),
       min_segment_bytes_(std::max(kMinSegmentBytes, std::bit_ceil(8 * row_record_bytes))),
+      max_segment_bytes_(std::max(
+          min_segment_bytes_, RoundUpToBlock(std::min(kMaxSegmentBytes, disk.GetMaxFileBytes())))),
       nonce_counter_(MixBits(seed)),
       write_back_bytes_(kMaxWriteBackBytes) {}
 
@@ -95,30 +80,29 @@ void ResultLog::Open(ClusterId cluster, MachineId machine) {
   ScheduleMaintenance();
 }
 
-bool ResultLog::ReserveSpace(std::uint64_t byte_count) {
+bool ResultLog::ReserveSpace(std::uint64_t byte_count, AllocationWait wait) {
   reservation_time_ = now_;
   ScheduleMaintenance();
   reserved_bytes_ += byte_count;
   const std::uint64_t required_bytes = AddMargin(reserved_bytes_);
   const std::uint64_t previous_peak_bytes =
       std::exchange(peak_reserved_bytes_, std::max(peak_reserved_bytes_, reserved_bytes_));
-  if (GetUnusedBytes() < required_bytes) FinishAllocation();
-  if (GetUnusedBytes() >= required_bytes) return true;
+  if (GetUnusedBytes() < required_bytes) FinishAllocation(wait);
 
   const std::size_t spare_count = spare_segments_.size();
-  for (std::uint64_t free_bytes = disk_.GetFreeBytes(); GetUnusedBytes() < required_bytes;) {
+  while (GetUnusedBytes() < required_bytes) {
     const std::uint64_t missing_bytes = required_bytes - GetUnusedBytes();
-    const std::uint64_t size =
-        free_bytes >= missing_bytes + kAmpleSpaceFactor * SelectSegmentSize()
-            ? SelectSegmentSize()
-            : std::clamp(RoundUpToBlock(missing_bytes), min_segment_bytes_, kMaxSegmentBytes);
-    if (std::max(size, missing_bytes) > free_bytes || !AllocateSegment(size)) {
-      while (spare_segments_.size() > spare_count) RemoveSpareSegment(spare_segments_.size() - 1);
+    const std::uint64_t free_bytes = disk_.GetFreeBytes();
+    const std::uint64_t size = FitSegmentSize(missing_bytes, free_bytes);
+    if (std::max(size, missing_bytes) > free_bytes ||
+        !AllocateSegment(size, AllocationPurpose::kResults, wait)) {
+      while (!IsAllocating() && spare_segments_.size() > spare_count) {
+        RemoveSpareSegment(spare_segments_.size() - 1);
+      }
       reserved_bytes_ -= byte_count;
       peak_reserved_bytes_ = previous_peak_bytes;
       return false;
     }
-    free_bytes -= size;
   }
   return true;
 }
@@ -134,11 +118,12 @@ std::uint64_t ResultLog::GetAvailableBytes() {
   return total_bytes - std::min(total_bytes, taken_bytes);
 }
 
-std::optional<RecordLocation> ResultLog::AppendRecord(CopyNumber owner, EncodedRecord& record) {
+std::optional<RecordLocation> ResultLog::AppendRecord(CopyNumber owner, EncodedRecord& record,
+                                                      AllocationWait wait) {
   HULMESH_CHECK(is_open_, "the log of {} is not open", disk_.GetName());
   const std::size_t size = record.GetSize();
   if (active_segment_ == nullptr || write_offset_ + size > active_segment_->size) {
-    if (!BeginSegment(size)) return std::nullopt;
+    if (!BeginSegment(size, wait)) return std::nullopt;
   }
   const RecordLocation location{active_id_, static_cast<std::uint32_t>(write_offset_),
                                 static_cast<std::uint32_t>(size)};
@@ -229,17 +214,20 @@ void ResultLog::CompleteSyncs(Time now) {
   now_ = now;
   if (!is_open_) return;
   if (disk_.PollSyncs(now) >= disk_sync_) completed_sync_ = started_sync_;
-  if (allocation_ && IsFutureReady(allocation_->is_allocated)) FinishAllocation();
+  FinishAllocation(AllocationWait::kNone);
   for (; !empty_segments_.empty() && IsSynced(empty_segments_.front().ticket);
        empty_segments_.pop_front()) {
     const SegmentId id = empty_segments_.front().id;
     spare_segments_.push_back(id);
     spare_bytes_ += segments_.at(id).size;
     segments_.at(id).change_time = now;
-    if (segments_.at(id).size < std::max(min_segment_bytes_, busy_segment_bytes_ / 2) &&
-        GetUnusedBytes() >= reserved_bytes_ + busy_segment_bytes_ + segments_.at(id).size) {
-      RemoveSpareSegment(spare_segments_.size() - 1);
-    }
+    const std::uint64_t size = segments_.at(id).size;
+    const bool is_too_small = size < std::max(min_segment_bytes_, busy_segment_bytes_ / 2) &&
+                              GetUnusedBytes() >= reserved_bytes_ + busy_segment_bytes_ + size;
+    const bool returns_headroom = std::exchange(segments_.at(id).is_compacted, false) &&
+                                  GetUnusedBytes() >= reserved_bytes_ + size &&
+                                  disk_.GetFreeBytes() == 0;
+    if (is_too_small || returns_headroom) RemoveSpareSegment(spare_segments_.size() - 1);
     ScheduleMaintenance();
   }
 }
@@ -258,37 +246,6 @@ void ResultLog::StartRequestedSync(Time now) {
       kMinWriteBackBytes + MixBits(++nonce_counter_) % (kMaxWriteBackBytes - kMinWriteBackBytes);
   AllocateAhead();
 }
-
-std::optional<ResultLog::SparseSegment> ResultLog::ReclaimSpace(Time now) {
-  now_ = now;
-  const bool is_idle = IsIdle();
-  if (is_idle) {
-    busy_segment_bytes_ = peak_reserved_bytes_ = 0;
-    const std::uint64_t size = SelectSegmentSize();
-    if (active_segment_ != nullptr && active_segment_->size > 2 * std::max(size, 2 * live_bytes_) &&
-        AllocateSegment(size)) {
-      EndSegment();
-    }
-  }
-  RemoveSpareSegments();
-  if (!empty_segments_.empty() &&
-      now >= sync_start_time_ + (HasReservations() ? kBusyReclaimDelay : kIdleTimeout / 2))
-    RequestSync();
-
-  const std::optional<SegmentId> sparse = FindSparseSegment();
-  if (!sparse) {
-    maintenance_time_ = is_idle && empty_segments_.empty() ? kNever : now + kMaintenanceInterval;
-    return std::nullopt;
-  }
-  maintenance_time_ = now + kCompactionInterval;
-  compacted_segment_ = sparse;
-  std::vector<CopyNumber>& owners = segments_.at(*sparse).owners;
-  std::ranges::sort(owners);
-  owners.erase(std::unique(owners.begin(), owners.end()), owners.end());
-  return SparseSegment{*sparse, owners};
-}
-
-void ResultLog::PostponeCompaction() { maintenance_time_ = now_ + kIdleTimeout; }
 
 void ResultLog::AddLiveRecord(Segment& segment, CopyNumber owner, std::uint32_t size) {
   const auto recent_owners =
@@ -309,11 +266,26 @@ std::uint64_t ResultLog::GetUnusedBytes() const {
   return spare_bytes_ + (active_segment_ != nullptr ? active_segment_->size - write_offset_ : 0);
 }
 
+std::uint64_t ResultLog::GetUnusedBytes(SegmentId id) const {
+  const Segment& segment = segments_.at(id);
+  if (&segment == active_segment_) return segment.size - write_offset_;
+  return std::ranges::count(spare_segments_, id) > 0 ? segment.size : 0;
+}
+
 std::uint64_t ResultLog::SelectSegmentSize() const {
   const std::uint64_t step_bytes =
       peak_reserved_bytes_ + 3 * std::min(peak_reserved_bytes_, kMaxBusySegmentBytes);
   const std::uint64_t size = std::max({step_bytes, live_bytes_ / 16, busy_segment_bytes_});
-  return std::clamp(RoundUpToBlock(size), min_segment_bytes_, kMaxSegmentBytes);
+  return std::clamp(RoundUpToBlock(size), min_segment_bytes_, max_segment_bytes_);
+}
+
+// A quota does not show in the free space, but makes allocations fail.
+std::uint64_t ResultLog::FitSegmentSize(std::uint64_t missing_bytes,
+                                        std::uint64_t free_bytes) const {
+  return free_bytes >= missing_bytes + kAmpleSpaceFactor * SelectSegmentSize() &&
+                 !has_last_allocation_failed_
+             ? SelectSegmentSize()
+             : std::clamp(RoundUpToBlock(missing_bytes), min_segment_bytes_, max_segment_bytes_);
 }
 
 // A step waits for the last write of every machine, and machines may share a device. So writes
@@ -329,28 +301,38 @@ void ResultLog::WriteBackIfDue(std::size_t appended_bytes) {
 }
 
 bool ResultLog::IsIdle() const {
-  return !HasReservations() && now_ >= reservation_time_ + kIdleTimeout;
+  return !HasReservations() && now_ >= reservation_time_ + kLogIdleTimeout;
 }
 
-void ResultLog::StartAllocation(std::uint64_t size) {
+void ResultLog::StartAllocation(std::uint64_t size, AllocationPurpose purpose) {
   const SegmentId id = next_segment_++;
-  allocation_ = {id, size, disk_.StartAllocation(MakeSegmentName(id), size)};
+  allocation_ = {id, size, disk_.StartAllocation(MakeSegmentName(id), size, purpose),
+                 now_ + kDiskTimeout};
 }
 
-bool ResultLog::FinishAllocation() {
-  std::optional<PendingAllocation> allocation = std::exchange(allocation_, std::nullopt);
-  if (!allocation || !allocation->is_allocated.get()) return false;
-  segments_[allocation->id] = {.size = allocation->size, .change_time = now_};
-  spare_segments_.push_back(allocation->id);
-  spare_bytes_ += allocation->size;
+bool ResultLog::FinishAllocation(AllocationWait wait) {
+  if (!allocation_) return false;
+  if (wait == AllocationWait::kUntilTimeout) {
+    allocation_->is_allocated.wait_for(std::exchange(allocation_->deadline, now_) - now_);
+  }
+  if (wait != AllocationWait::kUnlimited && !IsFutureReady(allocation_->is_allocated)) return false;
+  PendingAllocation allocation = std::move(*allocation_);
+  allocation_.reset();
+  has_last_allocation_failed_ = !allocation.is_allocated.get();
+  if (has_last_allocation_failed_) return false;
+  segments_[allocation.id] = {.size = allocation.size, .change_time = now_};
+  spare_segments_.push_back(allocation.id);
+  spare_bytes_ += allocation.size;
   ScheduleMaintenance();
   return true;
 }
 
-bool ResultLog::AllocateSegment(std::uint64_t size) {
-  FinishAllocation();
-  StartAllocation(size);
-  return FinishAllocation();
+bool ResultLog::AllocateSegment(std::uint64_t size, AllocationPurpose purpose,
+                                AllocationWait wait) {
+  FinishAllocation(wait);
+  if (IsAllocating()) return false;
+  StartAllocation(size, purpose);
+  return FinishAllocation(wait);
 }
 
 // The file is created while the step commits, so that the next one need not wait for it.
@@ -360,24 +342,9 @@ void ResultLog::AllocateAhead() {
   const std::uint64_t size = SelectSegmentSize();
   if (!allocation_ && !IsIdle() && expected_bytes < AddMargin(peak_reserved_bytes_) &&
       disk_.GetFreeBytes() >= kAmpleSpaceFactor * size) {
-    StartAllocation(size);
+    StartAllocation(size, AllocationPurpose::kResults);
   }
   peak_reserved_bytes_ -= peak_reserved_bytes_ / 16;
-}
-
-std::optional<SegmentId> ResultLog::FindSparseSegment() const {
-  std::optional<SegmentId> sparse;
-  std::uint64_t dead_bytes = 0;
-  for (const auto& [id, segment] : segments_) {
-    if (&segment == active_segment_ || segment.live_bytes == 0 ||
-        segment.live_bytes >= segment.size / 2) {
-      continue;
-    }
-    if (id == compacted_segment_) return id;
-    dead_bytes += segment.size - segment.live_bytes;
-    if (!sparse && (IsIdle() || now_ >= segment.change_time + kBusyReclaimDelay)) sparse = id;
-  }
-  return dead_bytes > live_bytes_ / kToleratedDeadDivisor ? sparse : std::nullopt;
 }
 
 void ResultLog::RemoveSpareSegment(std::size_t index) {
@@ -386,34 +353,23 @@ void ResultLog::RemoveSpareSegment(std::size_t index) {
   spare_bytes_ -= segments_.at(id).size;
   segments_.erase(id);
   disk_.RemoveFile(MakeSegmentName(id));
+  ++removed_file_count_;
+  removal_ticket_ = GetNextSync();
 }
 
-// One spare segment stays, so that the log can go on when another program fills the disk.
-void ResultLog::RemoveSpareSegments() {
-  if (spare_bytes_ <= live_bytes_ / kToleratedSpareDivisor) return;
-  if (IsIdle() && !spare_segments_.empty() &&
-      segments_.at(spare_segments_.back()).size > 2 * SelectSegmentSize()) {
-    std::ignore = AllocateSegment(SelectSegmentSize());
-  }
-  while (spare_segments_.size() > 1) {
-    const Segment& oldest = segments_.at(spare_segments_.front());
-    if (!IsIdle() && (now_ < oldest.change_time + kBusyReclaimDelay ||
-                      GetUnusedBytes() < oldest.size + 2 * reserved_bytes_ + min_segment_bytes_)) {
-      return;
-    }
-    RemoveSpareSegment(0);
-  }
-}
-
-bool ResultLog::BeginSegment(std::size_t record_size) {
-  if (!IsIdle() && active_segment_ != nullptr && now_ < segment_begin_time_ + kIdleTimeout) {
+bool ResultLog::BeginSegment(std::size_t record_size, AllocationWait wait) {
+  if (!IsIdle() && active_segment_ != nullptr && now_ < segment_begin_time_ + kLogIdleTimeout) {
     busy_segment_bytes_ = std::min(kMaxBusySegmentBytes, 8 * active_segment_->size);
   }
   const std::uint64_t required_size = RoundUpToBlock(kSegmentHeaderBytes + record_size);
-  if (spare_segments_.empty()) FinishAllocation();
+  if (spare_segments_.empty()) FinishAllocation(wait);
+  const auto allocate_segment = [&] {
+    const std::uint64_t size = FitSegmentSize(2 * required_size, disk_.GetFreeBytes());
+    return AllocateSegment(std::max(size, required_size), AllocationPurpose::kMetadata, wait);
+  };
+  // After a failure, the second attempt has the smallest size.
   if ((spare_segments_.empty() || segments_.at(spare_segments_.back()).size < required_size) &&
-      !AllocateSegment(std::max(2 * required_size, SelectSegmentSize())) &&
-      !AllocateSegment(std::max(required_size, min_segment_bytes_))) {
+      !allocate_segment() && (IsAllocating() || !allocate_segment())) {
     return false;
   }
   EndSegment();

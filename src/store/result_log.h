@@ -14,6 +14,17 @@ namespace hulmesh {
 using SegmentId = std::uint64_t;   // The number in the file's name.
 using SyncTicket = std::uint64_t;  // Counts the syncs of one ResultLog from 1.
 
+// A sync or an allocation that takes this long shows a slow disk, whatever other disks do.
+inline constexpr Duration kDiskTimeout = std::chrono::seconds(2);
+
+// For how long a call may block the event loop if it needs a new file. The allocation goes on after
+// the call has failed; see ResultLog::IsAllocating.
+enum class AllocationWait : std::uint8_t {
+  kNone,
+  kUntilTimeout,  // kDiskTimeout, from the start of the allocation.
+  kUnlimited,
+};
+
 struct RecordLocation {
   SegmentId segment = 0;
   std::uint32_t offset = 0;
@@ -40,15 +51,22 @@ class ResultLog {
   void Open(ClusterId cluster, MachineId machine);
   [[nodiscard]] bool IsOpen() const { return is_open_; }
 
-  // Allocates the space for `byte_count` further bytes, or returns false if the disk lacks it. It
-  // waits for a new file only if the reservations exceed those of the recent steps.
-  [[nodiscard]] bool ReserveSpace(std::uint64_t byte_count);
+  // Allocates the space for `byte_count` further bytes, or returns false if the disk lacks it or
+  // `wait` has ended. It needs a new file only if the reservations exceed those of the recent
+  // steps.
+  [[nodiscard]] bool ReserveSpace(std::uint64_t byte_count, AllocationWait wait);
+  // After a reservation or an append has failed: true if the disk is slow, and not known to be
+  // full.
+  [[nodiscard]] bool IsAllocating() const { return allocation_.has_value(); }
+  [[nodiscard]] bool HasLastAllocationFailed() const { return has_last_allocation_failed_; }
   void ReturnSpace(std::uint64_t byte_count);
   // Returns the largest reservation that would succeed.
   [[nodiscard]] std::uint64_t GetAvailableBytes();
 
-  // Appends a record that is live for `owner`. Returns std::nullopt if the disk is full.
-  [[nodiscard]] std::optional<RecordLocation> AppendRecord(CopyNumber owner, EncodedRecord& record);
+  // Appends a record that is live for `owner`. Returns std::nullopt if the disk is full or `wait`
+  // has ended.
+  [[nodiscard]] std::optional<RecordLocation> AppendRecord(CopyNumber owner, EncodedRecord& record,
+                                                           AllocationWait wait);
   void RetainRecord(CopyNumber owner, const RecordLocation& location);
   // The record stays in its file until all that was appended before this call is synced.
   void ReleaseRecord(const RecordLocation& location);
@@ -67,6 +85,10 @@ class ResultLog {
   // True while copies are being written, so that a sync is going to follow.
   [[nodiscard]] bool HasReservations() const { return reserved_bytes_ > 0; }
   [[nodiscard]] bool IsSyncing() const { return !IsSynced(started_sync_); }
+  // Returns when the sync in progress has lasted `timeout`, or kNever if there is none.
+  [[nodiscard]] Time GetSyncDeadline(Duration timeout) const {
+    return IsSyncing() ? sync_start_time_ + timeout : kNever;
+  }
   [[nodiscard]] Duration GetDiskBusyTime() const { return disk_.GetBusyTime(); }
   void CompleteSyncs(Time now);
   void StartRequestedSync(Time now);
@@ -82,6 +104,13 @@ class ResultLog {
   void PostponeCompaction();
   [[nodiscard]] Time GetMaintenanceTime() const { return maintenance_time_; }
 
+  // If the disk is short of space for copies of `required_bytes`, makes ReclaimSpace return the
+  // dead and spare bytes to the file system without its tolerances and delays, for up to
+  // kDiskTimeout.
+  void StartReclamation(std::uint64_t required_bytes);
+  [[nodiscard]] bool IsReclaiming() const { return reclamation_.has_value(); }
+  [[nodiscard]] std::uint64_t GetRemovedFileCount() const { return removed_file_count_; }
+
  private:
   struct Segment {
     std::uint64_t size = 0;
@@ -90,6 +119,7 @@ class ResultLog {
     int reader_count = 0;
     std::vector<CopyNumber> owners;  // Of all records, with few repetitions.
     Time change_time{};
+    bool is_compacted = false;  // Its records may have moved into the disk's headroom.
   };
   struct EmptySegment {
     SegmentId id = 0;
@@ -99,6 +129,14 @@ class ResultLog {
     SegmentId id = 0;
     std::uint64_t size = 0;
     std::future<bool> is_allocated;
+    Time deadline{};  // Of kUntilTimeout.
+  };
+  struct Reclamation {
+    std::vector<SegmentId> segments;  // That remain to be examined; the last one is next.
+    bool is_allocating = false;       // For the live records of that one.
+    int failure_count = 0;            // Of such allocations, since the last one that succeeded.
+    Time retry_time{};
+    Time end_time{};
   };
   // Records that lie close together in one segment.
   struct Extent {
@@ -113,24 +151,40 @@ class ResultLog {
   void AddLiveRecord(Segment& segment, CopyNumber owner, std::uint32_t size);
   [[nodiscard]] std::uint64_t AddMargin(std::uint64_t reserved_bytes) const;
   [[nodiscard]] std::uint64_t GetUnusedBytes() const;
+  // Returns the part of GetUnusedBytes that is in the segment.
+  [[nodiscard]] std::uint64_t GetUnusedBytes(SegmentId id) const;
   [[nodiscard]] std::uint64_t SelectSegmentSize() const;
+  // Returns SelectSegmentSize if the disk has ample space, and otherwise only what is needed.
+  [[nodiscard]] std::uint64_t FitSegmentSize(std::uint64_t missing_bytes,
+                                             std::uint64_t free_bytes) const;
   void WriteBackIfDue(std::size_t appended_bytes);
   [[nodiscard]] bool IsIdle() const;
-  void StartAllocation(std::uint64_t size);
-  // Waits for the allocation in progress. Returns false if there is none or the disk is full.
-  bool FinishAllocation();
-  [[nodiscard]] bool AllocateSegment(std::uint64_t size);
+  void StartAllocation(std::uint64_t size, AllocationPurpose purpose);
+  // Both return whether the allocation has added a spare segment.
+  bool FinishAllocation(AllocationWait wait);
+  bool AllocateSegment(std::uint64_t size, AllocationPurpose purpose, AllocationWait wait);
+  // Returns whether the next spare segment suits an idle log, and otherwise allocates one.
+  bool PrepareSmallSpareSegment();
+  // Returns whether the other segments have space for the reservations and for the live records of
+  // this one, and otherwise allocates it.
+  [[nodiscard]] bool PrepareCompaction(SegmentId id);
   void AllocateAhead();
   [[nodiscard]] std::optional<SegmentId> FindSparseSegment() const;
+  [[nodiscard]] SparseSegment BeginCompaction(SegmentId id);
+  // Returns a segment that is ready for its compaction, if there is one.
+  [[nodiscard]] std::optional<SegmentId> ContinueReclamation(Reclamation& reclamation);
+  [[nodiscard]] bool HasReclaimableBytes(SegmentId id) const;
+  void RemoveUnneededSpareSegments();
   void RemoveSpareSegment(std::size_t index);
   void RemoveSpareSegments();
-  [[nodiscard]] bool BeginSegment(std::size_t record_size);
+  [[nodiscard]] bool BeginSegment(std::size_t record_size, AllocationWait wait);
   void EndSegment();
   void RetireSegmentIfEmpty(SegmentId id);
   void ScheduleMaintenance();
 
   Disk& disk_;
   const std::uint64_t min_segment_bytes_;
+  const std::uint64_t max_segment_bytes_;
   std::uint64_t nonce_counter_;
   std::uint64_t write_back_bytes_;       // The limit of `buffered_bytes_`.
   std::optional<SegmentHeader> header_;  // Of the latest segment.
@@ -151,6 +205,7 @@ class ResultLog {
   std::uint64_t reserved_bytes_ = 0;
   std::uint64_t peak_reserved_bytes_ = 0;  // Decays with each sync.
   std::optional<PendingAllocation> allocation_;
+  bool has_last_allocation_failed_ = false;
   std::deque<PendingRead> reads_;
 
   Time reservation_time_{};
@@ -158,6 +213,9 @@ class ResultLog {
   std::uint64_t busy_segment_bytes_ = 0;  // Grows while segments fill quickly.
   Time maintenance_time_ = kNever;
   std::optional<SegmentId> compacted_segment_;
+  std::optional<Reclamation> reclamation_;
+  std::uint64_t removed_file_count_ = 0;
+  SyncTicket removal_ticket_ = 0;  // Once it is synced, the removed files have freed their space.
 
   bool needs_sync_ = false;
   SyncTicket started_sync_ = 0;

@@ -1,0 +1,95 @@
+"""Nodes at the limits of their disk space and their file descriptors."""
+
+import contextlib
+import os
+import resource
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+
+import pytest
+
+from python_support import assert_results_equal, make_batch, start_small_cluster, wait_until
+
+# Starts 8 machines that share a file system of `disk_bytes`.
+SHARED_DISK_PRELUDE = """
+import shutil, subprocess, sys
+import pytest
+import hulmesh
+from python_support import assert_results_equal, make_batches, wait_until
+
+program, directory, disk_bytes, *flags = sys.argv[1:]
+def run_program(*arguments):
+    subprocess.run([program, *arguments, "--state-dir", directory], check=True)
+
+flags += ["--torus=2x2x2", "--experts=8", "--top-k=1", "--link-rate=unlimited", "--compression=off"]
+run_program("up", "--prepare-only", "--hidden=1024", *flags)
+machines = f"{directory}/machines"
+subprocess.run(["mount", "-ttmpfs", f"-osize={disk_bytes}", "tmpfs", machines], check=True)
+run_program("up")
+client = hulmesh.connect(directory, range(8))
+"""
+
+
+def run_on_shared_disk(hulmesh_path, script, disk_bytes, *flags):
+    unshare = ["unshare", "--map-root-user", "--mount", "--pid", "--mount-proc", "--kill-child"]
+    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
+        pytest.skip("user namespaces are not available")
+    with tempfile.TemporaryDirectory(prefix="hulmesh-") as parent:
+        arguments = [hulmesh_path, f"{parent}/state", str(disk_bytes), *flags]
+        subprocess.run(
+            [*unshare, sys.executable, "-c", SHARED_DISK_PRELUDE + script, *arguments],
+            env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+            timeout=300,
+            check=True,
+        )
+
+
+def test_no_step_fails_on_a_disk_of_the_documented_size(hulmesh_path):
+    script = """
+batches = make_batches(client, 512)
+results = [client.exchange(batches) for _ in range(30)]
+assert_results_equal(results[-1], batches)
+assert (client.fetch(results[-8].step, 5).output == results[-8][5].output).all()
+"""
+    step_bytes = 2 * 8 * 512 * (2 * 1024 + 41)
+    # 8 steps are retained and one runs. The rest is for each machine's margin.
+    run_on_shared_disk(hulmesh_path, script, step_bytes * 19 // 2 * 16 // 15)
+
+
+def test_machines_on_one_disk_leave_its_headroom(hulmesh_path):
+    script = """
+for token_count in (500, 700, 900, 1100):
+    batches = make_batches(client, token_count)
+    with pytest.raises(hulmesh.StepFailed, match="all lack the space"):
+        for _ in range(20):
+            client.exchange(batches)
+    # Each machine may take one small file for its metadata from the headroom.
+    wait_until(lambda: shutil.disk_usage(machines).free >= (8 << 20) - 8 * (32 << 10))
+    run_program("results", "release", "--all")
+"""
+    run_on_shared_disk(hulmesh_path, script, 128 << 20, "--retain-steps=1000")
+
+
+def test_idle_connections_leave_a_node_the_descriptors_for_its_files():
+    with (
+        start_small_cluster("2x1x1", hidden=1024) as cluster,
+        cluster.connect([0]) as client,
+        contextlib.ExitStack() as cleanup,
+    ):
+        directory = cluster.state_dir / "machines" / "1"
+        process_id = int((directory / "pid").read_text().split()[0])
+        _, hard_limit = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, (64, hard_limit))
+        for name in ("client.sock", "admin.sock"):
+            for _ in range(30):
+                cleanup.enter_context(socket.socket(socket.AF_UNIX)).connect(str(directory / name))
+        log_path = cluster.state_dir / "cluster.log"
+        wait_until(lambda: "cannot accept a connection" in log_path.read_text())
+        time.sleep(0.3)
+        batches = {0: make_batch(client.settings, 2000)}
+        for _ in range(3):
+            assert_results_equal(client.exchange(batches), batches)
+        assert cluster.get_status()["dead_machines"] == []
