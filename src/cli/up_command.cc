@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/check.h"
 #include "cli/cluster_flags.h"
@@ -73,6 +73,9 @@ int RunUp(const UpArguments& arguments) {
   }
   const LaunchResult result = StartCluster(state_directory, config, options);
   if (!result.deficit.empty()) fmt::print(stderr, "hulmesh: warning: {}\n", result.deficit);
+  if (!result.adopted_settings.empty()) {
+    fmt::print("adopted the running cluster's {}\n", fmt::join(result.adopted_settings, ", "));
+  }
   if (result.started_process_count == 0) fmt::print("all processes were already running\n");
   constexpr std::array kStageNames = {"prepared", "started", "serving"};
   fmt::print("{} of {} machines ({}) {} after {:.1f} s in {}\n",

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-#include <set>
 #include <thread>
 
 #include "base/check.h"
@@ -20,6 +18,7 @@
 #include "cluster/state_changes.h"
 #include "deployment/credentials.h"
 #include "etcd/etcd_gateway.h"
+#include "etcd/settings_record.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/temporary_directory.h"
@@ -51,7 +50,6 @@ Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterCo
   if (options.credentials_directory.empty()) return deployment;
   ValidateCredentials(options.credentials_directory, deployment.ListEtcdIps());
   ResolveHostAddresses(deployment);
-  AnnounceHost(state_directory, config, options.credentials_directory, {}, deployment);
   return deployment;
 }
 
@@ -93,30 +91,24 @@ Deployment UpdateExistingDeployment(const StateDirectory& state_directory,
       ApplyHostFile(state_directory, *options.deployment, is_stopped, deployment);
     if (is_stopped) ResolveHostAddresses(deployment);
     ValidateCredentials(state_directory.GetCredentialsDirectory(), deployment.ListEtcdIps());
-    AnnounceHost(state_directory, config, state_directory.GetCredentialsDirectory(),
+    AnnounceHost(state_directory, config,
                  ListEtcdAddresses(options.deployment.value_or(deployment)), deployment);
   });
 }
 
-void UpdateSettings(const StateDirectory& state_directory, const ClusterConfig& config,
-                    bool is_stopped) {
-  const nlohmann::json changes = nlohmann::json::diff(
-      ConvertConfigToJson(LoadClusterConfig(state_directory)), ConvertConfigToJson(config));
-  std::set<std::string> keys;
-  for (const nlohmann::json& change : changes) {
-    const std::string path = change.at("path");
-    const std::string key = path.substr(1, path.find('/', 1) - 1);
+// Returns the keys of the settings that `config` changes.
+std::vector<std::string> CheckSettingChanges(const StateDirectory& state_directory,
+                                             const ClusterConfig& config, bool is_stopped) {
+  std::vector<std::string> keys = ListChangedSettings(LoadClusterConfig(state_directory), config);
+  for (const std::string& key : keys) {
     Require(!IsFixedSetting(key),
             "state directory {} holds a cluster with other {}; delete it with "
             "`hulmesh down --remove`, or use another",
             state_directory.GetRoot().native(), key);
     Require(is_stopped, "the cluster in {} runs with another {}; stop it with `hulmesh down` first",
             state_directory.GetRoot().native(), key);
-    keys.insert(key);
   }
-  if (keys.empty()) return;
-  SaveClusterConfig(state_directory, config);
-  AppendToClusterLog(state_directory, fmt::format("changed settings: {}", fmt::join(keys, ", ")));
+  return keys;
 }
 
 // Credentials that share the secret or the authority with the installed ones are those of the same
@@ -141,8 +133,7 @@ void CreateClusterFiles(const StateDirectory& state_directory, const ClusterConf
   } else {
     CopyCredentials(credentials_directory, state_directory.GetCredentialsDirectory());
   }
-  for (const int member : deployment.GetLocalEtcdMembers())
-    PrepareEtcdMember(state_directory, member);
+  PrepareEtcdMembers(state_directory, deployment);
   SaveDeployment(state_directory, deployment);
   SaveClusterConfig(state_directory, config);  // Last: it marks the directory as complete.
 }
@@ -167,6 +158,7 @@ void StartEtcdMembers(const StateDirectory& state_directory, std::span<const int
                       const fs::path& executable) {
   for (const int member : members) {
     SpawnEtcdMember(state_directory, member, executable);
+    if (member == members.back()) break;
     const Time deadline = ReadClock() + std::chrono::milliseconds(500);
     while (!HasEtcdData(state_directory, member) && ReadClock() < deadline) {
       std::this_thread::sleep_for(std::chrono::milliseconds(2));
@@ -176,22 +168,27 @@ void StartEtcdMembers(const StateDirectory& state_directory, std::span<const int
 
 }  // namespace
 
-LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterConfig& config,
-                          const LaunchOptions& options) {
-  ValidateClusterConfig(config);
+LaunchResult StartCluster(const StateDirectory& state_directory,
+                          const ClusterConfig& requested_config, const LaunchOptions& options) {
+  ValidateClusterConfig(requested_config);
   const FileDescriptor lock = LockStateDirectory(state_directory.GetRoot());
   const bool is_new = !fs::exists(state_directory.GetConfigPath());
   if (options.client_group && !options.client_group->empty()) {
     ValidateClientGroup(*options.client_group);
   }
-  Deployment deployment =
-      is_new ? PlanNewCluster(state_directory, config, options) : LoadDeployment(state_directory);
+  Deployment deployment = is_new ? PlanNewCluster(state_directory, requested_config, options)
+                                 : LoadDeployment(state_directory);
+  const std::optional<ClusterConfig> running_config =
+      is_new ? FindRunningCluster(requested_config, options.credentials_directory, deployment)
+             : std::nullopt;
+  const ClusterConfig& config = running_config ? *running_config : requested_config;
   RequireUnreplacedHost(deployment);
   const bool had_client_group = !deployment.client_group.empty();
   const bool was_stopped =
       std::ranges::none_of(ListPidPaths(state_directory),
                            [](const fs::path& path) { return FindProcess(path).has_value(); });
   const bool has_other_hosts = deployment.host_ips.size() > 1;
+  std::vector<std::string> changed_keys;
   std::vector<int> retained_members;
   if (is_new) {
     ApplyHostOptions(options, deployment);
@@ -200,14 +197,19 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
     if (!options.credentials_directory.empty()) {
       RepairCredentials(state_directory, options.credentials_directory);
     }
+    changed_keys = CheckSettingChanges(state_directory, config, was_stopped);
     deployment = UpdateExistingDeployment(state_directory, config, options, was_stopped);
-    UpdateSettings(state_directory, config, was_stopped);
     retained_members = RemoveMovedEtcdMembers(state_directory, deployment);
   }
   const ProcessList missing =
       ListMissingProcesses(state_directory, ListLocalProcesses(config, deployment));
   CheckHostResources(state_directory, missing, MeasureFreeResources(state_directory));
   CheckPorts(config, deployment, missing);
+  if (!changed_keys.empty()) {
+    SaveClusterConfig(state_directory, config);
+    AppendToClusterLog(state_directory,
+                       fmt::format("changed settings: {}", fmt::join(changed_keys, ", ")));
+  }
 
   std::optional<ClusterGuard> guard;
   if (is_new || (was_stopped && !has_other_hosts)) {
@@ -216,6 +218,8 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
   }
   if (is_new)
     CreateClusterFiles(state_directory, config, deployment, options.credentials_directory);
+  // A spare takes its name only now that nothing on this host keeps it from starting.
+  if (running_config) AnnounceHostToQuorum(state_directory, config);
   for (const int member : missing.etcd_members) {
     CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
   }
@@ -233,8 +237,15 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
                        fmt::format("starting {} machines of {} and {} etcd members on {}",
                                    missing.machines.size(), config.topology.GetName(),
                                    missing.etcd_members.size(), deployment.GetLocalIp()));
+    std::vector<int> new_members = missing.etcd_members;
+    std::erase_if(new_members,
+                  [&](int member) { return !IsNewEtcdMember(state_directory, member); });
     StartEtcdMembers(state_directory, missing.etcd_members, options.executable);
     SpawnLocalNodes(state_directory, options.executable);
+    // WaitUntilServing waits for them if the host has machines.
+    const bool waits = options.last_stage == LaunchStage::kServing;
+    if (!waits || missing.machines.empty())
+      WaitForNewEtcdMembers(state_directory, new_members, waits);
   }
   if (options.last_stage >= LaunchStage::kSpawned) {
     // etcd may need them for its quorum until their successors have joined.
@@ -255,8 +266,14 @@ LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterCo
                  std::min(options.timeout, ReadClock() - start) / std::chrono::seconds(1),
                  readiness.deficit, keeps_running ? "this host's processes keep running; " : "",
                  state_directory.GetLogPath().native());
+  if (options.last_stage == LaunchStage::kServing && !missing.etcd_members.empty() &&
+      !missing.machines.empty() && !running_config) {
+    AnnounceHostToQuorum(state_directory, config);  // etcd may have had no quorum before.
+  }
   CreateStartReserve(state_directory);
-  return {missing.GetCount(), readiness.deficit};
+  return {
+      missing.GetCount(), readiness.deficit,
+      running_config ? ListChangedSettings(requested_config, config) : std::vector<std::string>()};
 }
 
 int StopCluster(const StateDirectory& state_directory) {

@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "cluster/node_probe.h"
 #include "deployment/deployment.h"
@@ -32,18 +34,20 @@ struct LaunchOptions {
 struct LaunchResult {
   std::size_t started_process_count = 0;
   std::string deficit;  // What the cluster lacks although this host serves; usually empty.
+  // The keys of the settings in which a new directory took the running cluster's values.
+  std::vector<std::string> adopted_settings;
 };
 
 // Starts those of this host's etcd members and nodes that do not run, and returns when all machines
 // serve in one epoch. A directory that holds a cluster keeps its data; for it, the function also
-// returns when this host serves without some machines or links. If it is stopped, `config` may
-// differ in the settings that are not fixed.
+// returns when this host serves without some machines or links. If it is stopped,
+// `requested_config` may differ in the settings that are not fixed.
 //
 // Throws Error with one line that names the cause. After a failure, or if the caller is interrupted
 // or killed, no process remains, unless others may depend on this host: processes ran before, or
 // the cluster has several hosts and this one has served or been started before.
-LaunchResult StartCluster(const StateDirectory& state_directory, const ClusterConfig& config,
-                          const LaunchOptions& options = {});
+LaunchResult StartCluster(const StateDirectory& state_directory,
+                          const ClusterConfig& requested_config, const LaunchOptions& options = {});
 
 // Ends all processes of the cluster on this host and keeps its data. Returns their number.
 int StopCluster(const StateDirectory& state_directory);

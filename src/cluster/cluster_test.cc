@@ -12,6 +12,7 @@
 #include "cluster/etcd_member.h"
 #include "cluster/fault_injection.h"
 #include "deployment/credentials.h"
+#include "etcd/deployment_records.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_connection.h"
 #include "io/clock.h"
@@ -253,6 +254,31 @@ TEST_F(ClusterTest, EtcdClientRefusesMembersWithCertificateOfAnotherAuthority) {
   etcd.SendRequest({.puts = {{"test", {7}}}});
   EXPECT_EQ(WaitForResponse(etcd).status, StoreStatus::kUnknown);
   EXPECT_TRUE(RunTransaction({.reads = {{"test"}}}).values.empty());
+}
+
+TEST_F(ClusterTest, ReplacedHostCannotWriteUntilItsAddressIsPublishedAgain) {
+  const ClusterConfig config = LoadClusterConfig(directory_);
+  // A second host without processes, whose predecessors thus have no port to probe.
+  const auto publish_address = [&](const std::string& ip) {
+    Deployment deployment = LoadDeployment(directory_);
+    deployment.host_ips.push_back(ip);
+    deployment.local_host_index = 1;
+    deployment.has_unpublished_address = true;
+    EtcdGateway gateway(ListEtcdAddresses(deployment), directory_.GetCredentialsDirectory(), 30s);
+    SynchronizeDeployment(directory_, config, gateway, deployment);
+    return deployment;
+  };
+  const auto write_as = [&](const Deployment& deployment) {
+    etcd_.SetDeployment(deployment);
+    return RunTransaction({.condition = KeyValue{"test/absent"}, .puts = {{"test/a", {1}}}}).status;
+  };
+  const Deployment first = publish_address("127.0.0.2");
+  EXPECT_EQ(write_as(first), StoreStatus::kApplied);
+  const Deployment spare = publish_address("127.0.0.3");
+  EXPECT_EQ(write_as(first), StoreStatus::kConditionFailed);
+  EXPECT_EQ(write_as(spare), StoreStatus::kApplied);
+  EXPECT_EQ(write_as(publish_address("127.0.0.2")), StoreStatus::kApplied);
+  EXPECT_EQ(write_as(spare), StoreStatus::kConditionFailed);
 }
 
 TEST_F(ClusterTest, EtcdKeepsDataThroughPausedAndWipedMembers) {

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "cluster/etcd_changes.h"
 #include "cluster/etcd_member.h"
+#include "cluster/host_addresses.h"
 #include "cluster/process.h"
 #include "cluster/state_changes.h"
 #include "commit/history_reader.h"
@@ -60,6 +61,8 @@ class CredentialRotator {
       WaitForBarrier(stage);
       if (stage == RotationStage::kFinished) break;
     }
+    // Only now may the members' certificates be able to have DNS names.
+    if (!deployment_.GetLocalEtcdMembers().empty()) AnnounceHostToQuorum(state_directory_, config_);
     std::set<int> hosts;
     for (int host = 0; host < std::ssize(deployment_.host_ips); ++host) hosts.insert(host);
     std::vector<std::string> names;

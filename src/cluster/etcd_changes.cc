@@ -6,11 +6,11 @@
 #include "cluster/cluster_processes.h"
 #include "cluster/etcd_health.h"
 #include "cluster/etcd_member.h"
-#include "cluster/etcd_membership.h"
 #include "cluster/host_checks.h"
 #include "cluster/process.h"
 #include "deployment/credentials.h"
 #include "etcd/deployment_records.h"
+#include "etcd/etcd_membership.h"
 #include "io/clock.h"
 #include "io/files.h"
 #include "runtime/cluster_log.h"
@@ -60,7 +60,7 @@ bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
   const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
   EtcdGateway gateway(ListEtcdAddresses(LoadDeployment(state_directory)), credentials);
   Deployment planned = UpdateDeployment(state_directory, [&](Deployment& deployment) {
-    SynchronizeDeployment(config, gateway, deployment);
+    SynchronizeDeployment(state_directory, config, gateway, deployment);
   });
   RequireUnreplacedHost(planned);
   if (planned.IsLocalEtcdMember(member)) return true;

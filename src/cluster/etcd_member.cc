@@ -6,16 +6,19 @@
 
 #include <algorithm>
 #include <csignal>
+#include <nlohmann/json.hpp>
 #include <sstream>
 #include <thread>
 
 #include "base/check.h"
-#include "cluster/etcd_membership.h"
+#include "cluster/etcd_pairing.h"
 #include "cluster/host_addresses.h"
 #include "cluster/process.h"
 #include "deployment/credentials.h"
 #include "deployment/deployment.h"
 #include "etcd/deployment_records.h"
+#include "etcd/deployment_watcher.h"
+#include "etcd/etcd_membership.h"
 #include "io/clock.h"
 #include "io/files.h"
 
@@ -35,24 +38,20 @@ constexpr const char* kSupervisedFileName = "is_supervised";
 // The authorities that the member's latest process has loaded.
 constexpr const char* kAuthoritiesFileName = "authorities.pem";
 
-// etcd builds its first log in another directory, which then replaces this one.
-std::filesystem::path GetLogDirectory(const StateDirectory& state_directory, int member) {
-  return GetEtcdDataPath(state_directory, member) / "member/wal";
-}
-
 void CreateLogDirectory(const StateDirectory& state_directory, int member) {
-  const std::filesystem::path directory = GetLogDirectory(state_directory, member);
+  const std::filesystem::path directory = GetEtcdWalPath(state_directory, member);
   CreatePrivateDirectory(GetEtcdDataPath(state_directory, member));
   CreatePrivateDirectory(directory.parent_path());
   CreatePrivateDirectory(directory);
 }
 
 // Returns whether the member has never had a log. The marker moves into the log's directory, so it
-// outlasts a failed start, and disappears when etcd creates the log or the data is deleted.
+// outlasts a failed start, and disappears when the data is deleted or etcd creates the log, which
+// it builds in another directory that then replaces this one.
 bool CheckFirstStart(const StateDirectory& state_directory, int member) {
   const std::filesystem::path prepared_path =
       state_directory.GetEtcdDirectory(member) / kNewMemberFileName;
-  const std::filesystem::path path = GetLogDirectory(state_directory, member) / kNewMemberFileName;
+  const std::filesystem::path path = GetEtcdWalPath(state_directory, member) / kNewMemberFileName;
   if (std::filesystem::exists(prepared_path)) {
     CreateLogDirectory(state_directory, member);
     std::filesystem::rename(prepared_path, path);
@@ -61,32 +60,27 @@ bool CheckFirstStart(const StateDirectory& state_directory, int member) {
 }
 
 EtcdGateway ConnectToOtherMembers(const StateDirectory& state_directory,
-                                  const Deployment& deployment, std::span<const int> excluded) {
+                                  const Deployment& deployment, int member) {
   std::vector<TcpAddress> addresses = ListEtcdAddresses(deployment);
-  for (const int member : excluded) std::erase(addresses, deployment.GetEtcdClientAddress(member));
+  std::erase(addresses, deployment.GetEtcdClientAddress(member));
   return {addresses, state_directory.GetCredentialsDirectory(), EtcdConnection::kTransferTimeout};
-}
-
-// Detects a host that was replaced: its directory is new, but the others know that its member has
-// joined, or a recovery has removed it.
-bool IsReplacement(const StateDirectory& state_directory, const Deployment& deployment,
-                   int member) {
-  if (deployment.GetLocalEtcdMembers().size() == kEtcdMemberCount) return false;
-  try {
-    EtcdGateway gateway =
-        ConnectToOtherMembers(state_directory, deployment, deployment.GetLocalEtcdMembers());
-    const auto entry = FindEtcdMember(ListEtcdMembers(gateway, deployment), member);
-    return !entry || entry->has_joined ||
-           entry->peer_url != MakePeerUrl(state_directory, deployment, member);
-  } catch (const IoError&) {
-    return false;  // The members of a new cluster do not answer before they have a quorum.
-  }
 }
 
 void RequireLocalMember(const Deployment& deployment, int member) {
   RequireUnreplacedHost(deployment);
   Require(member >= 0 && member < kEtcdMemberCount && deployment.IsLocalEtcdMember(member),
           "etcd member {} does not belong to this host", member);
+}
+
+// The member may have moved to another host, where it must not be removed.
+Deployment SynchronizeLocalMember(const StateDirectory& state_directory, int member,
+                                  EtcdGateway& gateway) {
+  Deployment deployment = UpdateDeployment(state_directory, [&](Deployment& latest) {
+    if (latest.host_ips.size() == 1) return;
+    SynchronizeDeployment(state_directory, LoadClusterConfig(state_directory), gateway, latest);
+  });
+  RequireLocalMember(deployment, member);
+  return deployment;
 }
 
 // etcd takes the ids from the first peer that answers. With a list that lacks the latest change, it
@@ -109,24 +103,17 @@ void WaitUntilPeersListEntry(const StateDirectory& state_directory, const Deploy
 
 // Returns the members, with this one as a new entry.
 std::vector<EtcdMemberEntry> JoinCluster(const StateDirectory& state_directory, int member) {
-  const ClusterConfig config = LoadClusterConfig(state_directory);
   const Time deadline = ReadClock() + kReplacementTimeout;
   while (true) {
     try {
       Deployment deployment = LoadDeployment(state_directory);
-      EtcdGateway gateway = ConnectToOtherMembers(state_directory, deployment, std::array{member});
+      EtcdGateway gateway = ConnectToOtherMembers(state_directory, deployment, member);
       // After a recovery, one member and one that has not joined have no quorum for a removal.
       std::vector<EtcdMemberEntry> entries = ListEtcdMembers(gateway, deployment);
       if (const auto entry = FindEtcdMember(entries, member);
           entries.size() != 2 || !entry || entry->has_joined ||
           entry->peer_url != MakePeerUrl(state_directory, deployment, member)) {
-        if (deployment.host_ips.size() > 1) {
-          // The member may have moved to another host, where it must not be removed.
-          deployment = UpdateDeployment(state_directory, [&](Deployment& latest) {
-            SynchronizeDeployment(config, gateway, latest);
-          });
-          RequireLocalMember(deployment, member);
-        }
+        deployment = SynchronizeLocalMember(state_directory, member, gateway);
         entries = ReplaceEtcdMemberEntry(state_directory, deployment, member, gateway);
       }
       WaitUntilPeersListEntry(state_directory, deployment, member, entries);
@@ -140,6 +127,111 @@ std::vector<EtcdMemberEntry> JoinCluster(const StateDirectory& state_directory, 
     }
     std::this_thread::sleep_for(200ms);
   }
+}
+
+// How a member without a log gets its id.
+struct FirstStart {
+  std::string token;                     // Of a new cluster; otherwise empty.
+  std::vector<EtcdMemberEntry> entries;  // Of a running one, if the member's entry is unused.
+};
+
+// Returns the members if both others confirm that `member` has never run under its entry, and none
+// if it needs a new entry. Throws IoError until they have a quorum and admit a member.
+std::vector<EtcdMemberEntry> ListMembersIfEntryIsUnused(const StateDirectory& state_directory,
+                                                        Deployment deployment, int member) {
+  EtcdGateway gateway = ConnectToOtherMembers(state_directory, deployment, member);
+  std::ignore = ReadDeploymentVersion(gateway);  // Unlike the list, this needs a quorum.
+  deployment = SynchronizeLocalMember(state_directory, member, gateway);
+  const auto is_unused = [&](const std::vector<EtcdMemberEntry>& entries) {
+    const auto entry = FindEtcdMember(entries, member);
+    return entry && !entry->has_joined &&
+           entry->peer_url == MakePeerUrl(state_directory, deployment, member);
+  };
+  std::vector<EtcdMemberEntry> entries = ListEtcdMembers(gateway, deployment);
+  if (entries.size() < kEtcdMemberCount || !is_unused(entries)) return {};
+  WaitUntilPeersListEntry(state_directory, deployment, member, entries);
+  const PeerMemberLists lists = ReadPeerMemberLists(state_directory, deployment, member);
+  Require<IoError>(lists.size() + 1 == kEtcdMemberCount, "a member does not answer its peers");
+  for (const auto& [peer, list] : lists) {
+    if (!is_unused(list)) return {};
+    // The first leader decides on it shortly after its election.
+    const nlohmann::json versions =
+        ConnectToPeer(state_directory, deployment, member, peer).Get("/version");
+    Require<IoError>(versions.at("etcdcluster") != "not_decided", "etcd has no cluster version");
+  }
+  return entries;
+}
+
+// Returns a member whose list shows that its cluster has had a quorum.
+std::optional<int> FindEstablishedPeer(const PeerMemberLists& lists) {
+  for (const auto& [peer, list] : lists) {
+    if (std::ranges::any_of(list, &EtcdMemberEntry::has_joined)) return peer;
+  }
+  return std::nullopt;
+}
+
+std::string DescribeWait(const Deployment& deployment, std::optional<int> established_peer) {
+  if (!established_peer) {
+    return deployment.etcd_cluster_id.empty()
+               ? "waits for one more new member, or for both others with their data"
+               : "waits for both others with their data";
+  }
+  return fmt::format(
+      "waits for a quorum of the cluster that runs on host {0}. If two members have lost their "
+      "data, see `hulmesh recover`; if that cluster is obsolete, run `hulmesh down --remove` on "
+      "{0}",
+      deployment.GetHostName(deployment.etcd_host_indexes[*established_peer]));
+}
+
+// Silence does not mean that the cluster is new: this host may have lost its disk, and the others
+// may be down. Hosts may start at any later time, so this has no timeout.
+FirstStart WaitForFirstStart(const StateDirectory& state_directory, int member) {
+  const std::filesystem::path path = GetEtcdWalPath(state_directory, member) / kNewMemberFileName;
+  if (const auto record = NewMemberRecord::Load(path); !record.token.empty() && !record.partner) {
+    return {record.token};
+  }
+  std::optional<EtcdPairing> pairing;
+  std::string reported_wait;
+  for (Duration interval = 10ms;; interval = std::min<Duration>(interval + 1ms, 250ms)) {
+    const Deployment deployment = LoadDeployment(state_directory);
+    RequireLocalMember(deployment, member);
+    if (!deployment.etcd_cluster_id.empty()) {
+      pairing.reset();  // This host has reached the cluster, so that exists.
+    } else if (!pairing) {
+      pairing.emplace(state_directory, deployment, member, path);
+    }
+    const PeerMemberLists lists = ReadPeerMemberLists(state_directory, deployment, member);
+    const std::optional<int> established_peer = FindEstablishedPeer(lists);
+    try {
+      // If no peer answers, the members may have moved to hosts that the host file does not mark.
+      if (established_peer || (lists.empty() && !(pairing && pairing->HasPartner()))) {
+        return {.entries = ListMembersIfEntryIsUnused(state_directory, deployment, member)};
+      }
+    } catch (const IoError&) {
+      // The others have no quorum yet.
+    }
+    if (pairing && !established_peer) {
+      if (const auto token = pairing->TryPair(deployment, lists)) return {*token};
+    }
+    if (const std::string wait = DescribeWait(deployment, established_peer);
+        std::exchange(reported_wait, wait) != wait) {
+      fmt::print(stderr, "etcd member {} has no data, and {}\n", member, wait);
+    }
+    std::this_thread::sleep_for(interval);
+  }
+}
+
+// On a host without nodes, a child of the member follows the changes of hosts in their place.
+void ForkDeploymentWatcher(const StateDirectory& state_directory, int member) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  if (deployment.host_ips.size() == 1) return;
+  const ClusterConfig config = LoadClusterConfig(state_directory);
+  if (!deployment.GetLocalMachines(config).empty()) return;
+  const pid_t parent = getpid();
+  if (CheckSystemCall(fork(), "start a process") != 0) return;
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
+  const DeploymentWatcher watcher(state_directory, config, deployment, kMaxMachineCount + member);
+  while (true) pause();
 }
 
 // No member can have joined a recovered one before its first start, so any that runs is an old one.
@@ -181,14 +273,17 @@ std::string MakeSocketUrl(const StateDirectory& state_directory, int member) {
   return "unix://" + state_directory.GetEtcdSocketPath(member).filename().string();
 }
 
-// etcd uses `entries` only if the member has no data.
+// etcd uses `start` only if the member has no data.
 std::vector<std::string> MakeArguments(const StateDirectory& state_directory,
                                        const Deployment& deployment, int member,
-                                       const std::vector<EtcdMemberEntry>& entries, bool is_new) {
+                                       const FirstStart& start) {
   std::vector<std::string> peers;
-  peers.reserve(entries.size());
-  for (const EtcdMemberEntry& entry : entries) {
-    peers.push_back(fmt::format("member{}={}", entry.member, entry.peer_url));
+  for (int index = 0; index < kEtcdMemberCount; ++index) {
+    const auto entry = FindEtcdMember(start.entries, index);
+    if (!entry && !start.entries.empty()) continue;
+    peers.push_back(
+        fmt::format("member{}={}", index,
+                    entry ? entry->peer_url : MakePeerUrl(state_directory, deployment, index)));
   }
   const std::string client_url = "https://" + deployment.GetEtcdClientAddress(member).ToString();
   std::vector<std::string> arguments = MakeCommonArguments(state_directory, member, 5000);
@@ -200,7 +295,8 @@ std::vector<std::string> MakeArguments(const StateDirectory& state_directory,
        "--listen-peer-urls=https://" + deployment.GetEtcdPeerAddress(member).ToString(),
        "--initial-advertise-peer-urls=" + MakePeerUrl(state_directory, deployment, member),
        fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-       fmt::format("--initial-cluster-state={}", is_new ? "new" : "existing")});
+       fmt::format("--initial-cluster-state={}", start.token.empty() ? "existing" : "new")});
+  if (!start.token.empty()) arguments.push_back("--initial-cluster-token=" + start.token);
   const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
   const std::string identity_path = GetMemberIdentityPath(state_directory, member);
   for (const std::string prefix : {"--", "--peer-"}) {
@@ -213,13 +309,13 @@ std::vector<std::string> MakeArguments(const StateDirectory& state_directory,
 }
 
 // The authorities come first: if a rotation changes the credentials in between, they are outdated.
-void WriteMemberCredentials(const StateDirectory& state_directory, const Deployment& deployment,
-                            int member) {
-  const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
-  const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
-  WritePrivateFile(directory / kAuthoritiesFileName, ReadAcceptedAuthorities(credentials),
+void WriteMemberCredentials(const StateDirectory& state_directory, int member) {
+  WritePrivateFile(state_directory.GetEtcdDirectory(member) / kAuthoritiesFileName,
+                   ReadAcceptedAuthorities(state_directory.GetCredentialsDirectory()),
                    Durability::kCached);
-  WriteMemberIdentity(state_directory, deployment, member);
+  UpdateDeployment(state_directory, [&](const Deployment& latest) {
+    WriteMemberIdentity(state_directory, latest, member);
+  });
 }
 
 [[noreturn]] void ExecuteEtcd(const StateDirectory& state_directory, int member,
@@ -246,26 +342,20 @@ std::filesystem::path FindEtcdProgram() {
   throw Error("etcd is not in $PATH; on Debian, install the package etcd-server");
 }
 
-void PrepareEtcdMember(const StateDirectory& state_directory, int member) {
-  CreatePrivateDirectory(state_directory.GetEtcdRoot());
-  CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
-  WritePrivateFile(state_directory.GetEtcdDirectory(member) / kNewMemberFileName, "");
-  SyncDirectory(state_directory.GetEtcdRoot());
-}
-
-std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory, int member) {
-  return state_directory.GetEtcdDirectory(member) / "data";
-}
-
-bool HasEtcdData(const StateDirectory& state_directory, int member) {
-  const std::filesystem::path directory = GetLogDirectory(state_directory, member);
-  std::error_code error;
-  const std::filesystem::directory_iterator entries(directory, error);
-  if (error && error != std::errc::no_such_file_or_directory) {
-    ThrowSystemError(error.value(), "list " + directory.string());
+void PrepareEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment) {
+  const std::vector<int> members = deployment.GetLocalEtcdMembers();
+  const NewMemberRecord record{members.size() == kEtcdMemberCount ? DrawClusterToken() : ""};
+  for (const int member : members) {
+    CreatePrivateDirectory(state_directory.GetEtcdRoot());
+    CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
+    record.Save(state_directory.GetEtcdDirectory(member) / kNewMemberFileName);
+    SyncDirectory(state_directory.GetEtcdRoot());
   }
-  return std::ranges::any_of(entries,
-                             [](const auto& entry) { return entry.path().extension() == ".wal"; });
+}
+
+bool IsNewEtcdMember(const StateDirectory& state_directory, int member) {
+  return std::filesystem::exists(state_directory.GetEtcdDirectory(member) / kNewMemberFileName) ||
+         std::filesystem::exists(GetEtcdWalPath(state_directory, member) / kNewMemberFileName);
 }
 
 void WipeEtcdMember(const StateDirectory& state_directory, int member) {
@@ -298,8 +388,7 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
     WritePrivateFile(supervised_path, "", Durability::kCached);
     deployment = UpdateDeployment(state_directory, [&](Deployment& latest) {
       ResolveHostAddresses(latest);
-      AnnounceHost(state_directory, LoadClusterConfig(state_directory),
-                   state_directory.GetCredentialsDirectory(), {}, latest);
+      AnnounceHost(state_directory, LoadClusterConfig(state_directory), {}, latest);
     });
     RequireLocalMember(deployment, member);
   } else {
@@ -307,25 +396,25 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   }
   ValidateCredentials(state_directory.GetCredentialsDirectory(),
                       std::array{deployment.GetLocalIp()});
-  WriteMemberCredentials(state_directory, deployment, member);
+  WriteMemberCredentials(state_directory, member);
   CheckFirstStartAfterRecovery(state_directory, deployment, member);
 
-  std::vector<EtcdMemberEntry> entries;
-  for (int index = 0; index < kEtcdMemberCount; ++index) {
-    entries.push_back(
-        {.member = index, .peer_url = MakePeerUrl(state_directory, deployment, index)});
+  FirstStart start;
+  if (!HasEtcdData(state_directory, member)) {
+    if (CheckFirstStart(state_directory, member))
+      start = WaitForFirstStart(state_directory, member);
+    if (start.token.empty() && start.entries.empty()) {
+      WipeEtcdMember(state_directory, member);
+      start.entries = JoinCluster(state_directory, member);
+      CreateLogDirectory(state_directory, member);
+    }
+    deployment = LoadDeployment(state_directory);
+    RequireLocalMember(deployment, member);
+    WriteMemberCredentials(state_directory, member);
   }
-  const bool is_new = CheckFirstStart(state_directory, member) &&
-                      !IsReplacement(state_directory, deployment, member);
-  if (!is_new && !HasEtcdData(state_directory, member)) {
-    WipeEtcdMember(state_directory, member);
-    entries = JoinCluster(state_directory, member);
-    CreateLogDirectory(state_directory, member);
-  }
-  SyncDirectoryAndAncestors(GetLogDirectory(state_directory, member));
-  WriteMemberCredentials(state_directory, deployment, member);
-  ExecuteEtcd(state_directory, member,
-              MakeArguments(state_directory, deployment, member, entries, is_new));
+  SyncDirectoryAndAncestors(GetEtcdWalPath(state_directory, member));
+  ForkDeploymentWatcher(state_directory, member);
+  ExecuteEtcd(state_directory, member, MakeArguments(state_directory, deployment, member, start));
 }
 
 void RunIsolatedEtcdMember(const StateDirectory& state_directory, int member) {

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "deployment/deployment.h"
+#include "etcd/etcd_membership.h"
 #include "io/state_directory.h"
 
 namespace hulmesh {
@@ -10,12 +11,10 @@ namespace hulmesh {
 // Searches $PATH. Throws Error if etcd is not installed.
 [[nodiscard]] std::filesystem::path FindEtcdProgram();
 
-// Creates the directory of a member of a new cluster.
-void PrepareEtcdMember(const StateDirectory& state_directory, int member);
-[[nodiscard]] std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory,
-                                                    int member);
-// Throws IoError if that is unknown.
-[[nodiscard]] bool HasEtcdData(const StateDirectory& state_directory, int member);
+// Creates the directories of this host's members in a new state directory.
+void PrepareEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment);
+// Returns whether the member has never run, and has not found that it replaces another one.
+[[nodiscard]] bool IsNewEtcdMember(const StateDirectory& state_directory, int member);
 // Deletes the data of a member that is not running.
 void WipeEtcdMember(const StateDirectory& state_directory, int member);
 
@@ -25,7 +24,9 @@ void WipeEtcdMember(const StateDirectory& state_directory, int member);
 [[nodiscard]] bool HasOutdatedCredentials(const StateDirectory& state_directory, int member);
 
 // Turns the calling process into the member. A member that has lost its data has forgotten its
-// votes, so it first has the other two remove it and add it under a new identity.
+// votes, so it first has the other two remove it and add it under a new identity. The member of a
+// new state directory cannot tell whether it has; it waits for their quorum, or pairs with another
+// new one, as in etcd_pairing.h.
 [[noreturn]] void RunEtcdMember(const StateDirectory& state_directory, int member);
 // Turns the calling process into the member, and makes that the only one of its cluster. It listens
 // on nothing but its Unix socket, saves a snapshot after every second entry, and ends with its

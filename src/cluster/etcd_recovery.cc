@@ -30,8 +30,7 @@ fs::path GetScratchPath(const StateDirectory& state_directory) {
 }
 
 int FindSurvivor(const StateDirectory& state_directory, const Deployment& deployment) {
-  std::vector<int> members = deployment.GetLocalEtcdMembers();
-  std::erase_if(members, [&](int member) { return !HasEtcdData(state_directory, member); });
+  const std::vector<int> members = ListLocalMembersWithData(state_directory, deployment);
   Require<Error>(!members.empty(),
                  "no etcd member of this host has data; run this on the host whose member has");
   Require<Error>(members.size() == 1,

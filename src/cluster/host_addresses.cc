@@ -3,17 +3,10 @@
 #include <algorithm>
 #include <csignal>
 
-#include "cluster/etcd_member.h"
-#include "cluster/etcd_membership.h"
 #include "etcd/deployment_records.h"
+#include "etcd/etcd_membership.h"
 
 namespace hulmesh {
-namespace {
-
-// Each member that waits for a quorum delays the start of a whole cluster by this time.
-constexpr std::chrono::milliseconds kProbeTimeout{400};
-
-}  // namespace
 
 void ResolveHostAddresses(Deployment& deployment) {
   for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
@@ -22,27 +15,43 @@ void ResolveHostAddresses(Deployment& deployment) {
   std::ignore = ListenOnTcpSocket({deployment.GetLocalIp()});
 }
 
+std::optional<ClusterConfig> FindRunningCluster(const ClusterConfig& config,
+                                                const std::filesystem::path& credentials_directory,
+                                                Deployment& deployment) {
+  if (deployment.host_ips.size() == 1) return std::nullopt;
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  EtcdGateway gateway(ListEtcdAddresses(deployment), credentials_directory,
+                      EtcdConnection::kTransferTimeout);
+  try {
+    return CheckNewHost(config, gateway, deployment);
+  } catch (const IoError&) {
+    return std::nullopt;
+  }
+}
+
 void AnnounceHost(const StateDirectory& state_directory, const ClusterConfig& config,
-                  const std::filesystem::path& credentials_directory,
-                  const std::vector<TcpAddress>& other_etcd_addresses, Deployment& deployment) {
+                  const std::vector<TcpAddress>& other_etcd_addresses, Deployment& deployment,
+                  std::chrono::milliseconds timeout) {
   if (deployment.host_ips.size() == 1) return;
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   std::vector<TcpAddress> addresses = ListEtcdAddresses(deployment);
   for (const TcpAddress& address : other_etcd_addresses) {
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
   }
-  EtcdGateway gateway(addresses, credentials_directory, kProbeTimeout);
+  EtcdGateway gateway(addresses, state_directory.GetCredentialsDirectory(), timeout);
   try {
-    SynchronizeDeployment(config, gateway, deployment);
+    SynchronizeDeployment(state_directory, config, gateway, deployment);
     RequireUnreplacedHost(deployment);
-    for (const int member : deployment.GetLocalEtcdMembers()) {
-      if (HasEtcdData(state_directory, member)) {
-        UpdatePeerUrl(state_directory, deployment, member, gateway);
-      }
-    }
+    UpdatePeerUrls(state_directory, deployment, gateway);
   } catch (const IoError&) {
     // etcd has no quorum while a whole cluster starts.
   }
+}
+
+void AnnounceHostToQuorum(const StateDirectory& state_directory, const ClusterConfig& config) {
+  UpdateDeployment(state_directory, [&](Deployment& deployment) {
+    AnnounceHost(state_directory, config, {}, deployment, EtcdConnection::kTransferTimeout);
+  });
 }
 
 }  // namespace hulmesh

@@ -7,9 +7,12 @@
 #include "client/status_query.h"
 #include "cluster/cluster_processes.h"
 #include "cluster/etcd_health.h"
+#include "cluster/etcd_member.h"
+#include "cluster/host_addresses.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
 #include "deployment/deployment.h"
+#include "etcd/port_probe.h"
 #include "io/clock.h"
 #include "link/cable_checker.h"
 
@@ -17,6 +20,8 @@ namespace hulmesh {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr Duration kJoinTimeout = 5s;
 
 // Returns the last line of a log that contains `pattern`.
 std::string FindLastLine(const std::filesystem::path& path, const std::string& pattern) {
@@ -52,9 +57,13 @@ std::string DescribeUnreadiness(const ClusterConfig& config, const Deployment& d
                      status.is_serving, status.has_all_links);
 }
 
-void RequireLiveEtcdMembers(const StateDirectory& state_directory, const Deployment& deployment) {
+// A member ends when etcd has removed it for a move, of which this host may learn only later.
+void RequireLiveEtcdMembers(const StateDirectory& state_directory, const ClusterConfig& config,
+                            const Deployment& deployment) {
   for (const int member : deployment.GetLocalEtcdMembers()) {
     if (FindProcess(state_directory.GetEtcdPidPath(member))) continue;
+    AnnounceHostToQuorum(state_directory, config);
+    if (!LoadDeployment(state_directory).IsLocalEtcdMember(member)) continue;
     throw Error(fmt::format("etcd member {} exited: {}", member,
                             FindLastLine(GetEtcdLogPath(state_directory, member), " ")));
   }
@@ -116,7 +125,13 @@ std::string FindRootCause(const StateDirectory& state_directory, const ClusterCo
     if (2 * std::ranges::count_if(members, &EtcdMemberHealth::IsHealthy) > kEtcdMemberCount) {
       return deficit;
     }
-    return fmt::format("{}; etcd has no quorum: {}", deficit, DescribeUnhealthyEtcd(members));
+    std::string cause = DescribeUnhealthyEtcd(members);
+    for (const int member : deployment.GetLocalEtcdMembers()) {
+      if (HasEtcdData(state_directory, member)) continue;
+      const std::string wait = FindLastLine(GetEtcdLogPath(state_directory, member), "has no data");
+      if (!wait.empty()) cause = wait;
+    }
+    return fmt::format("{}; etcd has no quorum: {}", deficit, cause);
   }
   try {
     const MachineSet missing = MachineSet::MakeFull(config.GetMachineCount()) -
@@ -130,16 +145,37 @@ std::string FindRootCause(const StateDirectory& state_directory, const ClusterCo
 
 }  // namespace
 
+void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<const int> members,
+                           bool expects_other_hosts) {
+  if (members.empty()) return;
+  const Deployment deployment = LoadDeployment(state_directory);
+  std::vector<TcpAddress> peers;
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    if (!deployment.IsLocalEtcdMember(member))
+      peers.push_back(deployment.GetEtcdPeerAddress(member));
+  }
+  if (!expects_other_hosts && !IsAnyPortOpen(peers)) return;
+  const auto is_joining = [&](int member) {
+    return FindProcess(state_directory.GetEtcdPidPath(member)) &&
+           (IsNewEtcdMember(state_directory, member) || HasEtcdData(state_directory, member)) &&
+           !ReadEtcdHealth(state_directory, std::array{member}).front().IsHealthy();
+  };
+  for (const Time deadline = ReadClock() + kJoinTimeout;
+       ReadClock() < deadline && std::ranges::any_of(members, is_joining);) {
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
 Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,
                            Duration grace_period) {
   const ClusterConfig config = LoadClusterConfig(state_directory);
-  const Deployment deployment = LoadDeployment(state_directory);
-  const ProcessList processes = ListLocalProcesses(config, deployment);
   const Time deadline = ReadClock() + timeout;
   Time grace_deadline = kNever;
   NodeProbe probe(state_directory);
   while (true) {
-    RequireLiveEtcdMembers(state_directory, deployment);
+    RequireLiveEtcdMembers(state_directory, config, LoadDeployment(state_directory));
+    const Deployment deployment = LoadDeployment(state_directory);
+    const ProcessList processes = ListLocalProcesses(config, deployment);
     Readiness readiness = CheckNodes(state_directory, config, deployment, probe);
     if (processes.machines.empty()) return readiness;  // The hosts with machines wait for etcd.
     if (readiness.has_miswired_cable && (readiness.is_host_serving || ReadClock() >= deadline)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "io/state_directory.h"
@@ -11,6 +12,11 @@ struct Readiness {
   std::string deficit;           // Empty if the cluster is complete; otherwise what is missing.
   bool has_miswired_cable = false;
 };
+
+// Waits a few seconds for this host's new etcd members to join, if another member runs or
+// `expects_other_hosts`. Until they have joined, the cluster cannot lose another member.
+void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<const int> members,
+                           bool expects_other_hosts);
 
 // Waits until the cluster is complete: this host's etcd members are healthy, and each of its nodes
 // serves, with all its links and all machines, in one epoch. Returns earlier after `timeout`, when

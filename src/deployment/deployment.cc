@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Deployment, host_ips, local_host
                                                 etcd_host_indexes, base_port, host_names, link_ips,
                                                 client_group, dns_names, host_generations,
                                                 etcd_generation, has_unpublished_address,
-                                                successor_ip)
+                                                successor_ip, etcd_cluster_id)
 
 std::string Deployment::GetDnsName(int host_index) const {
   const auto found = dns_names.find(host_index);
@@ -157,11 +157,13 @@ void ResolveHostAddress(Deployment& deployment, int host_index) {
 }
 
 void RequireUnreplacedHost(const Deployment& deployment) {
-  Require<Error>(deployment.successor_ip.empty(),
-                 "host {} at {} has been replaced by a spare at {}; delete this state directory "
-                 "with `hulmesh down --remove`",
-                 deployment.GetHostName(deployment.local_host_index), deployment.GetLocalIp(),
-                 deployment.successor_ip);
+  Require<Error>(
+      deployment.successor_ip.empty(),
+      "host {} at {} has been replaced by a spare at {}; delete this state directory "
+      "with `hulmesh down --remove`. To undo the replacement instead, stop the spare, create "
+      "another directory here with `hulmesh up --prepare-only`, and move machines/*/data into it",
+      deployment.GetHostName(deployment.local_host_index), deployment.GetLocalIp(),
+      deployment.successor_ip);
 }
 
 }  // namespace hulmesh

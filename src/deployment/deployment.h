@@ -43,6 +43,7 @@ struct Deployment {
   std::uint64_t etcd_generation = 0;
   bool has_unpublished_address = false;  // This host is new, or its address has changed.
   std::string successor_ip;              // Set once a spare has replaced this host.
+  std::string etcd_cluster_id;  // Of the etcd that has those records. Empty until it has answered.
 
   bool operator==(const Deployment&) const = default;
 

@@ -1,9 +1,13 @@
 #include "etcd/deployment_records.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "etcd/etcd_membership.h"
 #include "etcd/port_probe.h"
+#include "etcd/settings_record.h"
 #include "io/clock.h"
 
 namespace hulmesh {
@@ -48,10 +52,17 @@ std::uint64_t MakeNextGeneration(std::uint64_t generation) {
 // The records as of one read.
 class DeploymentRecords {
  public:
-  explicit DeploymentRecords(EtcdGateway& gateway)
+  // Throws InvalidArgument if `deployment` has had the records of another etcd cluster.
+  DeploymentRecords(EtcdGateway& gateway, Deployment& deployment)
       : gateway_(gateway),
         entries_(gateway.ReadKeys(kPrefix)),
-        first_addresses_(Get<FirstAddressesRecord>(kFirstAddressesKey)) {}
+        first_addresses_(Get<FirstAddressesRecord>(kFirstAddressesKey)) {
+    if (deployment.etcd_cluster_id.empty()) deployment.etcd_cluster_id = gateway.GetClusterId();
+    Require(deployment.etcd_cluster_id == gateway.GetClusterId(),
+            "etcd holds another cluster than this state directory. If the directory's cluster was "
+            "removed, delete it with `hulmesh down --remove`; if two etcd members have lost their "
+            "data, remove their new directories and see `hulmesh recover`");
+  }
 
   template <typename Record>
   [[nodiscard]] Record Get(const std::string& key) {
@@ -69,6 +80,18 @@ class DeploymentRecords {
   bool Replace(const std::string& key, const json& record) {
     return gateway_.WriteKeys({{key, record.dump()}, {kVersionKey, ""}},
                               {{key, entries_[key].revision}});
+  }
+  // Replaces the record of `host`, and fences its previous address in the same transaction.
+  void ReplaceHostRecord(int host, const HostRecord& record) {
+    const std::string key = MakeHostKey(host);
+    std::map<std::string, std::string> values{{key, json(record).dump()}, {kVersionKey, ""}};
+    if (const std::string ip = GetHostRecord(host).ip; !ip.empty() && ip != record.ip) {
+      values[MakeFenceKey(host, ip)] = "";
+    }
+    gateway_.WriteKeys(values, {{key, entries_[key].revision}}, {MakeFenceKey(host, record.ip)});
+  }
+  [[nodiscard]] bool IsFirstAddress(int host, const std::string& ip) const {
+    return host < std::ssize(first_addresses_.ips) && first_addresses_.ips[host] == ip;
   }
 
  private:
@@ -123,26 +146,29 @@ void PublishFirstAddresses(DeploymentRecords& records, const Deployment& deploym
 }
 
 // Returns false if the records must be read again.
-bool PublishAddress(const ClusterConfig& config, DeploymentRecords& records,
-                    Deployment& deployment) {
+bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, DeploymentRecords& records,
+                    bool has_member_data, Deployment& deployment) {
   const int host = deployment.local_host_index;
   const HostRecord record = records.GetHostRecord(host);
   std::uint64_t& generation = deployment.host_generations[host];
   const bool is_current = record.generation != 0 && record.generation >= generation;
   if (is_current && record.ip != deployment.GetLocalIp()) {
-    if (!deployment.has_unpublished_address) {
+    // A first host may have stopped before it reached etcd. A spare's member joins only afterwards.
+    const bool is_first_host =
+        generation == 0 && has_member_data && records.IsFirstAddress(host, deployment.GetLocalIp());
+    if (!deployment.has_unpublished_address || is_first_host) {
       deployment.successor_ip = record.ip;
       return true;
     }
     RequireStoppedPredecessor(config, deployment, record.ip);
+    ReadClusterSettings(config, deployment, gateway);
   } else if (is_current && record.dns_name == deployment.GetDnsName(host)) {
     generation = record.generation;
     deployment.has_unpublished_address = false;
     return true;
   }
-  records.Replace(MakeHostKey(host),
-                  HostRecord{MakeNextGeneration(std::max(generation, record.generation)),
-                             deployment.GetLocalIp(), deployment.GetDnsName(host)});
+  records.ReplaceHostRecord(host, {MakeNextGeneration(std::max(generation, record.generation)),
+                                   deployment.GetLocalIp(), deployment.GetDnsName(host)});
   return false;
 }
 
@@ -152,27 +178,50 @@ std::string ReadDeploymentVersion(EtcdGateway& gateway) {
   return gateway.ReadKeys(kVersionKey)[kVersionKey].revision;
 }
 
-void SynchronizeDeployment(const ClusterConfig& config, EtcdGateway& gateway,
+std::string MakeFenceKey(int host_index, const std::string& ip) {
+  return fmt::format("{}replaced/{}/{}", kPrefix, host_index, ip);
+}
+
+ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
                            Deployment& deployment) {
+  DeploymentRecords records(gateway, deployment);
+  ClusterConfig cluster_config = ReadClusterSettings(config, deployment, gateway);
+  ApplyRecords(records, deployment);
+  const HostRecord record = records.GetHostRecord(deployment.local_host_index);
+  if (record.generation == 0 || record.ip == deployment.GetLocalIp()) return cluster_config;
+  RequireStoppedPredecessor(config, deployment, record.ip);
+  const std::vector<std::string> keys = ListChangedSettings(config, cluster_config);
+  Require(keys.empty(),
+          "the cluster was started with other cluster flags, which differ in {}; give a spare "
+          "--settings with another host's cluster.json",
+          fmt::join(keys, ", "));
+  return config;
+}
+
+void SynchronizeDeployment(const StateDirectory& state_directory, const ClusterConfig& config,
+                           EtcdGateway& gateway, Deployment& deployment) {
   while (deployment.successor_ip.empty()) {
-    DeploymentRecords records(gateway);
+    DeploymentRecords records(gateway, deployment);
     if (!records.HasFirstAddresses()) {
       PublishFirstAddresses(records, deployment);
       continue;
     }
+    const bool has_member_data = !ListLocalMembersWithData(state_directory, deployment).empty();
     ApplyRecords(records, deployment);
-    if (records.Get<EtcdHostsRecord>(kMembersKey).generation < deployment.etcd_generation) {
-      records.Replace(kMembersKey,
-                      EtcdHostsRecord{deployment.etcd_generation, deployment.etcd_host_indexes});
+    // A new directory only assumes the hosts of the members, and the default has changed once.
+    const std::uint64_t generation =
+        std::max<std::uint64_t>(deployment.etcd_generation, has_member_data ? 1 : 0);
+    if (records.Get<EtcdHostsRecord>(kMembersKey).generation < generation) {
+      records.Replace(kMembersKey, EtcdHostsRecord{generation, deployment.etcd_host_indexes});
     }
-    if (PublishAddress(config, records, deployment)) return;
+    if (PublishAddress(config, gateway, records, has_member_data, deployment)) return;
   }
 }
 
 void ClaimEtcdMember(EtcdGateway& gateway, int member, std::uint64_t checked_generation,
                      Deployment& deployment) {
   while (true) {
-    DeploymentRecords records(gateway);
+    DeploymentRecords records(gateway, deployment);
     ApplyRecords(records, deployment);
     if (deployment.etcd_generation != checked_generation) return;
     EtcdHostsRecord record{MakeNextGeneration(deployment.etcd_generation),

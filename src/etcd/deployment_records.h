@@ -14,11 +14,21 @@ namespace hulmesh {
 // Returns a value that changes with each write of a record.
 [[nodiscard]] std::string ReadDeploymentVersion(EtcdGateway& gateway);
 
+// Returns the key that exists while another address than `ip` has taken over that host's name. Each
+// write of the decision log requires its absence, so a replaced host decides nothing.
+[[nodiscard]] std::string MakeFenceKey(int host_index, const std::string& ip);
+
+// Applies the records to the `deployment` of a new state directory, and writes none. Returns
+// `config` with the cluster's current settings. Throws InvalidArgument if this host does not fit
+// the cluster, or is a spare with other settings or for a host that still runs.
+[[nodiscard]] ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
+                                         Deployment& deployment);
+
 // Applies the newer records to `deployment`, and publishes what only this host knows. Sets
 // `successor_ip` if a spare has replaced this host. Throws InvalidArgument if this host would
-// replace one that still runs.
-void SynchronizeDeployment(const ClusterConfig& config, EtcdGateway& gateway,
-                           Deployment& deployment);
+// replace one that still runs, or if etcd belongs to another cluster.
+void SynchronizeDeployment(const StateDirectory& state_directory, const ClusterConfig& config,
+                           EtcdGateway& gateway, Deployment& deployment);
 
 // Records that `member` runs on this host, unless a member has moved since `checked_generation` of
 // Deployment::etcd_generation. Applies the records to `deployment`, which thus has the result.

@@ -4,10 +4,11 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <condition_variable>
 #include <fstream>
 
 #include "etcd/deployment_records.h"
+#include "etcd/etcd_membership.h"
+#include "etcd/settings_record.h"
 
 namespace hulmesh {
 namespace {
@@ -43,11 +44,18 @@ std::optional<Deployment> DeploymentWatcher::TakeChange() {
   return std::exchange(change_, std::nullopt);
 }
 
+void DeploymentWatcher::RequestSettingsPublication() {
+  if (has_settings_request_.exchange(true)) return;
+  const std::lock_guard lock(mutex_);
+  sleeper_.notify_one();
+}
+
 void DeploymentWatcher::WatchDeployment(const std::stop_token& stop_token) {
-  std::condition_variable_any sleeper;
   while (!stop_token.stop_requested()) {
+    const bool had_settings_request = has_settings_request_;
     try {
       ReloadFile();
+      if (had_settings_request && !has_published_settings_) TryPublishSettings();
       if (ClaimPoll()) PollEtcd();
       ReloadFile();
     } catch (const std::exception& error) {
@@ -56,7 +64,18 @@ void DeploymentWatcher::WatchDeployment(const std::stop_token& stop_token) {
       }
     }
     std::unique_lock lock(mutex_);
-    sleeper.wait_for(lock, stop_token, kFileInterval, [] { return false; });
+    sleeper_.wait_for(lock, stop_token, kFileInterval,
+                      [&] { return has_settings_request_ != had_settings_request; });
+  }
+}
+
+void DeploymentWatcher::TryPublishSettings() {
+  try {
+    EtcdGateway gateway(ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory());
+    PublishSettings(config_, deployment_, gateway);
+    has_published_settings_ = true;
+  } catch (const IoError&) {
+    // The status reports an etcd that is down.
   }
 }
 
@@ -110,11 +129,20 @@ void DeploymentWatcher::PollEtcd() {
     });
     return;
   }
-  if (version == version_) return;
+  // They change with this host's DNS name, and when a rotation brings the authority's key.
+  std::vector<std::string> peer_urls;
+  for (const int member : ListLocalMembersWithData(state_directory_, deployment_)) {
+    peer_urls.push_back(MakePeerUrl(state_directory_, deployment_, member));
+  }
+  if (version == version_ && peer_urls == peer_urls_) return;
   UpdateDeployment(state_directory_, [&](Deployment& deployment) {
-    SynchronizeDeployment(config_, *gateway_, deployment);
+    SynchronizeDeployment(state_directory_, config_, *gateway_, deployment);
+  });
+  UpdateDeployment(state_directory_, [&](const Deployment& deployment) {
+    if (deployment.successor_ip.empty()) UpdatePeerUrls(state_directory_, deployment, *gateway_);
   });
   version_ = version;
+  peer_urls_ = peer_urls;
 }
 
 }  // namespace hulmesh

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -13,15 +14,20 @@ namespace hulmesh {
 // of each host polls etcd and updates deployment.json, and all of them watch that file.
 class DeploymentWatcher {
  public:
-  // The references must outlive the watcher. The process must ignore SIGPIPE.
+  // The references must outlive the watcher. The process must ignore SIGPIPE. `machine`
+  // tells the watchers of a host apart; on a host without nodes it is above all machines.
   DeploymentWatcher(const StateDirectory& state_directory, const ClusterConfig& config,
                     const Deployment& deployment, MachineId machine);
 
   // Returns the deployment if it has changed since the previous call. Usually one atomic load.
   [[nodiscard]] std::optional<Deployment> TakeChange();
+  // Makes this node's settings those against which new hosts are checked. Only the first call has
+  // an effect.
+  void RequestSettingsPublication();
 
  private:
   void WatchDeployment(const std::stop_token& stop_token);
+  void TryPublishSettings();
   void ReloadFile();
   // Returns whether this node polls for its host now.
   [[nodiscard]] bool ClaimPoll();
@@ -35,10 +41,14 @@ class DeploymentWatcher {
   Deployment deployment_;
   std::filesystem::file_time_type file_time_;
   std::optional<EtcdGateway> gateway_;
-  std::string version_;  // Of the records that the file has.
+  std::string version_;                 // Of the records that the file has.
+  std::vector<std::string> peer_urls_;  // Of this host's members, as etcd has them.
+  bool has_published_settings_ = false;
   std::string latest_error_;
 
   std::mutex mutex_;
+  std::condition_variable_any sleeper_;
+  std::atomic<bool> has_settings_request_ = false;
   std::optional<Deployment> change_;
   std::atomic<bool> has_change_ = false;
   std::jthread thread_;  // Last, because it uses the other members.

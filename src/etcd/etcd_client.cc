@@ -5,6 +5,7 @@
 #include <sys/timerfd.h>
 
 #include "base/check.h"
+#include "etcd/deployment_records.h"
 #include "etcd/etcd_protobuf.h"
 #include "etcd/grpc_connection.h"
 #include "etcd/tls_stream.h"
@@ -66,7 +67,11 @@ void EtcdClient::SetDeployment(Deployment deployment) {
 }
 
 void EtcdClient::SendRequest(const StoreRequest& request) {
-  StartTransaction({request.request_id, EncodeEtcdTransaction(request)});
+  const std::string fence_key =
+      deployment_.host_ips.size() == 1
+          ? ""
+          : MakeFenceKey(deployment_.local_host_index, deployment_.GetLocalIp());
+  StartTransaction({request.request_id, EncodeEtcdTransaction(request, fence_key)});
   UpdateTimer();
 }
 

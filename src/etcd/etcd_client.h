@@ -26,7 +26,8 @@ class EtcdClient {
 
   // Takes the addresses after a member or its host has moved.
   void SetDeployment(Deployment deployment);
-  // Makes one attempt, which ends in exactly one response.
+  // Makes one attempt, which ends in exactly one response. Once a spare has replaced this host,
+  // each condition fails.
   void SendRequest(const StoreRequest& request);
   // Readable while TakeResponses has work to do.
   [[nodiscard]] const FileDescriptor& GetEventDescriptor() const { return epoll_; }

@@ -68,6 +68,7 @@ std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadKeys(const std::strin
   ++end.back();
   const json response =
       Post("/v3/kv/range", {{"key", EncodeKey(prefix)}, {"range_end", EncodeKey(end)}});
+  cluster_id_ = response.at("header").at("cluster_id");
   std::map<std::string, Entry> entries;
   for (const json& entry : response.value("kvs", json::array())) {
     entries[DecodeBase64(entry.at("key")).substr(kEtcdKeyPrefix.size())] = {
@@ -77,11 +78,15 @@ std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadKeys(const std::strin
 }
 
 bool EtcdGateway::WriteKeys(const std::map<std::string, std::string>& values,
-                            const std::optional<Condition>& condition) {
+                            const std::optional<Condition>& condition,
+                            const std::vector<std::string>& deleted_keys) {
   json request;
   for (const auto& [key, value] : values) {
     request["success"].push_back(
         {{"request_put", {{"key", EncodeKey(key)}, {"value", EncodeBase64(value)}}}});
+  }
+  for (const std::string& key : deleted_keys) {
+    request["success"].push_back({{"request_delete_range", {{"key", EncodeKey(key)}}}});
   }
   if (condition) {
     request["compare"].push_back({{"key", EncodeKey(condition->key)},

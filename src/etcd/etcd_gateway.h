@@ -32,15 +32,20 @@ class EtcdGateway {
   nlohmann::json Post(const std::string& path, const nlohmann::json& body);
   // Returns the keys that start with `prefix`, which is not empty.
   [[nodiscard]] std::map<std::string, Entry> ReadKeys(const std::string& prefix);
-  // Writes all of `values` or none. Returns false if the condition's key has another revision.
+  // Writes `values` and deletes `deleted_keys`, or does nothing. Returns false if the condition's
+  // key has another revision.
   bool WriteKeys(const std::map<std::string, std::string>& values,
-                 const std::optional<Condition>& condition = {});
+                 const std::optional<Condition>& condition = {},
+                 const std::vector<std::string>& deleted_keys = {});
+  // Returns etcd's id, in decimal, of the cluster that answered the latest ReadKeys.
+  [[nodiscard]] const std::string& GetClusterId() const { return cluster_id_; }
 
  private:
   std::vector<TcpAddress> addresses_;  // The first is that of `connection_`.
   std::filesystem::path credentials_directory_;
   std::chrono::milliseconds timeout_;
   std::unique_ptr<EtcdConnection> connection_;
+  std::string cluster_id_;
 };
 
 // Returns the members' client addresses, and then the other members' ports on their hosts, because

@@ -110,10 +110,11 @@ std::string_view ReadHeader(std::string_view response) {
 
 }  // namespace
 
-std::string EncodeEtcdTransaction(const StoreRequest& request) {
+std::string EncodeEtcdTransaction(const StoreRequest& request, const std::string& fence_key) {
   std::string message;
   pbf_writer transaction(message);
   if (request.condition) WriteCondition(transaction, *request.condition);
+  if (request.condition && !fence_key.empty()) WriteCondition(transaction, {fence_key});
   for (const KeyValue& entry : request.puts) {
     pbf_writer operation(transaction, kTxnSuccess);
     pbf_writer put(operation, kOperationPut);

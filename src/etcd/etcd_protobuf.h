@@ -23,7 +23,9 @@ struct EtcdMemberStatus {
   std::uint64_t raft_term = 0;
 };
 
-[[nodiscard]] std::string EncodeEtcdTransaction(const StoreRequest& request);
+// A request with a condition also fails while `fence_key` exists, unless that is empty.
+[[nodiscard]] std::string EncodeEtcdTransaction(const StoreRequest& request,
+                                                const std::string& fence_key);
 [[nodiscard]] EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message);
 [[nodiscard]] EtcdMemberStatus DecodeEtcdMemberStatus(std::string_view message);
 

@@ -107,7 +107,10 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     background_thread_ = std::jthread(std::move(task));
   }
   void ResetLink(Port port) override { links_.RequestReset(port); }
-  void SendStoreRequest(const StoreRequest& request) override { etcd_.SendRequest(request); }
+  void SendStoreRequest(const StoreRequest& request) override {
+    etcd_.SendRequest(request);
+    if (request.condition) watcher_.RequestSettingsPublication();  // Only a root writes the log.
+  }
   std::uint64_t GetAvailableMemory() override { return MeasureAvailableMemory(); }
   Duration GetWallClockTime() override { return ReadWallClock(); }
   void Log(LogLevel level, std::string_view message) override {

@@ -1,4 +1,4 @@
-#include "cluster/etcd_membership.h"
+#include "etcd/etcd_membership.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -29,6 +29,32 @@ std::vector<EtcdMemberEntry> ParseMembers(const json& members, const Deployment&
 
 }  // namespace
 
+std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory, int member) {
+  return state_directory.GetEtcdDirectory(member) / "data";
+}
+
+std::filesystem::path GetEtcdWalPath(const StateDirectory& state_directory, int member) {
+  return GetEtcdDataPath(state_directory, member) / "member/wal";
+}
+
+bool HasEtcdData(const StateDirectory& state_directory, int member) {
+  const std::filesystem::path directory = GetEtcdWalPath(state_directory, member);
+  std::error_code error;
+  const std::filesystem::directory_iterator entries(directory, error);
+  if (error && error != std::errc::no_such_file_or_directory) {
+    ThrowSystemError(error.value(), "list " + directory.string());
+  }
+  return std::ranges::any_of(entries,
+                             [](const auto& entry) { return entry.path().extension() == ".wal"; });
+}
+
+std::vector<int> ListLocalMembersWithData(const StateDirectory& state_directory,
+                                          const Deployment& deployment) {
+  std::vector<int> members = deployment.GetLocalEtcdMembers();
+  std::erase_if(members, [&](int member) { return !HasEtcdData(state_directory, member); });
+  return members;
+}
+
 std::filesystem::path GetMemberIdentityPath(const StateDirectory& state_directory, int member) {
   return state_directory.GetEtcdDirectory(member) / "identity.pem";
 }
@@ -48,9 +74,9 @@ EtcdConnection ConnectToPeer(const StateDirectory& state_directory, const Deploy
           GetMemberIdentityPath(state_directory, member), EtcdConnection::kTransferTimeout};
 }
 
-std::map<int, std::vector<EtcdMemberEntry>> ReadPeerMemberLists(
-    const StateDirectory& state_directory, const Deployment& deployment, int member) {
-  std::map<int, std::vector<EtcdMemberEntry>> lists;
+PeerMemberLists ReadPeerMemberLists(const StateDirectory& state_directory,
+                                    const Deployment& deployment, int member) {
+  PeerMemberLists lists;
   for (int peer = 0; peer < kEtcdMemberCount; ++peer) {
     if (peer == member) continue;
     try {
@@ -94,12 +120,16 @@ std::vector<EtcdMemberEntry> ReplaceEtcdMemberEntry(const StateDirectory& state_
       gateway.Post("/v3/cluster/member/add", {{"peerURLs", {peer_url}}}).at("members"), deployment);
 }
 
-void UpdatePeerUrl(const StateDirectory& state_directory, const Deployment& deployment, int member,
-                   EtcdGateway& gateway) {
-  const std::string peer_url = MakePeerUrl(state_directory, deployment, member);
-  const auto entry = FindEtcdMember(ListEtcdMembers(gateway, deployment), member);
-  if (!entry || entry->peer_url == peer_url) return;
-  gateway.Post("/v3/cluster/member/update", {{"ID", entry->id}, {"peerURLs", {peer_url}}});
+void UpdatePeerUrls(const StateDirectory& state_directory, const Deployment& deployment,
+                    EtcdGateway& gateway) {
+  for (const int member : ListLocalMembersWithData(state_directory, deployment)) {
+    const std::string peer_url = MakePeerUrl(state_directory, deployment, member);
+    const auto entry = FindEtcdMember(ListEtcdMembers(gateway, deployment), member);
+    if (!entry || entry->peer_url == peer_url) continue;
+    // The peers accept the member at that URL only if its certificate has the name.
+    WriteMemberIdentity(state_directory, deployment, member);
+    gateway.Post("/v3/cluster/member/update", {{"ID", entry->id}, {"peerURLs", {peer_url}}});
+  }
 }
 
 }  // namespace hulmesh

@@ -7,7 +7,8 @@
 
 #include "etcd/etcd_gateway.h"
 
-// etcd's own list of its members. The functions with a gateway throw IoError.
+// etcd's own list of its members, and the files that make them members. The functions with a
+// gateway throw IoError.
 namespace hulmesh {
 
 struct EtcdMemberEntry {
@@ -16,6 +17,18 @@ struct EtcdMemberEntry {
   std::string peer_url;
   bool has_joined = false;
 };
+
+using PeerMemberLists = std::map<int, std::vector<EtcdMemberEntry>>;  // By the member that has it.
+
+[[nodiscard]] std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory,
+                                                    int member);
+// The directory of the member's write-ahead log.
+[[nodiscard]] std::filesystem::path GetEtcdWalPath(const StateDirectory& state_directory,
+                                                   int member);
+// Throws IoError if that is unknown.
+[[nodiscard]] bool HasEtcdData(const StateDirectory& state_directory, int member);
+[[nodiscard]] std::vector<int> ListLocalMembersWithData(const StateDirectory& state_directory,
+                                                        const Deployment& deployment);
 
 // The certificate and key that a member of this host presents.
 [[nodiscard]] std::filesystem::path GetMemberIdentityPath(const StateDirectory& state_directory,
@@ -26,10 +39,10 @@ void WriteMemberIdentity(const StateDirectory& state_directory, const Deployment
 // Connects this host's `member`, whose identity must exist, to the peer port of another one.
 [[nodiscard]] EtcdConnection ConnectToPeer(const StateDirectory& state_directory,
                                            const Deployment& deployment, int member, int peer);
-// Returns the list of each other member that answers `member` on its peer port, by member index.
+// Returns the list of each other member that answers `member` on its peer port.
 // That needs no quorum, so a list may be outdated. A starting etcd gets its ids in the same way.
-[[nodiscard]] std::map<int, std::vector<EtcdMemberEntry>> ReadPeerMemberLists(
-    const StateDirectory& state_directory, const Deployment& deployment, int member);
+[[nodiscard]] PeerMemberLists ReadPeerMemberLists(const StateDirectory& state_directory,
+                                                  const Deployment& deployment, int member);
 
 [[nodiscard]] std::vector<EtcdMemberEntry> ListEtcdMembers(EtcdGateway& gateway,
                                                            const Deployment& deployment);
@@ -46,8 +59,9 @@ void WriteMemberIdentity(const StateDirectory& state_directory, const Deployment
 std::vector<EtcdMemberEntry> ReplaceEtcdMemberEntry(const StateDirectory& state_directory,
                                                     const Deployment& deployment, int member,
                                                     EtcdGateway& gateway);
-// Gives the entry of `member` the URL of MakePeerUrl.
-void UpdatePeerUrl(const StateDirectory& state_directory, const Deployment& deployment, int member,
-                   EtcdGateway& gateway);
+// Gives the entries of this host's members with data the URLs of MakePeerUrl. Call it within
+// UpdateDeployment, whose lock also guards the identities.
+void UpdatePeerUrls(const StateDirectory& state_directory, const Deployment& deployment,
+                    EtcdGateway& gateway);
 
 }  // namespace hulmesh

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "deployment/deployment.h"
+#include "etcd/etcd_gateway.h"
+
+// The record in etcd of the cluster's settings and host names, against which a host is checked
+// before it takes a name. Until a root has written it, any host passes. The functions throw IoError
+// if etcd does not answer.
+namespace hulmesh {
+
+// Only the root calls this, since its settings are those of all members.
+void PublishSettings(const ClusterConfig& config, const Deployment& deployment,
+                     EtcdGateway& gateway);
+
+// Returns `config` with the cluster's values of the settings that can change. Throws
+// InvalidArgument if the cluster has other fixed settings or hosts.
+ClusterConfig ReadClusterSettings(const ClusterConfig& config, const Deployment& deployment,
+                                  EtcdGateway& gateway);
+
+// Returns the keys of cluster.json in which the two differ.
+[[nodiscard]] std::vector<std::string> ListChangedSettings(const ClusterConfig& first,
+                                                           const ClusterConfig& second);
+
+}  // namespace hulmesh

@@ -1,0 +1,95 @@
+"""No two clusters share etcd's ids, and a member without data never gets an id that has voted."""
+
+import shutil
+
+import pytest
+
+from hosts_support import run_in_parallel
+from python_support import wait_until
+
+
+def list_member_ids(hosts):
+    return {member["ID"] for member in hosts.post_to_etcd(0, "cluster/member/list", {})["members"]}
+
+
+def test_member_with_a_new_disk_waits_for_both_others(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=3", "--copies=3")
+    hosts.start_all()
+    hosts.run("c", "down")
+    wait_until(lambda: hosts.get_status().get("member_count") == 2)
+    step, batches = hosts.run_step()
+    hosts.stop_all()
+    shutil.rmtree(tmp_path / "b")
+    hosts.start("b", "--no-wait")
+    hosts.assert_refused("c", "etcd has no quorum", "up", "--timeout=4")
+    hosts.assert_refused("b", "has no data, and waits for", "up", "--timeout=1")
+    hosts.run("a", "up")
+    hosts.wait_until_healthy()
+    hosts.assert_stored(step, batches)
+    assert hosts.run_step("b")[0] == step + 1
+
+
+def test_host_of_a_removed_cluster_stays_out_of_an_identical_one(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=3")
+    hosts.start_all()
+    old_ids = list_member_ids(hosts)
+    hosts.stop_all()
+    for name in "ab":
+        hosts.run(name, "down", "--remove")
+        hosts.start(name, "--no-wait")
+    wait_until(lambda: hosts.get_status().get("member_count") == 2)
+    assert old_ids.isdisjoint(list_member_ids(hosts))
+    result = hosts.run_step()
+    wait_until(lambda: "holds another cluster" in hosts.run("c", "up", check=False).stderr)
+    hosts.run("c", "down", "--remove")
+    hosts.start("c")
+    hosts.wait_until_healthy()
+    hosts.assert_stored(*result)
+
+
+def test_two_new_members_found_no_cluster_beside_a_survivor(create_hosts, tmp_path):
+    hosts = create_hosts()
+    hosts.start_all()
+    for name in "bc":
+        hosts.run(name, "down", "--remove")
+    for process in run_in_parallel(
+        lambda name: hosts.start(name, "--timeout=8", check=False), "bc"
+    ):
+        assert process.returncode == 1 and "see `hulmesh recover`" in process.stderr
+    assert list(tmp_path.glob("[bc]/etcd/*/data/member/wal/*.wal")) == []
+
+
+@pytest.mark.parametrize("names", ["ac", "cb"])
+def test_any_two_hosts_found_a_cluster_that_the_third_joins(create_hosts, names):
+    hosts = create_hosts()
+    for name in names:
+        hosts.start(name, "--no-wait")
+    wait_until(lambda: hosts.get_status("c").get("member_count") == 2)
+    hosts.start_all()
+    hosts.run_step()
+
+
+@pytest.mark.parametrize("names", ["ab", "bc"])
+def test_cluster_is_founded_although_the_answer_with_a_token_was_lost(
+    create_hosts, tmp_path, names
+):
+    hosts = create_hosts()
+    hosts.start("a", "--prepare-only")
+    (tmp_path / "a/etcd/0/is_new").write_text("0123456789abcdef 1")  # Drawn for member 1.
+    run_in_parallel(lambda name: hosts.start(name, "--no-wait"), names)
+    wait_until(lambda: hosts.get_status("b").get("member_count") == 2)
+    hosts.start_all()
+    hosts.run_step()
+
+
+def test_member_of_a_host_that_has_reached_the_cluster_founds_no_other(create_hosts, tmp_path):
+    hosts = create_hosts()
+    for name in "ab":
+        hosts.start(name, "--no-wait")
+    wait_until(lambda: hosts.get_status().get("member_count") == 2)
+    hosts.start("c", "--prepare-only")
+    hosts.run("a", "down")
+    hosts.run("b", "down", "--remove")
+    hosts.start("b", "--no-wait")
+    hosts.assert_refused("c", "waits for both others", "up", "--timeout=3")
+    assert list(tmp_path.glob("[bc]/etcd/*/data/member/wal/*.wal")) == []

@@ -1,0 +1,113 @@
+"""Only a host of the cluster takes a name, and hosts without machines follow changes too."""
+
+import json
+import shutil
+import socket
+
+import pytest
+
+from python_support import wait_until
+
+FOUR_HOSTS = {"a": "z=0 etcd", "b": "z=1 etcd", "c": "z=2 etcd", "d": "z=3"}
+
+
+def list_address_records(hosts):
+    # The keys from "hulmesh/deployment/host/" to "hulmesh/deployment/host0".
+    request = {
+        "key": "aHVsbWVzaC9kZXBsb3ltZW50L2hvc3Qv",
+        "range_end": "aHVsbWVzaC9kZXBsb3ltZW50L2hvc3Qw",
+    }
+    return hosts.post_to_etcd(0, "kv/range", request).get("kvs", [])
+
+
+def test_host_that_cannot_join_takes_no_name(create_hosts):
+    hosts = create_hosts(**FOUR_HOSTS)
+    hosts.start_all()
+    hosts.run("d", "down")
+    hosts.change_address("d")
+
+    def assert_refused(name, cause, *flags):
+        process = hosts.start(name, "--timeout=5", *flags, directory_name="spare", check=False)
+        assert process.returncode == 1 and cause in process.stderr, process.stderr
+
+    assert_refused("d", "another hidden_size", "--hidden=64")
+    assert_refused("d", "differ in retained_step_count", "--retain-steps=20")
+    with socket.create_server((hosts.addresses["d"], 12009)):
+        assert_refused("d", "already in use")
+    hosts.options["f"], hosts.addresses["f"] = hosts.options.pop("d"), hosts.addresses["d"]
+    hosts.write_host_file()
+    assert_refused("f", "host d in place of f")
+    assert list_address_records(hosts) == []
+    hosts.run("d", "up")
+    hosts.wait_until_healthy()
+
+
+def test_first_command_adopts_the_changed_settings(create_hosts, tmp_path):
+    hosts = create_hosts(**FOUR_HOSTS)
+    hosts.start_all()
+    hosts.stop_all()
+    hosts.start_all("--retain-steps=100", "--policy=static_tree")
+    hosts.run("d", "down", "--remove")
+    assert "retained_step_count" in hosts.start("d", "--timeout=30").stdout
+    hosts.wait_until_healthy()
+    hosts.run_step("d")
+
+
+def test_refused_start_keeps_the_settings(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start("a", "--prepare-only")
+    settings = (tmp_path / "a/cluster.json").read_text()
+    with socket.create_server((hosts.addresses["a"], 12006)):
+        hosts.assert_refused("a", "already in use", "up", "--retain-steps=20")
+    assert (tmp_path / "a/cluster.json").read_text() == settings
+
+
+@pytest.mark.parametrize("is_directory_of_release", [False, True])
+def test_replaced_host_without_machines_stays_out(create_hosts, tmp_path, is_directory_of_release):
+    hosts = create_hosts(c="etcd", a="z=0 etcd", b="z=1 etcd")
+    hosts.start("c", "--no-wait")
+    hosts.start("a", "--no-wait")
+    hosts.start("b")
+    hosts.wait_until_healthy()
+    hosts.run("c", "down")
+    if is_directory_of_release:  # Version 0.3.0 never updated the file on such a host.
+        deployment = hosts.read_deployment("c")
+        deployment |= {"has_unpublished_address": True, "host_generations": []}
+        (tmp_path / "c/deployment.json").write_text(json.dumps(deployment))
+    hosts.change_address("c")
+    hosts.start("c", directory_name="spare")
+    hosts.run("spare", "down")
+    wait_until(lambda: "has been replaced" in hosts.run("c", "up", check=False).stderr)
+    hosts.run("spare", "up")
+    hosts.wait_until_healthy()
+
+
+def test_spare_takes_the_hosts_of_the_members_from_etcd(create_hosts):
+    hosts = create_hosts(**FOUR_HOSTS)
+    hosts.start_all()
+    hosts.run("d", "down")
+    hosts.options |= {"b": "z=1", "d": "z=3 etcd"}  # As if the default had changed.
+    hosts.change_address("d")
+    hosts.start("d", directory_name="spare")
+    assert hosts.read_deployment("spare")["etcd_host_indexes"] == [0, 1, 2]
+    hosts.wait_until_healthy()
+
+
+def test_host_without_machines_learns_of_a_move(create_hosts):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="z=2", e="etcd")
+    hosts.start_all()
+    hosts.run("c", "move-etcd", "--member=1")
+    wait_until(lambda: hosts.read_deployment("e")["etcd_host_indexes"] == [0, 2, 3])
+    hosts.run("a", "fault", "kill", "--etcd-member=0")
+    hosts.assert_refused("e", "etcd loses its quorum", "down", "--if-safe")
+    hosts.run("a", "up")
+    assert "stopped 1 processes" in hosts.run("e", "down", "--if-safe").stdout
+    hosts.run_step()
+
+
+def test_preparation_recreates_the_directory_of_a_member(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start("a", "--prepare-only")
+    shutil.rmtree(tmp_path / "a/etcd/1")
+    hosts.run("a", "up", "--prepare-only")
+    assert list((tmp_path / "a/etcd/1").iterdir()) == []
