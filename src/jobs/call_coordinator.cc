@@ -6,6 +6,9 @@
 namespace hulmesh {
 namespace {
 
+// Of a step in which ranks wait for the others to finish their work, so that it is never stuck.
+constexpr std::uint64_t kOpenEndedLabel = std::uint64_t{1} << 63;
+
 using ClientsByModel = std::map<std::string, const ClientDescription*>;
 
 // Returns one connected client for each model id that the job's own clients name or serve.
@@ -276,10 +279,18 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
     return false;
   }
   Failure diagnosis = DiagnoseWait(job.GetCallRanks(job.next_index), members, inquiry.answers);
-  call.awaited = diagnosis.message;
+  const bool is_open_ended = std::ranges::any_of(inquiry.answers, [](const auto& entry) {
+    return entry.second.shape && entry.second.shape->label == kOpenEndedLabel;
+  });
+  call.awaited = is_open_ended ? "" : diagnosis.message;
   if (inquiry.reason == InquiryReason::kExpired) {
     if (diagnosis.code == FailureCode::kTimeout) diagnosis.message.insert(0, kTimeoutPrefix);
-    return ProposeFailure(job, call.layer, std::move(diagnosis), false);
+    // A rank that has never connected is late only once, like a paused one. It can still join.
+    const RanksLost loss{job.id, MachineRanges(job.GetRanks(RankStatus::kAwaited))};
+    const bool has_awaited_rank = !job.GetRanks(RankStatus::kAwaited).IsEmpty();
+    ProposeFailure(job, call.layer, std::move(diagnosis), false);
+    if (has_awaited_rank) proposal_.AddEntry(loss);
+    return true;
   }
   if (inquiry.reason == InquiryReason::kQueried &&
       std::ranges::none_of(inquiry.answers,

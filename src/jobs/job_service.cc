@@ -181,6 +181,10 @@ void JobService::AddStatus(ClusterStatus& status) const {
                            job.GetRanks(RankStatus::kAwaited), job.GetRanks(RankStatus::kJoining),
                            job.GetRanks(RankStatus::kLost)});
     status.jobs.back().two_call_ranks = calls_.GetTwoCallRanks(job);
+    for (const JobClient& client : job.clients) {
+      std::string& model_id = status.jobs.back().model_id;
+      if (model_id.empty()) model_id = client.description.model_id;
+    }
     if (root_) root_->GetCalls().DescribeSlowCall(status.jobs.back());
     // The root hears of a call that its own rank has not submitted only when it is slow.
     status.pending_step_count += std::max<std::size_t>(calls_.GetOpenCallCount(job.id),

@@ -73,8 +73,9 @@ struct JobStatus {
   std::string awaited;         // What that call waits for.
   // The connected ranks, if the job has made a two-call step: only they can compute its experts.
   MachineSet two_call_ranks;
+  std::string model_id;  // That of the first client that names one.
   HULMESH_FIELDS(job, next_index, is_running, world, awaited_ranks, joining_ranks, lost_ranks,
-                 pending_seconds, awaited, two_call_ranks)
+                 pending_seconds, awaited, two_call_ranks, model_id)
 };
 
 // Counts of results, each of one rank in one step. They are those of the current epoch.
