@@ -1,5 +1,8 @@
 """DeepEP's calls return their complete result or raise, after faults and unusual arguments."""
 
+import os
+import time
+
 import pytest
 
 import hulmesh
@@ -186,6 +189,24 @@ def test_destroy_raises_the_failure_of_the_last_combine():
 
     with start_cluster(2) as cluster:
         run_buffers(cluster, 2, check_rank, timeout=20)
+
+
+def check_death_before_first_dispatch(rank):
+    from hulmesh import deep_ep
+
+    buffer = deep_ep.Buffer(torch.distributed.group.WORLD, timeout=60)
+    torch.distributed.barrier()
+    if rank == 2:
+        time.sleep(3)  # The others may already wait for it.
+        os._exit(0)
+    for top_k in (2, 3):  # Each shape has its own cluster.
+        rows, _, handle = dispatch_rows(buffer, make_rows(1), torch.tensor([[0, 1, -1][:top_k]]))
+        assert torch.equal(buffer.combine(rows, handle)[0], make_rows(2))
+    buffer.destroy()
+
+
+def test_rank_that_dies_before_its_first_dispatch_fails_no_call():
+    spawn_ranks(3, check_death_before_first_dispatch)
 
 
 def check_layouts_of_handles(rank):

@@ -23,9 +23,13 @@ rm -rf "$1"
 """
 
 
-def run_program(*arguments: object, **options: object) -> str:
-    """Runs `hulmesh` with `options` as flags, and returns its output. Raises Error."""
-    command = [str(PROGRAM_PATH), *map(str, arguments)]
+def run_program(*arguments: object, lock_path: object = None, **options: object) -> str:
+    """Runs `hulmesh` with `options` as flags, and returns its output. Raises Error.
+
+    It holds the lock of `lock_path` until it ends, even if this process dies first.
+    """
+    prefix = [] if lock_path is None else ["flock", "--close", str(lock_path)]
+    command = [*prefix, str(PROGRAM_PATH), *map(str, arguments)]
     for name, value in options.items():
         flag = "--" + name.replace("_", "-")
         if value is not None and value is not False:
@@ -59,9 +63,13 @@ def start_shared_cluster(
         if os.fstat(marker.fileno()).st_size > 0:
             return
         placement = state_dir.with_suffix(".json")
-        placement.write_text(json.dumps({"physical_to_logical_map": [placement_row]}))
+        # The `up` of a process that has died here may still run, and read the file.
+        new_placement = state_dir.with_suffix(".new")
+        new_placement.write_text(json.dumps({"physical_to_logical_map": [placement_row]}))
+        new_placement.replace(placement)
         run_program(
             "up",
+            lock_path=state_dir.with_suffix(".starting"),
             state_dir=state_dir,
             torus="x".join(map(str, _factor_torus(machine_count))),
             placement=placement,

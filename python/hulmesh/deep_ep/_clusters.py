@@ -7,7 +7,7 @@ import secrets
 import struct
 import time
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from hulmesh._cluster_directory import start_shared_cluster
 from hulmesh._rank_group import RankGroup
@@ -28,7 +28,10 @@ class Shape(NamedTuple):
 _RECORD = struct.Struct("<QI?qqq")
 _RECORD_COUNT = 1 << 16
 _NO_SHAPE = Shape(0, 0, 0)
+_GROUP_NAME = "deep_ep"
 _POLL_SECONDS = 0.0005
+_CONNECT_POLL_SECONDS = 0.01
+_FILE_LOCK = struct.Struct("hhqqi4x")  # struct flock: type, whence, start, length and process.
 
 
 def _connect_rank(
@@ -91,6 +94,9 @@ class AutomaticClusters:
             self._path = cleanup.enter_context(ranks.share_directory())
             self._records = os.open(self._path / "shapes", os.O_RDWR | os.O_CREAT, 0o600)
             cleanup.callback(os.close, self._records)
+            # The lock shows that this rank is alive. Unlike flock's, no forked child inherits it.
+            fcntl.lockf(self._records, fcntl.LOCK_EX, 1, ranks.rank)
+            ranks.gather_objects(None)
             self._cleanup = cleanup.pop_all()
 
     def close(self) -> None:
@@ -111,10 +117,45 @@ class AutomaticClusters:
             decision = self._update_record(number, proposal, time.monotonic() < deadline, False)
         if decision not in self._clients:
             state_dir = self._start_cluster(decision)
-            client = _connect_rank(state_dir, self._ranks, "deep_ep", self._timeout)
+            client = _connect_rank(state_dir, self._ranks, _GROUP_NAME, self._timeout)
             self._clients[decision] = self._cleanup.enter_context(client)
+            self._wait_for_ranks(state_dir)
         self._previous_shape = decision
         return self._clients[decision]
+
+    def _wait_for_ranks(self, state_dir: Path) -> None:
+        """Returns when each rank has connected or is lost.
+
+        A step waits for a rank that has never connected, so a survivor connects as each dead one.
+        """
+
+        def get_marker(rank: int) -> Path:
+            return state_dir.with_suffix(f".connected-{rank}")
+
+        get_marker(self._ranks.rank).touch()
+        deadline = time.monotonic() + self._timeout / 2
+        for rank in range(self._ranks.size):
+            while not get_marker(rank).exists() and time.monotonic() < deadline:
+                if self._is_alive(rank):
+                    time.sleep(_CONNECT_POLL_SECONDS)
+                    continue
+                with state_dir.with_suffix(".connecting").open("a") as lock_file:
+                    fcntl.flock(lock_file, fcntl.LOCK_EX)
+                    if not get_marker(rank).exists():
+                        world = range(self._ranks.size)
+                        options: dict[str, Any] = {
+                            "group_name": _GROUP_NAME,
+                            "timeout": self._timeout / 2,
+                        }
+                        with contextlib.suppress(Error):  # The step then loses the rank.
+                            connect(state_dir, [rank], world=world, **options).close()
+                        get_marker(rank).touch()
+
+    def _is_alive(self, rank: int) -> bool:
+        # Unlike F_GETLK, this query sees a lock of this process too, where ranks are threads.
+        query = _FILE_LOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, rank, 1, 0)
+        answer = fcntl.fcntl(self._records, fcntl.F_OFD_GETLK, query)
+        return _FILE_LOCK.unpack(answer)[0] != fcntl.F_UNLCK
 
     def _update_record(
         self, number: int, proposal: Shape, is_waiting: bool, is_first_visit: bool
