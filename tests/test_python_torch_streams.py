@@ -23,6 +23,17 @@ def test_copies_of_results_have_ended_when_a_call_returns(monkeypatch):
         assert output.is_cuda and stream.query()
 
 
+def test_experts_run_after_the_updates_on_the_stream_of_connect(monkeypatch):
+    provide_gpu(monkeypatch.setattr)
+    scale, stream = torch.ones(64, dtype=torch.bfloat16, device="cuda"), Stream()
+    with start_small_cluster("1x1x1", expert_mode="client") as cluster:
+        with torch.cuda.stream(stream):
+            worker = cluster.connect(expert_fn=lambda _, expert, rows: rows * scale, device="cuda")
+        stream.enqueue(lambda: scale.fill_(2))
+        with worker, cluster.connect() as client:
+            assert (client.exchange({0: make_batch()})[0].output == 2).all()
+
+
 def fill_on_other_stream(buffer, value):
     """Returns rows that get `value` by the time of the returned event."""
     rows, stream = make_batch()[0], Stream()

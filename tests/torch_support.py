@@ -30,7 +30,7 @@ def spawn_ranks(rank_count, function, *arguments):
 
 def run_thread_ranks(rank_count, function):
     """Returns `function(rank, comm)` of one thread per rank. `comm` acts as mpi4py's."""
-    barrier, values = threading.Barrier(rank_count, timeout=60), [None] * rank_count
+    barrier, values = threading.Barrier(rank_count, timeout=200), [None] * rank_count
 
     def run_rank(rank):
         def gather_values(value):
@@ -42,7 +42,15 @@ def run_thread_ranks(rank_count, function):
 
         comm = SimpleNamespace(Get_rank=lambda: rank, Get_size=lambda: rank_count)
         comm.allgather, comm.Barrier = gather_values, barrier.wait
-        return function(rank, comm)
+        try:
+            return function(rank, comm)
+        except BaseException as error:
+            errors.append(error)
+            barrier.abort()
 
+    errors = []
     with ThreadPoolExecutor(rank_count) as pool:
-        return list(pool.map(run_rank, range(rank_count)))
+        results = list(pool.map(run_rank, range(rank_count)))
+    if errors:
+        raise errors[0]
+    return results

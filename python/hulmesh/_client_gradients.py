@@ -2,7 +2,8 @@
 
 import dataclasses
 import functools
-from collections.abc import Callable, Mapping
+import weakref
+from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import numpy as np
@@ -12,6 +13,7 @@ from hulmesh import _gradients
 from hulmesh._arrays import Array
 from hulmesh._gradients import Tensors
 from hulmesh._row_keys import make_row_keys
+from hulmesh._updates import PendingUpdate
 from hulmesh.errors import Error, RankLost
 from hulmesh.results import RankResult, ReceivedTokens
 
@@ -25,6 +27,9 @@ _Recorder: TypeAlias = Callable[[dict[int, RankResult]], None]
 # Keeps a rank's backward steps from pairing with the forward steps of another. Those of a combined
 # dispatch subtract 1 plus its call index, so they do not pair with another route's either.
 _BACKWARD_LABEL = 2**64 - 1
+MIN_BACKWARD_LABEL = 2**64 - 2**56
+# Of the outputs of two calls of an expert function. It allows for the order of a GPU's additions.
+_MAX_RELATIVE_DIFFERENCE = 2**-7
 
 
 def _list_inputs(client: "Client", batches: "Batches") -> list[list[Any]]:
@@ -69,6 +74,7 @@ class ClientRoute:
         }
         self._discard_step()
         self._handle = self._client.dispatch(batches, self._layer, label=self.label)
+        self._client._backward_route = weakref.ref(self)
         for rank, keys, slots in zip(self.ranks, self._keys, self.local_slots, strict=True):
             received = self._handle[rank]
             if not np.array_equal(make_row_keys(received), keys) or not torch.equal(
@@ -89,6 +95,9 @@ class ClientRoute:
         handle, self._handle = self._handle, None
         assert handle is not None
         result = self._client.combine(dict(zip(self.ranks, rows, strict=True)), handle)
+        # All earlier steps have ended, and no rank can finish its backward pass without this one.
+        if (update := self._client._worker.pending_update) is not None:
+            update.record_backward()
         return [result[rank].output for rank in self.ranks]
 
     def reject_step(self, reason: str) -> None:
@@ -100,8 +109,10 @@ class ClientRoute:
         return self._client.exchange({}, self._layer, label=self.label).lost_ranks
 
     def _discard_step(self) -> None:
-        handle, self._handle = self._handle, None
-        if handle is not None:
+        """Only one route of a client has an open step, since a combine discards earlier ones."""
+        route = self._client._backward_route and self._client._backward_route()
+        if route is not None and route._handle is not None:
+            handle, route._handle = route._handle, None
             handle.cancel()
 
 
@@ -171,11 +182,18 @@ def record_missing_gradient(inputs: list[Any], reason: str, results: dict[int, R
     _replace_outputs(results, dict(zip(results, outputs, strict=True)))
 
 
+def _clone_inputs(inputs: Iterable[Any]) -> list[Any]:
+    """A call is recorded when its result is read, and the caller may change its inputs earlier."""
+    return [each.clone() if torch.is_tensor(each) else each for each in inputs]
+
+
 def prepare_combine(recorder: TwoCallRecorder | None, terms: Mapping[int, Array]) -> _Recorder:
     if recorder is None:
         reason = "its dispatch had no tensors, or ran without gradients"
         return functools.partial(record_missing_gradient, list(terms.values()), reason)
-    return functools.partial(recorder.record_combine, terms)
+    return functools.partial(
+        recorder.record_combine, dict(zip(terms, _clone_inputs(terms.values()), strict=True))
+    )
 
 
 def run_experts(
@@ -195,16 +213,47 @@ def run_experts(
     return terms.mul_(received.topk_weights[rows, slots, None]).bfloat16()
 
 
+def _run_deterministic_experts(
+    function: "BatchedExpertFunction", layer: int, received: ReceivedTokens
+) -> torch.Tensor:
+    """Raises if the outputs are random, since they then differ from those of the forward pass."""
+    terms = run_experts(function, layer, received)
+    with torch.no_grad():
+        without_graph = dataclasses.replace(received, x=received.x.detach())
+        first = terms.double().nan_to_num(0, 0, 0)
+        second = run_experts(function, layer, without_graph).double().nan_to_num(0, 0, 0)
+    if (first - second).norm() > _MAX_RELATIVE_DIFFERENCE * first.norm():
+        raise Error(
+            f"the expert function of layer {layer} is random, as with dropout, but the backward "
+            "pass of exchange repeats it; use dispatch and combine"
+        )
+    return terms
+
+
 def prepare_exchange(
-    client: "Client", function: "BatchedExpertFunction | str", batches: "Batches", layer: int
+    client: "Client",
+    function: "BatchedExpertFunction | str",
+    batches: "Batches",
+    layer: int,
+    parameters: Tensors,
 ) -> _Recorder:
-    """`function` runs the client's experts, or says why they cannot be differentiated."""
+    """`function` runs the client's experts, or says why they cannot be differentiated.
+    `parameters` are their trainable tensors."""
     x, ids, weights = _list_inputs(client, batches)
     if not all(torch.is_tensor(each) for each in x + weights):
         function = "its rows are FP8, or some inputs are not tensors"
+    # Autograd calls the hooks of an input even if it gets no gradient, so an empty tensor stands
+    # for parameters that have any.
+    parameters = [
+        _gradients.make_link().requires_grad_()
+        if each._backward_hooks or each._post_accumulate_grad_hooks
+        else each
+        for each in parameters
+    ]
     if isinstance(function, str):
-        return functools.partial(record_missing_gradient, x + weights, function)
-    return functools.partial(_record_exchange, client, function, layer, x + weights, ids)
+        return functools.partial(record_missing_gradient, x + weights + parameters, function)
+    inputs = _clone_inputs(x + weights)
+    return functools.partial(_record_exchange, client, function, layer, inputs, ids, parameters)
 
 
 def _record_exchange(
@@ -213,11 +262,15 @@ def _record_exchange(
     layer: int,
     rows_and_weights: Tensors,
     ids: Tensors,
+    parameters: Tensors,
     results: dict[int, RankResult],
 ) -> None:
     """The backward pass repeats the step in two calls, and differentiates `function` in between."""
 
     def run_backward(gradients: Tensors, saved: Tensors) -> list[torch.Tensor | None]:
+        worker = client._worker
+        if worker.pending_update is None:
+            worker.pending_update = PendingUpdate(worker.list_expert_tensors, client._timeout)
         leaves = [each.detach().requires_grad_() for each in saved]
         inputs = zip(leaves[: len(ids)], ids, leaves[len(ids) :], strict=True)
         with torch.enable_grad():
@@ -228,7 +281,10 @@ def _record_exchange(
                 label=_BACKWARD_LABEL,
             )
             try:
-                terms = {rank: run_experts(function, layer, handle[rank]) for rank in client.ranks}
+                terms = {
+                    rank: _run_deterministic_experts(function, layer, handle[rank])
+                    for rank in client.ranks
+                }
             except Exception as error:
                 handle.cancel()
                 client.reject_step(f"the backward pass failed: {error}", label=_BACKWARD_LABEL)
@@ -237,9 +293,16 @@ def _record_exchange(
             if result.lost_ranks:
                 raise RankLost(f"ranks {result.lost_ranks} were lost in the backward pass")
             outputs = [result[rank].output for rank in client.ranks]
+        if not torch.autograd._is_checkpoint_valid():  # The caller has selected the inputs.
+            options = {"allow_unused": True, "retain_graph": True}
+            return list(torch.autograd.grad(outputs, leaves + parameters, gradients, **options))
         torch.autograd.backward(outputs, gradients)
-        return [each.grad for each in leaves]
+        return [each.grad for each in leaves] + [None] * len(parameters)
 
-    outputs = _list_outputs(client, results)
-    outputs = _gradients.record_call(rows_and_weights, outputs, run_backward, rows_and_weights)
+    outputs = _gradients.record_call(
+        rows_and_weights + parameters,
+        _list_outputs(client, results),
+        run_backward,
+        rows_and_weights,
+    )
     _replace_outputs(results, dict(zip(client.ranks, outputs, strict=True)))

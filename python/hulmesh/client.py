@@ -30,6 +30,7 @@ class _Call(NamedTuple):
     devices: dict[int, Device] | None  # As in OutputFormat.
     native_batches: list["_native.Batch"]
     options: "_native.StepOptions"
+    expert_parameters: list[Any]  # The trainable ones, for an `exchange` with gradients enabled.
 
 
 def _convert_integer(value: Any, name: str, minimum: int = -(2**31), limit: int = 2**31) -> int:
@@ -67,6 +68,8 @@ class Client:
         self._timeout = timeout
         self._process_id = os.getpid()
         self._placement_pin: Client | None = None
+        self._trained_placement: list[list[int]] | None = None
+        self._backward_route: Any = None  # A weak reference to the latest with an open step.
         _open_clients.add(self)
         if worker.has_experts():
             _serving_clients.add(self)
@@ -85,6 +88,7 @@ class Client:
         """
         if os.getpid() != self._process_id:
             return
+        self._worker.finish_update()
         try:
             self._native.close() if wait else self._native.abort()
         finally:
@@ -158,7 +162,7 @@ class Client:
         The arguments are those of `exchange`. Needs `--expert-mode client` and a group that
         includes the hosts of the chosen experts.
         """
-        call = self._convert_call(batches, layer, allow_refused, timeout, label)
+        call = self._convert_call(batches, layer, allow_refused, timeout, label, is_exchange=False)
         native = self._native.dispatch(call.native_batches, call.options)
         has_gradient = needs_gradient(call.batches.values())
         as_tensor = has_gradient or self._returns_tensors(call)
@@ -203,6 +207,7 @@ class Client:
 
         Experts are served in the background with or without this call.
         """
+        self._worker.finish_update()
         self._native.serve(_convert_timeout(timeout))
 
     def stop_serving(self) -> None:
@@ -276,7 +281,13 @@ class Client:
             self._placement_pin.close()
 
     def _convert_call(
-        self, batches: Batches, layer: int, allow_refused: bool, timeout: float | None, label: int
+        self,
+        batches: Batches,
+        layer: int,
+        allow_refused: bool,
+        timeout: float | None,
+        label: int,
+        is_exchange: bool = True,
     ) -> _Call:
         """An exception uses up the call's number, so that the group stays in step."""
         seconds, checked_label = None, 0
@@ -302,15 +313,30 @@ class Client:
                     is_fp8, has_tokens = native[3] is not None, native[1] > 0
                 elif native[1] > 0 and is_fp8 != (native[3] is not None):
                     raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
+            parameters = (
+                self._begin_exchange(layer, bool(is_fp8), checked_label) if is_exchange else []
+            )
         except BaseException as error:
             self.reject_step(str(error) or repr(error), timeout=seconds, label=checked_label)
             raise
         options = (layer, seconds, bool(allow_refused), is_fp8, checked_label)
         device = next(filter(None, devices.values()), self._worker.device)
         if device is None:
-            return _Call(batches, None, converted, options)
+            return _Call(batches, None, converted, options, parameters)
         # An omitted rank gets its results where the others do.
-        return _Call(host_batches, dict.fromkeys(self.ranks, device) | devices, converted, options)
+        devices = dict.fromkeys(self.ranks, device) | devices
+        return _Call(host_batches, devices, converted, options, parameters)
+
+    def _begin_exchange(self, layer: int, is_fp8: bool, label: int) -> list[Any]:
+        """Returns the parameters of the local experts for which autograd records the call."""
+        if not self._worker.as_tensor or not self._worker.has_experts():
+            return []
+        from hulmesh._client_gradients import MIN_BACKWARD_LABEL
+        from hulmesh._expert_parameters import find_expert_parameters
+
+        if label < MIN_BACKWARD_LABEL:
+            self._worker.finish_update()
+        return find_expert_parameters(self, layer, is_fp8) if is_recording_gradients() else []
 
     def _returns_tensors(self, call: _Call) -> bool:
         return (
@@ -320,23 +346,35 @@ class Client:
         )
 
     def _make_exchange_format(self, call: _Call, layer: int) -> OutputFormat:
-        if not needs_gradient(call.batches.values()):
+        if not call.expert_parameters and not needs_gradient(call.batches.values()):
             return OutputFormat(self.settings, self._returns_tensors(call), None, call.devices)
         from hulmesh._client_gradients import prepare_exchange
 
-        function = self._worker.get_differentiable_function()
+        function = self._worker.get_differentiable_function(self._timeout)
         reason = "exchange needs this client to have an expert function and tensors=True"
-        record_gradient = prepare_exchange(self, function or reason, call.batches, layer)
+        record_gradient = prepare_exchange(
+            self, function or reason, call.batches, layer, call.expert_parameters
+        )
         return OutputFormat(self.settings, True, record_gradient, call.devices)
 
     def _prepare_training(self) -> None:
-        """Fixes the placement until `close`. Raises Error if it has replicas."""
+        """Fixes the placement until `close`. Raises Error if it has replicas, or has changed."""
+        # The cluster accepts a change while all machines of the pin are absent.
+        if self._trained_placement not in (None, self.get_placement()):
+            pin, self._placement_pin = self._placement_pin, None
+            if pin is not None:
+                pin.close(wait=False)
+            raise Error(
+                "the placement has changed since the first backward pass, so other workers have "
+                "the trained experts; apply the previous placement"
+            )
         if self._placement_pin is not None:
             return
         with contextlib.ExitStack() as cleanup:
             pin = connect(self._state_dir, self.ranks, fixed_placement=True, timeout=self._timeout)
             cleanup.enter_context(pin)
-            for row in self.get_placement():
+            placement = self.get_placement()
+            for row in placement:
                 counts = np.bincount([expert for expert in row if expert >= 0])
                 if counts.max() > 1:
                     raise Error(
@@ -344,7 +382,7 @@ class Client:
                         "would differ; train with a placement without replicas"
                     )
             cleanup.pop_all()
-        self._placement_pin = pin
+        self._placement_pin, self._trained_placement = pin, placement
 
 
 _open_clients: weakref.WeakSet[Client] = weakref.WeakSet()
@@ -410,7 +448,8 @@ def connect(
         fixed_placement: The cluster rejects placement changes while the client is connected.
         tensors: Gives the expert function and the caller PyTorch tensors in place of NumPy arrays.
         device: A GPU such as "cuda", on which the expert function gets its rows, and `fetch`
-            returns its results. Implies `tensors`.
+            returns its results. Implies `tensors`. The worker's functions run on the stream that
+            is current now.
         timeout: Seconds for connecting, and the default of every call.
     """
     options = _native.ClientOptions()
@@ -438,6 +477,7 @@ def connect(
         [placement_fn, load_fn, drop_fn],
         tensors or device is not None,
         resolve_device(device),
+        options.expert_concurrency,
     )
     worker.set_callbacks(options)
     native = _native.connect(os.fsencode(state_dir), options)

@@ -1,14 +1,19 @@
 """The functions of a worker, and how the native client calls them."""
 
-import functools
+import contextlib
 import logging
-from collections.abc import Callable
-from dataclasses import dataclass
-from typing import Any, TypeAlias
+import threading
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 from hulmesh import _native
 from hulmesh._arrays import Array, Rows, borrow_bf16_rows, unpack_rows
 from hulmesh._devices import Device, copy_to_device, copy_to_host
+from hulmesh.errors import Unavailable
+
+if TYPE_CHECKING:
+    from hulmesh._updates import PendingUpdate
 
 # Takes layer, expert and rows.
 ExpertFunction: TypeAlias = Callable[[int, int, Rows], Array]
@@ -16,6 +21,8 @@ ExpertFunction: TypeAlias = Callable[[int, int, Rows], Array]
 BatchedExpertFunction: TypeAlias = Callable[[int, list[int], list[int], Rows], Array]
 # Takes a rank and lists of experts.
 PlacementFunction: TypeAlias = Callable[[int, list[list[int]]], object]
+
+_DROP_FUNCTION_INDEX = 2
 
 _logger = logging.getLogger("hulmesh")
 
@@ -29,6 +36,19 @@ class Worker:
     weight_functions: list[PlacementFunction | None]  # To prepare, load and drop.
     as_tensor: bool
     device: Device  # Of the rows that the expert function gets.
+    concurrency: int
+    # By layer and whether the rows are FP8; see `find_expert_parameters`.
+    expert_tensors: dict[tuple[int, bool], Any] = field(default_factory=dict)
+    pending_update: "PendingUpdate | None" = None  # Since the first backward pass of `exchange`.
+
+    def __post_init__(self) -> None:
+        self.drop_lock = threading.Lock()  # Held by `drop_fn`, and by calls outside of steps.
+        self._call_slots = threading.Semaphore(self.concurrency)
+        self._stream = None
+        if self.device is not None:
+            import torch
+
+            self._stream = torch.cuda.current_stream(self.device)
 
     def has_experts(self) -> bool:
         return self.expert_fn is not None or self.batched_expert_fn is not None
@@ -43,35 +63,71 @@ class Worker:
     def clear(self) -> None:
         self.expert_fn = self.batched_expert_fn = None
         self.weight_functions = []
+        if self.pending_update is not None:
+            self.pending_update.close()
 
-    def get_differentiable_function(self) -> BatchedExpertFunction | None:
+    def finish_update(self) -> None:
+        """The caller has gone on after its backward pass, so the experts are up to date."""
+        if self.pending_update is not None:
+            self.pending_update.finish()
+
+    def list_expert_tensors(self) -> list[Any]:
+        return [each for found in list(self.expert_tensors.values()) for each in found.values()]
+
+    @contextlib.contextmanager
+    def reserve_call(self, timeout: float) -> Iterator[None]:
+        """Applies `concurrency` to a call that the native client does not make."""
+        if not self._call_slots.acquire(timeout=min(timeout, threading.TIMEOUT_MAX)):
+            raise Unavailable(f"other calls of the expert function have not ended in {timeout=}")
+        try:
+            with self._use_stream():
+                yield
+        finally:
+            self._call_slots.release()
+
+    def call_function(self, layer: int, experts: Any, rows: Rows) -> Array:
+        """`experts` is one expert, or a pair of lists: the experts and their row counts. `rows` and
+        the result are on the host."""
+        rows = copy_to_device(rows, self.device)
+        if self.expert_fn is not None:
+            return copy_to_host(self.expert_fn(layer, experts, rows))[0]
+        assert self.batched_expert_fn is not None
+        return copy_to_host(self.batched_expert_fn(layer, experts[0], experts[1], rows))[0]
+
+    def get_differentiable_function(self, timeout: float) -> BatchedExpertFunction | None:
         if not self.as_tensor or not self.has_experts():
             return None
-        if self.expert_fn is None:
-            return functools.partial(self._call_on_device, self.batched_expert_fn)
         import torch
 
-        expert_fn = functools.partial(self._call_on_device, self.expert_fn)
+        def run_experts(layer: int, experts: list[int], row_counts: list[int], rows: Rows) -> Array:
+            with self.reserve_call(timeout):
+                if self.expert_fn is None:
+                    return self.call_function(layer, (experts, row_counts), rows)
+                pairs = zip(experts, rows.split(row_counts), strict=True)
+                outputs = [self.call_function(layer, *pair) for pair in pairs]
+            return torch.cat([torch.as_tensor(each, device="cpu") for each in outputs])
 
-        def run_in_turn(layer: int, experts: list[int], row_counts: list[int], rows: Rows) -> Array:
-            pairs = zip(experts, rows.split(row_counts), strict=True)
-            return torch.cat(
-                [torch.as_tensor(expert_fn(layer, *pair), device="cpu") for pair in pairs]
-            )
+        return run_experts
 
-        return run_in_turn
+    def _use_stream(self) -> contextlib.AbstractContextManager[Any]:
+        """A new thread has the default stream, which is unordered with the caller's."""
+        if self._stream is None:
+            return contextlib.nullcontext()
+        import torch
 
-    def _call_on_device(self, function: Any, *arguments: Any) -> Array:
-        """The last of `arguments` are the rows. They and the result are on the host."""
-        rows = copy_to_device(arguments[-1], self.device)
-        return copy_to_host(function(*arguments[:-1], rows))[0]
+        return torch.cuda.stream(self._stream)
 
     def _make_weight_callback(self, index: int) -> PlacementFunction | None:
         def call_function(rank: int, experts: list[list[int]]) -> None:
             function = self.weight_functions[index]
             assert function is not None
+            lock: Any = (
+                self.drop_lock if index == _DROP_FUNCTION_INDEX else contextlib.nullcontext()
+            )
             try:
-                function(rank, experts)
+                with lock, self._use_stream():
+                    function(rank, experts)
+                self.expert_tensors = {}
             except Exception:
                 _logger.exception("rank %d failed to change its experts", rank)
                 raise
@@ -81,7 +137,6 @@ class Worker:
     def _run_experts(
         self, layer: int, experts: Any, packed: Any, is_fp8: bool, hidden_size: int
     ) -> Any:
-        """`experts` is one expert, or a pair of lists: the experts and their row counts."""
         try:
             if self.as_tensor:
                 import torch
@@ -94,10 +149,13 @@ class Worker:
                     torch.get_num_threads()
             rows = unpack_rows(packed, is_fp8, hidden_size, self.as_tensor)
             row_count = (rows[0] if is_fp8 else rows).shape[0]
-            if self.expert_fn is not None:
-                output = self._call_on_device(self.expert_fn, layer, experts, rows)
+            if not self.as_tensor:
+                output = self.call_function(layer, experts, rows)
             else:
-                output = self._call_on_device(self.batched_expert_fn, layer, *experts, rows)
+                if self.pending_update is not None:
+                    self.pending_update.wait_for_update()
+                with self._call_slots, self._use_stream():
+                    output = self.call_function(layer, experts, rows)
             name = "the output of the expert function"
             return borrow_bf16_rows(output, name, row_count, hidden_size)
         except Exception:

@@ -1,0 +1,25 @@
+# CN43: a training loop through `exchange` computes with the previous iteration's experts
+
+## Found by
+
+Independent testing of the connectors.
+
+## Symptom
+
+The faster rank's outputs came from the slower rank's experts before their update, with no error.
+
+## Cause
+
+A one-call step has no barrier, so a worker serves before its process has made the call.
+
+## Fix
+
+After a backward pass, the worker's background calls wait as in CN25, or until its client's next `exchange`. An extra step as a barrier was rejected: after a failure or a timeout, the ranks would disagree on their call indexes.
+
+## Cost
+
+Another job's tokens wait for the update too, at most for the client's timeout.
+
+## Test
+
+`test_next_exchange_has_the_updated_experts_of_a_slower_rank` in `tests/test_python_torch_exchange_gradients.py`.

@@ -1,0 +1,246 @@
+"""`backward` gives exactly the requested gradients of the returned outputs, or raises."""
+
+import threading
+import time
+
+import pytest
+
+import hulmesh
+from python_support import start_small_cluster
+from torch_support import run_thread_ranks, torch
+
+EXPERT_COUNT, HIDDEN_SIZE = 4, 32
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    flags = {"experts": EXPERT_COUNT, "top_k": 2, "hidden": HIDDEN_SIZE, "expert_mode": "client"}
+    with start_small_cluster("2x1x1", placement=[range(EXPERT_COUNT)], **flags) as cluster:
+        yield cluster
+
+
+class Experts(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        shape = (EXPERT_COUNT, HIDDEN_SIZE, HIDDEN_SIZE)
+        self.weights = torch.nn.Parameter(
+            torch.randn(shape, generator=torch.Generator().manual_seed(0)) / 6
+        )
+
+    def forward(self, layer, expert, rows):
+        return torch.tanh(rows.float() @ self.weights[expert]).bfloat16()
+
+    def run_layer(self, x, ids, weights):
+        outputs = torch.einsum("th,tkho->tko", x.float(), self.weights[ids]).tanh()
+        return (outputs * weights[..., None]).sum(dim=1)
+
+
+def make_batch(seed=0, requires_grad=False):
+    generator = torch.Generator().manual_seed(seed)
+    weights, ids = torch.rand(20, EXPERT_COUNT, generator=generator).topk(2)
+    x = torch.randn(20, HIDDEN_SIZE, generator=generator).bfloat16()
+    return x.requires_grad_(requires_grad), ids, weights
+
+
+def compute_plain_gradients():
+    """Returns those of x and of the experts."""
+    experts, batch = Experts(), make_batch(requires_grad=True)
+    return torch.autograd.grad(experts.run_layer(*batch).sum(), [batch[0], experts.weights])
+
+
+def assert_is_close(actual, expected):
+    assert (actual.float() - expected).norm() < 2**-6 * expected.float().norm()
+
+
+def connect_worker(cluster, function, ranks=None, **options):
+    return cluster.connect(ranks, expert_fn=function, tensors=True, model_id="test", **options)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.trace")
+@pytest.mark.parametrize("kind", ["eager", "script", "compile", "checkpoint"])
+def test_experts_get_their_gradient_if_the_inputs_are_frozen(cluster, kind):
+    experts = Experts()
+    function = torch.compile(experts, backend="aot_eager") if kind == "compile" else experts
+    if kind == "script":
+        script = torch.jit.trace(
+            experts, (torch.tensor(0), torch.tensor(0), make_batch()[0]), check_trace=False
+        )
+
+        def function(layer, expert, rows):
+            return script(torch.tensor(layer), torch.tensor(expert), rows)
+
+    with connect_worker(cluster, function) as client:
+
+        def run_layer(*batch):
+            return client.exchange({0: batch})[0].output
+
+        if kind == "checkpoint":
+            output = torch.utils.checkpoint.checkpoint(
+                run_layer, *make_batch(), use_reentrant=False
+            )
+        else:
+            output = run_layer(*make_batch())
+        output.sum().backward()
+    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+
+
+def test_frozen_experts_are_not_recorded_until_they_are_trainable(cluster):
+    experts = Experts().requires_grad_(False)
+    with connect_worker(cluster, experts) as client:
+        assert not client.exchange({0: make_batch()})[0].output.requires_grad
+        experts.requires_grad_(True)
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+
+
+def test_experts_that_disable_gradients_are_not_recorded(cluster):
+    with connect_worker(cluster, torch.no_grad()(Experts().forward)) as client:
+        assert not client.exchange({0: make_batch()})[0].output.requires_grad
+
+
+def test_backward_raises_for_trainable_experts_of_fp8_rows(cluster):
+    experts = Experts()
+
+    def run_expert(layer, expert, rows):
+        return experts(layer, expert, rows[0].float() * rows[1])
+
+    x, ids, weights = make_batch()
+    with connect_worker(cluster, run_expert) as client:
+        result = client.exchange(
+            {0: ((x.to(torch.float8_e4m3fn), torch.ones(20, 1)), ids, weights)}
+        )
+        with pytest.raises(hulmesh.Error, match="FP8"):
+            result[0].output.sum().backward()
+
+
+def test_selected_gradients_leave_the_others_alone(cluster):
+    experts, batch = Experts(), make_batch(requires_grad=True)
+    expected = compute_plain_gradients()
+    with connect_worker(cluster, experts) as client:
+        loss = client.exchange({0: batch})[0].output.sum()
+        for tensor, gradient in zip((batch[0], experts.weights), expected, strict=True):
+            assert_is_close(torch.autograd.grad(loss, tensor, retain_graph=True)[0], gradient)
+        assert experts.weights.grad is None and batch[0].grad is None
+        loss.backward(inputs=[experts.weights], retain_graph=True)
+        assert batch[0].grad is None
+        loss.backward()
+    assert_is_close(experts.weights.grad, 2 * expected[1])
+    assert_is_close(batch[0].grad, expected[0])
+
+
+def test_hook_of_an_expert_applies_once(cluster):
+    experts = Experts()
+    experts.weights.register_hook(lambda gradient: 3 * gradient)
+    with connect_worker(cluster, experts) as client:
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+    assert_is_close(experts.weights.grad, 3 * compute_plain_gradients()[1])
+
+
+@pytest.mark.parametrize("generator", [None, torch.Generator()])
+def test_backward_through_random_experts_raises(cluster, generator):
+    def run_expert(layer, expert, rows):
+        return rows * (torch.rand(rows.shape, generator=generator) > 0.1)
+
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch(requires_grad=True)})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
+
+
+def test_calls_for_gradients_respect_expert_concurrency(cluster):
+    def run_expert(layer, expert, rows):
+        if not lock.acquire(blocking=False):
+            overlaps.append(expert)
+            return experts(layer, expert, rows)
+        time.sleep(0.01)
+        lock.release()
+        return experts(layer, expert, rows)
+
+    def send_tokens():
+        with cluster.connect([1]) as other:
+            while not is_finished.is_set():
+                other.exchange({1: make_batch()})
+                is_sending.set()
+
+    experts, lock, overlaps = Experts(), threading.Lock(), []
+    is_sending, is_finished = threading.Event(), threading.Event()
+    with connect_worker(cluster, run_expert) as client:
+        thread = threading.Thread(target=send_tokens)
+        thread.start()
+        try:
+            assert is_sending.wait(60)
+            client.exchange({0: make_batch(requires_grad=True)})[0].output.sum().backward()
+            experts.zero_grad()
+        finally:
+            is_finished.set()
+        thread.join()
+    assert not overlaps
+
+
+@pytest.mark.parametrize("has_optimizer", [True, False])
+def test_next_exchange_has_the_updated_experts_of_a_slower_rank(cluster, has_optimizer):
+    def run_rank(rank, comm):
+        experts = Experts()
+        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+            comm.Barrier()
+            loss = client.exchange({rank: make_batch(rank, True)})[rank].output.sum()
+            if has_optimizer:
+                loss.backward()
+                time.sleep(rank)
+                torch.optim.SGD(experts.parameters(), lr=0.05).step()
+            else:
+                (gradient,) = torch.autograd.grad(loss, experts.weights)
+                time.sleep(rank)
+                experts.weights.data -= 0.05 * gradient
+            output = client.exchange({rank: make_batch(rank)})[rank].output
+        return experts.weights.data[2 * rank : 2 * rank + 2], output
+
+    weights, outputs = zip(*run_thread_ranks(2, run_rank), strict=True)
+    updated = Experts()
+    updated.weights.data = torch.cat(weights)
+    for rank, output in enumerate(outputs):
+        assert_is_close(output, updated.run_layer(*make_batch(rank)))
+
+
+def test_inputs_may_change_after_submit(cluster):
+    experts, (leaf, ids, weights) = Experts(), make_batch(requires_grad=True)
+    with connect_worker(cluster, experts) as client:
+        x = leaf.clone()
+        step = client.submit({0: (x, ids, weights)})
+        x *= 3
+        weights.zero_()
+        step.get_outputs()[0].output.sum().backward()
+    for actual, expected in zip((leaf, experts.weights), compute_plain_gradients(), strict=True):
+        assert_is_close(actual.grad, expected)
+
+
+def make_spread_batch():
+    """Each token has an expert on each rank."""
+    x = torch.ones(3, HIDDEN_SIZE, dtype=torch.bfloat16, requires_grad=True)
+    return x, torch.tensor([[0, 3]] * 3), torch.ones(3, 2)
+
+
+def test_terms_may_change_after_submit_combine(cluster):
+    with cluster.connect() as client:
+        batch = make_spread_batch()
+        handle = client.dispatch({0: batch})
+        terms = {rank: 2 * handle[rank].x for rank in handle}
+        step = client.submit_combine(terms, handle)
+        terms[0] *= 3
+        step.get_outputs()[0].output.sum().backward()
+    assert (batch[0].grad == 4).all()
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_overlapped_micro_batches_have_their_gradients(cluster, order):
+    def run_rank(rank, comm):
+        batches, loss = [make_spread_batch() for _ in range(3)], 0
+        with cluster.connect([rank], world=range(2)) as client:
+            handles = [client.dispatch({rank: batch}) for batch in batches]
+            for scale, handle in list(enumerate(handles, 1))[::order]:
+                step = client.submit_combine({rank: scale * handle[rank].x}, handle)
+                loss += step.get_outputs()[rank].output.sum()
+            loss.backward()
+        return [batch[0].grad.unique().tolist() for batch in batches]
+
+    assert run_thread_ranks(2, run_rank) == [[[2], [4], [6]]] * 2
