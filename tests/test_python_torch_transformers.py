@@ -11,61 +11,17 @@ import pytest
 import hulmesh
 from python_support import start_small_cluster, wait_until
 from torch_support import needs_gpu, spawn_ranks, torch
+from transformers_support import (
+    EXPERT_COUNT,
+    MODEL_SETTINGS,
+    create_model,
+    generate_tokens,
+    list_local_experts,
+    make_prompt,
+)
 
-transformers = pytest.importorskip("transformers")
-
-EXPERT_COUNT, RANK_COUNT = 8, 3
-COMMON_SETTINGS = {
-    "vocab_size": 100,
-    "hidden_size": 64,
-    "intermediate_size": 32,
-    "num_hidden_layers": 3,
-    "num_attention_heads": 2,
-    "num_key_value_heads": 2,
-    "num_experts_per_tok": 2,
-    "initializer_range": 0.1,
-    "eos_token_id": None,
-}
-MODEL_SETTINGS = {
-    "qwen3_moe": {"num_experts": EXPERT_COUNT, "moe_intermediate_size": 32},
-    "mixtral": {"num_local_experts": EXPERT_COUNT},
-    "gpt_oss": {"num_local_experts": EXPERT_COUNT, "head_dim": 32},
-    "deepseek_v3": {
-        "n_routed_experts": EXPERT_COUNT,
-        "moe_intermediate_size": 32,
-        "first_k_dense_replace": 1,
-        "n_group": 2,
-        "topk_group": 1,
-        "q_lora_rank": 32,
-        "kv_lora_rank": 32,
-    },
-}
+RANK_COUNT = 3
 DEVICES = ["cpu", pytest.param("cuda", marks=needs_gpu)]
-
-
-def create_model(model_type):
-    torch.manual_seed(0)
-    config = transformers.AutoConfig.for_model(
-        model_type, **COMMON_SETTINGS, **MODEL_SETTINGS[model_type]
-    )
-    model = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
-    for name, parameter in model.named_parameters():
-        if "experts" in name and name.endswith("bias"):
-            torch.nn.init.normal_(parameter, std=0.1)
-    return model.eval()
-
-
-def make_prompt(rank):
-    return torch.randint(100, (2, 5 + rank), generator=torch.Generator().manual_seed(rank))
-
-
-def generate_tokens(model, rank):
-    prompt = make_prompt(rank).to(model.device)
-    return model.generate(prompt, max_new_tokens=3 + 6 * rank, do_sample=False)
-
-
-def list_local_experts(model):
-    return sorted({expert for _, expert in model.expert_parallelism.get_expert_parameters()})
 
 
 def check_architectures(rank, directory, device):

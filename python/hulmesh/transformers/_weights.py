@@ -4,14 +4,17 @@ import hashlib
 import json
 import os
 import re
+import weakref
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias
 
 import safetensors
 import torch
 import transformers
+from transformers.conversion_mapping import get_model_conversion_mapping
+from transformers.core_model_loading import WeightRenaming
 
-from hulmesh.errors import InvalidArgument
+from hulmesh.errors import Error, InvalidArgument
 
 # By the names of the experts module's parameters, without their first axis.
 ExpertWeights: TypeAlias = dict[str, torch.Tensor]
@@ -35,15 +38,34 @@ def find_experts_modules(model: torch.nn.Module) -> dict[str, Any]:
     }
 
 
+def is_sharded(value: object) -> bool:
+    """Recognizes a DTensor, whose module takes long to import."""
+    return isinstance(value, torch.Tensor) and hasattr(value, "placements")
+
+
 def remove_expert_weights(module: Any) -> dict[str, torch.Tensor]:
-    """Deletes the parameters of `module`, records their shapes in it, and returns them."""
+    """Deletes the parameters of `module`, records their shapes and the trainable ones in it, and
+    returns them."""
     parameters = dict(module.named_parameters(recurse=False))
     if unknown_names := [each for each in parameters if not each.startswith(_PARAMETER_NAMES)]:
         raise InvalidArgument(f"{type(module).__name__} has unsupported parameters {unknown_names}")
+    if "down_proj" not in parameters or any(map(is_sharded, parameters.values())):
+        raise InvalidArgument(
+            f"the parameters of {type(module).__name__} are sharded or replaced; call parallelize "
+            "before FSDP or another wrapper"
+        )
     module.expert_shapes = {name: parameter.shape for name, parameter in parameters.items()}
+    module.trainable_names = {name for name, each in parameters.items() if each.requires_grad}
     for name in parameters:
         delattr(module, name)
     return parameters
+
+
+def restore_expert_weights(module: Any, parameters: dict[str, torch.Tensor]) -> None:
+    """The inverse of `remove_expert_weights`."""
+    del module.expert_shapes, module.trainable_names
+    for name, parameter in parameters.items():
+        setattr(module, name, parameter)
 
 
 def load_model_without_experts(checkpoint: str | os.PathLike[str]) -> Any:
@@ -72,8 +94,8 @@ def load_model_without_experts(checkpoint: str | os.PathLike[str]) -> Any:
 class WeightSource(Protocol):
     def read_expert(self, layer: int, expert: int) -> ExpertWeights: ...
 
-    def read_sample(self, layer: int, expert: int) -> torch.Tensor:
-        """Returns the first row of the expert's down projection."""
+    def read_sample(self, layer: int, expert: int) -> list[torch.Tensor]:
+        """Returns the first and last row of each of the expert's parameters."""
 
 
 class ModelWeights:
@@ -85,39 +107,88 @@ class ModelWeights:
     def read_expert(self, layer: int, expert: int) -> ExpertWeights:
         return {name: each.detach()[expert].clone() for name, each in self._layers[layer].items()}
 
-    def read_sample(self, layer: int, expert: int) -> torch.Tensor:
-        return self._layers[layer]["down_proj"].detach()[expert, 0]
+    def read_sample(self, layer: int, expert: int) -> list[torch.Tensor]:
+        tensors = self._layers[layer].values()
+        return [each.detach()[expert, row] for each in tensors for row in (0, -1)]
+
+
+class _TensorFile:
+    """A safetensors file. It is mapped, so a later write in place would change its tensors."""
+
+    def __init__(self, path: Path) -> None:
+        if not path.is_file():
+            raise InvalidArgument(f"the checkpoint has no file {path}")
+        self._path = path
+        self._descriptor = os.open(path, os.O_RDONLY)
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
+        self._version = self._read_version()
+        self._file: Any = safetensors.safe_open(path, "pt")
+        self.keys: list[str] = self._file.keys()
+
+    def read_tensor(self, key: str, index: Any, dtype: torch.dtype) -> torch.Tensor:
+        self._check_version()
+        tensor = self._file.get_slice(key)[index]
+        if not tensor.is_floating_point() or tensor.element_size() == 1:
+            raise InvalidArgument(f"{key} is quantized to {tensor.dtype}; convert it to bfloat16")
+        tensor = tensor.to(dtype, copy=True)
+        self._check_version()
+        return tensor
+
+    def _read_version(self) -> tuple[int, int]:
+        status = os.fstat(self._descriptor)
+        return status.st_size, status.st_mtime_ns
+
+    def _check_version(self) -> None:
+        if self._read_version() != self._version:
+            raise Error(f"{self._path} has been modified since the model was loaded from it")
+
+
+def _open_files(directory: Path, config: Any) -> list[_TensorFile]:
+    """Selects the files as `from_pretrained` does."""
+    path = directory / "model.safetensors"
+    index_path = directory / "model.safetensors.index.json"
+    if (name := getattr(config, "transformers_weights", None)) is not None:
+        path = directory / name
+    elif not path.is_file() and index_path.is_file():
+        path = index_path
+    if not path.name.endswith(".index.json"):
+        return [_TensorFile(path)]
+    names = set(json.loads(path.read_bytes())["weight_map"].values())
+    return [_TensorFile(directory / name) for name in sorted(names)]
 
 
 class CheckpointWeights:
     """A directory of safetensors files, with a tensor for each expert or one for all of a layer."""
 
-    def __init__(
-        self, directory: str | os.PathLike[str], modules: dict[str, Any], dtype: torch.dtype
-    ) -> None:
+    def __init__(self, directory: str | os.PathLike[str], model: Any) -> None:
+        modules = find_experts_modules(model)
         self._directory = Path(directory)
-        self._dtype = dtype
+        self._dtype = model.dtype
         self._shapes = [module.expert_shapes for module in modules.values()]
-        paths = [self._directory / "model.safetensors"]
-        if (index_path := self._directory / "model.safetensors.index.json").exists():
-            names = set(json.loads(index_path.read_bytes())["weight_map"].values())
-            paths = [self._directory / name for name in names]
-        if missing_paths := [path for path in paths if not path.exists()]:
-            raise InvalidArgument(f"the checkpoint has no file {missing_paths[0]}")
-        files: list[Any] = [safetensors.safe_open(path, "pt") for path in paths]
-        # By the name of the decoder layer, since checkpoints name its MoE block in several ways.
-        self._tensors: dict[tuple[str, str], Any] = {}
-        for file in files:
-            keys: list[str] = file.keys()
-            for key in keys:
-                if match := re.fullmatch(rf"(.*)\.\w+{_EXPERT_KEY_PATTERN}(.*)", key):
-                    self._tensors[match[1].removeprefix("model."), match[2]] = (file, key)
-        self._prefixes = [name.rsplit(".", 2)[0].removeprefix("model.") for name in modules]
+        base_prefix = f"{model.base_model_prefix}."
+        self._prefixes = [name.removeprefix(base_prefix) for name in modules]
+        transforms = get_model_conversion_mapping(model)
+        renamings = [each for each in transforms if isinstance(each, WeightRenaming)]
+        # By the name of the experts module and the rest of the key, after Transformers' renaming.
+        self._tensors: dict[tuple[str, str], tuple[_TensorFile, str]] = {}
+        for file in _open_files(self._directory, model.config):
+            for key in file.keys:
+                name = key
+                for renaming in renamings:
+                    name = renaming.rename_source_key(name)[0]
+                match = re.fullmatch(r"(.*\.experts)\.(.*)", name.removeprefix(base_prefix))
+                if match is None or match[1] not in self._prefixes:
+                    continue
+                if (match[1], match[2]) in self._tensors:
+                    other_key = self._tensors[match[1], match[2]][1]
+                    raise InvalidArgument(f"{directory} has {name} twice: {other_key} and {key}")
+                self._tensors[match[1], match[2]] = (file, key)
 
     def read_expert(self, layer: int, expert: int) -> ExpertWeights:
         weights = {}
         for name, shape in self._shapes[layer].items():
-            weights[name] = torch.cat(self._read_parts(layer, expert, name, slice(None)))
+            parts = self._read_parts(layer, expert, name, slice(None))
+            weights[name] = parts[0] if len(parts) == 1 else torch.cat(parts)
             if weights[name].shape != shape[1:]:
                 raise InvalidArgument(
                     f"{name} of expert {expert} of {self._prefixes[layer]} has shape "
@@ -125,8 +196,12 @@ class CheckpointWeights:
                 )
         return weights
 
-    def read_sample(self, layer: int, expert: int) -> torch.Tensor:
-        return self._read_parts(layer, expert, "down_proj", slice(1))[0][0]
+    def read_sample(self, layer: int, expert: int) -> list[torch.Tensor]:
+        return [
+            self._read_parts(layer, expert, name, rows)[index][0]
+            for name in self._shapes[layer]
+            for index, rows in ((0, slice(1)), (-1, slice(-1, None)))
+        ]
 
     def _read_parts(self, layer: int, expert: int, name: str, rows: slice) -> list[torch.Tensor]:
         prefix = self._prefixes[layer]
@@ -140,16 +215,14 @@ class CheckpointWeights:
 
     def _read_tensor(self, prefix: str, name: str, index: Any) -> torch.Tensor:
         file, key = self._tensors[prefix, name]
-        tensor = file.get_slice(key)[index]
-        if not tensor.is_floating_point() or tensor.element_size() == 1:
-            raise InvalidArgument(f"{key} is quantized to {tensor.dtype}; convert it to bfloat16")
-        return tensor.to(self._dtype)
+        return file.read_tensor(key, index, self._dtype)
 
 
 def compute_model_id(model_type: str, source: WeightSource, shape: tuple[int, int]) -> str:
-    """Hashes one row of each expert. `shape` has the counts of layers and experts."""
+    """Hashes a sample of each expert. `shape` has the counts of layers and experts."""
     digest = hashlib.sha256()
     for layer in range(shape[0]):
         for expert in range(shape[1]):
-            digest.update(source.read_sample(layer, expert).float().cpu().numpy().tobytes())
+            rows = [each.flatten().float() for each in source.read_sample(layer, expert)]
+            digest.update(torch.cat(rows).cpu().numpy().tobytes())
     return f"{model_type}-{digest.hexdigest()[:16]}"

@@ -3,10 +3,10 @@
 import atexit
 import contextlib
 import functools
-import json
+import multiprocessing.util
 import os
 import sys
-import time
+import threading
 from pathlib import Path
 from typing import Any, Self
 
@@ -15,14 +15,17 @@ import torch
 from transformers.integrations.moe import ALL_EXPERTS_FUNCTIONS
 
 from hulmesh._client_gradients import run_experts
-from hulmesh._cluster_directory import ClusterDirectory, run_program, start_shared_cluster
+from hulmesh._cluster_directory import ClusterDirectory, start_shared_cluster
 from hulmesh._devices import resolve_device
 from hulmesh._gradients import record_missing_gradient
 from hulmesh._rank_group import RankGroup
 from hulmesh._torch_support import needs_gradient, run_eagerly
-from hulmesh.client import connect
-from hulmesh.errors import FailureReason, InvalidArgument, StepFailed, Unavailable
+from hulmesh._updates import PendingUpdate
+from hulmesh.client import Client, connect
+from hulmesh.errors import Error, InvalidArgument
 from hulmesh.steps import PendingStep
+from hulmesh.transformers._local_experts import LocalExperts
+from hulmesh.transformers._processes import PeerProcesses, get_trained_model_id
 from hulmesh.transformers._weights import (
     CheckpointWeights,
     ModelWeights,
@@ -31,12 +34,12 @@ from hulmesh.transformers._weights import (
     find_experts_modules,
     load_model_without_experts,
     remove_expert_weights,
+    restore_expert_weights,
 )
+from hulmesh.transformers._wrappers import check_adapters, check_state_dict
 
 _IMPLEMENTATION_NAME = "hulmesh"
-_WORKER_POLL_SECONDS = 0.05
-# How long a process that has finished serves its experts to the others.
-_FINISH_TIMEOUT = 30 * 24 * 3600
+_FINALIZER_PRIORITY = -100  # After multiprocessing has flushed its queues.
 
 
 def _run_layer(module: Any, x: torch.Tensor, ids: torch.Tensor, weights: torch.Tensor) -> Any:
@@ -73,7 +76,7 @@ def _run_grouped_experts(
 ) -> torch.Tensor:
     """`weights` has the parameters of each expert. They share one call of the activation. Without
     gradients, the outputs overwrite `rows`."""
-    rows = rows.to(weights[0]["down_proj"].dtype)
+    rows = rows.to(weights[0]["down_proj"].device, weights[0]["down_proj"].dtype)
     if module.has_gate:
         hidden = module._apply_gate(
             _project_rows(module, weights, "gate_up_proj", rows, row_counts)
@@ -90,20 +93,56 @@ def _get_rank_and_size(group: Any) -> tuple[int, int]:
     return int(os.environ.get("RANK", 0)), int(os.environ.get("WORLD_SIZE", 1))
 
 
+def _get_cluster_flags(modules: list[Any]) -> dict[str, int]:
+    config, shape = modules[0].config, modules[0].expert_shapes["down_proj"]
+    return {
+        "experts": shape[0],
+        "top_k": getattr(config, "top_k_experts", None) or config.num_experts_per_tok,
+        "hidden": shape[2 if modules[0].is_transposed else 1],
+        "layers": len(modules),
+    }
+
+
+def _read_rank_experts(client: Client, rank: int) -> list[list[int]]:
+    """Returns one list for each row of the placement."""
+    shape = (client.settings.machine_count, -1)
+    slots = (np.reshape(row, shape)[rank] for row in client.get_placement())
+    return [row[row >= 0].tolist() for row in slots]
+
+
+def _destroy_process_group() -> None:
+    if torch.distributed.is_initialized():
+        torch.distributed.destroy_process_group()
+
+
+def _is_process_failing() -> bool:
+    """At the exit of the interpreter, or of a process of multiprocessing."""
+    error = sys.exc_info()[1]
+    if isinstance(error, SystemExit):
+        return bool(error.code)
+    return error is not None or hasattr(sys, "last_value")  # Set by an uncaught exception.
+
+
 class ExpertParallelism:
     """The connection of one process of a parallelized `model`. See `parallelize`."""
 
-    def __init__(self, model: Any, source: WeightSource, is_source_kept: bool) -> None:
+    def __init__(self, model: Any, experts: LocalExperts, timeout: float) -> None:
         self.model = model
         self.lockstep = False
-        self._device = model.device
-        self._modules = list(find_experts_modules(model).values())
-        self._source = source
-        self._is_source_kept = is_source_kept
+        modules = find_experts_modules(model)
+        self._module_names, self._modules = list(modules), list(modules.values())
+        self._experts = experts
+        self._timeout = timeout
+        self._merged_adapters = set(getattr(model, "peft_config", ()))
+        self._update = PendingUpdate(
+            self._list_training_parameters, timeout / 2, ignores_unoptimized=True
+        )
         self._cleanup = contextlib.ExitStack()
-        self._weights: dict[tuple[int, int], dict[str, torch.nn.Parameter]] = {}
+        self._process_id = os.getpid()
         self._is_connected = False
         self._is_trained = False
+        self._has_group_steps = False  # Since the end of the previous forward pass.
+        self._trained_model_id: str | None = None  # Until the first backward pass.
 
     def __enter__(self) -> Self:
         return self
@@ -114,27 +153,35 @@ class ExpertParallelism:
     def close(self, wait: bool = True) -> None:
         """Serves this process's experts until all others have called this or died, if `wait`, and
         disconnects. The exit of the process calls it."""
-        atexit.unregister(self._close_at_exit)
+        if os.getpid() != self._process_id:
+            return
+        self._update.close()
         was_connected, self._is_connected = self._is_connected, False
         with self._cleanup:
-            while wait and was_connected:
+            if wait and was_connected:
                 try:
-                    self._group_client.exchange({}, timeout=_FINISH_TIMEOUT)
-                    return
-                except StepFailed as failure:
-                    # A process that restarts, or a replaced worker, fails one step.
-                    if failure.reason not in (FailureReason.JOIN, FailureReason.OWNER_CHANGE):
-                        raise
+                    self._peers.wait_until_finished(self._group_client)
+                finally:
+                    self._group_client.close(wait=False)
 
     def get_expert_parameters(self) -> dict[tuple[int, int], dict[str, torch.nn.Parameter]]:
         """Returns the parameters of this process's experts, by MoE layer and expert."""
-        return dict(self._weights)
+        return dict(self._experts.weights)
 
     def _close_at_exit(self) -> None:
-        self.close(wait=not hasattr(sys, "last_value"))  # Set by an uncaught exception.
+        self.close(wait=not _is_process_failing())
+
+    def _close_child_process(self) -> None:
+        """A forked process of multiprocessing runs no handler of `atexit`."""
+        is_failing = _is_process_failing()
+        if not is_failing:
+            # Joins the threads, which may still use the model. The process does so next anyway.
+            threading._shutdown()  # type: ignore[attr-defined]
+        self.close(wait=not is_failing)
 
     def _start_cluster(self, group: Any, size: int, replica_count: int) -> Path:
-        expert_count = self._modules[0].expert_shapes["down_proj"][0]
+        flags = _get_cluster_flags(self._modules)
+        expert_count = flags["experts"]
         if not 1 <= replica_count <= size:
             raise InvalidArgument(f"replicas={replica_count} is outside [1, {size} processes]")
         if size == 1:
@@ -144,7 +191,8 @@ class ExpertParallelism:
         else:
             if group is None:
                 torch.distributed.init_process_group("gloo")
-                self._cleanup.callback(torch.distributed.destroy_process_group)
+                # torchrun's store keeps this group's addresses, so a second one cannot connect.
+                atexit.register(_destroy_process_group)
                 group = torch.distributed.group.WORLD
             path = self._cleanup.enter_context(RankGroup(group, None).share_directory())
         # Machine m has the experts of shards m, m + 1, and so on.
@@ -152,123 +200,141 @@ class ExpertParallelism:
         shards[:expert_count] = np.arange(expert_count)
         shards = shards.reshape(-1, size).T
         row = np.hstack([np.roll(shards, -shift, axis=0) for shift in range(replica_count)])
-        config = self._modules[0].config
-        start_shared_cluster(
-            path / "state",
-            size,
-            row.ravel().tolist(),
-            experts=expert_count,
-            top_k=config.num_experts_per_tok,
-            hidden=config.hidden_size,
-            layers=len(self._modules),
-        )
+        start_shared_cluster(path / "state", size, row.ravel().tolist(), **flags)
         return path / "state"
 
-    def _connect(
-        self, state_dir: Path, rank: int, size: int, model_id: str, timeout: float
-    ) -> None:
-        self._rank = rank
-        with connect(state_dir, timeout=timeout) as observer:
+    def _load_experts(self, state_dir: Path, rank: int) -> None:
+        self._state_dir, self._rank = state_dir, rank
+        with connect(state_dir, timeout=self._timeout) as observer:
             self._check_settings(observer.settings)
-            placement = np.array(observer.get_placement())
-            slots = placement.reshape(len(placement), observer.settings.machine_count, -1)
-        self._load_experts(rank, [[each for each in row if each >= 0] for row in slots[:, rank]])
-        if not self._is_source_kept:
-            self._source = ModelWeights([])
-        options: dict[str, Any] = {"model_id": model_id, "device": self._device, "timeout": timeout}
+            experts = _read_rank_experts(observer, rank)
+        self._experts.preload_experts(experts)
+
+    def _connect(self, size: int, model_id: str, is_default_id: bool) -> None:
+        state_dir, rank, experts = self._state_dir, self._rank, self._experts
+        self._peers = PeerProcesses(state_dir, rank, size, model_id, self._timeout)
+        if is_default_id:
+            self._trained_model_id = get_trained_model_id(model_id)
+            self._peers.reject_trained_processes()
+        options = {"model_id": model_id, "device": self.model.device, "timeout": self._timeout}
         # Each process is a job of its own, so none waits for the steps of another.
         self.client = self._cleanup.enter_context(
             connect(
                 state_dir,
                 [rank],
-                batched_expert_fn=self._run_experts,
-                load_fn=self._load_experts if self._is_source_kept else None,
-                drop_fn=self._drop_experts if self._is_source_kept else None,
-                fixed_placement=not self._is_source_kept,
+                batched_expert_fn=self._serve_experts,
+                load_fn=experts.load_experts if experts.is_source_kept else None,
+                drop_fn=experts.drop_experts if experts.is_source_kept else None,
+                fixed_placement=not experts.is_source_kept,
                 **options,
             )
         )
+        # The placement may have changed while the experts were read.
+        if not experts.is_source_kept:
+            experts.load_experts(rank, _read_rank_experts(self.client, rank))
+            experts.source = ModelWeights([])
+        experts.drop_unassigned_experts()
         self._group_client = self._cleanup.enter_context(
             connect(state_dir, [rank], world=range(size), group_name=model_id, **options)
         )
-        self._wait_for_workers(state_dir, slots, time.monotonic() + timeout)
+        self._peers.wait_for_workers()
+        if is_default_id:  # The machines of such processes may have returned meanwhile.
+            self._peers.reject_trained_processes()
         self._is_connected = True
         atexit.register(self._close_at_exit)
+        self._cleanup.callback(atexit.unregister, self._close_at_exit)
+        if multiprocessing.parent_process() is not None:
+            finalizer = multiprocessing.util.Finalize(
+                None, self._close_child_process, exitpriority=_FINALIZER_PRIORITY
+            )
+            self._cleanup.callback(finalizer.cancel)
 
     def _check_settings(self, settings: Any) -> None:
-        module = self._modules[0]
-        expected = {
-            "experts": (settings.expert_count, module.expert_shapes["down_proj"][0]),
-            "top-k": (settings.top_k, module.config.num_experts_per_tok),
-            "hidden": (settings.hidden_size, module.config.hidden_size),
-            "layers": (settings.layer_count, len(self._modules)),
+        actual_flags = {
+            "experts": settings.expert_count,
+            "top_k": settings.top_k,
+            "hidden": settings.hidden_size,
+            "layers": settings.layer_count,
         }
-        for flag, (actual, value) in expected.items():
-            if actual != value:
-                raise InvalidArgument(f"the cluster has --{flag} {actual}; the model needs {value}")
+        for name, value in _get_cluster_flags(self._modules).items():
+            if actual_flags[name] != value:
+                flag = f"--{name.replace('_', '-')} {actual_flags[name]}"
+                raise InvalidArgument(f"the cluster has {flag}; the model needs {value}")
 
-    @staticmethod
-    def _wait_for_workers(state_dir: Path, slots: Any, deadline: float) -> None:
-        """Returns when each expert has a worker. `slots` is [placement rows, machines, slots]."""
-        while True:
-            status = json.loads(run_program("status", state_dir=state_dir, json=True))
-            absent_machines = sorted({*status["absent_workers"], *status["dead_machines"]})
-            served = np.delete(slots, absent_machines, axis=1)
-            if all(
-                np.isin(row[row >= 0], live).all() for row, live in zip(slots, served, strict=True)
-            ):
-                return
-            if time.monotonic() > deadline:
-                raise Unavailable(f"the processes of ranks {absent_machines} have not connected")
-            time.sleep(_WORKER_POLL_SECONDS)
-
-    def _list_keys(self, experts: list[list[int]]) -> list[tuple[int, int]]:
-        layers = range(len(self._modules))
-        return [(layer, int(each)) for layer in layers for each in experts[layer % len(experts)]]
-
-    def _load_experts(self, rank: int, experts: list[list[int]]) -> None:
-        for layer, expert in self._list_keys(experts):
-            if (layer, expert) not in self._weights:
-                module = self._modules[layer]
-                weights = {
-                    name: torch.nn.Parameter(tensor.to(self._device), module.are_experts_trained)
-                    for name, tensor in self._source.read_expert(layer, expert).items()
-                }
-                module.local_experts[str(expert)] = torch.nn.ParameterDict(weights)
-                self._weights[layer, expert] = weights
-
-    def _drop_experts(self, rank: int, experts: list[list[int]]) -> None:
-        for layer, expert in self._list_keys(experts):
-            if self._weights.pop((layer, expert), None) is not None:
-                del self._modules[layer].local_experts[str(expert)]
+    def _serve_experts(
+        self, layer: int, experts: list[int], row_counts: list[int], rows: torch.Tensor
+    ) -> torch.Tensor:
+        self._update.wait_for_update()
+        return self._run_experts(layer, experts, row_counts, rows)
 
     def _run_experts(
         self, layer: int, experts: list[int], row_counts: list[int], rows: torch.Tensor
     ) -> torch.Tensor:
-        weights = [self._weights[layer, expert] for expert in experts]
+        self._experts.check_placement()
+        weights = [self._experts.weights[layer, expert] for expert in experts]
         return _run_grouped_experts(self._modules[layer], weights, rows, row_counts)
 
     @run_eagerly
     def _run_layer(
         self, layer: int, x: torch.Tensor, ids: torch.Tensor, weights: torch.Tensor
     ) -> torch.Tensor:
-        rank, batch = self._rank, (x.bfloat16(), ids, weights)
+        rank, rows = self._rank, x.bfloat16()
+        trains_experts = torch.is_grad_enabled() and self._experts.is_trainable()
+        if trains_experts and not rows.requires_grad:
+            # Every rank records the layer, whichever experts its own and others' tokens choose.
+            rows = rows.detach().requires_grad_()
+        batch = (rows, ids, weights)
         # Once weights change, a layer must wait until all processes have finished their updates.
         is_training = self._modules[layer].training
         self._is_trained |= is_training and torch.is_grad_enabled()
         if self.lockstep or (is_training and self._is_trained):
-            handle = self._group_client.dispatch({rank: batch}, layer)
-            terms = {rank: run_experts(self._run_experts, layer, handle[rank])}
-            step = self._group_client.submit_combine(terms, handle)
-            return self._wait_for_output(layer, step).to(x.dtype)
+            output = self._run_group_layer(layer, batch, trains_experts and is_training)
+            if trains_experts:
+                output.register_hook(self._record_backward)
+            return output.to(x.dtype)
+        self._check_layer(layer)
         with torch.no_grad():
             output = self._wait_for_output(
                 layer, self.client.submit({rank: batch}, layer, copy=False)
             )
         if needs_gradient(batch):
             reason = "the model is in evaluation mode; call model.train()"
-            (output,) = record_missing_gradient([x, weights], [output], reason)
+            (output,) = record_missing_gradient([rows, weights], [output], reason)
         return output.to(x.dtype)
+
+    def _run_group_layer(self, layer: int, batch: Any, is_optimized: bool) -> torch.Tensor:
+        self._has_group_steps = True
+        try:
+            self._check_layer(layer)
+            if is_optimized:
+                self._experts.check_dropped_parameters()
+        except Error as error:
+            self._group_client.reject_step(f"rank {self._rank}: {error}")
+            raise
+        handle = self._group_client.dispatch({self._rank: batch}, layer)
+        terms = {self._rank: run_experts(self._run_experts, layer, handle[self._rank])}
+        return self._wait_for_output(layer, self._group_client.submit_combine(terms, handle))
+
+    def _check_layer(self, layer: int) -> None:
+        self._experts.check_placement()
+        name, module = self._module_names[layer], self._modules[layer]
+        check_adapters(self.model, name, module, self._merged_adapters)
+
+    def _list_training_parameters(self) -> list[torch.nn.Parameter]:
+        return self._experts.list_parameters() if self._modules[0].training else []
+
+    def _record_backward(self, gradient: torch.Tensor) -> None:
+        self._update.record_backward()
+        if self._trained_model_id is not None:
+            # The status shows this idle client's id to a process that starts with the old weights.
+            marker = connect(
+                self._state_dir,
+                [self._rank],
+                model_id=self._trained_model_id,
+                timeout=self._timeout,
+            )
+            self._cleanup.callback(marker.close, wait=False)
+            self._trained_model_id = None
 
     def _wait_for_output(self, layer: int, step: PendingStep) -> torch.Tensor:
         if layer == len(self._modules) - 1:
@@ -278,7 +344,10 @@ class ExpertParallelism:
     @run_eagerly
     def _synchronize(self, *hook_arguments: object) -> None:
         self.client.synchronize()
-        self._group_client.synchronize()
+        # Without steps, it would raise the failures of the final steps of finished processes.
+        if self._has_group_steps:
+            self._has_group_steps = False
+            self._group_client.synchronize()
 
 
 def parallelize(
@@ -303,7 +372,8 @@ def parallelize(
             files, of which a process then reads no other process's experts.
         state_dir: A running cluster; by default HULMESH_STATE_DIR. Without either, the processes
             start one on their host.
-        checkpoint: The directory of a loaded `model`. Without it, the placement cannot change.
+        checkpoint: The directory of a loaded `model`, which must have the same experts. Without it,
+            the placement cannot change.
         device: Moves the model and this process's experts to a GPU such as "cuda". By default they
             are on the device of `model`.
         group: The processes; by default all of `torch.distributed`, or else those of the variables
@@ -312,8 +382,10 @@ def parallelize(
         lockstep: Runs each expert once a layer, for the tokens of all processes, which saves CPU
             time (journal/whole-models.md). Off by default, since all processes must then run the
             same number of forward passes, and the death of one refuses tokens in that layer.
-        model_id: Identifies the experts' weights; by default a hash of one row of each.
-        timeout: Seconds for the other processes to load their experts, and for each layer.
+        model_id: Identifies the experts' weights; by default a hash of the first and last rows of
+            their parameters.
+        timeout: Seconds for the other processes to load their experts, for each layer, and for an
+            absent machine to return before its process counts as dead.
     """
     if isinstance(model, str | os.PathLike):
         checkpoint, model = model, load_model_without_experts(model)
@@ -323,31 +395,40 @@ def parallelize(
             f"{type(model).__name__} is already parallelized, or has no module that uses "
             "Transformers' experts implementations"
         )
-    layers = []
-    for module in modules.values():
-        layers.append({} if hasattr(module, "expert_shapes") else remove_expert_weights(module))
-        module.are_experts_trained = all(each.requires_grad for each in layers[-1].values())
-        module.local_experts = torch.nn.ModuleDict()
-    if device is not None:
-        model.to(resolve_device(device) or "cpu")
-    source: WeightSource = ModelWeights(layers)
-    if checkpoint is not None:
-        source = CheckpointWeights(checkpoint, modules, model.dtype)
-    shape = (len(modules), module.expert_shapes["down_proj"][0])
-    model_id = model_id or compute_model_id(model.config.model_type, source, shape)
+    if adapted_names := [name for name in modules if name.endswith(".base_layer")]:
+        raise InvalidArgument(f"{adapted_names[0]} has an adapter; merge it before parallelize")
     if group is None and torch.distributed.is_initialized():
         group = torch.distributed.group.WORLD
     rank, size = _get_rank_and_size(group)
-    parallelism = ExpertParallelism(model, source, checkpoint is not None)
-    parallelism.lockstep = lockstep
-    del layers, source
-    try:
+    with contextlib.ExitStack() as undo:
+        layers = []  # Empty for a model without experts.
+        for module in modules.values():
+            if not hasattr(module, "expert_shapes"):
+                layers.append(remove_expert_weights(module))
+                undo.callback(restore_expert_weights, module, layers[-1])
+            module.local_experts = torch.nn.ModuleDict()
+            undo.callback(delattr, module, "local_experts")
+        if device is not None:
+            model.to(resolve_device(device) or "cpu")
+        source: WeightSource = ModelWeights(layers)
+        if checkpoint is not None:
+            source = CheckpointWeights(checkpoint, model)
+        shape = (len(modules), module.expert_shapes["down_proj"][0])
+        is_default_id = not model_id
+        model_id = model_id or compute_model_id(model.config.model_type, source, shape)
+        experts = LocalExperts(model, list(modules.values()), source, checkpoint is not None)
+        parallelism = ExpertParallelism(model, experts, timeout)
+        parallelism.lockstep = lockstep
+        undo.callback(parallelism.close, wait=False)
         state_dir = state_dir or os.environ.get("HULMESH_STATE_DIR")
         directory = Path(state_dir or parallelism._start_cluster(group, size, replicas))
-        parallelism._connect(directory, rank, size, model_id, timeout)
-    except BaseException:
-        parallelism.close(wait=False)
-        raise
+        parallelism._load_experts(directory.absolute(), rank)
+        if checkpoint is not None and layers:
+            experts.check_against_model(ModelWeights(layers))
+        parallelism._connect(size, model_id, is_default_id)
+        undo.pop_all()
+    for module in (model, *modules.values()):
+        module.register_load_state_dict_pre_hook(check_state_dict)
     for layer, module in enumerate(modules.values()):
         module.run_on_cluster = functools.partial(parallelism._run_layer, layer)
     model.set_experts_implementation(_IMPLEMENTATION_NAME)

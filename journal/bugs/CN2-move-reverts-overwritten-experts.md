@@ -1,0 +1,25 @@
+# CN2: a move reverts experts that the caller overwrote
+
+## Found by
+
+Independent testing of the connectors.
+
+## Symptom
+
+Fine-tuned experts were copied into `get_expert_parameters()`. After a placement change, the moved ones had the checkpoint's weights again.
+
+## Cause
+
+Only a backward pass fixed the placement, and nothing compared the held experts with the checkpoint.
+
+## Fix
+
+Each loaded expert has a checksum. A load fails, which abandons the change, if a held expert differs from its checksum and from the checkpoint in its current dtype. A process that only loses experts cannot veto; it keeps them and raises, as in CN1. PyTorch's version counters were no option, since they miss `.data` and fused optimizers.
+
+## Cost
+
+Each load first reads all of the process's experts in memory.
+
+## Test
+
+`test_experts_that_the_caller_has_overwritten_do_not_move` in `tests/test_python_torch_moving_experts.py`.

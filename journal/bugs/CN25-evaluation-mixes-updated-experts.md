@@ -1,0 +1,25 @@
+# CN25: an evaluation without a barrier mixes old and updated experts
+
+## Found by
+
+Review of the history.
+
+## Symptom
+
+A process that evaluated right after its optimizer step got the experts of a slower one from before that one's step.
+
+## Cause
+
+In evaluation, processes do not wait for each other.
+
+## Fix
+
+After a backward pass, background calls of the experts wait until an optimizer has applied their gradients, those are cleared, or the model leaves training mode or closes. A common step on leaving training would deadlock programs in which only one rank evaluates.
+
+## Cost
+
+Evaluating on one rank while another accumulates gradients in training mode waits for half of `timeout`.
+
+## Test
+
+`test_evaluation_of_one_rank_waits_for_the_update_of_the_other` in `tests/test_python_torch_weight_versions.py`.

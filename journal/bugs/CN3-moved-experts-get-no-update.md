@@ -1,0 +1,25 @@
+# CN3: experts that move after the optimizer's creation get no update
+
+## Found by
+
+Independent testing of the connectors.
+
+## Symptom
+
+The moved experts got gradients, but the optimizer had the old parameters, so they never changed.
+
+## Cause
+
+A move replaces `Parameter` objects, and the placement is fixed only from the first backward pass on.
+
+## Fix
+
+A process keeps weak references to its dropped trainable parameters. If one survives a garbage collection, a training pass rejects its step on all ranks and asks for a new optimizer.
+
+## Cost
+
+Any other reference to a dropped parameter raises too.
+
+## Test
+
+`test_training_asks_for_a_new_optimizer_after_experts_have_moved` in `tests/test_python_torch_moving_experts.py`.

@@ -1,0 +1,187 @@
+"""The experts that one process of a parallelized model holds."""
+
+import gc
+import hashlib
+import threading
+import weakref
+from collections.abc import Iterable
+from typing import Any, TypeAlias
+
+import torch
+
+from hulmesh.errors import Error, InvalidArgument
+from hulmesh.transformers._weights import WeightSource
+from hulmesh.transformers._wrappers import ExpertParameters
+
+ExpertKey: TypeAlias = tuple[int, int]  # The MoE layer and the expert.
+
+
+def _compute_checksum(weights: dict[str, Any]) -> bytes:
+    """Hashes the row and column sums of the float32 bits, on the device of `weights`."""
+    digest = hashlib.sha256()
+    for tensor in weights.values():
+        bits = torch.atleast_2d(tensor.detach().float()).view(torch.int32)
+        digest.update(torch.cat([bits.sum(dim=0), bits.sum(dim=1)]).cpu().numpy().tobytes())
+    return digest.digest()
+
+
+def _format_key(key: ExpertKey) -> str:
+    return f"expert {key[1]} of MoE layer {key[0]}"
+
+
+class LocalExperts:
+    """Loads and drops experts as the placement changes, as long as they equal those of `source`.
+
+    `weights` has the dictionaries in which PyTorch keeps the parameters, so that it shows replaced
+    ones too. Experts can move only if `is_source_kept`.
+    """
+
+    def __init__(
+        self, model: Any, modules: list[Any], source: WeightSource, is_source_kept: bool
+    ) -> None:
+        self.weights: dict[ExpertKey, dict[str, Any]] = {}
+        self.source = source
+        self.is_source_kept = is_source_kept
+        self._model = model
+        self._modules = modules
+        self._source_dtype = model.dtype
+        self._lock = threading.RLock()
+        self._checksums: dict[ExpertKey, bytes] = {}
+        self._assigned_keys: set[ExpertKey] = set()
+        # Changed experts that the placement has taken away, and those that it has added since.
+        self._kept_keys: set[ExpertKey] = set()
+        self._outdated_keys: set[ExpertKey] = set()
+        self._dropped_parameters: list[weakref.ref[torch.Tensor]] = []
+
+    def list_parameters(self) -> list[torch.nn.Parameter]:
+        return [each for weights in list(self.weights.values()) for each in weights.values()]
+
+    def is_trainable(self) -> bool:
+        return any(
+            each.requires_grad
+            for weights in list(self.weights.values())
+            for each in weights.values()
+        )
+
+    def preload_experts(self, experts: list[list[int]]) -> None:
+        """Reads `experts` before the cluster assigns them; see `drop_unassigned_experts`."""
+        self._read_experts(self._list_keys(experts))
+
+    def drop_unassigned_experts(self) -> None:
+        with self._lock:
+            for key in self.weights.keys() - self._assigned_keys:
+                self._remove_expert(key)
+
+    def check_against_model(self, model_weights: WeightSource) -> None:
+        for key, weights in self.weights.items():
+            for name, tensor in model_weights.read_expert(*key).items():
+                if not torch.equal(tensor.to(weights[name]), weights[name]):
+                    raise InvalidArgument(
+                        f"{name} of {_format_key(key)} differs between model and checkpoint; omit "
+                        "checkpoint, or save the model and pass that directory"
+                    )
+
+    def load_experts(self, rank: int, experts: list[list[int]]) -> None:
+        with self._lock:
+            keys = self._list_keys(experts)
+            new_keys = [key for key in keys if key not in self.weights]
+            # A process that keeps experts serves nothing, and a failed load would block the
+            # placement that returns them.
+            is_outdated = bool(self._kept_keys)
+            if new_keys and self.is_source_kept and not is_outdated:
+                for key in filter(self._is_changed, self.weights):
+                    raise Error(
+                        f"{_format_key(key)} differs from the checkpoint, so experts cannot move"
+                    )
+            self._read_experts(new_keys)
+            self._assigned_keys.update(keys)
+            self._outdated_keys.update(new_keys if is_outdated else ())
+            self._kept_keys.difference_update(keys)
+
+    def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
+        """Keeps a changed expert, since this process may have its only copy."""
+        with self._lock:
+            for key in self.weights.keys() & self._list_keys(experts):
+                self._assigned_keys.discard(key)
+                if key not in self._outdated_keys and self._is_changed(key):
+                    self._kept_keys.add(key)
+                else:
+                    self._remove_expert(key)
+
+    def check_placement(self) -> None:
+        """Raises while other weights than this process's may be served."""
+        if self._kept_keys or self._outdated_keys:
+            raise Error(
+                "the placement has changed although this process's experts differ from the "
+                "checkpoint; get_expert_parameters() still has them. Apply the previous placement"
+            )
+
+    def check_dropped_parameters(self) -> None:
+        """Raises if an optimizer may have parameters of experts that have moved."""
+        if any(each() is not None for each in self._dropped_parameters):
+            gc.collect()
+            with self._lock:
+                self._forget_freed_parameters()
+            if self._dropped_parameters:
+                raise Error(
+                    f"experts have moved, and {len(self._dropped_parameters)} of their old "
+                    "parameters are still referenced; delete the optimizer and create a new one"
+                )
+
+    def _list_keys(self, experts: list[list[int]]) -> list[ExpertKey]:
+        layers = range(len(self._modules))
+        keys = ((layer, int(each)) for layer in layers for each in experts[layer % len(experts)])
+        return list(dict.fromkeys(keys))
+
+    def _is_changed(self, key: ExpertKey) -> bool:
+        weights = self.weights[key]
+        if _compute_checksum(weights) == self._checksums[key]:
+            return False
+        try:  # A conversion to a narrower dtype changes the checksum too.
+            stored = self.source.read_expert(*key)
+        except Error:
+            return True
+        return not all(torch.equal(stored[name].to(each), each) for name, each in weights.items())
+
+    def _read_experts(self, keys: Iterable[ExpertKey]) -> None:
+        """Adds all experts of `keys`, with the model's current dtype and device, or none."""
+        device, dtype = self._model.device, self._model.dtype
+        dtype = None if dtype == self._source_dtype else dtype
+        tensors = {
+            key: {
+                name: tensor.to(device, dtype)
+                for name, tensor in self.source.read_expert(*key).items()
+            }
+            for key in keys
+        }
+        for (layer, expert), weights in tensors.items():
+            module = self._modules[layer]
+            self._update_trainable_names(module)
+            parameters = ExpertParameters()
+            for name, tensor in weights.items():
+                parameters[name] = torch.nn.Parameter(tensor, name in module.trainable_names)
+            if self.is_source_kept:
+                self._checksums[layer, expert] = _compute_checksum(weights)
+            module.local_experts[str(expert)] = parameters
+            self.weights[layer, expert] = parameters._parameters
+
+    def _remove_expert(self, key: ExpertKey) -> None:
+        module = self._modules[key[0]]
+        self._update_trainable_names(module)
+        self._forget_freed_parameters()
+        parameters = self.weights.pop(key).values()
+        self._dropped_parameters += [weakref.ref(each) for each in parameters if each.requires_grad]
+        del module.local_experts[str(key[1])]
+        self._checksums.pop(key, None)
+        self._outdated_keys.discard(key)
+
+    def _forget_freed_parameters(self) -> None:
+        self._dropped_parameters = [each for each in self._dropped_parameters if each() is not None]
+
+    @staticmethod
+    def _update_trainable_names(module: Any) -> None:
+        """A new expert is frozen as the caller has frozen the others of its layer."""
+        if held := list(module.local_experts.values()):
+            module.trainable_names = {
+                name for each in held for name, tensor in each.items() if tensor.requires_grad
+            }

@@ -1,0 +1,160 @@
+"""Waits for the other processes of a parallelized model, at its start and at its end."""
+
+import contextlib
+import json
+import time
+from pathlib import Path
+from typing import Any
+
+from hulmesh._cluster_directory import run_program
+from hulmesh.client import Client
+from hulmesh.errors import (
+    ClientRejected,
+    Error,
+    FailureReason,
+    OutcomeUnknown,
+    RankLost,
+    StepFailed,
+    Unavailable,
+)
+from hulmesh.steps import PendingStep
+
+_WORKER_POLL_SECONDS = 0.05
+_RETURN_POLL_SECONDS = 0.25
+_MAX_CHECK_INTERVAL = 30  # Of the status, while the final step waits.
+# How long a live process may take to connect to a machine that has returned.
+_RECONNECT_TIMEOUT = 5
+# How long the processes of a finished job may take to disconnect.
+_DISCONNECT_TIMEOUT = 30
+# How long a process that has finished serves its experts to the others.
+_FINISH_TIMEOUT = 30 * 24 * 3600
+_FINISH_LABEL = 2**63  # The status reports no step with this label as stuck.
+_PERMANENT_FAILURES = (
+    FailureReason.MISMATCH,
+    FailureReason.MODEL_MISMATCH,
+    FailureReason.NO_CAPACITY,
+)
+
+
+def get_trained_model_id(model_id: str) -> str:
+    return f"{model_id} after training"
+
+
+class PeerProcesses:
+    """The processes of the ranks in [0, `size`) other than `rank`, as the status shows them."""
+
+    def __init__(
+        self, state_dir: Path, rank: int, size: int, model_id: str, timeout: float
+    ) -> None:
+        self._state_dir = state_dir
+        self._world = list(range(size))
+        self._ranks = set(self._world) - {rank}
+        self._model_id = model_id
+        self._timeout = timeout
+        self._connect_deadline = float("inf")
+
+    def reject_trained_processes(self) -> None:
+        """Raises if a process that stays connected has trained the experts of this model id."""
+        trained_id = get_trained_model_id(self._model_id)
+        deadline = time.monotonic() + min(self._timeout, _DISCONNECT_TIMEOUT)
+        while ranks := {
+            rank
+            for job in self._wait_for_status(time.monotonic() + self._timeout)["jobs"]
+            if job["model_id"] == trained_id
+            for rank in set(job["ranks"]) - set(job["lost_ranks"])
+        }:
+            if time.monotonic() > deadline:
+                raise Error(
+                    f"the processes of ranks {sorted(ranks)} have trained the experts of model_id="
+                    f"{self._model_id!r}, and this one has the initial ones; restart all of them"
+                )
+            time.sleep(_RETURN_POLL_SECONDS)
+
+    def wait_for_workers(self) -> None:
+        """Returns when each expert of the current placement has a worker."""
+        self._connect_deadline = time.monotonic() + self._timeout
+        while (status := self._wait_for_status(self._connect_deadline))["unhosted_experts"]:
+            if time.monotonic() > self._connect_deadline:
+                absent_machines = sorted({*status["absent_workers"], *status["dead_machines"]})
+                raise Unavailable(f"the processes of ranks {absent_machines} have not connected")
+            time.sleep(_WORKER_POLL_SECONDS)
+
+    def wait_until_finished(self, client: Client) -> None:
+        """Takes a step of `client`, which has all ranks, until those that it loses are dead."""
+        while self._ranks:
+            # A step that times out loses the ranks that have never connected.
+            has_overdue_rank = self._has_overdue_rank()
+            timeout = _RECONNECT_TIMEOUT if has_overdue_rank else _FINISH_TIMEOUT
+            step = client.submit({}, timeout=timeout, label=_FINISH_LABEL)
+            unfinished_ranks = self._ranks
+            try:
+                while not has_overdue_rank and not self._wait_for_step(step):
+                    if self._has_overdue_rank():
+                        step.cancel()
+                    # The step has no outcome while this rank's machine is absent.
+                    elif not self._wait_for_live_rank(self._ranks):
+                        return
+                unfinished_ranks = self._ranks.intersection(step.result().lost_ranks)
+            except ClientRejected:
+                raise
+            except StepFailed as failure:
+                if failure.reason in _PERMANENT_FAILURES:
+                    raise
+            except (OutcomeUnknown, RankLost, Unavailable):
+                pass
+            if not self._wait_for_live_rank(unfinished_ranks):
+                return
+
+    def _wait_for_step(self, step: PendingStep) -> bool:
+        """Returns whether `step` has ended before the status is due for a check."""
+        with contextlib.suppress(OutcomeUnknown):
+            step.result(min(self._timeout / 4, _MAX_CHECK_INTERVAL))
+        return step.done()
+
+    def _has_overdue_rank(self) -> bool:
+        if time.monotonic() < self._connect_deadline:
+            return False
+        return any(job["awaited_ranks"] for job in self._list_jobs(self._try_read_status()))
+
+    def _wait_for_live_rank(self, ranks: set[int]) -> bool:
+        """Returns whether the process of one of `ranks` is connected, or connects in time.
+
+        A process may be alive while its machine is absent, or while it is that machine's worker.
+        """
+        start_time = uncertain_time = time.monotonic()
+        while ranks:
+            status = self._try_read_status()
+            if any(ranks - set(job["lost_ranks"]) for job in self._list_jobs(status)):
+                return True
+            now = time.monotonic()
+            if status is None or any(
+                rank in status["dead_machines"] or rank not in status["absent_workers"]
+                for rank in ranks
+            ):
+                uncertain_time = now
+            if now > min(uncertain_time + _RECONNECT_TIMEOUT, start_time + self._timeout):
+                break
+            time.sleep(min(_RECONNECT_TIMEOUT, max(_RETURN_POLL_SECONDS, (now - start_time) / 10)))
+        return False
+
+    def _list_jobs(self, status: dict[str, Any] | None) -> list[dict[str, Any]]:
+        jobs = [] if status is None else status["jobs"]
+        return [
+            job for job in jobs if (job["model_id"], job["ranks"]) == (self._model_id, self._world)
+        ]
+
+    def _wait_for_status(self, deadline: float) -> dict[str, Any]:
+        while (status := self._try_read_status()) is None:
+            if time.monotonic() > deadline:
+                raise Unavailable(
+                    f"the cluster of {self._state_dir} does not serve after timeout={self._timeout}"
+                )
+            time.sleep(_RETURN_POLL_SECONDS)
+        return status
+
+    def _try_read_status(self) -> dict[str, Any] | None:
+        """Returns None while the cluster does not serve."""
+        try:
+            return json.loads(run_program("status", state_dir=self._state_dir, json=True))
+        except Error:
+            return None

@@ -1,0 +1,92 @@
+"""Keeps PyTorch's wrappers and PEFT from taking a process's experts for ordinary parameters.
+
+The processes have different experts of equal shapes, which a wrapper would take for replicas or
+shards of one tensor. The model no longer has the experts' original parameters, so whatever names
+them would be ignored.
+"""
+
+import weakref
+from collections.abc import Iterable, Mapping
+from typing import Any, NoReturn
+
+import torch
+
+from hulmesh.errors import InvalidArgument
+from hulmesh.transformers._weights import find_experts_modules, is_sharded
+
+
+def _reject_sharding(name: str) -> NoReturn:
+    raise InvalidArgument(
+        f"{name} belongs to an expert of this process alone, and cannot be sharded or removed; "
+        "pass the parameters of get_expert_parameters() to FSDP as ignored ones"
+    )
+
+
+class ExpertParameters(torch.nn.ParameterDict):
+    """The parameters of one expert. FSDP sets or deletes attributes to shard them."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        _all_experts.add(self)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if is_sharded(value):
+            _reject_sharding(name)
+        super().__setattr__(name, value)
+
+    def __delattr__(self, name: str) -> None:
+        if name in self._parameters:
+            _reject_sharding(name)
+        super().__delattr__(name)
+
+
+_all_experts: weakref.WeakSet[ExpertParameters] = weakref.WeakSet()
+
+
+def _exclude_experts_from_replication(wrapper: Any, name: str, module: Any) -> None:
+    """DistributedDataParallel gets its module before it broadcasts the parameters of rank 0."""
+    if name != "module" or not isinstance(wrapper, torch.nn.parallel.DistributedDataParallel):
+        return
+    expert_ids = {id(each) for expert in list(_all_experts) for each in expert.parameters()}
+    for full_name, parameter in module.named_parameters():
+        if id(parameter) in expert_ids:
+            # Its reducer puts a dot before the name of a parameter of `module` itself.
+            wrapper.parameters_to_ignore.update((full_name, f".{full_name}"))
+    parameters = [each for each in wrapper._module_parameters if id(each) not in expert_ids]
+    if not any(each.requires_grad for each in parameters):
+        raise InvalidArgument(
+            "DistributedDataParallel is not needed, since only experts are trainable, and their "
+            "gradients are already sums over all processes"
+        )
+    wrapper._module_parameters = parameters
+
+
+torch.nn.modules.module.register_module_module_registration_hook(_exclude_experts_from_replication)
+
+
+def check_state_dict(module: Any, state_dict: Mapping[str, Any], prefix: str, *_: object) -> None:
+    """A hook of `load_state_dict`, which with `strict=False` ignores the keys that this rejects."""
+    prefixes = tuple(prefix + (name and f"{name}.") for name in find_experts_modules(module))
+    known_keys = module.state_dict(prefix=prefix).keys()
+    for key in state_dict:
+        if (
+            key.startswith(prefixes)
+            and ".local_experts." not in f".{key}"
+            and key not in known_keys
+        ):
+            raise InvalidArgument(
+                f"{key} cannot be loaded, since the experts are spread over the processes; load "
+                "it, and merge an adapter, before parallelize"
+            )
+
+
+def check_adapters(model: Any, name: str, module: Any, merged_adapters: Iterable[str]) -> None:
+    """Raises if a PEFT adapter of `model` targets a parameter of the experts `module`."""
+    for adapter, config in getattr(model, "peft_config", {}).items():
+        targets = () if adapter in merged_adapters else getattr(config, "target_parameters", None)
+        for target in targets or ():
+            if any(f".{name}.{each}".endswith(f".{target}") for each in module.expert_shapes):
+                raise InvalidArgument(
+                    f"adapter {adapter!r} targets {target}, but the experts are spread over the "
+                    "processes; merge it before parallelize"
+                )

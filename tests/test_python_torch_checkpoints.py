@@ -1,0 +1,72 @@
+"""`parallelize(directory)` reads the tensors that `from_pretrained` does."""
+
+import pytest
+
+import hulmesh
+from torch_support import torch
+from transformers_support import (
+    COMMON_SETTINGS,
+    assert_logits_are_close,
+    compute_logits,
+    create_model,
+    transformers,
+)
+
+SETTINGS = {key: COMMON_SETTINGS[key] for key in COMMON_SETTINGS if key != "num_hidden_layers"}
+SETTINGS |= {"head_dim": 32}
+MOE_SETTINGS = {"num_experts": 8, "moe_intermediate_size": 24, "num_hidden_layers": 2}
+MODEL_SETTINGS = {
+    "gemma4_text": {key: SETTINGS[key] for key in SETTINGS if key != "num_experts_per_tok"}
+    | MOE_SETTINGS
+    | {"enable_moe_block": True, "top_k_experts": 2, "vocab_size_per_layer_input": 100},
+    "granitemoe": SETTINGS | {"num_hidden_layers": 2},
+    "nemotron_h": SETTINGS
+    | {"layers_block_type": ["attention", "moe"] * 2, "n_routed_experts": 8}
+    | {"moe_intermediate_size": 24, "moe_shared_expert_intermediate_size": 24},
+    "qwen3_5_moe": {
+        "text_config": SETTINGS | MOE_SETTINGS | {"layer_types": ["full_attention"] * 2},
+        "vision_config": {"depth": 1, "hidden_size": 32, "num_heads": 2, "out_hidden_size": 64},
+    },
+}
+
+
+def assert_directory_gives_the_plain_model(directory):
+    from hulmesh.transformers import parallelize
+
+    expected = compute_logits(transformers.AutoModelForCausalLM.from_pretrained(directory))
+    model = parallelize(directory)
+    with model.expert_parallelism:
+        assert_logits_are_close(compute_logits(model), expected)
+
+
+@pytest.mark.parametrize("model_type", MODEL_SETTINGS)
+def test_checkpoint_with_other_names_gives_the_plain_model(tmp_path, model_type):
+    torch.manual_seed(0)
+    config = transformers.AutoConfig.for_model(model_type, **MODEL_SETTINGS[model_type])
+    model_class = transformers.AutoModelForCausalLM
+    if "vision_config" in MODEL_SETTINGS[model_type]:
+        model_class = transformers.AutoModelForImageTextToText
+    model_class.from_config(config, dtype=torch.bfloat16).save_pretrained(tmp_path)
+    assert_directory_gives_the_plain_model(tmp_path)
+
+
+@pytest.mark.parametrize("shard_sizes", [("1GB", "100KB"), ("100KB", "1GB")])
+def test_directory_that_was_saved_twice_gives_one_model(tmp_path, shard_sizes):
+    for seed, size in enumerate(shard_sizes):
+        create_model(seed=seed).save_pretrained(tmp_path, max_shard_size=size)
+    assert_directory_gives_the_plain_model(tmp_path)
+
+
+def test_tensor_under_two_names_is_rejected(tmp_path):
+    from safetensors.torch import load_file, save_file
+
+    from hulmesh.transformers import parallelize
+
+    create_model("mixtral").save_pretrained(tmp_path)
+    tensors = load_file(tmp_path / "model.safetensors")
+    key = "model.layers.0.block_sparse_moe.experts.0.w2.weight"
+    tensors[key.replace("block_sparse_moe", "mlp")] = -tensors[key]
+    save_file(tensors, tmp_path / "other.safetensors")
+    (tmp_path / "other.safetensors").replace(tmp_path / "model.safetensors")
+    with pytest.raises(hulmesh.InvalidArgument, match="twice"):
+        parallelize(create_model("mixtral"), checkpoint=tmp_path)

@@ -1,0 +1,172 @@
+"""PyTorch and its wrappers see exactly the experts that a parallelized model serves."""
+
+from types import SimpleNamespace
+
+import pytest
+
+import hulmesh
+from torch_support import spawn_ranks, torch
+from transformers_support import (
+    assert_logits_are_close,
+    compute_logits,
+    create_model,
+    list_expert_parameters,
+    make_prompt,
+    parallelize_rank,
+    run_backward,
+    run_model_ranks,
+    start_model_cluster,
+)
+
+
+def get_plain_experts(plain, layer):
+    return plain.model.layers[layer].mlp.experts
+
+
+def assert_expert_gradients_are_plain(model, plain, names=("gate_up_proj", "down_proj")):
+    for (layer, expert), weights in model.expert_parallelism.get_expert_parameters().items():
+        for name in names:
+            expected = getattr(get_plain_experts(plain, layer), name).grad[expert].float()
+            actual = 0 if weights[name].grad is None else weights[name].grad
+            assert (expected - actual).norm() <= 2**-5 * expected.norm()
+
+
+class LossModule(torch.nn.Module):
+    """Changes the names of the parameters, as PEFT does."""
+
+    def __init__(self, model):
+        super().__init__()
+        self.inner = model
+
+    def forward(self, prompt):
+        return self.inner(prompt, labels=prompt).loss
+
+
+def check_wrappers(rank):
+    from torch.distributed._composable import replicate
+    from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
+
+    from hulmesh.transformers import parallelize
+
+    plain = create_model()
+    expected = compute_logits(plain, rank)
+    for each in range(2):
+        run_backward(plain, each)
+    for wrap_module in (torch.nn.parallel.DistributedDataParallel, replicate):
+        model = parallelize(create_model())
+        with model.expert_parallelism:
+            wrapper = wrap_module(LossModule(model).train())
+            wrapper(make_prompt(rank)).backward()
+            assert_expert_gradients_are_plain(model, plain)
+            error = 2 * model.lm_head.weight.grad - plain.lm_head.weight.grad
+            assert error.norm() < 2**-5 * plain.lm_head.weight.grad.norm()
+            assert_logits_are_close(compute_logits(model.eval(), rank), expected)
+
+    mesh = torch.distributed.init_device_mesh("cpu", (2,))
+    for shard_model in (
+        lambda model: fully_shard(model, mesh=mesh),
+        lambda model: FullyShardedDataParallel(model, device_id=torch.device("cpu")),
+    ):
+        model = parallelize(create_model())
+        with model.expert_parallelism, pytest.raises(hulmesh.InvalidArgument, match="sharded"):
+            shard_model(model)
+    with pytest.raises(hulmesh.InvalidArgument, match="sharded"):
+        parallelize(fully_shard(create_model(), mesh=mesh))
+
+    model = parallelize(create_model())
+    with model.expert_parallelism:
+        fully_shard(model, mesh=mesh, ignored_params=set(list_expert_parameters(model)))
+        assert_logits_are_close(compute_logits(model, rank), expected)
+
+
+def test_replicating_wrappers_leave_the_experts_alone_and_sharding_ones_are_rejected():
+    spawn_ranks(2, check_wrappers)
+
+
+def test_frozen_parameter_of_the_experts_leaves_the_others_trainable():
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        assert_expert_gradients_are_plain(model, plain, ["down_proj"])
+        experts = model.expert_parallelism.get_expert_parameters().values()
+        assert not any(weights["gate_up_proj"].requires_grad for weights in experts)
+
+    plain, *models = (create_model() for _ in range(3))
+    for rank, model in enumerate(models):
+        run_backward(plain, rank)
+        for layer in range(3):
+            get_plain_experts(model, layer).gate_up_proj.requires_grad_(False)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, models)
+
+
+def create_model_with_only_trainable_experts():
+    """In the first layer, all tokens choose two experts of rank 0."""
+    model = create_model().requires_grad_(False)
+    for layer in range(3):
+        get_plain_experts(model, layer).requires_grad_(True)
+
+    def choose_experts(module, arguments):
+        return arguments[0], torch.tensor([0, 1]).expand_as(arguments[1]), arguments[2]
+
+    get_plain_experts(model, 0).register_forward_pre_hook(choose_experts)
+    return model
+
+
+def test_experts_alone_train_although_a_rank_receives_no_row():
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain, *models = (create_model_with_only_trainable_experts() for _ in range(3))
+    for rank in range(2):
+        run_backward(plain, rank)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, models)
+
+
+@pytest.fixture
+def cluster():
+    with start_model_cluster(1) as cluster:
+        yield cluster
+
+
+def test_backward_in_evaluation_mode_raises_if_only_the_experts_and_the_head_train(cluster):
+    model = parallelize_rank(create_model_with_only_trainable_experts(), cluster, 0, 1)
+    model.lm_head.requires_grad_(True)
+    with model.expert_parallelism, pytest.raises(hulmesh.Error, match="evaluation mode"):
+        model(make_prompt(0)).logits.sum().backward()
+
+
+def test_assigned_parameters_are_served(cluster):
+    other = parallelize_rank(create_model(seed=1), cluster, 0, 1)
+    other.expert_parallelism.close()
+    model = parallelize_rank(create_model(), cluster, 0, 1)
+    with model.expert_parallelism:
+        model.load_state_dict(other.state_dict(), assign=True)
+        assert_logits_are_close(compute_logits(model), compute_logits(create_model(seed=1)))
+
+
+@pytest.mark.parametrize("name", ["lora_A.default.weight", "down_proj"])
+def test_state_for_the_original_experts_is_rejected_before_anything_loads(cluster, name):
+    model = parallelize_rank(create_model(), cluster, 0, 1)
+    with model.expert_parallelism:
+        state = {
+            "inner.model.embed_tokens.weight": torch.zeros(100, 64),
+            f"inner.model.layers.1.mlp.experts.{name}": torch.zeros(8, 64, 32),
+        }
+        with pytest.raises(hulmesh.InvalidArgument, match=f"experts.{name} cannot be loaded"):
+            LossModule(model).load_state_dict(state, strict=False)
+        assert_logits_are_close(compute_logits(model), compute_logits(create_model()))
+
+
+def test_adapter_on_the_experts_is_rejected_unless_it_was_merged(cluster):
+    """PEFT lists its adapters in `peft_config`, and only warns about a target that is absent."""
+    model, expected = create_model(), compute_logits(create_model())
+    model.peft_config = {"merged": SimpleNamespace(target_parameters=["down_proj"])}
+    with parallelize_rank(model, cluster, 0, 1).expert_parallelism:
+        model.peft_config["router"] = SimpleNamespace(target_parameters=["mlp.gate.weight"])
+        model.peft_config["attention"] = SimpleNamespace(target_parameters=None)
+        assert_logits_are_close(compute_logits(model), expected)
+        model.peft_config["late"] = SimpleNamespace(target_parameters=["mlp.experts.gate_up_proj"])
+        with pytest.raises(hulmesh.InvalidArgument, match="adapter 'late' targets"):
+            compute_logits(model)

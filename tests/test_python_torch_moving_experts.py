@@ -1,0 +1,229 @@
+"""A placement change never changes the weights that a parallelized model serves or trains."""
+
+import shutil
+
+import pytest
+
+import hulmesh
+from python_support import wait_for_member_count, wait_until
+from torch_support import torch
+from transformers_support import (
+    assert_logits_are_close,
+    compute_logits,
+    create_model,
+    list_expert_parameters,
+    list_local_experts,
+    parallelize_rank,
+    run_backward,
+    run_model_ranks,
+    start_model_cluster,
+)
+
+SWAPPED_ROW = [0, 1, 6, 7, 4, 5, 2, 3]
+
+
+@pytest.fixture
+def checkpoint(tmp_path):
+    create_model().save_pretrained(tmp_path / "checkpoint")
+    return tmp_path / "checkpoint"
+
+
+def swap_experts(rank, model, barrier):
+    barrier()
+    if rank == 0:
+        model.expert_parallelism.client.apply_placement([SWAPPED_ROW])
+    wait_until(lambda: list_local_experts(model) == sorted(SWAPPED_ROW[4 * rank : 4 * rank + 4]))
+    barrier()
+
+
+def assert_swap_is_rejected(rank, model, barrier, message):
+    barrier()
+    expected = compute_logits(model, rank)
+    barrier()
+    if rank == 0:
+        with pytest.raises(hulmesh.Error, match=message):
+            model.expert_parallelism.client.apply_placement([SWAPPED_ROW])
+    barrier()
+    assert_logits_are_close(compute_logits(model, rank), expected)
+
+
+def test_experts_that_the_caller_has_overwritten_do_not_move(checkpoint):
+    def check_rank(rank, model, barrier):
+        if rank == 1:
+            for parameter in list_expert_parameters(model):
+                parameter.data.neg_()
+        assert_swap_is_rejected(rank, model, barrier, "differs from the checkpoint")
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_experts_do_not_move_after_their_file_is_overwritten(checkpoint, tmp_path):
+    def check_rank(rank, model, barrier):
+        barrier()
+        if rank == 0:
+            shutil.copy(tmp_path / "model.safetensors", checkpoint)
+        assert_swap_is_rejected(rank, model, barrier, "has been modified")
+
+    create_model(seed=1).save_pretrained(tmp_path)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_experts_move_after_their_file_is_replaced_by_another(checkpoint, tmp_path):
+    def check_rank(rank, model, barrier):
+        barrier()
+        if rank == 0:
+            (tmp_path / "model.safetensors").replace(checkpoint / "model.safetensors")
+        swap_experts(rank, model, barrier)
+        assert_logits_are_close(compute_logits(model), expected)
+
+    create_model(seed=1).save_pretrained(tmp_path)
+    expected = compute_logits(create_model())
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16])
+def test_moved_experts_have_the_current_dtype_and_stay_frozen(checkpoint, dtype):
+    def check_rank(rank, model, barrier):
+        model.to(dtype).requires_grad_(False)
+        swap_experts(rank, model, barrier)
+        parameters = list_expert_parameters(model)
+        assert {(each.dtype, each.requires_grad) for each in parameters} == {(dtype, False)}
+        assert_logits_are_close(compute_logits(model), expected)
+
+    expected = compute_logits(create_model().to(dtype))
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_training_asks_for_a_new_optimizer_after_experts_have_moved(checkpoint):
+    def check_rank(rank, model, barrier):
+        optimizer = torch.optim.SGD(model.parameters(), lr=100)
+        swap_experts(rank, model, barrier)
+        with pytest.raises(hulmesh.Error, match="create a new one"):
+            run_backward(model, rank)
+        optimizer = torch.optim.SGD(model.parameters(), lr=100)
+        run_backward(model, rank)
+        trained = [each for each in list_expert_parameters(model) if each.grad is not None]
+        old_values = [each.clone() for each in trained]
+        optimizer.step()
+        assert trained and not any(map(torch.equal, trained, old_values))
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def apply_placement_without_machines(cluster, row):
+    """Machines 0 and 1 of 5 are down during the change."""
+    for machine in range(2):
+        cluster.inject_fault("kill", machine=machine)
+    wait_for_member_count(cluster, 3)
+    with hulmesh.connect(cluster.state_dir) as operator:
+        operator.apply_placement([row])
+    for machine in range(2):
+        cluster.inject_fault("restart", machine=machine)
+    wait_for_member_count(cluster, 5)
+
+
+def test_trained_experts_outlast_a_placement_that_is_applied_without_their_machines(checkpoint):
+    def try_evaluation(model, rank):
+        try:
+            return [compute_logits(model.eval(), rank)]
+        except hulmesh.Error as error:
+            errors[rank] = str(error)
+            return None
+
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        torch.optim.SGD(list_expert_parameters(model), lr=3).step()
+        trained = {
+            key: {name: each.clone() for name, each in weights.items()}
+            for key, weights in model.expert_parallelism.get_expert_parameters().items()
+        }
+        barrier()
+        expected = compute_logits(model.eval(), rank)
+        barrier()
+        if rank == 0:
+            apply_placement_without_machines(cluster, SWAPPED_ROW + empty_slots)
+        barrier()
+        # The worker has handled the placement once it has the new experts.
+        wait_until(lambda: set(SWAPPED_ROW[4 * rank :][:4]) <= set(list_local_experts(model)))
+        assert try_evaluation(model, rank) is None and "previous placement" in errors[rank]
+        kept = model.expert_parallelism.get_expert_parameters()
+        torch.testing.assert_close({key: kept[key] for key in trained}, trained, rtol=0, atol=0)
+        barrier()
+        if rank == 0:
+            with hulmesh.connect(cluster.state_dir) as operator:
+                operator.apply_placement([[*range(8), *empty_slots]])
+        barrier()
+        assert_logits_are_close(wait_until(lambda: try_evaluation(model, rank))[0], expected)
+
+    empty_slots, errors = [-1] * 12, {}
+    with start_model_cluster(5, [*range(8), *empty_slots]) as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_backward_of_a_client_raises_after_a_placement_that_its_pin_missed():
+    def run_step(client):
+        x = torch.ones(1, 64, dtype=torch.bfloat16, requires_grad=True)
+        handle = client.dispatch({0: (x, torch.tensor([[2, 6]]), torch.ones(1, 2))})
+        return client.combine({rank: handle[rank].x for rank in handle}, handle)[0].output.sum()
+
+    def try_step(client):
+        try:
+            return [run_step(client)]
+        except hulmesh.Error:
+            return None
+
+    empty_slots = [-1] * 12
+    with (
+        start_model_cluster(5, [*range(8), *empty_slots]) as cluster,
+        cluster.connect([0, 1]) as client,
+    ):
+        run_step(client).backward()
+        apply_placement_without_machines(cluster, SWAPPED_ROW + empty_slots)
+        (loss,) = wait_until(lambda: try_step(client))
+        with pytest.raises(hulmesh.Error, match="placement has changed since the first backward"):
+            loss.backward()
+
+
+def test_checkpoint_that_differs_from_the_loaded_model_is_rejected(checkpoint):
+    model = create_model()
+    model.model.layers[2].mlp.experts.down_proj.data[5, 3, 3] += 1
+    expected = compute_logits(model)
+    with start_model_cluster(1) as cluster:
+        with pytest.raises(hulmesh.InvalidArgument, match="expert 5 of MoE layer 2 differs"):
+            parallelize_rank(model, cluster, 0, 1, checkpoint=checkpoint)
+        assert torch.equal(compute_logits(model), expected)
+        with parallelize_rank(model, cluster, 0, 1).expert_parallelism:
+            assert_logits_are_close(compute_logits(model), expected)
+
+
+@pytest.mark.parametrize("is_source_kept", [False, True])
+def test_placement_may_change_while_the_experts_are_read(checkpoint, monkeypatch, is_source_kept):
+    from hulmesh.transformers import parallel_model
+
+    def connect_after_change(*arguments, **options):
+        if "batched_expert_fn" in options:
+            with hulmesh.connect(cluster.state_dir) as operator:
+                if operator.get_placement() != [SWAPPED_ROW]:
+                    wait_until(lambda: all(hasattr(each, "local_experts") for each in modules))
+                    wait_until(lambda: all(len(each.local_experts) == 4 for each in modules))
+                    if arguments[1] == [0]:
+                        operator.apply_placement([SWAPPED_ROW])
+                wait_until(lambda: operator.get_placement() == [SWAPPED_ROW])
+        return hulmesh.connect(*arguments, **options)
+
+    def check_rank(rank, model, barrier):
+        assert list_local_experts(model) == sorted(SWAPPED_ROW[4 * rank : 4 * rank + 4])
+        assert_logits_are_close(compute_logits(model), expected)
+
+    models, expected = [create_model(), create_model()], compute_logits(create_model())
+    modules = [each.model.layers[-1].mlp.experts for each in models]
+    monkeypatch.setattr(parallel_model, "connect", connect_after_change)
+    with start_model_cluster() as cluster:
+        run_model_ranks(
+            cluster, check_rank, models, checkpoint=checkpoint if is_source_kept else None
+        )

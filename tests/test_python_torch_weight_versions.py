@@ -1,0 +1,125 @@
+"""A forward pass of a parallelized model uses one version of the experts' weights."""
+
+import threading
+import time
+
+import pytest
+
+import hulmesh
+from torch_support import run_thread_ranks, torch
+from transformers_support import (
+    assert_logits_are_close,
+    compute_logits,
+    create_model,
+    list_expert_parameters,
+    parallelize_rank,
+    run_backward,
+    run_model_ranks,
+    start_model_cluster,
+)
+
+
+@pytest.mark.parametrize("rows", [slice(None, 32), slice(32, None)], ids=["gate", "up"])
+def test_models_that_differ_in_one_projection_serve_no_sum_together(rows):
+    def check_rank(rank, model, barrier):
+        barrier()
+        with pytest.raises(hulmesh.StepFailed, match="model_id"):
+            compute_logits(model)
+
+    models = [create_model(), create_model()]
+    models[1].model.layers[1].mlp.experts.gate_up_proj.data[:, rows] *= -1
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, models)
+
+
+@pytest.mark.parametrize("model_type", ["qwen3_moe", "gpt_oss"])
+def test_model_and_its_directory_have_the_same_id(tmp_path, model_type):
+    def check_rank(rank, model, barrier):
+        assert_logits_are_close(compute_logits(model), expected)
+
+    create_model(model_type).save_pretrained(tmp_path)
+    expected = compute_logits(create_model(model_type))
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, [create_model(model_type), tmp_path])
+
+
+def test_process_with_the_initial_experts_does_not_serve_beside_trained_ones():
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        torch.optim.SGD(list_expert_parameters(model), lr=1).step()
+        barrier()
+        if rank == 1:
+            model.expert_parallelism.close(wait=False)
+            with pytest.raises(hulmesh.Error, match=r"ranks \[0\] have trained the experts"):
+                parallelize_rank(create_model(), cluster, 1, timeout=3)
+
+    def check_next_launch(rank, model, barrier):
+        assert_logits_are_close(compute_logits(model), expected)
+
+    expected = compute_logits(create_model())
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+        run_model_ranks(cluster, check_next_launch)
+
+
+def test_second_launch_of_a_model_is_rejected_and_does_not_join_the_first():
+    def start_second_rank(rank, comm):
+        with pytest.raises(hulmesh.Error, match="already served"):
+            parallelize_rank(second_models[rank], cluster, rank)
+
+    def check_rank(rank, model, barrier):
+        barrier()
+        if rank == 0:
+            run_thread_ranks(2, start_second_rank)
+        barrier()
+        assert_logits_are_close(compute_logits(model), expected)
+
+    second_models, expected = [create_model(), create_model()], compute_logits(create_model())
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, lockstep=True)
+        assert cluster.get_status()["failed_step_count"] == 0
+
+
+def update_with_two_optimizers(model, delay):
+    optimizers = [torch.optim.SGD(model.lm_head.parameters(), lr=0)]
+    optimizers.append(torch.optim.SGD(list_expert_parameters(model), lr=3))
+    for optimizer in optimizers:
+        optimizer.step()
+        delay()
+
+
+def update_without_optimizer(model, delay):
+    delay()
+    for parameter in list_expert_parameters(model):
+        if parameter.grad is not None:
+            parameter.data -= 3 * parameter.grad
+    model.zero_grad(set_to_none=False)
+
+
+def update_only_the_head(model, delay):
+    torch.optim.SGD(model.lm_head.parameters(), lr=0).step()
+
+
+@pytest.mark.parametrize(
+    "update_model", [update_with_two_optimizers, update_without_optimizer, update_only_the_head]
+)
+def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model, caplog):
+    def wait_for_evaluation():
+        is_evaluating.wait(60)
+        time.sleep(1)
+
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        update_model(model, wait_for_evaluation if rank == 1 else lambda: None)
+        if rank == 1:  # It stays in training mode.
+            barrier()
+            return
+        is_evaluating.set()
+        actual = compute_logits(model.eval())
+        barrier()
+        assert_logits_are_close(actual, compute_logits(model))
+
+    is_evaluating = threading.Event()
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+    assert "runs without it" not in caplog.text

@@ -1,0 +1,111 @@
+"""Small Transformers models with random weights, and ranks that parallelize them."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from python_support import start_small_cluster
+from torch_support import run_thread_ranks, torch
+
+transformers = pytest.importorskip("transformers")
+
+EXPERT_COUNT = 8
+COMMON_SETTINGS = {
+    "vocab_size": 100,
+    "hidden_size": 64,
+    "intermediate_size": 32,
+    "num_hidden_layers": 3,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 2,
+    "num_experts_per_tok": 2,
+    "initializer_range": 0.1,
+    "eos_token_id": None,
+}
+MODEL_SETTINGS = {
+    "qwen3_moe": {"num_experts": EXPERT_COUNT, "moe_intermediate_size": 32},
+    "mixtral": {"num_local_experts": EXPERT_COUNT},
+    "gpt_oss": {"num_local_experts": EXPERT_COUNT, "head_dim": 32},
+    "deepseek_v3": {
+        "n_routed_experts": EXPERT_COUNT,
+        "moe_intermediate_size": 32,
+        "first_k_dense_replace": 1,
+        "n_group": 2,
+        "topk_group": 1,
+        "q_lora_rank": 32,
+        "kv_lora_rank": 32,
+    },
+}
+
+
+def create_model(model_type="qwen3_moe", seed=0):
+    torch.manual_seed(seed)
+    config = transformers.AutoConfig.for_model(
+        model_type, **COMMON_SETTINGS, **MODEL_SETTINGS[model_type]
+    )
+    model = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
+    for name, parameter in model.named_parameters():
+        if "experts" in name and name.endswith("bias"):
+            torch.nn.init.normal_(parameter, std=0.1)
+    return model.eval()
+
+
+def make_prompt(rank):
+    return torch.randint(100, (2, 5 + rank), generator=torch.Generator().manual_seed(rank))
+
+
+def generate_tokens(model, rank):
+    prompt = make_prompt(rank).to(model.device)
+    return model.generate(prompt, max_new_tokens=3 + 6 * rank, do_sample=False)
+
+
+def list_local_experts(model):
+    return sorted({expert for _, expert in model.expert_parallelism.get_expert_parameters()})
+
+
+def compute_logits(model, rank=0):
+    with torch.no_grad():
+        return model(make_prompt(rank)).logits.float()
+
+
+def assert_logits_are_close(actual, expected):
+    """Rounding can change the experts of a few tokens."""
+    assert ((actual - expected).norm(dim=-1) / expected.norm(dim=-1)).median() < 2**-6
+
+
+def run_backward(model, rank):
+    prompt = make_prompt(rank)
+    model.train()(prompt, labels=prompt).loss.backward()
+
+
+def list_expert_parameters(model):
+    experts = model.expert_parallelism.get_expert_parameters()
+    return [parameter for weights in experts.values() for parameter in weights.values()]
+
+
+def start_model_cluster(machine_count=2, row=range(EXPERT_COUNT), **flags):
+    flags |= {"experts": EXPERT_COUNT, "top_k": 2, "layers": 3, "expert_mode": "client"}
+    return start_small_cluster(f"{machine_count}x1x1", placement=[row], allow_faults=True, **flags)
+
+
+def parallelize_rank(model, cluster, rank, rank_count=2, **options):
+    """For a rank that is a thread."""
+    from hulmesh.transformers import parallelize
+
+    group = SimpleNamespace(rank=lambda: rank, size=lambda: rank_count)
+    return parallelize(model, cluster.state_dir, group=group, **{"timeout": 60} | options)
+
+
+def run_model_ranks(cluster, check_rank, models=None, **options):
+    """Returns `check_rank(rank, model, barrier)` of one thread for each of `models`."""
+    models = models or [create_model(), create_model()]
+
+    def run_rank(rank, comm):
+        model = parallelize_rank(models[rank], cluster, rank, len(models), **options)
+        try:
+            result = check_rank(rank, model, comm.Barrier)
+            comm.Barrier()
+            return result
+        finally:
+            model.expert_parallelism.close(wait=False)
+
+    return run_thread_ranks(len(models), run_rank)
