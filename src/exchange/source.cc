@@ -31,11 +31,11 @@ Source::Source(ExchangeContext& context, const CallId& call, ConnectionId connec
 
 void Source::AdmitBatch(Submit submit) {
   const ClusterConfig& config = context_.config;
-  // The results wait in memory until they are stored and the client has read them.
+  // The results wait in memory until they are committed.
   const std::uint64_t byte_count =
       token_count_ *
       (GetDispatchRowBytes(tag_.dtype, config.hidden_size) + config.GetResultRowBytes());
-  failure_ = context_.memory.AdmitBytes(byte_count, "its batch and the results");
+  failure_ = memory_.AdmitBytes(byte_count, "its batch and the results");
   if (failure_) return;
   batch_ = std::make_unique<SourceBatch>(config, std::move(submit));
   is_finished_.resize(token_count_);
@@ -48,9 +48,8 @@ void Source::AdmitBatch(Submit submit) {
 
 void Source::AppendRows(ByteView rows) {
   if (batch_ == nullptr) return;
-  // Other batches, on this node or on its host, may have been admitted against the same memory.
   if (std::optional<Failure> failure =
-          context_.memory.AdmitBytes(rows.size(), "the next rows of its batch")) {
+          memory_.UseBytes(rows.size(), "the next rows of its batch")) {
     Fail(std::move(*failure));
     Stop();
     return;
@@ -262,6 +261,10 @@ void Source::FinishToken(std::uint32_t token_index, SlotMask refused_slots,
     RoundPartialSums(sums, context_.config.hidden_size, row.data());
     result.row = row;
   }
+  // A client that does not read makes the node hold each result twice.
+  if (std::optional<Failure> failure = memory_.UseBytes(row.size(), "its next results")) {
+    return Fail(std::move(*failure));
+  }
   is_finished_[token_index] = true;
   --unfinished_count_;
   context_.store.AppendResult(tag_.GetCall(), result, backup_paths);
@@ -277,6 +280,7 @@ void Source::FlushClientOutput() {
 void Source::ReleaseInput() {
   round_.reset();
   batch_.reset();
+  memory_.ReturnAllBytes();
 }
 
 }  // namespace hulmesh

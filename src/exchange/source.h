@@ -129,7 +129,8 @@ class Source {
   StepTag tag_;
   Time worker_deadline_{};
   std::unique_ptr<SourceBatch> batch_;  // Until the tokens are finished, or the source stops.
-  std::vector<bool> is_finished_;       // Padding is finished from the start.
+  MemoryReservation memory_{context_.memory};  // For the rest of the batch and of its results.
+  std::vector<bool> is_finished_;              // Padding is finished from the start.
   std::uint32_t unfinished_count_ = 0;
   Phase phase_ = Phase::kHeld;
   bool is_dropped_ = false;

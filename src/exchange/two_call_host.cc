@@ -42,18 +42,17 @@ void TwoCallHost::SetCaller(ConnectionId connection) {
 
 // If a token's source is gone, its placement can have been retired, and the expert dropped.
 void TwoCallHost::SendHeldRequests() {
-  const Bytes messages = std::exchange(held_messages_, {});
   const PlacementTable& table = context_.registry.placements;
-  if (table.GetChangePosition() == held_change_position_)
-    return context_.host.SendToClient(connection_, messages);
-  const PlacementRows rows = table.GetRequiredExperts(context_.machine);
-  ByteView input = messages;
-  while (const std::optional<ClientMessageView> message = TakeClientMessage(input)) {
-    const auto held = Decode<ExpertRequest>(message->body);
-    if (std::ranges::all_of(held.slots, [&](const SlotAssignment& slot) {
+  const bool has_changed = table.GetChangePosition() != held_change_position_;
+  const PlacementRows rows =
+      has_changed ? table.GetRequiredExperts(context_.machine) : PlacementRows();
+  for (; !held_messages_.empty(); held_messages_.pop_front()) {
+    ByteView input = held_messages_.front();
+    const auto held = Decode<ExpertRequest>(TakeClientMessage(input).value().body);
+    if (!has_changed || std::ranges::all_of(held.slots, [&](const SlotAssignment& slot) {
           return std::ranges::binary_search(rows[held.layer % rows.size()], slot.expert);
         })) {
-      context_.host.SendToClient(connection_, EncodeClientMessage(held));
+      context_.host.SendToClient(connection_, held_messages_.front());
     } else {
       FailRequest(requests_[static_cast<std::uint32_t>(held.request_id)]);
     }
@@ -134,10 +133,15 @@ Delivery TwoCallHost::AdmitSlots(const ExpertWork& work) {
                                 ? expert_host_.SelectConfirmedSlots(rank->client, work)
                                 : Delivery{slots};
   if (delivery.accepted_slots != 0 && !failure_) {
-    failure_ = context_.memory.AdmitBytes(work.row.size() + context_.config.GetResultRowBytes(),
-                                          "the tokens that are dispatched to it");
+    failure_ = memory_.AdmitBytes(work.row.size() + GetReplyBytes(delivery.accepted_slots),
+                                  "the tokens that are dispatched to it");
+    if (!failure_) memory_.ReturnBytes(work.row.size());
   }
   return failure_ ? Delivery{0, slots} : delivery;
+}
+
+std::uint64_t TwoCallHost::GetReplyBytes(SlotMask slots) const {
+  return (std::popcount(slots) + 1) * context_.config.GetResultRowBytes();
 }
 
 void TwoCallHost::AddRequest(const ExpertWork& work, std::uint32_t& first_index) {
@@ -151,7 +155,7 @@ void TwoCallHost::AddRequest(const ExpertWork& work, std::uint32_t& first_index)
   } else {
     if (held_messages_.empty())
       held_change_position_ = context_.registry.placements.GetChangePosition();
-    held_messages_.insert(held_messages_.end(), message.begin(), message.end());
+    held_messages_.emplace_back(message.begin(), message.end());
   }
 }
 
@@ -162,6 +166,7 @@ void TwoCallHost::HandleReply(ConnectionId connection, const ExpertReply& reply)
   if (request.is_answered) return;
   ValidateExpertReply(context_.config, reply, request.slots);
   RecordComputeTime();
+  memory_.ReturnBytes(GetReplyBytes(request.slots));
   request.is_answered = true;
   request.failed_slots = reply.failed_slots;
   request.terms.assign(reply.terms.begin(), reply.terms.end());
@@ -183,7 +188,8 @@ void TwoCallHost::EndEpoch() {
 }
 
 void TwoCallHost::FailOpenRequests() {
-  held_messages_ = Bytes();
+  held_messages_.clear();
+  memory_.ReturnAllBytes();
   for (Request& request : requests_) FailRequest(request);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 #include <vector>
 
@@ -64,6 +65,8 @@ class TwoCallHost {
 
   // Returns what becomes of slots for which there is no request yet.
   [[nodiscard]] Delivery AdmitSlots(const ExpertWork& work);
+  // The caller may return a term for each slot, and their sum then waits for its link.
+  [[nodiscard]] std::uint64_t GetReplyBytes(SlotMask slots) const;
   void AddRequest(const ExpertWork& work, std::uint32_t& first_index);
   void SendHeldRequests();
   void RecordComputeTime();
@@ -84,10 +87,11 @@ class TwoCallHost {
   State state_ = State::kAwaitingCaller;
   ConnectionId connection_ = 0;
   LogPosition start_position_ = 0;        // Of the tokens in `first_indexes_`.
-  Bytes held_messages_;                   // For the caller that is awaited.
+  std::deque<Bytes> held_messages_;       // For the caller that is awaited.
   LogPosition held_change_position_ = 0;  // Of the placement, at the first of them.
   std::vector<Request> requests_;
   std::unordered_map<std::uint64_t, std::uint32_t> first_indexes_;  // By source and token index.
+  MemoryReservation memory_{context_.memory};  // For the replies that are awaited.
   std::optional<Failure> failure_;
   std::optional<Time> compute_start_time_;  // From the barrier until the caller's first reply.
 };
