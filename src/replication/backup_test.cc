@@ -508,5 +508,23 @@ TEST(BackupTest, RejectsMalformedMessages) {
   }
 }
 
+TEST(BackupTest, MemberWithoutAPathToEtcdIdentifiesItsCopyThroughTheRoot) {
+  TestStoreCluster cluster;
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.StoreResults(call, 3, 5);
+  cluster.Run();
+  cluster.Kill(3);
+  const StepId step = cluster.Decide(call, {3});
+  const StepId failed_step = cluster.Decide({call.job, 1}, {});
+  cluster.Wipe(2);
+  cluster.machines[3].has_path_to_etcd = false;
+  cluster.RestartAll();
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 0, 1}));
+  EXPECT_EQ(cluster.GetFetchStatus(0, step, 3), FetchStatus::kOk);
+  cluster.machines[3].store->HandleFetch(1, {1, failed_step, 3});
+  cluster.Run();
+  EXPECT_EQ(cluster.TakeFetched(3).value().reply.status, FetchStatus::kStepFailed);
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
+
+#include "topology/articulation_points.h"
 
 namespace hulmesh {
 namespace {
@@ -14,7 +17,8 @@ constexpr int kMaxFullDiskCount = 8;
 
 HolderPolicy::HolderPolicy(const ClusterConfig& config)
     : config_(config),
-      configured_counts_(CountDomains(MachineSet::MakeFull(config.GetMachineCount()).ToVector())) {}
+      configured_counts_(CountDomains(MachineSet::MakeFull(config.GetMachineCount()).ToVector())),
+      crash_domains_(FindCrashDomains(config.topology)) {}
 
 void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drained) {
   excluded_ = (members - drained).GetCount() >= config_.copy_count ? drained : MachineSet();
@@ -35,6 +39,25 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
                                                     std::span<const MachineId> all_candidates,
                                                     const DiskConditions& disks,
                                                     bool accepts_slow_disk) const {
+  if (!crash_domains_.empty() && config_.copy_count > 1) {
+    std::set<MachineId> domains{kNoMachine};
+    for (const MachineId holder : RemoveExcluded(holders)) domains.insert(crash_domains_[holder]);
+    const auto is_in_new_domain = [&](MachineId machine) {
+      return domains.size() > 2 || !domains.contains(crash_domains_[machine]);
+    };
+    if (const auto holder = SelectByDisks(holders, first_candidates, all_candidates, disks,
+                                          accepts_slow_disk, is_in_new_domain)) {
+      return holder;
+    }
+  }
+  return SelectByDisks(holders, first_candidates, all_candidates, disks, accepts_slow_disk,
+                       [](MachineId) { return true; });
+}
+
+std::optional<MachineId> HolderPolicy::SelectByDisks(
+    std::span<const MachineId> holders, std::span<const MachineId> first_candidates,
+    std::span<const MachineId> all_candidates, const DiskConditions& disks, bool accepts_slow_disk,
+    const std::function<bool(MachineId)>& is_allowed) const {
   std::map<int, int> full_disk_counts;  // For each host with a full or slow disk.
   for (const MachineId machine : disks.full_disks.ToVector()) {
     ++full_disk_counts[GetDomain(kHostLevel, machine)];
@@ -46,6 +69,7 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
   for (const Tier tier : {Tier::kHealthyHost, Tier::kFastDisk, Tier::kSlowDisk}) {
     if (tier == Tier::kSlowDisk && !accepts_slow_disk) break;
     const auto is_usable = [&](MachineId machine) {
+      if (!is_allowed(machine)) return false;
       const auto host = full_disk_counts.find(GetDomain(kHostLevel, machine));
       if (host == full_disk_counts.end()) return true;
       if (host->second >= kMaxFullDiskCount || disks.full_disks.Contains(machine)) return false;

@@ -29,7 +29,8 @@ class HolderPolicy {
   [[nodiscard]] bool IsSufficient(std::span<const MachineId> all_holders) const;
   // Returns a further holder, from `first_candidates` or else from `all_candidates`, which begin
   // with the result's rank. Machines often share their host's disk, so it prefers the rank and the
-  // hosts without a full or slow one, and gives up on a host with many full ones.
+  // hosts without a full or slow one, and gives up on a host with many full ones. Before all that,
+  // it prefers holders that no single crash cuts off together.
   [[nodiscard]] std::optional<MachineId> SelectHolder(std::span<const MachineId> holders,
                                                       std::span<const MachineId> first_candidates,
                                                       std::span<const MachineId> all_candidates,
@@ -40,6 +41,10 @@ class HolderPolicy {
   static constexpr int kLevelCount = 3;
   using DomainCounts = std::array<int, kLevelCount>;
 
+  [[nodiscard]] std::optional<MachineId> SelectByDisks(
+      std::span<const MachineId> holders, std::span<const MachineId> first_candidates,
+      std::span<const MachineId> all_candidates, const DiskConditions& disks,
+      bool accepts_slow_disk, const std::function<bool(MachineId)>& is_allowed) const;
   // Returns the first candidate that is a member, is usable, and brings the holders closer to being
   // sufficient without taking the place of another failure domain.
   [[nodiscard]] std::optional<MachineId> FindCandidate(
@@ -54,6 +59,7 @@ class HolderPolicy {
 
   const ClusterConfig& config_;
   const DomainCounts configured_counts_;
+  const std::vector<MachineId> crash_domains_;  // As of FindCrashDomains.
   MachineSet members_;
   MachineSet excluded_;
   DomainCounts required_counts_{};

@@ -173,5 +173,23 @@ TEST(RepairTest, MachineThatLagsBehindTheLogDoesNotCallAStepUndecided) {
   EXPECT_EQ(cluster.TakeFetched(3).value().reply.status, FetchStatus::kOk);
 }
 
+TEST(RepairTest, PartOfALineThatContinuesAfterACrashHasEveryResult) {
+  for (const int length : {4, 5}) {
+    const std::vector<MachineId> ranks = MachineSet::MakeFull(length).ToVector();
+    // The lower or the upper part continues.
+    for (const auto& [begin, end] : {std::pair(0, 2), {length - 2, length}}) {
+      TestStoreCluster cluster(MakeTestConfig(fmt::format("mesh:{}x1x1", length)));
+      const StepId step = cluster.CommitStep(cluster.CreateJob(), ranks);
+      for (const MachineId id : ranks) {
+        if (id < begin || id >= end) cluster.Kill(id);
+      }
+      cluster.BeginEpoch();
+      for (const MachineId rank : ranks) {
+        EXPECT_EQ(cluster.GetFetchStatus(begin, step, rank), FetchStatus::kOk) << rank;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace hulmesh

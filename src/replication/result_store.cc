@@ -6,6 +6,7 @@
 #include "replication/backup_source.h"
 #include "replication/client_request_service.h"
 #include "replication/format1_importer.h"
+#include "replication/relayed_outcome_finder.h"
 #include "replication/repair_target.h"
 #include "replication/root_storage_service.h"
 #include "replication/space_reclaimer.h"
@@ -28,12 +29,13 @@ class ReplicatedResultStore final : public ResultStore {
         host_(host),
         store_(disk, config.GetResultRowBytes(), incarnation),
         peers_(machine, registry, host),
-        catalog_(registry, outcome_finder, store_),
-        source_({config, registry, outcome_finder, host, peers_, policy_, store_, holder_, tracker_,
-                 slow_disks_},
+        outcome_finder_(outcome_finder, peers_),
+        catalog_(registry, outcome_finder_, store_),
+        source_({config, registry, outcome_finder_, host, peers_, policy_, store_, holder_,
+                 tracker_, slow_disks_},
                 incarnation),
         transfer_(host, peers_, store_, catalog_, incarnation),
-        requests_({config, registry, outcome_finder, host, peers_, transfer_, archive_}) {
+        requests_({config, registry, outcome_finder_, host, peers_, transfer_, archive_}) {
     if (const std::optional<SegmentHeader>& header = log_.GetRecoveredHeader()) {
       Require<IoError>(header->machine == machine,
                        "the data directory {} belongs to machine {}, not to machine {}. It is left "
@@ -65,6 +67,7 @@ class ReplicatedResultStore final : public ResultStore {
     deferred_lists_.clear();
     awaited_inventory_count_.reset();
     last_report_.reset();
+    outcome_finder_.EndEpoch();
     source_.EndEpoch();
     holder_.EndEpoch();
     tracker_.EndEpoch();
@@ -113,6 +116,7 @@ class ReplicatedResultStore final : public ResultStore {
     if (log_.IsOpen()) importer_.Poll();
     ActivateEpoch();
     if (is_active_) {
+      outcome_finder_.Poll(now);
       SendInventories();
       HandleWaitingMessages();
       tracker_.Poll(now);
@@ -138,9 +142,10 @@ class ReplicatedResultStore final : public ResultStore {
     }
     const Time deadline = std::min(store_.GetNextDeadline(), archive_.GetNextDeadline());
     if (!is_active_) return deadline;
-    return std::min({deadline, holder_.GetNextDeadline(), tracker_.GetNextDeadline(),
-                     slow_disks_.GetNextDeadline(), health_.GetNextDeadline(),
-                     transfer_.GetNextDeadline(), repair_target_.GetNextDeadline(),
+    return std::min({deadline, outcome_finder_.GetNextDeadline(), holder_.GetNextDeadline(),
+                     tracker_.GetNextDeadline(), slow_disks_.GetNextDeadline(),
+                     health_.GetNextDeadline(), transfer_.GetNextDeadline(),
+                     repair_target_.GetNextDeadline(),
                      MakeCountReport() != last_report_ ? next_report_time_ : kNever});
   }
 
@@ -412,6 +417,10 @@ class ReplicatedResultStore final : public ResultStore {
         return holder_.HandleInquiry(sender, reader.Take<BackupInquiry>());
       case StorageMessageType::kBackupCancellation:
         return holder_.HandleCancellation(sender, reader.Take<BackupCancellation>());
+      case StorageMessageType::kLookupRequest:
+        return outcome_finder_.HandleRequest(sender, reader.Take<LookupRequest>());
+      case StorageMessageType::kLookupReply:
+        return outcome_finder_.HandleReply(reader.Take<LookupReply>());
       case StorageMessageType::kBackupReply:
         return source_.HandleReply(sender, reader.Take<BackupReply>());
       default:
@@ -459,6 +468,7 @@ class ReplicatedResultStore final : public ResultStore {
   CopyStore store_;
   ResultLog& log_ = store_.GetLog();
   StorePeers peers_;
+  RelayedOutcomeFinder outcome_finder_;
   HolderPolicy policy_{config_};
   CopyCatalog catalog_;
   ArchiveClient archive_{host_};

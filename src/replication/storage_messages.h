@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "format/result_log_format.h"
@@ -19,6 +20,8 @@ enum class StorageMessageType : std::uint8_t {
   kBackupCancellation,
   kBackupReply,
   kBackupReservation,
+  kLookupRequest,
+  kLookupReply,
   // All others.
   kReply = 32,
   kReceiptNotice,
@@ -102,6 +105,22 @@ struct BackupReply {
   // kConfirmed: for how long the disk has been busy since the copy began.
   std::uint32_t disk_milliseconds = 0;
   HULMESH_FIELDS(id, status, token_bitmap, free_bytes, sync_milliseconds, disk_milliseconds)
+};
+
+// To the root, from a member to which etcd does not answer. It counts as a backup message, like its
+// reply, since the others wait until the member has identified its copies.
+struct LookupRequest {
+  static constexpr auto kType = StorageMessageType::kLookupRequest;
+  std::uint64_t lookup_id = 0;
+  std::variant<CallId, StepId> key;
+  HULMESH_FIELDS(lookup_id, key)
+};
+
+struct LookupReply {
+  static constexpr auto kType = StorageMessageType::kLookupReply;
+  std::uint64_t lookup_id = 0;
+  std::optional<Outcome> outcome;
+  HULMESH_FIELDS(lookup_id, outcome)
 };
 
 [[nodiscard]] inline bool ContainsToken(ByteView token_bitmap, std::uint32_t token_index) {

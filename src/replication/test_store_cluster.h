@@ -93,6 +93,7 @@ class TestStoreCluster {
     Bytes client_bytes;
     std::string warnings;
     bool is_client_paused = false;
+    bool has_path_to_etcd = true;
     bool is_lagging = false;  // It does not follow the log.
 
    private:
@@ -241,7 +242,8 @@ class TestStoreCluster {
       }
     }
     for (Machine& machine : machines) {
-      const bool has_lookups = is_etcd_reachable && !machine.lookups.empty();
+      const bool has_lookups =
+          is_etcd_reachable && machine.has_path_to_etcd && !machine.lookups.empty();
       if (!has_lookups && GetDeadline(machine) > now) continue;
       if (has_lookups) {
         for (const auto& lookup : std::exchange(machine.lookups, {})) lookup();

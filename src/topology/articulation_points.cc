@@ -1,0 +1,93 @@
+#include "topology/articulation_points.h"
+
+#include <algorithm>
+#include <span>
+
+namespace hulmesh {
+namespace {
+
+// The tree of a depth-first search.
+struct SearchTree {
+  struct Vertex {
+    MachineId parent = kNoMachine;
+    int index = -1;        // In `order`.
+    int lowest_index = 0;  // Among the neighbors of its subtree.
+    int subtree_size = 1;
+    int next_port = 0;
+  };
+  std::vector<Vertex> vertices;
+  std::vector<MachineId> order;  // Each parent precedes its children.
+};
+
+SearchTree SearchDepthFirst(const Topology& topology, MachineId root) {
+  SearchTree tree{std::vector<SearchTree::Vertex>(topology.GetMachineCount()), {root}};
+  tree.vertices[root].index = 0;
+  for (MachineId machine = root; machine != kNoMachine;) {
+    SearchTree::Vertex& vertex = tree.vertices[machine];
+    if (vertex.next_port == kPortCount) {
+      machine = vertex.parent;
+      if (machine == kNoMachine) break;
+      SearchTree::Vertex& parent = tree.vertices[machine];
+      parent.lowest_index = std::min(parent.lowest_index, vertex.lowest_index);
+      parent.subtree_size += vertex.subtree_size;
+      continue;
+    }
+    const MachineId neighbor =
+        topology.GetEndpoint(MakeLinkId(machine, vertex.next_port++)).machine;
+    if (neighbor == kNoMachine) continue;
+    if (tree.vertices[neighbor].index >= 0) {
+      vertex.lowest_index = std::min(vertex.lowest_index, tree.vertices[neighbor].index);
+      continue;
+    }
+    const auto index = static_cast<int>(tree.order.size());
+    tree.vertices[neighbor] = {machine, index, index};
+    tree.order.push_back(neighbor);
+    machine = neighbor;
+  }
+  return tree;
+}
+
+// Returns a machine that stays in the largest part after any other one's crash.
+MachineId FindCenter(const Topology& topology) {
+  const SearchTree tree = SearchDepthFirst(topology, 0);
+  return *std::find_if(tree.order.rbegin(), tree.order.rend(), [&](MachineId machine) {
+    return 2 * tree.vertices[machine].subtree_size > topology.GetMachineCount();
+  });
+}
+
+}  // namespace
+
+std::vector<MachineId> FindCrashDomains(const Topology& topology) {
+  if (topology.GetMachineCount() < 3) return {};
+  const MachineId center = FindCenter(topology);
+  const SearchTree tree = SearchDepthFirst(topology, center);
+  // Each child of the center leads one of the parts that the center's crash leaves.
+  std::vector<int> part_sizes;
+  for (const SearchTree::Vertex& vertex : tree.vertices) {
+    if (vertex.parent == center) part_sizes.push_back(vertex.subtree_size);
+  }
+  const int largest_size = std::ranges::max(part_sizes);
+  // Any of several largest parts may continue, so each needs a copy.
+  const bool has_tie = std::ranges::count(part_sizes, largest_size) > 1;
+
+  std::vector<MachineId> domains(tree.vertices.size());
+  std::vector<bool> shares_domain(tree.vertices.size());  // With all of its subtree.
+  domains[center] = has_tie ? kNoMachine : center;
+  bool has_articulation_point = part_sizes.size() > 1;
+  for (const MachineId machine : std::span(tree.order).subspan(1)) {
+    const SearchTree::Vertex& vertex = tree.vertices[machine];
+    if (vertex.parent == center) {
+      const bool is_largest = vertex.subtree_size == largest_size;
+      shares_domain[machine] = has_tie || !is_largest;
+      domains[machine] = is_largest ? machine : domains[center];
+      continue;
+    }
+    shares_domain[machine] =
+        shares_domain[vertex.parent] || vertex.lowest_index >= tree.vertices[vertex.parent].index;
+    domains[machine] = shares_domain[machine] ? domains[vertex.parent] : machine;
+    has_articulation_point |= shares_domain[machine];
+  }
+  return has_articulation_point ? domains : std::vector<MachineId>();
+}
+
+}  // namespace hulmesh

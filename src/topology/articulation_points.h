@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "topology/topology.h"
+
+namespace hulmesh {
+
+// An articulation point is a machine whose crash splits the graph, after which only the largest
+// part continues. Returns an id for each machine, such that no single crash removes two machines
+// with different ids from that part. A machine that no other one complements in this way has
+// kNoMachine. Returns an empty vector for a graph without articulation points.
+[[nodiscard]] std::vector<MachineId> FindCrashDomains(const Topology& topology);
+
+}  // namespace hulmesh

@@ -1,0 +1,81 @@
+#include "topology/articulation_points.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "topology/topology_builders.h"
+
+namespace hulmesh {
+namespace {
+
+using testing::ElementsAre;
+
+// A random tree with a few further links.
+Topology MakeSparseGraph(int machine_count, std::mt19937& random) {
+  std::vector<Endpoint> endpoints(static_cast<std::size_t>(machine_count) * kPortCount);
+  std::vector<Port> link_counts(machine_count);
+  const auto connect = [&](MachineId first, MachineId second) {
+    if (first == second || std::max(link_counts[first], link_counts[second]) == kPortCount) {
+      return false;
+    }
+    endpoints[MakeLinkId(first, link_counts[first])] = {second, link_counts[second]};
+    endpoints[MakeLinkId(second, link_counts[second]++)] = {first, link_counts[first]++};
+    return true;
+  };
+  for (int machine = 1; machine < machine_count; ++machine) {
+    while (!connect(machine, random() % machine)) continue;
+  }
+  for (auto count = random() % 4; count > 0; --count) {
+    connect(random() % machine_count, random() % machine_count);
+  }
+  return {"sparse", {}, endpoints};
+}
+
+std::set<MachineId> FindComponent(const Topology& topology, MachineId start, MachineId crashed) {
+  std::set<MachineId> component;
+  for (std::vector<MachineId> stack{start}; !stack.empty();) {
+    const MachineId machine = stack.back();
+    stack.pop_back();
+    if (machine == kNoMachine || machine == crashed || !component.insert(machine).second) continue;
+    for (int port = 0; port < kPortCount; ++port) {
+      stack.push_back(topology.GetEndpoint(MakeLinkId(machine, port)).machine);
+    }
+  }
+  return component;
+}
+
+TEST(CrashDomainsTest, LineHasItsHalvesAndATorusNone) {
+  EXPECT_THAT(FindCrashDomains(MakeTopology("mesh:4x1x1")), ElementsAre(1, 1, 2, 2));
+  EXPECT_THAT(FindCrashDomains(MakeTopology("mesh:5x1x1")), ElementsAre(1, 1, kNoMachine, 3, 3));
+  for (const char* name : {"1x1x1", "2x1x1", "7x1x1", "4x4x4", "mesh:3x2x1"}) {
+    EXPECT_THAT(FindCrashDomains(MakeTopology(name)), testing::IsEmpty()) << name;
+  }
+}
+
+TEST(CrashDomainsTest, PartThatContinuesHasOneOfAnyTwoDomains) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 500; ++round) {
+    const int machine_count = 3 + round % 12;
+    const Topology topology = MakeSparseGraph(machine_count, random);
+    const std::vector<MachineId> domains = FindCrashDomains(topology);
+    for (int crashed = 0; crashed < machine_count; ++crashed) {
+      for (int start = 0; start < machine_count; ++start) {
+        const std::set<MachineId> component = FindComponent(topology, start, crashed);
+        if (2 * std::ssize(component) + 1 < machine_count) continue;
+        std::set<MachineId> removed_domains;
+        for (int machine = 0; machine < machine_count; ++machine) {
+          if (!component.contains(machine)) {
+            removed_domains.insert(domains.empty() ? machine : domains[machine]);
+          }
+        }
+        removed_domains.erase(kNoMachine);
+        ASSERT_LE(removed_domains.size(), 1U) << "round=" << round << " crashed=" << crashed;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace hulmesh
