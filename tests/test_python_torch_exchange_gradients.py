@@ -128,6 +128,15 @@ def test_selected_gradients_leave_the_others_alone(cluster):
     assert_is_close(batch[0].grad, expected[0])
 
 
+def test_second_derivative_raises(cluster):
+    x, ids, weights = make_batch(requires_grad=True)
+    with connect_worker(cluster, Experts()) as client:
+        loss = (x + client.exchange({0: (x, ids, weights)})[0].output).square().sum()
+        with pytest.raises(hulmesh.Error, match="no second derivative"):
+            (gradient,) = torch.autograd.grad(loss, x, create_graph=True)
+            torch.autograd.grad(gradient.square().sum(), x)
+
+
 def test_hook_of_an_expert_applies_once(cluster):
     experts = Experts()
     experts.weights.register_hook(lambda gradient: 3 * gradient)

@@ -1,5 +1,6 @@
 """A process of a parallelized model serves until the others have finished or died."""
 
+import contextlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -30,13 +31,15 @@ def start_models(cluster, ranks, rank_count, **options):
         return list(pool.map(start_rank, ranks))
 
 
-def start_closing(model):
+def start_closing(model, exception=None):
     """Returns a function that waits for `close`, and returns whether it has returned."""
     errors = []
 
     def close_model():
         try:
-            model.expert_parallelism.close()
+            with contextlib.suppress(SystemExit), model.expert_parallelism:
+                if exception is not None:
+                    raise exception
         except Exception as error:
             errors.append(error)
 
@@ -79,6 +82,29 @@ def test_serving_outlasts_the_restart_of_a_machine(rank_count, machine):
         assert not any(wait_for_close(0.5) for wait_for_close in waits)
         waits.append(start_closing(model))
         assert all(wait_for_close() for wait_for_close in waits)
+
+
+def test_successful_exit_in_a_with_block_serves_on_and_a_failing_one_does_not():
+    with start_model_cluster() as cluster:
+        server, model = start_models(cluster, range(2), 2)
+        wait_for_server = start_closing(server, SystemExit(0))
+        assert not wait_for_server(1)
+        assert_logits_are_close(compute_logits(model), compute_logits(create_model()))
+        assert start_closing(model)() and wait_for_server()
+        server, model = start_models(cluster, range(2), 2)
+        assert start_closing(server, SystemExit(1))()
+        model.expert_parallelism.close(wait=False)
+
+
+def test_successful_exit_in_the_with_block_of_a_client_waits_for_its_steps():
+    with start_model_cluster() as cluster, cluster.connect([1], world=range(2)) as peer:
+        timer = threading.Timer(1, peer.submit, [{}])
+        with contextlib.suppress(SystemExit), cluster.connect([0], world=range(2)) as client:
+            step = client.submit({})
+            timer.start()
+            raise SystemExit(0)
+        timer.join()
+        assert step.result().lost_ranks == []
 
 
 def test_all_processes_exit_although_a_machine_stays_dead():

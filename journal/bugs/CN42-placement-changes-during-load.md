@@ -2,7 +2,7 @@
 
 ## Found by
 
-Review of the connectors' code.
+Review of the connectors' code, and independent testing of the clients.
 
 ## Symptom
 

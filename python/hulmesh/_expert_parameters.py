@@ -1,8 +1,9 @@
 """Finds the tensors that an expert function reads, which no argument of `exchange` shows."""
 
 import contextlib
+import threading
 import weakref
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -84,7 +85,16 @@ def find_expert_parameters(client: "Client", layer: int, is_fp8: bool) -> list[t
         return []  # The step rejects it.
     if (tensors := worker.expert_tensors.get((layer, is_fp8))) is None:
         # A new thread has none of the caller's modes and hooks, such as those of checkpointing.
-        with worker.drop_lock, ThreadPoolExecutor(1) as thread:
-            tensors = thread.submit(_trace_experts, client, layer, is_fp8).result()
-            worker.expert_tensors[layer, is_fp8] = tensors
+        # An executor would refuse the work once the main thread has ended.
+        future: Future[_Tensors] = Future()
+
+        def run_thread() -> None:
+            try:
+                with worker.drop_lock:
+                    future.set_result(_trace_experts(client, layer, is_fp8))
+            except BaseException as error:
+                future.set_exception(error)
+
+        threading.Thread(target=run_thread).start()
+        tensors = worker.expert_tensors[layer, is_fp8] = future.result()
     return [each for each in tensors.values() if each.requires_grad]

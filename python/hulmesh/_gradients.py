@@ -46,8 +46,10 @@ class _RecordedCall(torch.autograd.Function):
         return tuple(output.detach() for output in outputs)
 
     @staticmethod
-    @torch.autograd.function.once_differentiable
     def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor | None, ...]:
+        # The error of `once_differentiable` is outside the paths that `autograd.grad` follows.
+        if torch.is_grad_enabled():
+            raise Error("a Hulmesh call has no second derivative, so create_graph must be False")
         saved = list(context.saved_tensors[1:])
         results = context.run_backward(list(gradients), saved)
         pairs = zip(results, context.needs_input_grad[3:], strict=True)

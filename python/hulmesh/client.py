@@ -50,6 +50,11 @@ def _convert_timeout(timeout: float | None) -> float | None:
     return None if timeout is None else float(timeout)
 
 
+def is_failure(exception: object) -> bool:
+    """Returns False for None, and for a SystemExit that reports success."""
+    return bool(exception.code) if isinstance(exception, SystemExit) else exception is not None
+
+
 class Client:
     """A connection to the nodes of some ranks; see `connect`. Thread-safe.
 
@@ -77,8 +82,8 @@ class Client:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, exception_type: object, *details: object) -> None:
-        self.close(wait=exception_type is None)
+    def __exit__(self, exception_type: object, exception: object, traceback: object) -> None:
+        self.close(wait=not is_failure(exception))
 
     def close(self, *, wait: bool = True) -> None:
         """Ends `serve` and disconnects. No function of the worker runs afterwards.

@@ -67,7 +67,7 @@ torch.nn.modules.module.register_module_module_registration_hook(_exclude_expert
 def check_state_dict(module: Any, state_dict: Mapping[str, Any], prefix: str, *_: object) -> None:
     """A hook of `load_state_dict`, which with `strict=False` ignores the keys that this rejects."""
     prefixes = tuple(prefix + (name and f"{name}.") for name in find_experts_modules(module))
-    known_keys = module.state_dict(prefix=prefix).keys()
+    known_keys = {name for name, _ in module.named_buffers(prefix.removesuffix("."))}
     for key in state_dict:
         if (
             key.startswith(prefixes)

@@ -21,7 +21,7 @@ from hulmesh._gradients import record_missing_gradient
 from hulmesh._rank_group import RankGroup
 from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh._updates import PendingUpdate
-from hulmesh.client import Client, connect
+from hulmesh.client import Client, connect, is_failure
 from hulmesh.errors import Error, InvalidArgument
 from hulmesh.steps import PendingStep
 from hulmesh.transformers._local_experts import LocalExperts
@@ -117,10 +117,8 @@ def _destroy_process_group() -> None:
 
 def _is_process_failing() -> bool:
     """At the exit of the interpreter, or of a process of multiprocessing."""
-    error = sys.exc_info()[1]
-    if isinstance(error, SystemExit):
-        return bool(error.code)
-    return error is not None or hasattr(sys, "last_value")  # Set by an uncaught exception.
+    # An uncaught exception sets `last_value` only in the first case.
+    return hasattr(sys, "last_value") or is_failure(sys.exc_info()[1])
 
 
 class ExpertParallelism:
@@ -147,8 +145,8 @@ class ExpertParallelism:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, exception_type: object, *details: object) -> None:
-        self.close(wait=exception_type is None)
+    def __exit__(self, exception_type: object, exception: object, traceback: object) -> None:
+        self.close(wait=not is_failure(exception))
 
     def close(self, wait: bool = True) -> None:
         """Serves this process's experts until all others have called this or died, if `wait`, and
