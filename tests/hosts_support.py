@@ -99,7 +99,10 @@ class CustomHosts(Hosts):
         self.network = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
         self.addresses = {name: f"{self.network}.{i + 1}" for i, name in enumerate(options)}
         self.write_host_file()
-        run_hulmesh("credentials", "--output", directory / "keys")
+        self.create_credentials("keys")
+
+    def create_credentials(self, name, *flags):
+        self._run_hulmesh("credentials", "--output", self.directory / name, *flags)
 
     def write_host_file(self):
         lines = (f"{name} {self.addresses[name]} {text}\n" for name, text in self.options.items())

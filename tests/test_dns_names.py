@@ -67,3 +67,16 @@ def test_running_member_presents_the_name_of_its_peer_url(hosts, tmp_path):
         connection = socket.create_connection(address, 30)
         with context.wrap_socket(connection, server_hostname=f"{name}.invalid") as stream:
             assert ("DNS", f"{name}.invalid") in stream.getpeercert()["subjectAltName"]
+
+
+def test_rotation_to_credentials_without_the_key_of_the_authority_finishes(hosts, tmp_path):
+    hosts.start_all()
+    wait_until(lambda: has_named_peer_urls(hosts, 0))
+    hosts.addresses = {name: f"{hosts.network}.{i + 1}" for i, name in enumerate("abc")}
+    hosts.write_host_file()
+    hosts.create_credentials("new_keys", "--host-file", tmp_path / "hosts")
+    (tmp_path / "new_keys/authority.key").unlink()
+    rotation = ("rotate", "--credentials", tmp_path / "new_keys", "--timeout=60")
+    run_in_parallel(lambda name: hosts.run(name, *rotation), "abc")
+    hosts.wait_until_healthy()
+    hosts.run_step()

@@ -1,5 +1,8 @@
 """A member or its data is removed only on current evidence from etcd."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 from hosts_support import run_in_parallel
 from python_support import wait_until
 
@@ -35,3 +38,30 @@ def test_old_member_serves_until_its_successor_has_joined(create_hosts, tmp_path
         return not (tmp_path / "a/etcd/0").exists()
 
     wait_until(is_source_clean)
+
+
+def test_host_whose_member_has_moved_returns_at_a_restart_of_all_hosts(create_hosts):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    hosts.start_all()
+    hosts.run("b", "down")
+    hosts.run("d", "move-etcd", "--member=1")
+    hosts.stop_all()
+    with ThreadPoolExecutor() as executor:
+        # Member 0 tells the old member 1 that it is removed, before etcd has a quorum.
+        hosts.run("a", "up", "--no-wait")
+        start = executor.submit(hosts.run, "b", "up")
+        time.sleep(3)
+        run_in_parallel(lambda name: hosts.run(name, "up"), "cd")
+        start.result()
+    hosts.run_step("b")
+
+
+def test_host_file_keeps_the_line_of_a_host_whose_only_member_has_moved(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", e="etcd", b="z=1 etcd", c="z=2", d="z=3")
+    hosts.start_all()
+    hosts.run("c", "move-etcd", "--member=1")
+    hosts.run("d", "down")
+    hosts.options |= {"e": "", "c": "z=2 etcd"}
+    hosts.change_address("d")
+    hosts.start("d", f"--settings={tmp_path}/a/cluster.json", directory_name="spare")
+    hosts.run_step("spare")

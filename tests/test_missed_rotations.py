@@ -20,3 +20,19 @@ def test_host_follows_the_cluster_after_a_rotation_to_other_credentials(
     hosts.run("c", "up")
     hosts.wait_until_healthy()
     hosts.run_step("c")
+
+
+def test_repeated_rotation_starts_the_member_that_it_had_stopped(
+    create_hosts, run_hulmesh, tmp_path
+):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start_all()
+    run_hulmesh("credentials", "--output", tmp_path / "new_keys")
+    # The restart fails between the stop of member 0 and its start, which cannot open the log.
+    log_path = tmp_path / "a/etcd/0/etcd.log"
+    log_path.unlink()
+    log_path.mkdir()
+    hosts.assert_refused("a", str(log_path), "rotate", "--credentials", tmp_path / "new_keys")
+    log_path.rmdir()
+    hosts.run("a", "rotate", "--credentials", tmp_path / "new_keys", "--timeout=60")
+    assert hosts.list_accepting_members("new_keys") == [0, 1, 2]

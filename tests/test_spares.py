@@ -111,3 +111,27 @@ def test_preparation_recreates_the_directory_of_a_member(create_hosts, tmp_path)
     shutil.rmtree(tmp_path / "a/etcd/1")
     hosts.run("a", "up", "--prepare-only")
     assert list((tmp_path / "a/etcd/1").iterdir()) == []
+
+
+def test_spare_is_refused_while_its_wired_predecessor_runs(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", b="z=1")
+    hosts.flags = ("--topology=mesh:1x1x2", "--experts=8", "--hidden=32")
+    wiring_path = tmp_path / "wiring"
+    wiring_path.write_text(f"0 +z {hosts.network}.101\n1 -z {hosts.network}.102\n")
+    hosts.start_all(f"--wiring={wiring_path}")
+    hosts.change_address("b")
+    process = hosts.start("b", "--timeout=5", directory_name="spare", check=False)
+    assert process.returncode == 1 and "host b still runs" in process.stderr
+
+
+def test_status_of_a_host_without_machines_is_that_of_etcd(create_hosts):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="etcd")
+    hosts.start_all()
+    wait_until(lambda: hosts.get_status("c")["problems"] == [])
+    assert "etcd_only" in hosts.run("c", "status", "--check").stdout
+    for name in "ab":
+        hosts.run(name, "down")
+    assert [problem["kind"] for problem in hosts.get_status("c")["problems"]] == ["etcd_quorum"]
+    assert hosts.run("c", "status", check=False).returncode == 3
+    hosts.run("c", "down")
+    assert hosts.get_status("c")["state"] == "stopped"

@@ -2,8 +2,9 @@
 
 import json
 
+import hulmesh
 from hosts_support import run_in_parallel
-from python_support import wait_until
+from python_support import make_batches, wait_until
 
 FOUR_HOSTS = {"a": "z=0 etcd", "b": "z=1 etcd", "c": "z=2 etcd", "d": "z=3"}
 
@@ -59,3 +60,38 @@ def test_stopped_host_is_not_safe_to_remove(create_hosts):
     hosts.assert_refused("d", "a result's only copy", "down", "--if-safe", "--remove")
     hosts.run("d", "up")
     hosts.assert_stored(*result)
+
+
+def test_drained_host_is_safe_to_stop_although_its_rack_has_no_copies(create_hosts):
+    racks = {name: f"{text} rack={name == 'd'}" for name, text in FOUR_HOSTS.items()}
+    hosts = create_hosts(**racks)
+    hosts.start_all()
+    hosts.run("a", "drain", "--host=d")
+    result = hosts.run_step()
+    wait_until(lambda: hosts.get_status()["under_replicated_result_count"])
+    hosts.run("d", "down", "--if-safe")
+    hosts.assert_stored(*result)
+
+
+def test_ranks_of_a_two_call_job_host_its_experts(create_hosts, tmp_path):
+    # Each expert is on a machine of the job, and on one outside it.
+    placement_path = tmp_path / "placement.json"
+    placement_path.write_text(json.dumps({"physical_to_logical_map": [[*range(8), *range(8)]]}))
+    options = {"c": "z=2 etcd", "a": "z=0", "b": "z=1", "d": "z=3"}
+    hosts = create_hosts("--expert-mode=client", f"--placement={placement_path}", **options)
+    run_in_parallel(hosts.start, "abcd")
+
+    def run_step(client):
+        handle = client.dispatch(make_batches(client, 5))
+        client.combine({rank: received.x for rank, received in handle.items()}, handle)
+
+    with (
+        hulmesh.connect(tmp_path / "a", [0], world=[0, 1]) as first_client,
+        hulmesh.connect(tmp_path / "b", [1], world=[0, 1]) as second_client,
+    ):
+        run_in_parallel(run_step, [first_client, second_client])
+        wait_until(lambda: hosts.run("a", "status", "--check", check=False).returncode == 0)
+        hosts.assert_refused("b", "experts 4, 5, 6, 7 lose their last host", "down", "--if-safe")
+        second_client.close()
+        wait_until(lambda: hosts.get_status()["unhosted_experts"] == [4, 5, 6, 7])
+    wait_until(lambda: hosts.get_status()["unhosted_experts"] == list(range(8)))

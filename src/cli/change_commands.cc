@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/check.h"
 #include "cli/command_registry.h"
 #include "cluster/credential_rotation.h"
 #include "cluster/etcd_changes.h"
@@ -69,6 +70,7 @@ void RunMoveEtcd(const ChangeArguments& arguments) {
 }
 
 void RunRecover(const ChangeArguments& arguments) {
+  Require(arguments.accepts_loss, "--accept-loss is false, so nothing was changed");
   const EtcdRecoveryResult result = RecoverEtcd(arguments.state_directory);
   fmt::print(
       "etcd member {} has the outcomes before step {}; any later ones are lost\n"

@@ -7,6 +7,20 @@
 namespace hulmesh {
 namespace {
 
+// CLI11 reads an integer with a leading zero as octal, so `--step 010` would mean step 8.
+void ReadIntegersAsDecimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (!type.starts_with("INT") && !type.starts_with("UINT")) continue;
+    option->transform([](std::string text) {
+      while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9')
+        text.erase(0, 1);
+      return text;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) ReadIntegersAsDecimal(*subcommand);
+}
+
 int RunProgram(int argc, char** argv) {
   CLI::App app("Hulmesh routes Mixture-of-Experts traffic on a torus with no switch.", "hulmesh");
   app.set_version_flag("--version", HULMESH_VERSION);
@@ -17,6 +31,7 @@ int RunProgram(int argc, char** argv) {
     CLI::App* command = app.add_subcommand(name);
     runners[command] = definition(*command);
   }
+  ReadIntegersAsDecimal(app);
   CLI11_PARSE(app, argc, argv);
   return runners.at(app.get_subcommands().front())();
 }

@@ -15,6 +15,7 @@ struct ResultsOptions {
   double timeout_seconds = 30;
   bool use_json = false;
   bool selects_unclaimed = false;
+  bool selects_all = false;
   std::vector<StepId> steps;
 };
 
@@ -68,7 +69,7 @@ void ReleaseSteps(internal::ClusterRequests& requests, const ResultsOptions& opt
     Require(step < UINT64_MAX, "--step={} is not decided", step);
     steps.Insert(step);
   }
-  if (options.steps.empty()) {
+  if (options.selects_all || options.selects_unclaimed) {
     for (const StoredStep& step : ListSteps(requests, options)) steps.Insert(step.step);
   }
   // The highest steps go first, so that nothing is released if one is undecided.
@@ -102,7 +103,7 @@ CommandRunner DefineResults(CLI::App& command) {
   selection->add_flag("--unclaimed", options->selects_unclaimed,
                       "Every step with results that no client has received; this can include the "
                       "latest steps of a running job");
-  selection->add_flag("--all")->description("Every retained step");
+  selection->add_flag("--all", options->selects_all, "Every retained step");
   command.footer(
       "Examples:\n"
       "  hulmesh results list --state-dir /tmp/cluster --unclaimed\n"

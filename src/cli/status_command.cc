@@ -34,9 +34,10 @@ std::string FormatDocument(const nlohmann::json& document, const StatusOptions& 
 }
 
 int SelectExitCode(const nlohmann::json& document, const StatusOptions& options) {
-  if (document["state"] != "serving") return kNotServingExitCode;
   const nlohmann::json& problems = document["problems"];
   const bool is_critical = !problems.empty() && problems.front()["is_critical"];
+  if (document["state"] == "etcd_only") return is_critical ? kNotServingExitCode : 0;
+  if (document["state"] != "serving") return kNotServingExitCode;
   return options.checks_health && is_critical ? kCriticalProblemExitCode : 0;
 }
 

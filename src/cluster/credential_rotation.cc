@@ -150,6 +150,10 @@ class CredentialRotator {
   // etcd reads the authorities only when it starts. The hosts restart their members in turn.
   void RestartOutdatedMembers(RotationStage stage) {
     for (const int member : deployment_.GetLocalEtcdMembers()) {
+      {
+        const FileDescriptor lock = LockWhenFree();
+        FinishEtcdMemberRestart(state_directory_, member, options_.executable, deadline_);
+      }
       if (!FindProcess(state_directory_.GetEtcdPidPath(member)) ||
           !HasOutdatedCredentials(state_directory_, member)) {
         continue;
@@ -160,6 +164,8 @@ class CredentialRotator {
         return DescribeLaggingHosts(hosts, stage);
       });
       const FileDescriptor lock = LockWhenFree();
+      // Without the authority's key, the new certificate has no DNS name for the peer URL.
+      AnnounceHostToQuorum(state_directory_, config_);
       RestartEtcdMember(state_directory_, member, options_.executable, deadline_,
                         options_.report_progress);
     }

@@ -20,6 +20,11 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
+// Exists from before a restart stops the member until that is healthy again.
+std::filesystem::path GetRestartMarkerPath(const StateDirectory& state_directory, int member) {
+  return state_directory.GetEtcdDirectory(member) / "is_restarting";
+}
+
 // Moves the leadership away from `member`. Throws IoError unless etcd has a quorum without it.
 void PrepareMemberStop(const StateDirectory& state_directory, int member) {
   const Deployment deployment = LoadDeployment(state_directory);
@@ -165,9 +170,18 @@ void RestartEtcdMember(const StateDirectory& state_directory, int member,
     }
     return WaitUntilHealthy(state_directory, member, /*is_supervised=*/true, deadline);
   }
+  if (!is_supervised) WritePrivateFile(GetRestartMarkerPath(state_directory, member), "");
   KillProcesses(std::array{pid_path});
-  if (!is_supervised) SpawnEtcdMember(state_directory, member, executable);
-  WaitUntilHealthy(state_directory, member, is_supervised, deadline);
+  if (is_supervised) return WaitUntilHealthy(state_directory, member, is_supervised, deadline);
+  FinishEtcdMemberRestart(state_directory, member, executable, deadline);
+}
+
+void FinishEtcdMemberRestart(const StateDirectory& state_directory, int member,
+                             const std::filesystem::path& executable, Time deadline) {
+  const std::filesystem::path marker_path = GetRestartMarkerPath(state_directory, member);
+  if (!std::filesystem::exists(marker_path)) return;
+  StartEtcdMember(state_directory, member, executable, deadline);
+  std::filesystem::remove(marker_path);
 }
 
 }  // namespace hulmesh

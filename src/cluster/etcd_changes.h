@@ -30,5 +30,8 @@ void StartEtcdMember(const StateDirectory& state_directory, int member,
 void RestartEtcdMember(const StateDirectory& state_directory, int member,
                        const std::filesystem::path& executable, Time deadline,
                        const std::function<void(const std::string&)>& report_progress);
+// Starts the member if RestartEtcdMember was interrupted after stopping it.
+void FinishEtcdMemberRestart(const StateDirectory& state_directory, int member,
+                             const std::filesystem::path& executable, Time deadline);
 
 }  // namespace hulmesh

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "deployment/deployment.h"
-#include "etcd/etcd_connection.h"
+#include "etcd/etcd_gateway.h"
 
 namespace hulmesh {
 namespace {
@@ -21,13 +21,13 @@ EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   EtcdMemberHealth health{.member = member};
   try {
-    const nlohmann::json status =
-        EtcdConnection(deployment.GetEtcdClientAddress(member),
-                       state_directory.GetCredentialsDirectory(), kResponseTimeout)
-            .Post("/v3/maintenance/status", "{}");
+    EtcdConnection connection(deployment.GetEtcdClientAddress(member),
+                              state_directory.GetCredentialsDirectory(), kResponseTimeout);
+    const nlohmann::json status = connection.Post("/v3/maintenance/status", "{}");
     health.member_id = status.at("header").at("member_id");
     health.is_leader = status.value("leader", "") == health.member_id;
     if (status.contains("errors")) health.error = status.at("errors").at(0);
+    if (health.IsHealthy()) VerifyMemberHead(connection);
   } catch (const std::exception& error) {
     health.error = error.what();
   }

@@ -13,7 +13,8 @@ struct EtcdMemberHealth {
   int member = 0;
   bool is_leader = false;
   std::string member_id;  // etcd's own, in decimal. Empty if the member has not answered.
-  std::string error;      // Empty if the member answers, knows a leader and has no alarm.
+  std::string
+      error;  // Empty if the member answers, knows a leader and has no alarm or corrupt head.
 
   [[nodiscard]] bool IsHealthy() const { return error.empty(); }
 };

@@ -29,10 +29,10 @@ std::optional<ClusterConfig> FindRunningCluster(const ClusterConfig& config,
   }
 }
 
-void AnnounceHost(const StateDirectory& state_directory, const ClusterConfig& config,
+bool AnnounceHost(const StateDirectory& state_directory, const ClusterConfig& config,
                   const std::vector<TcpAddress>& other_etcd_addresses, Deployment& deployment,
                   std::chrono::milliseconds timeout) {
-  if (deployment.host_ips.size() == 1) return;
+  if (deployment.host_ips.size() == 1) return true;
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   std::vector<TcpAddress> addresses = ListEtcdAddresses(deployment);
   for (const TcpAddress& address : other_etcd_addresses) {
@@ -43,15 +43,19 @@ void AnnounceHost(const StateDirectory& state_directory, const ClusterConfig& co
     SynchronizeDeployment(state_directory, config, gateway, deployment);
     RequireUnreplacedHost(deployment);
     UpdatePeerUrls(state_directory, deployment, gateway);
+    return true;
   } catch (const IoError&) {
-    // etcd has no quorum while a whole cluster starts.
+    return false;  // etcd has no quorum while a whole cluster starts.
   }
 }
 
-void AnnounceHostToQuorum(const StateDirectory& state_directory, const ClusterConfig& config) {
+bool AnnounceHostToQuorum(const StateDirectory& state_directory, const ClusterConfig& config) {
+  bool has_answered = false;
   UpdateDeployment(state_directory, [&](Deployment& deployment) {
-    AnnounceHost(state_directory, config, {}, deployment, EtcdConnection::kTransferTimeout);
+    has_answered =
+        AnnounceHost(state_directory, config, {}, deployment, EtcdConnection::kTransferTimeout);
   });
+  return has_answered;
 }
 
 }  // namespace hulmesh

@@ -20,10 +20,11 @@ void ResolveHostAddresses(Deployment& deployment);
 // otherwise the nodes do so later. It also tries `other_etcd_addresses`. Throws Error if a spare
 // has replaced this host, or if this host would replace one that still runs. With the default
 // timeout, members that wait for a quorum hardly delay the start of a cluster.
-void AnnounceHost(const StateDirectory& state_directory, const ClusterConfig& config,
+// Returns false if etcd has not answered.
+bool AnnounceHost(const StateDirectory& state_directory, const ClusterConfig& config,
                   const std::vector<TcpAddress>& other_etcd_addresses, Deployment& deployment,
                   std::chrono::milliseconds timeout = std::chrono::milliseconds(400));
-// The same for the directory's own deployment, when etcd is known to have a quorum.
-void AnnounceHostToQuorum(const StateDirectory& state_directory, const ClusterConfig& config);
+// The same for the directory's own deployment, when etcd is expected to have a quorum.
+bool AnnounceHostToQuorum(const StateDirectory& state_directory, const ClusterConfig& config);
 
 }  // namespace hulmesh

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <numeric>
+#include <regex>
 #include <span>
 #include <sstream>
 
@@ -42,6 +43,9 @@ HostEntry ParseHost(std::string name, std::istream& words) {
   if (address.empty()) address = host.name;
   host.ip = ResolveHost(address);
   if (inet_aton(address.c_str(), nullptr) == 0) host.dns_name = address;
+  // The resolver reads a number with a leading zero as octal.
+  Require(!host.dns_name.empty() || !std::regex_search(address, std::regex(R"((^|\.)0\d)")),
+          "address {} has a leading zero, and would mean {}", address, host.ip);
   Require(host.ip != "0.0.0.0", "other hosts cannot reach the address 0.0.0.0");
   return host;
 }
@@ -170,7 +174,7 @@ std::vector<HostEntry> LoadHostFile(const std::filesystem::path& path) {
 }
 
 std::vector<std::uint16_t> AssignMachines(const std::vector<HostEntry>& hosts,
-                                          const Topology& topology) {
+                                          const Topology& topology, bool admits_idle_hosts) {
   const int machine_count = topology.GetMachineCount();
   std::vector<std::uint16_t> host_indexes(machine_count);
   if (std::ranges::any_of(hosts, HasRanges)) {
@@ -178,9 +182,11 @@ std::vector<std::uint16_t> AssignMachines(const std::vector<HostEntry>& hosts,
       host_indexes[machine] = FindHost(hosts, topology, machine);
     }
     for (std::size_t index = 0; index < hosts.size(); ++index) {
-      Require(hosts[index].runs_etcd || std::ranges::count(host_indexes, index) > 0,
-              "host '{}' has no machine of {} and no etcd member", hosts[index].name,
-              topology.GetName());
+      Require(admits_idle_hosts || hosts[index].runs_etcd ||
+                  std::ranges::count(host_indexes, index) > 0,
+              "host '{}' has no machine of {} and no etcd member; if its member has moved away, "
+              "keep its line and pass --settings",
+              hosts[index].name, topology.GetName());
     }
     return host_indexes;
   }
@@ -211,7 +217,9 @@ std::vector<std::uint16_t> AssignRacks(const std::vector<HostEntry>& hosts,
 
 void AssignFailureDomains(const std::vector<HostEntry>& hosts, ClusterConfig& config) {
   if (hosts.empty()) return;
-  if (hosts.size() > 1) config.host_indexes = AssignMachines(hosts, config.topology);
+  // The index of its line identifies a host, so an existing cluster keeps the lines of idle ones.
+  const bool is_existing = !config.host_indexes.empty();
+  if (hosts.size() > 1) config.host_indexes = AssignMachines(hosts, config.topology, is_existing);
   config.rack_indexes = AssignRacks(hosts, config.host_indexes);
   ValidateClusterConfig(config);
 }

@@ -37,7 +37,8 @@ struct HostEntry {
 
 // Returns ClusterConfig::host_indexes.
 [[nodiscard]] std::vector<std::uint16_t> AssignMachines(const std::vector<HostEntry>& hosts,
-                                                        const Topology& topology);
+                                                        const Topology& topology,
+                                                        bool admits_idle_hosts = false);
 
 // Returns ClusterConfig::rack_indexes.
 [[nodiscard]] std::vector<std::uint16_t> AssignRacks(const std::vector<HostEntry>& hosts,

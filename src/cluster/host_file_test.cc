@@ -87,6 +87,7 @@ TEST(HostFileTest, ErrorsNameTheCause) {
       {"a 127.0.0.1\na 127.0.0.2", "line 2: host 'a' is listed twice"},
       {"a 127.0.0.1\nb 192.0.2.1", "loopback"},
       {"a 127.0.0.1 x=3-1", "'3-1' is not"},
+      {"a 127.8.4.010", "would mean 127.8.4.8"},
       {"a 127.0.0.1 w=1", "range='w'"},
       {"a 127.0.0.1 x=0", "machine 1 of 2x1x1 on 0 hosts"},
       {"a 127.0.0.1 x=0-1\nb 127.0.0.2 machines=1", "machine 1 of 2x1x1 on 2 hosts"},

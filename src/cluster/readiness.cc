@@ -14,6 +14,7 @@
 #include "deployment/deployment.h"
 #include "etcd/port_probe.h"
 #include "io/clock.h"
+#include "io/files.h"
 #include "link/cable_checker.h"
 
 namespace hulmesh {
@@ -57,12 +58,21 @@ std::string DescribeUnreadiness(const ClusterConfig& config, const Deployment& d
                      status.is_serving, status.has_all_links);
 }
 
-// A member ends when etcd has removed it for a move, of which this host may learn only later.
+// A host that starts before etcd has a quorum learns only later which members have moved. One that
+// has left ends when etcd removes it, and one that has come has no directory yet.
 void RequireLiveEtcdMembers(const StateDirectory& state_directory, const ClusterConfig& config,
-                            const Deployment& deployment) {
-  for (const int member : deployment.GetLocalEtcdMembers()) {
+                            const std::filesystem::path& executable, Time deadline) {
+  for (const int member : LoadDeployment(state_directory).GetLocalEtcdMembers()) {
     if (FindProcess(state_directory.GetEtcdPidPath(member))) continue;
-    AnnounceHostToQuorum(state_directory, config);
+    if (!std::filesystem::exists(state_directory.GetEtcdDirectory(member))) {
+      CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
+      SpawnEtcdMember(state_directory, member, executable);
+      continue;
+    }
+    while (!AnnounceHostToQuorum(state_directory, config) && ReadClock() < deadline &&
+           HasEtcdData(state_directory, member)) {
+      std::this_thread::sleep_for(200ms);
+    }
     if (!LoadDeployment(state_directory).IsLocalEtcdMember(member)) continue;
     throw Error(fmt::format("etcd member {} exited: {}", member,
                             FindLastLine(GetEtcdLogPath(state_directory, member), " ")));
@@ -167,13 +177,13 @@ void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<cons
 }
 
 Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,
-                           Duration grace_period) {
+                           Duration grace_period, const std::filesystem::path& executable) {
   const ClusterConfig config = LoadClusterConfig(state_directory);
   const Time deadline = ReadClock() + timeout;
   Time grace_deadline = kNever;
   NodeProbe probe(state_directory);
   while (true) {
-    RequireLiveEtcdMembers(state_directory, config, LoadDeployment(state_directory));
+    RequireLiveEtcdMembers(state_directory, config, executable, deadline);
     const Deployment deployment = LoadDeployment(state_directory);
     const ProcessList processes = ListLocalProcesses(config, deployment);
     Readiness readiness = CheckNodes(state_directory, config, deployment, probe);

@@ -21,8 +21,10 @@ void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<cons
 // Waits until the cluster is complete: this host's etcd members are healthy, and each of its nodes
 // serves, with all its links and all machines, in one epoch. Returns earlier after `timeout`, when
 // this host has served for `grace_period`, or when it serves with a miswired cable. Throws Error if
-// a process of this host ends.
-[[nodiscard]] Readiness WaitUntilServing(const StateDirectory& state_directory, Duration timeout,
-                                         Duration grace_period);
+// a process of this host ends. With `executable`, it starts the members that turn out to belong
+// here.
+[[nodiscard]] Readiness WaitUntilServing(
+    const StateDirectory& state_directory, Duration timeout, Duration grace_period,
+    const std::filesystem::path& executable = "/proc/self/exe");
 
 }  // namespace hulmesh

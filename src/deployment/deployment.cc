@@ -77,11 +77,11 @@ PortAddresses Deployment::GetPortAddresses(const ClusterConfig& config, MachineI
 
 std::vector<TcpAddress> Deployment::ListListenAddresses(const ClusterConfig& config,
                                                         MachineId machine) const {
-  std::vector<TcpAddress> addresses;
+  // Even with a wiring file: a spare probes this one to see whether its predecessor runs.
+  std::vector<TcpAddress> addresses{GetNodeAddress(config, machine)};
   for (const std::optional<LinkAddresses>& link : GetPortAddresses(config, machine)) {
     if (link && std::ranges::count(addresses, link->local) == 0) addresses.push_back(link->local);
   }
-  if (addresses.empty()) addresses.push_back(GetNodeAddress(config, machine));
   return addresses;
 }
 

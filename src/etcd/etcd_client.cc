@@ -5,10 +5,12 @@
 #include <sys/timerfd.h>
 
 #include "base/check.h"
+#include "commit/log_format.h"
 #include "etcd/deployment_records.h"
 #include "etcd/etcd_protobuf.h"
 #include "etcd/grpc_connection.h"
 #include "etcd/tls_stream.h"
+#include "etcd/value_checksum.h"
 #include "io/clock.h"
 #include "io/unix_socket.h"
 
@@ -25,6 +27,7 @@ constexpr Duration kConnectionTimeout = 1s;
 constexpr Duration kSilenceTimeout = 3s;
 constexpr Duration kLeaderSearchInterval = 1s;
 constexpr Duration kWarningInterval = 60s;
+constexpr Duration kDistrustTime = 60s;
 constexpr std::uint64_t kStatusCallId = 0;
 constexpr int kTimerIndex = kEtcdMemberCount;
 
@@ -67,12 +70,21 @@ void EtcdClient::SetDeployment(Deployment deployment) {
 }
 
 void EtcdClient::SendRequest(const StoreRequest& request) {
-  const std::string fence_key =
-      deployment_.host_ips.size() == 1
-          ? ""
-          : MakeFenceKey(deployment_.local_host_index, deployment_.GetLocalIp());
-  StartTransaction({request.request_id, EncodeEtcdTransaction(request, fence_key)});
+  StartTransaction({request.request_id, EncodeRequest(request)});
   UpdateTimer();
+}
+
+std::string EtcdClient::EncodeRequest(StoreRequest request) const {
+  if (std::optional<KeyValue>& condition = request.condition;
+      condition && !condition->value.empty() && condition->value != head_without_checksum_) {
+    condition->value = AppendChecksum(condition->key, std::move(condition->value));
+  }
+  for (KeyValue& put : request.puts) put.value = AppendChecksum(put.key, std::move(put.value));
+  request.reads.push_back({kHeadKey});
+  const bool is_fenced = deployment_.host_ips.size() > 1;
+  return EncodeEtcdTransaction(
+      request,
+      is_fenced ? MakeFenceKey(deployment_.local_host_index, deployment_.GetLocalIp()) : "");
 }
 
 std::vector<StoreResponse> EtcdClient::TakeResponses() {
@@ -166,7 +178,7 @@ void EtcdClient::HandleResponses(int index) {
       if (transaction.empty()) {
         HandleMemberStatus(index, response.message);
       } else {
-        HandleTransactionResult(transaction.mapped().request_id, response.message);
+        HandleTransactionResult(index, transaction.mapped().request_id, response.message);
         unanswered_times_[index] = kNever;
         if (leader_term_ == 0) preferred_member_ = index;
       }
@@ -183,9 +195,23 @@ void EtcdClient::HandleResponses(int index) {
   }
 }
 
-void EtcdClient::HandleTransactionResult(std::uint64_t request_id, std::string_view message) {
+void EtcdClient::HandleTransactionResult(int index, std::uint64_t request_id,
+                                         std::string_view message) {
   EtcdTransactionResult result = DecodeEtcdTransactionResult(message);
   raft_term_ = std::max(raft_term_, result.raft_term);
+  std::vector<KeyValue>& values = result.response.values;
+  try {
+    for (KeyValue& entry : values) {
+      if (!RemoveChecksum(entry.key, entry.value) && entry.key == kHeadKey) {
+        head_without_checksum_ = entry.value;
+      }
+    }
+  } catch (const CorruptData&) {
+    if (ReadClock() >= distrust_end_times_[index]) next_warning_time_ = {};
+    distrust_end_times_[index] = ReadClock() + kDistrustTime;
+    throw;
+  }
+  if (!values.empty() && values.back().key == kHeadKey) values.pop_back();
   result.response.request_id = request_id;
   responses_.push_back(std::move(result.response));
 }
@@ -194,6 +220,7 @@ void EtcdClient::HandleMemberStatus(int index, std::string_view message) {
   const EtcdMemberStatus status = DecodeEtcdMemberStatus(message);
   // A leader that is cut off from the others claims an older term.
   if (!status.is_leader || status.raft_term < raft_term_) return;
+  if (ReadClock() < distrust_end_times_[index]) return;
   preferred_member_ = index;
   unanswered_times_[index] = kNever;
   leader_term_ = status.raft_term;

@@ -54,13 +54,16 @@ class EtcdClient {
     [[nodiscard]] Time GetDeadline() const;
   };
 
+  // Adds the checksums, the fence, and a last read of the head, which shows whether the member that
+  // answers has taken the same branches as the others.
+  [[nodiscard]] std::string EncodeRequest(StoreRequest request) const;
   void StartTransaction(Transaction transaction);
   // `transaction` is empty for a status call.
   void StartCall(int index, std::optional<Transaction> transaction);
   [[nodiscard]] std::unique_ptr<ByteStream> Connect(int index) const;
   void Receive(int index);
   void HandleResponses(int index);
-  void HandleTransactionResult(std::uint64_t request_id, std::string_view message);
+  void HandleTransactionResult(int index, std::uint64_t request_id, std::string_view message);
   void HandleMemberStatus(int index, std::string_view message);
   void CloseConnection(int index, std::string_view reason);
   void ReportFailure(int index, std::string_view reason);
@@ -78,6 +81,9 @@ class EtcdClient {
   std::array<Member, kEtcdMemberCount> members_;
   // Per member: the start of its first transaction since its latest result, or kNever.
   std::array<Time, kEtcdMemberCount> unanswered_times_{};
+  // Per member: until then it is not preferred as the leader, because it returned a corrupt value.
+  std::array<Time, kEtcdMemberCount> distrust_end_times_{};
+  Bytes head_without_checksum_;  // As last read from the data of an earlier release.
   std::vector<StoreResponse> responses_;
   std::vector<Transaction> unsent_transactions_;
   std::uint64_t next_call_id_ = 1;

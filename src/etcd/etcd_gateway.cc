@@ -6,7 +6,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "commit/log_format.h"
 #include "etcd/etcd_protobuf.h"
+#include "etcd/value_checksum.h"
 
 namespace hulmesh {
 namespace {
@@ -94,6 +96,16 @@ bool EtcdGateway::WriteKeys(const std::map<std::string, std::string>& values,
                                   {"mod_revision", condition->revision}});
   }
   return Post("/v3/kv/txn", request).value("succeeded", false);
+}
+
+void VerifyMemberHead(EtcdConnection& connection) {
+  const json request = {{"key", EncodeKey(kHeadKey)}, {"serializable", true}};
+  for (const json& entry :
+       connection.Post("/v3/kv/range", request.dump()).value("kvs", json::array())) {
+    const std::string text = DecodeBase64(entry.value("value", ""));
+    Bytes value(text.begin(), text.end());
+    RemoveChecksum(kHeadKey, value);
+  }
 }
 
 std::vector<TcpAddress> ListEtcdAddresses(const Deployment& deployment) {

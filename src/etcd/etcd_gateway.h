@@ -48,6 +48,10 @@ class EtcdGateway {
   std::string cluster_id_;
 };
 
+// Throws CorruptData if the member's own head of the decision log is corrupt. Such a member applies
+// no later write of the log.
+void VerifyMemberHead(EtcdConnection& connection);
+
 // Returns the members' client addresses, and then the other members' ports on their hosts, because
 // a host file says which hosts have a member, but after a move not which one.
 [[nodiscard]] std::vector<TcpAddress> ListEtcdAddresses(const Deployment& deployment);

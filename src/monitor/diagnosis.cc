@@ -74,6 +74,18 @@ std::vector<double> EstimateReceivedTokens(const ClusterConfig& config, const Cl
 
 }  // namespace
 
+std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status) {
+  std::vector<MachineSet> host_sets;
+  for (const JobStatus& job : status.jobs) {
+    if (!job.two_call_ranks.IsEmpty()) host_sets.push_back(job.two_call_ranks & status.members);
+  }
+  if (host_sets.empty() || host_sets.size() < status.jobs.size() ||
+      !status.available_workers.IsEmpty()) {
+    host_sets.push_back(status.members - status.absent_workers);
+  }
+  return host_sets;
+}
+
 std::vector<int> FindUnhostedExperts(const ClusterConfig& config, const MachineSet& machines) {
   return FindExperts(config, machines, [](const auto& hosts) { return hosts.empty(); });
 }

@@ -13,6 +13,10 @@ namespace hulmesh {
   return link.is_live && link.measured_fraction < 1;
 }
 
+// Returns the sets of machines of which each must host all experts: the live ranks of each two-call
+// job, and the members with a worker, unless only two-call jobs use the cluster.
+[[nodiscard]] std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status);
+
 // Returns the experts that have no host among `machines` in at least one layer.
 [[nodiscard]] std::vector<int> FindUnhostedExperts(const ClusterConfig& config,
                                                    const MachineSet& machines);

@@ -15,6 +15,12 @@ namespace hulmesh {
 namespace {
 
 void QueryRoot(const StateDirectory& state_directory, Timeout timeout, Snapshot& snapshot) {
+  if (snapshot.has_running_etcd_member &&
+      snapshot.deployment.GetLocalMachines(snapshot.config).empty()) {
+    snapshot.error =
+        "this host has no machine through which to ask the root; run the command on another";
+    return;
+  }
   if (snapshot.running_process_count == 0) {
     snapshot.error =
         fmt::format("no node runs on this host; start it with `hulmesh up --state-dir {}`",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "monitor/diagnosis.h"
 #include "monitor/problems.h"
@@ -177,15 +178,21 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
     return !link.is_live && members.Contains(GetSender(link.link)) &&
            members.Contains(config.topology.GetEndpoint(link.link).machine);
   };
+  const auto find_experts = [&](const auto& find_among) {
+    std::set<int> experts;
+    for (const MachineSet& hosts : ListExpertHostSets(status)) {
+      for (const int expert : find_among(config, hosts)) experts.insert(expert);
+    }
+    return experts;
+  };
   const std::optional<double> ideal_seconds = EstimateIdealSeconds(config, status);
   return {
       {"epoch", status.epoch},
       {"root", status.root},
       {"member_count", members.GetCount()},
       {"dead_machines", (MachineSet::MakeFull(config.GetMachineCount()) - members).ToVector()},
-      {"unhosted_experts", FindUnhostedExperts(config, members - status.absent_workers)},
-      {"under_replicated_experts",
-       FindUnderReplicatedExperts(config, members - status.absent_workers)},
+      {"unhosted_experts", find_experts(FindUnhostedExperts)},
+      {"under_replicated_experts", find_experts(FindUnderReplicatedExperts)},
       {"drained_machines", status.drained.ToVector()},
       {"absent_workers", status.absent_workers.ToVector()},
       {"slow_workers", status.slow_workers.ToVector()},
@@ -237,6 +244,9 @@ json ConvertSnapshotToJson(const Snapshot& snapshot, bool includes_details) {
   if (snapshot.status) {
     document["state"] = "serving";
     document.update(DescribeStatus(snapshot, *snapshot.status));
+  } else if (snapshot.has_running_etcd_member &&
+             snapshot.deployment.GetLocalMachines(config).empty()) {
+    document["state"] = "etcd_only";
   } else {
     document["state"] = snapshot.running_process_count == 0 ? "stopped" : "unavailable";
     document["error"] = snapshot.error;

@@ -16,7 +16,7 @@ namespace {
 // compute for a two-call job, nor the reverse, so each set of hosts counts by itself.
 std::set<int> FindLastHostedExperts(const ClusterConfig& config, const ClusterStatus& status,
                                     const MachineSet& remaining) {
-  std::vector<MachineSet> host_sets = {status.members - status.absent_workers};
+  std::vector<MachineSet> host_sets = ListExpertHostSets(status);
   host_sets.push_back(status.members);  // For the workers and ranks that have not connected yet.
   std::set<int> experts;
   for (const MachineSet& hosts : host_sets) {
@@ -57,6 +57,23 @@ void AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus& statu
   if (!experts.empty()) {
     effects.push_back(fmt::format("experts {} lose their last host", FormatList(experts)));
   }
+  const MachineSet current_hosts = snapshot.config.MakePlacement().GetAllHosts();
+  if (!((status.required_hosts - current_hosts) & local_machines & status.members).IsEmpty()) {
+    effects.emplace_back("an unfinished change of the placement still uses this host");
+  }
+}
+
+bool MayHoldOnlyCopy(const ClusterConfig& config, const ClusterStatus& status,
+                     const MachineSet& local_machines, bool deletes_data) {
+  if (!status.result_counts) return true;
+  const ResultCounts& counts = *status.result_counts;
+  // The disk of a dead machine can hold results that count as lost.
+  if (deletes_data && !local_machines.IsSubsetOf(status.members) && counts.lost_count > 0)
+    return true;
+  // Without a drained host, there may be too few racks or hosts for any result to be fully
+  // replicated.
+  if (local_machines.IsSubsetOf(status.drained) && counts.repair_count == 0) return false;
+  return config.copy_count == 1 || counts.under_replicated_count > 0;
 }
 
 }  // namespace
@@ -96,11 +113,7 @@ std::vector<std::string> ListStopEffects(const Snapshot& snapshot, bool deletes_
   }
   const ClusterStatus& status = *snapshot.status;
   AppendEffectsOnMembers(snapshot, status, local_machines, effects);
-  // The disk of a dead machine can hold results that count as lost.
-  const bool deletes_uncounted_data = deletes_data && !local_machines.IsSubsetOf(status.members);
-  if (snapshot.config.copy_count == 1 || !status.result_counts ||
-      status.result_counts->under_replicated_count > 0 ||
-      (deletes_uncounted_data && status.result_counts->lost_count > 0)) {
+  if (MayHoldOnlyCopy(snapshot.config, status, local_machines, deletes_data)) {
     effects.emplace_back("this host may have the only copy of some results");
   }
   return effects;
