@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxDeferredRequestBytes = SharedStream::kMinRingBytes / 2;
 // The client copies results while later ones are computed, and reports their progress.
 constexpr std::size_t kMaxDeferredResultBytes = 160 << 10;
+constexpr std::size_t kOverflowBlockBytes = 1 << 20;
 
 }  // namespace
 
@@ -44,7 +45,22 @@ void ClientSocket::Queue(ByteView bytes) {
   if (is_shut_down_) return;
   UpdateWakeup(bytes);
   if (overflow_.empty()) bytes = bytes.subspan(shared_->Write(bytes));
-  overflow_.insert(overflow_.end(), bytes.begin(), bytes.end());
+  if (bytes.empty()) return;
+  if (overflow_.empty() || overflow_.back().size() + bytes.size() > overflow_.back().capacity()) {
+    overflow_.emplace_back().reserve(std::max(bytes.size(), kOverflowBlockBytes));
+  }
+  overflow_.back().insert(overflow_.back().end(), bytes.begin(), bytes.end());
+  overflow_bytes_ += bytes.size();
+}
+
+void ClientSocket::WriteOverflow() {
+  for (; !overflow_.empty(); overflow_.pop_front()) {
+    const std::size_t size = shared_->Write(ByteView(overflow_.front()).subspan(overflow_offset_));
+    overflow_bytes_ -= size;
+    overflow_offset_ += size;
+    if (overflow_offset_ < overflow_.front().size()) return;
+    overflow_offset_ = 0;
+  }
 }
 
 void ClientSocket::UpdateWakeup(ByteView messages) {
@@ -69,19 +85,11 @@ bool ClientSocket::Flush(const PollSet& poll_set) {
   }
   if (!std::exchange(needs_wakeup_, false) && overflow_.empty()) return true;
   deferred_request_bytes_ = deferred_result_bytes_ = 0;
-  const std::size_t previous_offset = overflow_offset_;
+  const std::size_t previous_bytes = overflow_bytes_;
   do {
-    if (!overflow_.empty())
-      overflow_offset_ += shared_->Write(ByteView(overflow_).subspan(overflow_offset_));
-  } while (shared_->Flush(/*has_more=*/overflow_offset_ < overflow_.size()));
-  const bool has_progress = !is_blocked_ || overflow_offset_ > previous_offset;
-  if (2 * overflow_offset_ >= overflow_.size() && overflow_offset_ > 0) {
-    overflow_.erase(overflow_.begin(),
-                    overflow_.begin() + static_cast<std::ptrdiff_t>(overflow_offset_));
-    overflow_offset_ = 0;
-    if (overflow_.empty() && overflow_.capacity() > SharedStream::kMinRingBytes)
-      overflow_ = Bytes();
-  }
+    WriteOverflow();
+  } while (shared_->Flush(/*has_more=*/!overflow_.empty()));
+  const bool has_progress = !is_blocked_ || overflow_bytes_ < previous_bytes;
   is_blocked_ = !overflow_.empty();
   return has_progress;
 }
@@ -89,8 +97,8 @@ bool ClientSocket::Flush(const PollSet& poll_set) {
 void ClientSocket::Shutdown() {
   socket_.Shutdown();
   is_shut_down_ = true;
-  overflow_ = Bytes();
-  overflow_offset_ = 0;
+  overflow_.clear();
+  overflow_offset_ = overflow_bytes_ = 0;
 }
 
 }  // namespace hulmesh

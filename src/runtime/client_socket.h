@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "hulmesh/error.h"
 #include "io/buffered_socket.h"
 #include "io/shared_stream.h"
@@ -16,7 +18,7 @@ class ClientSocket {
   // True after Receive has passed on all input of a closed connection.
   [[nodiscard]] bool HasEnded() const { return has_ended_ || socket_.HasEnded(); }
   [[nodiscard]] std::size_t GetOutputBytes() const {
-    return socket_.GetOutputBytes() + overflow_.size() - overflow_offset_;
+    return socket_.GetOutputBytes() + overflow_bytes_;
   }
 
   void AddTo(PollSet& poll_set) const { socket_.AddTo(poll_set); }
@@ -39,6 +41,7 @@ class ClientSocket {
 
  private:
   void EndWithError(const Error& error);
+  void WriteOverflow();
   void UpdateWakeup(ByteView messages);
 
   BufferedSocket socket_;
@@ -47,8 +50,10 @@ class ClientSocket {
   bool has_ended_ = false;
   bool is_shut_down_ = false;
   std::unique_ptr<SharedStream> shared_;
-  Bytes overflow_;  // The output that did not fit the shared memory.
-  std::size_t overflow_offset_ = 0;
+  // The output that did not fit the shared memory. One buffer would need thrice its size to grow.
+  std::deque<Bytes> overflow_;
+  std::size_t overflow_offset_ = 0;  // In the first block.
+  std::size_t overflow_bytes_ = 0;
   // Of the output that the client cannot see yet.
   bool needs_wakeup_ = false;
   std::size_t deferred_request_bytes_ = 0;
