@@ -33,14 +33,14 @@ client = hulmesh.connect(directory, range(8))
 """
 
 
-def run_on_shared_disk(hulmesh_path, script, disk_bytes, *flags):
+def run_in_namespace(hulmesh_path, script, *arguments):
     unshare = ["unshare", "--map-root-user", "--mount", "--pid", "--mount-proc", "--kill-child"]
     if subprocess.run([*unshare, "true"], check=False).returncode != 0:
         pytest.skip("user namespaces are not available")
     with tempfile.TemporaryDirectory(prefix="hulmesh-") as parent:
-        arguments = [hulmesh_path, f"{parent}/state", str(disk_bytes), *flags]
+        arguments = [hulmesh_path, f"{parent}/state", *map(str, arguments)]
         subprocess.run(
-            [*unshare, sys.executable, "-c", SHARED_DISK_PRELUDE + script, *arguments],
+            [*unshare, sys.executable, "-c", script, *arguments],
             env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
             timeout=300,
             check=True,
@@ -56,7 +56,7 @@ assert (client.fetch(results[-8].step, 5).output == results[-8][5].output).all()
 """
     step_bytes = 2 * 8 * 512 * (2 * 1024 + 41)
     # 8 steps are retained and one runs. The rest is for each machine's margin.
-    run_on_shared_disk(hulmesh_path, script, step_bytes * 19 // 2 * 16 // 15)
+    run_in_namespace(hulmesh_path, SHARED_DISK_PRELUDE + script, step_bytes * 19 // 2 * 16 // 15)
 
 
 def test_machines_on_one_disk_leave_its_headroom(hulmesh_path):
@@ -70,7 +70,48 @@ for token_count in (500, 700, 900, 1100):
     wait_until(lambda: shutil.disk_usage(machines).free >= (8 << 20) - 8 * (32 << 10))
     run_program("results", "release", "--all")
 """
-    run_on_shared_disk(hulmesh_path, script, 128 << 20, "--retain-steps=1000")
+    run_in_namespace(hulmesh_path, SHARED_DISK_PRELUDE + script, 128 << 20, "--retain-steps=1000")
+
+
+def test_results_leave_etcd_its_space_and_a_full_disk_starts(hulmesh_path):
+    script = """
+import os, shutil, subprocess, sys
+from pathlib import Path
+import pytest
+import hulmesh
+from python_support import make_batches
+
+program, directory = sys.argv[1:]
+def run_program(*arguments):
+    subprocess.run([program, *arguments, "--state-dir", directory], check=True)
+
+parent = Path(directory).parent
+subprocess.run(["mount", "-ttmpfs", "-osize=2g", "tmpfs", parent], check=True)
+run_program("up", "--torus=2x1x1", "--experts=2", "--top-k=1", "--hidden=1024",
+            "--link-rate=unlimited", "--retain-steps=1000")
+with hulmesh.connect(directory, range(2)) as client:
+    batches = make_batches(client, 2000)
+    first = client.exchange(batches)
+    with pytest.raises(hulmesh.StepFailed, match="all lack the space"):
+        for _ in range(200):
+            client.exchange(batches)
+etcd_bytes = sum(path.stat().st_size for path in Path(directory).glob("etcd/*/data/member/*/*"))
+assert shutil.disk_usage(parent).free + etcd_bytes >= 3 * (512 << 20)
+run_program("down")
+
+# A member that has run out of space has no next log file.
+for path in Path(directory).glob("etcd/*/data/member/wal/*.tmp"):
+    path.unlink()
+with open(parent / "filler", "wb") as file:
+    os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(parent).free)
+run_program("up")
+log_paths = Path(directory).glob("etcd/*/data/member/wal/*.tmp")
+assert [path.stat().st_size for path in log_paths] == [64_000_000] * 3
+with hulmesh.connect(directory, range(2)) as client:
+    assert (client.fetch(first.step, 1).output == first[1].output).all()
+    client.release(first.step)
+"""
+    run_in_namespace(hulmesh_path, script)
 
 
 def test_idle_connections_leave_a_node_the_descriptors_for_its_files():

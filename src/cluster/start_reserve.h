@@ -2,9 +2,12 @@
 
 #include "io/state_directory.h"
 
-// A file that holds the disk space which a start needs for pid files and first records, so that a
-// cluster also starts after another program has filled its disk.
+// Files that hold the disk space which a start needs for pid files, first records and etcd, so that
+// a cluster also starts after another program has filled its disk.
 namespace hulmesh {
+
+// For each member: its next log file of 64 MB, and some growth of its database.
+inline constexpr std::uint64_t kEtcdReserveBytes = 80 << 20;
 
 // Gives the reserved space back to the file system.
 void ReleaseStartReserve(const StateDirectory& state_directory);
