@@ -155,11 +155,13 @@ def test_start_outlasts_an_outage_of_the_cluster():
 
 def test_start_follows_a_placement_that_needs_no_absent_process(tmp_path):
     create_model().save_pretrained(tmp_path)
-    with start_model_cluster() as cluster, ThreadPoolExecutor() as pool:
+    with start_model_cluster(3, SPREAD_ROW) as cluster, ThreadPoolExecutor() as pool:
+        cluster.inject_fault("kill", machine=2)
+        wait_for_member_count(cluster, 2)
         start = pool.submit(parallelize_rank, create_model(), cluster, 0, 1, checkpoint=tmp_path)
         wait_until(lambda: len(cluster.get_status()["jobs"]) == 2)
         with hulmesh.connect(cluster.state_dir) as operator:
-            operator.apply_placement([[*range(8), *[-1] * 8]])
+            operator.apply_placement([[*range(8), *[-1] * 16]])
         with start.result().expert_parallelism as parallelism:
             assert_logits_are_close(
                 compute_logits(parallelism.model), compute_logits(create_model())
