@@ -1,13 +1,15 @@
 """DeepEP's calls return their complete result or raise, after faults and unusual arguments."""
 
+import json
 import os
+import signal
 import time
 
 import pytest
 
 import hulmesh
 from emulated_gpu import provide_gpu
-from python_support import start_small_cluster, wait_for_member_count
+from python_support import start_small_cluster, wait_for_member_count, wait_until
 from torch_support import run_thread_ranks, spawn_ranks, torch
 
 HIDDEN_SIZE = 128
@@ -83,6 +85,49 @@ def test_ranks_that_restart_after_a_join_pair_the_same_layers():
 
     with start_cluster(3) as cluster:
         assert run_buffers(cluster, 3, check_rank) == [[3, 6, 9, 12, 15, 18]] * 3
+
+
+def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh):
+    from hulmesh import deep_ep
+
+    def run_shaped_layer(buffer, layer):
+        ids = torch.tensor([[0, 1, -1][: 2 + layer % 2]])
+        rows, _, handle = dispatch_rows(buffer, make_rows(1), ids)
+        return buffer.combine(rows * layer, handle)[0][0, 0].item()
+
+    def run_rank(rank, comm):
+        buffer = deep_ep.Buffer(None, comm=comm, timeout=30)
+        assert [run_shaped_layer(buffer, layer) for layer in (1, 2)] == [2, 4]
+        state_dir = buffer._steps._clusters._path / f"3-3-{HIDDEN_SIZE}"
+        comm.Barrier()
+        if rank == 2:
+            os.kill(int((state_dir / "machines/2/pid").read_text().split()[0]), signal.SIGKILL)
+        comm.Barrier()
+        if rank != 2:  # Their counts get ahead by an odd number.
+            assert run_shaped_layer(buffer, 1) == 2
+        comm.Barrier()
+        if rank == 2:
+            run_hulmesh("up", "--state-dir", state_dir)
+
+            def has_joining_rank():
+                status = json.loads(
+                    run_hulmesh("status", "--state-dir", state_dir, "--json").stdout
+                )
+                return status["jobs"][0]["joining_ranks"]
+
+            wait_until(has_joining_rank)
+        comm.Barrier()
+        sums, join_count = [], 0
+        while len(sums) < 4:
+            try:
+                sums.append(run_shaped_layer(buffer, len(sums) + 1))
+            except hulmesh.StepFailed as failure:
+                assert failure.reason == hulmesh.FailureReason.JOIN and join_count < 5
+                sums, join_count = [], join_count + 1
+        buffer.destroy()
+        return sums
+
+    assert run_thread_ranks(3, run_rank) == [[2, 4, 6, 8]] * 3
 
 
 def test_argument_error_before_the_step_shifts_no_layer():

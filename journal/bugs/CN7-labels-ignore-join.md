@@ -14,7 +14,7 @@ Labels counted a buffer's dispatches since its construction. The returning rank 
 
 ## Fix
 
-Labels have a count of their own, which every `JOIN` resets. The error of `MISMATCH`, which only some ranks get, says to continue.
+Every `JOIN` resets the count. The error of `MISMATCH`, which only some ranks get, says to continue.
 
 ## Cost
 

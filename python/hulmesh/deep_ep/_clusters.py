@@ -24,7 +24,7 @@ class Shape(NamedTuple):
 
 
 # A dispatch's number, the count of ranks that wait for its shape, whether that is decided, and the
-# shape. Record n has the offset of n % _RECORD_COUNT.
+# shape. Each restart of the numbers has _RECORD_COUNT records, and record n is n % _RECORD_COUNT.
 _RECORD = struct.Struct("<QI?qqq")
 _RECORD_COUNT = 1 << 16
 _NO_SHAPE = Shape(0, 0, 0)
@@ -77,6 +77,12 @@ class RunningCluster:
     def select_client(self, number: int, shape: Shape | None, has_tokens: bool) -> Client:
         return self._client
 
+    def restart_numbers(self) -> None:
+        pass
+
+    def confirm_restart(self) -> None:
+        pass
+
 
 class AutomaticClusters:
     """One local cluster per shape, started at its first use. The constructor is collective.
@@ -90,6 +96,8 @@ class AutomaticClusters:
         self._timeout = timeout
         self._clients: dict[Shape, Client] = {}
         self._previous_shape = _NO_SHAPE
+        self._restart_index = 0
+        self._is_restart_confirmed = True
         with contextlib.ExitStack() as cleanup:
             self._path = cleanup.enter_context(ranks.share_directory())
             self._records = os.open(self._path / "shapes", os.O_RDWR | os.O_CREAT, 0o600)
@@ -122,6 +130,25 @@ class AutomaticClusters:
             self._wait_for_ranks(state_dir)
         self._previous_shape = decision
         return self._clients[decision]
+
+    def restart_numbers(self) -> None:
+        """After a join, the next dispatch has the number 1, in the first unused set of records.
+
+        Ranks see different numbers of failures for one join, so they cannot count restarts.
+        """
+        self._is_restart_confirmed = False
+        self._restart_index = max(self._restart_index, 1)
+        while self._get_restart_marker().exists():
+            self._restart_index += 1
+
+    def confirm_restart(self) -> None:
+        """For a dispatch that has returned, which shows that all ranks have restarted."""
+        if not self._is_restart_confirmed:
+            self._get_restart_marker().touch()
+            self._is_restart_confirmed = True
+
+    def _get_restart_marker(self) -> Path:
+        return self._path / f"restart-{self._restart_index}"
 
     def _wait_for_ranks(self, state_dir: Path) -> None:
         """Returns when each rank has connected or is lost.
@@ -161,7 +188,7 @@ class AutomaticClusters:
         self, number: int, proposal: Shape, is_waiting: bool, is_first_visit: bool
     ) -> Shape | None:
         """Returns the shape of dispatch `number`, or None if this rank waits for another's."""
-        offset = number % _RECORD_COUNT * _RECORD.size
+        offset = (self._restart_index * _RECORD_COUNT + number % _RECORD_COUNT) * _RECORD.size
         fcntl.flock(self._records, fcntl.LOCK_EX)
         try:
             content = os.pread(self._records, _RECORD.size, offset).ljust(_RECORD.size, b"\0")

@@ -92,10 +92,9 @@ class BufferSteps:
             if state_dir
             else AutomaticClusters(ranks, timeout)
         )
-        self._dispatch_count = 0
+        self._dispatch_count = 0  # Since the latest join.
         self._step_count = 0
         self._label = 0  # Without the route's bits.
-        self._labeled_dispatch_count = 0  # Since the latest join.
         # Each client's latest combine that has returned, unless a call has raised a failure since.
         self._returned_combines: dict[Client, PendingStep] = {}
         # Dropping a route discards its step.
@@ -148,8 +147,9 @@ class BufferSteps:
             raise
         route.client = client
         received = self._open_step(route, batches, self._label | route.number)
+        self._clusters.confirm_restart()
         if route.row_keys is None:
-            route.number = self._labeled_dispatch_count % _MAX_ROUTE_NUMBER + 1
+            route.number = self._dispatch_count % _MAX_ROUTE_NUMBER + 1
             keys = make_row_keys(received)
             route.row_keys = keys if (keys[1:] > keys[:-1]).all() else np.unique(keys)
         return route, received
@@ -203,9 +203,8 @@ class BufferSteps:
 
     def _count_dispatch(self) -> None:
         self._dispatch_count += 1
-        self._labeled_dispatch_count += 1
         self._step_count += 1
-        self._label = self._labeled_dispatch_count << _DISPATCH_SHIFT
+        self._label = self._dispatch_count << _DISPATCH_SHIFT
 
     def _reject_dispatch(self, client: Client | None, error: Exception) -> None:
         assert self._clusters is not None
@@ -283,8 +282,9 @@ class BufferSteps:
         # A job resumes after a failure only when its earlier steps have ended.
         self._discard_steps(self._step_count)
         self._returned_combines.pop(client, None)
-        if failure.reason == FailureReason.JOIN:
-            self._labeled_dispatch_count = self._label = 0
+        if failure.reason == FailureReason.JOIN and self._clusters is not None:
+            self._dispatch_count = self._label = 0
+            self._clusters.restart_numbers()
 
     def _discard_steps(self, last_index: int) -> None:
         """Refuses the rows of open steps. A rank that combines one of them gets TokensRefused."""
