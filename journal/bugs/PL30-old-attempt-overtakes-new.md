@@ -16,8 +16,11 @@ arrive last.
 
 ## Fix
 
-A request keeps all waiting attempts and answers each. One that lacks slots of the token's requests is older: it is failed, and adds no
-request.
+A request keeps all waiting attempts, and answers each for the slots that it has.
+
+## Failed attempts
+
+Failing an attempt that lacks slots of the token's requests caused PL36.
 
 ## Cost
 

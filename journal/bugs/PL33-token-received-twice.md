@@ -14,13 +14,14 @@ Each request of the node became a row.
 
 ## Fix
 
-The client merges a token's requests into one row. It splits terms by slot; a term for the whole row goes to the first request, and zeros to
-the others. That is exact because the node gives terms only to an attempt that has all of the token's requests.
+The client merges a token's requests into one row. It splits terms by slot; a term for the whole row goes to the request with the lowest
+slot, and zeros to the others. That is exact because a source never uses a host that may have accepted a slot of the token that has moved
+away.
 
 ## Cost
 
-None.
+A rank that is lost and returns during a dispatch gets no tokens from the sources that have seen its loss.
 
 ## Test
 
-`test_slot_that_moves_to_a_replica_joins_the_row_of_its_token`.
+`test_slot_that_moves_to_a_replica_joins_the_row_of_its_token` and `ReturnsNoSlotToARankThatMayStillHaveAMovedOne`.

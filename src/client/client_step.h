@@ -26,7 +26,7 @@ struct RequestBuffer {
 struct OpenRequests {
   std::uint64_t connection_generation = 0;
   std::vector<ExpertReply> refusals;
-  std::vector<std::size_t> rows;  // Of each. After a fault, several requests can share a row.
+  std::vector<std::size_t> rows;  // Of each. Several requests can share a row.
   std::shared_ptr<const ExpertLease> lease;
 };
 

@@ -1,11 +1,11 @@
 #include "client/two_call.h"
 
 #include <algorithm>
-#include <bit>
 #include <tuple>
 
 #include "base/parallel.h"
 #include "client/batch_validation.h"
+#include "protocol/term_selection.h"
 
 namespace hulmesh::internal {
 namespace {
@@ -22,7 +22,7 @@ void ForEachRank(std::size_t rank_count, std::size_t byte_count,
 }
 
 // Sets the refusals and the rows of `open_requests`, for `requests` in the order of their tokens. A
-// token has a second request if a slot of a lost rank has moved here.
+// token has a second request if a slot has moved here, or if its route comes here on two branches.
 void AssignRows(std::span<const ExpertRequest> requests, OpenRequests& open_requests) {
   SlotMask row_slots = 0;
   for (std::size_t index = 0, row = 0; index < requests.size(); ++index) {
@@ -94,24 +94,13 @@ std::size_t CountSlots(std::span<const std::int32_t> expert_ids) {
   return expert_ids.size() - std::count(expert_ids.begin(), expert_ids.end(), kNoExpert);
 }
 
-// Appends the replies to the requests that share one row. `terms` has one term for each of their
-// slots, or one for all, which the first request gets.
+// Appends the replies to the requests that share one row, which has `terms`.
 void AppendSplitReplies(std::span<const ExpertReply> refusals, ByteView terms,
                         std::size_t term_bytes, Bytes& messages) {
   SlotMask row_slots = 0;
   for (const ExpertReply& refusal : refusals) row_slots |= refusal.failed_slots;
   for (const ExpertReply& refusal : refusals) {
-    Bytes own_terms;
-    if (terms.size() == term_bytes) {
-      own_terms.resize(term_bytes);
-      if (&refusal == refusals.data()) std::ranges::copy(terms, own_terms.begin());
-    } else {
-      for (SlotMask slots = refusal.failed_slots; slots != 0; slots &= slots - 1) {
-        const SlotMask lower_slots = row_slots & ((SlotMask{1} << std::countr_zero(slots)) - 1);
-        const ByteView term = terms.subspan(std::popcount(lower_slots) * term_bytes, term_bytes);
-        own_terms.insert(own_terms.end(), term.begin(), term.end());
-      }
-    }
+    const Bytes own_terms = SelectTerms(terms, term_bytes, row_slots, refusal.failed_slots);
     AppendClientMessage(ExpertReply{.request_id = refusal.request_id, .terms = own_terms},
                         messages);
   }

@@ -1,6 +1,7 @@
 #include "exchange/two_call_host.h"
 
 #include "exchange/expert_messages.h"
+#include "protocol/term_selection.h"
 
 namespace hulmesh {
 namespace {
@@ -76,8 +77,6 @@ void TwoCallHost::HandleRegistryChanged() {
   if (!first_indexes_.empty() && !TakesTokens(start_position_)) ForgetTokens();
 }
 
-// The caller may return one term for all of a token's requests. So only an attempt that has all of
-// their slots gets terms. Any other is older, since a source moves no slot that was accepted.
 Delivery TwoCallHost::AddToken(const ExpertWork& work) {
   const LogPosition start_position = work.relay->GetTag().start_position;
   const SlotMask slots = GetSlotMask(work.slots);
@@ -90,28 +89,20 @@ Delivery TwoCallHost::AddToken(const ExpertWork& work) {
   const std::uint64_t key = (std::uint64_t{work.source} << 32U) | work.token_index;
   std::uint32_t& first_index = first_indexes_.try_emplace(key, kNoRequest).first->second;
   SlotMask known_slots = 0;
-  for (std::uint32_t index = first_index; index != kNoRequest; index = requests_[index].next_index)
-    known_slots |= requests_[index].slots;
-  if ((known_slots & ~slots) != 0) {
-    FailSlots(*work.relay, work.handle, slots);
-    return {slots};
-  }
-
-  thread_local std::vector<SlotAssignment> buffer;
-  Delivery delivery;
-  if (slots != known_slots) delivery = AdmitSlots(SelectSlots(work, slots & ~known_slots, buffer));
-  const SlotMask new_slots = delivery.accepted_slots;
   for (std::uint32_t index = first_index; index != kNoRequest;
        index = requests_[index].next_index) {
     Request& request = requests_[index];
-    if (new_slots != 0) {
-      for (const auto [relay, handle] : std::exchange(request.attempts, {}))
-        FailSlots(*relay, handle, request.slots);
-    }
-    request.attempts.push_back({work.relay, work.handle});
+    if ((request.slots & slots) == 0) continue;
+    known_slots |= request.slots & slots;
+    request.attempts.push_back({work.relay, work.handle, request.slots & slots});
     ForwardReply(request);
   }
-  if (new_slots != 0) AddRequest(SelectSlots(work, new_slots, buffer), first_index);
+  if (slots == known_slots) return {slots};
+
+  thread_local std::vector<SlotAssignment> buffer;
+  Delivery delivery = AdmitSlots(SelectSlots(work, slots & ~known_slots, buffer));
+  if (delivery.accepted_slots != 0)
+    AddRequest(SelectSlots(work, delivery.accepted_slots, buffer), first_index);
   delivery.accepted_slots |= known_slots;
   FailSlots(
       *work.relay, work.handle, slots & ~delivery.accepted_slots,
@@ -146,8 +137,9 @@ std::uint64_t TwoCallHost::GetReplyBytes(SlotMask slots) const {
 
 void TwoCallHost::AddRequest(const ExpertWork& work, std::uint32_t& first_index) {
   const std::uint32_t index = requests_.size();
+  const SlotMask slots = GetSlotMask(work.slots);
   requests_.push_back(
-      {GetSlotMask(work.slots), std::exchange(first_index, index), {{work.relay, work.handle}}});
+      {slots, std::exchange(first_index, index), {{work.relay, work.handle, slots}}});
   const ByteView message =
       EncodeExpertRequest(kRequestIdFlag | (std::uint64_t{number_} << 32U) | index, work);
   if (state_ == State::kDispatching) {
@@ -193,17 +185,25 @@ void TwoCallHost::FailOpenRequests() {
   for (Request& request : requests_) FailRequest(request);
 }
 
-void TwoCallHost::FailRequest(Request& request) {
+void TwoCallHost::FailRequest(Request& request) const {
   if (std::exchange(request.is_answered, true)) return;
   request.failed_slots = request.slots;
   ForwardReply(request);
 }
 
-void TwoCallHost::ForwardReply(Request& request) {
+void TwoCallHost::ForwardReply(Request& request) const {
   if (!request.is_answered) return;
-  for (const auto [relay, handle] : std::exchange(request.attempts, {})) {
-    ApplyExpertReply({.failed_slots = request.failed_slots, .terms = request.terms}, *relay, handle,
-                     request.slots);
+  for (const auto [relay, handle, slots] : std::exchange(request.attempts, {})) {
+    if (slots == request.slots) {
+      ApplyExpertReply({.failed_slots = request.failed_slots, .terms = request.terms}, *relay,
+                       handle, slots);
+    } else if (request.failed_slots != 0) {
+      FailSlots(*relay, handle, slots);
+    } else {
+      relay->AddTerms(
+          handle, slots,
+          SelectTerms(request.terms, context_.config.GetResultRowBytes(), request.slots, slots));
+    }
   }
 }
 

@@ -47,10 +47,12 @@ class TwoCallHost {
 
   enum class State : std::uint8_t { kAwaitingCaller, kDispatching, kCombining, kWithoutCaller };
 
-  // A relay's entry for one sending of a token.
+  // A relay's entry that waits for some slots of a request. A route can reach a machine on several
+  // branches, and each sending of a token has its own route.
   struct Attempt {
     Relay* relay = nullptr;
     std::uint32_t handle = 0;
+    SlotMask slots = 0;
   };
   // Some slots of one token.
   struct Request {
@@ -72,9 +74,9 @@ class TwoCallHost {
   void RecordComputeTime();
   void FailOpenRequests();
   // Does nothing if it is answered.
-  static void FailRequest(Request& request);
+  void FailRequest(Request& request) const;
   // Passes the reply to the attempts that wait for it, if it exists.
-  static void ForwardReply(Request& request);
+  void ForwardReply(Request& request) const;
   // Later tokens get new requests.
   void ForgetTokens();
   // False if the tokens of this start are stale, or if no caller will come for them.

@@ -23,21 +23,29 @@ class TwoCallHostTest : public testing::Test, public ExchangeCluster, private Re
                 route);
     relay_.StartToken(number, 0, 0, route, Bytes(config.GetDispatchRowBytes()));
   }
-  void AnswerCallersRequests() {
+  // Each request gets `terms`.
+  void AnswerCallersRequests(std::initializer_list<float> terms) {
     host_.HandleBarrier();
-    const Bytes term(config.GetResultRowBytes());
+    Bytes bytes;
+    for (const float term : terms) {
+      for (int index = 0; index < config.hidden_size; ++index)
+        Writer(bytes).Write(RoundFloatToBf16(term));
+    }
     for (const TestMachine::Request& request : machines[0].requests)
-      host_.HandleReply(kCaller, {request.message.request_id, 0, term});
+      host_.HandleReply(kCaller, {request.message.request_id, 0, bytes});
   }
 
-  std::map<std::uint32_t, bool> has_sum_;  // By the number of the attempt.
+  std::map<std::uint32_t, float> sums_;  // By the number of the attempt.
 
  private:
   Delivery RunExperts(const ExpertWork& work) override { return host_.AddToken(work); }
   void HandleTokenComplete(const Relay& /*relay*/, std::uint32_t number,
                            std::span<const UnavailableSlots> unavailable,
-                           std::span<const PartialSumView> /*sums*/) override {
-    has_sum_[number] = unavailable.empty();
+                           std::span<const PartialSumView> sums) override {
+    if (!unavailable.empty()) return;
+    Bytes row(config.GetResultRowBytes());
+    RoundPartialSums(sums, config.hidden_size, row.data());
+    sums_[number] = ConvertBf16ToFloat(LoadUnaligned<std::uint16_t>(row.data()));
   }
   void HandleTokenDelivered(const Relay& /*relay*/, std::uint32_t /*number*/,
                             const Delivery& /*delivery*/) override {}
@@ -60,24 +68,33 @@ TEST_F(TwoCallHostTest, AnswersTheLatestAttemptIfAnOlderOneArrivesAfterIt) {
   AddAttempt(2, 1);
   AddAttempt(1, 1);
   EXPECT_THAT(machines[0].requests, SizeIs(1));
-  AnswerCallersRequests();
-  EXPECT_TRUE(has_sum_.at(2));
+  AnswerCallersRequests({3});
+  EXPECT_EQ(sums_[2], 3);
 }
 
-TEST_F(TwoCallHostTest, AddsNoRequestForAnOlderAttemptWithFewerSlots) {
-  AddAttempt(2, 3);
+TEST_F(TwoCallHostTest, AnswersEachBranchOfARouteThatArrivesTwice) {
   AddAttempt(1, 1);
-  EXPECT_THAT(machines[0].requests, SizeIs(1));
-  AnswerCallersRequests();
-  EXPECT_THAT(has_sum_, ElementsAre(Pair(1, false), Pair(2, true)));
-}
-
-TEST_F(TwoCallHostTest, GivesTermsOnlyToAnAttemptWithAllSlotsOfTheToken) {
-  AddAttempt(1, 1);
-  AddAttempt(2, 3);
+  AddAttempt(2, 2);
   EXPECT_THAT(machines[0].requests, SizeIs(2));
-  AnswerCallersRequests();
-  EXPECT_THAT(has_sum_, ElementsAre(Pair(1, false), Pair(2, true)));
+  AnswerCallersRequests({3});
+  EXPECT_THAT(sums_, ElementsAre(Pair(1, 3), Pair(2, 3)));
+}
+
+TEST_F(TwoCallHostTest, DividesTheTermsOfARequestAmongBranchesWithSomeOfItsSlots) {
+  AddAttempt(1, 3);
+  AddAttempt(2, 2);
+  AddAttempt(3, 1);
+  EXPECT_THAT(machines[0].requests, SizeIs(1));
+  AnswerCallersRequests({3, 4});
+  EXPECT_THAT(sums_, ElementsAre(Pair(1, 7), Pair(2, 4), Pair(3, 3)));
+}
+
+TEST_F(TwoCallHostTest, GivesOneTermForAllSlotsToOnlyOneBranch) {
+  AddAttempt(1, 3);
+  AnswerCallersRequests({7});
+  AddAttempt(2, 2);
+  AddAttempt(3, 1);
+  EXPECT_THAT(sums_, ElementsAre(Pair(1, 7), Pair(2, 0), Pair(3, 7)));
 }
 
 }  // namespace

@@ -63,6 +63,7 @@ void TwoCallSource::HandleTokenComplete(std::uint32_t handle,
 }
 
 void TwoCallSource::HandleTokenDelivered(std::uint32_t handle, const Delivery& delivery) {
+  --tokens_[attempt_tokens_[handle]].undelivered_count;
   Token* token = FindToken(handle);
   if (token == nullptr) return;
   if (has_passed_barrier_) return SetStage(*token, Stage::kDelivered);
@@ -71,6 +72,8 @@ void TwoCallSource::HandleTokenDelivered(std::uint32_t handle, const Delivery& d
   bool is_accepted = true;
   for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
     if (hosts[slot] == kNoMachine || ((delivery.accepted_slots >> slot) & 1U) != 0) continue;
+    // The host may yet accept the slot of that attempt.
+    if (token->has_older_attempt) return ScheduleResend(token_index, kMinRetryDelay);
     rejected_tokens_[token_index].rejections.push_back(
         {slot, std::exchange(hosts[slot], kNoMachine),
          ((delivery.failed_slots >> slot) & 1U) != 0});
@@ -132,6 +135,7 @@ void TwoCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& rou
     return;
   }
   SetStage(token, Stage::kSent);
+  token.has_older_attempt = token.undelivered_count++ > 0;
   token.handle = attempt_tokens_.size();
   attempt_tokens_.push_back(token_index);
   SendToken(token.handle, token_index, route.nodes);
@@ -178,8 +182,8 @@ bool TwoCallSource::UpdateLostHosts() {
   const ExchangeContext& context = GetContext();
   const Job* job = context.registry.jobs.FindJob(GetTag().job);
   if (job == nullptr || std::exchange(job_version_, job->version) == job->version) return false;
-  const MachineSet hosts =
-      MachineSet::MakeFull(context.config.GetMachineCount()) - job->GetCallRanks(GetTag().index);
+  const MachineSet hosts = lost_hosts_ | (MachineSet::MakeFull(context.config.GetMachineCount()) -
+                                          job->GetCallRanks(GetTag().index));
   return std::exchange(lost_hosts_, hosts) != hosts;
 }
 

@@ -10,6 +10,9 @@ namespace hulmesh {
 // that got a slot has its result, so a token that is sent again keeps its hosts. Before the
 // barrier, the slots that a host rejects and those of a lost rank move to replicas; after it, an
 // unavailable slot is refused.
+//
+// A caller may return one term for all slots that it has of a token. So no host may both serve a
+// token and have accepted a slot of it that has moved away.
 class TwoCallSource final : public Source {
  public:
   TwoCallSource(ExchangeContext& context, const CallId& call, ConnectionId connection,
@@ -35,8 +38,10 @@ class TwoCallSource final : public Source {
   };
   struct Token {
     Stage stage = Stage::kUnrouted;
-    std::uint32_t handle = 0;        // Of the latest attempt.
-    SlotMask unavailable_slots = 0;  // Of an attempt that was answered before the barrier.
+    std::uint32_t handle = 0;             // Of the latest attempt.
+    SlotMask unavailable_slots = 0;       // Of an attempt that was answered before the barrier.
+    std::uint32_t undelivered_count = 0;  // Of its attempts, including those that are given up.
+    bool has_older_attempt = false;       // That was undelivered when the latest one was sent.
     BackupPaths backup_paths;
   };
 
@@ -68,7 +73,7 @@ class TwoCallSource final : public Source {
 
   bool has_passed_barrier_ = false;
   std::optional<std::uint32_t> job_version_;
-  MachineSet lost_hosts_;              // The machines that take no part in the call.
+  MachineSet lost_hosts_;  // The machines that have at any time had no part in the call.
   std::vector<MachineId> slot_hosts_;  // [token_count, top_k]; kNoMachine if it has no host yet.
   // Of the current round.
   std::vector<MachineId> pinned_hosts_;

@@ -65,6 +65,17 @@ TEST_F(TwoCallSourceTest, MovesOnlyTheSlotOfARankThatIsLostBeforeTheBarrier) {
   for (const TestMachine& machine : machines) EXPECT_EQ(machine.exchange.GetOpenTokenCount(), 0);
 }
 
+TEST_F(TwoCallSourceTest, ReturnsNoSlotToARankThatMayStillHaveAMovedOne) {
+  LoseRank(3);
+  RunUntilIdle();
+  const MachineRanges world(MachineSet::MakeFull(kMachineCount));
+  ApplyEntry(ClientAttached{kJob, {.id = 1}, 2, world, MakeRanges(3)});
+  LoseRank(4);
+  RunUntilIdle();
+  PassBarrier();
+  ExpectResult({2, 0});
+}
+
 TEST_F(TwoCallSourceTest, RefusesSlotWhoseHostsAreAllLost) {
   LoseRank(3);
   LoseRank(4);
