@@ -59,4 +59,4 @@ again, as in a new epoch. That replaced two rank sets in every report.
 
 ## What stays undetectable
 
-A new process that takes a rank which the old launch never connected looks like that launch's late rank.
+A new process that takes a rank which the old launch never connected looks like that launch's late rank, unless both have a launch id.

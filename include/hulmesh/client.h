@@ -93,9 +93,10 @@ class PendingStep {
   // Client::Synchronize or Client::Close reports its failure.
   ~PendingStep();
 
-  // Waits until the call has a number, which takes time only while the client joins its group,
-  // reconnects, or has thrown from Synchronize before the other ranks did.
-  [[nodiscard]] StepTicket GetTicket() const;
+  // Waits until the call has an index, which takes time only while the client joins its group,
+  // reconnects, has synchronized after a failure and awaits the other ranks' calls, or has peers
+  // and 2,048 earlier open calls. After `timeout`, returns a ticket that only this client knows.
+  [[nodiscard]] StepTicket GetTicket(std::optional<Timeout> timeout = {}) const;
   // Return whether Wait, or GetOutputs, would return or throw at once, after at most `timeout`.
   [[nodiscard]] bool WaitFor(Timeout timeout) const;
   [[nodiscard]] bool WaitForOutputs(Timeout timeout) const;
@@ -226,7 +227,9 @@ class Client {
   void Abort();
 
   // Returns the final outcome of a step, and records a step that no machine has in flight as
-  // failed. Throws OutcomeUnknown at the timeout, or ResultExpired.
+  // failed. For an undecided call of this client, discards the thread's earlier open handles.
+  // Throws OutcomeUnknown at the timeout, ResultExpired, or InvalidArgument for a ticket that only
+  // another client knows.
   StepOutcome GetOutcome(const StepTicket& ticket, std::optional<Timeout> timeout = {});
   // Reads the stored results of any rank through any live node, and verifies their digest. Throws
   // StepFailed, RankLost, ResultExpired, ResultLost, ResultUnreachable, or InvalidArgument for an

@@ -103,10 +103,13 @@ struct StepResult {
   [[nodiscard]] const RankOutput& operator[](int rank) const;
 };
 
-// Identifies a call before its step has a number. Valid in any client of the same cluster.
+// Identifies one client's call before its step has a number. Valid in any client of the same
+// cluster, unless the call still waited for its index: only its own client knows that ticket.
 struct StepTicket {
-  std::uint64_t job = 0;  // 0 for a call that ended before the client could send it.
+  std::uint64_t job = 0;  // 0 for a call without an index in its job.
   std::uint64_t index = 0;
+  std::uint64_t client =
+      0;  // If 0, the ticket also matches a process that has replaced the client.
 };
 
 // Why a step failed.
@@ -125,7 +128,7 @@ enum class FailureKind : std::uint8_t {
 
 // The final, recorded decision on a step.
 struct StepOutcome {
-  std::uint64_t step = 0;  // kNoStep for a call that was never sent.
+  std::uint64_t step = 0;  // kNoStep for a call that has ended without a step.
   bool is_committed = false;
   std::string failure_reason;
   std::vector<int> ranks;  // The ranks whose results can be fetched; ascending.
@@ -216,7 +219,9 @@ class StepFailed : public Error {
 };
 
 // The timeout expired before the step was acknowledged. It may still commit, or may have committed;
-// Client::GetOutcome tells. After Client::ApplyPlacement, Client::GetPlacement tells.
+// Client::GetOutcome tells. If it has committed and this client has not asked, the group's next
+// step fails, since the caller may have restarted alone. After Client::ApplyPlacement,
+// Client::GetPlacement tells.
 class OutcomeUnknown : public Error {
  public:
   OutcomeUnknown(const std::string& message, StepTicket ticket) : Error(message), ticket_(ticket) {}

@@ -5,6 +5,7 @@ import contextlib
 import operator
 import os
 import sys
+import time
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, Self, TypeAlias
@@ -17,7 +18,14 @@ from hulmesh._devices import Device, copy_to_host, resolve_device
 from hulmesh._torch_support import is_recording_gradients, needs_gradient, run_eagerly
 from hulmesh.errors import Error, FailureReason, InvalidArgument, OutcomeUnknown, StepTicket
 from hulmesh.experts import BatchedExpertFunction, ExpertFunction, PlacementFunction, Worker
-from hulmesh.results import OutputFormat, RankResult, StepOutcome, StepResult, wait_for_result
+from hulmesh.results import (
+    OutputFormat,
+    RankResult,
+    StepOutcome,
+    StepResult,
+    call_with_refusals,
+    wait_for_result,
+)
 from hulmesh.steps import DispatchHandle, PendingStep
 
 Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
@@ -150,7 +158,10 @@ class Client:
         Raises the first failure that no call has reported. After a failure, the next call pairs
         with the other ranks' next call after their `synchronize`.
         """
-        return self._native.synchronize(_convert_timeout(timeout))
+        output_format = OutputFormat(self.settings, self._worker.as_tensor)
+        return call_with_refusals(
+            lambda: self._native.synchronize(_convert_timeout(timeout)), output_format
+        )
 
     @run_eagerly
     def dispatch(
@@ -224,16 +235,27 @@ class Client:
     ) -> StepOutcome:
         """Returns the final outcome of a step. Raises OutcomeUnknown or ResultExpired.
 
-        A step that no machine has in flight is recorded as failed.
+        A step that no machine has in flight is recorded as failed. For an undecided call of this
+        client, discards the handles of this thread's earlier dispatches.
         """
-        if isinstance(ticket, OutcomeUnknown | PendingStep):
+        seconds = _convert_timeout(self._timeout if timeout is None else timeout)
+        if isinstance(ticket, PendingStep):
+            start_time = time.monotonic()
+            ticket = ticket._get_ticket(seconds)
+            if ticket.job == 0 and ticket.call_index != 0:
+                raise OutcomeUnknown(f"the call has no index after timeout={seconds}", ticket)
+            seconds = seconds and max(seconds - (time.monotonic() - start_time), 0)
+        elif isinstance(ticket, OutcomeUnknown):
             ticket = ticket.ticket
-        if not isinstance(ticket, Sequence) or len(ticket) != len(StepTicket._fields):
+        if not isinstance(ticket, Sequence) or len(ticket) not in (2, 3):
             raise InvalidArgument(
                 f"ticket={ticket!r} is not a StepTicket, an OutcomeUnknown or a PendingStep"
             )
+        job, index, client = (
+            _convert_unsigned(each, "ticket field") for each in StepTicket(*ticket)
+        )
         step, is_committed, message, ranks, reason = self._native.get_outcome(
-            ticket, _convert_timeout(timeout)
+            (job, index, client), seconds
         )
         return StepOutcome(
             step, is_committed, message, ranks, None if is_committed else FailureReason(reason)

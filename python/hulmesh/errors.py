@@ -8,10 +8,15 @@ if TYPE_CHECKING:
 
 
 class StepTicket(NamedTuple):
-    """Identifies a call before its step has a number. Valid in any client of the same cluster."""
+    """Identifies one client's call before its step has a number.
+
+    Valid in any client of the same cluster, unless the call still waited for its index: `job` is
+    then 0, and only its own client knows the ticket.
+    """
 
     job: int
     call_index: int
+    client: int = 0  # If 0, the ticket also matches a process that has replaced the client.
 
 
 class FailureReason(enum.IntEnum):
@@ -59,7 +64,7 @@ class StepFailed(Error):
 class OutcomeUnknown(Error):
     """The timeout expired first. `Client.get_outcome(ticket)` tells whether the step committed."""
 
-    def __init__(self, message: str, ticket: tuple[int, int]) -> None:
+    def __init__(self, message: str, ticket: tuple[int, ...]) -> None:
         super().__init__(message, ticket)
         self.ticket = StepTicket(*ticket)
 

@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple, TypeVar, cast
 
 import numpy as np
 
@@ -12,6 +12,8 @@ from hulmesh._arrays import Array, Rows, convert_from_numpy, view_bf16_rows
 from hulmesh._devices import Device, copy_to_device
 from hulmesh._torch_support import run_eagerly
 from hulmesh.errors import FailureReason, RankLost, TokensRefused
+
+_Result = TypeVar("_Result")
 
 
 class OutputFormat(NamedTuple):
@@ -73,7 +75,7 @@ class ReceivedTokens:
 class StepOutcome:
     """The final, recorded decision on a step."""
 
-    step: int | None  # None for a call that was never sent.
+    step: int | None  # None for a call that has ended without a step.
     is_committed: bool
     failure_reason: str  # The message of its StepFailed.
     ranks: list[int]  # The ranks whose results can be fetched.
@@ -137,14 +139,24 @@ class StepResult(Mapping[int, RankResult]):
         return {"step": self.step, "lost_ranks": self.lost_ranks, "_results": dict(self)}
 
 
+def call_with_refusals(
+    call: Callable[[], _Result],
+    output_format: OutputFormat,
+    early_outputs: StepResult | None = None,
+) -> _Result:
+    """Returns the result of `call`, and converts the native result of its TokensRefused."""
+    try:
+        return call()
+    except TokensRefused as error:
+        message, native = str(error), cast(_native.StepResult, error.result)
+    raise TokensRefused(message, StepResult(native, output_format, early_outputs))
+
+
 def wait_for_result(
     wait: Callable[[], _native.StepResult],
     output_format: OutputFormat,
     early_outputs: StepResult | None = None,
 ) -> StepResult:
     """Converts the native result that `wait` returns, or that its TokensRefused carries."""
-    try:
-        return StepResult(wait(), output_format, early_outputs)
-    except TokensRefused as error:
-        message, native = str(error), cast(_native.StepResult, error.result)
-    raise TokensRefused(message, StepResult(native, output_format, early_outputs))
+    native = call_with_refusals(wait, output_format, early_outputs)
+    return StepResult(native, output_format, early_outputs)

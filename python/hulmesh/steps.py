@@ -37,8 +37,11 @@ class PendingStep:
 
     @property
     def ticket(self) -> StepTicket:
-        """Identifies the step for `Client.get_outcome`."""
-        return StepTicket(*self._native.get_ticket())
+        """Identifies the step for `Client.get_outcome`. Waits while its job has not resumed."""
+        return self._get_ticket(None)
+
+    def _get_ticket(self, timeout: float | None) -> StepTicket:
+        return StepTicket(*self._native.get_ticket(timeout))
 
     def done(self) -> bool:
         """Returns whether `result` would return or raise at once."""
@@ -54,7 +57,7 @@ class PendingStep:
         if self._outcome is not None:
             return _return_or_raise(self._outcome)
         if timeout is not None and not self._native.wait_for_outputs(timeout):
-            raise OutcomeUnknown(f"the call has no outputs after {timeout=}", self.ticket)
+            raise OutcomeUnknown(f"the call has no outputs after {timeout=}", self._get_ticket(0))
         try:
             outputs = wait_for_result(self._native.get_outputs, self._format, self._early_outputs)
         except TokensRefused as refusal:
@@ -71,7 +74,9 @@ class PendingStep:
         flight, so that this call can be repeated.
         """
         if self._outcome is None and timeout is not None and not self._native.wait_for(timeout):
-            raise OutcomeUnknown(f"the call is still in flight after {timeout=}", self.ticket)
+            raise OutcomeUnknown(
+                f"the call is still in flight after {timeout=}", self._get_ticket(0)
+            )
         with self._lock:
             if self._outcome is None:
                 try:

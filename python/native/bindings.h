@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "client/memory_pool.h"
@@ -15,7 +16,7 @@
 namespace hulmesh::python {
 
 using Seconds = std::optional<double>;
-using TicketPair = std::pair<std::uint64_t, std::uint64_t>;
+using TicketTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
 using ClientClass = pybind11::class_<Client, std::shared_ptr<Client>>;
 
 [[nodiscard]] inline std::optional<Timeout> ConvertTimeout(Seconds seconds) {
@@ -24,6 +25,10 @@ using ClientClass = pybind11::class_<Client, std::shared_ptr<Client>>;
 
 [[nodiscard]] inline std::optional<std::uint64_t> ConvertStep(std::uint64_t step) {
   return step == kNoStep ? std::nullopt : std::optional(step);
+}
+
+[[nodiscard]] inline TicketTuple ConvertTicket(const StepTicket& ticket) {
+  return {ticket.job, ticket.index, ticket.client};
 }
 
 // Returns the pool for copies of arrays, which lasts as long as any client. Needs the GIL.

@@ -21,9 +21,10 @@ void BindRequests(ClientClass& client_class) {
       .def("stop_serving", &Client::StopServing, ReleaseGil())
       .def(
           "get_outcome",
-          [](Client& client, const TicketPair& ticket, Seconds timeout) {
+          [](Client& client, const TicketTuple& ticket, Seconds timeout) {
+            const auto [job, index, client_id] = ticket;
             const StepOutcome outcome =
-                client.GetOutcome({ticket.first, ticket.second}, ConvertTimeout(timeout));
+                client.GetOutcome({job, index, client_id}, ConvertTimeout(timeout));
             return std::tuple(ConvertStep(outcome.step), outcome.is_committed,
                               outcome.failure_reason, outcome.ranks,
                               static_cast<int>(outcome.failure_kind));

@@ -23,8 +23,7 @@ void TranslateException(std::exception_ptr exception) {
     SetPythonError("StepFailed", error, ConvertStep(error.GetStep()),
                    static_cast<int>(error.GetKind()), error.GetMinimumLabel());
   } catch (const OutcomeUnknown& error) {
-    SetPythonError("OutcomeUnknown", error,
-                   TicketPair(error.GetTicket().job, error.GetTicket().index));
+    SetPythonError("OutcomeUnknown", error, ConvertTicket(error.GetTicket()));
   } catch (const TokensRefused& error) {
     SetPythonError("TokensRefused", error, StepResult(error.GetResult()));
   } catch (const InvalidArgument& error) {

@@ -193,9 +193,8 @@ void BindPendingStep(py::module_& module) {
   py::class_<Pending>(module, "PendingStep")
       .def(
           "get_ticket",
-          [](Pending& pending) {
-            const StepTicket ticket = pending.owned->step.GetTicket();
-            return TicketPair(ticket.job, ticket.index);
+          [](Pending& pending, Seconds timeout) {
+            return ConvertTicket(pending.owned->step.GetTicket(ConvertTimeout(timeout)));
           },
           ReleaseGil())
       .def(

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/client_core.h"
+#include "client/outcome_query.h"
 #include "client/two_call.h"
 
 namespace hulmesh {
@@ -73,15 +74,16 @@ PendingStep::~PendingStep() {
                                [&](const ClientSession&) { return step_->has_outputs; });
 }
 
-StepTicket PendingStep::GetTicket() const {
+StepTicket PendingStep::GetTicket(std::optional<Timeout> timeout) const {
   core_->RequireOwnProcess();
-  core_->WaitInterruptibly(TimePoint::max(), [&](TimePoint end) {
+  core_->WaitInterruptibly(timeout ? MakeDeadline(*timeout) : TimePoint::max(), [&](TimePoint end) {
     return core_->GetDriver().WaitUntil(
         end, [&](const ClientSession&) { return step_->id || step_->is_complete; });
   });
-  const CallId id = core_->GetDriver().Inspect(
-      [&](const ClientSession&) { return step_->id.value_or(CallId{}); });
-  return {id.job, id.index};
+  StepTicket ticket;
+  core_->GetDriver().Update(
+      [&](ClientSession& session, Time) { ticket = session.MakeTicket(*step_); });
+  return ticket;
 }
 
 bool PendingStep::WaitFor(Timeout timeout) const {
@@ -120,7 +122,8 @@ DispatchHandle::~DispatchHandle() {
 }
 
 bool DispatchHandle::WaitFor(Timeout timeout) const {
-  return core_->WaitForStep(*step_, &ClientCall::is_dispatched, MakeDeadline(timeout));
+  const TimePoint deadline = MakeDeadline(timeout);
+  return !IsOpen() || core_->WaitForStep(*step_, &ClientCall::is_dispatched, deadline);
 }
 
 std::shared_ptr<const std::vector<ReceivedTokens>> DispatchHandle::ShareReceived() const {
@@ -243,29 +246,7 @@ void Client::StopServing() {
 }
 
 StepOutcome Client::GetOutcome(const StepTicket& ticket, std::optional<Timeout> timeout) {
-  const internal::RequestLimits limits = core_->MakeLimits(timeout);
-  if (ticket.job == 0) return {kNoStep, false, "the call ended before the client could send it"};
-  Outcome outcome;
-  try {
-    outcome = core_->GetRequests().QueryOutcome({ticket.job, ticket.index}, limits);
-  } catch (const ClientRejected&) {
-    throw;
-  } catch (const Unavailable& error) {
-    throw OutcomeUnknown(error.what(), ticket);
-  }
-  if (!GetRanks().empty()) {
-    core_->GetDriver().Update(
-        [&](ClientSession& session, Time) { session.RecordOutcomeDelivery(outcome); });
-  }
-  if (outcome.failure) {
-    return {outcome.step,
-            false,
-            outcome.failure->message,
-            {},
-            ConvertFailureCode(outcome.failure->code)};
-  }
-  const std::vector<MachineId> ranks = outcome.ranks.ToSet().ToVector();
-  return {outcome.step, true, {}, {ranks.begin(), ranks.end()}};
+  return internal::ResolveTicket(*core_, ticket, timeout);
 }
 
 RankOutput Client::Fetch(std::uint64_t step, int rank, std::optional<Timeout> timeout) {

@@ -111,6 +111,7 @@ void ClientCore::RequireOpen() const {
 
 RequestLimits ClientCore::MakeLimits(std::optional<Timeout> timeout) const {
   RequireOpen();
+  if (const std::exception_ptr error = worker_calls_.GetFatalError()) std::rethrow_exception(error);
   return {MakeDeadline(timeout.value_or(default_timeout_)), {}, [this] {
             RequireOpen();
             if (check_interrupt_) check_interrupt_();
@@ -172,7 +173,7 @@ void ClientCore::RequireWindowSpace() {
     const std::deque<CallPointer>& calls = session.GetCalls();
     const auto first = std::ranges::find_if(calls, [](const CallPointer& call) {
       return GetStep(call).IsOpenDispatch() && !call->is_complete &&
-             GetStep(call).calling_thread == std::this_thread::get_id();
+             GetStep(call).calling_thread == GetThreadSerial();
     });
     return std::count_if(first, calls.end(),
                          [](const CallPointer& call) { return !call->is_complete; });
@@ -232,8 +233,9 @@ StepResult ClientCore::TakeResult(const StepPointer& step, bool is_early) {
   // A step that has outputs can still fail before they are read.
   while (!result) {
     FinishStep(step, is_early ? &ClientCall::has_outputs : &ClientCall::is_complete);
-    GetDriver().Update([&](ClientSession&, Time) {
+    GetDriver().Update([&](ClientSession& session, Time) {
       if (step->error) return;
+      if (step->is_complete) session.RecordResultDelivery(*step);
       Require(is_early || !std::exchange(step->is_result_taken, true),
               "the result of call {} has already been taken", step->id.value().index);
       result = step->MakeResult(group_);
@@ -278,7 +280,7 @@ std::vector<StepPointer> ClientCore::ListOpenDispatches(std::uint64_t end_serial
     for (const CallPointer& call : session.GetCalls()) {
       const ClientStep& step = GetStep(call);
       if (step.serial < end_serial && step.IsOpenDispatch() &&
-          (of_all_threads || step.calling_thread == std::this_thread::get_id())) {
+          (of_all_threads || step.calling_thread == GetThreadSerial())) {
         steps.push_back(std::static_pointer_cast<ClientStep>(call));
       }
     }
@@ -297,25 +299,18 @@ std::vector<int> ClientCore::Synchronize(std::optional<Timeout> timeout) {
   if (!driver_) return {};
   DiscardEarlierSteps(UINT64_MAX);
   std::uint64_t last_serial = 0;
-  driver_->Update([&](ClientSession& session, Time) {
-    session.AwaitAcknowledgements();
-    if (!session.GetCalls().empty()) last_serial = session.GetCalls().back()->serial;
+  driver_->Update([&](ClientSession& session, Time now) {
+    last_serial = session.BeginSynchronize(deadline.time_since_epoch() - now, now);
   });
   const auto is_finished = [&](const ClientSession& session) {
-    return session.GetCalls().empty() || session.GetCalls().front()->serial > last_serial;
+    return session.CanSynchronize(last_serial);
   };
   WaitInterruptibly(deadline, [&](TimePoint end) { return driver_->WaitUntil(end, is_finished); });
   std::exception_ptr error;
   SessionDriver::Report report;
   driver_->Update([&](ClientSession& session, Time) {
-    if (!is_finished(session)) {
-      const CallId id = session.GetCalls().front()->id.value_or(CallId{});
-      throw OutcomeUnknown(
-          fmt::format("synchronize timed out while waiting for the outcome of call {} ({})",
-                      id.index, session.DescribeConnections()),
-          {id.job, id.index});
-    }
-    const ClientSession::SynchronizeResult result = session.Synchronize();
+    if (!is_finished(session)) throw session.HandleSynchronizeTimeout(last_serial);
+    const ClientSession::SynchronizeResult result = session.Synchronize(last_serial);
     error = result.error;
     if (result.has_failed_step) driver_->ClearReport();
     if (!error) report = driver_->TakeReport();

@@ -18,6 +18,12 @@ ByteView ViewElements(std::span<const Element> elements) {
 
 }  // namespace
 
+std::uint64_t GetThreadSerial() {
+  static std::atomic<std::uint64_t> thread_count = 0;
+  thread_local const std::uint64_t serial = ++thread_count;
+  return serial;
+}
+
 void ClientStep::AssignBatches(const GroupDescription& group, std::span<const TokenBatch> batches,
                                const StepOptions& options) {
   const ClusterSettings& settings = group.settings;

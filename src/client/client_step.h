@@ -68,6 +68,9 @@ class ProgressReporter {
   const std::size_t total_row_count_;
 };
 
+// Identifies the calling thread. Unlike a std::thread::id, it is never given to a later thread.
+[[nodiscard]] std::uint64_t GetThreadSerial();
+
 // A call with its rows and the caller's options.
 class ClientStep final : public ClientCall {
  public:
@@ -87,7 +90,7 @@ class ClientStep final : public ClientCall {
   // Constant after the step has been queued.
   bool allow_refused = false;
   bool has_storage = false;
-  std::thread::id calling_thread = std::this_thread::get_id();
+  std::uint64_t calling_thread = GetThreadSerial();
   std::optional<ProgressReporter> progress;
   std::vector<RankStep> rank_steps;  // In the order of the client's ranks.
 

@@ -591,5 +591,60 @@ TEST_F(ClientTest, ThrowsRankLostOnCloseForStepWhoseEarlyOutputsWereUsed) {
   EXPECT_THAT([&] { client_->Close(); }, ThrowsMessage<RankLost>(HasSubstr("step 41")));
 }
 
+TEST_F(ClientTest, ReportsTheRemainingEventsOfADiscardedDispatch) {
+  Connect();
+  std::vector<StepEvent> events;
+  DispatchHandle handle = client_->SubmitDispatch(
+      MakeBatches(), {.on_event = [&](StepEvent event) { events.push_back(event); }});
+  handle.Discard();
+  EXPECT_THAT(events,
+              ElementsAre(StepEvent::kDispatched, StepEvent::kOutputs, StepEvent::kCompleted));
+  EXPECT_TRUE(handle.WaitFor(Timeout(0)));
+}
+
+TEST_F(ClientTest, KeepsTheHandleOfAFinishedThreadWhenANewThreadWaits) {
+  Connect();
+  std::optional<DispatchHandle> handle;
+  std::thread([&] { handle = DispatchToken(0); }).join();
+  std::thread([&] { EXPECT_THROW(client_->Synchronize(Timeout(0)), OutcomeUnknown); }).join();
+  EXPECT_TRUE(handle.value().IsOpen());
+}
+
+TEST_F(ClientTest, FetchesRankThatEarlyOutputsHaveOmittedIntoItsOwnMemory) {
+  Connect();
+  DispatchHandle first = client_->SubmitDispatch({});
+  std::vector<std::uint16_t> output(input_.size(), 7);
+  PendingStep second = client_->Submit(MakeBatches(output));
+  nodes_[1]->Receive<TokenRows>();
+  KillNode(1);
+  nodes_[0]->Send(Sealed{1, kEpoch, 0});
+  EXPECT_THAT(second.GetOutputs().lost_ranks, ElementsAre(1));
+  first.Discard();
+  for (const CallIndex index : {0, 1}) SendOutcome(index);
+  ScriptedConnection connection(listeners_[0]);
+  EXPECT_EQ(connection.Receive<FetchRequest>().step, kStep + 1);
+  const TokenResult result{.row = two_row_};
+  connection.Send(FetchRow{0, 2, result});
+  connection.Send(
+      FetchReply{0, FetchStatus::kOk, 2, HashTokenResult(result), nodes_[0]->GetClient()});
+  ExpectRows(second.Wait());
+  EXPECT_EQ(output[0], 7);
+}
+
+TEST_F(ClientTest, WaitsLongerForAnOutcomeAfterEachSlowAnswer) {
+  Connect();
+  KillNode(1);
+  auto outcome = std::async(std::launch::async, [&] { return client_->GetOutcome({kJob + 1, 0}); });
+  // Each answer comes only once the client has waited for over a second on that connection.
+  pollfd listener{.fd = listeners_[0].Get(), .events = POLLIN};
+  while (outcome.wait_for(Timeout(0)) != std::future_status::ready) {
+    if (poll(&listener, 1, 10) == 0) continue;
+    ScriptedConnection connection(listeners_[0]);
+    const auto query = connection.Receive<OutcomeQuery>();
+    if (poll(&listener, 1, 1500) == 0) connection.Send(OutcomeNotice{{kStep, query.call}});
+  }
+  EXPECT_EQ(outcome.get().step, kStep);
+}
+
 }  // namespace
 }  // namespace hulmesh

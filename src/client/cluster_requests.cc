@@ -129,7 +129,8 @@ void ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLim
     });
   } catch (const Unavailable& error) {
     if (!is_sent) throw;
-    throw OutcomeUnknown(fmt::format("the placement may still be installed: {}", error.what()), {});
+    throw OutcomeUnknown(fmt::format("the placement may still be installed: {}", error.what()),
+                         {.index = UINT64_MAX});
   }
   Require<Error>(reply.error.empty(), "the placement was not installed: {}", reply.error);
 }
@@ -153,19 +154,26 @@ DemandStatistics ClusterRequests::GetDemand(int layer, const RequestLimits& limi
       .statistics;
 }
 
-Outcome ClusterRequests::QueryOutcome(const CallId& call, const RequestLimits& limits) {
-  const Bytes query = EncodeClientMessage(OutcomeQuery{call, /*forces_outcome=*/true});
-  Outcome outcome;
+std::optional<Outcome> ClusterRequests::QueryOutcome(const CallId& call, ClientId client,
+                                                     const RequestLimits& limits) {
+  const Bytes query = EncodeClientMessage(OutcomeQuery{call, /*forces_outcome=*/true, client});
+  std::optional<Outcome> outcome;
+  Timeout idle_timeout = kIdleTimeout;  // An old outcome takes several reads from etcd.
   const auto handle_message = [&](const ClientMessageView& message) {
     if (message.type == ClientMessageType::kOutcomeExpired) throw MakeExpiredError(call);
+    if (message.type == ClientMessageType::kCallAbandoned) return true;
     if (message.type != ClientMessageType::kOutcomeNotice) return false;
-    outcome = Decode<OutcomeNotice>(message.body).outcome;
-    return outcome.call == call;
+    const auto notice = Decode<OutcomeNotice>(message.body);
+    if (notice.outcome.call == call) outcome = notice.outcome;
+    return outcome.has_value();
   };
   while (true) {
     try {
       RepeatAttempts("the outcome", limits, [&](NodeSession& session) {
-        return session.SendRequest(query, kIdleTimeout, handle_message);
+        const TimePoint idle_deadline = MakeDeadline(idle_timeout);
+        if (session.SendRequest(query, idle_timeout, handle_message)) return true;
+        if (Clock::now() >= idle_deadline) idle_timeout *= 2;
+        return false;
       });
       return outcome;
     } catch (const ClientRejected&) {

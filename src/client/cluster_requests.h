@@ -33,7 +33,9 @@ class ClusterRequests {
   [[nodiscard]] std::vector<StoredStep> ListResults(StepId first_step, const RequestLimits& limits);
   // Waits for the outcome, also while no node is running, and has a call that no machine has in
   // flight recorded as failed. Throws ResultExpired.
-  [[nodiscard]] Outcome QueryOutcome(const CallId& call, const RequestLimits& limits);
+  // Returns std::nullopt if the call of `client` gets no step.
+  [[nodiscard]] std::optional<Outcome> QueryOutcome(const CallId& call, ClientId client,
+                                                    const RequestLimits& limits);
   // Throws as Client::Fetch does. With `is_committed`, it waits for a node that knows the outcome.
   [[nodiscard]] FetchedResults Fetch(StepId step, MachineId rank, bool is_committed,
                                      int hidden_size, MemoryPool& pool,

@@ -3,6 +3,8 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <cstdlib>
+
 #include "client/cluster_requests.h"
 #include "protocol/limits.h"
 
@@ -45,6 +47,17 @@ MachineSet ConvertRanks(const std::vector<int>& ranks, const char* name, int mac
   return machines;
 }
 
+std::string DescribeProcess() {
+  utsname system{};
+  uname(&system);
+  std::string process = fmt::format("process {} on {}", getpid(), system.nodename);
+  // torchrun gives all processes of a launch this id. Its hash has a bounded length.
+  const char* launch_id = std::getenv("TORCHELASTIC_RUN_ID");  // NOLINT(concurrency-mt-unsafe)
+  if (launch_id == nullptr || *launch_id == 0) return process;
+  return fmt::format("{}{}{:016x}", process, kLaunchMarker,
+                     HashBytes(Encode(std::string(launch_id))));
+}
+
 ClientDescription DescribeClient(const ClusterSettings& settings, const ClientOptions& options) {
   const bool serves_experts = options.expert_function || options.grouped_expert_function;
   Require(!options.expert_function || !options.grouped_expert_function,
@@ -69,10 +82,8 @@ ClientDescription DescribeClient(const ClusterSettings& settings, const ClientOp
       "placement");
   Require(options.model_id.size() <= kMaxTextBytes, "model_id has {} bytes; the limit is {}",
           options.model_id.size(), kMaxTextBytes);
-  utsname system{};
-  uname(&system);
   return {.id = GenerateId(),
-          .process = fmt::format("process {} on {}", getpid(), system.nodename),
+          .process = DescribeProcess(),
           .model_id = options.model_id,
           .serves_experts = serves_experts,
           .has_fixed_placement = options.has_fixed_placement,

@@ -163,8 +163,13 @@ void SessionDriver::DiscardStep(ClientStep& step) {
     MarkForWriting(index);
   }
   if (step.progress) step.progress->Stop();
-  step.on_event = nullptr;
   step.storage.reset();
+  if (const auto on_event = std::exchange(step.on_event, nullptr)) {
+    for (int event = step.reported_event_count; event <= static_cast<int>(StepEvent::kCompleted);
+         ++event) {
+      on_event(static_cast<StepEvent>(event));
+    }
+  }
   has_changed_call_ = true;
 }
 
@@ -244,10 +249,21 @@ void SessionDriver::RunFetch(const FetchTask& task, const std::stop_token& stop)
       if (step.is_complete) return;  // The caller's memory may be gone.
       connections_[task.rank_index].ReleaseStep(step, /*continues=*/false);
       ResultAssembler& results = step.rank_steps[task.rank_index].results;
+      if (step.has_outputs && !step.ranks[task.rank_index].digest) {
+        // The early outputs have omitted this rank, and have released the caller's memory.
+        const std::size_t element_count =
+            results.GetOutput().token_count * group_.settings.hidden_size;
+        const std::shared_ptr<void> storage = group_.memory_pool->Allocate(2 * element_count);
+        results = {fetched.output.rank,
+                   group_.settings.hidden_size,
+                   {static_cast<std::uint16_t*>(storage.get()), element_count},
+                   storage};
+        results.MarkPadding(step.rank_steps[task.rank_index].expert_ids, group_.settings.top_k);
+      }
       if (fetched.reply.client == group_.session.client.id) results.AddMissingRows(fetched.output);
       session.HandleFetchReply(step, task.rank_index, fetched.reply, results.GetDigest());
     });
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     // While no node is running, the step's timeout ends the attempts.
     const bool is_transient = typeid(error) == typeid(Unavailable);
     if (is_transient) std::this_thread::sleep_for(std::chrono::milliseconds(50));

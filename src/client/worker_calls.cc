@@ -44,6 +44,11 @@ void WorkerCalls::StopWaiting(std::exception_ptr error) {
   has_changed_.notify_all();
 }
 
+std::exception_ptr WorkerCalls::GetFatalError() const {
+  const std::lock_guard lock(mutex_);
+  return fatal_error_;
+}
+
 std::string WorkerCalls::TakeFailure() {
   const std::lock_guard lock(mutex_);
   return std::exchange(failure_, {});

@@ -44,6 +44,8 @@ class WorkerCalls {
   // argument.
   bool WaitForFailure(TimePoint deadline);
   void StopWaiting(std::exception_ptr error = nullptr);
+  // Returns the argument of StopWaiting, or null.
+  [[nodiscard]] std::exception_ptr GetFatalError() const;
   // Returns the first failure since the last report, or an empty string.
   [[nodiscard]] std::string TakeFailure();
   // Lets no further function start, and returns whether the running ones have ended by `deadline`.
@@ -66,7 +68,7 @@ class WorkerCalls {
   static inline thread_local const WorkerCalls* current_ = nullptr;
   std::atomic<int> running_count_ = 0;
   std::atomic<bool> is_closed_ = false;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable has_changed_;
   std::string failure_;
   std::exception_ptr fatal_error_;

@@ -7,15 +7,24 @@ namespace hulmesh {
 void CallNumbering::BeginCall(ClientCall& call) const {
   call.error_call_ = error_call_;
   call.failed_call_ = failed_call_;
+  const auto is_unresolved = [&](const std::shared_ptr<const ClientCall>& other) {
+    return other && (!other->id || other->id > resolved_id_);
+  };
+  if (is_unresolved(unknown_call_)) call.unresolved_call_ = unknown_call_;
+  if (is_unresolved(first_awaited_call_) &&
+      (!call.unresolved_call_ || call.unresolved_call_->serial < last_awaited_call_->serial)) {
+    call.unresolved_call_ = last_awaited_call_;
+  }
 }
 
 void CallNumbering::AssignId(ClientCall& call) {
-  const auto get_end_index = [&](const std::shared_ptr<const ClientCall>& noticed) {
-    const bool is_in_job = noticed && noticed->id && noticed->id->job == job_;
-    return std::max(noticed_end_index_, is_in_job ? noticed->id->index + 1 : 0);
+  const auto take_end_index = [&](std::shared_ptr<const ClientCall>& reference) -> CallIndex {
+    const auto other = std::exchange(reference, nullptr);
+    return other && other->id && other->id->job == job_ ? other->id->index + 1 : 0;
   };
-  call.error_end_index_ = get_end_index(std::exchange(call.error_call_, nullptr));
-  call.failed_end_index_ = get_end_index(std::exchange(call.failed_call_, nullptr));
+  call.error_end_index_ = std::max(noticed_end_index_, take_end_index(call.error_call_));
+  call.failed_end_index_ = std::max(noticed_end_index_, take_end_index(call.failed_call_));
+  call.unresolved_end_index_ = take_end_index(call.unresolved_call_);
   call.id = {job_, next_index_++};
 }
 
@@ -29,6 +38,7 @@ void CallNumbering::RecordErrorDelivery(const CallPointer& call) {
     if (!latest || latest->serial < call->serial) latest = call;
   };
   keep_latest(error_call_);
+  if (call->is_outcome_unknown_) keep_latest(unknown_call_);
   if (!call->failed_step_) return;
   // A RejectionNotice precedes the outcomes of earlier calls, and does not tell their failures.
   const FailureCode code = call->failed_code_;
@@ -38,10 +48,26 @@ void CallNumbering::RecordErrorDelivery(const CallPointer& call) {
   }
 }
 
+void CallNumbering::RecordSynchronizeTimeout(const CallPointer& first, const CallPointer& last) {
+  first_awaited_call_ = first;
+  last_awaited_call_ = last;
+}
+
+void CallNumbering::RecordWaitEnd(std::uint64_t serial) {
+  if (last_awaited_call_ && last_awaited_call_->serial <= serial)
+    RecordSynchronizeTimeout(nullptr, nullptr);
+}
+
+void CallNumbering::RecordOutcomeDelivery(const CallId& call) {
+  if (resolved_id_ < call) resolved_id_ = call;
+}
+
 bool CallNumbering::HandleAttachReply(const AttachReply& reply) {
   if (reply.status == AttachStatus::kJobEnded) {
     mode_ = Mode::kWithoutJob;
-    is_newcomer_ = true;
+    is_newcomer_ = has_lost_job_ = true;
+    is_join_unnoticed_ = false;
+    join_failure_.reset();
     next_index_ = 0;
     return true;
   }
@@ -91,6 +117,8 @@ void CallNumbering::NoticeAllFailures(bool skips) {
 void CallNumbering::ContinueAt(CallIndex index) {
   mode_ = Mode::kNumbered;
   is_newcomer_ = false;
+  // The caller is in the middle of its calls, and those of a new job's peers begin.
+  needs_join_ |= std::exchange(has_lost_job_, false) && !join_failure_;
   next_index_ = noticed_end_index_ = index;
 }
 

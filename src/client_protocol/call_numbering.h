@@ -15,6 +15,16 @@ class CallNumbering {
   [[nodiscard]] bool CanAssignId() const { return mode_ == Mode::kNumbered && !is_join_unnoticed_; }
   void AssignId(ClientCall& call);
   void RecordErrorDelivery(const CallPointer& call);
+  // A Synchronize has thrown OutcomeUnknown for `first`, while it waited for the calls up to
+  // `last`.
+  void RecordSynchronizeTimeout(const CallPointer& first, const CallPointer& last);
+  // The caller has learned of the outcomes up to that of the call `serial`, by waiting for them.
+  void RecordWaitEnd(std::uint64_t serial);
+  // The caller has asked for the outcome of `call`.
+  void RecordOutcomeDelivery(const CallId& call);
+  // While set, every call fails its step with kJoin.
+  void SetNeedsJoin(bool needs_join) { needs_join_ = needs_join; }
+  [[nodiscard]] bool NeedsJoin() const { return needs_join_; }
 
   // Returns whether the calls that have an id are now stale.
   [[nodiscard]] bool HandleAttachReply(const AttachReply& reply);
@@ -46,6 +56,13 @@ class CallNumbering {
   CallIndex noticed_end_index_ = 0;
   std::shared_ptr<const ClientCall> error_call_;
   std::shared_ptr<const ClientCall> failed_call_;
+  std::shared_ptr<const ClientCall> unknown_call_;  // The latest that has thrown OutcomeUnknown.
+  // The arguments of RecordSynchronizeTimeout, until the caller knows more.
+  std::shared_ptr<const ClientCall> first_awaited_call_;
+  std::shared_ptr<const ClientCall> last_awaited_call_;
+  std::optional<CallId> resolved_id_;  // The highest argument of RecordOutcomeDelivery.
+  bool needs_join_ = false;
+  bool has_lost_job_ = false;  // Its job has ended, and it is not yet active in the next one.
 
   bool is_join_unnoticed_ = false;
   std::optional<JoinFailure> join_failure_;  // Of the latest join, once it is known.

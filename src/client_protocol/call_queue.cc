@@ -14,10 +14,6 @@ constexpr milliseconds kRowGracePeriod{1000};
 // Receipts wait this long for the next Submit, to share its write and the wake-up of the node.
 constexpr milliseconds kReceiptDelay{5};
 
-StepTicket MakeTicket(const ClientCall& call) {
-  return call.id ? StepTicket{call.id->job, call.id->index} : StepTicket{};
-}
-
 std::string DescribeCall(const ClientCall& call) {
   return call.id ? fmt::format("call {}", call.id->index) : "the call";
 }
@@ -82,6 +78,7 @@ Time CallQueue::Poll(Time activity_time, Time now) {
   Time next_time = kNever;
   bool is_oldest = true;  // Among the calls that are not complete.
   bool follows_open_dispatch = false;
+  bool awaits_combine = false;  // Of an earlier call.
   for (const CallPointer& call : calls_) {
     if (!call->is_complete) {
       if (call->is_decided_ && (is_oldest || !call->outcome)) {
@@ -90,12 +87,13 @@ Time CallQueue::Poll(Time activity_time, Time now) {
         FailCall(call, *call->failure_, kNoStep);  // Its number would need the caller's Combine.
       }
     }
-    if (!call->is_complete) AdvanceCall(call);
+    if (!call->is_complete) AdvanceCall(call, awaits_combine);
     if (now >= call->deadline_) CancelCall(call, "timed out");
     if (call->is_complete) continue;
     next_time = std::min(next_time, call->deadline_);
     is_oldest = false;
     follows_open_dispatch |= call->description.is_two_call && !call->is_decided_;
+    awaits_combine |= call->AwaitsCombine();
   }
   std::erase_if(calls_, [&](const CallPointer& call) {
     if (!call->is_complete || !call->is_decided_) return false;
@@ -106,7 +104,7 @@ Time CallQueue::Poll(Time activity_time, Time now) {
   return std::min(next_time, receipt_time_);
 }
 
-void CallQueue::AdvanceCall(const CallPointer& call) {
+void CallQueue::AdvanceCall(const CallPointer& call, bool awaits_combine) {
   if (call->failure_ || call->is_stale_ || call->has_outputs) return;
   const ClientCall::RankCounts& counts = call->counts_;
   const bool is_two_call = call->description.is_two_call;
@@ -116,7 +114,10 @@ void CallQueue::AdvanceCall(const CallPointer& call) {
     call->deadline_ = kNever;
     host_.HandleCallChanged(call);
   }
-  if (counts.without_rows > 0 || !call->is_running_ || (is_two_call && !call->is_combined)) return;
+  // Only the outcome says whether an orphaned rank has rows.
+  const int awaited_rank_count =
+      counts.without_rows - (awaits_combine ? counts.orphaned_without_rows : 0);
+  if (awaited_rank_count > 0 || !call->is_running_ || (is_two_call && !call->is_combined)) return;
   call->is_dispatched = call->has_outputs = true;
   host_.HandleCallChanged(call);
 }
@@ -135,7 +136,8 @@ Time CallQueue::ResolveCall(const CallPointer& call, Time activity_time, Time no
   const auto is_included = [&](MachineId rank) { return call->outcome->ranks.Contains(rank); };
   const bool is_committed = call->outcome && call->outcome->IsCommitted();
   const bool has_result = is_committed && std::ranges::any_of(options_.ranks, is_included);
-  if (!has_result && (call->is_stale_ || (!call->outcome && !call->is_sent_))) {
+  if (!has_result &&
+      (call->is_stale_ || (!call->outcome && (!call->is_sent_ || call->is_abandoned_)))) {
     CompleteCall(call, std::make_exception_ptr(RankLost(fmt::format(
                            "ranks {} have no result for {}: their job went on without this client",
                            MachineSet(options_.ranks).ToString(), DescribeCall(*call)))));
@@ -197,6 +199,7 @@ void CallQueue::RetireCall(const CallPointer& call, Time now) {
   }
   call->error_call_.reset();
   call->failed_call_.reset();
+  call->unresolved_call_.reset();
   host_.HandleCallRetired(call);
 }
 
@@ -209,13 +212,17 @@ void CallQueue::SendReceipts() {
   }
 }
 
-void CallQueue::CancelCall(const CallPointer& call, const std::string& cause) {
+void CallQueue::CancelCall(const CallPointer& call, const std::string& cause, bool fails_step) {
   if (call->is_complete) return;
   const std::string message =
       fmt::format("{} {} while waiting for {}", DescribeCall(*call), cause, DescribeWait(*call));
   call->cancellation_ =
       fmt::format("the call of ranks {} {}", MachineSet(options_.ranks).ToString(), cause);
-  CompleteCall(call, std::make_exception_ptr(OutcomeUnknown(message, MakeTicket(*call))));
+  const CallId id = call->id.value_or(CallId{});
+  call->is_outcome_unknown_ = true;
+  CompleteCall(call, std::make_exception_ptr(
+                         OutcomeUnknown(message, {id.job, id.index, options_.client.id})));
+  if (!fails_step) return;
   for (std::size_t index = 0; index < call->ranks.size() && !call->is_decided_; ++index) {
     if (call->ranks[index].state != CallRank::State::kSent) continue;
     host_.SendMessage(index,
@@ -243,7 +250,9 @@ void CallQueue::CompleteCall(const CallPointer& call, std::exception_ptr error) 
 
 std::string CallQueue::DescribeWait(const ClientCall& call) const {
   if (call.outcome) return fmt::format("the results of step {}", call.outcome->step);
-  if (!call.id) return fmt::format("its job to start with this client ({})", ranks_.Describe());
+  if (!call.id)
+    return fmt::format("its job to start with this client and the other ranks' calls ({})",
+                       ranks_.Describe());
   if (!call.is_admitted_) return fmt::format("earlier steps (window={})", options_.window);
   return fmt::format("a recorded outcome ({})", ranks_.Describe());
 }

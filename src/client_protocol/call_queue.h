@@ -34,7 +34,8 @@ class CallQueue {
   // Sends the receipts of acknowledged steps, which otherwise wait a moment to share a write.
   void SendReceipts();
 
-  void CancelCall(const CallPointer& call, const std::string& cause);
+  // Without `fails_step`, the nodes that have the call are not told.
+  void CancelCall(const CallPointer& call, const std::string& cause, bool fails_step = true);
   void FailCall(const CallPointer& call, const Failure& failure, StepId step);
   // Does nothing if `call` is complete. A null `error` acknowledges it.
   void CompleteCall(const CallPointer& call, std::exception_ptr error);
@@ -49,7 +50,8 @@ class CallQueue {
   [[nodiscard]] const CallPointer* FindCall(const CallId& id) const;
 
  private:
-  void AdvanceCall(const CallPointer& call);
+  // With `awaits_combine`, its outcome depends on the caller, who may first wait for its outputs.
+  void AdvanceCall(const CallPointer& call, bool awaits_combine);
   // Returns whether a rank has returned for the calls after `call`. A dispatch that all ranks have
   // lost then ends without rows: its outcome needs the peers' combine, and they may first wait for
   // this client in their next dispatch.

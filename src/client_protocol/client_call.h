@@ -75,6 +75,13 @@ class ClientCall {
   bool is_combined = false;
   bool is_discarded = false;
 
+  [[nodiscard]] bool IsSent() const { return is_sent_; }
+  [[nodiscard]] bool IsDecided() const { return is_decided_; }
+  // Returns whether its outcome waits for the caller's Combine.
+  [[nodiscard]] bool AwaitsCombine() const {
+    return description.is_two_call && !is_combined && !is_discarded && !is_complete;
+  }
+
  private:
   friend class CallNumbering;
   friend class CallQueue;
@@ -88,6 +95,7 @@ class ClientCall {
     int dispatched = 0;
     int undispatched = 0;  // Unsent, or sent and still without its DispatchComplete.
     int without_rows = 0;  // Not excluded, and without a `digest`.
+    int orphaned_without_rows = 0;
   };
 
   void CountRank(const CallRank& rank, int sign) {
@@ -98,6 +106,8 @@ class ClientCall {
     counts_.dispatched += rank.is_dispatched ? sign : 0;
     counts_.undispatched += rank.is_dispatched ? 0 : is_unsent + is_sent;
     counts_.without_rows += rank.state != CallRank::State::kExcluded && !rank.digest ? sign : 0;
+    counts_.orphaned_without_rows +=
+        rank.state == CallRank::State::kOrphaned && !rank.digest ? sign : 0;
   }
   template <typename Update>
   void UpdateRank(std::size_t rank_index, Update update) {
@@ -122,6 +132,9 @@ class ClientCall {
   bool is_admitted_ = false;            // By the window.
   bool is_sent_ = false;                // To at least one node.
   bool is_decided_ = false;             // It has an outcome, or never gets one.
+  bool is_abandoned_ = false;           // Its job has ended without it.
+  bool is_outcome_unknown_ = false;     // `error` is an OutcomeUnknown.
+  bool has_node_timeout_ = false;       // It is discarded, and its nodes have been sent a Combine.
   bool is_stale_ = false;               // The client has had to join again since it made the call.
   bool is_running_ = false;             // A row or a seal shows that the job has started it.
   std::uint64_t query_generation_ = 0;  // Of the connection on which its outcome was asked for.
@@ -132,6 +145,9 @@ class ClientCall {
   std::shared_ptr<const ClientCall> failed_call_;
   CallIndex error_end_index_ = 0;
   CallIndex failed_end_index_ = 0;
+  // The same for an OutcomeUnknown that the caller had not resolved.
+  std::shared_ptr<const ClientCall> unresolved_call_;
+  CallIndex unresolved_end_index_ = 0;
 };
 
 using CallPointer = std::shared_ptr<ClientCall>;

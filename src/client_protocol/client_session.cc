@@ -13,11 +13,6 @@ constexpr milliseconds kStallPeriod{1000};
 // After this long with only some ranks' DispatchComplete, it checks that the others are members.
 constexpr milliseconds kPartialDispatchPeriod{200};
 
-bool IsOpenDispatch(const ClientCall& call) {
-  return call.description.is_two_call && !call.is_combined && !call.is_discarded &&
-         !call.is_complete;
-}
-
 }  // namespace
 
 ClientSession::ClientSession(SessionOptions options, SessionHost& host)
@@ -43,10 +38,12 @@ Time ClientSession::Poll(Time now) {
   }
   Time next_time = ranks_.Poll(now);
   if (ranks_.GetFatalError() || has_left_) FailAllCalls();
-  NumberCalls();
+  NumberCalls(now);
   next_time = std::min(next_time, calls_.Poll(activity_time_, now));
+  SendSkips(now);
   SendCalls(now);
-  next_poll_time_ = std::min({next_time, QueryOutcomes(now), CheckPartialDispatches(now)});
+  next_poll_time_ = std::min(
+      {next_time, QueryOutcomes(now), CheckPartialDispatches(now), ExpireBlockingDispatch(now)});
   return next_poll_time_;
 }
 
@@ -61,7 +58,8 @@ void ClientSession::ReleaseLostRanks() {
 
 void ClientSession::FailAllCalls() {
   for (const CallPointer& call : calls_.GetCalls()) {
-    if (has_left_) calls_.CancelCall(call, "was cancelled by closing");
+    if (has_left_)
+      calls_.CancelCall(call, "was cancelled by closing", /*fails_step=*/!call->is_discarded);
     calls_.CompleteCall(call, ranks_.GetFatalError());
     call->is_decided_ = true;
   }
@@ -72,32 +70,67 @@ void ClientSession::FollowRankStates() {
     const RankState* state = ranks_.FindState(index);
     if (state == nullptr) continue;
     numbering_.HandleRankState(*state);
-    if (numbering_.IsSkipping() && state->status == RankStatus::kActive) {
-      host_.SendMessage(index, EncodeClientMessage(Skip{numbering_.GetNextIndex()}));
-    }
+    sent_skip_.reset();
   }
 }
 
-void ClientSession::NumberCalls() {
+void ClientSession::NumberCalls(Time now) {
   const JoinFailure* join = numbering_.FindUnnoticedJoin();
   // The reply may make every call with an id stale, and the job must start after all of them.
   if (join == nullptr && (!numbering_.CanAssignId() || ranks_.IsAttaching())) return;
+  std::optional<CallIndex> first_open_index;
   for (const CallPointer& call : calls_.GetCalls()) {
-    if (call->id || call->is_decided_) continue;
+    if (call->is_decided_) continue;
+    if (call->id) {
+      if (!first_open_index && !call->is_stale_) first_open_index = call->id->index;
+      continue;
+    }
     if (join != nullptr) {
       calls_.FailCall(call, {FailureCode::kJoin, join->message}, join->step);
       call->is_decided_ = true;
-    } else {
-      numbering_.AssignId(*call);
-      host_.HandleCallChanged(call);
+      continue;
     }
+    // If the client has to join again, its job fails every call that has an index.
+    if (!first_open_index) first_open_index = numbering_.GetNextIndex();
+    if (has_peers_ && numbering_.GetNextIndex() >= *first_open_index + kMaxOpenCallCount) return;
+    numbering_.AssignId(*call);
+    if (!call->is_complete) {
+      // The wait for the job's start may have used up the root's timeout.
+      call->cluster_deadline_ =
+          std::max(call->cluster_deadline_, now + GetRootTimeout(call->deadline_ - now));
+      if (ticket_ids_.contains(call->serial)) ticket_ids_[call->serial] = call->id.value();
+    }
+    host_.HandleCallChanged(call);
+  }
+}
+
+void ClientSession::SendSkips(Time now) {
+  if (!numbering_.IsSkipping()) return sent_skip_.reset();
+  Skip skip{numbering_.GetNextIndex()};
+  std::uint64_t timed_serial = 0;
+  for (const CallPointer& call : calls_.GetCalls()) {
+    if (call->is_decided_) continue;
+    skip.has_call = true;
+    if (call->cluster_deadline_ <= now) continue;
+    skip.timeout_milliseconds = CallQueue::GetClusterTimeout(*call, now);
+    timed_serial = call->serial;
+    break;
+  }
+  if (sent_skip_ && sent_skip_->has_call == skip.has_call &&
+      timed_serial <= sent_skip_->timed_serial)
+    return;
+  sent_skip_ = {skip.has_call, timed_serial};
+  for (std::size_t index = 0; index < options_.ranks.size(); ++index) {
+    if (ranks_.GetAvailability(index) == Availability::kActive)
+      host_.SendMessage(index, EncodeClientMessage(skip));
   }
 }
 
 void ClientSession::SendCalls(Time now) {
   int call_count = 0;
   std::size_t byte_count = 0;
-  // The caller may combine an open dispatch only after its next call.
+  // The caller, or the peers of one that has discarded it, may combine a dispatch only after the
+  // next call.
   bool follows_open_dispatch = false;
   const std::deque<CallPointer>& calls = calls_.GetCalls();
   for (std::size_t position = 0; position < std::min(calls.size(), kMaxOpenCallCount); ++position) {
@@ -111,7 +144,7 @@ void ClientSession::SendCalls(Time now) {
           (call_count == 0 || follows_open_dispatch || byte_count <= kWindowBytes);
       if (!call->is_admitted_ && !has_space) return AwaitAcknowledgements();
       ++call_count;
-      follows_open_dispatch |= IsOpenDispatch(*call);
+      follows_open_dispatch |= call->description.is_two_call && !call->is_combined;
     }
     if (!std::exchange(call->is_admitted_, true)) call->admission_time = call->wait_start_ = now;
     if (call->counts_.unsent > 0) SendCall(call, /*is_pipelined=*/call_count > 1, now);
@@ -142,7 +175,9 @@ void ClientSession::SendCall(const CallPointer& call, bool is_pipelined, Time no
                 .failed_end_index = call->failed_end_index_,
                 .timeout_milliseconds = CallQueue::GetClusterTimeout(*call, now),
                 .rejection = call->cancellation_,
-                .allows_delay = is_pipelined && call->serial > awaited_serial_};
+                .allows_delay = is_pipelined && call->serial > awaited_serial_,
+                .unresolved_end_index = has_peers_ ? call->unresolved_end_index_ : 0,
+                .needs_join = has_peers_ && numbering_.NeedsJoin()};
   for (std::size_t index = 0; index < call->ranks.size(); ++index) {
     if (call->ranks[index].state != CallRank::State::kUnsent) continue;
     if (can_send(index)) {
@@ -165,10 +200,14 @@ Time ClientSession::QueryOutcomes(Time now) {
   };
   std::vector<ClientCall*> awaited_calls;
   bool is_stalled = false;
+  bool follows_open_dispatch = false;
   for (const CallPointer& call : calls_.GetCalls()) {
     if (!call->is_admitted_ || call->is_decided_) continue;
     if (!is_orphaned(*call) && !is_stalled) {
-      if (call->is_dispatched && IsOpenDispatch(*call)) continue;
+      if (call->is_dispatched && call->AwaitsCombine()) {
+        follows_open_dispatch = true;
+        continue;
+      }
       const Time stall_time = std::max(call->wait_start_, activity_time_) + kStallPeriod;
       is_stalled = now >= stall_time;
       if (!is_stalled) {
@@ -185,8 +224,9 @@ Time ClientSession::QueryOutcomes(Time now) {
   const std::size_t connection = uses_spare ? spare_.GetIndex() : *serving_rank;
   const std::uint64_t generation =
       uses_spare ? spare_.GetGeneration() : ranks_.GetGeneration(connection);
-  // Without peers, nobody decides a call whose nodes are dead, or paused and evicted.
-  if (is_stalled && !has_peers_) {
+  // Without peers, nobody decides a call whose nodes are dead, or paused and evicted. Behind an
+  // open dispatch, no outcome tells of an eviction.
+  if (is_stalled && (!has_peers_ || follows_open_dispatch)) {
     next_time = std::min(next_time, QueryMembers(connection, kStallPeriod, now));
   }
   // The client's own nodes may only be slower to restart than the others.
@@ -225,6 +265,40 @@ Time ClientSession::CheckPartialDispatches(Time now) {
   return kNever;
 }
 
+ClientCall* ClientSession::FindBlockingDispatch() const {
+  const auto oldest = std::ranges::find_if(
+      calls_.GetCalls(), [](const CallPointer& call) { return !call->is_decided_; });
+  if (oldest == calls_.GetCalls().end()) return nullptr;
+  ClientCall& call = **oldest;
+  return call.is_discarded && call.is_dispatched && !call.is_complete && !call.has_node_timeout_
+             ? &call
+             : nullptr;
+}
+
+Time ClientSession::ExpireBlockingDispatch(Time now) {
+  ClientCall* dispatch = FindBlockingDispatch();
+  if (dispatch == nullptr) return kNever;
+  Time deadline = kNever;
+  Time cluster_deadline = kNever;
+  // Synchronize fails no step by a short timeout, so the dispatch has at least its own.
+  if (synchronize_wait_.last_serial >= dispatch->serial) {
+    const Duration timeout = std::max(synchronize_wait_.timeout, dispatch->description.timeout);
+    deadline = synchronize_wait_.start_time + timeout;
+    cluster_deadline = synchronize_wait_.start_time + GetRootTimeout(timeout);
+  }
+  for (const CallPointer& call : calls_.GetCalls()) {
+    if (call->deadline_ >= deadline) continue;
+    deadline = call->deadline_;
+    cluster_deadline = call->cluster_deadline_;
+  }
+  if (now < cluster_deadline) return cluster_deadline;
+  // The rest is for the root, which records this failure and then that of the waiting call.
+  dispatch->cluster_deadline_ = now + (deadline - now) / 4;
+  dispatch->has_node_timeout_ = true;
+  SendCombine(*dispatch, now);
+  return kNever;
+}
+
 void ClientSession::HandleMessage(std::size_t connection, const ClientMessageView& message,
                                   Time now) {
   const bool is_spare = connection == spare_.GetIndex();
@@ -259,8 +333,14 @@ void ClientSession::HandleMessage(std::size_t connection, const ClientMessageVie
         (*call)->is_decided_ = true;
       }
       break;
+    case ClientMessageType::kCallAbandoned:
+      if (const auto* call = calls_.FindCall(Decode<CallAbandoned>(message.body).call)) {
+        (*call)->is_decided_ = (*call)->is_abandoned_ = true;
+      }
+      break;
     case ClientMessageType::kRejectionNotice: {
       auto notice = Decode<RejectionNotice>(message.body);
+      if (notice.failure.code == FailureCode::kJoin) numbering_.SetNeedsJoin(false);
       const CallPointer* call = calls_.FindCall(notice.call);
       if (call != nullptr && !(*call)->failure_) (*call)->failure_ = std::move(notice.failure);
       break;
@@ -328,6 +408,8 @@ void ClientSession::HandleOutcome(std::size_t connection, const Outcome& outcome
   call.outcome = outcome;
   call.first_notice_time = call.wait_start_ = now;
   if (outcome.failure) call.failure_ = outcome.failure;
+  if (outcome.failure && outcome.failure->code == FailureCode::kJoin && !call.is_stale_)
+    numbering_.SetNeedsJoin(false);
   if (outcome.failure || call.is_stale_) return;
   for (std::size_t index = 0; index < call.ranks.size(); ++index) {
     if (outcome.ranks.Contains(options_.ranks[index])) continue;
@@ -393,7 +475,7 @@ void ClientSession::AddCall(const CallPointer& call, Time now) {
   numbering_.BeginCall(*call);
   calls_.AddCall(call, now);
   if (is_rejection) RecordErrorDelivery(call);
-  NumberCalls();
+  NumberCalls(now);
 }
 
 void ClientSession::CancelCall(const CallPointer& call, const std::string& cause) {
@@ -408,6 +490,10 @@ void ClientSession::CombineCall(ClientCall& call, Duration timeout, Time now) {
   call.is_combined = true;
   if (call.is_complete) return;
   CallQueue::StartTimeout(call, timeout, now);
+  SendCombine(call, now);
+}
+
+void ClientSession::SendCombine(const ClientCall& call, Time now) {
   const Bytes message =
       EncodeClientMessage(Combine{call.id.value().index, CallQueue::GetClusterTimeout(call, now)});
   for (std::size_t index = 0; index < call.ranks.size(); ++index) {
@@ -437,7 +523,36 @@ void ClientSession::RecordErrorDelivery(const CallPointer& call) {
 
 void ClientSession::RecordOutcomeDelivery(const Outcome& outcome) {
   if (outcome.call.job != numbering_.GetJob()) return;
+  numbering_.RecordOutcomeDelivery(outcome.call);
   if (outcome.failure) errors_.RecordFailedOutcome();
+}
+
+StepTicket ClientSession::MakeTicket(const ClientCall& call) {
+  if (call.id) return {call.id->job, call.id->index, options_.client.id};
+  if (call.is_complete) return {0, 0, options_.client.id};
+  ticket_ids_.try_emplace(call.serial);
+  return {0, call.serial, options_.client.id};
+}
+
+CallId ClientSession::GetCallId(const StepTicket& ticket) const {
+  if (ticket.job != 0) return {ticket.job, ticket.index};
+  const auto found = ticket_ids_.find(ticket.index);
+  Require(found != ticket_ids_.end(), "this client has no ticket with job=0 and index={}",
+          ticket.index);
+  return found->second;
+}
+
+const ClientCall* ClientSession::FindCall(const StepTicket& ticket) const {
+  if (ticket.client != 0 && ticket.client != options_.client.id) return nullptr;
+  const auto found = std::ranges::find_if(calls_.GetCalls(), [&](const CallPointer& call) {
+    return ticket.job == 0 ? call->serial == ticket.index
+                           : call->id == CallId{ticket.job, ticket.index};
+  });
+  return found == calls_.GetCalls().end() ? nullptr : found->get();
+}
+
+bool ClientSession::IsQueued(const ClientCall& call) const {
+  return !call.is_complete && !call.is_sent_ && (!call.id || ranks_.FindServingRank());
 }
 
 std::exception_ptr ClientSession::GetFinalError(const ClientCall& call) {
@@ -451,8 +566,55 @@ std::exception_ptr ClientSession::FindUnreportedFailure() const {
   return call ? GetFinalError(*call) : nullptr;
 }
 
-ClientSession::SynchronizeResult ClientSession::Synchronize() {
+std::uint64_t ClientSession::BeginSynchronize(Duration timeout, Time now) {
+  if (calls_.GetCalls().empty()) return 0;
   has_input_ = true;
+  AwaitAcknowledgements();
+  const std::uint64_t last_serial = calls_.GetCalls().back()->serial;
+  // Repeated waits for the same calls count as one.
+  if (synchronize_wait_.last_serial != last_serial) synchronize_wait_ = {last_serial, now, timeout};
+  return last_serial;
+}
+
+bool ClientSession::HasOnlyExpiredCalls() const {
+  // A rejection or a cancellation must fail a step for the peers.
+  return (numbering_.IsSkipping() || numbering_.IsJoining()) &&
+         std::ranges::all_of(calls_.GetCalls(), [](const CallPointer& call) {
+           return !call->id && call->is_outcome_unknown_ && !call->is_withdrawn_;
+         });
+}
+
+bool ClientSession::CanSynchronize(std::uint64_t last_serial) const {
+  return calls_.GetCalls().empty() || calls_.GetCalls().front()->serial > last_serial ||
+         HasOnlyExpiredCalls();
+}
+
+OutcomeUnknown ClientSession::HandleSynchronizeTimeout(std::uint64_t last_serial) {
+  const std::deque<CallPointer>& calls = calls_.GetCalls();
+  const auto end = std::ranges::partition_point(
+      calls, [&](const CallPointer& call) { return call->serial <= last_serial; });
+  const CallPointer& first = calls.front();
+  numbering_.RecordSynchronizeTimeout(first, *std::prev(end));
+  const std::string awaited = first->id
+                                  ? fmt::format("the outcome of call {}", first->id->index)
+                                  : "its job to start with this client and the other ranks' calls";
+  return {
+      fmt::format("synchronize timed out while waiting for {} ({})", awaited, ranks_.Describe()),
+      MakeTicket(*first)};
+}
+
+ClientSession::SynchronizeResult ClientSession::Synchronize(std::uint64_t last_serial) {
+  has_input_ = true;
+  numbering_.RecordWaitEnd(last_serial == 0 ? UINT64_MAX : last_serial);
+  if (HasOnlyExpiredCalls()) {
+    // The peers may only call again once this caller goes on. They never see these calls fail.
+    for (const CallPointer& call : calls_.GetCalls()) {
+      call->is_decided_ = true;
+      call->failure_ = {FailureCode::kTimeout, "timeout: the other ranks have not resumed the job"};
+      errors_.AddError(call);
+      numbering_.SetNeedsJoin(true);
+    }
+  }
   if (ranks_.GetFatalError()) {
     errors_.RecordAllDelivered(FailureCode::kJoin);
     return {ranks_.GetFatalError()};
@@ -467,10 +629,6 @@ ClientSession::SynchronizeResult ClientSession::Synchronize() {
   const CallPointer latest = calls_.GetCalls().empty() ? calls_.TakeLatestFailedCall() : nullptr;
   if (latest) {
     numbering_.NoticeAllFailures(/*skips=*/has_peers_);
-    for (std::size_t index = 0; index < options_.ranks.size() && numbering_.IsSkipping(); ++index) {
-      if (ranks_.GetAvailability(index) != Availability::kActive) continue;
-      host_.SendMessage(index, EncodeClientMessage(Skip{numbering_.GetNextIndex()}));
-    }
     // Its own error may have been another one, or that of a discarded dispatch.
     if (!latest->is_withdrawn_ || latest->failure_.value().code != FailureCode::kRejected)
       errors_.AddError(latest);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "client_protocol/call_numbering.h"
 #include "client_protocol/call_queue.h"
 #include "client_protocol/rank_attachments.h"
@@ -48,15 +50,35 @@ class ClientSession {
   // Must be called whenever the caller gets an outcome by asking for it.
   void RecordOutcomeDelivery(const Outcome& outcome);
 
+  // The caller has got the acknowledgement of `call`.
+  void RecordResultDelivery(const ClientCall& call) { numbering_.RecordWaitEnd(call.serial); }
+
+  // A call that still waits for its index gets a ticket that only this session knows.
+  [[nodiscard]] StepTicket MakeTicket(const ClientCall& call);
+  // Returns the call of a ticket of this client, or nullptr if it is retired or another client's.
+  [[nodiscard]] const ClientCall* FindCall(const StepTicket& ticket) const;
+  // Returns the id that the call of a ticket of this client has by now. Its job is 0 if it has
+  // none, or had ended before it got one.
+  [[nodiscard]] CallId GetCallId(const StepTicket& ticket) const;
+  // Returns whether the session is yet to send `call`, whose absence on the nodes then says
+  // nothing.
+  [[nodiscard]] bool IsQueued(const ClientCall& call) const;
+
   // The calls that are not retired, oldest first.
   [[nodiscard]] const std::deque<CallPointer>& GetCalls() const { return calls_.GetCalls(); }
   struct SynchronizeResult {
     std::exception_ptr error;      // Which the caller must get, or null.
     bool has_failed_step = false;  // `error` is a StepFailed, which stands for all errors so far.
   };
-  // To be called when the caller's calls are retired. Skips to the job's next start if the latest
-  // call has failed.
-  [[nodiscard]] SynchronizeResult Synchronize();
+  // Starts a Synchronize that waits for `timeout`, and returns the serial of its last call.
+  [[nodiscard]] std::uint64_t BeginSynchronize(Duration timeout, Time now);
+  // True once the calls up to `last_serial` are retired, or all calls have timed out before the job
+  // started.
+  [[nodiscard]] bool CanSynchronize(std::uint64_t last_serial) const;
+  // Returns the exception of a Synchronize whose timeout has expired first.
+  [[nodiscard]] OutcomeUnknown HandleSynchronizeTimeout(std::uint64_t last_serial);
+  // Requires CanSynchronize. Skips to the job's next start if the latest call has failed.
+  [[nodiscard]] SynchronizeResult Synchronize(std::uint64_t last_serial);
   // Returns the error that Close must throw, or null.
   [[nodiscard]] std::exception_ptr FindUnreportedFailure() const;
 
@@ -81,7 +103,14 @@ class ClientSession {
   void ReleaseLostRanks();
   void FailAllCalls();
   void FollowRankStates();
-  void NumberCalls();
+  void NumberCalls(Time now);
+  void SendSkips(Time now);
+  [[nodiscard]] bool HasOnlyExpiredCalls() const;
+  // Returns the oldest undecided call if it is a discarded dispatch without a timeout, or nullptr.
+  [[nodiscard]] ClientCall* FindBlockingDispatch() const;
+  void SendCombine(const ClientCall& call, Time now);
+  // Lets the root fail such a dispatch when a later call is about to time out behind it.
+  [[nodiscard]] Time ExpireBlockingDispatch(Time now);
   // Returns the error of `call`; if its step has failed, as a StepFailed.
   [[nodiscard]] static std::exception_ptr GetFinalError(const ClientCall& call);
   void SendCalls(Time now);
@@ -104,6 +133,20 @@ class ClientSession {
   bool has_left_ = false;
   std::uint64_t awaited_serial_ = 0;
   bool has_delayed_call_ = false;
+  std::map<std::uint64_t, CallId> ticket_ids_;  // By serial, for tickets without an index.
+  // What the nodes have been told while the client skips.
+  struct SentSkip {
+    bool has_call = false;
+    std::uint64_t timed_serial = 0;
+  };
+  std::optional<SentSkip> sent_skip_;
+  // The Synchronize that waits for the calls up to `last_serial`.
+  struct SynchronizeWait {
+    std::uint64_t last_serial = 0;
+    Time start_time{};
+    Duration timeout{};
+  };
+  SynchronizeWait synchronize_wait_;
   Time next_poll_time_{};
   Time activity_time_{};  // Of the latest input on a rank's connection.
   Time status_request_time_{};

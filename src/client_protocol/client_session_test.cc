@@ -108,7 +108,7 @@ class ClientSessionTest : public testing::Test, private SessionHost {
     std::rethrow_exception(call->error);
   }
   void Synchronize() {
-    const std::exception_ptr error = session_->Synchronize().error;
+    const std::exception_ptr error = session_->Synchronize(0).error;
     Advance(0s);
     if (error) std::rethrow_exception(error);
   }
@@ -139,6 +139,11 @@ class ClientSessionTest : public testing::Test, private SessionHost {
   std::vector<CallIndex> TakeSubmittedIndexes(int rank) {
     std::vector<CallIndex> indexes;
     for (const Submit& submit : TakeSent<Submit>(rank)) indexes.push_back(submit.index);
+    return indexes;
+  }
+  std::vector<CallIndex> TakeUnresolvedEndIndexes() {
+    std::vector<CallIndex> indexes;
+    for (const Submit& submit : TakeSent<Submit>(0)) indexes.push_back(submit.unresolved_end_index);
     return indexes;
   }
 
@@ -301,8 +306,8 @@ TEST_F(ClientSessionTest, SynchronizeThrowsOnceAndContinuesAtTheNextStart) {
   AddCall();
   Fail(0);
   Fail(1);
-  EXPECT_THROW(std::rethrow_exception(session_->Synchronize().error), StepFailed);
-  EXPECT_FALSE(session_->Synchronize().error);
+  EXPECT_THROW(std::rethrow_exception(session_->Synchronize(0).error), StepFailed);
+  EXPECT_NO_THROW(Synchronize());
   EXPECT_EQ(TakeSent<Skip>(0).at(0).next_index, 2U);
   std::ignore = TakeSent<Submit>(0);
   const CallPointer call = AddCall();
@@ -322,7 +327,7 @@ TEST_F(ClientSessionTest, SynchronizeSkipsAlthoughEarlierCommitRetiresAfterTheFa
   Fail(1, FailureCode::kRejected);
   session_->HandleFetchReply(*committed, 0, {.digest = kDigest, .client = kClient}, kDigest);
   Advance(0s);
-  EXPECT_FALSE(session_->Synchronize().error);
+  EXPECT_NO_THROW(Synchronize());
   EXPECT_THAT(TakeSent<Skip>(0), SizeIs(1));
 }
 
@@ -662,6 +667,187 @@ TEST_F(ClientSessionTest, CountsNoJoinAsNoticedAfterEarlyRejectionOfLaterCall) {
   const Submit submit = TakeSent<Submit>(0).at(2);
   EXPECT_EQ(submit.error_end_index, 2U);
   EXPECT_EQ(submit.failed_end_index, 0U);
+}
+
+TEST_F(ClientSessionTest, FlagsCallsAfterOutcomeUnknownUntilItIsResolved) {
+  ConnectSession(1, 2);
+  const CallPointer call = AddCall({.timeout = 1s});
+  Advance(1s);
+  AddCall();
+  EXPECT_THROW(ThrowError(call), OutcomeUnknown);
+  AddCall();
+  Commit(0, 0);
+  session_->RecordOutcomeDelivery(call->outcome.value());
+  EXPECT_THROW(ThrowError(call), OutcomeUnknown);
+  AddCall();
+  EXPECT_THAT(TakeUnresolvedEndIndexes(), ElementsAre(0, 0, 1, 0));
+}
+
+TEST_F(ClientSessionTest, FlagsCallsAfterTimeoutOfSynchronizeUntilAnotherOneReturns) {
+  ConnectSession(1, 2);
+  const std::array calls = {AddCall(), AddCall()};
+  const std::uint64_t last_serial = session_->BeginSynchronize(1s, now_);
+  EXPECT_EQ(session_->HandleSynchronizeTimeout(last_serial).GetTicket().index, 0U);
+  AddCall();
+  for (const CallPointer& call : calls) {
+    DeliverRows(0, call);
+    Commit(0, call->id.value().index);
+  }
+  ASSERT_TRUE(session_->CanSynchronize(last_serial));
+  EXPECT_FALSE(session_->Synchronize(last_serial).error);
+  AddCall();
+  EXPECT_THAT(TakeUnresolvedEndIndexes(), ElementsAre(0, 0, 2, 0));
+}
+
+// Call 0 has failed, and the caller has synchronized.
+class SkippingSessionTest : public ClientSessionTest {
+ protected:
+  SkippingSessionTest() {
+    ConnectSession(1, 2);
+    AddCall();
+    Fail(0);
+    EXPECT_THROW(Synchronize(), StepFailed);
+    EXPECT_FALSE(TakeSent<Skip>(0).at(0).has_call);
+    std::ignore = TakeSent<Submit>(0);
+  }
+  void StartJob(CallIndex index) {
+    Deliver(0, RankState{kJob, attach_number_, RankStatus::kActive, 0, index});
+  }
+};
+
+TEST_F(SkippingSessionTest, ResolvesTicketOfCallThatGetsItsIndexLater) {
+  const CallPointer call = AddCall();
+  const StepTicket ticket = session_->MakeTicket(*call);
+  EXPECT_EQ(session_->FindCall(ticket), call.get());
+  EXPECT_TRUE(session_->IsQueued(*call));
+  StartJob(5);
+  DeliverRows(0, call);
+  Commit(0, 5);
+  EXPECT_EQ(session_->GetCallId(ticket), (CallId{kJob, 5}));
+}
+
+TEST_F(SkippingSessionTest, TellsItsNodesOfTheWaitingCallAndGivesItTimeAfterALateStart) {
+  AddCall({.timeout = 5s});
+  AddCall({.timeout = 5s});
+  Advance(4500ms);
+  const std::vector<Skip> skips = TakeSent<Skip>(0);
+  ASSERT_THAT(skips, SizeIs(1));
+  EXPECT_TRUE(skips[0].has_call);
+  EXPECT_EQ(skips[0].timeout_milliseconds, 4000U);
+  StartJob(2);
+  EXPECT_EQ(TakeSent<Submit>(0).at(0).timeout_milliseconds, 400U);
+}
+
+TEST_F(SkippingSessionTest, DropsExpiredCallsOnSynchronizeAndThenDemandsAJoin) {
+  AddCall({.timeout = 1s});
+  const std::uint64_t last_serial = session_->BeginSynchronize(60s, now_);
+  EXPECT_FALSE(session_->CanSynchronize(last_serial));
+  Advance(1s);
+  ASSERT_TRUE(session_->CanSynchronize(last_serial));
+  EXPECT_THROW(Synchronize(), StepFailed);
+  EXPECT_FALSE(TakeSent<Skip>(0).back().has_call);
+  const CallPointer call = AddCall();
+  StartJob(2);
+  Fail(2, FailureCode::kJoin);
+  EXPECT_THROW(ThrowError(call), StepFailed);
+  AddCall();
+  EXPECT_THAT(TakeSent<Submit>(0), ElementsAre(testing::Field(&Submit::needs_join, true),
+                                               testing::Field(&Submit::needs_join, false)));
+}
+
+TEST_F(SkippingSessionTest, KeepsThePositionOfARejection) {
+  AddCall({.rejection = "bad rows"});
+  Advance(100s);
+  EXPECT_FALSE(session_->CanSynchronize(session_->BeginSynchronize(60s, now_)));
+  StartJob(2);
+  EXPECT_EQ(TakeSent<Submit>(0).at(0).rejection, "bad rows");
+}
+
+// Call 0 is a dispatch whose handle the caller has dropped.
+class DiscardedDispatchTest : public ClientSessionTest {
+ protected:
+  DiscardedDispatchTest() {
+    ConnectSession(1, 2);
+    const CallPointer call =
+        AddCall({.is_two_call = true, .timeout = 10s, .byte_count = kWindowBytes});
+    Deliver(0, DispatchComplete{0});
+    session_->DiscardCall(*call);
+    Advance(100s);
+  }
+};
+
+TEST_F(DiscardedDispatchTest, GetsATimeoutWhenALaterCallIsAboutToExpire) {
+  AddCall({.timeout = 5s});
+  Advance(3900ms);
+  EXPECT_THAT(TakeSent<Combine>(0), IsEmpty());
+  Advance(1s);
+  const Combine combine = TakeSent<Combine>(0).at(0);
+  EXPECT_EQ(combine.index, 0U);
+  EXPECT_EQ(combine.timeout_milliseconds, 250U);
+}
+
+TEST_F(DiscardedDispatchTest, GetsAtLeastItsOwnTimeoutFromSynchronize) {
+  std::ignore = session_->BeginSynchronize(0s, now_);
+  Advance(7s);
+  EXPECT_THAT(TakeSent<Combine>(0), IsEmpty());
+  Advance(2s);
+  EXPECT_THAT(TakeSent<Combine>(0), SizeIs(1));
+}
+
+TEST_F(DiscardedDispatchTest, LetsALaterDispatchExceedTheBytesOfTheWindowAndStayOpen) {
+  AddCall({.is_two_call = true, .timeout = 5s, .byte_count = kWindowBytes});
+  EXPECT_THAT(TakeSubmittedIndexes(0), ElementsAre(0, 1));
+  Deliver(0, DispatchComplete{1});
+  Advance(100s);
+  EXPECT_THAT(TakeSent<Combine>(0), IsEmpty());
+}
+
+TEST_F(DiscardedDispatchTest, IsNotCancelledByClosing) {
+  session_->Leave();
+  EXPECT_THAT(TakeSent<Cancel>(0), IsEmpty());
+  EXPECT_THAT(TakeSent<Leave>(0), SizeIs(1));
+}
+
+TEST_F(ClientSessionTest, GivesOutputsWithoutDeadRankBehindAnOpenDispatch) {
+  ConnectSession(2, 2);
+  const std::array calls = {AddCall({.is_two_call = true}), AddCall({.is_two_call = true})};
+  for (const CallIndex index : {0, 1}) {
+    for (const int rank : {0, 1}) Deliver(rank, DispatchComplete{index});
+  }
+  KillNode(1);
+  session_->CombineCall(*calls[1], 60s, now_);
+  DeliverRows(0, calls[1]);
+  ASSERT_TRUE(calls[1]->has_outputs);
+  EXPECT_TRUE(calls[1]->HasRows(0));
+  EXPECT_FALSE(calls[1]->HasRows(1));
+  session_->CombineCall(*calls[0], 60s, now_);
+  DeliverRows(0, calls[0]);
+  Commit(0, 0, /*lost_ranks=*/{1});
+  Commit(0, 1);
+  EXPECT_THAT(fetched_ranks_, ElementsAre(1));
+}
+
+TEST_F(ClientSessionTest, NumbersNoMoreCallsThanAJoinCanFail) {
+  ConnectSession(1, 2);
+  const CallPointer first = AddCall();
+  for (std::size_t count = 1; count < kMaxOpenCallCount; ++count) AddCall();
+  const CallPointer last = AddCall();
+  EXPECT_FALSE(last->id);
+  DeliverRows(0, first);
+  Commit(0, 0);
+  EXPECT_EQ(last->id, (CallId{kJob, kMaxOpenCallCount}));
+}
+
+TEST_F(ClientSessionTest, DemandsAJoinInTheJobThatFollowsItsOwn) {
+  ConnectSession(1, 2);
+  const CallPointer old_call = AddCall();
+  RestartNode(0);
+  AnswerAttach(AttachStatus::kJobEnded, 0);
+  AnswerAttach(AttachStatus::kActive, kJob + 1);
+  Deliver(0, CallAbandoned{{kJob, 0}});
+  EXPECT_THROW(ThrowError(old_call), RankLost);
+  AddCall();
+  EXPECT_TRUE(TakeSent<Submit>(0).at(1).needs_join);
 }
 
 }  // namespace

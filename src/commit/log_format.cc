@@ -15,7 +15,8 @@ template <typename Snapshot>
 auto TieTrailingFields(Snapshot& snapshot) {
   auto& registry = snapshot.registry;
   return std::tie(snapshot.step_times,  // The last one in format version 2.
-                  registry.results.job_absences, registry.results.forgotten_release_end);
+                  registry.results.job_absences, registry.results.forgotten_release_end,
+                  registry.jobs.abandoned_calls);
 }
 
 }  // namespace

@@ -21,12 +21,34 @@ bool HasConnectedRank(const Job& job, ClientId owner, const ClientAttached& entr
   });
 }
 
+// Returns an empty string if the client has none.
+std::string_view GetLaunchId(const ClientDescription& client) {
+  const std::size_t position = client.process.find(kLaunchMarker);
+  return position == std::string::npos ? "" : std::string_view(client.process).substr(position);
+}
+
+// True if `job` has a live client that another launch than that of `client` has started.
+bool HasOtherLaunch(const Job& job, const ClientDescription& client) {
+  const std::string_view launch_id = GetLaunchId(client);
+  return !launch_id.empty() && std::ranges::any_of(job.ranks, [&](const JobRank& rank) {
+    if (!job.IsLive(rank)) return false;
+    const std::string_view other_id = GetLaunchId(job.FindClient(rank.client)->description);
+    return !other_id.empty() && other_id != launch_id;
+  });
+}
+
+// For a client with peers whose job has ended, or has been superseded by `job`.
+bool CanEnterNextJob(const Registry& state, const Job* job, const Attach& attach) {
+  const auto has_other_owner = [&](const JobRank& rank) {
+    return rank.client != 0 && attach.owned_ranks.Contains(rank.rank);
+  };
+  return !state.jobs.abandoned_calls.IsReplaced(attach.job, attach.client.id) &&
+         (job == nullptr || (std::ranges::none_of(job->ranks, has_other_owner) &&
+                             !HasOtherLaunch(*job, attach.client)));
+}
+
 // A returning client continues without a failure if its caller cannot be out of step.
 ClientAttached AdmitReturningClient(const Job& job, const Attach& attach, ClientAttached entry) {
-  const CallIndex used_end_index = std::max(attach.next_index, attach.used_end_index);
-  Require(used_end_index <= job.next_index + kMaxOpenCallCount,
-          "next_index={} is more than {} calls ahead of the job", used_end_index,
-          kMaxOpenCallCount);
   bool has_other_active_rank = false;
   bool has_missed_nothing = false;
   for (const JobRank& rank : job.ranks) {
@@ -47,7 +69,10 @@ ClientAttached AdmitReturningClient(const Job& job, const Attach& attach, Client
   entry.job = job.id;
   entry.is_joining = HasRank(job, attach.client.id, RankStatus::kJoining) ||
                      (has_peers && !has_other_active_rank && !has_missed_nothing);
-  if (entry.is_joining) entry.next_index = used_end_index;
+  if (entry.is_joining) entry.next_index = std::max(attach.next_index, attach.used_end_index);
+  Require(entry.next_index <= job.next_index + kMaxOpenCallCount,
+          "next_index={} is more than {} calls ahead of the job", entry.next_index,
+          kMaxOpenCallCount);
   return entry;
 }
 
@@ -152,8 +177,14 @@ AttachReply AttachmentCoordinator::ProposeAttachment(const Attach& attach) {
           "the group's running job has another world");
   const JobClient* client = job == nullptr ? nullptr : job->FindClient(attach.client.id);
   if (client == nullptr && attach.job != 0) {
-    Require(attach.owned_ranks == attach.world,
-            "this client was replaced: another process has its ranks, or its job={} has ended",
+    Require(attach.owned_ranks == attach.world || CanEnterNextJob(state, job, attach),
+            "this client was replaced: another process has its ranks, or another launch has "
+            "followed its job={}",
+            attach.job);
+    Require(!attach.client.has_fixed_placement ||
+                recorded_.placements.GetChangePosition() <= attach.connect_position,
+            "this client needs a fixed placement, but the cluster's placement has changed since "
+            "its job={} began",
             attach.job);
     return {attach.attach_number, AttachStatus::kJobEnded};
   }
@@ -206,7 +237,8 @@ ClientAttached AttachmentCoordinator::AdmitNewClient(const Attach& attach, Clien
               owner->description.process);
     }
   }
-  entry.is_joining &= has_live_peer;
+  // A rank that one launch has never connected is no late rank of it in the next launch.
+  entry.is_joining = has_live_peer && (entry.is_joining || HasOtherLaunch(*job, attach.client));
   entry.job = has_live_peer ? job->id : CreateJob(attach);
   return entry;
 }

@@ -9,6 +9,9 @@ namespace {
 // Of a step in which ranks wait for the others to finish their work, so that it is never stuck.
 constexpr std::uint64_t kOpenEndedLabel = std::uint64_t{1} << 63;
 
+// A live client may be about to submit a call that no machine has, such as one behind its window.
+constexpr Duration kSubmissionGracePeriod = std::chrono::seconds(2);
+
 using ClientsByModel = std::map<std::string, const ClientDescription*>;
 
 // Returns one connected client for each model id that the job's own clients name or serve.
@@ -272,7 +275,17 @@ bool CallCoordinator::ProposeCommit(const Job& job, const CallReport& report, Ti
 }
 
 bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
-  const PendingInquiry& inquiry = call.inquiry.value();
+  PendingInquiry& inquiry = call.inquiry.value();
+  if (inquiry.repeat_time != kNever) {
+    if (now_ < inquiry.repeat_time) {
+      ScheduleJob(job.id, inquiry.repeat_time);
+      return false;
+    }
+    inquiry = {.reason = inquiry.reason,
+               .deadline = now_ + kSubmissionGracePeriod,
+               .has_found_no_call = true};
+    outbox_.to_members.emplace_back(Inquiry{{job.id, job.next_index}, job.version});
+  }
   const MachineSet& members = proposal_.GetState().members;
   if (std::ssize(inquiry.answers) < members.GetCount() && now_ < inquiry.deadline) {
     ScheduleJob(job.id, inquiry.deadline);
@@ -295,11 +308,25 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
   if (inquiry.reason == InquiryReason::kQueried &&
       std::ranges::none_of(inquiry.answers,
                            [](const auto& entry) { return entry.second.shape.has_value(); })) {
-    return ProposeFailure(job, 0, {FailureCode::kAbandoned, "no live machine has this step"},
-                          false);
+    return ProposeAbandonment(job, inquiry);
   }
   call.inquiry.reset();
   return false;
+}
+
+bool CallCoordinator::ProposeAbandonment(const Job& job, PendingInquiry& inquiry) {
+  // A member answers, or the epoch ends.
+  const MachineSet ranks = job.GetCallRanks(job.next_index) & proposal_.GetState().members;
+  const auto has_answered = [&](MachineId rank) { return inquiry.answers.contains(rank); };
+  if (!std::ranges::all_of(ranks.ToVector(), has_answered)) return false;
+  const bool is_healthy =
+      (job.is_running || !job.failure) && !(ranks & job.GetRanks(RankStatus::kActive)).IsEmpty();
+  if (is_healthy && !inquiry.has_found_no_call) {
+    inquiry.repeat_time = now_ + kSubmissionGracePeriod;
+    ScheduleJob(job.id, inquiry.repeat_time);
+    return false;
+  }
+  return ProposeFailure(job, 0, {FailureCode::kAbandoned, "no live machine has this step"}, false);
 }
 
 bool CallCoordinator::ProposeEarlyRejection(const Job& job) {

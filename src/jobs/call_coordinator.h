@@ -37,6 +37,8 @@ class CallCoordinator {
     InquiryReason reason = InquiryReason::kSlow;
     Time deadline = kNever;
     std::map<MachineId, CallProgress> answers;
+    bool has_found_no_call = false;  // In its first round.
+    Time repeat_time = kNever;       // Of the second round, until that begins.
   };
   struct PendingCall {
     std::uint16_t layer = 0;
@@ -66,12 +68,14 @@ class CallCoordinator {
   [[nodiscard]] JobReports& GetReports(const Job& job);
   // Returns whether the commit of the job's next call, which is finished, waits for later calls.
   [[nodiscard]] bool DelayCommit(const Job& job);
-  // Each of these adds at most one entry, which invalidates `job`, and returns whether it did.
+  // Each of these may add entries, which invalidates `job`, and returns whether it did.
   bool ProposeNextEntry(const Job& job);
   bool ProposeWithoutRanks(const Job& job);
   bool ProposeStart(const Job& job, const PendingCall& call);
   bool ProposeCommit(const Job& job, const CallReport& report, Time report_time);
   bool ProposeInquiryResult(const Job& job, PendingCall& call);
+  // For a kQueried inquiry whose answers lack the call.
+  bool ProposeAbandonment(const Job& job, PendingInquiry& inquiry);
   bool ProposeEarlyRejection(const Job& job);
   bool ProposeFailure(const Job& job, std::uint16_t layer, Failure failure, bool is_consequence);
   // Unlike ProposeFailure, keeps the code of `failure` although Job::NeedsStepFailed.

@@ -85,6 +85,8 @@ void CallTracker::HandleMessage(const Caller& caller, Submit submit) {
                 submit.error_end_index,
                 submit.failed_end_index,
                 now_};
+  call.unresolved_end_index = submit.unresolved_end_index;
+  call.needs_join = submit.needs_join;
   SetTimeout(call, submit.timeout_milliseconds);
   call.allows_delay = submit.allows_delay && call.inquiry_timeout >= kMaxCommitDelay &&
                       submit.token_count * config_.GetResultRowBytes() <= kMaxDelayedResultBytes;
@@ -120,7 +122,11 @@ void CallTracker::HandleMessage(const Caller& caller, const Cancel& cancel) {
 void CallTracker::HandleMessage(const Caller& caller, const Skip& skip) {
   JobCalls* job_calls = OpenJob(caller);
   if (job_calls == nullptr) return;
-  job_calls->skip_index = skip.next_index;
+  const bool is_new = std::exchange(job_calls->skip_index, skip.next_index) != skip.next_index;
+  std::optional<OpenCall>& call = job_calls->waiting_call;
+  if (is_new || !skip.has_call) call.reset();
+  if (skip.has_call && (!call || skip.timeout_milliseconds > 0)) call = {.submission_time = now_};
+  if (call && skip.timeout_milliseconds > 0) SetTimeout(*call, skip.timeout_milliseconds);
   changed_jobs_.insert(caller.job);
 }
 
@@ -198,12 +204,13 @@ void CallTracker::Poll() {
   for (auto& [id, job_calls] : job_calls_) {
     if (changed_jobs_.contains(id)) UpdateJob(*jobs_.FindJob(id), job_calls);
     if (now_ < GetInquiryTime(id, job_calls)) continue;
-    auto& [index, call] = *job_calls.calls.begin();
+    OpenCall& call =
+        job_calls.calls.empty() ? job_calls.waiting_call.value() : job_calls.calls.begin()->second;
     const bool is_expired = now_ >= call.deadline - call.inquiry_timeout;
     call.sent.has_inquiry_request = is_expired;
     call.slow_time = now_ + kSlowCallInterval;
     outbox_.to_root.emplace_back(InquiryRequest{
-        {id, index},
+        {id, jobs_.FindJob(id)->next_index},
         jobs_.FindJob(id)->version,
         is_expired ? InquiryReason::kExpired : InquiryReason::kSlow,
         ConvertToMicroseconds(call.inquiry_timeout),
@@ -213,13 +220,15 @@ void CallTracker::Poll() {
 }
 
 Time CallTracker::GetInquiryTime(JobId job, const JobCalls& job_calls) const {
-  if (job_calls.calls.empty()) return kNever;
-  const auto& [index, call] = *job_calls.calls.begin();
-  if (call.deadline == kNever || call.sent.has_inquiry_request ||
-      index != jobs_.FindJob(job)->next_index) {
-    return kNever;
+  const OpenCall* call = nullptr;
+  if (!job_calls.calls.empty()) {
+    const auto& [index, first_call] = *job_calls.calls.begin();
+    if (index == jobs_.FindJob(job)->next_index) call = &first_call;
+  } else if (job_calls.waiting_call && AwaitsStart(*jobs_.FindJob(job), job_calls)) {
+    call = &*job_calls.waiting_call;
   }
-  return std::min(call.slow_time, call.deadline - call.inquiry_timeout);
+  if (call == nullptr || call->deadline == kNever || call->sent.has_inquiry_request) return kNever;
+  return std::min(call->slow_time, call->deadline - call->inquiry_timeout);
 }
 
 Time CallTracker::GetNextDeadline() const {
@@ -237,8 +246,9 @@ bool CallTracker::UpdateCall(const CallId& id) {
   const auto call = job_calls->second.calls.find(id.index);
   if (call == job_calls->second.calls.end() || call->second.failure) return false;
   const SourceState source = exchange_.GetSourceState(id);
-  if (source.failure) return false;
-  AdvanceCall(*jobs_.FindJob(id.job), job_calls->second, id, call->second);
+  const Job& job = *jobs_.FindJob(id.job);
+  if (source.failure || MayBeOutOfStep(job, call->second)) return false;
+  AdvanceCall(job, job_calls->second, id, call->second);
   return true;
 }
 
@@ -279,6 +289,37 @@ void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
     outbox_.to_root.emplace_back(UnnoticedCall{{job.id, *unnoticed_index}, job.version});
 }
 
+bool CallTracker::MayBeOutOfStep(const Job& job, const OpenCall& call) {
+  return job.is_running && call.stage == Stage::kHeld &&
+         (call.needs_join || call.unresolved_end_index > job.start.value().index);
+}
+
+std::optional<Failure> CallTracker::FindJobFailure(const Job& job, const CallId& id,
+                                                   const OpenCall& call) const {
+  if (MayBeOutOfStep(job, call) && call.needs_join) {
+    return Failure{FailureCode::kJoin,
+                   fmt::format("rank {} has made calls that the other ranks have not seen; all "
+                               "ranks must continue from a common point",
+                               machine_)};
+  }
+  // This machine may not have heard yet of a later failure that the caller has got.
+  if (MayBeOutOfStep(job, call) &&
+      std::max(call.unresolved_end_index, call.error_end_index) <= job.next_index) {
+    return Failure{
+        FailureCode::kRejected,
+        fmt::format("rank {} has not resolved the OutcomeUnknown of call {} with get_outcome; that "
+                    "call has committed, so the rank may have restarted alone",
+                    machine_, call.unresolved_end_index - 1)};
+  }
+  // The dispatch would wait for a rank that awaits the outcome of the rejected call instead.
+  if (!call.shape.is_two_call || call.stage == Stage::kAfterBarrier) return std::nullopt;
+  for (const JobFailure& rejection : job.rejections) {
+    if (rejection.index < id.index && rejection.index >= call.error_end_index)
+      return rejection.failure;
+  }
+  return std::nullopt;
+}
+
 bool CallTracker::UpdateFailure(const Job& job, const CallId& id, OpenCall& call,
                                 bool follows_open_dispatch) {
   if (const Failure* rejection = job.FindRejection(id.index)) {
@@ -289,9 +330,9 @@ bool CallTracker::UpdateFailure(const Job& job, const CallId& id, OpenCall& call
     return true;
   }
   if (!call.failure && !call.sent.has_report[static_cast<std::size_t>(ReportKind::kFinished)]) {
-    if (std::optional<Failure> failure = exchange_.GetSourceState(id).failure) {
-      FailCall(id, call, std::move(*failure));
-    }
+    std::optional<Failure> failure = exchange_.GetSourceState(id).failure;
+    if (!failure) failure = FindJobFailure(job, id, call);
+    if (failure) FailCall(id, call, std::move(*failure));
   }
   if (call.failure) RequestFailure(job, id, call, *call.failure, follows_open_dispatch);
   return call.failure.has_value();
@@ -305,7 +346,7 @@ void CallTracker::AdvanceCall(const Job& job, const JobCalls& job_calls, const C
   }
   if (call.stage == Stage::kHeld) {
     // The caller may have restarted after an exception, and the job may be about to be suspended.
-    if (call.error_end_index > job.next_index) return;
+    if (call.error_end_index > job.next_index || MayBeOutOfStep(job, call)) return;
     if (std::optional<Failure> mismatch =
             FindModelMismatch(job, job_calls.client, call.shape.is_two_call);
         mismatch && config_.expert_mode == ExpertMode::kClient) {
@@ -336,8 +377,10 @@ void CallTracker::RequestFailure(const Job& job, const CallId& id, OpenCall& cal
 void CallTracker::SendReport(const Job& job, const CallId& id, OpenCall& call, ReportKind kind,
                              const ResultSummary& summary) {
   if (std::exchange(call.sent.has_report[static_cast<std::size_t>(kind)], true)) return;
-  outbox_.own_reports.push_back({id, job.version, kind, MachineSet(std::span(&machine_, 1)),
-                                 call.shape, summary, MakeTiming(call), call.allows_delay});
+  // The job starts whatever the shape of such a call, which then fails with kJoin.
+  const auto shape = call.needs_join ? std::nullopt : std::optional(call.shape);
+  outbox_.own_reports.push_back({id, job.version, kind, MachineSet(std::span(&machine_, 1)), shape,
+                                 summary, MakeTiming(call), call.allows_delay});
 }
 
 StepTiming CallTracker::MakeTiming(const OpenCall& call) const {
@@ -352,10 +395,16 @@ StepTiming CallTracker::MakeTiming(const OpenCall& call) const {
           .has_epoch_change = call.has_epoch_change};
 }
 
+bool CallTracker::AwaitsStart(const Job& job, const JobCalls& job_calls) const {
+  return job_calls.skip_index && !job.is_running && job_calls.calls.empty() &&
+         job.next_index >= *job_calls.skip_index && job.IsInCall(machine_, job.next_index) &&
+         (!job.start || job.start->index < *job_calls.skip_index);
+}
+
+// A start without this rank's next call would let the peers' calls time out, which is a new
+// failure.
 void CallTracker::SendSkipReport(const Job& job, JobCalls& job_calls) {
-  if (!job_calls.skip_index || job.is_running || !job_calls.calls.empty() ||
-      job.next_index < *job_calls.skip_index || !job.IsInCall(machine_, job.next_index) ||
-      (job.start && job.start->index >= *job_calls.skip_index) ||
+  if (!job_calls.waiting_call || !AwaitsStart(job, job_calls) ||
       std::exchange(job_calls.skipped_call, job.next_index) == job.next_index) {
     return;
   }

@@ -79,6 +79,8 @@ class CallTracker {
     Time tokens_time = kNever;
     Time confirmation_time = kNever;
     bool has_epoch_change = false;
+    CallIndex unresolved_end_index = 0;
+    bool needs_join = false;
   };
   struct JobCalls {
     ClientId client = 0;
@@ -87,6 +89,8 @@ class CallTracker {
     std::optional<std::uint32_t> version;  // For which messages were sent in this epoch.
     std::optional<CallIndex> skip_index;   // Skip::next_index, until the next submission.
     std::optional<CallIndex> skipped_call;
+    // With `skip_index`: the caller's next call, which has no index yet. Only its times are set.
+    std::optional<OpenCall> waiting_call;
     // As of the latest UpdateJob: each call runs by itself, whatever the other ones do.
     bool is_steady = false;
     std::map<CallIndex, OpenCall> calls;
@@ -110,7 +114,14 @@ class CallTracker {
   void SendReport(const Job& job, const CallId& id, OpenCall& call, ReportKind kind,
                   const ResultSummary& summary = {});
   [[nodiscard]] StepTiming MakeTiming(const OpenCall& call) const;
+  // Returns whether the rank skips the calls up to a start that is still to come.
+  [[nodiscard]] bool AwaitsStart(const Job& job, const JobCalls& job_calls) const;
   void SendSkipReport(const Job& job, JobCalls& job_calls);
+  // Returns whether the caller may have made `call` at another position than its peers.
+  [[nodiscard]] static bool MayBeOutOfStep(const Job& job, const OpenCall& call);
+  // Returns the failure that the job's state, and not the call's own tokens, demands for `call`.
+  [[nodiscard]] std::optional<Failure> FindJobFailure(const Job& job, const CallId& id,
+                                                      const OpenCall& call) const;
   // Returns when the root must be told that the job's next call is slow or late, or kNever.
   [[nodiscard]] Time GetInquiryTime(JobId job, const JobCalls& job_calls) const;
 

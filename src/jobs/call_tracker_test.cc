@@ -54,5 +54,37 @@ TEST_F(CallTrackerTest, HasAFailureAnnouncedAtOnceIfTheRankHasMissedAnEarlierCal
   EXPECT_TRUE(std::get<FailureRequest>(outbox_.to_root[0]).follows_open_dispatch);
 }
 
+TEST_F(CallTrackerTest, RejectsADispatchBehindARejectionThatItsCallerHasNotSeen) {
+  const Failure failure{FailureCode::kRejected, "cancelled"};
+  registry.jobs.GetJob(kJob).ApplyEntry(CallRejected{{kJob, 1}, failure});
+  tracker_.HandleMessage(kFirstRank,
+                         Submit{.index = 2, .is_two_call = true, .timeout_milliseconds = 60'000});
+  tracker_.HandleMessage(
+      kFirstRank,
+      Submit{
+          .index = 3, .is_two_call = true, .error_end_index = 2, .timeout_milliseconds = 60'000});
+  tracker_.Poll();
+  ASSERT_EQ(outbox_.to_root.size(), 1);
+  const auto request = std::get<FailureRequest>(outbox_.to_root[0]);
+  EXPECT_EQ(request.call.index, 2);
+  EXPECT_EQ(request.failure, failure);
+  EXPECT_TRUE(request.follows_open_dispatch);
+}
+
+TEST_F(CallTrackerTest, RejectsACallAfterAnUnresolvedCommitOnlyOnceItsLatestErrorIsDecided) {
+  Job& job = registry.jobs.GetJob(kJob);
+  job.next_index = 1;
+  tracker_.HandleMessage(kFirstRank, Submit{.index = 2,
+                                            .error_end_index = 2,
+                                            .timeout_milliseconds = 60'000,
+                                            .unresolved_end_index = 1});
+  tracker_.Poll();
+  EXPECT_TRUE(outbox_.to_root.empty());
+  job.next_index = 2;
+  tracker_.HandleRegistryChanged();
+  tracker_.Poll();
+  EXPECT_EQ(std::get<FailureRequest>(outbox_.to_root.at(0)).failure.code, FailureCode::kRejected);
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -5,38 +5,65 @@
 namespace hulmesh {
 namespace {
 
-// A member that has the call, and takes longer than this to say so, loses it.
+// The root waits this long for the answers of machines that have no rank in the call.
 constexpr std::chrono::microseconds kInquiryTimeout = std::chrono::seconds(2);
-constexpr std::size_t kMaxWaiterCount = 64 * kMaxOpenCallCount;
+// Of one connection, whose client may still await calls from before it joined.
+constexpr std::size_t kMaxWaiterCount = 4 * kMaxOpenCallCount;
 
 }  // namespace
 
 void OutcomeNotifier::AddWaiter(ConnectionId connection, const OutcomeQuery& query) {
-  if (jobs_.IsDecided(query.call)) return LookUpOutcome(connection, query.call);
-  Require<CorruptData>(waiters_.size() < kMaxWaiterCount,
-                       "clients already wait for the maximum of {} outcomes", kMaxWaiterCount);
-  waiters_[{query.call, connection}] |= query.forces_outcome;
+  if (AnswerQuery(connection, query)) return;
+  std::size_t& waiter_count = waiter_counts_[connection];
+  Require<CorruptData>(waiter_count < kMaxWaiterCount,
+                       "the connection already waits for the maximum of {} outcomes",
+                       kMaxWaiterCount);
+  const auto [waiter, is_new] = waiters_.try_emplace({query.call, connection}, query);
+  waiter->second.forces_outcome |= query.forces_outcome;
+  if (is_new) ++waiter_count;
 }
 
-void OutcomeNotifier::LookUpOutcome(ConnectionId connection, const CallId& call) {
-  finder_.FindOutcome(call, [&clients = clients_, connection, call](const Outcome* outcome) {
-    if (outcome != nullptr) {
+OutcomeNotifier::Waiters::iterator OutcomeNotifier::RemoveWaiter(Waiters::iterator waiter) {
+  --waiter_counts_.at(waiter->first.second);
+  return waiters_.erase(waiter);
+}
+
+bool OutcomeNotifier::AnswerQuery(ConnectionId connection, const OutcomeQuery& query) {
+  const AbandonedCalls& abandoned = jobs_.abandoned_calls;
+  const bool is_decided = jobs_.IsDecided(query.call);
+  if (abandoned.IsReplacedBefore(query.call, query.client) ||
+      (is_decided && abandoned.HasJobEndedBefore(query.call))) {
+    clients_.SendMessage(connection, CallAbandoned{query.call});
+    return true;
+  }
+  if (!is_decided) return false;
+  const StepId first_step = query.client == 0 ? 0 : abandoned.GetForgottenEndStep();
+  finder_.FindOutcome(query.call, [&clients = clients_, connection, call = query.call,
+                                   first_step](const Outcome* outcome) {
+    if (outcome != nullptr && outcome->step >= first_step) {
       clients.SendMessage(connection, OutcomeNotice{*outcome});
     } else {
       clients.SendMessage(connection, OutcomeExpired{call});
     }
   });
+  return true;
 }
 
 void OutcomeNotifier::HandleConnectionClosed(ConnectionId connection) {
+  if (waiter_counts_.erase(connection) == 0) return;
   std::erase_if(waiters_, [&](const auto& entry) { return entry.first.second == connection; });
 }
 
 void OutcomeNotifier::HandleOutcome(const Outcome& outcome) {
   auto waiter = waiters_.lower_bound({outcome.call, 0});
   while (waiter != waiters_.end() && waiter->first.first == outcome.call) {
-    clients_.SendMessage(waiter->first.second, OutcomeNotice{outcome});
-    waiter = waiters_.erase(waiter);
+    const ConnectionId connection = waiter->first.second;
+    if (jobs_.abandoned_calls.IsReplacedBefore(outcome.call, waiter->second.client)) {
+      clients_.SendMessage(connection, CallAbandoned{outcome.call});
+    } else {
+      clients_.SendMessage(connection, OutcomeNotice{outcome});
+    }
+    waiter = RemoveWaiter(waiter);
   }
 }
 
@@ -44,12 +71,11 @@ void OutcomeNotifier::UpdateWaiters() {
   std::erase_if(sent_inquiries_, [&](const auto& entry) { return jobs_.IsDecided(entry.first); });
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     const auto [call, connection] = waiter->first;
-    if (jobs_.IsDecided(call)) {
-      waiter = waiters_.erase(waiter);
-      LookUpOutcome(connection, call);
+    if (AnswerQuery(connection, waiter->second)) {
+      waiter = RemoveWaiter(waiter);
       continue;
     }
-    const Job* job = waiter->second ? jobs_.FindJob(call.job) : nullptr;
+    const Job* job = waiter->second.forces_outcome ? jobs_.FindJob(call.job) : nullptr;
     ++waiter;
     if (job == nullptr || call.index >= job->next_index + kMaxOpenCallCount) continue;
     // Calls are decided in order, so the earlier ones need an outcome first.

@@ -26,13 +26,18 @@ class OutcomeNotifier {
   void UpdateWaiters();
 
  private:
-  void LookUpOutcome(ConnectionId connection, const CallId& call);
+  using Waiters = std::map<std::pair<CallId, ConnectionId>, OutcomeQuery>;
+
+  // Returns false if the answer has to wait for the log.
+  bool AnswerQuery(ConnectionId connection, const OutcomeQuery& query);
+  Waiters::iterator RemoveWaiter(Waiters::iterator waiter);
 
   const JobTable& jobs_;
   OutcomeFinder& finder_;
   ClientChannel& clients_;
   JobOutbox& outbox_;
-  std::map<std::pair<CallId, ConnectionId>, bool> waiters_;    // To OutcomeQuery::forces_outcome.
+  Waiters waiters_;
+  std::map<ConnectionId, std::size_t> waiter_counts_;
   std::set<std::pair<CallId, std::uint32_t>> sent_inquiries_;  // With the job's version.
 };
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "jobs/report_aggregator.h"
+#include "protocol/limits.h"
 #include "topology/topology_builders.h"
 
 namespace hulmesh {
@@ -374,6 +375,96 @@ TEST_F(RootRoleTest, KeepsTheCodeOfAJoinOrOwnerChangeUntilTheJobResumes) {
   SendReport(job, ReportKind::kSubmitted);
   const Failure rejection{FailureCode::kRejected, "invalid"};
   EXPECT_EQ(RequestFailure(job, GetJob(job).next_index, rejection).at(0).failure, rejection);
+}
+
+TEST_F(RootRoleTest, AbandonsTheLaterCallsOfEachReplacedClientUntilTheOutcomesExpire) {
+  const JobId job = StartJob();
+  for (const ClientId client : {21, 31}) {
+    SendAttach(MakeAttach(client, 1));
+    RequestFailure(job, GetJob(job).next_index, GetJob(job).MakeJoinFailure());
+    SendReport(job, ReportKind::kSubmitted);
+    SendReport(job, ReportKind::kFinished);
+  }
+  for (const MachineId rank : {0, 1}) DetachRank(job, rank, 0, 0);
+  const AbandonedCalls& abandoned = registry_.jobs.abandoned_calls;
+  registry_.ApplyEntry(ServingTimeAdvanced{630'000});
+  EXPECT_FALSE(abandoned.HasJobEndedBefore({job, 4}));
+  EXPECT_TRUE(abandoned.HasJobEndedBefore({job, 5}));
+  registry_.ApplyEntry(ServingTimeAdvanced{630'000});
+  EXPECT_FALSE(abandoned.HasJobEndedBefore({job, 5}));
+  EXPECT_FALSE(abandoned.IsReplacedBefore({job, 0}, 11));
+  EXPECT_TRUE(abandoned.IsReplacedBefore({job, 1}, 11));
+  EXPECT_FALSE(abandoned.IsReplacedBefore({job, 2}, 21));
+  EXPECT_TRUE(abandoned.IsReplacedBefore({job, 3}, 21));
+  EXPECT_FALSE(abandoned.IsReplacedBefore({job, 4}, 31));
+  registry_.ApplyEntry(RetentionAdvanced{5});
+  registry_.ApplyEntry(ServingTimeAdvanced{1});
+  EXPECT_FALSE(abandoned.IsReplaced(job, 11));
+  EXPECT_EQ(abandoned.GetForgottenEndStep(), 5);
+}
+
+TEST_F(RootRoleTest, AdmitsAnAwaitedRankAsAJoinerOnlyFromAnotherLaunch) {
+  const auto attach_in_launch = [&](ClientId client, MachineId rank, const char* launch_id) {
+    Attach attach = MakeAttach(client, rank);
+    attach.group = client / 10;
+    attach.client.process += fmt::format("{}{}", kLaunchMarker, launch_id);
+    return SendAttach(attach).status;
+  };
+  attach_in_launch(10, 0, "a");
+  EXPECT_EQ(attach_in_launch(11, 1, "a"), AttachStatus::kActive);
+  attach_in_launch(20, 0, "a");
+  EXPECT_EQ(attach_in_launch(21, 1, "b"), AttachStatus::kJoining);
+}
+
+TEST_F(RootRoleTest, ReadmitsAClientWithALongQueueOfCalls) {
+  Attach attach = MakeAttach(10, 0);
+  attach.world = attach.owned_ranks;
+  attach.job = SendAttach(attach).job;
+  attach.attach_number = 2;
+  attach.used_end_index = 10 * kMaxOpenCallCount;
+  EXPECT_EQ(SendAttach(attach).status, AttachStatus::kActive);
+}
+
+TEST_F(RootRoleTest, LetsAnEvictedClientEnterTheNextJobUnlessItsRankHasAnOwner) {
+  const JobId job = StartJob();
+  BeginEpoch({0, 2, 3});
+  DetachRank(job, 0, 1, 1);
+  EXPECT_NE(SendAttach(MakeAttach(20, 0)).job, job);
+  BeginEpoch({0, 1, 2, 3});
+  EXPECT_EQ(SendAttach(MakeReturn(11, 1, job, 1)).status, AttachStatus::kJobEnded);
+  SendAttach(MakeAttach(21, 1));
+  EXPECT_EQ(SendAttach(MakeReturn(11, 1, job, 1)).status, AttachStatus::kRejected);
+}
+
+TEST_F(RootRoleTest, AbandonsAQueriedCallOfALiveClientOnlyAfterTwoRoundsOfAllRanks) {
+  const JobId job = StartJob();
+  const std::uint32_t version = GetJob(job).version;
+  const auto answer_inquiry = [&](MachineId machine, Duration delay) {
+    root_->HandleMessage(machine, CallProgress{{job, 1}, version});
+    now_ += delay;
+    return RecordEntries();
+  };
+  root_->HandleMessage(0, InquiryRequest{{job, 1}, version, InquiryReason::kQueried, 1000});
+  for (const bool is_last_round : {false, true}) {
+    EXPECT_EQ(std::exchange(outbox_.to_members, {}).size(), 1);
+    EXPECT_TRUE(answer_inquiry(0, std::chrono::seconds(10)).empty());
+    ASSERT_EQ(answer_inquiry(1, {}).size(), is_last_round ? 1 : 0);
+    now_ += std::chrono::seconds(2);
+    EXPECT_TRUE(RecordEntries().empty());
+  }
+  EXPECT_EQ(GetJob(job).failure.value().failure.code, FailureCode::kAbandoned);
+}
+
+TEST_F(RootRoleTest, AdmitsTwoJobsForEachMachineOfTheLargestCluster) {
+  Attach attach = MakeAttach(10, 0);
+  attach.client.serves_experts = false;
+  attach.world = attach.owned_ranks;
+  for (attach.group = 1; attach.group <= 2 * kMaxMachineCount + 1; ++attach.group) {
+    registry_.jobs.ApplyEntry(JobCreated{attach.group, attach.group, attach.world},
+                              registry_.members);
+  }
+  BeginEpoch({0, 1, 2, 3});
+  EXPECT_EQ(SendAttach(attach).status, AttachStatus::kActive);
 }
 
 }  // namespace

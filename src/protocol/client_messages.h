@@ -69,6 +69,7 @@ enum class ClientMessageType : std::uint8_t {
   kDemandReply,
   kExpertBatchEnd,
   kRequestsCancelled,
+  kCallAbandoned,
 };
 
 // The first message. The node answers with Welcome once it is a member and has caught up, or with
@@ -116,7 +117,7 @@ struct Attach {
 enum class AttachStatus : std::uint8_t {
   kActive,    // `connected_ranks` take part in the calls from `next_index` on, unless lost again.
   kJoining,   // All open calls are lost. RankStates tell the failure and the next index.
-  kJobEnded,  // For a client that owns its whole world, which then attaches with job=0.
+  kJobEnded,  // No other client has its ranks, so it attaches again, with job=0.
   kRejected,  // Final: the client was replaced, or contradicts the job or the cluster.
 };
 
@@ -191,8 +192,14 @@ struct Submit {
   std::vector<float> weights;        // [token_count, top_k]
   // Nobody waits for the outcome yet, so the node may delay it to share a commit with later calls.
   bool allows_delay = false;
+  // One more than the call whose OutcomeUnknown the caller had not resolved, or 0. The caller may
+  // have restarted alone, so this call fails unless the job has started again after that one.
+  CallIndex unresolved_end_index = 0;
+  // The call fails with kJoin, since the peers have not seen the caller's earlier attempts.
+  bool needs_join = false;
   HULMESH_FIELDS(index, layer, is_two_call, dtype, label, error_end_index, failed_end_index,
-                 timeout_milliseconds, rejection, token_count, expert_ids, weights, allows_delay)
+                 timeout_milliseconds, rejection, token_count, expert_ids, weights, allows_delay,
+                 unresolved_end_index, needs_join)
 };
 
 // The next whole dispatch rows of a submission, in token order.
@@ -228,11 +235,15 @@ struct Cancel {
 
 // The caller has noticed the failure of its latest call, `next_index` - 1, and has no open call.
 // The rank skips the calls up to the job's next start: the first RankState with a `start_index` of
-// at least `next_index` gives the index of its next call. Repeated after a reconnection.
+// at least `next_index` gives the index of its next call. Repeated after a reconnection, and when a
+// field changes.
 struct Skip {
   static constexpr auto kType = ClientMessageType::kSkip;
   CallIndex next_index = 0;
-  HULMESH_FIELDS(next_index)
+  bool has_call = false;  // The caller has made its next call. The job does not start before that.
+  // Unless 0: after it, the root fails the job's next call, as for Submit::timeout_milliseconds.
+  std::uint32_t timeout_milliseconds = 0;
+  HULMESH_FIELDS(next_index, has_call, timeout_milliseconds)
 };
 
 // Final, and sent once. It is durable only after the outcome.
@@ -279,10 +290,19 @@ struct OutcomeQuery {
   static constexpr auto kType = ClientMessageType::kOutcomeQuery;
   CallId call;
   bool forces_outcome = false;  // If no live machine has the call, it is recorded as failed.
-  HULMESH_FIELDS(call, forces_outcome)
+  ClientId client = 0;  // That has made the call. With 0, the index may be that of its successor.
+  HULMESH_FIELDS(call, forces_outcome, client)
 };
 
-// The call has no outcome and never gets one, or its outcome is past its retention. This is final,
+// The call gets no step, since its job has ended or its client was replaced first. This is final,
+// and also answers a Submit.
+struct CallAbandoned {
+  static constexpr auto kType = ClientMessageType::kCallAbandoned;
+  CallId call;
+  HULMESH_FIELDS(call)
+};
+
+// The call's outcome is past its retention, or its job has long ended without it. This is final,
 // and also answers a Submit.
 struct OutcomeExpired {
   static constexpr auto kType = ClientMessageType::kOutcomeExpired;

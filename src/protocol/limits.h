@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <string_view>
 
 #include "base/types.h"
 #include "topology/cluster_config.h"
@@ -14,7 +15,11 @@ inline constexpr std::size_t kMaxOpenCallCount = std::size_t{2} * kMaxWindow;
 static_assert(kMaxWindow >= kMaxLayerCount, "a window must be able to hold a whole pass");
 
 // Jobs that the log records at once. Above it, a new job ends the oldest one without a live client.
-inline constexpr std::size_t kMaxJobCount = 1024;
+// A model's process has a job of its own, and another one while it fixes the placement.
+inline constexpr std::size_t kMaxJobCount = std::size_t{4} * kMaxMachineCount;
+
+// In ClientDescription::process, precedes the id that the processes of one launch share.
+inline constexpr std::string_view kLaunchMarker = " in launch ";
 
 // Of a failure's message, a model id and the description of a process.
 inline constexpr std::size_t kMaxTextBytes = 1024;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "registry/abandoned_calls.h"
 #include "registry/job.h"
 
 namespace hulmesh {
@@ -37,6 +38,7 @@ class JobTable {
 
  public:
   HULMESH_FIELDS(jobs_, next_job_id_)
+  AbandonedCalls abandoned_calls;  // A trailing field of the snapshot.
 };
 
 }  // namespace hulmesh

@@ -15,6 +15,8 @@ struct EntryApplier {
     registry.retention.PinOutcomes(previous_members - registry.members,
                                    registry.decided_step_count);
     registry.jobs.EvictRanks(registry.members);
+    for (const Job& job : registry.jobs.GetJobs())
+      registry.jobs.abandoned_calls.UpdateReplacements(job);
     registry.results.AddEpoch(previous_members - registry.members, registry.decided_step_count);
     registry.results.HandleClientsChanged(registry.jobs);
     registry.workers.DetachWorkers(registry.workers.GetAttachedMachines() - registry.members,
@@ -35,13 +37,18 @@ struct EntryApplier {
     registry.jobs.ApplyEntry(entry, registry.members);
   }
   void operator()(const ClientAttached& entry) const {
-    registry.jobs.GetJob(entry.job).ApplyEntry(entry);
+    Job& job = registry.jobs.GetJob(entry.job);
+    registry.jobs.abandoned_calls.AddReplacements(job, entry);
+    job.ApplyEntry(entry);
+    registry.jobs.abandoned_calls.UpdateReplacements(job);
     registry.results.HandleClientsChanged(registry.jobs);
     if (!entry.client.serves_experts) return;
     registry.workers.AttachWorker(entry.client, entry.connected_ranks.ToSet(), registry.position);
   }
   void operator()(const RanksLost& entry) const {
-    registry.jobs.GetJob(entry.job).ApplyEntry(entry);
+    Job& job = registry.jobs.GetJob(entry.job);
+    job.ApplyEntry(entry);
+    registry.jobs.abandoned_calls.UpdateReplacements(job);
     registry.results.HandleClientsChanged(registry.jobs);
   }
   void operator()(const JobStarted& entry) const {
@@ -51,6 +58,9 @@ struct EntryApplier {
     registry.jobs.GetJob(entry.call.job).ApplyEntry(entry);
   }
   void operator()(const JobEnded& entry) const {
+    registry.jobs.abandoned_calls.AddJobEnd(registry.jobs.GetJob(entry.job),
+                                            registry.decided_step_count,
+                                            registry.serving_milliseconds);
     registry.jobs.ApplyEntry(entry);
     registry.results.HandleClientsChanged(registry.jobs);
   }
@@ -59,6 +69,8 @@ struct EntryApplier {
   }
   void operator()(const ServingTimeAdvanced& entry) const {
     registry.serving_milliseconds += entry.milliseconds;
+    registry.jobs.abandoned_calls.RemoveExpiredRecords(registry.retention,
+                                                       registry.serving_milliseconds);
     registry.results.AdvanceServingTime(registry.serving_milliseconds, registry.decided_step_count,
                                         registry.jobs);
   }

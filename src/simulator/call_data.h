@@ -78,6 +78,8 @@ struct SimulatedCall final : ClientCall {
   std::uint64_t previous_error_count = 0;  // Exceptions that the caller had got before this call.
   Time start_time{};
   Epoch first_epoch = 0;  // The oldest epoch of the client's nodes at `start_time`.
+  bool follows_unresolved_outcome = false;  // Of its caller, since the last failed step.
+  bool needs_join = false;                  // As in Submit.
   bool is_cancelled = false;
   bool is_retired = false;
 

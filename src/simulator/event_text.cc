@@ -143,6 +143,8 @@ std::string DescribeMessage(const ClientMessageView& message) {
       return "RejectionNotice " + Describe(Decode<RejectionNotice>(message.body).call);
     case OutcomeQuery::kType:
       return "OutcomeQuery " + Describe(Decode<OutcomeQuery>(message.body).call);
+    case CallAbandoned::kType:
+      return "CallAbandoned " + Describe(Decode<CallAbandoned>(message.body).call);
     case OutcomeExpired::kType:
       return "OutcomeExpired " + Describe(Decode<OutcomeExpired>(message.body).call);
     default:

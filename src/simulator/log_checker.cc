@@ -171,10 +171,12 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
   const std::span<const SimulatedCallPointer> calls = history_.GetCalls(outcome.call);
   const Registry& registry = history_.GetRegistry();
   const JobRun* run = history_.FindRun(outcome.call);
+  const Job& job = *registry.jobs.FindJob(outcome.call.job);
   switch (cause) {
     case FailureCode::kRejected:
       return std::ranges::any_of(calls, [](const SimulatedCallPointer& call) {
-        return !call->description.rejection.empty() || call->error;
+        return !call->description.rejection.empty() || call->error ||
+               call->follows_unresolved_outcome;
       });
     case FailureCode::kMismatch:
       return std::ranges::any_of(calls, [&](const SimulatedCallPointer& call) {
@@ -185,12 +187,19 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
       });
     case FailureCode::kTimeout:
       // The cluster's deadline precedes the caller's.
-      return std::ranges::any_of(calls, [&](const SimulatedCallPointer& call) {
-        return history_.GetTime() >= call->start_time + call->description.timeout / 2;
-      });
+      return std::ranges::any_of(calls,
+                                 [&](const SimulatedCallPointer& call) {
+                                   return history_.GetTime() >=
+                                          call->start_time + call->description.timeout / 2;
+                                 }) ||
+             std::ranges::any_of(history_.GetClients(), [&](const SimulatedClient* client) {
+               return client->GetOptions().group == job.group &&
+                      client->HasLateWait(outcome.call.index, job.is_running);
+             });
     case FailureCode::kJoin:
       // Each rank may reject the call behind its own open dispatch.
-      if (registry.jobs.FindJob(outcome.call.job)->FindRejection(outcome.call.index) != nullptr) {
+      if (job.FindRejection(outcome.call.index) != nullptr ||
+          std::ranges::any_of(calls, &SimulatedCall::needs_join)) {
         return true;
       }
       if (unannounced_join_counts_[outcome.call.job] == 0) return false;

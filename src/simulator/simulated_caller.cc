@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMinThinkTime = 2ms;
 constexpr Duration kMaxRetryDelay = 500ms;
+constexpr double kUnresolvedRestartProbability = 0.3;
 
 }  // namespace
 
@@ -43,7 +44,9 @@ bool SimulatedCaller::TakeStep() {
 }
 
 bool SimulatedCaller::ResolveOutcome() {
-  if (!unresolved_call_->outcome && !unresolved_call_->is_retired) return false;
+  // A call that has ended without an index is certain to fail.
+  if (unresolved_call_->id && !unresolved_call_->outcome && !unresolved_call_->is_retired)
+    return false;
   has_expired_outcome_ = !unresolved_call_->outcome &&
                          std::ranges::any_of(unresolved_call_->rank_data, &RankData::is_sent);
   if (has_expired_outcome_) return false;
@@ -54,9 +57,13 @@ bool SimulatedCaller::ResolveOutcome() {
 }
 
 bool SimulatedCaller::Synchronize() {
-  if (!client_.GetSession().GetCalls().empty()) return AwaitAcknowledgements();
+  if (!synchronized_serial_) {
+    synchronized_serial_ = client_.EditSession().BeginSynchronize({}, scheduler_.GetTime());
+  }
+  if (!client_.GetSession().CanSynchronize(*synchronized_serial_)) return false;
   scheduler_.Trace("{} has synchronized", client_.GetName());
-  if (client_.EditSession().Synchronize().error) ++error_count_;
+  if (client_.EditSession().Synchronize(*synchronized_serial_).error) ++error_count_;
+  synchronized_serial_.reset();
   is_synchronizing_ = false;
   return true;
 }
@@ -141,6 +148,7 @@ void SimulatedCaller::MakeCall() {
   const SimulatedCallPointer call = make_call_(position_);
   call->position = position_++;
   call->previous_error_count = error_count_;
+  call->follows_unresolved_outcome = unresolved_error_count_.has_value();
   call->description.is_two_call = options_.is_two_call;
   scheduler_.Trace("{} makes the call at position={} {}", client_.GetName(), call->position,
                    call->description.rejection);
@@ -153,9 +161,7 @@ void SimulatedCaller::MakeCall() {
     return;
   }
   (options_.is_two_call ? handles_ : open_calls_).push_back(call);
-  // Waiting for the outcome of a dispatch would deadlock with peers that wait for the next one.
-  const bool may_cancel = !options_.overlaps_dispatches || options_.kind == CallerKind::kContinue;
-  if (!may_cancel || !scheduler_.DrawBool(fault_probability_ / 2)) return;
+  if (!scheduler_.DrawBool(fault_probability_ / 2)) return;
   client_.StartTimer(scheduler_.DrawLogUniform(10us, 20ms), [this, call] {
     if (call->is_complete || unresolved_call_ ||
         std::erase(open_calls_, call) + std::erase(handles_, call) == 0)
@@ -172,7 +178,10 @@ void SimulatedCaller::HandleError(const SimulatedCallPointer& call) {
   client_.EditSession().RecordErrorDelivery(call);
   ++error_count_;
   const std::optional<StepFailed> failure = call->FindError<StepFailed>();
+  if (failure && call->previous_error_count >= unresolved_error_count_)
+    unresolved_error_count_.reset();
   if (options_.kind == CallerKind::kContinue) {
+    if (call->FindError<OutcomeUnknown>()) unresolved_error_count_ = error_count_;
     if (failure && failure->GetKind() == FailureKind::kJoin) RestartPass(/*synchronizes=*/true);
   } else if (failure) {
     RestartPass(options_.kind == CallerKind::kSynchronize);
@@ -182,6 +191,11 @@ void SimulatedCaller::HandleError(const SimulatedCallPointer& call) {
       client_.DiscardCall(*handle);
     }
     unresolved_call_ = call;
+    if (!scheduler_.DrawBool(kUnresolvedRestartProbability)) return;
+    scheduler_.Trace("FAULT {} restarts without the outcome", client_.GetName());
+    unresolved_call_ = nullptr;
+    unresolved_error_count_ = error_count_;
+    RestartPass(options_.kind == CallerKind::kSynchronize);
   }
 }
 

@@ -71,9 +71,12 @@ class SimulatedCaller {
   std::deque<SimulatedCallPointer> handles_;  // Dispatches that are not combined.
   SimulatedCallPointer unresolved_call_;
   bool has_expired_outcome_ = false;
+  // `error_count_` when it last went on without an outcome, until a later call has failed.
+  std::optional<std::uint64_t> unresolved_error_count_;
   bool awaits_acknowledgements_ = false;  // Of all calls so far.
   bool is_synchronizing_ = false;
-  bool has_failed_ = false;  // Its latest pass.
+  std::optional<std::uint64_t> synchronized_serial_;  // The last one for which it then waits.
+  bool has_failed_ = false;                           // Its latest pass.
   std::uint64_t sleep_count_ = 0;
   bool is_sleeping_ = false;
   bool has_slept_ = false;  // Before the next call.

@@ -120,6 +120,29 @@ Time SimulatedClient::GetServingTime(std::size_t rank_index) const {
   return std::max(GetConnectedTime(rank_index), experts_[rank_index].GetAvailableTime());
 }
 
+void SimulatedClient::RecordWait(ByteView message) {
+  const ClientMessageView view = TakeClientMessage(message).value();
+  const auto add_wait = [&](CallIndex index, bool is_skip, std::uint32_t milliseconds) {
+    if (milliseconds == 0) return;
+    waits_.push_back(
+        {index, is_skip, scheduler_.GetTime() + std::chrono::milliseconds(milliseconds / 2)});
+  };
+  if (view.type == Skip::kType) {
+    const auto skip = Decode<Skip>(view.body);
+    add_wait(skip.next_index, true, skip.timeout_milliseconds);
+  } else if (view.type == Combine::kType) {
+    const auto combine = Decode<Combine>(view.body);
+    add_wait(combine.index, false, combine.timeout_milliseconds);
+  }
+}
+
+bool SimulatedClient::HasLateWait(CallIndex index, bool is_job_running) const {
+  return std::ranges::any_of(waits_, [&](const Wait& wait) {
+    return scheduler_.GetTime() >= wait.late_time &&
+           (wait.is_skip ? !is_job_running && wait.index <= index : wait.index == index);
+  });
+}
+
 bool SimulatedClient::OpenConnection(std::size_t connection, MachineId machine) {
   const std::shared_ptr<SimulatedSocket> socket = cluster_.ConnectClient(machine);
   if (!socket) return false;
@@ -164,6 +187,7 @@ void SimulatedClient::SendMessage(std::size_t connection, Bytes message) {
   Connection& state = connections_[connection];
   if (!state.socket) return;
   state.has_sent = true;
+  RecordWait(message);
   cluster_.SendToNode(*state.socket, std::move(message));
 }
 
@@ -178,6 +202,7 @@ void SimulatedClient::SendSubmit(const CallPointer& client_call, std::size_t ran
   RankData& data = call->rank_data[rank_index];
   Require<Error>(!std::exchange(data.is_sent, true), "P2: {} sends index={} twice to rank={}",
                  GetName(), submit.index, options_.ranks[rank_index]);
+  call->needs_join |= submit.needs_join;
   cluster_.ReachPoint(ProtocolPoint::kSubmitted, options_.ranks[rank_index]);
   if (!submit.rejection.empty()) return SendMessage(rank_index, EncodeClientMessage(submit));
   connections_[rank_index].calls[submit.index] = call;

@@ -52,6 +52,10 @@ class SimulatedClient final : private SessionHost {
   // Returns the time since which its worker on the rank has been able to serve, or kNever.
   [[nodiscard]] Time GetServingTime(std::size_t rank_index) const;
 
+  // Returns whether a caller that waits without a call `index` in flight, to skip to it or behind
+  // its discarded dispatch, has given the nodes a timeout that is half over.
+  [[nodiscard]] bool HasLateWait(CallIndex index, bool is_job_running) const;
+
   // The handlers run in the client's process, outside the session.
   std::function<void()> on_poll;
   std::function<void(const SimulatedCallPointer&)> on_call_changed;
@@ -67,6 +71,13 @@ class SimulatedClient final : private SessionHost {
     std::vector<Bytes> expert_requests;  // Those that wait for their ExpertBatchEnd.
   };
 
+  struct Wait {
+    CallIndex index = 0;
+    bool is_skip = false;  // It then holds for later indexes too.
+    Time late_time{};
+  };
+
+  void RecordWait(ByteView message);
   bool OpenConnection(std::size_t connection, MachineId machine) override;
   void CloseConnection(std::size_t connection) override;
   void SendMessage(std::size_t connection, Bytes message) override;
@@ -98,6 +109,7 @@ class SimulatedClient final : private SessionHost {
   std::deque<SimulatedExperts> experts_;
   std::vector<Scheduler::Action> inputs_;
   std::vector<SimulatedCallPointer> changed_calls_;
+  std::vector<Wait> waits_;
   bool needs_poll_ = false;
   bool is_paused_ = false;
   bool is_leaving_ = false;

@@ -35,7 +35,7 @@ void SimulatedRequester::QueryOutcome(
     const OutcomeQuery& query, std::function<void(const std::optional<Outcome>&)> handle_reply) {
   AddRequest(EncodeClientMessage(query),
              [handle_reply = std::move(handle_reply)](const ClientMessageView& message) {
-               handle_reply(message.type == OutcomeExpired::kType
+               handle_reply(message.type != OutcomeNotice::kType
                                 ? std::nullopt
                                 : std::optional(Decode<OutcomeNotice>(message.body).outcome));
                return true;

@@ -1,0 +1,66 @@
+"""No call waits for good behind a dispatch that is open, dropped or cancelled."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import hulmesh
+from client_process import ClientProcess
+from python_support import combine_slot_terms, define_cluster_fixture, make_batches
+
+cluster = define_cluster_fixture("module", torus="2x1x1", expert_mode="client")
+WORLD = [0, 1]
+
+
+@pytest.fixture
+def options(request):
+    return {"world": WORLD, "group_name": request.node.name}
+
+
+def dispatch_on_all(clients):
+    with ThreadPoolExecutor(len(clients)) as pool:
+        return list(
+            pool.map(
+                lambda each: each.dispatch(make_batches(each, 20), allow_refused=True), clients
+            )
+        )
+
+
+def hold_dispatch(client):
+    client.held_handle = client.dispatch(make_batches(client, 20))
+
+
+def test_peer_that_is_paused_before_its_combine_is_lost_behind_a_dropped_handle(cluster, options):
+    with cluster.connect([0], **options) as client, ClientProcess(cluster, [1], **options) as peer:
+        peer.start_call(hold_dispatch)
+        handle = client.dispatch(make_batches(client, 20))
+        peer.wait_for_call()
+        peer.pause()
+        handle.cancel()
+        for _ in range(5):
+            with contextlib.suppress(hulmesh.StepFailed, hulmesh.OutcomeUnknown):
+                assert combine_slot_terms(client, client.dispatch({}, timeout=3)).lost_ranks == [1]
+                return
+        pytest.fail("the job has not resumed")
+
+
+def test_close_with_a_dropped_handle_fails_no_step(cluster, options):
+    with cluster.connect([0], **options) as client, cluster.connect([1], **options) as peer:
+        handle, peer_handle = dispatch_on_all([client, peer])
+        handle.cancel()
+        client.close()
+        assert combine_slot_terms(peer, peer_handle).lost_ranks == [0]
+
+
+def test_get_outcome_discards_the_earlier_handle_of_its_thread(cluster, options):
+    with cluster.connect([0], **options) as client, ClientProcess(cluster, [1], **options) as peer:
+        peer.start_call(hold_dispatch)
+        handle = client.dispatch(make_batches(client, 20))
+        peer.wait_for_call()
+        with pytest.raises(hulmesh.OutcomeUnknown) as unknown:
+            client.dispatch({}, timeout=0.1)
+        peer.start_call("synchronize")
+        assert not client.get_outcome(unknown.value, timeout=20).is_committed
+        with pytest.raises(hulmesh.InvalidArgument, match="discarded"):
+            combine_slot_terms(client, handle)

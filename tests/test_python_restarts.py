@@ -1,0 +1,129 @@
+"""Whatever can make one rank restart fails a step for all, and a job resumes after any failure."""
+
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import hulmesh
+from client_process import ClientProcess
+from hulmesh import FailureReason
+from python_support import define_cluster_fixture, wait_for_member_count, wait_until
+
+cluster = define_cluster_fixture("function", torus="2x2x1", allow_faults=True)
+WORLD = [0, 1]
+
+
+@pytest.fixture
+def clients(cluster):
+    """The clients of ranks 0 and 1, after their first step."""
+    with cluster.connect([0], world=WORLD) as client, cluster.connect([1], world=WORLD) as peer:
+        assert_step_commits(client, peer)
+        yield client, peer
+
+
+def assert_step_commits(*clients):
+    results = [step.result() for step in [client.submit({}) for client in clients]]
+    assert [(each.step, each.lost_ranks) for each in results] == [(results[0].step, [])] * 2
+
+
+def assert_step_fails(clients, reason, message):
+    for step in [client.submit({}) for client in clients]:
+        with pytest.raises(hulmesh.StepFailed, match=message) as failure:
+            step.result()
+        assert failure.value.reason == reason
+
+
+def exchange_until_step_commits(client, **options):
+    for _ in range(5):
+        with contextlib.suppress(hulmesh.StepFailed, hulmesh.OutcomeUnknown):
+            client.synchronize(**options)
+        with contextlib.suppress(hulmesh.StepFailed, hulmesh.OutcomeUnknown):
+            return client.exchange({}, **options)
+    pytest.fail("the job has not resumed")
+
+
+@pytest.mark.parametrize("is_resolved", [False, True])
+@pytest.mark.parametrize("cause", ["cancel", "synchronize"])
+def test_unresolved_outcome_of_a_committed_step_fails_the_next_step(clients, cause, is_resolved):
+    client, peer = clients
+    step = client.submit({})
+    step.get_outputs()
+    with pytest.raises(hulmesh.OutcomeUnknown) as unknown:
+        if cause == "cancel":
+            step.cancel()
+            step.result()
+        else:
+            client.synchronize(timeout=0)
+    number = peer.exchange({}).step
+    if is_resolved:
+        assert client.get_outcome(unknown.value).step == number
+    else:
+        assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+    assert_step_commits(client, peer)
+
+
+def test_rank_of_another_launch_joins_although_it_was_awaited(cluster, monkeypatch):
+    monkeypatch.setenv("TORCHELASTIC_RUN_ID", "first")
+    with cluster.connect([0], world=WORLD) as old:
+        monkeypatch.setenv("TORCHELASTIC_RUN_ID", "second")
+        with cluster.connect([1], world=WORLD) as new:
+            assert_step_fails([old, new], FailureReason.JOIN, "join")
+
+
+def test_paused_peer_is_lost_although_the_caller_has_synchronized(cluster):
+    with (
+        cluster.connect([0], world=WORLD) as client,
+        ClientProcess(cluster, [1], world=WORLD) as peer,
+    ):
+        peer.start_call("exchange", {})
+        assert client.exchange({}).step == peer.wait_for_call().step
+        peer.pause()
+        client.reject_step("out of memory")
+        assert exchange_until_step_commits(client, timeout=3).lost_ranks == [1]
+
+
+@pytest.mark.parametrize("synchronizes_again", [False, True])
+def test_job_with_a_barrier_resumes_after_a_rank_sees_a_failure_one_pass_late(
+    clients, synchronizes_again
+):
+    barrier = threading.Barrier(2, timeout=60)
+
+    def run_passes(client):
+        steps = {}
+        for index in range(7):
+            with contextlib.suppress(hulmesh.StepFailed, hulmesh.OutcomeUnknown):
+                if (index, client.ranks) != (0, [1]):
+                    steps[index] = client.exchange({}, timeout=3).step
+            with contextlib.suppress(hulmesh.StepFailed):
+                client.synchronize()
+            barrier.wait()
+            if synchronizes_again:
+                client.synchronize()
+        return steps
+
+    with ThreadPoolExecutor(2) as pool:
+        first, second = pool.map(run_passes, clients)
+    assert first == second
+    assert 6 in first
+
+
+def test_client_of_a_dead_machine_joins_the_job_of_its_restarted_peer(cluster, clients):
+    cluster.inject_fault("kill", machine=1)
+    wait_for_member_count(cluster, 3)
+    clients[0].close()
+    with cluster.connect([0], world=WORLD) as restarted:
+        cluster.inject_fault("restart", machine=1)
+        wait_until(lambda: all(not job["lost_ranks"] for job in cluster.get_status()["jobs"]))
+        assert_step_fails([restarted, clients[1]], FailureReason.JOIN, "common point")
+        assert_step_commits(restarted, clients[1])
+
+
+def test_return_of_the_only_machine_of_a_client_fails_one_step(cluster, clients):
+    cluster.inject_fault("kill", machine=1)
+    assert clients[0].exchange({}).lost_ranks == [1]
+    cluster.inject_fault("restart", machine=1)
+    wait_until(lambda: cluster.get_status()["jobs"][0]["joining_ranks"])
+    assert_step_fails(clients, FailureReason.JOIN, "join")
+    assert_step_commits(*clients)
