@@ -60,3 +60,15 @@ def test_interrupt_while_converting_the_inputs_fails_the_step_of_the_peer(cluste
         with pytest.raises(hulmesh.StepFailed, match="KeyboardInterrupt"):
             peer.exchange({}, layer=0)
         assert peer.exchange({}, layer=1).step == step.result().step
+
+
+def test_arguments_of_the_wrong_type_raise_invalid_argument(cluster):
+    for options in ({"ranks": 5}, {"ranks": [0], "world": 5}, {"ranks": [0], "timeout": "soon"}):
+        with pytest.raises(hulmesh.InvalidArgument, match=list(options)[-1]):
+            hulmesh.connect(cluster.state_dir, **options)
+    with cluster.connect([0]) as client:
+        for wait in (client.synchronize, client.submit({}).result, client.submit({}).get_outputs):
+            with pytest.raises(hulmesh.InvalidArgument, match="timeout='soon'"):
+                wait(timeout="soon")
+        with pytest.raises(hulmesh.InvalidArgument, match="ticket"):
+            client.get_outcome(("a", 1.5))

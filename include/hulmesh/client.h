@@ -57,6 +57,9 @@ struct ClientOptions {
   int expert_slot_count = 0;
   WeightCallback load_experts;
   WeightCallback drop_experts;
+  // An interrupted constructor still waits for a running `load_experts`. A caller that cannot
+  // clears this, and calls Client::WaitForFirstLoads.
+  bool waits_for_first_loads = true;
 };
 
 // What a pending step has reached. A step that ends early reports the remaining events at once.
@@ -166,6 +169,9 @@ class Client {
   // Calls Close and ignores its exception; during stack unwinding, calls Abort instead.
   ~Client();
 
+  // Waits until a worker has its experts, at most for `timeout`. A slower load goes on.
+  void WaitForFirstLoads(std::optional<Timeout> timeout = {});
+
   [[nodiscard]] const ClusterSettings& GetSettings() const;
   [[nodiscard]] const std::vector<int>& GetRanks() const;  // Ascending.
 
@@ -222,6 +228,8 @@ class Client {
   // Then throws a failure of a step, or RankLost, if no call has reported it. When it returns or
   // throws, none of the caller's functions runs any more. Later calls throw InvalidArgument, except
   // Close and Abort; pending steps keep their results. Must not be called from an expert function.
+  // After an exception from `check_interrupt`, it still waits for the running functions, until a
+  // second one.
   void Close();
   // Like Close, but cancels the pending steps, and reports nothing.
   void Abort();

@@ -4,7 +4,9 @@ import atexit
 import contextlib
 import operator
 import os
+import signal
 import sys
+import threading
 import time
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
@@ -26,7 +28,7 @@ from hulmesh.results import (
     call_with_refusals,
     wait_for_result,
 )
-from hulmesh.steps import DispatchHandle, PendingStep
+from hulmesh.steps import DispatchHandle, PendingStep, convert_seconds
 
 Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
 
@@ -55,7 +57,15 @@ def _convert_unsigned(value: int, name: str) -> int:
 
 
 def _convert_timeout(timeout: float | None) -> float | None:
-    return None if timeout is None else float(timeout)
+    return None if timeout is None else convert_seconds(timeout)
+
+
+def _convert_ranks(ranks: Iterable[int], name: str, element_name: str) -> list[int]:
+    try:
+        elements = iter(ranks)
+    except TypeError:
+        raise InvalidArgument(f"{name}={ranks!r} is not a list of ranks") from None
+    return [_convert_integer(rank, element_name) for rank in elements]
 
 
 def is_failure(exception: object) -> bool:
@@ -104,8 +114,14 @@ class Client:
         self._worker.finish_update()
         try:
             self._native.close() if wait else self._native.abort()
-        finally:
-            self._release_resources()
+        except BaseException as error:
+            # After an interrupt, or in a function of the worker, its threads are still running.
+            if isinstance(error, Error) and not isinstance(error, InvalidArgument):
+                self._release_resources()
+            elif self._placement_pin is not None:
+                self._placement_pin.close(wait=False)
+            raise
+        self._release_resources()
 
     @run_eagerly
     def exchange(
@@ -211,6 +227,9 @@ class Client:
         """Starts a `combine`. With `get_outputs`, handles can be combined in any shared order."""
         if not isinstance(handle, DispatchHandle):
             raise InvalidArgument(f"handle={handle!r} was not returned by dispatch")
+        if not isinstance(terms, Mapping):
+            raise InvalidArgument(f"terms of type {type(terms).__name__} must map ranks to rows")
+        terms = {_convert_integer(rank, "rank"): rows for rank, rows in terms.items()}
         return handle._submit_combine(self._native, terms, _convert_timeout(timeout))
 
     def reject_step(self, reason: str, *, timeout: float | None = None, label: int = 0) -> None:
@@ -304,6 +323,7 @@ class Client:
         _open_clients.discard(self)
         _serving_clients.discard(self)
         self._worker.clear()
+        _native.release_unused_inputs()
         if self._placement_pin is not None:
             self._placement_pin.close()
 
@@ -416,12 +436,27 @@ _open_clients: weakref.WeakSet[Client] = weakref.WeakSet()
 _serving_clients: set[Client] = set()  # A worker serves until `close`, with or without references.
 
 
+def _stop_workers() -> None:
+    """Waits for the workers' functions, which would crash the finalization of the interpreter."""
+    try:
+        _native.stop_callbacks()
+        for client in list(_serving_clients):
+            client.close(wait=False)
+    except KeyboardInterrupt:
+        for stream in filter(None, (sys.stdout, sys.stderr)):
+            with contextlib.suppress(OSError, ValueError):
+                stream.flush()
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGINT)
+
+
 @atexit.register
 def _close_clients() -> None:
     """Stops the clients' threads while Python still runs."""
     has_blocked_thread = _native.begin_exit()
     has_uncaught_exception = hasattr(sys, "last_value")
     with contextlib.ExitStack() as cleanup:
+        cleanup.callback(_stop_workers)
         # Workers are closed last, since the steps of the others may need them.
         for client in [*_serving_clients, *(set(_open_clients) - _serving_clients)]:
             cleanup.push(client)  # Cancels the steps if an earlier `close` has raised.
@@ -480,10 +515,8 @@ def connect(
         timeout: Seconds for connecting, and the default of every call.
     """
     options = _native.ClientOptions()
-    options.ranks = [_convert_integer(rank, "rank") for rank in ranks]
-    options.world = [
-        _convert_integer(each, "world rank") for each in (() if world is None else world)
-    ]
+    options.ranks = _convert_ranks(ranks, "ranks", "rank")
+    options.world = _convert_ranks(() if world is None else world, "world", "world rank")
     for name, text in (
         ("group_name", group_name),
         ("model_id", "" if model_id is None else model_id),
@@ -497,7 +530,8 @@ def connect(
         options.expert_slot_count = _convert_integer(expert_slot_count, "expert_slot_count", 1)
     elif load_fn is not None:
         options.expert_slot_count = _MAX_SLOT_COUNT
-    options.set_timeout(float(timeout))
+    timeout = convert_seconds(timeout)
+    options.set_timeout(timeout)
     worker = Worker(
         expert_fn,
         batched_expert_fn,
@@ -507,5 +541,13 @@ def connect(
         options.expert_concurrency,
     )
     worker.set_callbacks(options)
+    deadline = time.monotonic() + timeout
     native = _native.connect(os.fsencode(state_dir), options)
-    return Client(native, os.path.abspath(state_dir), worker, timeout)
+    client = Client(native, os.path.abspath(state_dir), worker, timeout)
+    try:
+        native.wait_for_first_loads(max(deadline - time.monotonic(), 0))
+    except BaseException:
+        # Closing waits for the running load.
+        threading.Thread(target=client.close, kwargs={"wait": False}, daemon=True).start()
+        raise
+    return client

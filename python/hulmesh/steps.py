@@ -11,11 +11,18 @@ from hulmesh import _native
 from hulmesh._arrays import Array, borrow_bf16_rows, convert_from_numpy, unpack_rows
 from hulmesh._devices import copy_to_device, copy_to_host
 from hulmesh._torch_support import needs_gradient, run_eagerly
-from hulmesh.errors import Error, OutcomeUnknown, StepTicket, TokensRefused
+from hulmesh.errors import Error, InvalidArgument, OutcomeUnknown, StepTicket, TokensRefused
 from hulmesh.results import OutputFormat, ReceivedTokens, StepResult, wait_for_result
 
 if TYPE_CHECKING:
     from hulmesh._client_gradients import TwoCallRecorder
+
+
+def convert_seconds(timeout: Any) -> float:
+    try:
+        return float(timeout)
+    except (TypeError, ValueError, OverflowError):
+        raise InvalidArgument(f"timeout={timeout!r} is not a number of seconds") from None
 
 
 def _return_or_raise(outcome: Any) -> StepResult:
@@ -56,7 +63,7 @@ class PendingStep:
         """
         if self._outcome is not None:
             return _return_or_raise(self._outcome)
-        if timeout is not None and not self._native.wait_for_outputs(timeout):
+        if timeout is not None and not self._native.wait_for_outputs(convert_seconds(timeout)):
             raise OutcomeUnknown(f"the call has no outputs after {timeout=}", self._get_ticket(0))
         try:
             outputs = wait_for_result(self._native.get_outputs, self._format, self._early_outputs)
@@ -64,6 +71,7 @@ class PendingStep:
             self._early_outputs = refusal.result
             raise
         self._early_outputs = outputs
+        _native.release_unused_inputs()
         return outputs
 
     @run_eagerly
@@ -73,7 +81,11 @@ class PendingStep:
         If `timeout` expires before the step's own, raises OutcomeUnknown and leaves the step in
         flight, so that this call can be repeated.
         """
-        if self._outcome is None and timeout is not None and not self._native.wait_for(timeout):
+        if (
+            self._outcome is None
+            and timeout is not None
+            and not self._native.wait_for(convert_seconds(timeout))
+        ):
             raise OutcomeUnknown(
                 f"the call is still in flight after {timeout=}", self._get_ticket(0)
             )
@@ -85,6 +97,7 @@ class PendingStep:
                     )
                 except Error as error:
                     self._outcome = copy.copy(error)  # Without the traceback.
+        _native.release_unused_inputs()
         return _return_or_raise(self._outcome)
 
     def cancel(self) -> None:

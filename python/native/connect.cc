@@ -1,5 +1,6 @@
 // Creates a client, and calls a worker's Python functions from the client's threads.
 
+#include <pthread.h>
 #include <pybind11/functional.h>
 
 #include <cstring>
@@ -26,6 +27,36 @@ void AdoptThread() {
   GilRelease::MarkClientThread();
 }
 
+// Counts a call of a worker's Python function, none of which may run when the interpreter ends.
+class RunningCallback {
+ public:
+  RunningCallback() {
+    ++running_count;
+    if (!is_stopped) return;
+    --running_count;
+    throw Error("the Python interpreter is exiting");
+  }
+  RunningCallback(const RunningCallback&) = delete;
+  RunningCallback& operator=(const RunningCallback&) = delete;
+  ~RunningCallback() { --running_count; }
+
+  // Lets no further call begin, and waits for the running ones. Throws on an interrupt.
+  static void StopAll() {
+    is_stopped = true;
+    while (running_count > 0) {
+      CallWithoutGil([] { std::this_thread::sleep_for(std::chrono::milliseconds(10)); });
+      if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    }
+  }
+
+  // The calls of the parent do not run in a forked child.
+  static void HandleFork() { running_count = 0; }
+
+ private:
+  static inline std::atomic<int> running_count;
+  static inline std::atomic<bool> is_stopped;
+};
+
 py::object ConvertExperts(const ExpertBatch& batch) { return py::int_(batch.expert); }
 
 py::object ConvertExperts(const GroupedExpertBatch& batch) {
@@ -45,6 +76,7 @@ template <typename Batch>
 std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callback) {
   if (!callback) return {};
   return [callback](const Batch& batch) {
+    const RunningCallback running;
     AdoptThread();
     const py::gil_scoped_acquire acquire;
     BorrowedBuffers buffers;
@@ -63,6 +95,7 @@ std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callb
 WeightCallback WrapWeightCallback(const WeightCallback& callback) {
   if (!callback) return {};
   return [callback](int rank, const PlacementMap& experts) {
+    const RunningCallback running;
     AdoptThread();
     callback(rank, experts);
   };
@@ -81,6 +114,7 @@ std::shared_ptr<Client> Connect(const std::string& state_directory, ClientOption
     const py::gil_scoped_acquire acquire;
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
   };
+  options.waits_for_first_loads = false;
   const InterruptibleDeleter<Client, CloseClient, AbortClient> deleter;
   return {CallWithoutGil([&] { return new Client(state_directory, options); }),
           [deleter, pool = GetArrayPool()](Client* client) { deleter(client); }};
@@ -112,6 +146,8 @@ void BindConnect(py::module_& module) {
         options.drop_experts = WrapWeightCallback(drop);
       });
   module.def("connect", Connect);
+  module.def("stop_callbacks", RunningCallback::StopAll);
+  pthread_atfork(nullptr, nullptr, RunningCallback::HandleFork);
 }
 
 }  // namespace hulmesh::python

@@ -12,6 +12,12 @@ namespace {
 void BindRequests(ClientClass& client_class) {
   client_class.def("get_settings", &Client::GetSettings, py::return_value_policy::copy)
       .def("get_ranks", &Client::GetRanks)
+      .def(
+          "wait_for_first_loads",
+          [](Client& client, Seconds timeout) {
+            client.WaitForFirstLoads(ConvertTimeout(timeout));
+          },
+          ReleaseGil())
       .def("close", &Client::Close, ReleaseGil())
       .def("abort", &Client::Abort, ReleaseGil())
       .def(

@@ -1,7 +1,6 @@
 // The calls that take a step, and the steps in flight.
 
 #include <cstring>
-#include <limits>
 #include <tuple>
 
 #include "bindings.h"
@@ -18,25 +17,45 @@ using BatchTuple =
 using OptionsTuple = std::tuple<int, Seconds, bool, std::optional<bool>, std::uint64_t>;
 using TermsList = std::vector<std::pair<int, py::object>>;
 
-struct OwnedStep {
-  PendingStep step;
-  bool borrows_inputs = false;
-};
-
-void WaitForInputRelease(OwnedStep& owned) {
-  const Timeout forever(std::numeric_limits<double>::infinity());
-  if (owned.borrows_inputs) std::ignore = owned.step.WaitForOutputs(forever);
-}
-
-void CancelStep(OwnedStep& owned) { owned.step.Cancel(); }
-
-// The members are destroyed from last to first.
 struct Pending {
   std::shared_ptr<Client> client;
-  BorrowedBuffers inputs;
-  std::unique_ptr<OwnedStep, InterruptibleDeleter<OwnedStep, WaitForInputRelease, CancelStep>>
-      owned;
+  PendingStep step;
+  // Of Wait, which can be called once. An interrupt may keep Python from storing them.
+  std::optional<StepResult> result;
+  std::exception_ptr refusal;
 };
+
+// The inputs of a step that has no copy of them. The client releases StepOptions::storage under its
+// lock and on any thread, so the buffers, which need the GIL, are released at a later call.
+struct LentInputs {
+  std::weak_ptr<void> storage;
+  std::unique_ptr<BorrowedBuffers> buffers;
+};
+
+std::vector<LentInputs>& GetLentInputs() {
+  static auto* const inputs = new std::vector<LentInputs>;  // Guarded by the GIL, so never freed.
+  return *inputs;
+}
+
+void ReleaseUnusedInputs() {
+  std::vector<LentInputs> unused;  // Releasing them can run any Python code.
+  std::erase_if(GetLentInputs(), [&](LentInputs& inputs) {
+    if (!inputs.storage.expired()) return false;
+    unused.push_back(std::move(inputs));
+    return true;
+  });
+}
+
+StepResult WaitForResult(Pending& pending) {
+  if (pending.refusal) std::rethrow_exception(pending.refusal);
+  try {
+    if (!pending.result) pending.result = pending.step.Wait();
+  } catch (const TokensRefused&) {
+    pending.refusal = std::current_exception();
+    throw;
+  }
+  return pending.result.value();
+}
 
 struct Dispatched {
   std::shared_ptr<Client> client;
@@ -138,19 +157,17 @@ StepResult Exchange(Client& client, const std::vector<BatchTuple>& tuples,
 std::unique_ptr<Pending> Submit(const std::shared_ptr<Client>& client,
                                 const std::vector<BatchTuple>& tuples, const OptionsTuple& options,
                                 bool copy) {
-  auto pending = std::make_unique<Pending>();
-  pending->client = client;
+  ReleaseUnusedInputs();
   const auto start = [&](std::span<const TokenBatch> batches, const StepOptions& step_options) {
-    return new OwnedStep{client->Submit(batches, step_options), !copy};
+    return std::make_unique<Pending>(Pending{client, client->Submit(batches, step_options)});
   };
-  if (copy) {
-    pending->owned.reset(StartOnCopy(*client, tuples, options, start));
-  } else {
-    const std::vector<TokenBatch> batches =
-        BorrowOrReject(*client, tuples, options, pending->inputs);
-    pending->owned.reset(CallWithoutGil([&] { return start(batches, ConvertOptions(options)); }));
-  }
-  return pending;
+  if (copy) return StartOnCopy(*client, tuples, options, start);
+  auto buffers = std::make_unique<BorrowedBuffers>();
+  const std::vector<TokenBatch> batches = BorrowOrReject(*client, tuples, options, *buffers);
+  StepOptions step_options = ConvertOptions(options);
+  step_options.storage = std::make_shared<bool>();
+  GetLentInputs().push_back({step_options.storage, std::move(buffers)});
+  return CallWithoutGil([&] { return start(batches, step_options); });
 }
 
 Dispatched Dispatch(const std::shared_ptr<Client>& client, const std::vector<BatchTuple>& tuples,
@@ -181,12 +198,11 @@ std::unique_ptr<Pending> SubmitCombine(Client& client, Dispatched& dispatched,
   for (const auto& [rank, rows] : entries) {
     terms.push_back({rank, buffers.Borrow<std::uint16_t>(rows)});
   }
-  auto pending = std::make_unique<Pending>();
-  pending->client = dispatched.client;
-  pending->owned.reset(CallWithoutGil([&] {
-    return new OwnedStep{client.SubmitCombine(dispatched.handle, terms, ConvertTimeout(timeout))};
-  }));
-  return pending;
+  return CallWithoutGil([&] {
+    return std::make_unique<Pending>(
+        Pending{dispatched.client,
+                client.SubmitCombine(dispatched.handle, terms, ConvertTimeout(timeout))});
+  });
 }
 
 void BindPendingStep(py::module_& module) {
@@ -194,34 +210,31 @@ void BindPendingStep(py::module_& module) {
       .def(
           "get_ticket",
           [](Pending& pending, Seconds timeout) {
-            return ConvertTicket(pending.owned->step.GetTicket(ConvertTimeout(timeout)));
+            return ConvertTicket(pending.step.GetTicket(ConvertTimeout(timeout)));
           },
           ReleaseGil())
       .def(
           "wait_for",
-          [](Pending& pending, double seconds) {
-            return pending.owned->step.WaitFor(Timeout(seconds));
-          },
+          [](Pending& pending, double seconds) { return pending.step.WaitFor(Timeout(seconds)); },
           ReleaseGil())
       .def(
           "wait_for_outputs",
           [](Pending& pending, double seconds) {
-            return pending.owned->step.WaitForOutputs(Timeout(seconds));
+            return pending.step.WaitForOutputs(Timeout(seconds));
           },
           ReleaseGil())
       .def(
-          "get_outputs", [](Pending& pending) { return pending.owned->step.GetOutputs(); },
-          ReleaseGil())
+          "get_outputs", [](Pending& pending) { return pending.step.GetOutputs(); }, ReleaseGil())
+      .def("wait", WaitForResult, ReleaseGil())
       .def(
-          "wait", [](Pending& pending) { return pending.owned->step.Wait(); }, ReleaseGil())
-      .def(
-          "cancel", [](Pending& pending) { pending.owned->step.Cancel(); }, ReleaseGil());
+          "cancel", [](Pending& pending) { pending.step.Cancel(); }, ReleaseGil());
 }
 
 }  // namespace
 
 void BindSteps(py::module_& module, ClientClass& client_class) {
   BindPendingStep(module);
+  module.def("release_unused_inputs", ReleaseUnusedInputs);
   py::class_<Dispatched>(module, "DispatchHandle")
       .def("get_received", ListReceived)
       .def(

@@ -178,6 +178,10 @@ void Client::Close() {
 
 void Client::Abort() { core_->Close(/*waits_for_steps=*/false, /*is_interruptible=*/true); }
 
+void Client::WaitForFirstLoads(std::optional<Timeout> timeout) {
+  core_->WaitForFirstLoads(core_->MakeLimits(timeout).deadline);
+}
+
 const ClusterSettings& Client::GetSettings() const { return core_->GetGroup().settings; }
 
 const std::vector<int>& Client::GetRanks() const { return core_->GetGroup().ranks; }

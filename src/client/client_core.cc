@@ -30,7 +30,9 @@ std::shared_ptr<ClientCore> ClientCore::Connect(const StateDirectory& state_dire
                                      // Its threads do not exist there, and may have held its locks.
                                      if (!pointer->IsInherited()) delete pointer;
                                    });
-  core->Start();
+  const TimePoint deadline = MakeDeadline(core->default_timeout_);
+  core->Start(deadline);
+  if (options.waits_for_first_loads) core->WaitForFirstLoads(deadline);
   return core;
 }
 
@@ -49,8 +51,7 @@ ClientCore::ClientCore(const StateDirectory& state_directory, const ClientOption
       [this](std::exception_ptr error) { worker_calls_.StopWaiting(std::move(error)); });
 }
 
-void ClientCore::Start() {
-  const TimePoint deadline = MakeDeadline(default_timeout_);
+void ClientCore::Start(TimePoint deadline) {
   if (!driver_) {
     try {
       std::ignore = requests_.OpenSession(MakeLimits(std::min(default_timeout_, kNodeTimeout)));
@@ -67,15 +68,19 @@ void ClientCore::Start() {
     };
     return driver_->WaitUntil(end, has_answer, /*follows_connections=*/true);
   });
-  const bool has_all_ranks = driver_->Inspect([&](const ClientSession& session) {
+  driver_->Inspect([&](const ClientSession& session) {
     if (session.GetFatalError()) std::rethrow_exception(session.GetFatalError());
     Require<Unavailable>(
         session.IsConnected(), "no node of ranks={} was serving within the timeout ({})",
         MachineSet(group_.session.ranks).ToString(), session.DescribeConnections());
     requests_.SetClusterId(session.GetClusterId());
-    return session.AreAllRanksConnected();
   });
+}
+
+void ClientCore::WaitForFirstLoads(TimePoint deadline) {
   if (!group_.session.client.serves_experts) return;
+  const bool has_all_ranks = GetDriver().Inspect(
+      [](const ClientSession& session) { return session.AreAllRanksConnected(); });
   // A step right after this call finds the worker ready. A slow load goes on in the background.
   const TimePoint quiet_time = MakeDeadline(has_all_ranks ? kNodeTimeout : kInterruptCheckInterval);
   WaitInterruptibly(deadline,
@@ -342,14 +347,24 @@ std::exception_ptr ClientCore::Close(bool waits_for_steps, bool is_interruptible
       });
     }
     LeaveJob();
-    experts_.Stop();
-    WaitInterruptibly(TimePoint::max(), [&](TimePoint end) { return worker_calls_.Close(end); });
+    StopWorker();
+  } catch (const abi::__forced_unwind&) {
+    throw;
   } catch (...) {
     driver_->Update([](ClientSession& session, Time) { session.Leave(); });
+    experts_.Stop();
+    worker_calls_.Close(Clock::now());
+    // An Abort usually follows an interrupt already.
+    if (waits_for_steps) StopWorker();
     throw;
   }
   Stop();
   return error;
+}
+
+void ClientCore::StopWorker() {
+  experts_.Stop();
+  WaitInterruptibly(TimePoint::max(), [&](TimePoint end) { return worker_calls_.Close(end); });
 }
 
 void ClientCore::WaitForAllSteps() {

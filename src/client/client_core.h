@@ -15,6 +15,8 @@ class ClientCore {
   ClientCore(const StateDirectory& state_directory, const ClientOptions& options);
   ~ClientCore() { Stop(); }
 
+  void WaitForFirstLoads(TimePoint deadline);
+
   [[nodiscard]] bool IsInherited() const { return fork_count_ != GetForkCount(); }
   // Both throw InvalidArgument in a forked child, and the second also after Close.
   void RequireOwnProcess() const;
@@ -53,7 +55,7 @@ class ClientCore {
   [[nodiscard]] SessionDriver& GetDriver() { return driver_.value(); }
 
  private:
-  void Start();
+  void Start(TimePoint deadline);
   void Stop();
   void HandleEvents(std::size_t connection, ConnectionEvents& events);
   [[nodiscard]] StepPointer CreateStep(const StepOptions& options, Timeout timeout) const;
@@ -65,6 +67,8 @@ class ClientCore {
   [[noreturn]] void ThrowRefusals(std::string message, StepResult result);
   void WaitForAllSteps();
   void LeaveJob();
+  // Lets no further function of the worker begin, and waits for the running ones.
+  void StopWorker();
 
   const std::uint64_t fork_count_ = GetForkCount();
   const Timeout default_timeout_;

@@ -34,7 +34,8 @@ struct OpenRequests {
 struct RankStep {
   ByteView rows;  // Those that are not yet sent; with `scales`, without theirs.
   ByteView scales;
-  Bytes row_copy;  // Holds both once the caller's memory is released.
+  std::size_t padding_row_count = 0;  // Unsent rows that need no content, in place of both.
+  Bytes row_copy;                     // Holds them once the caller's memory is released.
   std::vector<ExpertId> expert_ids;
   std::vector<float> weights;
   ResultAssembler results;

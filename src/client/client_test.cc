@@ -646,5 +646,51 @@ TEST_F(ClientTest, WaitsLongerForAnOutcomeAfterEachSlowAnswer) {
   EXPECT_EQ(outcome.get().step, kStep);
 }
 
+TEST_F(ClientTest, SendsZerosForPaddingWithoutReadingItsRows) {
+  Connect();
+  constexpr std::size_t kTokenCount = 20'000;
+  constexpr std::size_t kByteCount = kTokenCount * 2 * kHiddenSize;
+  void* const rows = mmap(nullptr, kByteCount, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const std::vector<std::int32_t> expert_ids(2 * kTokenCount, -1);
+  const std::vector<float> weights(2 * kTokenCount);
+  const TokenBatch batch{1,  kTokenCount, {static_cast<const std::byte*>(rows), kByteCount},
+                         {}, expert_ids,  weights};
+  PendingStep step = client_->Submit({&batch, 1});
+  for (std::size_t byte_count = 0; byte_count < kByteCount;) {
+    const ByteView received = nodes_[1]->Receive<TokenRows>().rows;
+    ASSERT_THAT(received, Each(0));
+    byte_count += received.size();
+  }
+  step.Cancel();
+  munmap(rows, kByteCount);
+}
+
+TEST_F(ClientTest, EndsItsExpertCallsBeforeAnInterruptedCloseThrows) {
+  std::atomic<bool> is_interrupted = false;
+  std::atomic<int> begin_count = 0;
+  std::atomic<int> end_count = 0;
+  std::latch may_return(1);
+  Connect({.expert_function =
+               [&](const ExpertBatch&) {
+                 ++begin_count;
+                 may_return.wait();
+                 ++end_count;
+               },
+           .expert_concurrency = 1,
+           .check_interrupt =
+               [&] { Require<std::range_error>(!is_interrupted.exchange(false), "stop"); }});
+  SendRequest(0, 1, {{0, 0, 1}, {1, 1, 1}});
+  while (begin_count == 0) std::this_thread::yield();
+  const PendingStep step = client_->Submit(MakeBatches());
+  const std::jthread releaser([&] {
+    nodes_[0]->Receive<Leave>();
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    may_return.count_down();
+  });
+  is_interrupted = true;
+  EXPECT_THROW(client_->Close(), std::range_error);
+  EXPECT_EQ(end_count, begin_count);
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -34,7 +34,11 @@ class MessageStream {
   void Append(ByteView bytes);
   // The same without that copy: `bytes` must stay valid until they are written or copied.
   void AppendBorrowed(ByteView bytes);
-  void CopyBorrowedBytes();
+  // Copies the oldest borrowed bytes, until it has `max_byte_count`. Returns whether none is left.
+  bool CopyBorrowedBytes(std::size_t max_byte_count);
+  // CopyMarkedBytes copies those of the present output, and none that are appended later.
+  void MarkOutput() { marked_segment_count_ = output_.size(); }
+  void CopyMarkedBytes();
   // Appends `byte_count` bytes, which the caller fills in before its next call.
   [[nodiscard]] std::uint8_t* AppendSpace(std::size_t byte_count);
   // Appends `message`, whose last field is an empty ByteView, as if that field had `payload_bytes`.
@@ -74,6 +78,9 @@ class MessageStream {
   SharedStream shared_;
   Bytes header_;
   std::deque<Segment> output_;  // What waits for space.
+  // Both at the front of `output_`.
+  std::size_t owned_segment_count_ = 0;
+  std::size_t marked_segment_count_ = 0;
 };
 
 }  // namespace hulmesh::internal

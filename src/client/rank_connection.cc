@@ -12,6 +12,9 @@ namespace {
 
 // The node copies one message while the client writes the next.
 constexpr std::size_t kRowsMessageBytes = 128 << 10;
+// Heartbeats need the lock. A mutex is not fair, so a waiting thread needs time to take it.
+constexpr std::size_t kMaxLockedCopyBytes = 8 << 20;
+constexpr std::chrono::microseconds kLockHandoverTime{100};
 
 // Rows that do not fit a ring are copied once more, and small clusters have more rows in flight.
 std::size_t SelectRingBytes(const ClusterSettings& settings) {
@@ -92,7 +95,7 @@ ConnectionEvents RankConnection::HandleEvents(ReadCause cause, bool is_computing
           },
           [&] { CopyRequests(events); });
       Write();
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       events.close_error = dynamic_cast<const IoError*>(&error) == nullptr ? error.what() : "";
       CloseSocket();
     }
@@ -148,7 +151,7 @@ void RankConnection::HandleResultRow(const ResultRow& row, ConnectionEvents& eve
     ++row_counts.back().count;
   }
   if (rank.results.GetMissingCount() > 0) return;
-  CopyUnsentRows(rank);  // Those of padding.
+  ReplaceUnsentRowsWithZeros(*step);
   events.completed_steps.push_back(step);
   downloads_.erase(found);
 }
@@ -229,7 +232,7 @@ bool RankConnection::QueueSubmit(const StepPointer& step, Submit submit) {
   if (submit.is_two_call) dispatches_[submit.index].is_refused = step->is_discarded;
   if (!rank.rows.empty()) uploads_.push_back({submit.index, step});
   if (rank.results.GetMissingCount() == 0) {
-    CopyUnsentRows(rank);
+    ReplaceUnsentRowsWithZeros(*step);
     return true;
   }
   downloads_.push_back({submit.index, step});
@@ -247,19 +250,30 @@ void RankConnection::Write() {
   if (uploads_.empty() || stream_->HasOutput()) stream_->Flush();
   while (!uploads_.empty() && !stream_->HasOutput()) {
     QueueRows(uploads_.front());
-    if (uploads_.front().step->rank_steps[index_].rows.empty()) uploads_.pop_front();
+    stream_->MarkOutput();
+    const RankStep& rank = uploads_.front().step->rank_steps[index_];
+    if (!rank.row_copy.empty()) stream_->CopyMarkedBytes();  // The step may be gone before them.
+    if (rank.rows.empty() && rank.padding_row_count == 0) uploads_.pop_front();
     stream_->Flush();
   }
 }
 
+std::size_t RankConnection::GetRowBytes(const ClientStep& step) const {
+  return group_.settings.GetRowBytes(ConvertDtype(step.description.dtype));
+}
+
 void RankConnection::QueueRows(const AttachedStep& upload) {
   RankStep& rank = upload.step->rank_steps[index_];
-  const ClusterSettings& settings = group_.settings;
-  const std::size_t row_bytes = settings.GetRowBytes(ConvertDtype(upload.step->description.dtype));
-  const std::size_t value_bytes = rank.scales.empty() ? row_bytes : settings.hidden_size;
+  const std::size_t row_bytes = GetRowBytes(*upload.step);
+  const std::size_t value_bytes = rank.scales.empty() ? row_bytes : group_.settings.hidden_size;
   const std::size_t token_count = std::min(std::max<std::size_t>(kRowsMessageBytes / row_bytes, 1),
-                                           rank.rows.size() / value_bytes);
+                                           rank.rows.size() / value_bytes + rank.padding_row_count);
   stream_->AppendHeader(TokenRows{.index = upload.index}, token_count * row_bytes);
+  if (rank.padding_row_count > 0) {
+    rank.padding_row_count -= token_count;
+    std::fill_n(stream_->AppendSpace(token_count * row_bytes), token_count * row_bytes, 0);
+    return;
+  }
   const auto take_bytes = [](ByteView& bytes, std::size_t count) {
     return std::exchange(bytes, bytes.subspan(count)).first(count);
   };
@@ -271,13 +285,19 @@ void RankConnection::QueueRows(const AttachedStep& upload) {
       stream_->AppendBorrowed(take_bytes(rank.scales, row_bytes - value_bytes));
     }
   }
-  // The step, and its copy, may be gone before there is space for the rows.
-  if (!rank.row_copy.empty()) return stream_->CopyBorrowedBytes();
-  if (rank.rows.empty()) rank.upload_end = Clock::now();
+  if (rank.rows.empty() && rank.row_copy.empty()) rank.upload_end = Clock::now();
+}
+
+void RankConnection::ReplaceUnsentRowsWithZeros(ClientStep& step) {
+  stream_.value().CopyMarkedBytes();
+  RankStep& rank = step.rank_steps[index_];
+  rank.padding_row_count +=
+      rank.rows.size() / (rank.scales.empty() ? GetRowBytes(step) : group_.settings.hidden_size);
+  rank.rows = rank.scales = {};
 }
 
 void RankConnection::CopyUnsentRows(RankStep& rank) {
-  if (stream_) stream_->CopyBorrowedBytes();
+  if (stream_) stream_->CopyMarkedBytes();
   if (rank.rows.empty() || !rank.row_copy.empty()) return;
   rank.row_copy = ConcatenateBytes(std::array{rank.rows, rank.scales});
   rank.scales = ByteView(rank.row_copy).subspan(rank.rows.size());
@@ -290,7 +310,7 @@ void RankConnection::ReleaseStep(ClientStep& step, bool continues) {
     CopyUnsentRows(step.rank_steps[index_]);
     return step.rank_steps[index_].results.ReleaseOutput();
   }
-  if (stream_) stream_->CopyBorrowedBytes();
+  if (stream_) stream_->CopyMarkedBytes();
   const auto is_step = [&](const AttachedStep& attached) { return attached.step.get() == &step; };
   std::erase_if(uploads_, is_step);
   std::erase_if(downloads_, is_step);
@@ -329,8 +349,12 @@ void RankConnection::SendBorrowedReplies(std::uint64_t generation,
 }
 
 void RankConnection::CopyBorrowedBytes() {
-  const std::lock_guard lock(mutex_);
-  if (stream_) stream_->CopyBorrowedBytes();
+  std::unique_lock lock(mutex_);
+  while (stream_ && !stream_->CopyBorrowedBytes(kMaxLockedCopyBytes)) {
+    lock.unlock();
+    std::this_thread::sleep_for(kLockHandoverTime);
+    lock.lock();
+  }
 }
 
 bool RankConnection::HasUnsentMessages() {

@@ -108,6 +108,9 @@ class RankConnection {
   void CopyRequests(ConnectionEvents& events);
   void RefuseIfComplete(std::map<CallIndex, Dispatch>::iterator dispatch);
   void CopyUnsentRows(RankStep& rank);
+  // For a rank that has all of its results, so that the node does not read its other rows.
+  void ReplaceUnsentRowsWithZeros(ClientStep& step);
+  [[nodiscard]] std::size_t GetRowBytes(const ClientStep& step) const;
   void CloseSocket();
   void Write();
   void QueueRows(const AttachedStep& upload);

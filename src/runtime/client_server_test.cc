@@ -104,6 +104,18 @@ TEST_F(ClientServerTest, ExchangesBytesThroughSharedMemoryUntilTheSocketEnds) {
   EXPECT_EQ(input_, "ab");
 }
 
+TEST_F(ClientServerTest, EndsConnectionThatClosedInTheQueueWithItsFirstBytes) {
+  {
+    const FileDescriptor socket = ConnectToUnixSocket(path_);
+    SharedStream stream = SharedStream::Offer(socket.Get());
+    ASSERT_EQ(stream.Write(ViewAsBytes('x')), 1U);
+    ASSERT_FALSE(stream.Flush(/*has_more=*/false));
+    ASSERT_EQ(write(socket.Get(), "", 1), 1);  // A wake-up.
+  }
+  ASSERT_TRUE(RunUntil([&] { return !input_.empty(); }));
+  EXPECT_TRUE(is_closed_);
+}
+
 TEST_F(ClientServerTest, DefersRowsUntilAnotherMessageFollowsOrManyHaveCollected) {
   const FileDescriptor socket = ConnectToUnixSocket(path_);
   SharedStream stream = SharedStream::Offer(socket.Get());

@@ -18,7 +18,8 @@ std::size_t ClientSocket::Receive(const PollSet& poll_set,
                                   const BufferedSocket::Consumer& consumer) {
   const bool is_readable = poll_set.IsReadable(GetDescriptor());
   if (has_ended_ || (!shared_ && !is_readable)) return 0;
-  if (!std::exchange(has_received_, true)) {
+  const bool is_first_read = !std::exchange(has_received_, true);
+  if (is_first_read) {
     try {
       shared_ = SharedStream::Accept(GetDescriptor().Get());
     } catch (const IoError& error) {
@@ -28,7 +29,8 @@ std::size_t ClientSocket::Receive(const PollSet& poll_set,
   }
   if (!shared_) return socket_.Receive(consumer);
   shared_->StopWaiting();
-  has_ended_ = is_readable && !shared_->ReadWakeups();
+  // A client that has died in the listener's queue must end before the hello of its successor.
+  has_ended_ = is_readable && !shared_->ReadWakeups(/*until_empty=*/is_first_read);
   const std::optional<std::size_t> byte_count = shared_->Receive(consumer);
   if (!byte_count) EndWithError(CorruptData("its shared memory has invalid positions"));
   return byte_count.value_or(0);
