@@ -190,13 +190,14 @@ def test_calls_for_gradients_respect_expert_concurrency(cluster):
 def test_next_exchange_has_the_updated_experts_of_a_slower_rank(cluster, has_optimizer):
     def run_rank(rank, comm):
         experts = Experts()
+        optimizer = torch.optim.SGD(experts.parameters(), lr=0.05)
         with connect_worker(cluster, experts, [rank], world=range(2)) as client:
             comm.Barrier()
             loss = client.exchange({rank: make_batch(rank, True)})[rank].output.sum()
             if has_optimizer:
                 loss.backward()
                 time.sleep(rank)
-                torch.optim.SGD(experts.parameters(), lr=0.05).step()
+                optimizer.step()
             else:
                 (gradient,) = torch.autograd.grad(loss, experts.weights)
                 time.sleep(rank)
@@ -209,6 +210,29 @@ def test_next_exchange_has_the_updated_experts_of_a_slower_rank(cluster, has_opt
     updated.weights.data = torch.cat(weights)
     for rank, output in enumerate(outputs):
         assert_is_close(output, updated.run_layer(*make_batch(rank)))
+
+
+@pytest.mark.parametrize("requires_grad", [True, False])
+def test_exchange_after_a_two_call_backward_has_the_updated_experts(cluster, requires_grad):
+    def run_rank(rank, comm):
+        scale = torch.ones(1, requires_grad=True)
+        optimizer = torch.optim.SGD([scale], lr=1)
+
+        def run_expert(layer, expert, rows):
+            return (rows * scale).bfloat16()
+
+        with connect_worker(cluster, run_expert, [rank], world=range(2)) as client:
+            x, ids, weights = make_spread_batch()
+            handle = client.dispatch({rank: (x.requires_grad_(requires_grad), ids, weights)})
+            terms = {rank: run_expert(0, None, handle[rank].x)}
+            client.combine(terms, handle)[rank].output.sum().backward()
+            time.sleep(rank)
+            optimizer.step()
+            with torch.no_grad():
+                return client.exchange({rank: (x, ids, weights)})[rank].output.unique().tolist()
+
+    expected_scale = 1 - 6 * HIDDEN_SIZE
+    assert run_thread_ranks(2, run_rank) == [[2 * expected_scale]] * 2
 
 
 def test_inputs_may_change_after_submit(cluster):

@@ -137,6 +137,15 @@ def test_backward_in_evaluation_mode_raises_if_only_the_experts_and_the_head_tra
         model(make_prompt(0)).logits.sum().backward()
 
 
+def test_deepspeed_is_rejected(cluster):
+    """This is the engine's last use of the modules before it broadcasts their parameters."""
+    model = parallelize_rank(create_model(), cluster, 0, 1)
+    with model.expert_parallelism, pytest.raises(hulmesh.InvalidArgument, match="DeepSpeed"):
+        for module in model.modules():
+            if hasattr(module, "set_deepspeed_parallelism"):
+                module.set_deepspeed_parallelism(False)
+
+
 def test_assigned_parameters_are_served(cluster):
     other = parallelize_rank(create_model(seed=1), cluster, 0, 1)
     other.expert_parallelism.close()

@@ -14,7 +14,7 @@ FSDP replaced the experts by shards, which its optimizer got and nobody served. 
 
 ## Fix
 
-Replacing an expert's parameter by a sharded tensor, or deleting it, raises `InvalidArgument`, and so does `parallelize` of a sharded model. FSDP works with the experts among its ignored parameters.
+Replacing an expert's parameter by a sharded tensor, or deleting it, raises `InvalidArgument`, and so does `parallelize` of a sharded model. FSDP works with the experts among its ignored parameters. DeepSpeed, which by its source would broadcast rank 0's experts, raises in a method that its engine calls first; it has not been run.
 
 ## Cost
 

@@ -11,6 +11,7 @@ import torch
 
 from hulmesh import _gradients
 from hulmesh._arrays import Array
+from hulmesh._expert_parameters import find_expert_parameters
 from hulmesh._gradients import Tensors
 from hulmesh._row_keys import make_row_keys
 from hulmesh._updates import PendingUpdate
@@ -68,6 +69,12 @@ class ClientRoute:
 
     def dispatch_rows(self, rows: Tensors) -> Tensors:
         self._client._prepare_training()
+        worker = self._client._worker
+        if worker.as_tensor and worker.has_experts():
+            find_expert_parameters(self._client, self._layer, is_fp8=False)
+            if worker.pending_update is None:
+                timeout = self._client._timeout
+                worker.pending_update = PendingUpdate(worker.list_expert_tensors, timeout)
         batches = {
             rank: (x, ids, torch.zeros_like(ids, dtype=torch.float32))
             for rank, x, ids in zip(self.ranks, rows, self._ids, strict=True)
@@ -95,9 +102,7 @@ class ClientRoute:
         handle, self._handle = self._handle, None
         assert handle is not None
         result = self._client.combine(dict(zip(self.ranks, rows, strict=True)), handle)
-        # All earlier steps have ended, and no rank can finish its backward pass without this one.
-        if (update := self._client._worker.pending_update) is not None:
-            update.record_backward()
+        self._record_backward(has_gradients=torch.autograd._is_checkpoint_valid())
         return [result[rank].output for rank in self.ranks]
 
     def reject_step(self, reason: str) -> None:
@@ -105,8 +110,19 @@ class ClientRoute:
         self._client.reject_step(reason, label=self.label)
 
     def take_empty_step(self) -> list[int]:
+        is_uncombined = self._handle is not None
         self._discard_step()
-        return self._client.exchange({}, self._layer, label=self.label).lost_ranks
+        lost_ranks = self._client.exchange({}, self._layer, label=self.label).lost_ranks
+        if not is_uncombined:
+            return lost_ranks
+        self._record_backward(has_gradients=False)  # The experts are differentiated later.
+        return sorted({*lost_ranks, *self.take_empty_step()})
+
+    def _record_backward(self, has_gradients: bool) -> None:
+        """Delays expert calls until the update. The caller has waited for all earlier steps, which
+        may need such calls, and takes a further one, so that no rank has gone on yet."""
+        if (update := self._client._worker.pending_update) is not None:
+            update.record_backward(has_gradients)
 
     def _discard_step(self) -> None:
         """Only one route of a client has an open step, since a combine discards earlier ones."""
@@ -268,9 +284,6 @@ def _record_exchange(
     """The backward pass repeats the step in two calls, and differentiates `function` in between."""
 
     def run_backward(gradients: Tensors, saved: Tensors) -> list[torch.Tensor | None]:
-        worker = client._worker
-        if worker.pending_update is None:
-            worker.pending_update = PendingUpdate(worker.list_expert_tensors, client._timeout)
         leaves = [each.detach().requires_grad_() for each in saved]
         inputs = zip(leaves[: len(ids)], ids, leaves[len(ids) :], strict=True)
         with torch.enable_grad():

@@ -59,10 +59,10 @@ class PendingUpdate:
     def finish(self) -> None:
         self._is_over.set()
 
-    def record_backward(self) -> None:
+    def record_backward(self, has_gradients: bool) -> None:
+        """Without `has_gradients`, as with `autograd.grad`, an absent `.grad` shows no update."""
         self._updated_ids = set()
-        # `autograd.grad` returns the gradients, so their absence does not show an update.
-        self._has_gradients = torch.autograd._is_checkpoint_valid()
+        self._has_gradients = has_gradients
         self._is_over.clear()
 
     def wait_for_update(self) -> None:

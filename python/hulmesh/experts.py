@@ -39,7 +39,7 @@ class Worker:
     concurrency: int
     # By layer and whether the rows are FP8; see `find_expert_parameters`.
     expert_tensors: dict[tuple[int, bool], Any] = field(default_factory=dict)
-    pending_update: "PendingUpdate | None" = None  # Since the first backward pass of `exchange`.
+    pending_update: "PendingUpdate | None" = None  # Since the first backward pass.
 
     def __post_init__(self) -> None:
         self.drop_lock = threading.Lock()  # Held by `drop_fn`, and by calls outside of steps.

@@ -39,6 +39,10 @@ class ExpertParameters(torch.nn.ParameterDict):
             _reject_sharding(name)
         super().__delattr__(name)
 
+    def set_deepspeed_parallelism(self, *arguments: object, **options: object) -> NoReturn:
+        """DeepSpeed calls this for each module before it broadcasts the parameters of rank 0."""
+        raise InvalidArgument("DeepSpeed would take the processes' different experts for replicas")
+
 
 _all_experts: weakref.WeakSet[ExpertParameters] = weakref.WeakSet()
 

@@ -322,7 +322,7 @@ class ExpertParallelism:
         return self._experts.list_parameters() if self._modules[0].training else []
 
     def _record_backward(self, gradient: torch.Tensor) -> None:
-        self._update.record_backward()
+        self._update.record_backward(has_gradients=torch.autograd._is_checkpoint_valid())
         if self._trained_model_id is not None:
             # The status shows this idle client's id to a process that starts with the old weights.
             marker = connect(
