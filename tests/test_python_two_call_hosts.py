@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import hulmesh
+from hulmesh import reference
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
@@ -78,3 +79,62 @@ def test_slot_that_moves_to_a_replica_joins_the_row_of_its_token(has_term_per_sl
             assert_results_equal(result, {0: batch}, expert_fn=run_scaling_expert)
         else:
             np.testing.assert_array_equal(client.combine({3: rows}, handle)[0].output, rows)
+
+
+@pytest.mark.parametrize("fp8_token_count", [0, 8])
+def test_dispatch_of_different_dtypes_fails_unless_one_has_no_tokens(fp8_token_count):
+    def run_rank(rank):
+        with cluster.connect([rank], world=range(3)) as client:
+            rows, topk_idx, weights = make_batch(client.settings, [0, 8, fp8_token_count][rank])
+            if rank == 2:
+                rows = reference.quantize_fp8(np.ones(rows.shape, np.float32))
+            batches = {rank: (rows, topk_idx, weights)}
+            if fp8_token_count:
+                with pytest.raises(
+                    hulmesh.StepFailed, match=r"1 .* dtype=bf16, .* 2 .*=fp8"
+                ) as error:
+                    client.dispatch(batches)
+                assert error.value.reason == hulmesh.FailureReason.MISMATCH
+            elif rank == 2:
+                client.combine({}, client.dispatch(batches))
+            else:
+                result = combine_slot_terms(client, client.dispatch(batches))
+                if rank == 1:
+                    assert_results_equal(result, batches, expert_fn=run_scaling_expert)
+
+    with (
+        start_small_cluster(
+            "3x1x1", experts=2, top_k=2, hidden=128, placement=[0, 1, -1], expert_mode="client"
+        ) as cluster,
+        ThreadPoolExecutor() as executor,
+    ):
+        list(executor.map(run_rank, range(3)))
+
+
+def test_rank_that_returns_after_the_barrier_is_lost_in_that_step():
+    with (
+        start_four_machines([0, 1, -1, -1, 2, 3, -1, -1]) as cluster,
+        cluster.connect([0, 2], world=range(3)) as client,
+        cluster.connect([1], world=range(3)) as returning_client,
+        ThreadPoolExecutor() as executor,
+    ):
+
+        def run_returning_rank():
+            handle = returning_client.dispatch({1: make_batch(client.settings, 8)})
+            return combine_slot_terms(returning_client, handle)
+
+        first_call = executor.submit(run_returning_rank)
+        combine_slot_terms(client, client.dispatch({}))
+        first_call.result()
+        cluster.inject_fault("kill", machine=1)
+        wait_for_member_count(cluster, 3)
+        batches = {0: make_batch(client.settings, 8)}
+        handle = client.dispatch(batches)
+        cluster.inject_fault("restart", machine=1)
+        wait_until(lambda: not any(job["lost_ranks"] for job in cluster.get_status()["jobs"]))
+        late_call = executor.submit(run_returning_rank)
+        result = combine_slot_terms(client, handle)
+        assert_results_equal(result, batches, expert_fn=run_scaling_expert)
+        assert result.lost_ranks == [1]
+        with pytest.raises(hulmesh.RankLost):
+            late_call.result()[1]

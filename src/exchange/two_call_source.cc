@@ -15,6 +15,7 @@ constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
 SourceState TwoCallSource::GetState() const {
   SourceState state = Source::GetState();
   if (!state.has_all_rows) return state;
+  if (has_missed_barrier_) return {.has_all_rows = true, .has_missed_barrier = true};
   state.is_delivered = has_passed_barrier_ || state.are_tokens_finished ||
                        (IsRunning() && AreTokensRouted() && undelivered_count_ == 0);
   if (!has_passed_barrier_) state.confirmed.reset();
@@ -67,6 +68,11 @@ void TwoCallSource::HandleTokenDelivered(std::uint32_t handle, const Delivery& d
   Token* token = FindToken(handle);
   if (token == nullptr) return;
   if (has_passed_barrier_) return SetStage(*token, Stage::kDelivered);
+  if (delivery.late_slots != 0 && !was_delivered_) {
+    // The token stays unfinished, since its experts have not failed.
+    has_missed_barrier_ = true;
+    return MarkChanged();
+  }
   const std::uint32_t token_index = attempt_tokens_[handle];
   const std::span<MachineId> hosts = GetSlotHosts(token_index);
   bool is_accepted = true;
@@ -205,7 +211,9 @@ void TwoCallSource::SetStage(Token& token, Stage stage) {
   const std::size_t earlier_count = undelivered_count_;
   undelivered_count_ += count_undelivered(stage);
   undelivered_count_ -= count_undelivered(std::exchange(token.stage, stage));
-  if ((earlier_count == 0) != (undelivered_count_ == 0) && AreTokensRouted()) MarkChanged();
+  if ((earlier_count == 0) == (undelivered_count_ == 0) || !AreTokensRouted()) return;
+  was_delivered_ |= undelivered_count_ == 0;
+  MarkChanged();
 }
 
 void TwoCallSource::ScheduleResend(std::uint32_t token_index, Duration delay) {

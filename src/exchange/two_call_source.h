@@ -72,6 +72,8 @@ class TwoCallSource final : public Source {
                      std::span<const PartialSumView> sums);
 
   bool has_passed_barrier_ = false;
+  bool was_delivered_ = false;  // In any round. No barrier that includes this rank precedes that.
+  bool has_missed_barrier_ = false;
   std::optional<std::uint32_t> job_version_;
   MachineSet lost_hosts_;  // The machines that have at any time had no part in the call.
   std::vector<MachineId> slot_hosts_;  // [token_count, top_k]; kNoMachine if it has no host yet.

@@ -234,9 +234,9 @@ std::optional<RankDetachment> ClientSessions::FindDetachment(const Job& job) con
   if (const ConnectionId connection = job.is_superseded ? 0 : FindConnection(rank->client)) {
     // A paused client is late for one timeout, and then lost. One without peers sends no
     // heartbeats.
-    if (!job.HasTimedOut() || !sessions_.at(connection).is_silent || !HasPeers(job, rank->client)) {
-      return std::nullopt;
-    }
+    const bool is_paused =
+        job.HasTimedOut() && sessions_.at(connection).is_silent && HasPeers(job, rank->client);
+    if (!is_paused && !calls_.HasMissedBarrier(job.id)) return std::nullopt;
   } else if (IsGone(rank->client)) {
     // A client that this process has never seen may be paused. One without peers can start anew.
     has_client_left = departure_times_.contains(rank->client) || !HasPeers(job, rank->client);

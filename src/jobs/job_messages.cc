@@ -14,7 +14,13 @@ std::string DescribeShape(const CallShape& shape, bool names_label) {
 std::optional<Failure> FindMismatch(const CallShape& left, const CallShape& right) {
   const bool has_other_label = left.label != right.label;
   if (left.layer == right.layer && left.is_two_call == right.is_two_call && !has_other_label) {
-    return std::nullopt;
+    if (!left.dtype || !right.dtype || left.dtype == right.dtype) return std::nullopt;
+    const bool is_left_fp8 = left.dtype == DispatchDtype::kFp8;
+    return Failure{
+        FailureCode::kMismatch,
+        fmt::format("rank {} called dispatch with dtype=bf16, but rank {} with dtype=fp8",
+                    (is_left_fp8 ? right : left).rank, (is_left_fp8 ? left : right).rank),
+        left.label};
   }
   return Failure{FailureCode::kMismatch,
                  fmt::format("{}, but {}", DescribeShape(left, has_other_label),

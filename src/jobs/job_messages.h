@@ -17,7 +17,9 @@ struct CallShape {
   bool is_two_call = false;
   std::uint64_t label = 0;
   MachineId rank = 0;  // One rank that has this shape, for messages.
-  HULMESH_FIELDS(layer, is_two_call, label, rank)
+  // Two-call mode: that of the tokens, if there are any, since a rank receives one array.
+  std::optional<DispatchDtype> dtype;
+  HULMESH_FIELDS(layer, is_two_call, label, rank, dtype)
 };
 
 // Returns a failure that names both shapes, unless they agree.

@@ -30,6 +30,7 @@ std::optional<CallReport> ReportAggregator::AddReport(const CallReport& report, 
       outbox_.to_root.emplace_back(FailureRequest{report.call, report.version, call.shape->layer,
                                                   std::move(*mismatch), true});
     }
+    if (report.shape->dtype) call.shape = report.shape;
   }
   merged.allows_delay = report.allows_delay && (merged.allows_delay || merged.ranks.IsEmpty());
   merged.ranks = merged.ranks | report.ranks;

@@ -307,10 +307,7 @@ std::pair<MachineSet, MachineSet> OutputChecker::FindTwoCallHosts(const Token& t
                              token.call.start_time - kMaxLogDelay) {
         hosts.Insert(ranks[index]);
       }
-      // A rank that has returned into the call may have missed its barrier.
-      const bool is_source_late =
-          history_.GetReturnTime(call->id.value().job, token.rank) >= call->start_time;
-      if (is_source_late || call->is_discarded || call->error || !members.Contains(ranks[index]) ||
+      if (call->is_discarded || call->error || !members.Contains(ranks[index]) ||
           call->client->GetConnectedTime(index) >= call->start_time) {
         failed_hosts.Insert(ranks[index]);
       }
