@@ -36,23 +36,24 @@ def swap_experts(rank, model, barrier):
     barrier()
 
 
-def assert_swap_is_rejected(rank, model, barrier, message):
+def assert_swap_is_rejected(rank, model, barrier, message, row=SWAPPED_ROW):
     barrier()
     expected = compute_logits(model, rank)
     barrier()
     if rank == 0:
         with pytest.raises(hulmesh.Error, match=message):
-            model.expert_parallelism.client.apply_placement([SWAPPED_ROW])
+            model.expert_parallelism.client.apply_placement([row])
     barrier()
     assert_logits_are_close(compute_logits(model, rank), expected)
 
 
-def test_experts_that_the_caller_has_overwritten_do_not_move(checkpoint):
+@pytest.mark.parametrize("row", [SWAPPED_ROW, [*range(8), *[-1] * 8]], ids=["swap", "drain"])
+def test_experts_that_the_caller_has_overwritten_do_not_move(checkpoint, row):
     def check_rank(rank, model, barrier):
         if rank == 1:
             for parameter in list_expert_parameters(model):
                 parameter.data.neg_()
-        assert_swap_is_rejected(rank, model, barrier, "differs from the checkpoint")
+        assert_swap_is_rejected(rank, model, barrier, "differs from the checkpoint", row)
 
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)

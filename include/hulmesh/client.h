@@ -50,10 +50,11 @@ struct ClientOptions {
   // For a caller that computes the hosts of the experts itself. While it is connected, the cluster
   // rejects every change of the placement.
   bool has_fixed_placement = false;
-  // In place of `placement_callback`, for a worker that can hold `expert_slot_count` experts per
+  // For a worker that loads experts on request, and can hold `expert_slot_count` of them per
   // rank and layer. It starts with none. `load_experts` runs on a thread of its own while serving
   // goes on; if it throws, it must leave none of its experts loaded. `drop_experts` is called when
-  // no expert call uses its experts any more. The calls for one rank never overlap.
+  // no expert call uses its experts any more. The calls for one rank never overlap. A
+  // `placement_callback` then only approves a new placement, after its load, also if that is empty.
   int expert_slot_count = 0;
   WeightCallback load_experts;
   WeightCallback drop_experts;
@@ -77,7 +78,8 @@ struct StepOptions {
   // threads, one call at a time, and must not throw, block or call the client.
   std::function<void(std::size_t received_row_count, std::size_t total_row_count)> on_progress;
   std::optional<Dtype> dtype;  // Of the rows. By default the cluster's `--dispatch-dtype`.
-  // The step fails with FailureKind::kMismatch unless all ranks pass the same label.
+  // The step fails with FailureKind::kMismatch unless all ranks pass the same label. The status
+  // does not report a step with the label 2^63 as stuck, however long it waits.
   std::uint64_t label = 0;
   // Optional. Owns the memory of the batches, so that ~PendingStep need not wait. Any of the
   // client's threads may release it.

@@ -14,7 +14,7 @@ Only a backward pass fixed the placement, and nothing compared the held experts 
 
 ## Fix
 
-Each loaded expert has a checksum. A load fails, which abandons the change, if a held expert differs from its checksum and from the checkpoint in its current dtype. A process that only loses experts cannot veto; it keeps them and raises, as in CN1. PyTorch's version counters were no option, since they miss `.data` and fused optimizers.
+Each loaded expert has a checksum. A load fails, which abandons the change, if a held expert differs from its checksum and from the checkpoint in its current dtype. A process that only loses experts gets no load, so a worker with `load_fn` may now have a `placement_fn` too, which rejects the loss of a changed expert. PyTorch's version counters were no option, since they miss `.data` and fused optimizers.
 
 ## Cost
 

@@ -502,8 +502,9 @@ def connect(
             the same id replaces another without a failed step.
         placement_fn: `placement_fn(rank, experts)` prepares `rank` for the experts (one list, or
             one per layer) of a new placement. An exception prevents the placement.
-        load_fn: In place of `placement_fn`, `load_fn(rank, experts)` loads further experts (one
-            list per layer) while serving goes on. The worker starts with none.
+        load_fn: `load_fn(rank, experts)` loads further experts (one list per layer) while serving
+            goes on. The worker starts with none. `placement_fn` then only approves a new
+            placement, after its load, also if that is empty.
         drop_fn: With `load_fn`: `drop_fn(rank, experts)` frees experts that nothing uses any more.
         expert_slot_count: With `load_fn`: the experts that a rank can hold per layer; by default
             any number.

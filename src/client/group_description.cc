@@ -76,10 +76,8 @@ ClientDescription DescribeClient(const ClusterSettings& settings, const ClientOp
       "expert_slot_count={}: it must be positive if and only if load_experts is given, which "
       "drop_experts needs too",
       options.expert_slot_count);
-  Require(
-      !has_slots || (serves_experts && !options.placement_callback && !options.has_fixed_placement),
-      "load_experts needs an expert function, and excludes a placement callback and a fixed "
-      "placement");
+  Require(!has_slots || (serves_experts && !options.has_fixed_placement),
+          "load_experts needs an expert function, and excludes a fixed placement");
   Require(options.model_id.size() <= kMaxTextBytes, "model_id has {} bytes; the limit is {}",
           options.model_id.size(), kMaxTextBytes);
   return {.id = GenerateId(),

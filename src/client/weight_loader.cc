@@ -98,24 +98,31 @@ std::string WeightLoader::ProcessRequest(std::size_t rank_index, const LoadExper
       SubtractExperts(added, ExpandRows(request.transient_experts, layer_count));
   // A failure that costs only a change of the placement goes to its requester, and not to Serve.
   const bool is_failure_reported = HasExperts(added) && added == current_additions;
-  if (load_experts_) return ReplaceExperts(rank_index, experts, is_failure_reported);
+  if (load_experts_) {
+    std::string error = ReplaceExperts(rank_index, experts, is_failure_reported);
+    if (!error.empty() || !placement_callback_ || request.prepared_experts.empty()) return error;
+    return RunPlacementCallback(rank_index, request.prepared_experts, false);
+  }
 
   // Such a worker has loaded the initial placement by itself.
   if (!request.is_initial_placement && (HasExperts(added) || !request.prepared_experts.empty())) {
     const bool lacks_current_experts =
         HasExperts(SubtractExperts(added, ExpandRows(request.prepared_experts, layer_count)));
-    const int rank = group_.ranks[rank_index];
-    std::string error = calls_.Run(
-        [&] {
-          placement_callback_(rank,
-                              lacks_current_experts ? request.experts : request.prepared_experts);
-        },
-        [&] { return fmt::format("the placement callback of rank {} failed", rank); },
+    std::string error = RunPlacementCallback(
+        rank_index, lacks_current_experts ? request.experts : request.prepared_experts,
         is_failure_reported);
     if (!error.empty()) return error;
   }
   held = std::move(experts);
   return {};
+}
+
+std::string WeightLoader::RunPlacementCallback(std::size_t rank_index, const PlacementMap& experts,
+                                               bool is_failure_reported) {
+  const int rank = group_.ranks[rank_index];
+  return calls_.Run([&] { placement_callback_(rank, experts); },
+                    [&] { return fmt::format("the placement callback of rank {} failed", rank); },
+                    is_failure_reported);
 }
 
 std::string WeightLoader::ReplaceExperts(std::size_t rank_index, const PlacementMap& experts,

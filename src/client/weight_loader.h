@@ -40,6 +40,9 @@ class WeightLoader {
   void RunThread();
   // Returns the error, or an empty string.
   [[nodiscard]] std::string ProcessRequest(std::size_t rank_index, const LoadExperts& request);
+  [[nodiscard]] std::string RunPlacementCallback(std::size_t rank_index,
+                                                 const PlacementMap& experts,
+                                                 bool is_failure_reported);
   [[nodiscard]] std::string ReplaceExperts(std::size_t rank_index, const PlacementMap& experts,
                                            bool is_failure_reported);
   // Waits until no dispatch has a token for `experts`. Returns false after Stop.

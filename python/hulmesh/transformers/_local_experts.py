@@ -89,14 +89,17 @@ class LocalExperts:
             # placement that returns them.
             is_outdated = bool(self._kept_keys)
             if new_keys and self.is_source_kept and not is_outdated:
-                for key in filter(self._is_changed, self.weights):
-                    raise Error(
-                        f"{_format_key(key)} differs from the checkpoint, so experts cannot move"
-                    )
+                self._reject_changed_experts(self.weights)
             self._read_experts(new_keys)
             self._assigned_keys.update(keys)
             self._outdated_keys.update(new_keys if is_outdated else ())
             self._kept_keys.difference_update(keys)
+
+    def approve_placement(self, rank: int, experts: list[list[int]]) -> None:
+        """Raises if a placement with `experts` takes a changed expert from this process."""
+        with self._lock:
+            lost_keys = self._assigned_keys - self._outdated_keys - set(self._list_keys(experts))
+            self._reject_changed_experts(sorted(lost_keys))
 
     def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
         """Keeps a changed expert, since this process may have its only copy."""
@@ -132,6 +135,10 @@ class LocalExperts:
         layers = range(len(self._modules))
         keys = ((layer, int(each)) for layer in layers for each in experts[layer % len(experts)])
         return list(dict.fromkeys(keys))
+
+    def _reject_changed_experts(self, keys: Iterable[ExpertKey]) -> None:
+        for key in filter(self._is_changed, keys):
+            raise Error(f"{_format_key(key)} differs from the checkpoint, so experts cannot move")
 
     def _is_changed(self, key: ExpertKey) -> bool:
         weights = self.weights[key]

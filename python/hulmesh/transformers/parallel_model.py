@@ -221,6 +221,7 @@ class ExpertParallelism:
                 state_dir,
                 [rank],
                 batched_expert_fn=self._serve_experts,
+                placement_fn=experts.approve_placement if experts.is_source_kept else None,
                 load_fn=experts.load_experts if experts.is_source_kept else None,
                 drop_fn=experts.drop_experts if experts.is_source_kept else None,
                 fixed_placement=not experts.is_source_kept,
