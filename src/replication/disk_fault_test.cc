@@ -266,5 +266,39 @@ TEST(DiskFaultTest, FetchWaitsForAClientThatDoesNotRead) {
   EXPECT_EQ(cluster.TakeFetched(2).value().rows.size(), kLargeRowCount);
 }
 
+TEST(DiskFaultTest, RootKnowsWhileEtcdIsShortOfSpaceBesideAnyMember) {
+  TestStoreCluster cluster;
+  for (const bool is_short : {true, false}) {
+    cluster.machines[2].disk.SetEtcdShortOfSpace(is_short);
+    StoreOneResult(cluster);
+    cluster.BeginEpoch();
+    EXPECT_EQ(cluster.machines[0].store->IsEtcdShortOfSpace(), is_short);
+  }
+}
+
+TEST(DiskFaultTest, StalledHolderOfManyRanksDelaysOneStep) {
+  TestStoreCluster cluster(MakeTestConfig("8x8x4"));
+  const std::vector<MachineId> ranks = MachineSet::MakeFull(256).ToVector();
+  const JobId job = cluster.CreateJob();
+  const StepId step = cluster.CommitStep(job, ranks, true, 1);
+  cluster.Run();
+  MemoryDisk& disk = cluster.machines[0].disk;
+  const std::vector<SealRecord> copies = ListStoredCopies(disk, 2 * kTestHiddenSize);
+  ASSERT_GT(copies.size(), 8U);
+  disk.SetStalled(true);
+  const CallId call = cluster.GetNextCall(job);
+  for (const MachineId rank : ranks) cluster.StoreResults(call, rank, 1);
+  cluster.Run(milliseconds(300));
+  for (const MachineId rank : ranks) ASSERT_TRUE(cluster.GetState(call, rank).is_confirmed) << rank;
+  cluster.Decide(call, ranks);
+  cluster.CommitStep(job, ranks, true, 1);
+  for (const SealRecord& copy : copies) {
+    cluster.machines[0].store->HandleFetch(1, {1, step, copy.seal.rank});
+    cluster.Run(milliseconds(1100));
+    EXPECT_EQ(cluster.TakeFetched(0).value().rows.size(), 1U);
+  }
+  EXPECT_EQ(CountUnderReplicated(cluster), 0U);
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -193,6 +193,9 @@ class ReplicatedResultStore final : public ResultStore {
     return root_service_.GetClusterCounts();
   }
   [[nodiscard]] MachineSet GetSlowDisks() const override { return root_service_.GetSlowDisks(); }
+  [[nodiscard]] bool IsEtcdShortOfSpace() const override {
+    return root_service_.IsEtcdShortOfSpace();
+  }
   [[nodiscard]] LogPosition GetDurablePosition() const override {
     return catalog_.GetDurablePosition();
   }
@@ -250,6 +253,7 @@ class ReplicatedResultStore final : public ResultStore {
     catalog_.HandleRetentionChanged();
     tracker_.HandleRetentionChanged();
     followed_position_ = registry_.position;
+    is_etcd_short_of_space_ = disk_.IsEtcdShortOfSpace();
   }
 
   void CompleteSyncs(Time now) {
@@ -314,7 +318,7 @@ class ReplicatedResultStore final : public ResultStore {
   [[nodiscard]] std::optional<CountReport> MakeCountReport() const {
     const std::optional<ResultCounts> counts = tracker_.GetCounts();
     if (!counts) return std::nullopt;
-    CountReport report{*counts, slow_disks_.ListDisks()};
+    CountReport report{*counts, slow_disks_.ListDisks(), is_etcd_short_of_space_};
     if (health_.IsSlow() || health_.IsStalled()) report.slow_disks.push_back(peers_.GetMachine());
     return report;
   }
@@ -487,6 +491,7 @@ class ReplicatedResultStore final : public ResultStore {
   ClusterId cluster_ = 0;
   bool is_active_ = false;  // The registry has reached the epoch, and the log has all old files.
   LogPosition followed_position_ = 0;
+  bool is_etcd_short_of_space_ = false;
   std::vector<DeferredMessage> deferred_messages_;
   std::vector<std::pair<ReplyAddress, StepId>> deferred_lists_;
   std::optional<std::size_t> awaited_inventory_count_;  // Empty until they are sent.

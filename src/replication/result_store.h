@@ -55,6 +55,8 @@ class ResultStore : public ResultWriter {
   [[nodiscard]] virtual std::optional<ResultCounts> GetClusterCounts() const = 0;
   // On the root: returns the machines whose disks have recently delayed a step.
   [[nodiscard]] virtual MachineSet GetSlowDisks() const = 0;
+  // On the root: returns whether a member has reported Disk::IsEtcdShortOfSpace.
+  [[nodiscard]] virtual bool IsEtcdShortOfSpace() const = 0;
   // Returns a position up to which this machine no longer needs the log to identify its copies,
   // even after a power loss. It starts at 0 in each process.
   [[nodiscard]] virtual LogPosition GetDurablePosition() const = 0;

@@ -28,6 +28,16 @@ void RootStorageService::HandleInventoryComplete(MachineId sender) {
   for (const MachineId member : peers_.GetMembers()) peers_.SendNotice(member, RepairStart{});
 }
 
+void RootStorageService::HandleCountReport(MachineId sender, const CountReport& report) {
+  reports_[sender] = report;
+  etcd_shortages_ = etcd_shortages_ & peers_.GetMemberSet();
+  if (report.is_etcd_short_of_space) {
+    etcd_shortages_.Insert(sender);
+  } else {
+    etcd_shortages_.Erase(sender);
+  }
+}
+
 void RootStorageService::HandleReleaseRequest(const ReplyAddress& address,
                                               const LogReleaseRequest& request) {
   Require<CorruptData>(request.steps.end <= registry_.decided_step_count,

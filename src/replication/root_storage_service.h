@@ -16,7 +16,7 @@ class RootStorageService {
 
   void EndEpoch();
   void HandleInventoryComplete(MachineId sender);
-  void HandleCountReport(MachineId sender, const CountReport& report) { reports_[sender] = report; }
+  void HandleCountReport(MachineId sender, const CountReport& report);
   void HandleReleaseRequest(const ReplyAddress& address, const LogReleaseRequest& request);
   void HandleRegistryChanged();
 
@@ -24,6 +24,7 @@ class RootStorageService {
   void ProposeEntries(std::vector<LogEntry>& entries);
   [[nodiscard]] std::optional<ResultCounts> GetClusterCounts() const;
   [[nodiscard]] MachineSet GetSlowDisks() const;
+  [[nodiscard]] bool IsEtcdShortOfSpace() const { return !etcd_shortages_.IsEmpty(); }
 
  private:
   struct Release {
@@ -37,6 +38,7 @@ class RootStorageService {
   RetentionLimits limits_;
   MachineSet inventoried_members_;
   std::map<MachineId, CountReport> reports_;
+  MachineSet etcd_shortages_;  // The members that report one. It outlasts the reports of an epoch.
   std::vector<Release> releases_;
 };
 

@@ -178,9 +178,10 @@ struct RepairStart {
 // To the root, whenever it changes.
 struct CountReport {
   static constexpr auto kType = StorageMessageType::kCountReport;
-  ResultCounts counts;                // For the ranks that the sender tracks.
-  std::vector<MachineId> slow_disks;  // The sender's, or that of a holder of its rank.
-  HULMESH_FIELDS(counts, slow_disks)
+  ResultCounts counts;                  // For the ranks that the sender tracks.
+  std::vector<MachineId> slow_disks;    // The sender's, or that of a holder of its rank.
+  bool is_etcd_short_of_space = false;  // On the sender's file system.
+  HULMESH_FIELDS(counts, slow_disks, is_etcd_short_of_space)
   bool operator==(const CountReport&) const = default;
 };
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "io/file_descriptor.h"
 
@@ -60,7 +61,11 @@ void DiskBudget::MeasureEtcdMembers() {
     const std::uint64_t size = SumFileSizes(data_directory);
     growth_bytes += std::max(kEtcdPeakBytes, size + size / kEtcdGrowthDivisor) - size;
   }
-  if (!error) etcd_growth_bytes_ = growth_bytes;
+  if (error) return;
+  etcd_growth_bytes_ = growth_bytes;
+  is_etcd_short_of_space_ =
+      growth_bytes > 0 &&
+      std::cmp_less(QueryFreeBytes(AllocationPurpose::kCompaction), growth_bytes);
 }
 
 std::int64_t DiskBudget::QueryFreeBytes(AllocationPurpose purpose) const {

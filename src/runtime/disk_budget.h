@@ -7,8 +7,9 @@
 
 namespace hulmesh {
 
-// What an etcd member needs at its peak: four log files of 64 MB, and a database with the outcomes
-// of a million steps. Measurements: journal/bugs/ST9-results-starve-etcd.md.
+// What an etcd member needs for four log files of 64 MB, and a database with the outcomes of a
+// million steps. More than 1,500 steps a second need more. Measurements:
+// journal/bugs/ST9-results-starve-etcd.md.
 inline constexpr std::uint64_t kEtcdPeakBytes = 512 << 20;
 
 // Says how much of a file system the result log may take. It leaves a headroom for logs and
@@ -21,6 +22,8 @@ class DiskBudget {
 
   // Lists the members' files, so the event loop must not call it.
   void MeasureEtcdMembers();
+  // True if, at that time, their growth needed more than half of the headroom too.
+  [[nodiscard]] bool IsEtcdShortOfSpace() const { return is_etcd_short_of_space_; }
   // Returns the bytes that allocations for `purpose` may take, or minus those that they have taken
   // in excess. Throws IoError.
   [[nodiscard]] std::int64_t QueryFreeBytes(AllocationPurpose purpose) const;
@@ -30,6 +33,7 @@ class DiskBudget {
   const std::filesystem::path directory_;
   const std::filesystem::path etcd_root_;
   std::atomic<std::uint64_t> etcd_growth_bytes_ = 0;
+  std::atomic<bool> is_etcd_short_of_space_ = false;
 };
 
 }  // namespace hulmesh

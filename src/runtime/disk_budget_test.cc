@@ -45,6 +45,17 @@ TEST_F(DiskBudgetTest, LeavesEachEtcdMemberItsGrowth) {
   EXPECT_EQ(MeasureEtcdMebibytes(), 650);
 }
 
+TEST_F(DiskBudgetTest, ReportsAMemberWhoseGrowthDoesNotFit) {
+  budget_.MeasureEtcdMembers();
+  EXPECT_FALSE(budget_.IsEtcdShortOfSpace());
+  // Each may grow by a quarter of its size.
+  const auto free_bytes = std::filesystem::space(directory_.GetPath()).available;
+  for (int member = 0; member < 8; ++member)
+    SetMemberSize(member, static_cast<std::int64_t>(free_bytes));
+  budget_.MeasureEtcdMembers();
+  EXPECT_TRUE(budget_.IsEtcdShortOfSpace());
+}
+
 TEST_F(DiskBudgetTest, IgnoresAMemberOnAnotherFileSystem) {
   CreatePrivateDirectory(etcd_root_ / "1");
   std::filesystem::create_directory_symlink("/proc/self/fdinfo", etcd_root_ / "1/data");

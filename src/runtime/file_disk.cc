@@ -165,14 +165,27 @@ std::future<Bytes> FileDisk::StartRead(const std::string& name, std::uint64_t of
 }
 
 std::uint64_t FileDisk::GetFreeBytes() {
-  const std::int64_t free_bytes = budget_.QueryFreeBytes(AllocationPurpose::kResults);
-  // An old measurement counts etcd's growth twice, which matters only when space is short.
-  if (std::cmp_less(free_bytes, 3 * kEtcdPeakBytes) && ReadClock() >= measurement_time_ &&
-      (!measurement_.valid() || IsFutureReady(measurement_))) {
-    measurement_time_ = ReadClock() + kMeasurementInterval;
-    measurement_ = StartTask([this] { budget_.MeasureEtcdMembers(); });
+  StartDueMeasurement();
+  return std::max<std::int64_t>(budget_.QueryFreeBytes(AllocationPurpose::kResults), 0);
+}
+
+bool FileDisk::IsEtcdShortOfSpace() {
+  StartDueMeasurement();
+  return budget_.IsEtcdShortOfSpace();
+}
+
+void FileDisk::StartDueMeasurement() {
+  if (ReadClock() < measurement_time_ || (measurement_.valid() && !IsFutureReady(measurement_))) {
+    return;
   }
-  return std::max<std::int64_t>(free_bytes, 0);
+  measurement_time_ = ReadClock() + kMeasurementInterval;
+  measurement_ = StartTask([this] {
+    // An old measurement counts etcd's growth twice, which matters only when space is short.
+    if (budget_.IsEtcdShortOfSpace() ||
+        std::cmp_less(budget_.QueryFreeBytes(AllocationPurpose::kResults), 3 * kEtcdPeakBytes)) {
+      budget_.MeasureEtcdMembers();
+    }
+  });
 }
 
 std::future<bool> FileDisk::StartAllocation(const std::string& name, std::uint64_t size,

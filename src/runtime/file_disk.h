@@ -27,6 +27,7 @@ class FileDisk final : public Disk {
   std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
                                std::size_t size) override;
   std::uint64_t GetFreeBytes() override;
+  bool IsEtcdShortOfSpace() override;
   [[nodiscard]] std::uint64_t GetMaxFileBytes() const override {
     return budget_.QueryHeadroomBytes() / 16;
   }
@@ -44,6 +45,7 @@ class FileDisk final : public Disk {
   // Runs `function` on the task thread.
   template <typename Function>
   [[nodiscard]] auto StartTask(Function function);
+  void StartDueMeasurement();
   // Removes the first `size` bytes from `staged_`, and returns their write, padded to a block.
   [[nodiscard]] FileOperation TakeStagedBytes(std::size_t size);
 

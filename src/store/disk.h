@@ -40,6 +40,9 @@ class Disk {
                                                      std::size_t size) = 0;
   // Returns the space that results may still take.
   [[nodiscard]] virtual std::uint64_t GetFreeBytes() = 0;
+  // Returns whether etcd members on this file system have outgrown the space that results leave
+  // them. The answer is that of an earlier measurement.
+  [[nodiscard]] virtual bool IsEtcdShortOfSpace() = 0;
   // Returns the size of a file of which AllocationPurpose::kCompaction permits several on a full
   // disk.
   [[nodiscard]] virtual std::uint64_t GetMaxFileBytes() const = 0;

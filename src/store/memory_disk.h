@@ -20,6 +20,7 @@ class MemoryDisk final : public Disk {
   [[nodiscard]] std::future<Bytes> StartRead(const std::string& name, std::uint64_t offset,
                                              std::size_t size) override;
   [[nodiscard]] std::uint64_t GetFreeBytes() override;
+  [[nodiscard]] bool IsEtcdShortOfSpace() override { return is_etcd_short_of_space_; }
   [[nodiscard]] std::uint64_t GetMaxFileBytes() const override { return UINT64_MAX; }
   [[nodiscard]] std::future<bool> StartAllocation(const std::string& name, std::uint64_t size,
                                                   AllocationPurpose purpose) override;
@@ -45,6 +46,7 @@ class MemoryDisk final : public Disk {
     capacity_bytes_ = capacity_bytes;
     headroom_bytes_ = headroom_bytes;
   }
+  void SetEtcdShortOfSpace(bool is_short) { is_etcd_short_of_space_ = is_short; }
   // While the disk is stalled, no read, allocation or sync completes.
   void SetStalled(bool is_stalled);
 
@@ -103,6 +105,7 @@ class MemoryDisk final : public Disk {
   std::size_t capacity_bytes_ = std::size_t{1} << 60U;
   std::size_t headroom_bytes_ = 0;
   std::size_t used_bytes_ = 0;
+  bool is_etcd_short_of_space_ = false;
   bool is_stalled_ = false;
   std::vector<std::function<void()>> stalled_completions_;
 };
