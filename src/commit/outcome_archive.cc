@@ -35,9 +35,10 @@ void AppendChunkDeletions(const RetentionTable& retention, std::uint64_t chunk_l
       request.deletions.push_back(MakeKeyRange(space, next_chunk, chunk));
     }
   };
-  for (const OutcomePin& pin : retention.GetPins()) {
-    delete_until(std::min(end_chunk, pin.begin_step / chunk_length));
-    next_chunk = std::max(next_chunk, (pin.end_step + chunk_length - 1) / chunk_length);
+  const RangeSet pinned_steps = retention.GetPinnedSteps();
+  for (const auto& [begin, end] : pinned_steps.GetRanges()) {
+    delete_until(std::min(end_chunk, begin / chunk_length));
+    next_chunk = std::max(next_chunk, (end + chunk_length - 1) / chunk_length);
   }
   delete_until(end_chunk);
 }

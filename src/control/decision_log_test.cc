@@ -189,6 +189,22 @@ TEST_F(DecisionLogTest, PinsOutcomesForEvictedMachineUntilItHasSynced) {
   EXPECT_FALSE(FindOutcome(2, CallId{2, 19}));
 }
 
+TEST_F(DecisionLogTest, KeepsOnlyTheOutcomesThatAMemberHasPinned) {
+  StartCluster();
+  RunSteps(40);
+  due_entries = {MemberOutcomesPinned{2, {21, 23}}};
+  RunPastRetention();
+  StopCluster();
+  StartCluster();
+  RunPastRetention();
+  EXPECT_FALSE(FindOutcome(1, StepId{19}));
+  EXPECT_TRUE(FindOutcome(1, CallId{2, 10}));
+  EXPECT_FALSE(FindOutcome(1, StepId{24}));
+  due_entries = {MemberOutcomesPinned{2}};
+  RunSteps(20);
+  EXPECT_FALSE(FindOutcome(1, StepId{21}));
+}
+
 TEST_F(DecisionLogTest, RejectsBatchThatFailsItsHash) {
   StartCluster();
   const Bytes batch = Encode(LogBatch{ReadHead().cursor, {JobEnded{5}}});

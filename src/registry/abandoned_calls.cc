@@ -68,8 +68,8 @@ void AbandonedCalls::RemoveExpiredRecords(const RetentionTable& retention,
     return serving_milliseconds >= end.serving_milliseconds + kJobEndRetentionMilliseconds;
   });
   StepId first_retained_step = retention.GetExpiredStepCount();
-  if (!retention.GetPins().empty()) {
-    first_retained_step = std::min(first_retained_step, retention.GetPins().front().begin_step);
+  if (const RangeSet pinned_steps = retention.GetPinnedSteps(); !pinned_steps.IsEmpty()) {
+    first_retained_step = std::min(first_retained_step, pinned_steps.GetRanges().front().begin);
   }
   std::erase_if(replacements_, [&](const Replacement& replacement) {
     if (replacement.end_step > first_retained_step) return false;

@@ -81,6 +81,7 @@ struct EntryApplier {
         entry, {registry.position, registry.decided_step_count, registry.serving_milliseconds},
         registry.members);
   }
+  void operator()(const MemberOutcomesPinned& entry) const { registry.retention.ApplyEntry(entry); }
   void operator()(const FormatUpgraded& entry) const {
     registry.cluster_id = entry.cluster_id;
     registry.epoch = entry.epoch;

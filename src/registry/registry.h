@@ -17,7 +17,8 @@ using LogEntry =
     std::variant<EpochRecord, CallDecided, JobCreated, ClientAttached, RanksLost, JobStarted,
                  CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced, PlacementStaged,
                  PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired,
-                 RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated, CommitDelayed>;
+                 RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated, CommitDelayed,
+                 MemberOutcomesPinned>;
 
 // Sums over all outcomes of format version 2.
 struct StepTotals {

@@ -1,6 +1,25 @@
 #include "registry/retention_table.h"
 
+#include <algorithm>
+
 namespace hulmesh {
+
+RangeSet RetentionTable::GetPinnedSteps() const {
+  RangeSet steps;
+  for (const OutcomePin& pin : pins_) steps.InsertRange({pin.begin_step, pin.end_step});
+  for (const MemberOutcomesPinned& pin : member_pins) steps.InsertRange(pin.steps);
+  return steps;
+}
+
+RangeSet::Range RetentionTable::GetPinnedSteps(MachineId member) const {
+  const auto pin = std::ranges::find(member_pins, member, &MemberOutcomesPinned::machine);
+  return pin == member_pins.end() ? RangeSet::Range() : pin->steps;
+}
+
+void RetentionTable::ApplyEntry(const MemberOutcomesPinned& entry) {
+  std::erase_if(member_pins, [&](const auto& pin) { return pin.machine == entry.machine; });
+  if (entry.steps.begin < entry.steps.end) member_pins.push_back(entry);
+}
 
 void RetentionTable::ApplyEntry(const RetentionAdvanced& entry, const RetentionMarker& marker,
                                 const MachineSet& members) {

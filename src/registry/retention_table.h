@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/range_set.h"
 #include "protocol/log_entries.h"
 
 namespace hulmesh {
@@ -23,6 +24,14 @@ struct OutcomePin {
   HULMESH_FIELDS(machines, begin_step, end_step)
 };
 
+// An entry of the decision log. It replaces the outcomes that are kept for a member whose disk has
+// not synced what they mean for its copies.
+struct MemberOutcomesPinned {
+  MachineId machine = 0;
+  RangeSet::Range steps;  // Empty for none.
+  HULMESH_FIELDS(machine, steps)
+};
+
 // Says which outcomes etcd must keep, as a function of the log.
 class RetentionTable {
  public:
@@ -30,13 +39,18 @@ class RetentionTable {
   [[nodiscard]] const RetentionMarker& GetLatestMarker() const { return markers_.back(); }
   // Ascending; without those before the expired steps.
   [[nodiscard]] const std::vector<RetentionMarker>& GetMarkers() const { return markers_; }
-  // Ascending by `begin_step`.
-  [[nodiscard]] const std::vector<OutcomePin>& GetPins() const { return pins_; }
+  [[nodiscard]] RangeSet GetPinnedSteps() const;
+  // Returns those of the machine's latest MemberOutcomesPinned.
+  [[nodiscard]] RangeSet::Range GetPinnedSteps(MachineId member) const;
   [[nodiscard]] std::uint64_t GetExpiredStepCount() const { return expired_step_count_; }
 
   void ApplyEntry(const RetentionAdvanced& entry, const RetentionMarker& marker,
                   const MachineSet& members);
   void PinOutcomes(const MachineSet& evicted_machines, std::uint64_t decided_step_count);
+  void ApplyEntry(const MemberOutcomesPinned& entry);
+
+  // A trailing field of the snapshot, which is not part of this class's encoding.
+  std::vector<MemberOutcomesPinned> member_pins;
 
  private:
   std::vector<RetentionMarker> markers_ = std::vector<RetentionMarker>(1);

@@ -1,6 +1,13 @@
 #include "replication/copy_catalog.h"
 
 namespace hulmesh {
+namespace {
+
+RangeSet::Range JoinRanges(RangeSet::Range first, RangeSet::Range second) {
+  return {std::min(first.begin, second.begin), std::max(first.end, second.end)};
+}
+
+}  // namespace
 
 CopyCatalog::CopyCatalog(const Registry& registry, OutcomeFinder& outcome_finder, CopyStore& store)
     : registry_(registry),
@@ -37,6 +44,11 @@ void CopyCatalog::ApplyOutcome(CopyNumber number, const Outcome* outcome) {
   }
   store_.CommitCopy(number, outcome->step);
   commit_ticket_ = store_.GetLog().GetNextSync();
+  const RangeSet::Range steps{outcome->step, outcome->step + 1};
+  if (unsynced_commits_.empty() || unsynced_commits_.back().ticket != commit_ticket_) {
+    unsynced_commits_.push_back({commit_ticket_, steps});
+  }
+  unsynced_commits_.back().steps = JoinRanges(unsynced_commits_.back().steps, steps);
   AddCopy({outcome->step, seal.rank}, seal.call.job, number);
 }
 
@@ -52,6 +64,7 @@ void CopyCatalog::IdentifyCopy(CopyNumber number) {
 void CopyCatalog::UpdateDurablePosition() {
   if (store_.HasUnwrittenCommits()) {
     commit_ticket_ = store_.GetLog().GetNextSync();
+    unsynced_commits_ = {{commit_ticket_, GetUnsyncedSteps()}};
   } else if (!HasUnidentifiedCopies()) {
     if (position_marks_.empty() || position_marks_.back().ticket != commit_ticket_) {
       position_marks_.push_back({commit_ticket_});
@@ -62,6 +75,16 @@ void CopyCatalog::UpdateDurablePosition() {
        position_marks_.pop_front()) {
     durable_position_ = position_marks_.front().position;
   }
+  while (!unsynced_commits_.empty() && store_.GetLog().IsSynced(unsynced_commits_.front().ticket)) {
+    unsynced_commits_.pop_front();
+  }
+}
+
+RangeSet::Range CopyCatalog::GetUnsyncedSteps() const {
+  if (unsynced_commits_.empty()) return {};
+  RangeSet::Range steps = unsynced_commits_.front().steps;
+  for (const UnsyncedCommits& commits : unsynced_commits_) steps = JoinRanges(steps, commits.steps);
+  return steps;
 }
 
 }  // namespace hulmesh

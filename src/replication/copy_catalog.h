@@ -32,11 +32,19 @@ class CopyCatalog {
   // calls have been passed to this catalog.
   void UpdateDurablePosition();
   [[nodiscard]] LogPosition GetDurablePosition() const { return durable_position_; }
+  // Returns a range with all steps whose commit records may not be durable, as of the latest
+  // UpdateDurablePosition and later commits. It is {0, 0} if there are none.
+  [[nodiscard]] RangeSet::Range GetUnsyncedSteps() const;
 
  private:
   struct PositionMark {
     SyncTicket ticket = 0;
     LogPosition position = 0;
+  };
+
+  struct UnsyncedCommits {
+    SyncTicket ticket = 0;
+    RangeSet::Range steps;
   };
 
   const Registry& registry_;
@@ -46,6 +54,7 @@ class CopyCatalog {
   int unidentified_count_ = 0;
   SyncTicket commit_ticket_ = 0;  // Covers all commit records so far.
   std::deque<PositionMark> position_marks_;
+  std::deque<UnsyncedCommits> unsynced_commits_;
   LogPosition durable_position_ = 0;
 };
 

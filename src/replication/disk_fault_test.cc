@@ -300,5 +300,34 @@ TEST(DiskFaultTest, StalledHolderOfManyRanksDelaysOneStep) {
   EXPECT_EQ(CountUnderReplicated(cluster), 0U);
 }
 
+TEST(DiskFaultTest, MemberThatCannotSyncACommitRecordHoldsBackOnlyThatOutcome) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  cluster.CommitStep(job, {0});
+  cluster.Run();
+  const ResultStore& store = *cluster.machines[1].store;
+  const StepId step = cluster.CommitStep(job, {0}, false);
+  cluster.machines[1].disk.SetStalled(true);
+  const LogPosition commit_position = cluster.registry.position;
+  cluster.Run(seconds(5));
+  EXPECT_LT(store.GetDurablePosition(), commit_position);
+  for (int index = 0; index < 20; ++index) {
+    cluster.CommitStep(job, {2});
+    cluster.Run();
+  }
+  EXPECT_EQ(store.GetDurablePosition(), cluster.registry.position);
+  const auto list_pins = [&] { return cluster.registry.retention.GetPinnedSteps().GetRanges(); };
+  EXPECT_THAT(list_pins(), ElementsAre(RangeSet::Range{step, step + 1}));
+
+  // The pin outlasts a power loss, until the commit record is written again and synced.
+  cluster.machines[1].disk.LoseAllUnsyncedData();
+  cluster.machines[1].disk.SetStalled(false);
+  cluster.machines[1].disk.SetSyncDelay(seconds(3));
+  cluster.RestartAll();
+  EXPECT_THAT(list_pins(), ElementsAre(RangeSet::Range{step, step + 1}));
+  cluster.Run(seconds(10));
+  EXPECT_THAT(list_pins(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace hulmesh

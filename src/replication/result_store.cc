@@ -6,6 +6,7 @@
 #include "replication/backup_source.h"
 #include "replication/client_request_service.h"
 #include "replication/format1_importer.h"
+#include "replication/outcome_pinner.h"
 #include "replication/relayed_outcome_finder.h"
 #include "replication/repair_target.h"
 #include "replication/root_storage_service.h"
@@ -74,6 +75,7 @@ class ReplicatedResultStore final : public ResultStore {
     transfer_.EndEpoch();
     repair_target_.EndEpoch();
     reclaimer_.EndEpoch();
+    pinner_.EndEpoch();
     root_service_.EndEpoch();
     requests_.EndEpoch();
   }
@@ -142,10 +144,10 @@ class ReplicatedResultStore final : public ResultStore {
     }
     const Time deadline = std::min(store_.GetNextDeadline(), archive_.GetNextDeadline());
     if (!is_active_) return deadline;
-    return std::min({deadline, outcome_finder_.GetNextDeadline(), holder_.GetNextDeadline(),
-                     tracker_.GetNextDeadline(), slow_disks_.GetNextDeadline(),
-                     health_.GetNextDeadline(), transfer_.GetNextDeadline(),
-                     repair_target_.GetNextDeadline(),
+    return std::min({deadline, pinner_.GetNextDeadline(), outcome_finder_.GetNextDeadline(),
+                     holder_.GetNextDeadline(), tracker_.GetNextDeadline(),
+                     slow_disks_.GetNextDeadline(), health_.GetNextDeadline(),
+                     transfer_.GetNextDeadline(), repair_target_.GetNextDeadline(),
                      MakeCountReport() != last_report_ ? next_report_time_ : kNever});
   }
 
@@ -197,7 +199,7 @@ class ReplicatedResultStore final : public ResultStore {
     return root_service_.IsEtcdShortOfSpace();
   }
   [[nodiscard]] LogPosition GetDurablePosition() const override {
-    return catalog_.GetDurablePosition();
+    return std::max(catalog_.GetDurablePosition(), pinner_.GetCoveredPosition());
   }
   [[nodiscard]] Checkpoint LoadCheckpoint() const override {
     return store_.GetCheckpoint().value_or(importer_.GetCheckpoint());
@@ -261,7 +263,9 @@ class ReplicatedResultStore final : public ResultStore {
     holder_.Poll(now);
     if (is_active_) health_.Poll(now);
     repair_target_.Poll(now);
-    if (log_.IsOpen() && followed_position_ == registry_.position) catalog_.UpdateDurablePosition();
+    if (!log_.IsOpen() || followed_position_ != registry_.position) return;
+    catalog_.UpdateDurablePosition();
+    if (is_active_) pinner_.Poll(now);
   }
 
   void DiscardCorruptCopies() {
@@ -399,6 +403,8 @@ class ReplicatedResultStore final : public ResultStore {
         return reclaimer_.HandleRequest(address, Decode<ReclaimRequest>(fields));
       case StorageMessageType::kReclaimCommand:
         return reclaimer_.HandleCommand(address, Decode<ReclaimCommand>(fields));
+      case StorageMessageType::kPinNotice:
+        return root_service_.HandlePinNotice(sender, Decode<PinNotice>(fields));
       case StorageMessageType::kPing:
         return peers_.SendReply(address, EmptyReply{});
       default:
@@ -484,6 +490,7 @@ class ReplicatedResultStore final : public ResultStore {
   BackupSource source_;
   CopyTransfer transfer_;
   RepairTarget repair_target_{peers_, store_, catalog_, transfer_, health_};
+  OutcomePinner pinner_{registry_, peers_, catalog_};
   SpaceReclaimer reclaimer_{peers_, log_};
   RootStorageService root_service_{config_, registry_, peers_};
   ClientRequestService requests_;

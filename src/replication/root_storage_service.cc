@@ -20,6 +20,7 @@ void RootStorageService::EndEpoch() {
   inventoried_members_ = {};
   reports_.clear();
   releases_.clear();
+  pins_.clear();
 }
 
 void RootStorageService::HandleInventoryComplete(MachineId sender) {
@@ -68,6 +69,8 @@ void RootStorageService::ProposeEntries(std::vector<LogEntry>& entries) {
     is_needed = true;
   }
   if (is_needed) entries.emplace_back(std::move(entry));
+  entries.insert(entries.end(), pins_.begin(), pins_.end());
+  pins_.clear();
 }
 
 std::optional<ResultCounts> RootStorageService::GetClusterCounts() const {

@@ -18,6 +18,9 @@ class RootStorageService {
   void HandleInventoryComplete(MachineId sender);
   void HandleCountReport(MachineId sender, const CountReport& report);
   void HandleReleaseRequest(const ReplyAddress& address, const LogReleaseRequest& request);
+  void HandlePinNotice(MachineId sender, const PinNotice& notice) {
+    pins_.push_back({sender, notice.steps});
+  }
   void HandleRegistryChanged();
 
   // These have the contracts of the ResultStore methods with the same names.
@@ -40,6 +43,7 @@ class RootStorageService {
   std::map<MachineId, CountReport> reports_;
   MachineSet etcd_shortages_;  // The members that report one. It outlasts the reports of an epoch.
   std::vector<Release> releases_;
+  std::vector<MemberOutcomesPinned> pins_;  // That are not proposed yet.
 };
 
 }  // namespace hulmesh

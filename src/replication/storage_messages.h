@@ -39,6 +39,7 @@ enum class StorageMessageType : std::uint8_t {
   kPing,
   kReclaimRequest,
   kReclaimCommand,
+  kPinNotice,
 };
 
 // The results of the sender's rank in one call.
@@ -281,6 +282,13 @@ struct ReclaimCommand {
   using Reply = ReclaimRequest::Reply;
   std::uint64_t required_bytes = 0;
   HULMESH_FIELDS(required_bytes)
+};
+
+// To the root, which records a MemberOutcomesPinned for the sender.
+struct PinNotice {
+  static constexpr auto kType = StorageMessageType::kPinNotice;
+  RangeSet::Range steps;
+  HULMESH_FIELDS(steps)
 };
 
 struct Ping {
