@@ -65,3 +65,14 @@ def test_host_file_keeps_the_line_of_a_host_whose_only_member_has_moved(create_h
     hosts.change_address("d")
     hosts.start("d", f"--settings={tmp_path}/a/cluster.json", directory_name="spare")
     hosts.run_step("spare")
+
+
+def test_start_without_a_quorum_ends_when_its_host_is_stopped(create_hosts, tmp_path):
+    hosts = create_hosts()
+    hosts.start_all()
+    hosts.stop_all()
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(hosts.run, "a", "up", "--timeout=3600", check=False, timeout=60)
+        wait_until(lambda: hosts.get_status()["running_process_count"] == 1)
+        hosts.run("a", "down")
+        assert start.result().returncode == 1

@@ -1,5 +1,9 @@
 """Each stage of a rotation has a way to the cluster's current credentials."""
 
+import time
+
+from python_support import wait_until
+
 
 def test_host_follows_the_cluster_after_a_rotation_to_other_credentials(
     create_hosts, run_hulmesh, tmp_path
@@ -36,3 +40,16 @@ def test_repeated_rotation_starts_the_member_that_it_had_stopped(
     log_path.rmdir()
     hosts.run("a", "rotate", "--credentials", tmp_path / "new_keys", "--timeout=60")
     assert hosts.list_accepting_members("new_keys") == [0, 1, 2]
+
+
+def test_host_that_resumes_after_a_rotation_stays_out(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2", a="z=0 etcd", b="z=1", c="z=2")
+    hosts.start_all()
+    hosts.create_credentials("new_keys")
+    hosts.run("c", "fault", "pause", "--machine=2")
+    wait_until(lambda: hosts.get_status().get("member_count") == 2)
+    hosts.rotate("ab", "new_keys")
+    hosts.run("c", "fault", "resume", "--machine=2")
+    wait_until(lambda: "their credentials differ" in (tmp_path / "c/cluster.log").read_text())
+    time.sleep(2)  # An epoch would admit it by then.
+    assert hosts.get_status()["dead_machines"] == [2]

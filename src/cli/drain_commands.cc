@@ -9,7 +9,6 @@
 #include "monitor/stop_effects.h"
 #include "placer/placement_repair.h"
 #include "topology/text_parsing.h"
-#include "transport/path_tree.h"
 
 namespace hulmesh {
 namespace {
@@ -127,14 +126,8 @@ class Drainer {
   }
 
   [[nodiscard]] bool AreConnected(const MachineSet& machines) const {
-    const Topology& topology = snapshot_.config.topology;
-    std::vector<std::uint8_t> link_costs(topology.GetLinkIdCount());
-    for (const LinkStatus& link : status_.links) {
-      if (link.is_live && machines.Contains(topology.GetEndpoint(link.link).machine))
-        link_costs[link.link] = 1;
-    }
     const MachineId origin = machines.ToVector().front();
-    return PathTree(topology, link_costs, origin).GetSubtree(origin) == machines;
+    return FindComponent(snapshot_.config.topology, status_, machines, origin) == machines;
   }
 
   // While no worker is attached, no step needs one.

@@ -39,6 +39,8 @@ constexpr const char* kBarrierKey = "rotation/barrier";
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kPollIntervalPerHost = 2ms;
 constexpr Duration kStoreTimeout = 3s;
+// A handshake keeps its keys for up to 3 s, and an epoch admits a new link within another 2 s.
+constexpr Duration kAdmissionTime = 6s;
 constexpr std::size_t kMaxNameCount = 8;
 
 class CredentialRotator {
@@ -63,11 +65,9 @@ class CredentialRotator {
     }
     // Only now may the members' certificates be able to have DNS names.
     if (!deployment_.GetLocalEtcdMembers().empty()) AnnounceHostToQuorum(state_directory_, config_);
-    std::set<int> hosts;
-    for (int host = 0; host < std::ssize(deployment_.host_ips); ++host) hosts.insert(host);
     std::vector<std::string> names;
     Retry([&] {
-      names = ListLaggingHosts(hosts, RotationStage::kFinished);
+      names = ListLaggingHosts(ListAllHosts(), RotationStage::kFinished);
       return "";
     });
     return names;
@@ -180,6 +180,7 @@ class CredentialRotator {
   }
 
   void WaitForBarrier(RotationStage stage) {
+    Time complete_time = kNever;  // Since when all required hosts have reached `stage`.
     Retry([&]() -> std::string {
       const EtcdGateway::Entry barrier = GetGateway().ReadKeys(kBarrierKey)[kBarrierKey];
       if (HasReached(barrier.value, stage)) return "";
@@ -187,12 +188,23 @@ class CredentialRotator {
         return "the other hosts are behind";
       }
       std::string deficit = DescribeLaggingHosts(ListRequiredHosts(), stage);
+      complete_time = deficit.empty() ? std::min(complete_time, ReadClock()) : kNever;
       if (!deficit.empty()) return deficit;
+      if (stage == RotationStage::kFinished && ReadClock() < complete_time + kAdmissionTime &&
+          !ListLaggingHosts(ListAllHosts(), stage).empty()) {
+        return "an absent host may still be joining with the old credentials";
+      }
       return GetGateway().WriteKeys({{kBarrierKey, FormatRecord(stage)}},
                                     {{kBarrierKey, barrier.revision}})
                  ? ""
                  : "another host has written the barrier";
     });
+  }
+
+  [[nodiscard]] std::set<int> ListAllHosts() const {
+    std::set<int> hosts;
+    for (int host = 0; host < std::ssize(deployment_.host_ips); ++host) hosts.insert(host);
+    return hosts;
   }
 
   [[nodiscard]] std::set<int> ListEtcdHosts() const {

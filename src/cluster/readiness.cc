@@ -69,8 +69,13 @@ void RequireLiveEtcdMembers(const StateDirectory& state_directory, const Cluster
       SpawnEtcdMember(state_directory, member, executable);
       continue;
     }
+    const auto has_live_node = [&] {  // Otherwise `down` may have ended the member.
+      return std::ranges::any_of(ListLocalMachines(state_directory), [&](MachineId machine) {
+        return GetNodeProcessState(state_directory, machine) != ProcessState::kDead;
+      });
+    };
     while (!AnnounceHostToQuorum(state_directory, config) && ReadClock() < deadline &&
-           HasEtcdData(state_directory, member)) {
+           HasEtcdData(state_directory, member) && has_live_node()) {
       std::this_thread::sleep_for(200ms);
     }
     if (!LoadDeployment(state_directory).IsLocalEtcdMember(member)) continue;
