@@ -204,7 +204,7 @@ def test_checkpoint_that_differs_from_the_loaded_model_is_rejected(checkpoint):
 
 @pytest.mark.parametrize("is_source_kept", [False, True])
 def test_placement_may_change_while_the_experts_are_read(checkpoint, monkeypatch, is_source_kept):
-    from hulmesh.transformers import parallel_model
+    from hulmesh.transformers import _processes
 
     def connect_after_change(*arguments, **options):
         if "batched_expert_fn" in options:
@@ -223,7 +223,7 @@ def test_placement_may_change_while_the_experts_are_read(checkpoint, monkeypatch
 
     models, expected = [create_model(), create_model()], compute_logits(create_model())
     modules = [each.model.layers[-1].mlp.experts for each in models]
-    monkeypatch.setattr(parallel_model, "connect", connect_after_change)
+    monkeypatch.setattr(_processes, "connect", connect_after_change)
     with start_model_cluster() as cluster:
         run_model_ranks(
             cluster, check_rank, models, checkpoint=checkpoint if is_source_kept else None

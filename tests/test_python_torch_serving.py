@@ -153,6 +153,19 @@ def test_start_outlasts_an_outage_of_the_cluster():
         assert all(wait_for_close() for wait_for_close in [*map(start_closing, models)])
 
 
+def test_start_waits_for_the_machine_of_its_process():
+    with start_model_cluster(3, SPREAD_ROW) as cluster, ThreadPoolExecutor() as pool:
+        cluster.inject_fault("kill", machine=1)
+        wait_for_member_count(cluster, 2)
+        start = pool.submit(start_models, cluster, range(3), 3)
+        wait_until(lambda: len(cluster.get_status()["jobs"]) == 3)  # Those of ranks 0 and 2.
+        time.sleep(3)
+        cluster.inject_fault("restart", machine=1)
+        models = start.result()
+        assert_logits_are_close(compute_logits(models[1]), compute_logits(create_model()))
+        assert all(wait_for_close() for wait_for_close in [*map(start_closing, models)])
+
+
 def test_start_follows_a_placement_that_needs_no_absent_process(tmp_path):
     create_model().save_pretrained(tmp_path)
     with start_model_cluster(3, SPREAD_ROW) as cluster, ThreadPoolExecutor() as pool:

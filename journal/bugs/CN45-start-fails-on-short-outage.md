@@ -14,7 +14,7 @@ The wait did not repeat a status that failed.
 
 ## Fix
 
-It repeats it until `timeout`, and then raises `Unavailable`.
+It repeats it until `timeout`, and then raises `Unavailable`. So does the connection of a process whose machine is absent when it has loaded its experts.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`test_start_outlasts_an_outage_of_the_cluster` in `tests/test_python_torch_serving.py`.
+`test_start_outlasts_an_outage_of_the_cluster` and `test_start_waits_for_the_machine_of_its_process` in `tests/test_python_torch_serving.py`.

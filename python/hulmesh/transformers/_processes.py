@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from hulmesh._cluster_directory import run_program
-from hulmesh.client import Client
+from hulmesh.client import Client, connect
 from hulmesh.errors import (
     ClientRejected,
     Error,
@@ -38,6 +38,20 @@ _PERMANENT_FAILURES = (
 
 def get_trained_model_id(model_id: str) -> str:
     return f"{model_id} after training"
+
+
+def connect_with_retries(
+    state_dir: Path, ranks: list[int], timeout: float, **options: Any
+) -> Client:
+    """Calls `connect`, and repeats it for `timeout` seconds while the machines are absent."""
+    deadline = time.monotonic() + timeout
+    while True:
+        try:
+            return connect(state_dir, ranks, timeout=timeout, **options)
+        except Unavailable as error:
+            if isinstance(error, ClientRejected) or time.monotonic() > deadline:
+                raise
+        time.sleep(_RETURN_POLL_SECONDS)
 
 
 class PeerProcesses:

@@ -25,7 +25,11 @@ from hulmesh.client import Client, connect, is_failure
 from hulmesh.errors import Error, InvalidArgument
 from hulmesh.steps import PendingStep
 from hulmesh.transformers._local_experts import LocalExperts
-from hulmesh.transformers._processes import PeerProcesses, get_trained_model_id
+from hulmesh.transformers._processes import (
+    PeerProcesses,
+    connect_with_retries,
+    get_trained_model_id,
+)
 from hulmesh.transformers._weights import (
     CheckpointWeights,
     ModelWeights,
@@ -217,7 +221,7 @@ class ExpertParallelism:
         options = {"model_id": model_id, "device": self.model.device, "timeout": self._timeout}
         # Each process is a job of its own, so none waits for the steps of another.
         self.client = self._cleanup.enter_context(
-            connect(
+            connect_with_retries(
                 state_dir,
                 [rank],
                 batched_expert_fn=self._serve_experts,
@@ -234,7 +238,9 @@ class ExpertParallelism:
             experts.source = ModelWeights([])
         experts.drop_unassigned_experts()
         self._group_client = self._cleanup.enter_context(
-            connect(state_dir, [rank], world=range(size), group_name=model_id, **options)
+            connect_with_retries(
+                state_dir, [rank], world=range(size), group_name=model_id, **options
+            )
         )
         self._peers.wait_for_workers()
         if is_default_id:  # The machines of such processes may have returned meanwhile.
