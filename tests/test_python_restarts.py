@@ -9,7 +9,7 @@ import pytest
 import hulmesh
 from client_process import ClientProcess
 from hulmesh import FailureReason
-from python_support import define_cluster_fixture, wait_for_member_count, wait_until
+from python_support import define_cluster_fixture, make_batches, wait_for_member_count, wait_until
 
 cluster = define_cluster_fixture("function", torus="2x2x1", allow_faults=True)
 WORLD = [0, 1]
@@ -127,3 +127,21 @@ def test_return_of_the_only_machine_of_a_client_fails_one_step(cluster, clients)
     wait_until(lambda: cluster.get_status()["jobs"][0]["joining_ranks"])
     assert_step_fails(clients, FailureReason.JOIN, "join")
     assert_step_commits(*clients)
+
+
+def test_call_after_cancel_never_pairs_with_the_restarted_pass_of_the_peer(clients):
+    client, peer = clients
+    # Nothing runs while the job is suspended, so the cancellation is certain to fail its step.
+    peer.reject_step("out of memory")
+    with pytest.raises(hulmesh.StepFailed):
+        client.exchange({})
+    client.submit(make_batches(client, 3)).cancel()
+    later = client.submit({})
+    with pytest.raises(hulmesh.StepFailed, match="cancelled"):
+        peer.exchange({})
+    peer.synchronize()
+    restarted = peer.submit({})
+    with pytest.raises(hulmesh.StepFailed, match="cancelled"):
+        later.result()
+    client.synchronize()
+    assert client.exchange({}).step == restarted.result().step

@@ -219,6 +219,9 @@ void ClientCore::FinishStep(const StepPointer& step, bool ClientCall::*flag) {
     throw;
   } catch (...) {
     CancelStep(step, "was interrupted");
+    GetDriver().Update([&](ClientSession& session, Time) {
+      if (step->IsWithdrawn()) session.RecordErrorDelivery(step);
+    });
     throw;
   }
   const auto error = GetDriver().Inspect([&](const ClientSession&) { return step->error; });

@@ -1,18 +1,23 @@
 #include "client_protocol/call_numbering.h"
 
 #include "hulmesh/types.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
+namespace {
+
+bool IsUpTo(const ClientCall* call, const CallId& last) {
+  return call != nullptr && call->id && call->id <= last;
+}
+
+}  // namespace
 
 void CallNumbering::BeginCall(ClientCall& call) const {
   call.error_call_ = error_call_;
   call.failed_call_ = failed_call_;
-  const auto is_unresolved = [&](const std::shared_ptr<const ClientCall>& other) {
-    return other && (!other->id || other->id > resolved_id_);
-  };
-  if (is_unresolved(unknown_call_)) call.unresolved_call_ = unknown_call_;
-  if (is_unresolved(first_awaited_call_) &&
-      (!call.unresolved_call_ || call.unresolved_call_->serial < last_awaited_call_->serial)) {
+  call.unresolved_call_ = unknown_call_;
+  if (last_awaited_call_ &&
+      (!unknown_call_ || unknown_call_->serial < last_awaited_call_->serial)) {
     call.unresolved_call_ = last_awaited_call_;
   }
 }
@@ -38,7 +43,8 @@ void CallNumbering::RecordErrorDelivery(const CallPointer& call) {
     if (!latest || latest->serial < call->serial) latest = call;
   };
   keep_latest(error_call_);
-  if (call->is_outcome_unknown_) keep_latest(unknown_call_);
+  if (call->is_outcome_unknown_ && !(call->id && resolved_ids_.contains(*call->id)))
+    keep_latest(unknown_call_);
   if (!call->failed_step_) return;
   // A RejectionNotice precedes the outcomes of earlier calls, and does not tell their failures.
   const FailureCode code = call->failed_code_;
@@ -46,6 +52,16 @@ void CallNumbering::RecordErrorDelivery(const CallPointer& call) {
       code == FailureCode::kOwnerChange) {
     keep_latest(failed_call_);
   }
+}
+
+void CallNumbering::RecordCancellation(const CallPointer& call) {
+  if (!unknown_call_ || unknown_call_->serial < call->serial) unknown_call_ = call;
+  if (!cancelled_call_ || cancelled_call_->serial < call->serial) cancelled_call_ = call;
+}
+
+CallPointer CallNumbering::TakeCancelledCall(const CallId& failed_call) {
+  return IsUpTo(cancelled_call_.get(), failed_call) ? std::exchange(cancelled_call_, nullptr)
+                                                    : nullptr;
 }
 
 void CallNumbering::RecordSynchronizeTimeout(const CallPointer& first, const CallPointer& last) {
@@ -59,7 +75,10 @@ void CallNumbering::RecordWaitEnd(std::uint64_t serial) {
 }
 
 void CallNumbering::RecordOutcomeDelivery(const CallId& call) {
-  if (resolved_id_ < call) resolved_id_ = call;
+  resolved_ids_.insert(call);
+  if (resolved_ids_.size() > kMaxOpenCallCount) resolved_ids_.erase(resolved_ids_.begin());
+  if (IsUpTo(unknown_call_.get(), call)) unknown_call_.reset();
+  if (IsUpTo(first_awaited_call_.get(), call)) RecordSynchronizeTimeout(nullptr, nullptr);
 }
 
 bool CallNumbering::HandleAttachReply(const AttachReply& reply) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client_protocol/client_call.h"
 #include "protocol/client_messages.h"
 
@@ -15,6 +17,10 @@ class CallNumbering {
   [[nodiscard]] bool CanAssignId() const { return mode_ == Mode::kNumbered && !is_join_unnoticed_; }
   void AssignId(ClientCall& call);
   void RecordErrorDelivery(const CallPointer& call);
+  // The caller has cancelled `call`, and has got no exception.
+  void RecordCancellation(const CallPointer& call);
+  // Returns the latest such call if `failed_call` is that one or a later one, or else null.
+  [[nodiscard]] CallPointer TakeCancelledCall(const CallId& failed_call);
   // A Synchronize has thrown OutcomeUnknown for `first`, while it waited for the calls up to
   // `last`.
   void RecordSynchronizeTimeout(const CallPointer& first, const CallPointer& last);
@@ -56,11 +62,12 @@ class CallNumbering {
   CallIndex noticed_end_index_ = 0;
   std::shared_ptr<const ClientCall> error_call_;
   std::shared_ptr<const ClientCall> failed_call_;
-  std::shared_ptr<const ClientCall> unknown_call_;  // The latest that has thrown OutcomeUnknown.
+  std::shared_ptr<const ClientCall> unknown_call_;  // The latest unresolved OutcomeUnknown.
   // The arguments of RecordSynchronizeTimeout, until the caller knows more.
   std::shared_ptr<const ClientCall> first_awaited_call_;
   std::shared_ptr<const ClientCall> last_awaited_call_;
-  std::optional<CallId> resolved_id_;  // The highest argument of RecordOutcomeDelivery.
+  std::set<CallId> resolved_ids_;  // The highest arguments of RecordOutcomeDelivery.
+  CallPointer cancelled_call_;
   bool needs_join_ = false;
   bool has_lost_job_ = false;  // Its job has ended, and it is not yet active in the next one.
 

@@ -75,7 +75,7 @@ class ClientCall {
   bool is_combined = false;
   bool is_discarded = false;
 
-  [[nodiscard]] bool IsSent() const { return is_sent_; }
+  [[nodiscard]] bool IsWithdrawn() const { return is_withdrawn_; }
   [[nodiscard]] bool IsDecided() const { return is_decided_; }
   // Returns whether its outcome waits for the caller's Combine.
   [[nodiscard]] bool AwaitsCombine() const {
@@ -125,10 +125,11 @@ class ClientCall {
   Time wait_start_{};               // Of its latest advance.
   std::string cancellation_;        // Sent as the rejection to the ranks that do not have the call.
   std::optional<Failure> failure_;  // From the outcome, a RejectionNotice or the client's join.
-  std::optional<StepId> failed_step_;   // Set if `error` is a StepFailed.
-  FailureCode failed_code_{};           // Of that StepFailed. The outcome may have another one.
-  std::uint64_t delivery_count_ = 0;    // Of the exceptions that had reached the caller before it.
-  bool is_withdrawn_ = false;           // The caller has rejected or cancelled it.
+  std::optional<StepId> failed_step_;  // Set if `error` is a StepFailed.
+  FailureCode failed_code_{};          // Of that StepFailed. The outcome may have another one.
+  std::uint64_t delivery_count_ = 0;   // Of the exceptions that had reached the caller before it.
+  bool is_withdrawn_ = false;          // The caller has rejected or cancelled it.
+  bool is_error_delivered_ = false;
   bool is_admitted_ = false;            // By the window.
   bool is_sent_ = false;                // To at least one node.
   bool is_decided_ = false;             // It has an outcome, or never gets one.

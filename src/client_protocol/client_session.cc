@@ -482,7 +482,11 @@ void ClientSession::CancelCall(const CallPointer& call, const std::string& cause
   if (call->is_complete) return;
   call->is_withdrawn_ = true;
   calls_.CancelCall(call, cause);
-  RecordErrorDelivery(call);
+  if (!has_peers_) return RecordErrorDelivery(call);
+  // The caller cannot know yet whether its peers restart, so its next calls fail with this one.
+  has_input_ = true;
+  errors_.RecordDelivery(*call);
+  numbering_.RecordCancellation(call);
 }
 
 void ClientSession::CombineCall(ClientCall& call, Duration timeout, Time now) {
@@ -517,6 +521,7 @@ void ClientSession::AwaitAcknowledgements() {
 void ClientSession::RecordErrorDelivery(const CallPointer& call) {
   if (call->serial == 0) return;
   has_input_ = true;
+  call->is_error_delivered_ = true;
   errors_.RecordDelivery(*call);
   numbering_.RecordErrorDelivery(call);
 }
@@ -524,7 +529,10 @@ void ClientSession::RecordErrorDelivery(const CallPointer& call) {
 void ClientSession::RecordOutcomeDelivery(const Outcome& outcome) {
   if (outcome.call.job != numbering_.GetJob()) return;
   numbering_.RecordOutcomeDelivery(outcome.call);
-  if (outcome.failure) errors_.RecordFailedOutcome();
+  if (!outcome.failure) return;
+  errors_.RecordFailedOutcome();
+  if (const CallPointer call = numbering_.TakeCancelledCall(outcome.call))
+    RecordErrorDelivery(call);
 }
 
 StepTicket ClientSession::MakeTicket(const ClientCall& call) {
@@ -630,8 +638,9 @@ ClientSession::SynchronizeResult ClientSession::Synchronize(std::uint64_t last_s
   if (latest) {
     numbering_.NoticeAllFailures(/*skips=*/has_peers_);
     // Its own error may have been another one, or that of a discarded dispatch.
-    if (!latest->is_withdrawn_ || latest->failure_.value().code != FailureCode::kRejected)
-      errors_.AddError(latest);
+    const bool is_own_rejection =
+        latest->is_withdrawn_ && latest->failure_.value().code == FailureCode::kRejected;
+    if (!is_own_rejection || !latest->is_error_delivered_) errors_.AddError(latest);
   }
   const CallPointer call = errors_.FindCall(/*is_closing=*/false);
   if (!call) return {};

@@ -36,8 +36,8 @@ class ClientSession {
 
   // Queues a call whose `description` is set.
   void AddCall(const CallPointer& call, Time now);
-  // Completes `call` with OutcomeUnknown, which counts as delivered. `cause` is a predicate, such
-  // as "was cancelled".
+  // Completes `call` with OutcomeUnknown. Without peers, that counts as delivered. `cause` is a
+  // predicate, such as "was cancelled".
   void CancelCall(const CallPointer& call, const std::string& cause);
   // For a dispatched two-call step, after the host has sent its ExpertReplies.
   void CombineCall(ClientCall& call, Duration timeout, Time now);

@@ -850,5 +850,38 @@ TEST_F(ClientSessionTest, DemandsAJoinInTheJobThatFollowsItsOwn) {
   EXPECT_TRUE(TakeSent<Submit>(0).at(1).needs_join);
 }
 
+TEST_F(ClientSessionTest, CountsCancellationAsNoticedOnlyOnceTheCallerKnowsOfTheFailure) {
+  ConnectSession(1, 2);
+  const CallPointer call = AddCall();
+  session_->CancelCall(call, "was cancelled");
+  AddCall();
+  Fail(0, FailureCode::kRejected);
+  session_->RecordOutcomeDelivery(call->outcome.value());
+  AddCall();
+  const std::vector<Submit> submits = TakeSent<Submit>(0);
+  EXPECT_EQ(submits.at(1).error_end_index, 0U);
+  EXPECT_EQ(submits.at(2).error_end_index, 1U);
+}
+
+TEST_F(ClientSessionTest, SynchronizeThrowsFailureOfCancelledCallIfThePeersRestart) {
+  ConnectSession(1, 2);
+  session_->CancelCall(AddCall(), "was cancelled");
+  Fail(0, FailureCode::kRejected);
+  EXPECT_FALSE(session_->FindUnreportedFailure());
+  EXPECT_THROW(Synchronize(), StepFailed);
+}
+
+TEST_F(ClientSessionTest, FlagsCallAfterOutcomeUnknownThatPrecedesAResolvedOne) {
+  ConnectSession(1, 2);
+  const std::array calls = {AddCall({.timeout = 1s}), AddCall({.timeout = 1s})};
+  Advance(1s);
+  Commit(0, 0);
+  Commit(0, 1);
+  session_->RecordOutcomeDelivery(calls[1]->outcome.value());
+  EXPECT_THROW(ThrowError(calls[0]), OutcomeUnknown);
+  AddCall();
+  EXPECT_THAT(TakeUnresolvedEndIndexes(), ElementsAre(0, 0, 1));
+}
+
 }  // namespace
 }  // namespace hulmesh

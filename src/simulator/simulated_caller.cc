@@ -163,13 +163,16 @@ void SimulatedCaller::MakeCall() {
   (options_.is_two_call ? handles_ : open_calls_).push_back(call);
   if (!scheduler_.DrawBool(fault_probability_ / 2)) return;
   client_.StartTimer(scheduler_.DrawLogUniform(10us, 20ms), [this, call] {
-    if (call->is_complete || unresolved_call_ ||
-        std::erase(open_calls_, call) + std::erase(handles_, call) == 0)
-      return;
+    if (call->is_complete || unresolved_call_) return;
+    // Such a caller goes on, and gets the exception when it waits for the call.
+    const bool is_silent = options_.kind == CallerKind::kSynchronize &&
+                           std::ranges::count(open_calls_, call) > 0 && scheduler_.DrawBool(0.5);
+    if (!is_silent && std::erase(open_calls_, call) + std::erase(handles_, call) == 0) return;
     scheduler_.Trace("FAULT {} cancels position={}", client_.GetName(), call->position);
     call->is_cancelled = true;
     client_.EditSession().CancelCall(call, "was cancelled");
-    HandleError(call);
+    if (!is_silent) return HandleError(call);
+    unresolved_error_count_ = ++error_count_;
   });
 }
 
