@@ -145,3 +145,22 @@ def test_call_after_cancel_never_pairs_with_the_restarted_pass_of_the_peer(clien
         later.result()
     client.synchronize()
     assert client.exchange({}).step == restarted.result().step
+
+
+def test_joiner_replaces_a_job_whose_other_clients_are_paused(cluster):
+    with ClientProcess(cluster, [1], world=WORLD) as peer:
+        with cluster.connect([0], world=WORLD) as client:
+            peer.start_call("exchange", {})
+            assert client.exchange({}).step == peer.wait_for_call().step
+        peer.pause()
+        with cluster.connect([0], world=WORLD) as client:
+            assert exchange_until_step_commits(client, timeout=2).lost_ranks == [1]
+
+
+def test_timeout_of_a_joiner_fails_no_step_of_an_idle_peer(cluster, clients):
+    clients[0].close()
+    with cluster.connect([0], world=WORLD) as joiner:
+        step_count = cluster.get_status()["decided_step_count"]
+        with pytest.raises(hulmesh.OutcomeUnknown):
+            joiner.exchange({}, timeout=1)
+        assert cluster.get_status()["decided_step_count"] == step_count

@@ -18,6 +18,11 @@ The client attaches to the group's next job, unless it was replaced, one of its 
 its fixed placement has changed. Its caller is in the middle of its calls, so a step fails with `JOIN` for all, also if its rank was still
 awaited.
 
+## Failed attempts
+
+At first the client only waited for the outcomes of its calls in the old job, where no peer was left to time out. The simulator found that
+hang; the client now has them decided.
+
 ## Cost
 
 None.

@@ -105,11 +105,12 @@ void ClientSession::NumberCalls(Time now) {
 }
 
 void ClientSession::SendSkips(Time now) {
-  if (!numbering_.IsSkipping()) return sent_skip_.reset();
-  Skip skip{numbering_.GetNextIndex()};
+  const bool is_joining = numbering_.IsJoining();
+  if (!numbering_.IsSkipping() && !is_joining) return sent_skip_.reset();
+  Skip skip{is_joining ? kJoinerSkipIndex : numbering_.GetNextIndex()};
   std::uint64_t timed_serial = 0;
   for (const CallPointer& call : calls_.GetCalls()) {
-    if (call->is_decided_) continue;
+    if (call->id || call->is_decided_) continue;
     skip.has_call = true;
     if (call->cluster_deadline_ <= now) continue;
     skip.timeout_milliseconds = CallQueue::GetClusterTimeout(*call, now);
@@ -121,8 +122,11 @@ void ClientSession::SendSkips(Time now) {
     return;
   sent_skip_ = {skip.has_call, timed_serial};
   for (std::size_t index = 0; index < options_.ranks.size(); ++index) {
-    if (ranks_.GetAvailability(index) == Availability::kActive)
-      host_.SendMessage(index, EncodeClientMessage(skip));
+    const RankState* state = ranks_.FindState(index);
+    if (state == nullptr ||
+        state->status != (is_joining ? RankStatus::kJoining : RankStatus::kActive))
+      continue;
+    host_.SendMessage(index, EncodeClientMessage(skip));
   }
 }
 
@@ -233,8 +237,10 @@ Time ClientSession::QueryOutcomes(Time now) {
   const Time forcing_time = uses_spare ? spare_.GetServingTime() + kReconnectTimeout : kNever;
   if (!has_peers_ && now < forcing_time) next_time = std::min(next_time, forcing_time);
   for (ClientCall* call : awaited_calls) {
+    // No peer's timeout decides a call of an earlier job either.
     const bool forces =
-        !has_peers_ && is_orphaned(*call) && (call->is_sent_ || now >= forcing_time);
+        call->id.value().job != numbering_.GetJob() ||
+        (!has_peers_ && is_orphaned(*call) && (call->is_sent_ || now >= forcing_time));
     if (call->query_generation_ == generation && call->is_query_forcing_ == forces) continue;
     call->query_generation_ = generation;
     call->is_query_forcing_ = forces;

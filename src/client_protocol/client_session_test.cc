@@ -844,6 +844,7 @@ TEST_F(ClientSessionTest, DemandsAJoinInTheJobThatFollowsItsOwn) {
   RestartNode(0);
   AnswerAttach(AttachStatus::kJobEnded, 0);
   AnswerAttach(AttachStatus::kActive, kJob + 1);
+  EXPECT_TRUE(TakeSent<OutcomeQuery>(0).back().forces_outcome);
   Deliver(0, CallAbandoned{{kJob, 0}});
   EXPECT_THROW(ThrowError(old_call), RankLost);
   AddCall();

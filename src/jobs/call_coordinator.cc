@@ -170,7 +170,10 @@ bool CallCoordinator::ProposeNextEntry(const Job& job) {
     return ProposeFailure(job, call.layer, job.failure->failure, true);
   }
   if (const Failure* rejection = job.FindRejection(job.next_index)) {
-    return ProposeFailure(job, call.layer, *rejection, false);
+    // A dispatch behind a rejected call is rejected with the same failure.
+    const bool is_consequence =
+        !job.is_running && job.failure && job.failure->failure == *rejection;
+    return ProposeFailure(job, call.layer, *rejection, is_consequence);
   }
   if (call.failure) return ProposeFailure(job, call.layer, *call.failure, false);
   if (call.finished && job.is_running)
@@ -296,7 +299,15 @@ bool CallCoordinator::ProposeInquiryResult(const Job& job, PendingCall& call) {
     return entry.second.shape && entry.second.shape->label == kOpenEndedLabel;
   });
   call.awaited = is_open_ended ? "" : diagnosis.message;
-  if (inquiry.reason == InquiryReason::kExpired) {
+  const MachineSet active_ranks = job.GetRanks(RankStatus::kActive);
+  const auto is_paused = [&](MachineId rank) {
+    return inquiry.answers.contains(rank) && inquiry.answers.at(rank).is_client_paused;
+  };
+  // A peer that is only idle announces the join with its next call.
+  const bool is_join_blocked = inquiry.reason == InquiryReason::kJoinExpired &&
+                               !active_ranks.IsEmpty() &&
+                               std::ranges::all_of(active_ranks.ToVector(), is_paused);
+  if (inquiry.reason == InquiryReason::kExpired || is_join_blocked) {
     if (diagnosis.code == FailureCode::kTimeout) diagnosis.message.insert(0, kTimeoutPrefix);
     // A rank that has never connected is late only once, like a paused one. It can still join.
     const RanksLost loss{job.id, MachineRanges(job.GetRanks(RankStatus::kAwaited))};

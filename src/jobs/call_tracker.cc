@@ -128,6 +128,8 @@ void CallTracker::HandleMessage(const Caller& caller, const Skip& skip) {
   if (is_new || !skip.has_call) call.reset();
   if (skip.has_call && (!call || skip.timeout_milliseconds > 0)) call = {.submission_time = now_};
   if (call && skip.timeout_milliseconds > 0) SetTimeout(*call, skip.timeout_milliseconds);
+  if (call && skip.next_index == kJoinerSkipIndex)
+    call->slow_time = kNever;  // The peers may be idle.
   changed_jobs_.insert(caller.job);
 }
 
@@ -189,7 +191,9 @@ void CallTracker::HandleRegistryChanged() {
 void CallTracker::DropLostCalls(const Job& job, JobCalls& job_calls) {
   job_calls.calls.erase(job_calls.calls.begin(), job_calls.calls.lower_bound(job.next_index));
   const JobRank& rank = *job.FindRank(machine_);
-  if (rank.client != job_calls.client || rank.status != RankStatus::kActive)
+  const RankStatus expected_status =
+      job_calls.skip_index == kJoinerSkipIndex ? RankStatus::kJoining : RankStatus::kActive;
+  if (rank.client != job_calls.client || rank.status != expected_status)
     job_calls.skip_index.reset();
   std::erase_if(job_calls.calls, [&](const auto& entry) {
     if (rank.client == job_calls.client && rank.IsInCall(entry.first)) return false;
@@ -207,13 +211,15 @@ void CallTracker::Poll() {
     if (now_ < GetInquiryTime(id, job_calls)) continue;
     OpenCall& call =
         job_calls.calls.empty() ? job_calls.waiting_call.value() : job_calls.calls.begin()->second;
+    const bool is_joiner = job_calls.calls.empty() && job_calls.skip_index == kJoinerSkipIndex;
+    const InquiryReason expiry = is_joiner ? InquiryReason::kJoinExpired : InquiryReason::kExpired;
     const bool is_expired = now_ >= call.deadline - call.inquiry_timeout;
     call.sent.has_inquiry_request = is_expired;
     call.slow_time = now_ + kSlowCallInterval;
     outbox_.to_root.emplace_back(InquiryRequest{
         {id, jobs_.FindJob(id)->next_index},
         jobs_.FindJob(id)->version,
-        is_expired ? InquiryReason::kExpired : InquiryReason::kSlow,
+        is_expired ? expiry : InquiryReason::kSlow,
         ConvertToMicroseconds(call.inquiry_timeout),
         static_cast<std::uint32_t>((now_ - call.submission_time) / std::chrono::milliseconds(1))});
   }
@@ -225,7 +231,8 @@ Time CallTracker::GetInquiryTime(JobId job, const JobCalls& job_calls) const {
   if (!job_calls.calls.empty()) {
     const auto& [index, first_call] = *job_calls.calls.begin();
     if (index == jobs_.FindJob(job)->next_index) call = &first_call;
-  } else if (job_calls.waiting_call && AwaitsStart(*jobs_.FindJob(job), job_calls)) {
+  } else if (job_calls.waiting_call && (job_calls.skip_index == kJoinerSkipIndex ||
+                                        AwaitsStart(*jobs_.FindJob(job), job_calls))) {
     call = &*job_calls.waiting_call;
   }
   if (call == nullptr || call->deadline == kNever || call->sent.has_inquiry_request) return kNever;
@@ -398,7 +405,7 @@ StepTiming CallTracker::MakeTiming(const OpenCall& call) const {
 }
 
 bool CallTracker::AwaitsStart(const Job& job, const JobCalls& job_calls) const {
-  return job_calls.skip_index && !job.is_running && job_calls.calls.empty() &&
+  return job_calls.skip_index > kJoinerSkipIndex && !job.is_running && job_calls.calls.empty() &&
          job.next_index >= *job_calls.skip_index && job.IsInCall(machine_, job.next_index) &&
          (!job.start || job.start->index < *job_calls.skip_index);
 }

@@ -223,6 +223,13 @@ ConnectionId ClientSessions::FindConnection(ClientId client) const {
   return 0;
 }
 
+bool ClientSessions::IsClientPaused(JobId job_id) const {
+  const Job* job = state_.registry.jobs.FindJob(job_id);
+  const JobRank* rank = job == nullptr ? nullptr : job->FindRank(state_.machine);
+  const ConnectionId connection = rank == nullptr ? 0 : FindConnection(rank->client);
+  return connection != 0 && sessions_.at(connection).is_silent;
+}
+
 bool ClientSessions::IsGone(ClientId client) const {
   return !awaits_reconnections_ || departure_times_.contains(client);
 }

@@ -46,6 +46,8 @@ class ClientSessions {
   // `scheduling_allowance` extends the time after which a silent client counts as paused.
   void Poll(Duration scheduling_allowance);
   [[nodiscard]] Time GetNextDeadline() const { return is_changed_ ? now_ : deadline_; }
+  // Returns whether the client of this rank in `job` is connected and silent.
+  [[nodiscard]] bool IsClientPaused(JobId job) const;
 
  private:
   struct Session {

@@ -85,9 +85,10 @@ struct UnnoticedCall {
 inline constexpr Duration kSlowCallInterval = std::chrono::seconds(3);
 
 enum class InquiryReason : std::uint8_t {
-  kSlow,     // The status should say what the call waits for.
-  kQueried,  // The call fails if no machine has it.
-  kExpired,  // The call fails.
+  kSlow,         // The status should say what the call waits for.
+  kJoinExpired,  // A joiner's call has timed out. The call fails if all of its clients are paused.
+  kQueried,      // The call fails if no machine has it.
+  kExpired,      // The call fails.
 };
 
 // To the root: find out what the job's next call waits for.
@@ -123,7 +124,9 @@ struct CallProgress {
   bool has_open_requests = false;  // This machine's worker has not replied.
   MachineSet awaited_holders;
   MachineSet loading_hosts;  // This rank's tokens wait for their workers to connect or to load.
-  HULMESH_FIELDS(call, version, phase, shape, has_open_requests, awaited_holders, loading_hosts)
+  bool is_client_paused = false;  // That of this rank.
+  HULMESH_FIELDS(call, version, phase, shape, has_open_requests, awaited_holders, loading_hosts,
+                 is_client_paused)
 };
 
 // From the root to all members.

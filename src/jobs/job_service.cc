@@ -65,7 +65,9 @@ void JobService::HandleMessage(MachineId sender, const JobMessage& message) {
       AddReport(content);
     } else if constexpr (std::is_same_v<Message, Inquiry>) {
       to_children_.push_back(message);
-      outbox_.to_root.emplace_back(calls_.MakeProgress(content));
+      CallProgress progress = calls_.MakeProgress(content);
+      progress.is_client_paused = sessions_.IsClientPaused(content.call.job);
+      outbox_.to_root.emplace_back(std::move(progress));
     } else if constexpr (std::is_same_v<Message, DispatchBarrier>) {
       to_children_.push_back(message);
       calls_.HandleBarrier(content.call);

@@ -467,5 +467,13 @@ TEST_F(RootRoleTest, AdmitsTwoJobsForEachMachineOfTheLargestCluster) {
   EXPECT_EQ(SendAttach(attach).status, AttachStatus::kActive);
 }
 
+TEST_F(RootRoleTest, RecordsARejectionBehindAnEqualOneAsItsConsequence) {
+  const JobId job = StartJob();
+  for (const CallIndex index : {2, 3})
+    RequestFailure(job, index, {FailureCode::kRejected, "cancelled"}, true);
+  EXPECT_EQ(SendReport(job, ReportKind::kFinished).size(), 3);
+  EXPECT_EQ(GetJob(job).failure.value().index, 2);
+}
+
 }  // namespace
 }  // namespace hulmesh

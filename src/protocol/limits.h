@@ -30,6 +30,10 @@ inline constexpr Duration kClientHeartbeatInterval = std::chrono::milliseconds(1
 inline constexpr Duration kClientSilenceTimeout = std::chrono::milliseconds(700);
 static_assert(kClientSilenceTimeout > 4 * kClientHeartbeatInterval);
 
+// The Skip::next_index of a joining client, whose timeout takes effect only if all of its peers are
+// paused.
+inline constexpr CallIndex kJoinerSkipIndex = 0;
+
 // A restarted node waits this long for the clients of its earlier process.
 inline constexpr Duration kReconnectTimeout = std::chrono::seconds(1);
 // A new job waits this long for a worker of an expert that no other worker serves.

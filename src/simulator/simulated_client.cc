@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "hulmesh/types.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 namespace {
@@ -139,7 +140,9 @@ void SimulatedClient::RecordWait(ByteView message) {
 bool SimulatedClient::HasLateWait(CallIndex index, bool is_job_running) const {
   return std::ranges::any_of(waits_, [&](const Wait& wait) {
     return scheduler_.GetTime() >= wait.late_time &&
-           (wait.is_skip ? !is_job_running && wait.index <= index : wait.index == index);
+           (wait.is_skip
+                ? wait.index == kJoinerSkipIndex || (!is_job_running && wait.index <= index)
+                : wait.index == index);
   });
 }
 
