@@ -313,7 +313,8 @@ void BackupSource::CompleteHolders(Backup& backup) {
   backup.failure = {
       FailureCode::kNoCapacity,
       fmt::format("the results of rank {} need {} bytes on each holder's disk, but machine {} has "
-                  "only {} bytes free, and machines {} all lack the space; free some with "
+                  "only {} bytes free beyond the reserve for etcd and logs, and machines {} all "
+                  "lack the space; free some with "
                   "`hulmesh results release`, or submit fewer tokens",
                   peers_.GetMachine(), store_.GetRequiredBytes(backup.description.row_count),
                   backup.last_full_disk, backup.free_bytes, backup.full_disks.ToString())};
