@@ -15,8 +15,8 @@ A Switch needed the reply of every attached worker.
 
 ## Fix
 
-An unavailable worker that gains no expert counts as prepared. A paused one that gains an expert fails the change after 10 s. The root does
-not switch while such a worker would become the last host of an expert that is served.
+An unavailable worker that gains no expert counts as prepared. A paused one that gains an expert fails the change after 10 s. So does one
+that would become the last host of an expert that is served.
 
 ## Cost
 

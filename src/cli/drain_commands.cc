@@ -5,7 +5,8 @@
 #include <thread>
 
 #include "cli/command_registry.h"
-#include "client/cluster_requests.h"
+#include "cli/placement_change.h"
+#include "monitor/diagnosis.h"
 #include "monitor/stop_effects.h"
 #include "placer/placement_repair.h"
 #include "topology/text_parsing.h"
@@ -41,12 +42,29 @@ class Drainer {
     CheckRemainingMachines();
     const MachineSet newly_drained = machines_ - status_.drained;
     requests_.SetDrained(machines_, true, limits_);
+    bool is_stop_possible = false;
     try {
-      MoveExperts(requests_.GetPlacement(limits_), status_.drained | machines_);
+      // Another command may have drained further machines since the first check.
+      status_ = requests_.GetStatus(limits_);
+      status_.members = status_.members - status_.suspected;
+      CheckRemainingMachines();
+      is_stop_possible = true;
+      InstallPlacement(requests_, snapshot_.config, limits_,
+                       [&](PlacementState& state) { return ComputeDrainedRows(state); });
+    } catch (const OutcomeUnknown& error) {
+      throw Error(fmt::format(
+          "machines {} are drained, but not safe to stop; repeat the command, or run undrain: {}",
+          machines_.ToString(), error.what()));
     } catch (const Error& error) {
-      requests_.SetDrained(newly_drained, false, {internal::MakeDeadline(kStatusTimeout)});
-      throw Error(fmt::format("machines {} stay in service, because their experts cannot move: {}",
-                              machines_.ToString(), error.what()));
+      const internal::RequestLimits limits{internal::MakeDeadline(kStatusTimeout)};
+      // Another command may have moved the experts, and already reported the machines as safe.
+      if (!is_stop_possible ||
+          !(ListHosts(requests_.GetPlacement(limits).rows) & machines_).IsEmpty()) {
+        requests_.SetDrained(newly_drained, false, limits);
+        throw Error(fmt::format("machines {} stay in service{}: {}", machines_.ToString(),
+                                is_stop_possible ? ", because their experts cannot move" : "",
+                                error.what()));
+      }
     }
     if (host_index_) {
       TransferEtcdLeadership(state_directory_, ReadEtcdHealth(state_directory_),
@@ -64,11 +82,12 @@ class Drainer {
 
   void Undrain() {
     if (!options_.keeps_placement && !(machines_ & status_.drained).IsEmpty()) {
-      const PlacementRows rows = requests_.GetPlacement(limits_, /*is_before_drain=*/true);
+      const PlacementRows rows = requests_.GetPlacement(limits_, /*is_before_drain=*/true).rows;
       const MachineSet hosts = machines_ & status_.drained & ListHosts(rows);
       WaitUntil(fmt::format("machines {} are members, with their workers", hosts.ToString()),
                 [&] { return hosts.IsSubsetOf(ListUsableHosts()); });
-      MoveExperts(rows, status_.drained - machines_);
+      InstallPlacement(requests_, snapshot_.config, limits_,
+                       [&](PlacementState& state) { return ComputeRestoredRows(rows, state); });
     }
     requests_.SetDrained(machines_, false, limits_);
     fmt::print("Machines {} are in service.\n", machines_.ToString());
@@ -147,16 +166,48 @@ class Drainer {
     return hosts;
   }
 
-  // Installs `rows`, with as few changes as keep experts off `drained`.
-  void MoveExperts(PlacementRows rows, const MachineSet& drained) {
-    if (!(ListHosts(rows) & drained).IsEmpty()) {
-      const MachineSet hosts = ListUsableHosts() - drained;
-      Require<Error>(!hosts.IsEmpty(), "no other machine has a worker");
-      ClusterConfig config = snapshot_.config;
-      config.placement = std::move(rows);
-      rows = RepairPlacement(config, hosts, {std::vector<double>(config.expert_count, 1)});
+  // Returns `rows` without `drained`, and with a serving host for each expert as far as there is
+  // room.
+  [[nodiscard]] static PlacementRows RepairRows(PlacementRows rows, const PlacementState& state,
+                                                const MachineSet& drained,
+                                                const MachineSet& old_hosts,
+                                                const MachineSet& kept_hosts) {
+    const MachineSet hosts = state.serving_hosts - drained;
+    Require<Error>(!hosts.IsEmpty(), "no other machine has a worker");
+    ClusterConfig config = state.config;
+    config.placement = std::move(rows);
+    return RepairPlacement(config, hosts, {std::vector<double>(config.expert_count, 1)},
+                           state.ListTargetLimits(old_hosts, drained), kept_hosts);
+  }
+
+  [[nodiscard]] PlacementRows ComputeDrainedRows(const PlacementState& state) const {
+    const MachineSet drained = state.basis.drained | machines_;
+    const MachineSet hosts = ListHosts(state.config.placement);
+    if ((hosts & machines_).IsEmpty()) return state.config.placement;
+    // A machine that is away for now keeps its experts.
+    PlacementRows rows = RepairRows(state.config.placement, state, drained, drained,
+                                    hosts - state.serving_hosts - drained);
+    Require<Error>((ListHosts(rows) & machines_).IsEmpty(), "no other machine can take them; {}",
+                   kNoTargetReason);
+    return rows;
+  }
+
+  [[nodiscard]] PlacementRows ComputeRestoredRows(const PlacementRows& rows,
+                                                  PlacementState& state) const {
+    const MachineSet drained = state.basis.drained - machines_;
+    ClusterConfig config = state.config;
+    config.placement = rows;
+    const bool needs_repair = !(ListHosts(rows) & drained).IsEmpty() ||
+                              !FindUnhostedExperts(config, state.serving_hosts).empty();
+    PlacementRows restored_rows =
+        needs_repair ? RepairRows(rows, state, drained,
+                                  ListHosts(rows) - (state.serving_hosts - drained), {})
+                     : rows;
+    // A worker without a callback gets back the experts that it had.
+    for (const MachineId machine : machines_.ToVector()) {
+      if (state.slot_limits[machine] == 0) state.slot_limits[machine] = kUnlimitedSlotCount;
     }
-    requests_.ApplyPlacement(rows, limits_);
+    return restored_rows;
   }
 
   void WaitUntil(const std::string& description, const std::function<bool()>& condition) {

@@ -7,6 +7,7 @@
 #include "cli/command_registry.h"
 #include "cli/output_files.h"
 #include "cli/place_from_statistics.h"
+#include "cli/placement_change.h"
 #include "cli/workload_flags.h"
 #include "cluster/host_file.h"
 #include "hulmesh/client.h"
@@ -97,14 +98,63 @@ class PlaceCommand {
   }
 
   void PlaceExperts() {
-    const PlacementRows rows = HasDemand()        ? SearchRows()
-                               : UsesStatistics() ? RefineRows()
-                                                  : AdaptExistingRows();
+    if (!applies_) {
+      std::ignore = ComputeRows();
+      return;
+    }
+    internal::ClusterRequests requests{StateDirectory(state_directory_)};
+    internal::RequestLimits limits{internal::MakeDeadline(Timeout(timeout_seconds_))};
+    PlacementRows rows;
+    const auto compute_rows = [&](const PlacementState& state) {
+      std::vector<int> slot_limits =
+          state.ListTargetLimits(state.config.MakePlacement().GetAllHosts(), state.basis.drained);
+      // A search takes seconds, in which the rebalancer could change the placement again.
+      const bool is_search = HasDemand() || (UsesStatistics() && !WasGiven("--max-moves"));
+      if (is_search && !rows.empty() && slot_limits == slot_limits_) return rows;
+      slot_limits_ = std::move(slot_limits);
+      serving_hosts_ = state.serving_hosts;
+      snapshot_.config = state.config;
+      snapshot_.status = state.status;
+      snapshot_.status->drained = state.basis.drained;
+      const auto start_time = internal::Clock::now();
+      rows = ComputeRows();
+      limits.deadline += internal::Clock::now() - start_time;  // --timeout is for the cluster only.
+      return rows;
+    };
+    if (WasGiven("--placement")) {
+      requests.ApplyPlacement(compute_rows(QueryPlacementState(requests, snapshot_.config, limits)),
+                              limits);
+    } else {
+      InstallPlacement(requests, ClusterConfig(snapshot_.config), limits, compute_rows);
+    }
+    fmt::print("The cluster uses the new placement.\n");
+    const MachineSet dead_hosts =
+        MachineSet::MakeFull(snapshot_.config.GetMachineCount()) - snapshot_.status->members;
+    if (!excludes_dead_ && WasGiven("--placement") && !dead_hosts.IsEmpty())
+      fmt::print("Machines {} are dead; --exclude-dead moves their experts.\n",
+                 dead_hosts.ToString());
+  }
+
+  [[nodiscard]] PlacementRows ComputeRows() {
+    PlacementRows rows = HasDemand()        ? SearchRows()
+                         : UsesStatistics() ? RefineRows()
+                                            : AdaptExistingRows();
     if (!output_path_.empty()) {
       WritePlacementFile(output_path_, rows);
       fmt::print("Wrote {} ({} x {} slots).\n", output_path_.string(), rows.size(), rows[0].size());
     }
-    if (applies_) ApplyRows(rows);
+    return rows;
+  }
+
+  // Returns the machines that cannot take an expert now. Throws Error if that is all of them.
+  [[nodiscard]] MachineSet ListExcludedHosts() const {
+    MachineSet machines;
+    for (int machine = 0; machine < std::ssize(slot_limits_); ++machine) {
+      if (slot_limits_[machine] == 0) machines.Insert(machine);
+    }
+    Require<Error>(machines.GetCount() < snapshot_.config.GetMachineCount() || !applies_,
+                   "no machine can take another expert; {}", kNoTargetReason);
+    return machines;
   }
 
   [[nodiscard]] MachineSet GetUsableMachines() const {
@@ -127,10 +177,13 @@ class PlaceCommand {
     const int slot_count = slot_count_.value_or(
         std::max(config.rebalance_slot_count,
                  CountUsableSlots(config, MachineSet::MakeFull(config.GetMachineCount()))));
+    std::ignore = ListExcludedHosts();
     return PlaceFromStatistics(
         state_directory_, snapshot_,
         {slot_count, max_move_count_, command_.get_option("--seed")->as<std::uint64_t>(),
-         Timeout(timeout_seconds_)});
+         Timeout(timeout_seconds_),
+         applies_ ? serving_hosts_ - snapshot_.status->drained : GetUsableMachines(),
+         slot_limits_});
   }
 
   void ValidateFlags() const {
@@ -153,10 +206,12 @@ class PlaceCommand {
         excludes_dead_ ? GetUsableMachines() : MachineSet::MakeFull(config.GetMachineCount());
     const std::vector<LayerDemand> demands =
         EstimateDemands(*scenario.workload, {first_step_, scenario.step_count}, config, members);
-    search_options_.slot_count = slot_count_.value_or(CountUsableSlots(config, members));
+    search_options_.excluded_hosts = ListExcludedHosts();
+    const MachineSet hosts = members - search_options_.excluded_hosts;
+    search_options_.slot_count = slot_count_.value_or(CountUsableSlots(config, hosts));
     search_options_.seed = scenario.spec.seed;
     fmt::print("Placing {} experts in {} slots on {} machines, for {} layers.\n",
-               config.expert_count, search_options_.slot_count, members.GetCount(), demands.size());
+               config.expert_count, search_options_.slot_count, hosts.GetCount(), demands.size());
     std::fflush(stdout);
     search_options_.on_layer_placed = [](std::size_t layer) {
       fmt::print("Placed layer {}.\n", layer);
@@ -193,18 +248,11 @@ class PlaceCommand {
     if (config.layer_count == 1 && latest_counts.size() == counts.size()) {
       std::ranges::transform(latest_counts, counts.begin(), [](double count) { return count + 1; });
     }
-    return RepairPlacement(config, GetUsableMachines(), {counts});
-  }
-
-  void ApplyRows(const PlacementRows& rows) const {
-    Client(state_directory_, {.timeout = Timeout(timeout_seconds_)}).ApplyPlacement(rows);
-    fmt::print("The cluster uses the new placement.\n");
-    const MachineSet dead_machines =
-        MachineSet::MakeFull(snapshot_.config.GetMachineCount()) - snapshot_.status->members;
-    if (!excludes_dead_ && !dead_machines.IsEmpty()) {
-      fmt::print("Machines {} are dead; --exclude-dead moves their experts.\n",
-                 dead_machines.ToString());
-    }
+    config.placement = RepairPlacement(config, GetUsableMachines(), {counts}, slot_limits_);
+    const MachineSet hosts = config.MakePlacement().GetAllHosts() - GetUsableMachines();
+    Require<Error>(hosts.IsEmpty(), "no machine can take the experts of machines {}; {}",
+                   hosts.ToString(), kNoTargetReason);
+    return config.placement;
   }
 
   const CLI::App& command_;
@@ -220,6 +268,9 @@ class PlaceCommand {
   bool excludes_dead_ = false;
   double timeout_seconds_ = 60;
   Snapshot snapshot_;  // Has a status if --state-dir was given.
+  // With --apply: where experts are computed, and where they can move.
+  MachineSet serving_hosts_;
+  std::vector<int> slot_limits_;
 };
 
 CommandRunner DefinePlaceCommand(CLI::App& command) {

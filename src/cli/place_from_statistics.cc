@@ -44,10 +44,12 @@ PlacementRows PlaceFromStatistics(const std::filesystem::path& state_directory,
       std::ranges::any_of(statistics, [](const auto& layer) { return layer.token_count > 0; }),
       "the cluster has served no tokens since it started; give --trace, --workload or --counts");
 
-  const MachineSet hosts = status.members - status.drained;
+  const MachineSet& hosts = options.available_hosts;
   HostConstraints constraints{hosts, std::vector<int>(machine_count), options.slot_count,
                               RedundancyRule(config, hosts), options.max_move_count};
-  for (const MachineId machine : hosts.ToVector()) constraints.slot_limits[machine] = INT_MAX;
+  for (const MachineId machine : hosts.ToVector())
+    constraints.slot_limits[machine] =
+        options.slot_limits.empty() ? INT_MAX : options.slot_limits[machine];
   const MachineGraph graph(config.topology, status.members);
   const Placement placement = config.MakePlacement();
   std::vector<HostLists> layers(config.layer_count);

@@ -11,6 +11,8 @@ struct StatisticsPlacementOptions {
   int max_move_count = 0;  // In each layer.
   std::uint64_t seed = 1;
   Timeout timeout{};
+  MachineSet available_hosts;
+  std::vector<int> slot_limits;  // As in HostConstraints. Empty if there are none.
 };
 
 // Returns the placement of a serving cluster, improved for its recent tokens, and prints each

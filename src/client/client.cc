@@ -268,7 +268,7 @@ void Client::Release(std::uint64_t step, std::optional<Timeout> timeout) {
 }
 
 PlacementMap Client::GetPlacement(std::optional<Timeout> timeout) {
-  return core_->GetRequests().GetPlacement(core_->MakeLimits(timeout));
+  return core_->GetRequests().GetConfirmedPlacement(core_->MakeLimits(timeout));
 }
 
 void Client::ApplyPlacement(const PlacementMap& placement, std::optional<Timeout> timeout) {

@@ -104,10 +104,21 @@ ClusterStatus ClusterRequests::GetStatus(const RequestLimits& limits) {
   return SendRequest<StatusReply>(StatusRequest{}, "the status", kIdleTimeout, limits).status;
 }
 
-PlacementRows ClusterRequests::GetPlacement(const RequestLimits& limits, bool is_before_drain) {
+PlacementReply ClusterRequests::GetPlacement(const RequestLimits& limits, bool is_before_drain) {
   return SendRequest<PlacementReply>(PlacementRequest{.is_before_drain = is_before_drain},
-                                     "the placement", kIdleTimeout, limits)
-      .rows;
+                                     "the placement", kIdleTimeout, limits);
+}
+
+PlacementRows ClusterRequests::GetConfirmedPlacement(const RequestLimits& limits) {
+  StatusReply status;
+  PlacementReply placement;
+  Timeout idle_timeout = kIdleTimeout;
+  RepeatAttempts("the placement", limits, [&](NodeSession& session) {
+    const Timeout timeout = std::exchange(idle_timeout, 2 * idle_timeout);
+    return ReceiveReply(session, StatusRequest{}, timeout, status) &&
+           ReceiveReply(session, PlacementRequest{}, timeout, placement);
+  });
+  return std::move(placement.rows);
 }
 
 void ClusterRequests::SetDrained(const MachineSet& machines, bool is_drained,
@@ -116,8 +127,14 @@ void ClusterRequests::SetDrained(const MachineSet& machines, bool is_drained,
                             "the drained machines", kIdleTimeout, limits);
 }
 
-void ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits) {
-  ApplyPlacementRequest request{.request_id = GenerateId(), .rows = rows};
+bool ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits,
+                                     const std::optional<PlacementBasis>& basis) {
+  std::size_t slot_count = 0;
+  for (const std::vector<ExpertId>& row : rows) slot_count += row.size();
+  Require(slot_count <= kMaxPlacementSlotCount,
+          "placement has {} slots in all rows; the limit for a running cluster is {}", slot_count,
+          kMaxPlacementSlotCount);
+  ApplyPlacementRequest request{.request_id = GenerateId(), .rows = rows, .basis = basis};
   RequestReply reply;
   bool is_sent = false;
   try {
@@ -132,7 +149,9 @@ void ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLim
     throw OutcomeUnknown(fmt::format("the placement may still be installed: {}", error.what()),
                          {.index = UINT64_MAX});
   }
+  if (reply.error == kOutdatedBasisError) return false;
   Require<Error>(reply.error.empty(), "the placement was not installed: {}", reply.error);
+  return true;
 }
 
 void ClusterRequests::Release(StepId step, const RequestLimits& limits, std::uint64_t step_count) {

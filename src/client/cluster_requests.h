@@ -24,11 +24,16 @@ class ClusterRequests {
   explicit ClusterRequests(StateDirectory state_directory);
 
   [[nodiscard]] ClusterStatus GetStatus(const RequestLimits& limits);
-  [[nodiscard]] PlacementRows GetPlacement(const RequestLimits& limits,
-                                           bool is_before_drain = false);
+  // Asks the node that has answered last. Only a status shows that it has not been evicted.
+  [[nodiscard]] PlacementReply GetPlacement(const RequestLimits& limits,
+                                            bool is_before_drain = false);
+  // Asks a node that has just given a status, which it does only if its side has a quorum.
+  [[nodiscard]] PlacementRows GetConfirmedPlacement(const RequestLimits& limits);
   void SetDrained(const MachineSet& machines, bool is_drained, const RequestLimits& limits);
   [[nodiscard]] DemandStatistics GetDemand(int layer, const RequestLimits& limits);
-  void ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits);
+  // Returns false if `basis` is outdated. Throws as Client::ApplyPlacement does.
+  bool ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits,
+                      const std::optional<PlacementBasis>& basis = {});
   void Release(StepId step, const RequestLimits& limits, std::uint64_t step_count = 1);
   [[nodiscard]] std::vector<StoredStep> ListResults(StepId first_step, const RequestLimits& limits);
   // Waits for the outcome, also while no node is running, and has a call that no machine has in

@@ -166,7 +166,7 @@ void RankConnection::HandleExpertRequest(ByteView body, ByteView encoded) {
   const auto found = dispatches_.find(request.call.index);
   if (found == dispatches_.end()) return stream_->Append(EncodeClientMessage(MakeRefusal(request)));
   found->second.requests.Append(encoded, *group_.memory_pool);
-  if (group_.session.client.expert_slot_count == 0) return;
+  if (!group_.session.client.LoadsOnRequest()) return;
   std::shared_ptr<ExpertLease>& lease = found->second.lease;
   if (!lease) {
     std::erase_if(leases_, [](const auto& other) { return other.expired(); });

@@ -174,9 +174,8 @@ bool WeightLoader::WaitForLeases(std::size_t rank_index, const PlacementMap& exp
 void WeightLoader::SendReply(std::size_t rank_index, const Request& request,
                              const std::string& error) {
   connections_[rank_index].SendReplies(
-      request.generation,
-      EncodeClientMessage(ExpertsLoaded{request.message.request_id, error.substr(0, kMaxTextBytes),
-                                        placement_callback_ || load_experts_}));
+      request.generation, EncodeClientMessage(ExpertsLoaded{request.message.request_id,
+                                                            error.substr(0, kMaxTextBytes)}));
 }
 
 bool WeightLoader::WaitForFirstLoads(TimePoint quiet_time, TimePoint deadline) {

@@ -3,9 +3,16 @@
 #include <utility>
 
 #include "commit/placement_staging.h"
+#include "registry/attached_hosts.h"
 
 namespace hulmesh {
 namespace {
+
+// How long a Switch waits for the worker of a new host to attach again. A computed placement is
+// better computed anew. An explicit one waits until its deadline, if its requester has repeated it
+// to this root.
+constexpr Duration kComputedRequestTimeout = std::chrono::seconds(1);
+constexpr Duration kUnknownRequestTimeout = std::chrono::seconds(15);
 
 const ClientDescription* FindFixedPlacementClient(const Registry& registry,
                                                   const std::vector<LogEntry>& entries) {
@@ -46,6 +53,7 @@ void PlacementCoordinator::AppendEntries(const SubtreeReport* progress, Time now
   const PlacementTable& table = registry_.placements;
   const bool is_preparing = table.FindPrepared() != nullptr;
   const bool is_stable = !is_preparing && table.FindRetiring() == nullptr;
+  if (!is_preparing) lost_host_time_ = kNever;
   if (is_stable && deadlines_.empty()) return;
   // A copy, since `entries` grows.
   std::optional<ClientDescription> fixed_client;
@@ -63,6 +71,8 @@ void PlacementCoordinator::AppendEntries(const SubtreeReport* progress, Time now
     return true;
   });
 
+  AbandonOutdatedRequests(entries);
+
   if (is_preparing) {
     ContinuePreparation(progress, fixed_client ? &*fixed_client : nullptr, now, entries);
   } else if (!is_stable) {
@@ -79,6 +89,28 @@ void PlacementCoordinator::AppendEntries(const SubtreeReport* progress, Time now
   }
 }
 
+void PlacementCoordinator::AbandonOutdatedRequests(std::vector<LogEntry>& entries) {
+  const PlacementTable& table = registry_.placements;
+  const MachineSet& drained = registry_.epochs.GetLatestRecord().drained;
+  for (const Request& request : requests_) {
+    const ApplyPlacementRequest& message = request.message;
+    if (!message.basis || *message.basis == PlacementBasis{table.GetCurrent().version, drained} ||
+        (table.FindPrepared() != nullptr &&
+         table.GetPreparation().request_id == message.request_id) ||
+        deadlines_.erase(message.request_id) == 0) {
+      continue;
+    }
+    entries.emplace_back(PlacementAbandoned{message.request_id, kOutdatedBasisError});
+  }
+}
+
+void PlacementCoordinator::RecordFailedHosts(const MachineRanges& hosts) {
+  for (Request& request : requests_) {
+    if (request.message.request_id == registry_.placements.GetPreparation().request_id)
+      request.failed_hosts = hosts.ToSet();
+  }
+}
+
 void PlacementCoordinator::ContinuePreparation(const SubtreeReport* progress,
                                                const ClientDescription* fixed_client, Time now,
                                                std::vector<LogEntry>& entries) {
@@ -86,13 +118,17 @@ void PlacementCoordinator::ContinuePreparation(const SubtreeReport* progress,
   const Time deadline =
       deadlines_.try_emplace(request_id, now + std::chrono::milliseconds(timeout_milliseconds))
           .first->second;
+  const bool is_prepared = progress != nullptr && progress->pending_machines == MachineRanges();
+  if (!is_prepared) lost_host_time_ = kNever;
   if (fixed_client != nullptr) {
     entries.emplace_back(PlacementAbandoned{request_id, DescribeFixedPlacement(*fixed_client)});
   } else if (progress != nullptr && !progress->error.empty()) {
+    RecordFailedHosts(progress->failed_machines);
     entries.emplace_back(PlacementAbandoned{request_id, progress->error});
-  } else if (progress != nullptr && progress->pending_machines == MachineRanges()) {
-    entries.emplace_back(PlacementSwitched{});
+  } else if (is_prepared) {
+    FinishPreparation(deadline, now, entries);
   } else if (now >= deadline) {
+    if (progress != nullptr) RecordFailedHosts(progress->pending_machines);
     entries.emplace_back(PlacementAbandoned{
         request_id,
         progress == nullptr
@@ -100,6 +136,58 @@ void PlacementCoordinator::ContinuePreparation(const SubtreeReport* progress,
             : fmt::format("timeout: the workers of ranks {} have not prepared the placement",
                           progress->pending_machines.ToSet().ToString())});
   }
+}
+
+void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
+                                             std::vector<LogEntry>& entries) {
+  const PlacementTable& table = registry_.placements;
+  const std::uint64_t request_id = table.GetPreparation().request_id;
+  const auto request = std::ranges::find(
+      requests_, request_id, [](const Request& each) { return each.message.request_id; });
+  const bool is_computed = request != requests_.end() && request->message.basis.has_value();
+  MachineSet serving_hosts = FindAttachedHosts(registry_);
+  // No step needs a worker then.
+  if (serving_hosts.IsEmpty() || config_.expert_mode == ExpertMode::kBuiltin)
+    serving_hosts = registry_.members;
+  MachineSet failed_hosts;
+  for (const MachineId host :
+       (table.FindPrepared()->placement->GetAllHosts() - serving_hosts).ToVector()) {
+    // An explicit placement may name a machine that was without a worker from the start.
+    const WorkerRecord& worker = registry_.workers.GetWorker(host);
+    if (is_computed || worker.is_attached || worker.detach_position > table.GetChangePosition())
+      failed_hosts.Insert(host);
+  }
+  std::string error = DescribeLostHost(serving_hosts, failed_hosts);
+  if (error.empty()) {
+    entries.emplace_back(PlacementSwitched{});
+    return;
+  }
+  lost_host_time_ = std::min(lost_host_time_, now);
+  if (is_computed) deadline = std::min(deadline, lost_host_time_ + kComputedRequestTimeout);
+  if (request == requests_.end())
+    deadline = std::min(deadline, lost_host_time_ + kUnknownRequestTimeout);
+  if (now >= deadline) entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});
+}
+
+std::string PlacementCoordinator::DescribeLostHost(const MachineSet& serving_hosts,
+                                                   const MachineSet& failed_hosts) const {
+  if (failed_hosts.IsEmpty()) return {};
+  const Placement& current = *registry_.placements.GetCurrent().placement;
+  const Placement& prepared = *registry_.placements.FindPrepared()->placement;
+  const auto is_serving = [&](MachineId host) { return serving_hosts.Contains(host); };
+  const auto has_failed = [&](MachineId host) { return failed_hosts.Contains(host); };
+  for (int layer = 0;
+       layer < std::max(std::ssize(current.GetRows()), std::ssize(prepared.GetRows())); ++layer) {
+    for (int expert = 0; expert < config_.expert_count; ++expert) {
+      const std::span<const MachineId> hosts = prepared.GetHosts(layer, expert);
+      if (std::ranges::any_of(hosts, has_failed) && std::ranges::none_of(hosts, is_serving) &&
+          std::ranges::any_of(current.GetHosts(layer, expert), is_serving)) {
+        return fmt::format("expert {} of layer {} would be only on machines {}, which do not serve",
+                           expert, layer, MachineSet(hosts).ToString());
+      }
+    }
+  }
+  return {};
 }
 
 void PlacementCoordinator::BeginChange(const ApplyPlacementRequest& request,
@@ -154,7 +242,7 @@ std::vector<PlacementCoordinator::Reply> PlacementCoordinator::TakeReplies(
   std::erase_if(requests_, [&](const Request& request) {
     const PlacementResult* result = registry_.placements.FindResult(request.message.request_id);
     if (result == nullptr || (result->error.empty() && is_switching)) return false;
-    replies.push_back({request.requester, {request.reply_id, result->error}});
+    replies.push_back({request.requester, {request.reply_id, result->error, request.failed_hosts}});
     return true;
   });
   return replies;

@@ -37,6 +37,7 @@ class PlacementCoordinator {
   void HandleEpochEnd() {
     requests_.clear();
     unproposed_confirmations_.clear();
+    lost_host_time_ = kNever;
   }
 
   // In both methods, `progress` is the report of all members on the placement's latest change, or
@@ -54,10 +55,20 @@ class PlacementCoordinator {
     Requester requester;
     ApplyPlacementRequest message;
     std::uint64_t reply_id = message.request_id;
+    MachineSet failed_hosts;
   };
 
+  void AbandonOutdatedRequests(std::vector<LogEntry>& entries);
+  void RecordFailedHosts(const MachineRanges& hosts);
   void ContinuePreparation(const SubtreeReport* progress, const ClientDescription* fixed_client,
                            Time now, std::vector<LogEntry>& entries);
+  // Switches to a placement that all workers have prepared, unless an expert would lose its last
+  // host with a worker.
+  void FinishPreparation(Time deadline, Time now, std::vector<LogEntry>& entries);
+  // Returns an empty string if no served expert has only unserving hosts in the prepared placement,
+  // one of which is among `failed_hosts`.
+  [[nodiscard]] std::string DescribeLostHost(const MachineSet& serving_hosts,
+                                             const MachineSet& failed_hosts) const;
   void BeginChange(const ApplyPlacementRequest& request, const ClientDescription* fixed_client,
                    std::vector<LogEntry>& entries) const;
   // Throws InvalidArgument if a worker cannot hold the current and the new experts together.
@@ -67,6 +78,7 @@ class PlacementCoordinator {
   const LogLimits& limits_;
   const Registry& registry_;
   std::list<Request> requests_;
+  Time lost_host_time_ = kNever;  // Since when FinishPreparation has waited.
   std::vector<std::uint64_t> unproposed_confirmations_;
   std::map<std::uint64_t, Time> deadlines_;  // By request id. A repeated request keeps its own.
 };

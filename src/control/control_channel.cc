@@ -3,8 +3,8 @@
 namespace hulmesh {
 namespace {
 
-// A snapshot has up to four placements, each of which has fitted a client's message.
-constexpr std::size_t kMaxMessageBytes = 8 * kMaxClientMessageBytes;
+// A snapshot has up to four placements.
+constexpr std::size_t kMaxMessageBytes = 4 * kMaxPlacementMessageBytes;
 
 }  // namespace
 

@@ -23,6 +23,24 @@ class PlacementChangeTest : public testing::Test, public TestCluster {
     machines[kRequester]->control.ForwardToRoot(
         1, EncodeClientMessage(ApplyPlacementRequest{++last_id, timeout_milliseconds, rows}));
   }
+  void SendComputedRequest(const PlacementRows& rows, const PlacementBasis& basis) {
+    machines[kRequester]->control.ForwardToRoot(
+        1, EncodeClientMessage(ApplyPlacementRequest{++last_id, 30000, rows, basis}));
+  }
+  // All machines have a worker, and that of machine 3 dies while it loads `reversed_rows_`.
+  void LoseWorkerDuringLoad(const std::function<void()>& send_request) {
+    config.expert_mode = ExpertMode::kClient;
+    AttachClient({.id = 1, .serves_experts = true});
+    machines[3]->facts.are_experts_loaded = false;
+    RunFor(1s);
+    send_request();
+    RunFor(1s);
+    due_entries = {WorkersDetached{MachineRanges(MachineSet({{3}}))}};
+    RunFor(100ms);
+    machines[3]->facts = {};
+    RunFor(5s);
+    EXPECT_EQ(GetTable().GetCurrent().version, 0);
+  }
   // Returns the reply's error.
   std::string WaitForReply() {
     std::vector<Bytes>& replies = machines[kRequester]->replies;
@@ -75,6 +93,41 @@ TEST_F(PlacementChangeTest, FailedLoadAbandonsChange) {
   machines[1]->facts = {.are_experts_loaded = false, .load_error = "out of memory"};
   SendRequest(reversed_rows_);
   EXPECT_THAT(WaitForReply(), testing::AllOf(HasSubstr("rank=1"), HasSubstr("out of memory")));
+}
+
+TEST_F(PlacementChangeTest, ReplyNamesTheWorkerThatHasFailedToLoad) {
+  machines[1]->facts = {.are_experts_loaded = false, .load_error = "out of memory"};
+  SendRequest(reversed_rows_);
+  const std::vector<Bytes>& replies = machines[kRequester]->replies;
+  ASSERT_TRUE(RunUntil([&] { return !replies.empty(); }));
+  EXPECT_THAT(Decode<RequestReply>(ByteView(replies[0]).subspan(5)).failed_hosts.ToVector(),
+              ElementsAre(1));
+}
+
+TEST_F(PlacementChangeTest, AbandonsComputedRequestWhoseBasisHasChanged) {
+  SendComputedRequest(reversed_rows_, {0, MachineSet({{3}})});
+  EXPECT_EQ(WaitForReply(), kOutdatedBasisError);
+  SendComputedRequest(reversed_rows_, {});
+  EXPECT_EQ(WaitForReply(), "");
+  for (const PlacementRows& rows : {config.placement, reversed_rows_}) {
+    SendComputedRequest(rows, {});
+    EXPECT_EQ(WaitForReply(), kOutdatedBasisError);
+  }
+  EXPECT_EQ(GetTable().GetCurrent().placement->GetRows(), reversed_rows_);
+}
+
+TEST_F(PlacementChangeTest, AbandonsComputedChangeIfTheNewHostsWorkerDiesDuringItsLoad) {
+  LoseWorkerDuringLoad([&] { SendComputedRequest(reversed_rows_, {}); });
+  ASSERT_FALSE(machines[kRequester]->replies.empty());
+  EXPECT_THAT(WaitForReply(), HasSubstr("expert 0 of layer 0 would be only on machines [3]"));
+}
+
+TEST_F(PlacementChangeTest, ExplicitChangeAwaitsTheNewHostsWorkerIfItDiesDuringItsLoad) {
+  LoseWorkerDuringLoad([&] { SendRequest(reversed_rows_); });
+  const MachineRanges world(MachineSet::MakeFull(4));
+  due_entries = {ClientAttached{1, {.id = 1, .serves_experts = true}, 2, world, world}};
+  machines[3]->facts.has_available_worker = true;
+  EXPECT_EQ(WaitForReply(), "");
 }
 
 TEST_F(PlacementChangeTest, NewRootContinuesChange) {

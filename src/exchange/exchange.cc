@@ -140,8 +140,6 @@ void Exchange::HandleExpertCallsEnded(ConnectionId connection) {
   expert_host_->HandleExpertCallsEnded(connection);
 }
 
-bool Exchange::HasWorkerCallback() const { return expert_host_->HasWorkerCallback(); }
-
 bool Exchange::IsWorkerAvailable() const { return expert_host_->IsWorkerAvailable(); }
 
 ExpertLoadState Exchange::GetLoadState() const { return expert_host_->GetLoadState(); }

@@ -85,8 +85,6 @@ class Exchange final : private StepRecordHandler {
   // True with built-in experts, or if a worker is set, holds its experts, is not paused, and is not
   // in an expert call for which a step has timed out.
   [[nodiscard]] bool IsWorkerAvailable() const;
-  // As in ExpertsLoaded.
-  [[nodiscard]] bool HasWorkerCallback() const;
   [[nodiscard]] ExpertLoadState GetLoadState() const;
   // Returns the oldest version that an unfinished source uses, or else the current one.
   [[nodiscard]] std::uint32_t GetOldestPlacementVersion() const;

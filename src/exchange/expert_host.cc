@@ -103,10 +103,37 @@ ExpertLoadState ExpertHost::GetLoadState() const {
   if (!worker_) return {!context_.registry.workers.GetWorker(context_.machine).is_attached};
   ExpertLoadState state = worker_->loader.GetState();
   if (IsWorkerAvailable() || context_.registry.placements.FindPrepared() == nullptr) return state;
-  if (!worker_->loader.GainsExperts()) return {};
+  if (IsLastPreparedHost()) {
+    state.is_loaded = false;
+  } else if (!worker_->loader.GainsExperts()) {
+    return {};
+  }
   if (!state.is_loaded && pause_time_ <= context_.now - kPausedLoadTimeout)
     state.error = fmt::format("it has been silent for {} s", kPausedLoadTimeout.count());
   return state;
+}
+
+bool ExpertHost::IsLastPreparedHost() const {
+  const PlacementTable& table = context_.registry.placements;
+  const Placement& current = *table.GetCurrent().placement;
+  const Placement& prepared = *table.FindPrepared()->placement;
+  const auto is_serving = [&](MachineId host) {
+    return host != context_.machine && context_.registry.members.Contains(host) &&
+           !context_.avoided_hosts.Contains(host);
+  };
+  const PlacementRows rows = ListHostedExperts({{&current, &prepared}}, context_.machine,
+                                               context_.config.GetMachineCount());
+  for (int layer = 0; layer < std::ssize(rows); ++layer) {
+    for (const ExpertId expert : rows[layer]) {
+      const std::span<const MachineId> hosts = prepared.GetHosts(layer, expert);
+      if (std::ranges::binary_search(hosts, context_.machine) &&
+          std::ranges::none_of(hosts, is_serving) &&
+          std::ranges::any_of(current.GetHosts(layer, expert), is_serving)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 void ExpertHost::RunExperts(const ExpertWork& work) {

@@ -27,7 +27,6 @@ class ExpertHost {
   void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
   void HandleExpertCallsEnded(ConnectionId connection);
   [[nodiscard]] bool IsWorkerAvailable() const;
-  [[nodiscard]] bool HasWorkerCallback() const { return worker_ && worker_->loader.HasCallback(); }
   [[nodiscard]] ExpertLoadState GetLoadState() const;
 
   void RunExperts(const ExpertWork& work);
@@ -75,6 +74,9 @@ class ExpertHost {
   void StopCancelledWork();
   // Returns nullptr unless the request is open.
   [[nodiscard]] Request* FindRequest(std::uint64_t request_id);
+  // True if the prepared placement leaves an expert of this machine without its other serving
+  // hosts.
+  [[nodiscard]] bool IsLastPreparedHost() const;
   // True if Poll would send a LoadExperts.
   [[nodiscard]] bool HasPendingLoad() const;
   // Returns why the worker may serve no slot of the step, if so.

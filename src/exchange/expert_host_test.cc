@@ -58,6 +58,18 @@ TEST_F(ExpertHostTest, ChangeAwaitsPausedWorkerOnlyIfItGainsAnExpertAndOnlyForTe
   EXPECT_EQ(GetExchange(2).GetLoadState().error, "");
 }
 
+TEST_F(ExpertHostTest, ChangeAwaitsPausedWorkerThatWouldBeTheLastHostOfAServedExpert) {
+  StartWorkers({1, 2});
+  ApplyEntry(PlacementStaged{1, 8, false, {{0, 2, {0, 1, 1}}}});
+  ApplyEntry(PlacementPrepared{1});
+  RunUntilIdle();
+  ConfirmLoad(2);
+  GetExchange(2).SetWorkerPaused(true);
+  EXPECT_FALSE(GetExchange(2).GetLoadState().is_loaded);
+  GetExchange(2).SetAvoidedHosts(MakeRanges(1).ToSet());
+  EXPECT_TRUE(GetExchange(2).GetLoadState().is_loaded);
+}
+
 TEST_F(ExpertHostTest, WorkerWhoseFirstLoadFailsPreventsNoChangeOfOtherMachines) {
   AttachWorker(2);
   ConfirmLoad(2, "out of memory");

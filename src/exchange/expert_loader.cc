@@ -85,7 +85,6 @@ LoadExperts ExpertLoader::TakeRequest() {
 
 void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {
   if (!requested_experts_ || reply.request_id != request_id_) return;
-  has_callback_ = reply.has_callback;
   if (reply.error.empty()) {
     has_loaded_once_ = true;
     SetConfirmedExperts(std::move(*requested_experts_));

@@ -28,7 +28,6 @@ class ExpertLoader {
   [[nodiscard]] bool HoldsCurrentExperts() const { return holds_current_experts_; }
   // True if the prepared placement has an expert on this machine that the one in use has not.
   [[nodiscard]] bool GainsExperts() const { return gains_experts_; }
-  [[nodiscard]] bool HasCallback() const { return has_callback_; }
   [[nodiscard]] ExpertLoadState GetState() const { return {is_loaded_, error_}; }
 
  private:
@@ -48,7 +47,6 @@ class ExpertLoader {
   bool has_loaded_once_ = false;
   bool holds_current_experts_ = false;
   bool gains_experts_ = false;
-  bool has_callback_ = false;
   bool is_loaded_ = false;
   std::string error_;
 };

@@ -5,11 +5,10 @@
 
 #include <future>
 
-#include "client/status_query.h"
+#include "client/cluster_requests.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
 #include "deployment/credentials.h"
-#include "hulmesh/client.h"
 
 namespace hulmesh {
 namespace {
@@ -28,13 +27,13 @@ void QueryRoot(const StateDirectory& state_directory, Timeout timeout, Snapshot&
     return;
   }
   try {
-    ClusterStatus status = QueryClusterStatus(state_directory.GetRoot(), timeout);
+    internal::ClusterRequests requests(state_directory);
+    ClusterStatus status = requests.GetStatus({internal::MakeDeadline(timeout)});
     // Nothing reaches a suspected machine, so every view counts it as dead.
     status.members = status.members - status.suspected;
     if (!status.suspected.IsEmpty()) status.result_counts.reset();
     if (status.placement_version != 0) {
-      snapshot.config.placement =
-          Client(state_directory.GetRoot(), {.timeout = timeout}).GetPlacement();
+      snapshot.config.placement = requests.GetPlacement({internal::MakeDeadline(timeout)}).rows;
     }
     snapshot.status = std::move(status);
   } catch (const Unavailable&) {

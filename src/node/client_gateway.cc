@@ -1,8 +1,14 @@
 #include "node/client_gateway.h"
 
+#include "control/expert_hosts.h"
 #include "protocol/wire_sizes.h"
 
 namespace hulmesh {
+namespace {
+
+constexpr int kMaxDemandRequestCount = 64;
+
+}  // namespace
 
 ClientGateway::ClientGateway(const ClusterState& state, ClientChannel& clients,
                              ControlPlane& control, JobService& jobs, Exchange& exchange,
@@ -112,9 +118,11 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
       const auto [request_id, is_before_drain] = Decode<PlacementRequest>(body);
       const PlacementTable& table = state_.registry.placements;
       return clients_.SendMessage(
-          connection,
-          PlacementReply{request_id, is_before_drain ? table.GetRowsBeforeDrain()
-                                                     : table.GetCurrent().placement->GetRows()});
+          connection, PlacementReply{request_id,
+                                     is_before_drain ? table.GetRowsBeforeDrain()
+                                                     : table.GetCurrent().placement->GetRows(),
+                                     {table.GetCurrent().version, state_.record.drained},
+                                     ListSlotLimits(state_)});
     }
     default:
       throw CorruptData(fmt::format("client message has type={}", static_cast<int>(message.type)));
@@ -129,10 +137,14 @@ void ClientGateway::HandleSubmit(const CallTracker::Caller& caller, Submit submi
 }
 
 void ClientGateway::HandleDemandRequest(ConnectionId connection, const DemandRequest& request) {
+  Require<CorruptData>(demand_request_count_ < kMaxDemandRequestCount,
+                       "the maximum of {} requests for statistics is open", kMaxDemandRequestCount);
   demand_collector_.CollectDemand(
       request.layer, true, [this, connection, request](DemandStatistics statistics) {
+        --demand_request_count_;
         clients_.SendMessage(connection, DemandReply{request.request_id, std::move(statistics)});
       });
+  ++demand_request_count_;
 }
 
 void ClientGateway::HandleClosed(ConnectionId connection) {

@@ -41,6 +41,7 @@ class ClientGateway {
   ResultStore& store_;
   DemandRecorder& demand_recorder_;
   DemandCollector& demand_collector_;
+  int demand_request_count_ = 0;  // Open ones.
   bool has_control_input_ = false;
 };
 

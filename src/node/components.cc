@@ -3,6 +3,8 @@
 namespace hulmesh {
 namespace {
 
+constexpr ConnectionId kRebalancerConnection = 0;  // No client has it.
+
 void UpdateRoutedPlacement(NodeComponents& node) {
   const VersionedPlacement& current = node.state.registry.placements.GetCurrent();
   if (std::exchange(node.routed_placement_version, current.version) != current.version) {
@@ -147,6 +149,10 @@ void ControlAdapter::SaveCheckpoint(const Checkpoint& checkpoint) {
 }
 
 void ControlAdapter::SendToClient(ConnectionId connection, ByteView messages) {
+  if (connection == kRebalancerConnection) {
+    return node_.rebalancer.HandleReply(
+        Decode<RequestReply>(TakeClientMessage(messages).value().body), node_.now);
+  }
   node_.clients.SendToClient(connection, messages);
 }
 
@@ -167,7 +173,16 @@ void RebalancerAdapter::RunInBackground(std::function<void()> task) {
 }
 
 void RebalancerAdapter::RequestPlacement(const ApplyPlacementRequest& request) {
-  node_.control.ForwardToRoot(0, EncodeClientMessage(request));
+  node_.control.ForwardToRoot(kRebalancerConnection, EncodeClientMessage(request));
+}
+
+std::vector<MachineSet> RebalancerAdapter::ListTwoCallRanks() const {
+  std::vector<MachineSet> groups;
+  for (const Job& job : node_.state.registry.jobs.GetJobs()) {
+    MachineSet ranks = node_.jobs.GetCalls().GetTwoCallRanks(job);
+    if (!ranks.IsEmpty()) groups.push_back(std::move(ranks));
+  }
+  return groups;
 }
 
 void RebalancerAdapter::Log(LogLevel level, std::string_view message) {

@@ -45,6 +45,21 @@ std::vector<double> ComputeHostLoads(const HostLists& hosts, std::span<const dou
   return loads;
 }
 
+bool HasHostIn(std::span<const MachineId> hosts, const MachineSet& machines) {
+  return std::ranges::any_of(hosts, [&](MachineId host) { return machines.Contains(host); });
+}
+
+void KeepLastHosts(const HostLists& current, std::span<const MachineSet> groups, HostLists& next) {
+  for (const MachineSet& group : groups) {
+    for (std::size_t expert = 0; expert < next.size(); ++expert) {
+      if (HasHostIn(next[expert], group)) continue;
+      for (const MachineId host : current[expert]) {
+        if (group.Contains(host)) ReplaceHost(next[expert], kNoMachine, host);
+      }
+    }
+  }
+}
+
 HostLists PlanNextChange(const HostLists& current, const HostLists& target,
                          std::span<const int> limits, const RedundancyRule& rule) {
   std::vector<int> used_counts = CountHostedExperts(current, static_cast<int>(limits.size()));

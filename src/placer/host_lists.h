@@ -20,6 +20,10 @@ namespace hulmesh {
                                                    std::span<const double> pick_rates,
                                                    int machine_count);
 
+[[nodiscard]] bool HasHostIn(std::span<const MachineId> hosts, const MachineSet& machines);
+// An expert that has a host in one of `groups` in `current`, and none in `next`, keeps those hosts.
+void KeepLastHosts(const HostLists& current, std::span<const MachineSet> groups, HostLists& next);
+
 // Returns the hosts that are closest to `target` and can follow `current` in one change, in which a
 // machine holds its old and its new experts together in at most its entry of `limits` slots. A full
 // machine first drops a replica that `rule` does not need. Returns `current` if no change is

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "placer/host_lists.h"
 #include "placer/port_load_model.h"
 
 namespace hulmesh {
@@ -35,6 +36,10 @@ class LayerRepair {
       for (const std::size_t expert : experts) {
         if (limits_.redundancy.CountDomains(hosts_[expert]) < count) AddReplica(expert);
       }
+    }
+    const MachineSet members(graph_.GetMembers());
+    while (CountReplicas(hosts_) > limits_.slot_count &&
+           TryRemoveReplica(limits_.redundancy, members, /*needs_empty_slot=*/false)) {
     }
     return std::move(hosts_);
   }
@@ -88,12 +93,14 @@ class LayerRepair {
 
   // Frees a slot of `machines` by removing a replica of the expert whose other replicas then have
   // the least load.
-  bool TryRemoveReplica(const RedundancyRule& rule, const MachineSet& machines) {
+  bool TryRemoveReplica(const RedundancyRule& rule, const MachineSet& machines,
+                        bool needs_empty_slot = true) {
     std::optional<std::tuple<double, double, std::size_t, MachineId>> best;
     for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
       const std::vector<MachineId>& hosts = hosts_[expert];
       for (const MachineId host : hosts) {
-        if (!machines.Contains(host) || CountEmptySlots(host) < 0) continue;
+        if (!machines.Contains(host) || limits_.slot_limits[host] == 0) continue;
+        if (needs_empty_slot && CountEmptySlots(host) < 0) continue;
         if (!rule.PermitsChange(hosts, host)) continue;
         const std::tuple candidate(counts_[expert] / static_cast<double>(hosts.size() - 1),
                                    ports_.GetUtilization(host), expert, host);
@@ -128,11 +135,13 @@ HostLists RepairHosts(const MachineGraph& graph, HostLists live_hosts,
 }
 
 PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& members,
-                              const ExpertCounts& counts) {
+                              const ExpertCounts& counts, const std::vector<int>& slot_limits,
+                              const MachineSet& kept_hosts) {
   const MachineGraph graph(config.topology, members);
   const int machine_count = config.GetMachineCount();
   const Placement placement = config.MakePlacement();
-  RepairLimits limits{RedundancyRule(config, members), std::vector<int>(machine_count, INT_MAX)};
+  RepairLimits limits{RedundancyRule(config, members), slot_limits};
+  limits.slot_limits.resize(machine_count, INT_MAX);
   for (const std::vector<ExpertId>& row : config.placement) {
     limits.slots_per_machine =
         std::max(limits.slots_per_machine, static_cast<int>(row.size()) / machine_count);
@@ -141,6 +150,13 @@ PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& mem
   for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
     layers.push_back(RepairHosts(graph, placement.ListLiveHosts(layer, members),
                                  counts[layer % counts.size()], limits));
+    for (int expert = 0; expert < config.expert_count; ++expert) {
+      std::vector<MachineId>& hosts = layers.back()[expert];
+      const bool keeps_all_hosts = hosts.empty();
+      for (const MachineId host : placement.GetHosts(layer, expert)) {
+        if (keeps_all_hosts || kept_hosts.Contains(host)) ReplaceHost(hosts, host, host);
+      }
+    }
   }
   PlacementRows rows(layers.size());
   std::ranges::transform(layers, rows.begin(), [&](const HostLists& hosts) {

@@ -13,9 +13,12 @@ namespace hulmesh {
 // possible: only an expert that has lost all hosts, or violates --min-replicas, gets a new one,
 // where it adds least to the port loads. It takes an empty slot, or else that of a redundant
 // replica; if there is neither, every machine gets one more slot. `counts` has one row, or one per
-// row of the placement.
+// row of the placement. `slot_limits` are as in RepairLimits, or empty; an expert for which they
+// leave no room keeps its hosts. `kept_hosts` are not `members`, but keep their experts.
 [[nodiscard]] PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& members,
-                                            const ExpertCounts& counts);
+                                            const ExpertCounts& counts,
+                                            const std::vector<int>& slot_limits = {},
+                                            const MachineSet& kept_hosts = {});
 
 struct RepairLimits {
   RedundancyRule redundancy;

@@ -344,24 +344,27 @@ PlacementRows SearchPlacement(const ClusterConfig& config, const MachineSet& mem
                               std::span<const LayerDemand> demands, const SearchOptions& options) {
   ValidateSlotCount("--slots", options.slot_count, config);
   const MachineGraph graph(config.topology, members);
-  const RedundancyRule rule(config, members);
+  const MachineSet usable_hosts = members - options.excluded_hosts;
+  const std::vector<MachineId> machines = usable_hosts.ToVector();
+  const RedundancyRule rule(config, usable_hosts);
   PlacementRows rows(demands.size());
   RunInParallel(demands.size(), [&](std::size_t layer) {
     Random random(options.seed, RandomStream::kPlacement, {layer});
     const std::vector<ExpertId> row =
         DrawRandomRow(AllocateReplicas(demands[layer].pick_rates, options.slot_count,
-                                       members.GetCount(), rule.GetRequiredCount()),
-                      members.GetCount(), random);
-    const std::size_t slots_per_machine = row.size() / members.GetCount();
+                                       usable_hosts.GetCount(), rule.GetRequiredCount()),
+                      usable_hosts.GetCount(), random);
+    const std::size_t slots_per_machine = row.size() / usable_hosts.GetCount();
     HostLists hosts(config.expert_count);
     for (std::size_t index = 0; index < row.size(); ++index) {
-      if (row[index] != kNoExpert)
-        hosts[row[index]].push_back(graph.GetMembers()[index / slots_per_machine]);
+      if (row[index] != kNoExpert) hosts[row[index]].push_back(machines[index / slots_per_machine]);
     }
-    SpreadOverDomains(rule, graph.GetMembers(), hosts);
-    const SlotBudget budget{.capacities = std::vector<int>(graph.GetMachineCount(),
-                                                           static_cast<int>(slots_per_machine)),
-                            .redundancy = rule};
+    SpreadOverDomains(rule, machines, hosts);
+    SlotBudget budget{.capacities = std::vector<int>(graph.GetMachineCount(),
+                                                     static_cast<int>(slots_per_machine)),
+                      .redundancy = rule};
+    for (const MachineId machine : options.excluded_hosts.ToVector())
+      budget.capacities[machine] = 0;
     LayerSearch search(graph, demands[layer], hosts, hosts, budget, random);
     for (int sweep = 1; sweep <= options.sweep_count; ++sweep) {
       search.RunSweep(static_cast<double>(sweep) / options.sweep_count, 0);

@@ -16,6 +16,7 @@ struct SearchOptions {
   std::uint64_t seed = 1;
   // Optional. Called on several threads at once.
   std::function<void(std::size_t layer)> on_layer_placed;
+  MachineSet excluded_hosts;  // Members that only relay.
 };
 
 // Returns one row per demand, with hosts among `members` only and as few slots on a machine as

@@ -17,6 +17,10 @@
 namespace hulmesh {
 
 inline constexpr std::size_t kMaxClientMessageBytes = 32 << 20;
+// Of all rows of a placement that is read from a running cluster, or applied to it.
+inline constexpr std::size_t kMaxPlacementSlotCount = 1 << 26;
+inline constexpr std::size_t kMaxPlacementMessageBytes =
+    kMaxClientMessageBytes + kMaxPlacementSlotCount * sizeof(ExpertId);
 
 // The group of a connection that submits no step. Any other group has one connection per node.
 inline constexpr std::uint64_t kNoGroup = 0;
@@ -46,7 +50,6 @@ enum class ClientMessageType : std::uint8_t {
   kDrainRequest,
   kAwaitOutcomes,
   kExpertCallsEnded,
-  kPlacementPart,  // Also from the node.
   // From the node.
   kWelcome = 64,
   kAttachReply,
@@ -388,9 +391,8 @@ struct LoadExperts {
 struct ExpertsLoaded {
   static constexpr auto kType = ClientMessageType::kExpertsLoaded;
   std::uint64_t request_id = 0;
-  std::string error;          // If not empty, no additional expert is confirmed.
-  bool has_callback = false;  // The worker learns of new experts. Otherwise it confirms any.
-  HULMESH_FIELDS(request_id, error, has_callback)
+  std::string error;  // If not empty, no additional expert is confirmed.
+  HULMESH_FIELDS(request_id, error)
 };
 
 // Two-call mode: all ExpertRequests of the call have been sent on this connection.
@@ -487,20 +489,13 @@ struct StatusReply {
   HULMESH_FIELDS(request_id, status)
 };
 
-// Asks for the placement in use.
+// Asks for the placement in use. The node answers from its replica, which is current if it has just
+// answered a StatusRequest.
 struct PlacementRequest {
   static constexpr auto kType = ClientMessageType::kPlacementRequest;
   std::uint64_t request_id = 0;
   bool is_before_drain = false;  // Instead, the latest one under which no machine was drained.
   HULMESH_FIELDS(request_id, is_before_drain)
-};
-
-// The first rows of the connection's next PlacementReply or ApplyPlacementRequest, if they do not
-// all fit one message.
-struct PlacementPart {
-  static constexpr auto kType = ClientMessageType::kPlacementPart;
-  PlacementRows rows;
-  HULMESH_FIELDS(rows)
 };
 
 // The state from which a placement is computed.
@@ -551,8 +546,9 @@ struct DrainRequest {
 struct RequestReply {
   static constexpr auto kType = ClientMessageType::kRequestReply;
   std::uint64_t request_id = 0;
-  std::string error;  // Empty on success.
-  HULMESH_FIELDS(request_id, error)
+  std::string error;        // Empty on success.
+  MachineSet failed_hosts;  // Of an ApplyPlacementRequest: their workers have not loaded it.
+  HULMESH_FIELDS(request_id, error, failed_hosts)
 };
 
 // The node closes the connection after this message.
@@ -590,8 +586,13 @@ struct ClientMessageView {
 [[nodiscard]] inline std::optional<ClientMessageView> TakeClientMessage(ByteView& input) {
   if (input.size() < 4) return std::nullopt;
   const std::size_t size = LoadUnaligned<std::uint32_t>(input.data());
-  Require<CorruptData>(size >= 1 && size <= kMaxClientMessageBytes,
-                       "client message size={} is outside [1, {}]", size, kMaxClientMessageBytes);
+  const bool may_have_placement = input.size() == 4 ||
+                                  ClientMessageType{input[4]} == PlacementReply::kType ||
+                                  ClientMessageType{input[4]} == ApplyPlacementRequest::kType ||
+                                  ClientMessageType{input[4]} == LoadExperts::kType;
+  const std::size_t limit = may_have_placement ? kMaxPlacementMessageBytes : kMaxClientMessageBytes;
+  Require<CorruptData>(size >= 1 && size <= limit, "client message size={} is outside [1, {}]",
+                       size, limit);
   if (input.size() < 4 + size) return std::nullopt;
   const ClientMessageView message{ClientMessageType{input[4]}, input.subspan(5, size - 1)};
   input = input.subspan(4 + size);

@@ -9,6 +9,9 @@
 // change needs a new format version.
 namespace hulmesh {
 
+// ClientDescription::expert_slot_count of a worker with a placement callback.
+inline constexpr std::uint16_t kCallbackSlotCount = UINT16_MAX;
+
 // What a client says about itself.
 struct ClientDescription {
   ClientId id = 0;
@@ -17,10 +20,13 @@ struct ClientDescription {
   bool serves_experts = false;
   bool has_fixed_placement = false;  // It is wrong after a change of the placement.
   // The experts per layer that a worker can hold on each rank, if it loads and drops them on
-  // request; otherwise 0.
+  // request; kCallbackSlotCount if it prepares any placement by itself; otherwise 0.
   std::uint16_t expert_slot_count = 0;
   HULMESH_FIELDS(id, process, model_id, serves_experts, has_fixed_placement, expert_slot_count)
 
+  [[nodiscard]] bool LoadsOnRequest() const {
+    return expert_slot_count != 0 && expert_slot_count != kCallbackSlotCount;
+  }
   // False for a client that accepts the results of any model.
   [[nodiscard]] bool HasModel() const { return serves_experts || !model_id.empty(); }
 };

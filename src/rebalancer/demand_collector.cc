@@ -7,8 +7,6 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kMaxCollectionCount = 64;
-
 bool IsValidCount(float count) { return std::isfinite(count) && count >= 0; }
 
 }  // namespace
@@ -37,8 +35,6 @@ void MergeSamples(const ClusterConfig& config,
 void DemandCollector::CollectDemand(int layer, bool needs_samples, Handler handler) {
   Require<CorruptData>(layer < state_.config.layer_count, "layer={} is outside [0, {})", layer,
                        state_.config.layer_count);
-  Require<CorruptData>(collections_.size() < kMaxCollectionCount,
-                       "the maximum of {} requests for statistics is open", kMaxCollectionCount);
   const DemandQuery query{
       {state_.machine, next_number_++}, static_cast<std::uint16_t>(layer), needs_samples};
   collections_[query.id.number] = {query, std::move(handler)};

@@ -32,8 +32,7 @@ class DemandCollector final : public DemandSource {
   DemandCollector(const ClusterState& state, Transport& transport, const DemandRecorder& recorder)
       : state_(state), transport_(transport), recorder_(recorder) {}
 
-  // Calls `handler` once, from HandleMessage. Throws CorruptData if `layer` does not exist or too
-  // many collections are open.
+  // Calls `handler` once, from HandleMessage. Throws CorruptData if `layer` does not exist.
   void CollectDemand(int layer, bool needs_samples, Handler handler) override;
   // Takes a control message of type kDemand, without that byte. Throws CorruptData.
   void HandleMessage(MachineId sender, ByteView message);

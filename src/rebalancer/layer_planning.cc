@@ -49,12 +49,11 @@ HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
                            const HostConstraints& constraints) {
   const HostLists available = RemoveUnavailableHosts(hosts, constraints.available_hosts);
   RepairLimits limits{constraints.redundancy, constraints.slot_limits,
-                      GetSlotsPerMachine(constraints),
-                      std::max(constraints.slot_count, CountReplicas(hosts))};
+                      GetSlotsPerMachine(constraints), constraints.slot_count};
   HostLists repaired =
       RepairHosts(graph, available,
                   pick_counts.empty() ? std::vector<double>(hosts.size(), 1) : pick_counts, limits);
-  if (repaired == available) return hosts;
+  if (repaired == available && CountReplicas(hosts) <= constraints.slot_count) return hosts;
   for (std::size_t expert = 0; expert < hosts.size(); ++expert) {
     if (repaired[expert].empty()) repaired[expert] = hosts[expert];
   }

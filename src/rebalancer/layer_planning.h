@@ -45,8 +45,8 @@ struct LayerProposal {
 [[nodiscard]] std::vector<double> ComputePickRates(const DemandStatistics& statistics);
 
 // Returns the hosts among `constraints.available_hosts` of each expert, with new ones for an expert
-// that has too few. If there is no room, an expert without any keeps its hosts. `pick_counts` may
-// be empty.
+// that has too few, and without redundant replicas above `constraints.slot_count`. If there is no
+// room, an expert without any keeps its hosts. `pick_counts` may be empty.
 [[nodiscard]] HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
                                          const std::vector<double>& pick_counts,
                                          const HostConstraints& constraints);

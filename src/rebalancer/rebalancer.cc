@@ -1,6 +1,7 @@
 #include "rebalancer/rebalancer.h"
 
 #include "control/compute_speeds.h"
+#include "control/expert_hosts.h"
 #include "placer/host_lists.h"
 
 // journal/rebalancing.md has the measurements behind the constants.
@@ -14,7 +15,11 @@ constexpr double kCheckedHalfLives = 0.25;
 constexpr Duration kCollectionInterval = 100ms;
 constexpr Duration kComputationPollInterval = 10ms;
 constexpr std::chrono::milliseconds kLoadTimeout = 10min;
-constexpr Duration kRetryDelay = 5s;              // After a change that was abandoned.
+constexpr Duration kRetryDelay = 5s;  // After a change that was abandoned.
+// A command that computes a placement sends its next request within this time.
+constexpr Duration kYieldDelay = 2s;
+constexpr Duration kMinBackoffDelay = 10s;
+constexpr Duration kMaxBackoffDelay = 1h;
 constexpr double kUnlimitedBytesPerSecond = 1e9;  // About what a socket carries.
 
 // Returns LayerDemand::row_costs. Only a slow host has a cost of its own, since the time of any
@@ -82,7 +87,9 @@ void Rebalancer::Poll(Time now) {
       FinishSearch(*done->effort, *done);
     }
   }
+  YieldToOtherRequesters(now);
   if (request_id_) FinishChange(now);
+  EndBackoffs(now);
   if (!state_.IsRoot()) {
     targets_.clear();
     next_search_.reset();
@@ -102,7 +109,7 @@ void Rebalancer::Poll(Time now) {
   }
   if (!targets_.empty() && !is_changing) {
     if (now >= next_change_time_) {
-      RequestNextChange();
+      RequestNextChange(now);
     } else {
       deadline_ = next_change_time_;
     }
@@ -117,8 +124,50 @@ void Rebalancer::Poll(Time now) {
   if (computation_) deadline_ = std::min(deadline_, now + kComputationPollInterval);
 }
 
-MachineSet Rebalancer::GetServingHosts() const {
-  return state_.view.members - state_.absent_workers;
+void Rebalancer::YieldToOtherRequesters(Time now) {
+  const PlacementTable& table = state_.registry.placements;
+  const std::vector<PlacementResult>& results = table.GetResults();
+  for (auto result = results.rbegin();
+       result != results.rend() && result->request_id != polled_result_id_; ++result) {
+    if (result->error == kOutdatedBasisError)
+      next_change_time_ = std::max(next_change_time_, now + kYieldDelay);
+  }
+  if (!results.empty()) polled_result_id_ = results.back().request_id;
+  if (std::exchange(polled_version_, table.GetCurrent().version) == table.GetCurrent().version)
+    return;
+  const PlacementResult* result = request_id_ ? table.FindResult(*request_id_) : nullptr;
+  if (result != nullptr && result->error.empty()) return;
+  next_change_time_ = std::max(next_change_time_, now + kYieldDelay);
+  if (!targets_.empty()) DiscardTargets();
+}
+
+void Rebalancer::HandleReply(const RequestReply& reply, Time now) {
+  for (const MachineId machine : reply.failed_hosts.ToVector()) {
+    LoadBackoff& backoff = backoffs_[machine];
+    backoff.delay = std::clamp(2 * backoff.delay, kMinBackoffDelay, kMaxBackoffDelay);
+    backoff.end_time = now + backoff.delay;
+    DiscardTargets();
+  }
+}
+
+void Rebalancer::EndBackoffs(Time now) {
+  for (auto& [machine, backoff] : backoffs_) {
+    if (!backoff.end_time || now < *backoff.end_time) continue;
+    backoff.end_time.reset();
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+    needs_repair_ = may_have_work_ = true;
+  }
+}
+
+void Rebalancer::DiscardTargets() {
+  for (const auto& [layer, target] : std::exchange(targets_, {})) layers_[layer].RequestSearch();
+  needs_repair_ = may_have_work_ = true;
+}
+
+MachineSet Rebalancer::GetServingHosts() const { return FindWorkingHosts(state_); }
+
+bool Rebalancer::ExceedsBudget(const HostLists& hosts) const {
+  return CountReplicas(hosts) > state_.config.rebalance_slot_count;
 }
 
 HostLists Rebalancer::GetHosts(int layer) const {
@@ -133,11 +182,18 @@ HostConstraints Rebalancer::MakeConstraints() const {
                               config.rebalance_slot_count};
   constraints.redundancy = RedundancyRule(config, constraints.available_hosts);
   constraints.row_costs = ComputeRowCosts(config, state_.compute_loads);
-  for (const MachineId machine : constraints.available_hosts.ToVector()) {
+  // A two-call job cannot use a replica outside its ranks.
+  MachineSet targets = constraints.available_hosts;
+  for (const MachineSet& ranks : host_.ListTwoCallRanks()) targets = targets & ranks;
+  for (const MachineId machine :
+       (targets.IsEmpty() ? constraints.available_hosts : targets).ToVector()) {
     const WorkerRecord& worker = state_.registry.workers.GetWorker(machine);
-    const int worker_limit = worker.is_attached ? worker.client.expert_slot_count : 0;
+    const int worker_limit = worker.client.LoadsOnRequest() ? worker.client.expert_slot_count : 0;
     constraints.slot_limits[machine] =
         config.expert_mode == ExpertMode::kBuiltin ? INT_MAX : worker_limit;
+  }
+  for (const auto& [machine, backoff] : backoffs_) {
+    if (backoff.end_time) constraints.slot_limits[machine] = 0;
   }
   return constraints;
 }
@@ -164,7 +220,8 @@ std::vector<int> Rebalancer::ListDeficientLayers() const {
   std::vector<int> layers;
   for (int layer = 0; layer < std::ssize(layers_); ++layer) {
     if (!std::ranges::all_of(placement.ListLiveHosts(layer, serving_hosts_),
-                             [&](const auto& hosts) { return rule.IsSatisfiedBy(hosts); })) {
+                             [&](const auto& hosts) { return rule.IsSatisfiedBy(hosts); }) ||
+        (!targets_.contains(layer) && ExceedsBudget(GetHosts(layer)))) {
       layers.push_back(layer);
     }
   }
@@ -281,11 +338,12 @@ void Rebalancer::FinishSearch(SearchEffort effort, Computation& computation) {
   targets_[layer] = std::move(proposal.hosts);
 }
 
-void Rebalancer::RequestNextChange() {
+void Rebalancer::RequestNextChange(Time now) {
   const HostConstraints constraints = MakeConstraints();
   const auto is_available = [&](MachineId host) {
     return constraints.available_hosts.Contains(host);
   };
+  const std::vector<MachineSet> two_call_ranks = host_.ListTwoCallRanks();
   std::vector<HostLists> layers;
   for (int layer = 0; layer < std::ssize(layers_); ++layer) layers.push_back(GetHosts(layer));
   for (auto entry = targets_.begin(); entry != targets_.end();) {
@@ -296,14 +354,21 @@ void Rebalancer::RequestNextChange() {
     for (std::size_t expert = 0; expert < next.size(); ++expert) {
       if (std::ranges::none_of(next[expert], is_available)) next[expert] = hosts[expert];
     }
+    KeepLastHosts(hosts, two_call_ranks, next);
+    if (next == hosts && ExceedsBudget(hosts)) {
+      needs_repair_ = true;
+      next_change_time_ = now + kRetryDelay;
+    }
     entry = next == hosts ? targets_.erase(entry) : std::next(entry);
     hosts = std::move(next);
   }
   may_have_work_ = true;
   if (targets_.empty()) return;
   request_id_ = random_.DrawBits();
-  host_.RequestPlacement({*request_id_, kLoadTimeout.count(),
-                          MakePlacementRows(layers, state_.config.GetMachineCount())});
+  host_.RequestPlacement(
+      {*request_id_, kLoadTimeout.count(),
+       MakePlacementRows(layers, state_.config.GetMachineCount()),
+       PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained}});
 }
 
 void Rebalancer::FinishChange(Time now) {
@@ -311,9 +376,9 @@ void Rebalancer::FinishChange(Time now) {
   if (result == nullptr && state_.IsRoot()) return;
   request_id_.reset();
   if (result == nullptr || result->error.empty()) return;
+  DiscardTargets();
+  if (result->error == kOutdatedBasisError) return;
   host_.Log(LogLevel::kWarning, "rebalancing: a change was abandoned: " + result->error);
-  for (const auto& [layer, target] : std::exchange(targets_, {})) layers_[layer].RequestSearch();
-  needs_repair_ = may_have_work_ = true;
   next_change_time_ = now + kRetryDelay;
 }
 

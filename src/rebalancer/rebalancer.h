@@ -19,6 +19,8 @@ class RebalancerHost {
   virtual void RunInBackground(std::function<void()> task) = 0;
   // Passes the request to the root, as a client would. Its result appears in the registry.
   virtual void RequestPlacement(const ApplyPlacementRequest& request) = 0;
+  // Returns JobStatus::two_call_ranks of each job that has any.
+  [[nodiscard]] virtual std::vector<MachineSet> ListTwoCallRanks() const = 0;
   virtual void Log(LogLevel level, std::string_view message) = 0;
 };
 
@@ -33,6 +35,8 @@ class Rebalancer {
   ~Rebalancer();
 
   void HandleOutcome(const Outcome& outcome);
+  // Takes the root's answer to a request of RebalancerHost::RequestPlacement.
+  void HandleReply(const RequestReply& reply, Time now);
   void Poll(Time now);
   [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
 
@@ -50,13 +54,19 @@ class Rebalancer {
     SearchEffort effort = SearchEffort::kFull;
     int layer = 0;
   };
+  // A worker whose load has failed gets no further expert for a time.
+  struct LoadBackoff {
+    Duration delay{};
+    std::optional<Time> end_time;
+  };
   using ComputeFunction = std::function<void(const MachineGraph& graph, Computation& computation)>;
 
   [[nodiscard]] MachineSet GetServingHosts() const;
   [[nodiscard]] HostLists GetHosts(int layer) const;
   [[nodiscard]] HostConstraints MakeConstraints() const;
   [[nodiscard]] std::optional<DueSearch> FindDueSearch() const;
-  // Returns the layers with an expert that has too few serving hosts.
+  [[nodiscard]] bool ExceedsBudget(const HostLists& hosts) const;
+  // Returns the layers with an expert that has too few serving hosts, or with too many replicas.
   [[nodiscard]] std::vector<int> ListDeficientLayers() const;
   void StopFullSearch();
   void StartRepair();
@@ -65,8 +75,11 @@ class Rebalancer {
   void StartComputation(std::shared_ptr<Computation> computation, ComputeFunction compute);
   void FinishRepair(Computation& computation);
   void FinishSearch(SearchEffort effort, Computation& computation);
-  void RequestNextChange();
+  void RequestNextChange(Time now);
   void FinishChange(Time now);
+  void YieldToOtherRequesters(Time now);
+  void EndBackoffs(Time now);
+  void DiscardTargets();
 
   const ClusterState& state_;
   DemandSource& collector_;
@@ -87,6 +100,9 @@ class Rebalancer {
   std::shared_ptr<Computation> computation_;
   std::map<int, HostLists> targets_;  // Per layer, until its changes are complete.
   std::optional<std::uint64_t> request_id_;
+  PlacementVersion polled_version_ = 0;
+  std::uint64_t polled_result_id_ = 0;  // Of the latest request that has ended.
+  std::map<MachineId, LoadBackoff> backoffs_;
   Time next_collection_time_{};
   Time next_change_time_{};
   Time deadline_ = kNever;

@@ -132,6 +132,71 @@ TEST_F(RebalancerTest, RepeatsAnAbandonedChangeAfterADelay) {
   EXPECT_GE(GetHosts()[3].size(), 6);
 }
 
+TEST_F(RebalancerTest, NamesThePlacementAndTheDrainedMachinesThatItsRequestAssumes) {
+  driver_.GetState().record.drained = MachineSet({{63}});
+  driver_.SetLoadError("out of memory");
+  RunSkewedSteps(1, 3);
+  EXPECT_EQ(driver_.GetLatestBasis(), (PlacementBasis{0, MachineSet({{63}})}));
+}
+
+TEST_F(RebalancerTest, KeepsEachExpertOnTheRanksOfATwoCallJob) {
+  const MachineSet ranks = driver_.GetPlacement().GetAllHosts() | MachineSet::MakeFull(16);
+  driver_.AddTwoCallJob(ranks);
+  RunSkewedSteps(5, 3);
+  EXPECT_GE(GetHosts()[3].size(), 2);
+  EXPECT_TRUE(driver_.GetPlacement().GetAllHosts().IsSubsetOf(ranks));
+}
+
+// A ring of 8 machines with 4 experts. Its steps have no tokens, so only repairs move experts.
+class RepairTest : public testing::Test {
+ protected:
+  void Start(const std::vector<ExpertId>& row, int slot_count) {
+    config_.placement = {row};
+    config_.rebalance_slot_count = slot_count;
+    driver_.emplace(config_);
+  }
+  HostLists RunSteps(int step_count) {
+    RebalancerDriver& driver = GetDriver();
+    for (int step = 0; step < step_count; ++step)
+      driver.RunStep({.top_k = 1, .expert_ids = std::vector<std::vector<ExpertId>>(8)});
+    return driver.GetPlacement().ListLiveHosts(0, driver.GetState().view.members);
+  }
+  RebalancerDriver& GetDriver() { return driver_.value(); }
+
+  ClusterConfig config_{.topology = MakeTorus({8, 1, 1}), .expert_count = 4, .top_k = 1};
+  std::optional<RebalancerDriver> driver_;
+};
+
+TEST_F(RepairTest, RemovesReplicasAboveTheBudget) {
+  Start({0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, -1, -1, -1, -1}, 6);
+  const HostLists hosts = RunSteps(2);
+  EXPECT_EQ(CountReplicas(hosts), 6);
+  EXPECT_THAT(hosts, testing::Each(testing::Not(testing::IsEmpty())));
+}
+
+TEST_F(RepairTest, ChoosesAnotherWorkerAfterAFailedLoad) {
+  for (MachineId failing_host = 4; failing_host < 8; ++failing_host) {
+    Start({0, 1, 2, 3, -1, -1, -1, -1}, 8);
+    GetDriver().SetFailingHost(failing_host);
+    GetDriver().GetState().view.members.Erase(0);
+    EXPECT_THAT(RunSteps(8)[0], testing::ElementsAre(testing::Ne(failing_host)));
+  }
+}
+
+TEST_F(RepairTest, MovesNoExpertToAWorkerOfAModelThatNoJobRuns) {
+  config_.expert_mode = ExpertMode::kClient;
+  Start({0, 1, 2, 3, -1, -1, -1, -1}, 8);
+  Registry& registry = GetDriver().GetState().registry;
+  const MachineRanges ranks(MachineSet({{1, 2, 3}}));
+  registry.members = MachineSet::MakeFull(8);
+  registry.ApplyEntry(JobCreated{1, 1, ranks});
+  registry.ApplyEntry(ClientAttached{1, {1, "", "v1", true, false, 2}, 1, ranks, ranks});
+  registry.ApplyEntry(JobStarted{1, "v1"});
+  registry.workers.AttachWorker({2, "", "v2", true, false, 2}, MachineSet({{4, 5, 6, 7}}), 0);
+  GetDriver().GetState().view.members.Erase(0);
+  EXPECT_THAT(RunSteps(2)[0], testing::ElementsAre(testing::Le(3)));
+}
+
 TEST(LayerScheduleTest, InstallsASmallGainOnlyAfterAChange) {
   const ClusterConfig config{.topology = MakeTorus({2, 1, 1}), .expert_count = 1, .top_k = 1};
   const HostLists hosts = {{0}};

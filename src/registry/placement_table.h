@@ -50,6 +50,8 @@ class PlacementTable {
   [[nodiscard]] const PlacementPrepared& GetPreparation() const { return preparation_; }
   // Returns nullptr unless the request is among the latest that have ended.
   [[nodiscard]] const PlacementResult* FindResult(std::uint64_t request_id) const;
+  // The latest requests that have ended, oldest first.
+  [[nodiscard]] const std::vector<PlacementResult>& GetResults() const { return results_; }
 
   void SetDraining(bool is_any_machine_drained);
   void ApplyEntry(const PlacementStaged& entry, LogPosition position);

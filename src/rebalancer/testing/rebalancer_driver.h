@@ -27,6 +27,10 @@ class RebalancerDriver final : private DemandSource, private RebalancerHost {
   }
   [[nodiscard]] const std::vector<std::string>& GetLog() const { return log_; }
   void SetLoadError(std::string error) { load_error_ = std::move(error); }
+  // Each change that gives `machine` its first expert is abandoned.
+  void SetFailingHost(MachineId machine) { failing_host_ = machine; }
+  [[nodiscard]] const std::optional<PlacementBasis>& GetLatestBasis() const { return basis_; }
+  void AddTwoCallJob(const MachineSet& ranks) { two_call_ranks_.push_back(ranks); }
 
   void RunStep(const StepTokens& tokens) {
     Outcome outcome{.call = {.index = step_count_++},
@@ -45,6 +49,7 @@ class RebalancerDriver final : private DemandSource, private RebalancerHost {
     for (const Time end = now_ + duration; now_ < end; now_ += std::chrono::milliseconds(10)) {
       rebalancer_.Poll(now_);
       if (reply_) std::exchange(reply_, nullptr)();
+      rebalancer_.HandleReply(std::exchange(failure_reply_, {}), now_);
     }
   }
 
@@ -69,6 +74,14 @@ class RebalancerDriver final : private DemandSource, private RebalancerHost {
 
   void RequestPlacement(const ApplyPlacementRequest& request) override {
     PlacementTable& table = state_.registry.placements;
+    basis_ = request.basis;
+    const ClusterConfig& config = state_.config;
+    const Placement next(request.rows, config.GetMachineCount(), config.expert_count,
+                         config.layer_count);
+    if ((next.GetAllHosts() - GetPlacement().GetAllHosts()).Contains(failing_host_)) {
+      failure_reply_ = {request.request_id, "out of memory", MachineSet({{failing_host_}})};
+      return table.ApplyEntry(PlacementAbandoned{request.request_id, "out of memory"}, 0);
+    }
     if (!load_error_.empty())
       return table.ApplyEntry(PlacementAbandoned{request.request_id, load_error_}, 0);
     for (const PlacementStaged& part : StagePlacement(table.GetCurrent(), request.rows, 1U << 20U))
@@ -78,6 +91,10 @@ class RebalancerDriver final : private DemandSource, private RebalancerHost {
     table.ApplyEntry(PlacementRetired{}, 0);
   }
 
+  [[nodiscard]] std::vector<MachineSet> ListTwoCallRanks() const override {
+    return two_call_ranks_;
+  }
+
   void Log(LogLevel /*level*/, std::string_view message) override { log_.emplace_back(message); }
 
   ClusterState state_;
@@ -85,6 +102,10 @@ class RebalancerDriver final : private DemandSource, private RebalancerHost {
   Rebalancer rebalancer_{state_, *this, *this};
   std::function<void()> reply_;
   std::string load_error_;
+  RequestReply failure_reply_;
+  std::vector<MachineSet> two_call_ranks_;
+  MachineId failing_host_ = kNoMachine;
+  std::optional<PlacementBasis> basis_;
   std::vector<std::string> log_;
   std::uint64_t step_count_ = 0;
   Time now_{};

@@ -1,0 +1,172 @@
+#include "cli/placement_change.h"
+
+#include <thread>
+
+#include "placer/host_lists.h"
+#include "rebalancer/layer_planning.h"
+
+namespace hulmesh {
+namespace {
+
+// The node that answers can be behind the root.
+constexpr std::chrono::milliseconds kRetryInterval{50};
+
+std::vector<HostLists> ListLayers(const ClusterConfig& config, const PlacementRows& rows,
+                                  std::size_t layer_count) {
+  const int machine_count = config.GetMachineCount();
+  const Placement placement(rows, machine_count, config.expert_count, config.layer_count);
+  std::vector<HostLists> layers(layer_count);
+  for (std::size_t layer = 0; layer < layer_count; ++layer)
+    layers[layer] =
+        placement.ListLiveHosts(static_cast<int>(layer), MachineSet::MakeFull(machine_count));
+  return layers;
+}
+
+// Plans the changes of one layer. None takes an expert's last host in one of `host_groups`.
+class LayerPlanner {
+ public:
+  explicit LayerPlanner(const PlacementState& state)
+      : state_(state), limits_(state.slot_limits), host_groups_{state.serving_hosts} {
+    // A machine that does not serve loads nothing now.
+    for (int machine = 0; machine < std::ssize(limits_); ++machine) {
+      if (!state.serving_hosts.Contains(machine)) limits_[machine] = kUnlimitedSlotCount;
+    }
+    for (const JobStatus& job : state.status.jobs)
+      host_groups_.push_back(state.GetTwoCallRanks(job));
+  }
+
+  // Returns the first step from `current` to `target`. Throws Error unless further ones reach it.
+  [[nodiscard]] HostLists PlanFirstChange(const HostLists& current, const HostLists& target,
+                                          std::size_t layer) const {
+    ValidateTarget(current, target, layer);
+    HostLists first = PlanChange(current, target);
+    for (HostLists hosts = first; hosts != target;) {
+      HostLists next = PlanChange(hosts, target);
+      if (next == hosts) ThrowForMissingSlot(hosts, target, layer);
+      hosts = std::move(next);
+    }
+    return first;
+  }
+
+ private:
+  void ValidateTarget(const HostLists& current, const HostLists& target, std::size_t layer) const {
+    for (std::size_t group = 0; group < host_groups_.size(); ++group) {
+      const MachineSet& machines = host_groups_[group];
+      for (std::size_t expert = 0; expert < target.size(); ++expert) {
+        if (HasHostIn(target[expert], machines) || !HasHostIn(current[expert], machines)) continue;
+        throw Error(fmt::format(
+            "expert {} of layer {} would lose its last host among {} {}; {}", expert, layer,
+            group == 0
+                ? "the serving machines"
+                : fmt::format("the ranks of two-call job {},", state_.status.jobs[group - 1].job),
+            machines.ToString(), kNoTargetReason));
+      }
+    }
+  }
+
+  [[nodiscard]] HostLists PlanChange(const HostLists& current, const HostLists& target) const {
+    HostLists next = PlanNextChange(current, target, limits_,
+                                    RedundancyRule(state_.config, state_.serving_hosts));
+    KeepLastHosts(current, host_groups_, next);
+    return next;
+  }
+
+  [[noreturn]] void ThrowForMissingSlot(const HostLists& hosts, const HostLists& target,
+                                        std::size_t layer) const {
+    MachineSet machines;
+    for (std::size_t expert = 0; expert < hosts.size(); ++expert)
+      machines = machines | (MachineSet(target[expert]) - MachineSet(hosts[expert]));
+    throw Error(fmt::format("the workers of ranks {} cannot load their new experts of layer {}; {}",
+                            machines.ToString(), layer, kNoTargetReason));
+  }
+
+  const PlacementState& state_;
+  std::vector<int> limits_;
+  std::vector<MachineSet> host_groups_;  // The serving hosts, and then those of each job.
+};
+
+// Returns `target` itself if one change reaches it.
+PlacementRows PlanFirstChange(const PlacementState& state, const PlacementRows& target) {
+  const ClusterConfig& config = state.config;
+  const std::size_t layer_count = std::max(config.placement.size(), target.size());
+  std::vector<HostLists> layers = ListLayers(config, config.placement, layer_count);
+  const std::vector<HostLists> target_layers = ListLayers(config, target, layer_count);
+  const LayerPlanner planner(state);
+  for (std::size_t layer = 0; layer < layer_count; ++layer)
+    layers[layer] = planner.PlanFirstChange(layers[layer], target_layers[layer], layer);
+  return layers == target_layers ? target : MakePlacementRows(layers, config.GetMachineCount());
+}
+
+bool HaveSameHosts(const PlacementState& left, const PlacementState& right) {
+  return left.serving_hosts == right.serving_hosts && left.basis.drained == right.basis.drained;
+}
+
+}  // namespace
+
+MachineSet PlacementState::GetTwoCallRanks(const JobStatus& job) const {
+  if (!job.two_call_ranks.IsEmpty()) return job.two_call_ranks;
+  // Without workers, a job that has the experts' machines can only mean to compute them itself.
+  const bool needs_ranks = config.expert_mode == ExpertMode::kClient &&
+                           status.available_workers.IsEmpty() &&
+                           status.required_hosts.IsSubsetOf(job.world);
+  return needs_ranks ? job.world - job.lost_ranks : MachineSet();
+}
+
+std::vector<int> PlacementState::ListTargetLimits(const MachineSet& old_hosts,
+                                                  const MachineSet& drained) const {
+  MachineSet targets = serving_hosts - drained;
+  for (const JobStatus& job : status.jobs) {
+    const MachineSet ranks = GetTwoCallRanks(job);
+    if (!ranks.IsEmpty() && !(job.world & old_hosts).IsEmpty()) targets = targets & ranks;
+  }
+  std::vector<int> limits(slot_limits.size());
+  for (const MachineId machine : targets.ToVector()) limits[machine] = slot_limits[machine];
+  return limits;
+}
+
+PlacementState QueryPlacementState(internal::ClusterRequests& requests, ClusterConfig config,
+                                   const internal::RequestLimits& limits) {
+  ClusterStatus status = requests.GetStatus(limits);
+  status.members = status.members - status.suspected;
+  PlacementReply reply = requests.GetPlacement(limits);
+  config.placement = std::move(reply.rows);
+  MachineSet serving_hosts = status.available_workers;
+  for (int machine = 0; machine < std::ssize(reply.slot_limits); ++machine) {
+    if (reply.slot_limits[machine] > 0) serving_hosts.Insert(machine);
+  }
+  serving_hosts = serving_hosts & status.members;
+  return {std::move(config), std::move(status), std::move(reply.basis), std::move(serving_hosts),
+          std::move(reply.slot_limits)};
+}
+
+void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,
+                      const internal::RequestLimits& limits,
+                      const std::function<PlacementRows(PlacementState&)>& compute_rows) {
+  PlacementState state = QueryPlacementState(requests, config, limits);
+  PlacementRows target = compute_rows(state);
+  while (true) {
+    const PlacementRows rows = PlanFirstChange(state, target);
+    std::exception_ptr error;
+    try {
+      if (requests.ApplyPlacement(rows, limits, state.basis) && rows == target) return;
+    } catch (const OutcomeUnknown&) {
+      throw;
+    } catch (const Error&) {
+      if (internal::GetRemainingTime(limits.deadline) < std::chrono::seconds(1)) throw;
+      error = std::current_exception();
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+    Require<Error>(!limits.IsExpired(), "timeout: the placement or the machines keep changing");
+    PlacementState next = QueryPlacementState(requests, config, limits);
+    const bool has_same_hosts = HaveSameHosts(state, next);
+    if (error && has_same_hosts) std::rethrow_exception(error);
+    if (has_same_hosts && next.config.placement == rows) {
+      next.slot_limits = state.slot_limits;
+    } else {
+      target = compute_rows(next);
+    }
+    state = std::move(next);
+  }
+}
+
+}  // namespace hulmesh

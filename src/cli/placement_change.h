@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+
+#include "client/cluster_requests.h"
+#include "topology/cluster_config.h"
+
+// Installs placements that a command computes from the state of a running cluster.
+namespace hulmesh {
+
+// Explains why an expert has no machine to move to.
+inline constexpr const char* kNoTargetReason =
+    "experts move only to a worker with a free slot and a load_fn, or with a placement_fn, which "
+    "can be empty if it has all weights; and only to the ranks of a running two-call job";
+
+struct PlacementState {
+  ClusterConfig config;  // With the placement in use.
+  ClusterStatus status;  // Suspected machines are no members.
+  PlacementBasis basis;
+  MachineSet serving_hosts;      // Drained ones included.
+  std::vector<int> slot_limits;  // As in PlacementReply.
+
+  // Returns the ranks that must keep a host of each of their experts, or none if `job` uses
+  // workers.
+  [[nodiscard]] MachineSet GetTwoCallRanks(const JobStatus& job) const;
+  // Returns `slot_limits`, with 0 for the machines that may not take the experts of `old_hosts`:
+  // those of `drained`, and those outside a two-call job that has a rank among `old_hosts`.
+  [[nodiscard]] std::vector<int> ListTargetLimits(const MachineSet& old_hosts,
+                                                  const MachineSet& drained) const;
+};
+
+// Takes everything but the placement from `config`.
+[[nodiscard]] PlacementState QueryPlacementState(internal::ClusterRequests& requests,
+                                                 ClusterConfig config,
+                                                 const internal::RequestLimits& limits);
+
+// Installs the result of `compute_rows`, in as many changes as the workers' slots need. It is
+// called again whenever its state has changed, and may raise the `slot_limits` of that state.
+// Throws Error before the first change if the result cannot be reached, and else as
+// Client::ApplyPlacement does.
+void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,
+                      const internal::RequestLimits& limits,
+                      const std::function<PlacementRows(PlacementState&)>& compute_rows);
+
+}  // namespace hulmesh

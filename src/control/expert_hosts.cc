@@ -1,0 +1,29 @@
+#include "control/expert_hosts.h"
+
+#include "registry/attached_hosts.h"
+
+namespace hulmesh {
+
+MachineSet FindWorkingHosts(const ClusterState& state) {
+  const MachineSet hosts = state.view.members - state.absent_workers;
+  return state.config.expert_mode == ExpertMode::kBuiltin
+             ? hosts
+             : hosts & FindAttachedHosts(state.registry);
+}
+
+std::vector<int> ListSlotLimits(const ClusterState& state) {
+  const WorkerTable& workers = state.registry.workers;
+  // While no worker is attached, no step needs one.
+  const bool needs_worker =
+      state.config.expert_mode == ExpertMode::kClient && !workers.GetAttachedMachines().IsEmpty();
+  std::vector<int> limits(state.config.GetMachineCount());
+  for (const MachineId host :
+       (needs_worker ? FindWorkingHosts(state) : state.view.members).ToVector()) {
+    const int slot_count =
+        needs_worker ? workers.GetWorker(host).client.expert_slot_count : kCallbackSlotCount;
+    limits[host] = slot_count == kCallbackSlotCount ? kUnlimitedSlotCount : slot_count;
+  }
+  return limits;
+}
+
+}  // namespace hulmesh

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "control/cluster_state.h"
+
+// Which machines can compute experts, and take further ones. All of it is advisory.
+namespace hulmesh {
+
+// Returns the members with built-in experts, or with an available worker of FindAttachedHosts.
+[[nodiscard]] MachineSet FindWorkingHosts(const ClusterState& state);
+
+// Returns PlacementReply::slot_limits.
+[[nodiscard]] std::vector<int> ListSlotLimits(const ClusterState& state);
+
+}  // namespace hulmesh
