@@ -19,6 +19,7 @@ from history_checker.history import (
     Fetch,
     LinkReset,
     Outage,
+    PlacementSample,
     ProgressWindow,
     Status,
     decode_array,
@@ -26,6 +27,7 @@ from history_checker.history import (
     load_history,
 )
 from history_checker.scenario import ClientSettings, Scenario, record_attached, record_scenario
+from history_checker.workload import generate_inputs
 
 SMALL_CLUSTER = {"torus": "2x2x2", "experts": 4, "top_k": 2, "hidden": 32, "call_timeout": 30}
 
@@ -233,6 +235,39 @@ def test_falsified_record_violates_promise(recorded_history, falsify_record, pro
     history = copy.deepcopy(recorded_history)
     falsify_record(history, history.get_events(Call))
     assert promise in list_promises(history)
+
+
+@pytest.mark.parametrize("reason", ["JOIN", "TIMEOUT"])
+def test_loss_of_all_ranks_of_a_client_explains_only_a_join(recorded_history, reason):
+    history = copy.deepcopy(recorded_history)
+    call = history.get_events(Call)[0]
+    call.status, call.failure_reason = FAILED, reason
+    history.events.append(Episode("crash", call.start, call.end, affected_machines=call.ranks))
+    assert ("availability" in list_promises(history)) == (reason != "JOIN")
+
+
+@pytest.mark.parametrize("shift", [0, 1])
+def test_refusals_with_the_rebalancer_must_fit_the_sampled_placement(recorded_history, shift):
+    history = copy.deepcopy(recorded_history)
+    history.header.is_rebalancing = True
+    call = history.get_events(Call)[0]
+    inputs = generate_inputs(history.header, call)
+    expert_ids = inputs.tokens.expert_ids[inputs.token_indexes]
+    for result in call.results:
+        result.refused_experts = encode_array(expert_ids[inputs.get_token_slice(result.rank)] == 0)
+    placement = [np.roll([0, 1, 2, 3, -1, -1, -1, -1], shift).tolist()]
+    history.events = [
+        call,
+        Episode("crash", call.start, call.end, affected_machines=[0]),
+        PlacementSample(placement, call.start - 10, call.end + 10, version=1),
+    ]
+    assert ("P3" in list_promises(history)) == (shift != 0)
+
+
+def test_promises_hold_with_the_rebalancer(hulmesh_path, tmp_path):
+    history = record_episodes(hulmesh_path, tmp_path, ["rehosting", "crash"], rebalance_slots=6)
+    assert HistoryChecker(history).find_violations() == []
+    assert history.get_events(PlacementSample)
 
 
 @pytest.mark.parametrize(

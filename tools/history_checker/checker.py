@@ -13,6 +13,7 @@ from .history import (
     FAILED,
     FETCHED,
     RANK_LOST,
+    UNAVAILABLE,
     UNKNOWN,
     Call,
     Command,
@@ -30,7 +31,7 @@ from .history import (
     compute_row_digests,
     decode_array,
 )
-from .timeline import Timeline
+from .timeline import EVICTION_DELAY_SECONDS, Timeline
 from .workload import StepInputs, compute_expected_digests, generate_inputs, list_expert_hosts
 
 DEADLINE_SLACK_SECONDS = 5.0
@@ -86,7 +87,13 @@ class HistoryChecker:
         nan_rows = np.full((1, self._header.hidden_size), CANONICAL_NAN, np.uint16)
         [self._nan_digest] = compute_row_digests(nan_rows)
         self._ended_keys = {get_key(call) for call in self._calls}
-        self._client_ranks = {item.client: set(item.ranks) for item in self._submissions.values()}
+        clients = {item.client: item for item in self._submissions.values()}.values()
+        self._ranks_of_clients_with_peers = {
+            frozenset(client.ranks)
+            for client in clients
+            if client.group >= 0
+            and any(peer.group == client.group and peer.ranks != client.ranks for peer in clients)
+        }
 
     def find_violations(self) -> list[Violation]:
         self.counts["faults"] = sum(item.fault_count for item in self._history.get_events(Episode))
@@ -133,10 +140,17 @@ class HistoryChecker:
                     "P2", call.end, f"{describe_call(call)} began after a later step completed"
                 )
 
+    def _count_possible_joins(self, episode: Episode) -> int:
+        """A client with peers joins again each time that it has lost all of its machines."""
+        machines = set(episode.affected_machines)
+        client_count = sum(ranks <= machines for ranks in self._ranks_of_clients_with_peers)
+        return client_count * max(episode.fault_count, 1)
+
     def _check_announcements(self) -> Iterator[Violation]:
         """A join or a change of owner fails a step, and no more than the calls in flight."""
         for episode in self._history.get_events(Episode):
-            if episode.announcement_count == 0 or episode.permits_failed_steps:
+            max_count = episode.announcement_count + self._count_possible_joins(episode)
+            if max_count == 0 or episode.permits_failed_steps:
                 continue
             failure_counts = Counter(
                 call.client
@@ -144,11 +158,11 @@ class HistoryChecker:
                 if call.status == FAILED and episode.start <= call.end <= episode.end
             )
             count = max(failure_counts.values(), default=0)
-            if not 1 <= count <= episode.announcement_count * self._header.window:
+            if not min(episode.announcement_count, 1) <= count <= max_count * self._header.window:
                 yield Violation(
                     "announcement",
                     episode.end,
-                    f"a client has {count} failed calls for {episode.announcement_count} joins or "
+                    f"a client has {count} failed calls for up to {max_count} joins or "
                     f"changes of owner, with window={self._header.window}",
                 )
 
@@ -219,18 +233,23 @@ class HistoryChecker:
         self.counts[f"calls {call.status}"] += 1
         episodes = self.timeline.find_episodes(call.start, call.end)
         affected_machines = self.timeline.find_affected_machines(call.start, call.end)
-        # A client that has lost all of its ranks joins again, which fails a step.
-        has_join = any(ranks <= affected_machines for ranks in self._client_ranks.values())
+        recent_episodes = self.timeline.find_episodes(call.start - EVICTION_DELAY_SECONDS, call.end)
+        may_join = any(map(self._count_possible_joins, recent_episodes))
+        # Without a live rank, a client has no node that could tell it the outcome.
+        is_isolated = bool(episodes) and set(call.ranks) <= affected_machines
         is_permitted = {
             ACKNOWLEDGED: True,
-            FAILED: has_join
-            or any(item.permits_failed_steps or item.announcement_count for item in episodes),
-            UNKNOWN: any(episode.permits_unknown_outcomes for episode in episodes),
+            FAILED: any(item.permits_failed_steps for item in episodes)
+            or (call.failure_reason == "JOIN" and may_join)
+            or (
+                call.failure_reason in ("JOIN", "OWNER_CHANGE")
+                and any(item.announcement_count for item in episodes)
+            ),
+            UNKNOWN: is_isolated or any(episode.permits_unknown_outcomes for episode in episodes),
+            UNAVAILABLE: is_isolated,
             RANK_LOST: set(call.ranks) <= self.timeline.find_affected_ranks(call.start, call.end),
         }
-        # Without a live rank, a client has no node that could tell it the outcome.
-        has_survivor = not set(call.ranks) <= affected_machines
-        if not is_permitted.get(call.status, False) and (has_survivor or episodes == []):
+        if not is_permitted.get(call.status, False):
             yield Violation(
                 "availability", call.end, f"{describe_call(call)}: {call.status}: {call.message}"
             )
@@ -338,17 +357,27 @@ class HistoryChecker:
             if all(served_ranks.intersection(side) for side in outage.sides):
                 yield Violation("P2", call.end, f"{name} has results of unreachable {outage.sides}")
 
-    def _find_unserved_experts(self, call: Call, layer: int, machines: set[int]) -> np.ndarray:
+    def _list_placements(self, call: Call) -> list[list[list[int]]]:
+        """Returns the placements that `call` may have used, or none if one is unknown."""
+        if self._header.is_rebalancing:
+            return self.timeline.find_sampled_placements(call.start, call.end)
+        return [self._header.placement, *self.timeline.find_other_placements(call.start, call.end)]
+
+    def _find_unserved_experts(
+        self, placements: list[list[list[int]]], layer: int, machines: set[int]
+    ) -> np.ndarray:
         """Returns whether all hosts are in `machines`, per placement and expert id; -1 is last."""
-        placements = [None, *self.timeline.find_other_placements(call.start, call.end)]
         host_lists = [list_expert_hosts(self._header, layer, rows) for rows in placements]
         return np.array([[*(hosts <= machines for hosts in row), False] for row in host_lists])
 
     def _check_refusals(self, call: Call, inputs: StepInputs) -> Iterator[Violation]:
         """The refused slots include those of dead hosts, and none of healthy hosts."""
         timeline, ids = self.timeline, inputs.tokens.expert_ids[inputs.token_indexes]
-        find_unserved = partial(self._find_unserved_experts, call, inputs.layer)
         affected = timeline.find_affected_hosts(call.start, call.end)
+        placements = self._list_placements(call)
+        is_undecidable = bool(affected) and not placements
+        placements = placements or [self._header.placement]
+        find_unserved = partial(self._find_unserved_experts, placements, inputs.layer)
         may_refuse = find_unserved(affected).any(axis=0)[ids]
         if self._header.expert_api == "two_call":
             # After the dispatch barrier, another replica cannot run the expert for a dead host.
@@ -358,10 +387,11 @@ class HistoryChecker:
         # A token that is refused for one expert cannot name another whose death is undetected.
         evicted = timeline.find_dead_machines(call.start - MAX_DETECTION_SECONDS, call.end)
         is_evicted = find_unserved(evicted).all(axis=0)[ids]
-        if self._header.is_rebalancing:  # Any machine may have been an expert's only host.
-            may_refuse = (ids >= 0) & bool(affected)
+        if is_undecidable:  # Any machine may have been an expert's only host.
+            self.counts["calls in a fault with an unknown placement"] += 1
+            may_refuse = ids >= 0
             is_dead = is_evicted = np.zeros_like(may_refuse)
-        hosts = list_expert_hosts(self._header, inputs.layer)
+        hosts = list_expert_hosts(self._header, inputs.layer, placements[-1])
         unexplained: set[int] = set()
         missing: set[int] = set()
         for result in [*call.results, *call.early_results]:

@@ -75,6 +75,8 @@ def complete_call(call: Call, wait_for_result: Callable[[], Any]) -> hulmesh.Err
     except hulmesh.Error as error:
         call.end, call.status, call.message = time.monotonic(), type(error).__name__, str(error)
         call.step = getattr(error, "step", None)
+        if isinstance(error, hulmesh.StepFailed):
+            call.failure_reason = error.reason.name
         return error
     call.end, call.step, call.lost_ranks = time.monotonic(), result.step, result.lost_ranks
     call.results = [encode_result(rank, result[rank]) for rank in result]

@@ -14,6 +14,7 @@ ACKNOWLEDGED = "acknowledged"
 FAILED = "StepFailed"
 UNKNOWN = "OutcomeUnknown"
 RANK_LOST = "RankLost"
+UNAVAILABLE = "Unavailable"
 FETCHED = "fetched"
 
 
@@ -77,6 +78,7 @@ class Call(Submission):
     has_early_outputs: bool = False
     # The early outputs as they were at that time, except those that equal an entry of `results`.
     early_results: list[RankResult] = field(default_factory=list)
+    failure_reason: str = ""  # The name of a StepFailed's reason.
 
     def is_complete(self) -> bool:
         """Returns whether the call was acknowledged with no lost rank and no refusal."""
@@ -185,6 +187,16 @@ class PlacementChange:
 
 
 @dataclass
+class PlacementSample:
+    """A version of the placement that was installed by `start`, and not replaced before `end`."""
+
+    placement: list[list[int]]
+    start: float
+    end: float
+    version: int = -1
+
+
+@dataclass
 class Episode:
     """Faults, their removal and the recovery, with the effects that the promises permit."""
 
@@ -204,7 +216,7 @@ class Episode:
 
 Event = (
     Header | Submission | Call | Resolution | Fetch | Command | Status | Outage | ProgressWindow
-) | (DrainSample | LinkReset | CompetingWorker | PlacementChange | Episode)
+) | (DrainSample | LinkReset | CompetingWorker | PlacementChange | PlacementSample | Episode)
 EventType = TypeVar("EventType", bound=Event)
 EVENT_TYPES = {event_type.__name__: event_type for event_type in Event.__args__}  # type: ignore[attr-defined]
 

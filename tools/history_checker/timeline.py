@@ -2,10 +2,12 @@
 
 import itertools
 
-from .history import Episode, History, Outage, PlacementChange, Status
+from .history import Episode, History, Outage, PlacementChange, PlacementSample, Status
 
 # A peer's silence just before a fault is removed can still cause an eviction this much later.
 EVICTION_DELAY_SECONDS = 1.5
+# How much later than another a machine may learn of a new placement.
+PLACEMENT_DELAY_SECONDS = 1.5
 # How long before or after a status sample an external fault may take effect.
 EXTERNAL_FAULT_MARGIN_SECONDS = 5.0
 
@@ -41,6 +43,7 @@ class Timeline:
         self._outages = history.get_events(Outage)
         self._episodes = history.get_events(Episode)
         self._placement_changes = history.get_events(PlacementChange)
+        self._placement_samples = history.get_events(PlacementSample)
         if history.header.has_external_faults:
             self._episodes += infer_episodes(
                 history.get_events(Status), history.header.machine_count
@@ -67,6 +70,21 @@ class Timeline:
     def find_other_placements(self, start: float, end: float) -> list[list[list[int]]]:
         changes = self._placement_changes
         return [item.placement for item in changes if item.start <= end and start <= item.end]
+
+    def find_sampled_placements(self, start: float, end: float) -> list[list[list[int]]]:
+        """Returns the placements that may be in use in the interval; none if one is unknown."""
+        samples = self._placement_samples
+        earlier = [item for item in samples if item.start <= start]
+        later = [item for item in samples if item.end >= end]
+        if not earlier or not later:
+            return []
+        # A change begins only after all members have applied the one before it.
+        first = earlier[-1].version - (earlier[-1].start > start - PLACEMENT_DELAY_SECONDS)
+        last = later[0].version + (later[0].end < end + PLACEMENT_DELAY_SECONDS)
+        versions = set(range(max(first, 0), last + 1))
+        if not versions <= {item.version for item in samples}:
+            return []
+        return [item.placement for item in samples if item.version in versions]
 
     def find_covering_outages(self, start: float, end: float) -> list[Outage]:
         return [item for item in self._outages if item.start <= start and end <= item.end]
