@@ -4,15 +4,19 @@ import json
 import random
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 import real_links
+
+import faulty_cables
 
 SMALL_CLUSTER = ("--torus", "2x2x1", "--experts", 8, "--hidden", 64)
 
 
 @pytest.fixture
-def run_in_namespaces(hulmesh_path):
+def run_in_namespaces(hulmesh_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(real_links.__file__).parent))
     command = [*real_links.UNSHARE, "sh", "-c"]
     probe = "PATH=$PATH:/usr/sbin; ip link add type veth && tc qdisc add dev veth0 root tbf"
     process = subprocess.run(
@@ -21,8 +25,8 @@ def run_in_namespaces(hulmesh_path):
     if process.returncode != 0:
         pytest.skip(f"namespaces, veth or tbf are not permitted: {process.stderr.decode()}")
 
-    def run_with_flags(*flags):
-        command = [sys.executable, real_links.__file__, "--program", hulmesh_path, *flags]
+    def run_with_flags(*flags, module=real_links):
+        command = [sys.executable, module.__file__, "--program", hulmesh_path, *flags]
         return subprocess.run(command, capture_output=True, text=True, timeout=600)
 
     return run_with_flags
@@ -44,6 +48,15 @@ def test_torus_on_veth_pairs_avoids_links_that_the_kernel_slows_or_takes_down(ru
     assert results["down"]["down_links"] == dict.fromkeys(cable, 0)
     assert results["measured_mbit"]["lowest"][:2] == pytest.approx([0.3, 0.3], rel=0.4)
     assert results["measured_mbit"]["highest"] < 3.3
+
+
+def test_cable_without_large_packets_or_address_stays_out_until_it_is_repaired(run_in_namespaces):
+    process = run_in_namespaces("--torus=2x2x2", "--experts=8", "--tokens=40", module=faulty_cables)
+    assert process.returncode == 0, process.stderr
+    results = json.loads(process.stdout)
+    assert results["verified_counts"] == [8 * 40] * 3
+    assert all({"0 +x", "1 -x"} <= set(links) for links in results["down_links"])
+    assert results["member_count"] == 8
 
 
 def test_miswired_cable_is_reported_with_both_ends(run_in_namespaces):

@@ -50,6 +50,12 @@ constexpr double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
+inline Duration ConvertToDuration(double seconds) {
+  constexpr double kMaxSeconds = 1e6;
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(seconds > 0 ? std::min(seconds, kMaxSeconds) : 0));
+}
+
 using Bytes = std::vector<std::uint8_t>;
 using ByteView = std::span<const std::uint8_t>;
 

@@ -204,7 +204,7 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
   const ProcessList missing =
       ListMissingProcesses(state_directory, ListLocalProcesses(config, deployment));
   CheckHostResources(state_directory, missing, MeasureFreeResources(state_directory));
-  CheckPorts(config, deployment, missing);
+  CheckPorts(config, deployment, missing, is_new ? AddressCheck::kRequired : AddressCheck::kNone);
   if (!changed_keys.empty()) {
     SaveClusterConfig(state_directory, config);
     AppendToClusterLog(state_directory,

@@ -44,7 +44,7 @@ void CheckHostResources(const StateDirectory& state_directory, const ProcessList
 }
 
 void CheckPorts(const ClusterConfig& config, const Deployment& deployment,
-                const ProcessList& processes) {
+                const ProcessList& processes, AddressCheck cable_check) {
   const int end_port = deployment.base_port + 2 * kEtcdMemberCount + config.GetMachineCount();
   Require(deployment.base_port > 0 && end_port <= 65536,
           "--base-port={} puts the ports of {} machines outside [1, 65535]", deployment.base_port,
@@ -53,10 +53,11 @@ void CheckPorts(const ClusterConfig& config, const Deployment& deployment,
     std::ignore = ListenOnTcpSocket(deployment.GetEtcdClientAddress(member));
     std::ignore = ListenOnTcpSocket(deployment.GetEtcdPeerAddress(member));
   }
+  const AddressCheck check = deployment.link_ips.empty() ? AddressCheck::kRequired : cable_check;
   for (const MachineId machine : processes.machines) {
     for (const TcpAddress& address : deployment.ListListenAddresses(config, machine)) {
-      std::ignore = ListenOnTcpSocket(address);
-      std::ignore = BindUdpSocket(address);
+      std::ignore = ListenOnTcpSocket(address, check);
+      std::ignore = BindUdpSocket(address, check);
     }
   }
 }

@@ -20,8 +20,9 @@ void CheckHostResources(const StateDirectory& state_directory, const ProcessList
                         const FreeResources& resources);
 
 // Throws IoError, naming the address, unless `processes` can listen on all of their addresses.
+// `cable_check` applies to those of a wiring file.
 void CheckPorts(const ClusterConfig& config, const Deployment& deployment,
-                const ProcessList& processes);
+                const ProcessList& processes, AddressCheck cable_check = AddressCheck::kRequired);
 
 // Returns a deployment on one random address in 127.0.0.0/8, with free ports. Clusters that start
 // at the same time get different addresses, so they do not compete for ports.

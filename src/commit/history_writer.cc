@@ -5,26 +5,30 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kMaxRecordCount = 64;  // In one key. Further ones are dropped.
+constexpr std::size_t kRecordsPerKey = 64;
+constexpr int kMaxKeyCount = 16;  // Of one kind, in one transaction. The other records wait.
 // A transaction of its own could delay a step, so records wait this long for one that has entries.
 constexpr Duration kFlushDelay = std::chrono::milliseconds(250);
 
 template <typename Record>
-void AppendToRing(KeySpace space, std::uint64_t ring_length, std::vector<Record>& records,
+void AppendToRing(KeySpace space, std::uint64_t ring_length, std::deque<Record>& records,
                   std::uint64_t& key_count, StoreRequest& request) {
-  if (records.empty()) return;
-  request.puts.push_back({MakeKey(space, key_count), Encode(records)});
-  if (key_count >= ring_length)
-    request.deletions.push_back({MakeKey(space, key_count - ring_length)});
-  ++key_count;
-  records.clear();
+  // The ring would not keep more, and etcd refuses to write and delete a key in one transaction.
+  while (records.size() > ring_length * kRecordsPerKey) records.pop_front();
+  for (int count = 0; count < kMaxKeyCount && !records.empty(); ++count, ++key_count) {
+    const auto end =
+        records.begin() + std::min(std::ssize(records), std::ptrdiff_t{kRecordsPerKey});
+    request.puts.push_back({MakeKey(space, key_count), Encode(std::vector(records.begin(), end))});
+    if (key_count >= ring_length)
+      request.deletions.push_back({MakeKey(space, key_count - ring_length)});
+    records.erase(records.begin(), end);
+  }
 }
 
 }  // namespace
 
 void HistoryWriter::AddEvent(ClusterEvent event, Time now) {
   event.message.resize(std::min(event.message.size(), kMaxTextBytes));
-  if (events_.size() == kMaxRecordCount) events_.erase(events_.begin());
   events_.push_back(std::move(event));
   flush_time_ = std::min(flush_time_, now + kFlushDelay);
 }
@@ -37,9 +41,7 @@ void HistoryWriter::AddSlowSteps(const LogBatch& batch,
     const bool is_notable =
         commit_microseconds || decision->outcome.failure ||
         std::chrono::microseconds(decision->outcome.timing.total) >= limits_.slow_step_time;
-    if (is_notable && slow_steps_.size() < kMaxRecordCount) {
-      slow_steps_.push_back({decision->outcome, commit_microseconds});
-    }
+    if (is_notable) slow_steps_.push_back({decision->outcome, commit_microseconds});
   }
 }
 
@@ -56,6 +58,7 @@ void HistoryWriter::AppendWrites(const LogBatch& batch, LogHead& head, StoreRequ
   AppendToRing(KeySpace::kSlowSteps, limits_.history_key_count, slow_steps_,
                head.slow_step_key_count, request);
   if (!commit_delay_) flush_time_ = kNever;
+  if (!events_.empty() || !slow_steps_.empty()) flush_time_ = {};
 }
 
 void HistoryWriter::HandleCommit(ByteView encoded_batch, Duration duration, Time now) {

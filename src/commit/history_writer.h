@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <deque>
 
 #include "commit/log_format.h"
 #include "commit/log_limits.h"
@@ -28,8 +28,8 @@ class HistoryWriter {
   void AddSlowSteps(const LogBatch& batch, std::optional<Microseconds> commit_microseconds);
 
   const LogLimits& limits_;
-  std::vector<ClusterEvent> events_;
-  std::vector<StepHistoryRecord> slow_steps_;
+  std::deque<ClusterEvent> events_;
+  std::deque<StepHistoryRecord> slow_steps_;
   std::optional<CommitDelayed> commit_delay_;
   Time flush_time_ = kNever;
 };

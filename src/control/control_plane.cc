@@ -215,6 +215,7 @@ void ControlPlane::AdoptEpoch(const EpochRecord& record) {
   telemetry_.HandleEpochEnd();
 
   InstallEpoch(record, tree);
+  flooder_.HandleEpochBegin();
   flooder_.Flood();
   leadership_.HandleEpochBegin();
   host_.HandleEpochBegin();

@@ -98,11 +98,28 @@ TEST_F(HistoryTest, EventsNameCauseOfEvictionAndSurviveRoot) {
                           HasSubstr("joined [2]"), HasSubstr("evicted [0] (connections closed)")));
 }
 
+TEST_F(HistoryTest, KeepsAllEventsOfOneTransaction) {
+  constexpr std::uint64_t kFailureCount = 1500;
+  limits.history_key_count = 100;
+  limits.max_batch_bytes = 1 << 20;
+  StartAllMachines();
+  ASSERT_TRUE(RunUntilSettled());
+  for (std::uint64_t index = 0; index < kFailureCount; ++index) {
+    due_entries.emplace_back(CallDecided{{.step = 10 + index,
+                                          .call = {1, 5 + index},
+                                          .epoch = ReadHead().epoch,
+                                          .failure = Failure{.message = "injected"}}});
+  }
+  RunFor(1s);
+  EXPECT_THAT(ListMessages({}), testing::Contains(HasSubstr("injected")).Times(kFailureCount));
+}
+
 TEST_F(HistoryTest, KeepsOnlyLatestEvents) {
   for (int round = 0; round < 4; ++round) {
-    CutLink(MakeLinkId(1, 0));
+    const LinkId link = MakeLinkId((round + 2) % 4, 0);  // Each fails once, the last of machine 1.
+    CutLink(link);
     RunFor(1s);
-    ConnectLink(MakeLinkId(1, 0));
+    ConnectLink(link);
     RunFor(3s);
   }
   EXPECT_EQ(ListMessages({}).size(), limits.history_key_count);

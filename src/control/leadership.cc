@@ -20,7 +20,9 @@ constexpr Duration kBridgeTimeout = 2s;
 // A candidate without a quorum checks this often whether the membership has changed.
 constexpr Duration kReadInterval = 3s;
 constexpr Duration kStoreTimeout = 3s;
-constexpr Duration kResignationTime = 5s;
+// A resigned machine reads etcd after this time, which doubles with each further timeout.
+constexpr Duration kMinResignationTime = 5s;
+constexpr Duration kMaxResignationTime = 40s;
 
 bool HasAllLinks(const Topology& topology, const LinkStateDatabase& link_states) {
   for (int link = 0; link < topology.GetLinkIdCount(); ++link) {
@@ -70,7 +72,8 @@ void Leadership::HandleObsoleteEpoch() {
 }
 
 bool Leadership::IsCandidate(const MachineSet& component) const {
-  return SelectCandidate(state_.link_states, state_.record, component) == state_.machine;
+  return SelectCandidate(state_.config, state_.link_states, state_.record, component) ==
+         state_.machine;
 }
 
 bool Leadership::HasQuorum(const MachineSet& component) const {
@@ -93,7 +96,10 @@ void Leadership::EvaluateLinkStates() {
   const MachineSet component = state_.link_states.FindComponent();
   // The successor's compare-and-swap could lose against this root's commits indefinitely.
   if (state_.record.drained.Contains(state_.machine) && !IsCandidate(component)) StopLeading();
-  if (IsLeading()) return scheduler_->EvaluateLinkStates(last_change_time_, now_);
+  if (IsLeading()) {
+    restart_history_.RecordComponent(state_.link_states, component, now_);
+    return scheduler_->EvaluateLinkStates(last_change_time_, now_);
+  }
   const bool is_candidate = IsCandidate(component);
   if (!is_candidate && !must_check_store_) return;
   Time read_time = is_candidate ? GetTakeoverTime(component) : kNever;
@@ -152,6 +158,8 @@ void Leadership::MeasureLateBatch() {
 
 void Leadership::HandleRead(const LogReader& reader) {
   MeasureLateBatch();
+  // Until then, a machine whose reads succeed and whose writes do not gives way to others.
+  if (now_ >= probe_time_) probe_time_ = kNever;
   must_check_store_ = false;
   evaluation_time_ = now_ + kEvaluationDelay;
   const LogReplica& replica = follower_.GetReplica();
@@ -179,6 +187,7 @@ void Leadership::HandleRead(const LogReader& reader) {
 void Leadership::HandleWrite(const Bytes& encoded_batch) {
   for (const EventDescription& event : std::exchange(proposed_events_, {}))
     host_.Log(event.level, event.message);
+  probe_time_ = kNever;
   const auto batch = Decode<LogBatch>(encoded_batch);
   if (const auto* record = std::get_if<EpochRecord>(&batch.entries.front())) {
     host_.AdoptEpoch(*record);
@@ -238,7 +247,7 @@ void Leadership::ProposeEpoch(const MachineSet& component) {
                      follower_.GetReplica().GetCursor(),
                      state_.link_states.MakeMemberRecords(component),
                      drained_};
-  scheduler_.emplace(state_.config.topology, state_.link_states, record.machines);
+  scheduler_.emplace(state_.config.topology, state_.link_states, restart_history_, record.machines);
   ProposeEntries({record}, {DescribeEpoch(state_, record)});
 }
 
@@ -273,23 +282,25 @@ void Leadership::StopLeading() {
 }
 
 void Leadership::Poll(bool has_step_in_flight) {
-  if (now_ >= resignation_end_) resignation_end_ = kNever;
   if (store_call_.IsBusy()) {
     if (now_ < store_call_.GetStartTime() + kStoreTimeout) return store_call_.Poll(now_);
     host_.Log(state_.IsRoot() && writer_ ? LogLevel::kWarning : LogLevel::kDebug,
               fmt::format("etcd has not answered for {} s; machine {} resigns as the root",
                           kStoreTimeout / 1s, state_.machine));
     StopLeading();
-    resignation_end_ = now_ + kResignationTime;
+    resignation_time_ =
+        HasResigned() ? std::min(2 * resignation_time_, kMaxResignationTime) : kMinResignationTime;
+    probe_time_ = now_ + resignation_time_;
     evaluation_time_ = now_ + kEvaluationDelay;
   }
   if (now_ >= evaluation_time_) EvaluateLinkStates();
+  if (now_ >= probe_time_ && !store_call_.IsBusy()) StartRead();
   if (IsLeading() && !store_call_.IsBusy()) ProposeNextBatch(has_step_in_flight);
 }
 
 Time Leadership::GetNextDeadline() const {
-  if (store_call_.IsBusy()) return std::min(resignation_end_, store_call_.GetNextDeadline());
-  const Time deadline = std::min(resignation_end_, evaluation_time_);
+  if (store_call_.IsBusy()) return store_call_.GetNextDeadline();
+  const Time deadline = std::min(probe_time_, evaluation_time_);
   if (!IsLeading()) return deadline;
   return std::min({deadline, scheduler_->GetNextDeadline(now_),
                    CanPropose() ? writer_->GetFlushTime() : next_batch_time_});

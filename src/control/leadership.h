@@ -39,7 +39,8 @@ class Leadership {
   [[nodiscard]] bool CanPropose() const {
     return IsLeading() && !store_call_.IsBusy() && now_ >= next_batch_time_;
   }
-  [[nodiscard]] bool HasResigned() const { return resignation_end_ != kNever; }
+  // True from a timeout of etcd until etcd answers this machine again.
+  [[nodiscard]] bool HasResigned() const { return probe_time_ != kNever; }
   [[nodiscard]] const CommitTimes& GetCommitTimes() const { return commit_times_; }
 
   // Logs the events, and adds them to the history in etcd if this machine leads.
@@ -82,6 +83,7 @@ class Leadership {
   const Time& now_;
   std::optional<LogReader> reader_;
   std::optional<LogWriter> writer_;
+  RestartHistory restart_history_;
   std::optional<EpochScheduler> scheduler_;  // Of `own_epoch_`.
   Epoch own_epoch_ = 0;                      // The latest that this machine has proposed.
   std::deque<LogEntry> unwritten_entries_;
@@ -97,7 +99,8 @@ class Leadership {
   Time last_read_time_;
   Time candidacy_time_{};  // The earliest at which this machine may try to become the root.
   Time next_batch_time_ = Time::min();  // The earliest for entries other than epochs.
-  Time resignation_end_ = kNever;
+  Time probe_time_ = kNever;            // When a resigned machine checks whether etcd answers.
+  Duration resignation_time_{};
 };
 
 }  // namespace hulmesh

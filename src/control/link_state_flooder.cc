@@ -36,6 +36,7 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
     local.capacities[port] = monitor_.GetCapacity(port);
     if (monitor_.IsSuspected(port)) local.suspected_ports |= 1U << port;
   }
+  damper_.UpdateState(local, now_);
   if (state_.link_states.SetLocalState(local)) ScheduleFlood();
 }
 

@@ -5,6 +5,7 @@
 
 #include "control/cluster_state.h"
 #include "control/control_host.h"
+#include "membership/link_damper.h"
 #include "transport/link_monitor.h"
 #include "transport/transport.h"
 
@@ -15,10 +16,18 @@ class LinkStateFlooder {
  public:
   // The references must outlive the flooder. `now` is the node's clock.
   LinkStateFlooder(ClusterState& state, Transport& transport, LinkMonitor& monitor, const Time& now)
-      : state_(state), transport_(transport), monitor_(monitor), now_(now) {}
+      : state_(state),
+        transport_(transport),
+        monitor_(monitor),
+        now_(now),
+        damper_(state.config.topology, state.machine) {}
 
   void HandleLinkUp(Port port);
   void HandleLinkSilent(Port port) { silent_ports_.set(port); }
+  void HandleLinkStalled(Port port) { damper_.RecordStall(port, now_); }
+  void HandleEpochBegin() {
+    damper_.HandleEpochBegin(state_.record, state_.link_states.GetState(state_.machine), now_);
+  }
   // Throws CorruptData.
   void HandleLinkStates(Port port, const LinkStates& message);
   // The neighbor behind `port` has announced `epoch`.
@@ -38,6 +47,7 @@ class LinkStateFlooder {
   Transport& transport_;
   LinkMonitor& monitor_;
   const Time& now_;
+  LinkDamper damper_;
   std::array<Epoch, kPortCount> neighbor_epochs_{};  // The latest that each is known to have.
   std::bitset<kPortCount> silent_ports_;
   Time flood_time_ = kNever;

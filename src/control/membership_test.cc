@@ -213,6 +213,21 @@ TEST_F(SlabTest, LinkThatOnlyOneEndHasLostLeavesEpochAtOnce) {
   EXPECT_FALSE(machines[0]->state.record.IsLive(boundary_links_[5]));
 }
 
+TEST_F(SlabTest, MachineOfAnotherHostTakesOverFromRootWhoseHostLostEtcd) {
+  for (int machine = 0; machine < 64; ++machine) config.host_indexes.push_back(machine / 16);
+  machines_without_store = MachineSet::MakeFull(16);
+  due_step_count = 1;
+  RunFor(4s);
+  EXPECT_EQ(machines[63]->state.record.root, 16);
+  EXPECT_EQ(machines[63]->state.registry.decided_step_count, 1);
+  RunFor(10s);
+  EXPECT_TRUE(machines[63]->state.link_states.GetState(0).has_resigned);
+  machines_without_store = {};
+  RunFor(10s);
+  EXPECT_FALSE(machines[63]->state.link_states.GetState(0).has_resigned);
+  EXPECT_EQ(ReadHead().epoch, 2);
+}
+
 // A torus with periodic heartbeats, of which the test withholds some.
 class SuspicionTest : public testing::Test, public TestCluster {
  protected:

@@ -58,7 +58,9 @@ FileDescriptor CreateUdpSocket() {
       socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a UDP socket"));
 }
 
-void BindSocket(const FileDescriptor& socket, const TcpAddress& address, std::string_view action) {
+void BindSocket(const FileDescriptor& socket, const TcpAddress& address, std::string_view action,
+                AddressCheck check = AddressCheck::kRequired) {
+  if (check == AddressCheck::kNone) SetOption(socket, IPPROTO_IP, IP_FREEBIND, 1);
   const sockaddr_in native = MakeSocketAddress(address);
   CheckSystemCall(bind(socket.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
                   "{} {}", action, address.ToString());
@@ -77,17 +79,17 @@ std::string ResolveHost(const std::string& host) {
                    text.size());
 }
 
-FileDescriptor ListenOnTcpSocket(const TcpAddress& address) {
+FileDescriptor ListenOnTcpSocket(const TcpAddress& address, AddressCheck check) {
   FileDescriptor listener = CreateSocket();
   SetOption(listener, SOL_SOCKET, SO_REUSEADDR, 1);
-  BindSocket(listener, address, "listen on");
+  BindSocket(listener, address, "listen on", check);
   CheckSystemCall(listen(listener.Get(), SOMAXCONN), "listen on {}:{}", address.ip, address.port);
   return listener;
 }
 
 FileDescriptor ConnectToTcpSocket(const TcpAddress& address, const std::string& source_ip) {
   FileDescriptor connection = CreateSocket();
-  if (!source_ip.empty()) BindSocket(connection, {source_ip}, "connect from");
+  if (!source_ip.empty()) BindSocket(connection, {source_ip}, "connect from", AddressCheck::kNone);
   const sockaddr_in native = MakeSocketAddress(address);
   std::ignore =
       connect(connection.Get(), reinterpret_cast<const sockaddr*>(&native), sizeof(native));
@@ -103,11 +105,11 @@ void RequestCongestionControl(const FileDescriptor& socket, std::string_view alg
   setsockopt(socket.Get(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
 }
 
-FileDescriptor BindUdpSocket(const TcpAddress& address) {
+FileDescriptor BindUdpSocket(const TcpAddress& address, AddressCheck check) {
   FileDescriptor result = CreateUdpSocket();
   // Linux's default queue sends this class ahead of the links' data.
   SetOption(result, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);
-  BindSocket(result, address, "bind the UDP port");
+  BindSocket(result, address, "bind the UDP port", check);
   return result;
 }
 

@@ -21,8 +21,13 @@ struct TcpAddress {
 // Returns the dotted decimal address of `host`. Throws InvalidArgument.
 [[nodiscard]] std::string ResolveHost(const std::string& host);
 
+// Whether an interface must have a socket's own address already. That of an unplugged cable may
+// get it later.
+enum class AddressCheck : std::uint8_t { kRequired, kNone };
+
 // Throws IoError, for example if the port is in use.
-[[nodiscard]] FileDescriptor ListenOnTcpSocket(const TcpAddress& address);
+[[nodiscard]] FileDescriptor ListenOnTcpSocket(const TcpAddress& address,
+                                               AddressCheck check = AddressCheck::kRequired);
 
 // Starts to connect, from `source_ip` unless that is empty. A failure of the connection shows in
 // the first read or write.
@@ -36,7 +41,8 @@ void LimitUnsentBytes(const FileDescriptor& socket, int byte_count);
 void RequestCongestionControl(const FileDescriptor& socket, std::string_view algorithm);
 
 // Throws IoError, for example if the port is in use.
-[[nodiscard]] FileDescriptor BindUdpSocket(const TcpAddress& address);
+[[nodiscard]] FileDescriptor BindUdpSocket(const TcpAddress& address,
+                                           AddressCheck check = AddressCheck::kRequired);
 
 // Returns the name of the network interface that has the address `ip`, or an empty string.
 [[nodiscard]] std::string FindInterface(const std::string& ip);

@@ -35,6 +35,7 @@ class EmulatedWire final : public LinkChannel {
     return std::max(ComputeTransmitTime(byte_count, rate_), channel_->GetBusyTime(byte_count));
   }
   [[nodiscard]] std::size_t TakeProbeBytes(Time now) override;
+  [[nodiscard]] bool DetectStall(Time now) override { return channel_->DetectStall(now); }
   [[nodiscard]] std::uint64_t ReadSentBytes() const override { return channel_->ReadSentBytes(); }
 
  private:

@@ -47,7 +47,8 @@ HeartbeatChannel::HeartbeatChannel(const PortAddresses& addresses, Handler handl
         std::ranges::find(bound_addresses, link->local) - bound_addresses.begin();
     if (links_[port].socket_index < sockets_.size()) continue;
     bound_addresses.push_back(link->local);
-    sockets_.push_back(BindUdpSocket(link->local));
+    // The link's listener checks the address, if it must exist.
+    sockets_.push_back(BindUdpSocket(link->local, AddressCheck::kNone));
   }
   thread_ = std::jthread([this](const std::stop_token& stop_token) { SendHeartbeats(stop_token); });
 }

@@ -74,6 +74,7 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node, double forwardin
   const Time now = ReadClock();
   if (is_reset_requested_) Disconnect(node, now);
   channel_->Update(now);
+  if (channel_->DetectStall(now)) node.HandleLinkStalled(port_, now);
   if (poll_set.IsWritable(connection_.socket.GetDescriptor())) connection_.socket.Flush();
   padding_bytes_ += channel_->TakeProbeBytes(now);
   if (measurement_.end_time != kNever) AdvanceMeasurement(now);

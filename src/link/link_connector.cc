@@ -49,10 +49,11 @@ void PrepareLocalLink(const FileDescriptor& socket, const ClusterConfig& config)
       socket, config.link_bytes_per_second > 0 ? kLocalSendBufferBytes : kUnlimitedSendBufferBytes);
 }
 
-std::vector<Listener> ListenOnAll(const std::vector<TcpAddress>& addresses) {
+std::vector<Listener> ListenOnAll(const std::vector<TcpAddress>& addresses, AddressCheck check) {
   std::vector<Listener> listeners;
   listeners.reserve(addresses.size());
-  for (const TcpAddress& address : addresses) listeners.emplace_back(ListenOnTcpSocket(address));
+  for (const TcpAddress& address : addresses)
+    listeners.emplace_back(ListenOnTcpSocket(address, check));
   return listeners;
 }
 
@@ -70,7 +71,8 @@ LinkConnector::LinkConnector(const ClusterConfig& config, const Deployment& depl
       load_keys_(std::move(load_keys)),
       config_digest_(ComputeConfigDigest(config)),
       machine_(machine),
-      tcp_listeners_(ListenOnAll(deployment.ListListenAddresses(config, machine))),
+      tcp_listeners_(ListenOnAll(deployment.ListListenAddresses(config, machine),
+                                 is_wired_ ? AddressCheck::kNone : AddressCheck::kRequired)),
       local_listener_(
           ListenOnAbstractSocket(MakeLocalSocketName(deployment.GetNodeAddress(config, machine)))) {
   SetAddresses(deployment.GetPortAddresses(config, machine));

@@ -19,6 +19,8 @@ constexpr double kPacketHeaderBytes = 66;  // Ethernet, IPv4, and TCP with times
 constexpr double kMinRecoveryFactor = 1.5;
 constexpr Duration kProbeTime = 200ms;  // At the estimated rate.
 constexpr double kMaxProbeShare = 0.1;  // Of a link's time.
+// That share would let a link at the lowest estimate wait a minute for the probe that clears it.
+constexpr Duration kMaxProbeInterval = 5s;
 // One acknowledgement covers several segments, so fewer bytes give a coarse rate.
 constexpr std::uint64_t kSampleSegmentCount = 10;
 constexpr std::uint64_t kMaxSampleBytes = 32 << 10;
@@ -44,7 +46,8 @@ void RateEstimator::RecordWrite(Time now) {
 }
 
 std::size_t RateEstimator::TakeProbeBytes(Time now) {
-  if (!IsDegraded() || now < probe_time_) return 0;
+  // A backlog gives samples by itself.
+  if (!IsDegraded() || now < probe_time_ || backlog_start_) return 0;
   probe_time_ = now + GetProbeInterval();
   throughput_start_.reset();
   return static_cast<std::size_t>(GetProbeBytes());
@@ -68,8 +71,9 @@ double RateEstimator::GetProbeBytes() const {
 }
 
 Duration RateEstimator::GetProbeInterval() const {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(
-      GetProbeBytes() / (GetFraction() * nominal_rate_) / kMaxProbeShare));
+  return std::min(
+      kMaxProbeInterval,
+      ConvertToDuration(GetProbeBytes() / (GetFraction() * nominal_rate_) / kMaxProbeShare));
 }
 
 double RateEstimator::GetFraction() const {

@@ -82,5 +82,15 @@ TEST_F(RateEstimatorTest, ProbesKeepIdleSlowLinkSlowAndFindItsRecovery) {
   EXPECT_EQ(estimator_.GetFraction(), 1);
 }
 
+TEST_F(RateEstimatorTest, LinkAtTheLowestEstimateRecoversWithinSeconds) {
+  constexpr double kNominalShare = 0.1;
+  estimator_ = RateEstimator(kNominalShare * kRate);
+  Run(20s, 0.6, 0.01 * kNominalShare);
+  ASSERT_LT(estimator_.GetFraction(), 0.02);
+  written_bytes_ = counters_.acknowledged_bytes;
+  Run(6s, 0, kNominalShare);
+  EXPECT_EQ(estimator_.GetFraction(), 1);
+}
+
 }  // namespace
 }  // namespace hulmesh

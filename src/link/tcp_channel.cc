@@ -28,6 +28,7 @@ TcpChannel::TcpChannel(LinkConnection& connection, double nominal_rate, bool is_
 // What a connection measured before it failed, as in a partition, says nothing about the next one.
 void TcpChannel::HandleDisconnection() {
   if (nominal_rate_ > 0) estimator_.emplace(nominal_rate_);
+  progress_ = ProgressChecker(nominal_rate_);
   acknowledged_bytes_ = 0;
   kernel_queue_bytes_ = 0;
 }
@@ -46,6 +47,13 @@ void TcpChannel::Update(Time now) {
   acknowledged_bytes_ = counters.acknowledged_bytes;
   estimator_->RecordCounters(counters, socket.GetWrittenBytes(), time);
   LimitKernelQueue();
+}
+
+bool TcpChannel::DetectStall(Time now) {
+  const BufferedSocket& socket = connection_.socket;
+  return socket.IsOpen() && progress_.IsDue(now) &&
+         progress_.DetectStall(ReadTcpCounters(socket.GetDescriptor()), socket.GetWrittenBytes(),
+                               now);
 }
 
 std::size_t TcpChannel::GetBudget(std::size_t queued_bytes, Time /*now*/) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "link/link_channel.h"
+#include "link/progress_checker.h"
 #include "link/rate_estimator.h"
 
 namespace hulmesh {
@@ -27,6 +28,7 @@ class TcpChannel final : public LinkChannel {
   [[nodiscard]] std::size_t TakeProbeBytes(Time now) override {
     return estimator_ ? estimator_->TakeProbeBytes(now) : 0;
   }
+  [[nodiscard]] bool DetectStall(Time now) override;
   [[nodiscard]] std::uint64_t ReadSentBytes() const override {
     return ReadTcpCounters(connection_.socket.GetDescriptor()).sent_bytes;
   }
@@ -40,6 +42,7 @@ class TcpChannel final : public LinkChannel {
   LinkConnection& connection_;
   double nominal_rate_;
   bool is_emulated_;
+  ProgressChecker progress_{nominal_rate_};
   std::optional<RateEstimator> estimator_;
   std::uint64_t acknowledged_bytes_ = 0;
   std::size_t kernel_queue_bytes_ = 0;  // The limit that the present socket has, or 0.

@@ -18,18 +18,22 @@ constexpr Duration kMaxConfirmationTime = 1s;
 // links waits for the end of a step, but at most this long after the first difference.
 constexpr Duration kMaxJoinDelay = 2s;
 
+bool HasLiveLink(const std::vector<MemberRecord>& machines, LinkId link) {
+  return ((machines[GetSender(link)].live_ports >> GetPort(link)) & 1U) != 0;
+}
+
 }  // namespace
 
 EpochScheduler::EpochScheduler(const Topology& topology, const LinkStateDatabase& link_states,
+                               const RestartHistory& restart_history,
                                std::vector<MemberRecord> machines)
     : topology_(topology),
       link_states_(link_states),
+      restart_history_(restart_history),
       machines_(std::move(machines)),
       sessions_(topology.GetLinkIdCount()) {
   for (LinkId link = 0; link < sessions_.size(); ++link) {
-    if (machines_[GetSender(link)].incarnation != 0) {
-      sessions_[link] = link_states.GetLiveSession(link);
-    }
+    if (HasLiveLink(machines_, link)) sessions_[link] = link_states.GetLiveSession(link);
   }
 }
 
@@ -61,7 +65,7 @@ bool EpochScheduler::AreLinksStillConnecting(const std::vector<MemberRecord>& ma
     const MachineId sender = GetSender(link);
     const MachineId receiver = topology_.GetEndpoint(link).machine;
     if (machines[sender].incarnation == 0 || machines[receiver].incarnation == 0) continue;
-    const bool is_live = link_states_.GetLiveSession(link) != 0;
+    const bool is_live = HasLiveLink(machines, link);
     if (machines_[sender].incarnation == 0 || machines_[receiver].incarnation == 0) {
       if (!is_live) return true;
     } else if (sessions_[link] == 0) {
@@ -69,6 +73,15 @@ bool EpochScheduler::AreLinksStillConnecting(const std::vector<MemberRecord>& ma
     }
   }
   return has_returned_link && has_missing_link;
+}
+
+Time EpochScheduler::GetStableJoinTime(const std::vector<MemberRecord>& machines) const {
+  Time time = kNever;
+  for (std::size_t id = 0; id < machines.size(); ++id) {
+    if (machines[id].incarnation != machines_[id].incarnation)
+      time = std::min(time, restart_history_.GetStableTime(id));
+  }
+  return time == kNever ? Time{} : time;
 }
 
 void EpochScheduler::EvaluateLinkStates(Time last_change_time, Time now) {
@@ -86,22 +99,25 @@ void EpochScheduler::EvaluateLinkStates(Time last_change_time, Time now) {
     return;
   }
   first_difference_time_ = std::min(first_difference_time_, now);
-  busy_time_ = first_difference_time_ + kMaxJoinDelay;
+  const Time latest_time = first_difference_time_ + kMaxJoinDelay;
+  stable_join_time_ = GetStableJoinTime(machines);
+  busy_time_ = std::max(latest_time, stable_join_time_);
   idle_time_ =
       AreLinksStillConnecting(machines)
-          ? std::min(last_change_time + kIncompleteStableTime, busy_time_)
+          ? std::min(last_change_time + kIncompleteStableTime, latest_time)
           : std::min(last_change_time + kJoinStableTime, first_difference_time_ + kMaxUnstableTime);
 }
 
 void EpochScheduler::RequestEpoch(Time now) {
   if (first_loss_time_ != kNever) return;
   is_requested_ = true;
+  stable_join_time_ = {};
   idle_time_ = std::min(idle_time_, now);
   busy_time_ = std::min(busy_time_, now + kMaxJoinDelay);
 }
 
 void EpochScheduler::HandleCommit(Time now) {
-  if (now >= idle_time_) busy_time_ = now;
+  if (now >= std::max(idle_time_, stable_join_time_)) busy_time_ = now;
 }
 
 }  // namespace hulmesh

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "membership/link_state_database.h"
+#include "membership/restart_history.h"
 
 namespace hulmesh {
 
@@ -12,7 +13,7 @@ class EpochScheduler {
   // The references must outlive the scheduler. `machines` are those of the epoch, which was made
   // from the present link states.
   EpochScheduler(const Topology& topology, const LinkStateDatabase& link_states,
-                 std::vector<MemberRecord> machines);
+                 const RestartHistory& restart_history, std::vector<MemberRecord> machines);
 
   // Compares the link states with the epoch. `last_change_time` is that of their latest change.
   void EvaluateLinkStates(Time last_change_time, Time now);
@@ -32,13 +33,17 @@ class EpochScheduler {
 
   [[nodiscard]] LinkLoss FindLinkLoss(const MachineSet& component) const;
   [[nodiscard]] bool AreLinksStillConnecting(const std::vector<MemberRecord>& machines) const;
+  // Returns when the first of the machines that would join is stable; zero if none would.
+  [[nodiscard]] Time GetStableJoinTime(const std::vector<MemberRecord>& machines) const;
 
   const Topology& topology_;
   const LinkStateDatabase& link_states_;
+  const RestartHistory& restart_history_;
   std::vector<MemberRecord> machines_;
   std::vector<std::uint32_t> sessions_;  // Per LinkId; 0 for a link that the epoch lacks.
   Time first_difference_time_ = kNever;  // Since then the link states differ from the epoch.
   Time first_loss_time_ = kNever;
+  Time stable_join_time_{};  // Before it, no step in flight is restarted for a join.
   bool is_requested_ = false;
   // When the next epoch is due, without and with a step in flight.
   Time idle_time_ = kNever;

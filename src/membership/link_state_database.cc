@@ -3,11 +3,6 @@
 #include <utility>
 
 namespace hulmesh {
-namespace {
-
-constexpr float kSlowCapacity = 0.25F;
-
-}  // namespace
 
 LinkStateDatabase::LinkStateDatabase(const Topology& topology, MachineId machine,
                                      std::uint64_t incarnation)
@@ -117,9 +112,16 @@ float LinkStateDatabase::GetCapacity(LinkId link) const {
   return states_[GetSender(link)].capacities[GetPort(link)];
 }
 
+bool LinkStateDatabase::HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const {
+  const auto has_flag = [&](LinkId end) {
+    return ((states_[GetSender(end)].*ports >> GetPort(end)) & 1U) != 0;
+  };
+  return has_flag(link) || has_flag(topology_.GetReverseLink(link));
+}
+
 template <typename Predicate>
-MachineSet LinkStateDatabase::SearchComponent(Predicate is_usable) const {
-  std::vector<MachineId> machines{machine_};
+MachineSet LinkStateDatabase::SearchComponent(MachineId start, Predicate is_usable) const {
+  std::vector<MachineId> machines{start};
   MachineSet component(machines);
   for (std::size_t index = 0; index < machines.size(); ++index) {
     for (int port = 0; port < kPortCount; ++port) {
@@ -134,28 +136,31 @@ MachineSet LinkStateDatabase::SearchComponent(Predicate is_usable) const {
 }
 
 MachineSet LinkStateDatabase::FindComponent() const {
-  return SearchComponent([](LinkId /*link*/) { return true; });
+  return SearchComponent(machine_, [](LinkId /*link*/) { return true; });
 }
 
 MachineSet LinkStateDatabase::FindUnsuspectedComponent() const {
-  return SearchComponent([&](LinkId link) {
-    return !IsSuspected(link) && !IsSuspected(topology_.GetReverseLink(link));
+  return SearchComponent(machine_, [&](LinkId link) {
+    return !HasFlagAtEitherEnd(link, &LinkState::suspected_ports);
   });
 }
 
 std::vector<MemberRecord> LinkStateDatabase::MakeMemberRecords(const MachineSet& component) const {
   std::vector<MemberRecord> records(states_.size());
+  MachineSet stable_component;  // Of `machine`, without the held-down links.
   for (const MachineId machine : component.ToVector()) {
+    if (!stable_component.Contains(machine))
+      stable_component = SearchComponent(machine, [&](LinkId link) { return !IsHeldDown(link); });
     MemberRecord& record = records[machine];
     record.incarnation = states_[machine].incarnation;
     for (unsigned port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(machine, port);
-      if (GetLiveSession(link) == 0) continue;
-      record.live_ports |= 1U << port;
-      if (std::min(GetCapacity(link), GetCapacity(topology_.GetReverseLink(link))) <
-          kSlowCapacity) {
-        record.slow_ports |= 1U << port;
+      if (GetLiveSession(link) == 0 ||
+          (IsHeldDown(link) && stable_component.Contains(topology_.GetEndpoint(link).machine))) {
+        continue;
       }
+      record.live_ports |= 1U << port;
+      if (HasFlagAtEitherEnd(link, &LinkState::slow_ports)) record.slow_ports |= 1U << port;
     }
   }
   return records;

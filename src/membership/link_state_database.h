@@ -15,6 +15,7 @@ class LinkStateDatabase {
   // `topology` must outlive the database.
   LinkStateDatabase(const Topology& topology, MachineId machine, std::uint64_t incarnation);
 
+  [[nodiscard]] int GetMachineCount() const { return topology_.GetMachineCount(); }
   [[nodiscard]] const LinkState& GetState(MachineId machine) const { return states_[machine]; }
   // Publishes this machine's state, whose identity fields are ignored, without the sessions that
   // the neighbors have ended. Returns true if it changed.
@@ -38,18 +39,24 @@ class LinkStateDatabase {
   [[nodiscard]] bool IsSuspected(LinkId link) const {
     return ((states_[GetSender(link)].suspected_ports >> GetPort(link)) & 1U) != 0;
   }
+  // Returns whether either end holds `link` down. The topology must have that link.
+  [[nodiscard]] bool IsHeldDown(LinkId link) const {
+    return HasFlagAtEitherEnd(link, &LinkState::held_down_ports);
+  }
   // Returns the machines that live links connect to this one.
   [[nodiscard]] MachineSet FindComponent() const;
   // Returns those that it still reaches if all suspected links have failed.
   [[nodiscard]] MachineSet FindUnsuspectedComponent() const;
-  // Returns what an epoch with the members `component` would record.
+  // Returns what an epoch with the members `component` would record. It has a held-down link only
+  // if the other links do not connect its ends.
   [[nodiscard]] std::vector<MemberRecord> MakeMemberRecords(const MachineSet& component) const;
   // Returns the links of an epoch with their latest measured capacities.
   [[nodiscard]] NetworkView MakeView(const EpochRecord& record) const;
 
  private:
   template <typename Predicate>
-  [[nodiscard]] MachineSet SearchComponent(Predicate is_usable) const;
+  [[nodiscard]] MachineSet SearchComponent(MachineId start, Predicate is_usable) const;
+  [[nodiscard]] bool HasFlagAtEitherEnd(LinkId link, std::uint8_t LinkState::*ports) const;
   [[nodiscard]] float GetCapacity(LinkId link) const;
   void ReplaceState(const LinkState& state, std::optional<Port> source_port);
   void MarkUpdated(MachineId machine, std::optional<Port> source_port);

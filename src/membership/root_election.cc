@@ -1,15 +1,24 @@
 #include "membership/root_election.h"
 
+#include <map>
+
 namespace hulmesh {
 
-MachineId SelectCandidate(const LinkStateDatabase& link_states, const EpochRecord& record,
-                          const MachineSet& component) {
-  return std::ranges::min(component.ToVector(), {}, [&](MachineId machine) {
+MachineId SelectCandidate(const ClusterConfig& config, const LinkStateDatabase& link_states,
+                          const EpochRecord& record, const MachineSet& component) {
+  const std::vector<MachineId> machines = component.ToVector();
+  std::map<int, int> resigned_counts;  // By host.
+  const auto get_count = [&](MachineId machine) -> int& {
+    return resigned_counts[config.host_indexes.empty() ? 0 : config.host_indexes[machine]];
+  };
+  for (const MachineId machine : machines)
+    get_count(machine) += link_states.GetState(machine).has_resigned ? 1 : 0;
+  return std::ranges::min(machines, {}, [&](MachineId machine) {
     const LinkState& state = link_states.GetState(machine);
     const bool is_member =
         record.epoch != 0 && record.machines[machine].incarnation == state.incarnation;
     return std::tuple(state.has_resigned, !is_member, record.drained.Contains(machine),
-                      machine != record.root, machine);
+                      machine != record.root, get_count(machine), machine);
   });
 }
 

@@ -1,14 +1,16 @@
 #pragma once
 
 #include "membership/link_state_database.h"
+#include "topology/cluster_config.h"
 
 // Says which machine should try to become the root. These rules only avoid contention; safety comes
 // from the compare-and-swap in etcd. `component` is a set of machines that live links connect.
 namespace hulmesh {
 
-// Prefers a machine that has not resigned, then a member, one that is not drained, the root, and
-// the lowest id.
-[[nodiscard]] MachineId SelectCandidate(const LinkStateDatabase& link_states,
+// Prefers a machine that has not resigned, then a member, one that is not drained, the root, one on
+// the host with the fewest resigned machines, and the lowest id.
+[[nodiscard]] MachineId SelectCandidate(const ClusterConfig& config,
+                                        const LinkStateDatabase& link_states,
                                         const EpochRecord& record, const MachineSet& component);
 
 // Half of the latest `members` suffice, since the side that loses the compare-and-swap has none of

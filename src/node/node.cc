@@ -8,6 +8,14 @@ namespace {
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(250);
 // Tokens also change what the other parts observe, such as loads and free space.
 constexpr Duration kMaxBusyPollInterval = std::chrono::milliseconds(20);
+// Fills a packet of any network, so that a cable that drops large ones fails before its return.
+constexpr std::size_t kHeldDownHeartbeatBytes = 16 << 10;
+
+bool IsOmittedByHoldDown(const ClusterState& state, Port port) {
+  const LinkId link = MakeLinkId(state.machine, port);
+  return state.is_member && !state.record.IsLive(link) &&
+         state.link_states.GetLiveSession(link) != 0 && state.link_states.IsHeldDown(link);
+}
 
 }  // namespace
 
@@ -42,6 +50,12 @@ void Node::HandleLinkUp(Port port, std::uint32_t session, Time now) {
 void Node::HandleLinkDown(Port port, Time now) {
   parts_->now = now;
   CloseLink(port);
+}
+
+void Node::HandleLinkStalled(Port port, Time now) {
+  parts_->now = now;
+  parts_->has_control_input = true;
+  parts_->control.HandleLinkStalled(port);
 }
 
 std::size_t Node::HandleLinkBytes(Port port, ByteView bytes, Time now) {
@@ -117,7 +131,11 @@ void Node::PollLinks() {
       ResetLink(port, LogLevel::kDebug, "the neighbor is silent");
     }
     if (monitor.TakeHeartbeat(port, parts_->now) && GetQueuedBytes(port) == 0) {
-      SendPadding(port, monitor.GetCapacity(port) < 1 ? LinkMonitor::kSampleBytes : 0);
+      if (monitor.IsBetweenHosts(port) && IsOmittedByHoldDown(parts_->state, port)) {
+        SendPadding(port, kHeldDownHeartbeatBytes);
+      } else {
+        SendPadding(port, monitor.GetCapacity(port) < 1 ? LinkMonitor::kSampleBytes : 0);
+      }
     }
   }
 }
@@ -206,7 +224,8 @@ NodeStatus Node::GetStatus() const {
   bool has_all_links = state.is_member;
   for (int port = 0; has_all_links && port < kPortCount; ++port) {
     const LinkId link = MakeLinkId(state.machine, port);
-    has_all_links = state.record.IsLive(link) == state.config.topology.HasLink(link);
+    has_all_links = state.record.IsLive(link) == state.config.topology.HasLink(link) ||
+                    IsOmittedByHoldDown(state, port);
   }
   return {.epoch = state.record.epoch,
           .root = state.record.root,

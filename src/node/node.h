@@ -58,7 +58,7 @@ struct NodeStatus {
   MachineId root = kNoMachine;
   int member_count = 0;
   bool is_serving = false;     // A member of its latest epoch whose log has reached it.
-  bool has_all_links = false;  // Every connected port of the topology is in use in that epoch.
+  bool has_all_links = false;  // Each link is in use in that epoch, or connected and held down.
   std::uint64_t decided_step_count = 0;
   std::size_t open_token_count = 0;  // Tokens for which this machine waits for partial sums.
   std::optional<ResultCounts> result_counts;  // On the root, once all members have counted.
@@ -84,6 +84,8 @@ class Node {
   // which differs from that of earlier connections. A link delivers bytes in order.
   void HandleLinkUp(Port port, std::uint32_t session, Time now);
   void HandleLinkDown(Port port, Time now);
+  // The link's connection is open, but has delivered next to nothing for seconds.
+  void HandleLinkStalled(Port port, Time now);
   // Consumes the whole frames at the start of `bytes` and returns their size. The driver passes the
   // rest again with the next bytes; it is smaller than kMaxFrameBytes.
   [[nodiscard]] std::size_t HandleLinkBytes(Port port, ByteView bytes, Time now);

@@ -42,12 +42,14 @@ struct LinkState {
   bool has_worker_callback = false;  // As in ExpertsLoaded.
   std::uint8_t silent_ports = 0;     // Bit p: the link of port p is down because it was silent.
   std::uint8_t suspected_ports = 0;  // Bit p: that link is still up, but has fallen silent.
+  std::uint8_t held_down_ports = 0;  // Bit p: that link keeps failing; see LinkDamper.
+  std::uint8_t slow_ports = 0;       // Bit p: it is very slow, or keeps becoming so.
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   ComputeLoad compute_load;
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker,
-                 has_worker_callback, silent_ports, suspected_ports, sessions, capacities,
-                 compute_load)
+                 has_worker_callback, silent_ports, suspected_ports, held_down_ports, slow_ports,
+                 sessions, capacities, compute_load)
   bool operator==(const LinkState&) const = default;
 };
 

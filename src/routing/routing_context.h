@@ -45,10 +45,4 @@ inline constexpr double kControlShare = 0.05;
 // Without prices, the busiest link has at least this many times the mean load (measured: 1.6-2).
 inline constexpr double kUnpricedPeakRatio = 1.5;
 
-inline Duration ConvertToDuration(double seconds) {
-  constexpr double kMaxSeconds = 1e6;
-  return std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(seconds > 0 ? std::min(seconds, kMaxSeconds) : 0));
-}
-
 }  // namespace hulmesh

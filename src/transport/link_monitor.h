@@ -46,6 +46,10 @@ class LinkMonitor {
   // Returns the measured fraction of the nominal rate: exactly 1 unless the link is degraded.
   [[nodiscard]] float GetCapacity(Port port) const { return links_[port].capacity; }
   [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
+  // Only such a link has periodic heartbeats.
+  [[nodiscard]] bool IsBetweenHosts(Port port) const {
+    return links_[port].announced_interval != Duration{};
+  }
   // Returns true if the link has failed. The first call after the timeout does not, because the
   // caller may have been descheduled since it read its input.
   [[nodiscard]] bool DetectSilence(Port port, Time now);

@@ -171,6 +171,7 @@ class TestCluster {
 
   // Faults.
   bool is_store_reachable = true;
+  MachineSet machines_without_store;
   int lost_response_count = 0;  // The next transactions apply, but their answers are lost.
   std::set<LinkId> stalled_links;
 
@@ -210,7 +211,7 @@ class TestCluster {
 
   void AnswerRequests(Machine& machine) {
     for (const StoreRequest& request : std::exchange(machine.requests, {})) {
-      if (!is_store_reachable) continue;
+      if (!is_store_reachable || machines_without_store.Contains(machine.state.machine)) continue;
       write_count += request.puts.empty() ? 0 : 1;
       for (const KeyValue& put : request.puts) {
         largest_put_bytes = std::max(largest_put_bytes, put.value.size());

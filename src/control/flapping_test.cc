@@ -1,0 +1,119 @@
+#include <gtest/gtest.h>
+
+#include "control/testing/test_cluster.h"
+
+namespace hulmesh {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A ring of 5 machines, whose root is machine 0.
+class FlappingTest : public testing::Test, public TestCluster {
+ protected:
+  static constexpr LinkId kLink = MakeLinkId(2, 0);
+
+  FlappingTest() : TestCluster(MakeTorus({5, 1, 1})) {
+    StartAllMachines();
+    EXPECT_TRUE(RunUntilSettled());
+  }
+
+  [[nodiscard]] const EpochRecord& GetRecord() const { return machines[0]->state.record; }
+  void FlapLink(int count, Duration uptime = 1500ms) {
+    for (; count > 0; --count) {
+      CutLink(kLink);
+      RunFor(1500ms);
+      ConnectLink(kLink);
+      RunFor(uptime);
+    }
+  }
+  void RestartMachine(int count) {
+    for (; count > 0; --count) {
+      StopMachine(3);
+      RunFor(1s);
+      StartMachine(3);
+      RunFor(3s);
+    }
+  }
+  void SetCapacity(double fraction) {
+    counters_.transmitted_bytes += 100'000;
+    counters_.busy_time += ConvertToDuration(100'000 / (fraction * 1e9));
+    machines[GetSender(kLink)]->monitor.RecordCounters(GetPort(kLink), counters_);
+  }
+
+ private:
+  InterfaceCounters counters_;
+};
+
+TEST_F(FlappingTest, LinkReturnsAtOnceAfterOneFailureAndWhenStableAfterMore) {
+  FlapLink(1);
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
+  FlapLink(1);
+  const Epoch epoch = GetRecord().epoch;
+  FlapLink(20);
+  EXPECT_EQ(GetRecord().epoch, epoch);
+  EXPECT_FALSE(GetRecord().IsLive(kLink));
+  RunFor(10s);
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
+}
+
+TEST_F(FlappingTest, HoldDownOutgrowsASlowFlapAndIsForgotten) {
+  FlapLink(4, 25s);
+  const Epoch epoch = GetRecord().epoch;
+  FlapLink(4, 25s);
+  EXPECT_EQ(GetRecord().epoch, epoch);
+  RunFor(6min);
+  FlapLink(1);
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
+}
+
+TEST_F(FlappingTest, HeldDownLinkIsUsedWhileTheMembersNeedIt) {
+  FlapLink(2);
+  CutLink(MakeLinkId(3, 0));
+  RunFor(100ms);
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
+  EXPECT_EQ(GetRecord().GetMembers().GetCount(), 5);
+}
+
+TEST_F(FlappingTest, StalledLinkLeavesTheEpochUntilItDeliversAgain) {
+  for (int second = 0; second < 30; ++second) {
+    machines[GetSender(kLink)]->control.HandleLinkStalled(GetPort(kLink));
+    RunFor(1s);
+    EXPECT_FALSE(GetRecord().IsLive(kLink));
+  }
+  RunFor(10s);
+  EXPECT_TRUE(GetRecord().IsLive(kLink));
+  EXPECT_EQ(GetRecord().epoch, 3);
+}
+
+TEST_F(FlappingTest, LinkThatKeepsSlowingDownStopsCausingEpochs) {
+  machines[GetSender(kLink)]->monitor = LinkMonitor(1e9);
+  for (const LinkId link : {kLink, MakeLinkId(2, 1)}) ConnectLink(link);
+  RunFor(1s);
+  const Epoch epoch = GetRecord().epoch;
+  for (int count = 0; count < 20; ++count) {
+    SetCapacity(count % 2 == 0 ? 0.1 : 1);
+    RunFor(1s);
+  }
+  EXPECT_EQ(GetRecord().epoch, epoch + 3);
+  RunFor(10s);
+  EXPECT_EQ(GetRecord().machines[GetSender(kLink)].slow_ports, 0);
+}
+
+TEST_F(FlappingTest, RestartsOfAMachineHoldDownNoLink) {
+  RestartMachine(5);
+  EXPECT_TRUE(GetRecord().IsLive(kLink) && GetRecord().IsLive(MakeLinkId(3, 0)));
+}
+
+TEST_F(FlappingTest, MachineInCrashLoopDoesNotRestartStepInFlightUntilItIsStable) {
+  machines[0]->facts.has_step_in_flight = true;
+  RestartMachine(3);
+  const Epoch epoch = GetRecord().epoch;
+  due_step_count = 50'000;
+  RestartMachine(5);
+  EXPECT_EQ(GetRecord().epoch, epoch);
+  RunFor(4s);
+  EXPECT_TRUE(machines[3]->state.is_member);
+}
+
+}  // namespace
+}  // namespace hulmesh
