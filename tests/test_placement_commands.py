@@ -100,6 +100,26 @@ def test_drain_keeps_the_experts_of_a_two_call_job_on_its_ranks(run_hulmesh, has
         assert_results_equal(result, batches, expert_fn=run_scaling_expert)
 
 
+def test_undrain_waits_for_the_lost_rank_of_a_two_call_job(run_hulmesh):
+    placement = [0, 1, 2, 3, -1, -1, -1, -1]
+    with (
+        start_client_cluster(placement) as cluster,
+        cluster.connect(range(3), world=range(4)) as client,
+        ThreadPoolExecutor() as executor,
+    ):
+        flags = ("--state-dir", cluster.state_dir, "--machines", 3)
+        with cluster.connect([3], world=range(4)):
+            run_hulmesh("drain", *flags)
+        wait_until(lambda: cluster.get_status()["jobs"][0]["lost_ranks"])
+        undrain = executor.submit(run_hulmesh, "undrain", *flags)
+        with pytest.raises(TimeoutError):
+            undrain.result(timeout=2)
+        assert list_hosts(client) == [0, 1, 2]
+        with cluster.connect([3], world=range(4)):
+            undrain.result()
+        assert client.get_placement() == [placement]
+
+
 @pytest.mark.parametrize("flags", [["--slots", 16], ["--workload", "uniform", "--sweeps", 5]])
 def test_place_uses_only_machines_with_a_worker_that_are_not_drained(run_hulmesh, flags):
     with (

@@ -86,6 +86,8 @@ class Drainer {
       const MachineSet hosts = machines_ & status_.drained & ListHosts(rows);
       WaitUntil(fmt::format("machines {} are members, with their workers", hosts.ToString()),
                 [&] { return hosts.IsSubsetOf(ListUsableHosts()); });
+      WaitUntil(fmt::format("the two-call jobs have their ranks among {} again", hosts.ToString()),
+                [&] { return !NeedsLostRank(rows, hosts); });
       InstallPlacement(requests_, snapshot_.config, limits_,
                        [&](PlacementState& state) { return ComputeRestoredRows(rows, state); });
     }
@@ -153,6 +155,17 @@ class Drainer {
   [[nodiscard]] MachineSet ListUsableHosts() const {
     return (status_.available_workers.IsEmpty() ? status_.members : status_.available_workers) -
            status_.suspected;
+  }
+
+  // True if `rows` leave a two-call job without an expert until its ranks among `hosts` return.
+  [[nodiscard]] bool NeedsLostRank(const PlacementRows& rows, const MachineSet& hosts) const {
+    PlacementState state{snapshot_.config, status_};
+    state.config.placement = rows;
+    return std::ranges::any_of(status_.jobs, [&](const JobStatus& job) {
+      const MachineSet ranks = state.GetTwoCallRanks(job);
+      return !ranks.IsEmpty() && FindUnhostedExperts(state.config, ranks) !=
+                                     FindUnhostedExperts(state.config, ranks | (job.world & hosts));
+    });
   }
 
   [[nodiscard]] MachineSet ListHosts(const PlacementRows& rows) const {

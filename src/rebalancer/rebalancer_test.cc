@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "control/testing/test_cluster.h"
 #include "placer/host_lists.h"
 #include "rebalancer/testing/rebalancer_driver.h"
 #include "topology/topology_builders.h"
@@ -195,6 +196,15 @@ TEST_F(RepairTest, MovesNoExpertToAWorkerOfAModelThatNoJobRuns) {
   registry.workers.AttachWorker({2, "", "v2", true, false, 2}, MachineSet({{4, 5, 6, 7}}), 0);
   GetDriver().GetState().view.members.Erase(0);
   EXPECT_THAT(RunSteps(2)[0], testing::ElementsAre(testing::Le(3)));
+}
+
+TEST(DemandCollectorTest, OpenRequestsOfClientsDoNotFailThatOfTheRebalancer) {
+  TestCluster cluster(MakeTorus({2, 1, 1}));
+  const ClusterState state(cluster.config, 0, 1);  // No member, so each collection stays open.
+  const DemandRecorder recorder(cluster.config, 0);
+  DemandCollector collector(state, cluster.machines[0]->transport, recorder);
+  for (int count = 0; count < 64; ++count) collector.CollectDemand(0, true, {});
+  EXPECT_NO_THROW(collector.CollectDemand(0, false, {}));
 }
 
 TEST(LayerScheduleTest, InstallsASmallGainOnlyAfterAChange) {
