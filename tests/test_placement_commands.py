@@ -193,7 +193,10 @@ def test_placement_above_the_size_of_a_message_is_read_and_applied():
 
 def test_machine_that_is_cut_off_gives_no_placement():
     with start_small_cluster("3x1x1", allow_faults=True) as cluster, cluster.connect([]) as client:
-        client.get_placement()
+        for direction in ("+x", "-x"):
+            cluster.inject_fault("cut_link", machine=2, direction=direction)
+        wait_for_member_count(cluster, 2)
+        client.apply_placement([row[::-1] for row in client.get_placement()])
         for machine in (0, 1):
             cluster.inject_fault("kill", machine=machine)
         with pytest.raises(hulmesh.Unavailable):
