@@ -49,7 +49,8 @@ def test_campaign_rejects_workload_flags(run_hulmesh):
 @pytest.mark.parametrize("directions", ["", ",one_way"])
 def test_slow_link_of_a_hot_machine_stays_drained_in_short_steps(run_hulmesh, tmp_path, directions):
     flags = "--torus 4x4x4 --experts 32 --top-k 4 --hidden 256 --tokens 16 --layers 4 --steps 60"
-    fault = f"step=4,kind=slow_link,machine=13,direction=-z{directions}"
+    # A later fault can miss all traffic of step 4, so that step 5 would be its first.
+    fault = f"step=4,at=dispatch,kind=slow_link,machine=13,direction=-z{directions}"
     path = tmp_path / "report.json"
     flags += " --optimize 0 --link-rate 200Mbit"
     run_hulmesh("simulate", *flags.split(), "--fault", fault, "--json", path)
