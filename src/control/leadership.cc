@@ -17,6 +17,9 @@ constexpr Duration kLinkStateDelay = 100ms;
 constexpr Duration kStartStableTime = 1s;
 // The time that a larger side gets to record its epoch; see IsHalfBehindBridge.
 constexpr Duration kBridgeTimeout = 2s;
+// What any other side without a quorum waits in addition, if it has no members; less if it has
+// more.
+constexpr Duration kMaxMinorityDelay = 8s;
 // A candidate without a quorum checks this often whether the membership has changed.
 constexpr Duration kReadInterval = 3s;
 constexpr Duration kStoreTimeout = 3s;
@@ -59,6 +62,7 @@ void Leadership::SetDrained(const MachineSet& machines, bool is_drained) {
 
 void Leadership::HandleEpochBegin() {
   drained_ = state_.record.drained;
+  read_component_ = {};
   must_check_store_ = false;
   evaluation_time_ = std::min(evaluation_time_, now_ + kEvaluationDelay);
   // Another root may have recorded an epoch with the number of this machine's proposal.
@@ -86,9 +90,13 @@ bool Leadership::HasQuorum(const MachineSet& component) const {
 
 Time Leadership::GetTakeoverTime(const MachineSet& component) const {
   if (HasQuorum(component)) return candidacy_time_;
-  return IsHalfBehindBridge(state_.config.topology, state_.record, component)
-             ? std::max(candidacy_time_, last_change_time_ + kBridgeTimeout)
-             : kNever;
+  if (IsHalfBehindBridge(state_.config.topology, state_.record, component))
+    return std::max(candidacy_time_, last_change_time_ + kBridgeTimeout);
+  // A larger live side records its epoch sooner, and that evicts this machine.
+  if (!state_.is_member || component != read_component_) return kNever;
+  const int member_count = state_.view.members.GetCount();
+  const int deficit = member_count - 2 * (component & state_.view.members).GetCount();
+  return first_read_time_ + kBridgeTimeout + kMaxMinorityDelay * deficit / member_count;
 }
 
 void Leadership::EvaluateLinkStates() {
@@ -171,6 +179,7 @@ void Leadership::HandleRead(const LogReader& reader) {
   const LogHead& head = reader.GetHead();
   if (head.cursor != replica.GetCursor() || head.epoch < state_.record.epoch) return;
   const MachineSet component = state_.link_states.FindComponent();
+  if (std::exchange(read_component_, component) != component) first_read_time_ = now_;
   std::optional<FormatUpgraded> upgrade = reader.GetUpgrade();
   if (!upgrade && (!IsCandidate(component) || now_ < GetTakeoverTime(component))) return;
   LogWriter& writer =
@@ -288,6 +297,7 @@ void Leadership::Poll(bool has_step_in_flight) {
               fmt::format("etcd has not answered for {} s; machine {} resigns as the root",
                           kStoreTimeout / 1s, state_.machine));
     StopLeading();
+    read_component_ = {};
     resignation_time_ =
         HasResigned() ? std::min(2 * resignation_time_, kMaxResignationTime) : kMinResignationTime;
     probe_time_ = now_ + resignation_time_;

@@ -97,6 +97,9 @@ class Leadership {
   Time evaluation_time_;
   Time last_change_time_;  // Of the link states.
   Time last_read_time_;
+  // Since `first_read_time_`, etcd has answered each read, in one epoch and with this component.
+  MachineSet read_component_;
+  Time first_read_time_{};
   Time candidacy_time_{};  // The earliest at which this machine may try to become the root.
   Time next_batch_time_ = Time::min();  // The earliest for entries other than epochs.
   Time probe_time_ = kNever;            // When a resigned machine checks whether etcd answers.

@@ -47,11 +47,40 @@ TEST_F(MembershipTest, LargerSideContinuesWhenLinkToBridgeIsCut) {
   EXPECT_THAT(GetMembers(6), ElementsAre(3, 4, 5, 6));
 }
 
-TEST_F(MembershipTest, SmallerPartNeverContinues) {
-  for (const MachineId id : {2, 3, 4, 5, 6}) StopMachine(id);
-  RunFor(20s);
-  EXPECT_EQ(ReadHead().epoch, 1);
+TEST_F(MembershipTest, SmallerPartNeverContinuesBesideIdleLargerOne) {
+  CutLink(MakeLinkId(1, 0));
+  RunFor(60s);
+  EXPECT_EQ(ReadHead().epoch, 2);
+  EXPECT_THAT(GetMembers(6), ElementsAre(2, 3, 4, 5, 6));
   EXPECT_FALSE(QueryStatus(0));
+}
+
+TEST_F(MembershipTest, LargestOfThreeMinoritiesContinuesAlsoAfterAnOutageOfEtcd) {
+  CutLink(MakeLinkId(1, 0));
+  CutLink(MakeLinkId(3, 0));
+  RunFor(2s);
+  is_store_reachable = false;
+  RunFor(20s);
+  is_store_reachable = true;
+  RunFor(60s);
+  EXPECT_EQ(ReadHead().epoch, 2);
+  EXPECT_THAT(GetMembers(6), ElementsAre(4, 5, 6));
+  EXPECT_FALSE(QueryStatus(0));
+}
+
+TEST_F(MembershipTest, MinorityContinuesIfAllOthersAreDead) {
+  for (const MachineId id : {2, 3, 4, 5, 6}) StopMachine(id);
+  due_step_count = 1;
+  RunFor(10s);
+  EXPECT_THAT(GetMembers(1), ElementsAre(0, 1));
+  EXPECT_EQ(machines[1]->state.registry.decided_step_count, 1);
+}
+
+TEST_F(MembershipTest, RestartedMinorityNeverContinues) {
+  for (MachineId id = 0; id < 7; ++id) StopMachine(id);
+  for (const MachineId id : {0, 1}) StartMachine(id);
+  RunFor(60s);
+  EXPECT_EQ(ReadHead().epoch, 1);
 }
 
 TEST_F(MembershipTest, OpenStepDelaysJoinUntilNextCommitOrTimeout) {
