@@ -49,11 +49,25 @@ def test_campaign_rejects_workload_flags(run_hulmesh):
 @pytest.mark.parametrize("directions", ["", ",one_way"])
 def test_slow_link_of_a_hot_machine_stays_drained_in_short_steps(run_hulmesh, tmp_path, directions):
     flags = "--torus 4x4x4 --experts 32 --top-k 4 --hidden 256 --tokens 16 --layers 4 --steps 60"
-    # A later fault can miss all traffic of step 4, so that step 5 would be its first.
-    fault = f"step=4,at=dispatch,kind=slow_link,machine=13,direction=-z{directions}"
+    fault = f"step=4,kind=slow_link,machine=13,direction=-z{directions}"
     path = tmp_path / "report.json"
     flags += " --optimize 0 --link-rate 200Mbit"
     run_hulmesh("simulate", *flags.split(), "--fault", fault, "--json", path)
     steps = json.loads(path.read_text())["steps"]
     # Without a fault, these steps reach 1.5. Traffic on the slow link gives 3 to 5.
     assert max(step["load_ratio"] for step in steps[5:]) < 1.7
+
+
+@pytest.mark.parametrize("seed", [1, 3])
+@pytest.mark.parametrize("moment", ["dispatch", "commit"])
+def test_short_step_that_was_routed_before_a_slowdown_is_detoured(
+    run_hulmesh, tmp_path, moment, seed
+):
+    flags = "--torus 4x4x4 --experts 32 --top-k 4 --hidden 256 --tokens 16 --layers 4 --steps 7"
+    flags += f" --optimize 0 --link-rate 200Mbit --seed {seed}"
+    fault = f"step=4,at={moment},kind=slow_link,machine=13,direction=-z"
+    path = tmp_path / "report.json"
+    run_hulmesh("simulate", *flags.split(), "--fault", fault, "--json", path)
+    steps = json.loads(path.read_text())["steps"]
+    # The step that first uses the slow link has 2.7 to 3.3 if that link keeps its queue.
+    assert max(step["load_ratio"] for step in steps[4:]) < 1.7

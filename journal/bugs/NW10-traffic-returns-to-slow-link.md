@@ -27,16 +27,24 @@ its receiver.
 The small steps have a median of 1.3 without any fault, which is NW11. A link with one slow direction is planned as half a link, on the assumption that detours take its
 records. They took only the dispatch records and a backlog above 5 ms, which a short step never has. They now take the combine records too.
 
+That left the first step to use the slow link. Its sources route all tokens before any machine can have measured the link, and the link kept a queue of
+5 ms in a step of 2 ms: a load ratio of 3.3. Whether that was the fault's step or the next one depended on timing. `FindDetours` now gives the detours
+all tokens of a link whose capacity is at most 5% of their first links' together. That step then has 1.2-1.6, like the steps without a fault.
+
 ## Failed attempts
+
+Moving the test's fault to `at=dispatch`. That only moved the ratio of 2.8 into a step that the test does not check, and was reverted.
+
+A retained queue of 0 ms alone. The slow link still takes frames of 1 ms, which gave 1.9-2.0.
 
 The same floor for a link with one slow direction. That wastes the healthy direction: a host with all the load had 1.24 where it had kept 1.2.
 Applying it only to the edge whose results take the slow direction moved that miss to the opposite fault.
 
 ## Cost
 
-The slow link's remaining capacity is mostly unused.
+The slow link's remaining capacity is mostly unused, and at 25% or less on a torus it carries no tokens.
 
 ## Test
 
 `test_traffic_does_not_return_to_a_slow_link_of_a_hot_machine` in `tests/test_plan.py`, and
-`test_slow_link_of_a_hot_machine_stays_drained_in_short_steps` in `tests/test_simulate.py`.
+`test_slow_link_of_a_hot_machine_stays_drained_in_short_steps` and `test_short_step_that_was_routed_before_a_slowdown_is_detoured` in `tests/test_simulate.py`.

@@ -9,6 +9,8 @@ namespace hulmesh {
 std::vector<Detour> FindDetours(const Topology& topology, const NetworkView& view,
                                 MachineId machine) {
   constexpr std::size_t kMaxExtraHops = 2;
+  // A link is left unused if its capacity is at most this share of its detours' first links.
+  constexpr float kMaxUnusedCapacityShare = 0.05F;
   std::vector<Detour> detours;
   for (Port degraded_port = 0; degraded_port < kPortCount; ++degraded_port) {
     const LinkId degraded_link = MakeLinkId(machine, degraded_port);
@@ -16,7 +18,6 @@ std::vector<Detour> FindDetours(const Topology& topology, const NetworkView& vie
     if (capacity == 0 || capacity == 1) continue;
     const MachineId neighbor = topology.GetEndpoint(degraded_link).machine;
     const float reverse_capacity = view.link_capacities[topology.GetReverseLink(degraded_link)];
-    const bool takes_all_tokens = ComputeDetouredCapacity(capacity, reverse_capacity) > capacity;
 
     std::vector<std::uint8_t> costs(topology.GetLinkIdCount());
     for (std::size_t link = 0; link < costs.size(); ++link) {
@@ -32,11 +33,17 @@ std::vector<Detour> FindDetours(const Topology& topology, const NetworkView& vie
       std::vector<Port> path = tree.GetPath(neighbor);
       path.insert(path.begin(), port);
       shortest = std::min(shortest, path.size());
-      candidates.push_back({degraded_port, capacity, std::move(path), takes_all_tokens});
+      candidates.push_back({degraded_port, capacity, std::move(path)});
     }
+    std::erase_if(candidates, [&](const Detour& candidate) {
+      return candidate.path.size() > shortest + kMaxExtraHops;
+    });
+    const bool takes_all_tokens =
+        ComputeDetouredCapacity(capacity, reverse_capacity) > capacity ||
+        capacity <= kMaxUnusedCapacityShare * static_cast<float>(candidates.size());
     for (Detour& candidate : candidates) {
-      if (candidate.path.size() <= shortest + kMaxExtraHops)
-        detours.push_back(std::move(candidate));
+      candidate.takes_all_tokens = takes_all_tokens;
+      detours.push_back(std::move(candidate));
     }
   }
   return detours;

@@ -11,8 +11,9 @@ struct Detour {
   Port degraded_port = 0;
   float degraded_capacity = 1;
   std::vector<Port> path;
-  // True if routes load the link beyond its capacity, for the sake of its faster reverse. It would
-  // then need far longer for its dispatch and combine records than the other links do.
+  // True if routes load the link beyond its capacity, for the sake of its faster reverse, or if its
+  // capacity is negligible beside that of its detours. In both cases, even a short queue of
+  // dispatch and combine records can take longer than the other links need for the whole step.
   bool takes_all_tokens = false;
 };
 
