@@ -110,11 +110,15 @@ def test_report_is_consistent_with_kernel_link_rate_and_planner(run_report, comp
         assert 0 < step["bound_ratio"] <= step["load_ratio"]
         assert step["overlapped_ratio"] <= step["time_ratio"]
         assert step["time_ratio"] == step["step_seconds"] / step["ideal_seconds"]
+    plan = run_report("plan", *flags)
+    for field in ("mean_link_bytes", "links_per_token"):
+        measured, planned = (sum(step[field] for step in run["steps"]) for run in (report, plan))
+        assert measured == pytest.approx(planned, rel=0.03), field
     if policy == "adaptive":
         # Its routes depend on when the prices arrive, which only virtual time makes repeatable.
         assert summary["load_ratio_p50"] <= 1.2
         report = run_report("simulate", *flags)
-    assert_loads_equal_plan(report, run_report("plan", *flags))
+    assert_loads_equal_plan(report, plan)
 
 
 @pytest.mark.parametrize("moment", ["dispatch", "combine", "commit"])

@@ -18,7 +18,8 @@ step without compression had 1.35 against 1.06; the next two had 1.11 and 1.09. 
 
 The test is split by what each part can prove, and its limit on the busiest link returns from 10% to 3%. Real processes must match the plan under
 `static_tree`, whose routes do not depend on timing; on one shared core they were within 1.2%. Adaptive routing must match it in `simulate`, and keep
-a median of 1.2 on real processes.
+a median of 1.2 on real processes, whose bytes and tree sizes stay within 3% of the plan over the run. In 18 runs on an overloaded host, those
+differed by at most 2%, and the busiest link of a step by up to 42%.
 
 ## Cost
 
