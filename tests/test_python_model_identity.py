@@ -1,5 +1,7 @@
 """A job gets only the terms of the model and the expert mode with which it has connected."""
 
+import contextlib
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -8,9 +10,12 @@ import hulmesh
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
+    make_batch,
     make_batches,
+    run_negating_expert,
     run_scaling_expert,
     start_small_cluster,
+    wait_for_member_count,
 )
 
 
@@ -33,6 +38,73 @@ def test_two_call_step_commits_only_if_its_ranks_have_one_model(other_model_id):
         reasons = list(executor.map(run_rank, [0, 1], ["v1", other_model_id]))
     expected = None if other_model_id == "v1" else hulmesh.FailureReason.MODEL_MISMATCH
     assert reasons == [expected, expected]
+
+
+def test_workers_without_model_id_give_the_sum_of_their_functions():
+    def run_model_expert(layer, expert, rows):
+        return (run_scaling_expert, run_negating_expert)[expert](layer, expert, rows)
+
+    flags = {"experts": 2, "top_k": 2, "expert_mode": "client", "placement": [[0, 1]]}
+    with (
+        start_small_cluster("2x1x1", **flags) as cluster,
+        cluster.connect([0], expert_fn=run_scaling_expert) as client,
+        cluster.connect([1], expert_fn=run_negating_expert),
+    ):
+        batches = make_batches(client, 8)
+        assert_results_equal(client.exchange(batches), batches, expert_fn=run_model_expert)
+
+
+@pytest.mark.parametrize("has_outputs_before_cut", [True, False])
+def test_early_outputs_of_an_evicted_rank_have_one_model_and_never_commit(has_outputs_before_cut):
+    may_compute = threading.Event()
+
+    def run_delayed_expert(layer, expert, rows):
+        may_compute.wait(60)
+        return run_scaling_expert(layer, expert, rows)
+
+    def inject_link_faults(kind):
+        for direction in ("+x", "-x"):
+            cluster.inject_fault(kind, machine=1, direction=direction)
+
+    flags = {
+        "experts": 2,
+        "top_k": 2,
+        "expert_mode": "client",
+        "placement": [[0, 1, 1, -1, -1, -1]],
+    }
+    with (
+        start_small_cluster("3x1x1", allow_faults=True, **flags) as cluster,
+        cluster.connect([0], expert_fn=run_scaling_expert, model_id="v1") as old_worker,
+        cluster.connect([1], expert_fn=run_delayed_expert, model_id="v1"),
+        cluster.connect([0], world=[0, 1]) as survivor,
+        cluster.connect([1], world=[0, 1]) as evicted,
+    ):
+        for step in [client.submit({}) for client in (survivor, evicted)]:
+            step.result()
+        batch = make_batch(survivor.settings, 4)
+        steps = [evicted.submit({1: batch}) for _ in range(2)]
+        if has_outputs_before_cut:
+            may_compute.set()
+            for step in steps:
+                assert_results_equal(step.get_outputs(), {1: batch}, expert_fn=run_scaling_expert)
+        inject_link_faults("cut_link")
+        may_compute.set()
+        wait_for_member_count(cluster, 2)
+        old_worker.close()
+        with cluster.connect([0], expert_fn=run_negating_expert, model_id="v2"):
+            with pytest.raises(hulmesh.StepFailed, match="model_id"):
+                survivor.exchange({0: batch})
+            result = survivor.exchange({0: batch})
+            assert_results_equal(result, {0: batch}, expert_fn=run_negating_expert)
+            inject_link_faults("restore_link")
+            with pytest.raises(hulmesh.StepFailed):
+                evicted.synchronize()
+            for step, error_type in zip(steps, (hulmesh.StepFailed, hulmesh.RankLost), strict=True):
+                with contextlib.suppress(error_type):
+                    outputs = step.get_outputs()
+                    assert_results_equal(outputs, {1: batch}, expert_fn=run_scaling_expert)
+                with pytest.raises(error_type):
+                    step.result()[1]
 
 
 def test_client_is_rejected_after_restart_with_another_expert_mode(run_hulmesh):

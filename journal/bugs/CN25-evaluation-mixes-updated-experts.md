@@ -16,6 +16,14 @@ In evaluation, processes do not wait for each other.
 
 After a backward pass, background calls of the experts wait until an optimizer has applied their gradients, those are cleared, or the model leaves training mode or closes. A common step on leaving training would deadlock programs in which only one rank evaluates.
 
+## What remains
+
+An update that the process does not announce cannot be awaited: one without a backward pass, or after `model.eval()` or the optimizer's step. Until
+that update, the process behaves like one that never changes its experts, and which must serve at once. Such programs need a barrier.
+
+That proof does not cover the timeout. A process whose optimizer step is more than half of `timeout` late logs a warning and serves its old experts.
+With `timeout=16` and a delay of 12 s, the other process's logits were 47% off, without an error.
+
 ## Cost
 
 Evaluating on one rank while another accumulates gradients in training mode waits for half of `timeout`.

@@ -16,8 +16,17 @@ It looked like the old launch's late rank.
 ## Fix
 
 A client's description has a hash of `TORCHELASTIC_RUN_ID`. A client whose id differs from that of a live peer joins, so one step fails with
-`JOIN`, as for any other overlap of launches. Without an id, the case cannot be told from a late rank. A caller that repeats the step still
-needs `model_id` to keep different weights apart.
+`JOIN`, as for any other overlap of launches. A caller that repeats the step still needs `model_id` to keep different weights apart.
+
+## What remains
+
+Launches that have no id, or the same one, cannot be told apart. Take two histories. In one, rank 1 of a launch connects late. In the other, it
+crashes before it connects, and rank 1 of the next launch connects at that time. The cluster gets the same messages in both, except for a process id
+that it has never seen. The first must commit, since ranks start at different times and in different parent processes, so the second commits too.
+Different values of `model_id` or `group_name` keep such launches apart.
+
+The proof covers only processes without a distinguishing id. `torchrun` makes a new id only for a single host without `--master-port`, or with
+`--standalone`; otherwise it is `--rdzv-id`, by default `none`.
 
 ## Cost
 
