@@ -67,7 +67,7 @@ class PlaceCommand {
     command
         .add_flag("--exclude-dead", excludes_dead_,
                   "Uses live machines only. Without --trace, --workload or --counts, moves only "
-                  "the experts that have no live host")
+                  "the experts that have no live host or fall short of --min-replicas")
         ->needs(state_directory);
     command.add_option("--timeout", timeout_seconds_, "Seconds to wait for the cluster")
         ->check(CLI::Range(0.05, 86400.0));
