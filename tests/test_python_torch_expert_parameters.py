@@ -83,6 +83,33 @@ def test_replicating_wrappers_leave_the_experts_alone_and_sharding_ones_are_reje
     spawn_ranks(2, check_wrappers)
 
 
+def check_distributed_optimizers(rank):
+    from torch.distributed.algorithms.model_averaging.averagers import PeriodicModelAverager
+    from torch.distributed.optim import PostLocalSGDOptimizer, ZeroRedundancyOptimizer
+
+    from hulmesh.transformers import parallelize
+
+    model = parallelize(create_model())
+    with model.expert_parallelism:
+        run_backward(model, rank)
+        experts = list_expert_parameters(model)
+        expected = [each.clone() for each in experts]
+        for optimizer in (
+            ZeroRedundancyOptimizer(model.parameters(), torch.optim.SGD, lr=0),
+            PostLocalSGDOptimizer(torch.optim.SGD(experts, lr=0), PeriodicModelAverager(2)),
+        ):
+            with pytest.raises(hulmesh.InvalidArgument, match=type(optimizer).__name__):
+                optimizer.step()
+        others = [each for name, each in model.named_parameters() if "local_experts" not in name]
+        ZeroRedundancyOptimizer(others, torch.optim.SGD, lr=1).step()
+        torch.optim.SGD(experts, lr=0).step()
+        assert all(map(torch.equal, experts, expected))
+
+
+def test_optimizers_that_synchronize_parameters_reject_the_experts():
+    spawn_ranks(2, check_distributed_optimizers)
+
+
 def test_frozen_parameter_of_the_experts_leaves_the_others_trainable():
     def check_rank(rank, model, barrier):
         run_backward(model, rank)
@@ -122,6 +149,49 @@ def test_experts_alone_train_although_a_rank_receives_no_row():
         run_backward(plain, rank)
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, models)
+
+
+@pytest.mark.parametrize("trains_head", [False, True])
+def test_selected_expert_trains_although_a_process_has_no_trainable_one(trains_head):
+    def check_rank(rank, model, barrier):
+        model.requires_grad_(False).lm_head.requires_grad_(trains_head)
+        if rank == 1:
+            parameter = model.expert_parallelism.get_expert_parameters()[1, 6]["down_proj"]
+            parameter.requires_grad_(True)
+        run_backward(model, rank)
+        if rank == 1:
+            assert (parameter.grad - expected).norm() < 2**-5 * expected.norm()
+
+    plain = create_model()
+    for rank in range(2):
+        run_backward(plain, rank)
+    expected = get_plain_experts(plain, 1).down_proj.grad[6].float()
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, timeout=20)
+
+
+def test_head_alone_trains_with_replicas():
+    def check_rank(rank, model, barrier):
+        model.requires_grad_(False).lm_head.requires_grad_(True)
+        run_backward(model, rank)
+        assert model.lm_head.weight.grad.any()
+
+    with start_model_cluster(row=[*range(8)] * 2) as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_experts_are_served_during_a_conversion_of_their_dtype():
+    def check_rank(rank, model, barrier):
+        if rank == 1:  # The state of `float()` after it has converted these parameters.
+            for parameter in list_expert_parameters(model)[:3]:
+                parameter.data = parameter.data.float()
+        barrier()
+        if rank == 0:
+            assert_logits_are_close(compute_logits(model), expected)
+
+    expected = compute_logits(create_model())
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """A placement change never changes the weights that a parallelized model serves or trains."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -47,7 +48,11 @@ def assert_swap_is_rejected(rank, model, barrier, message, row=SWAPPED_ROW):
     assert_logits_are_close(compute_logits(model, rank), expected)
 
 
-@pytest.mark.parametrize("row", [SWAPPED_ROW, [*range(8), *[-1] * 8]], ids=["swap", "drain"])
+@pytest.mark.parametrize(
+    "row",
+    [SWAPPED_ROW, [*range(8), *[-1] * 8], [0, 1, 2, 3, 4, 4, 5, 6, 7, -1]],
+    ids=["swap", "drain", "replica"],
+)
 def test_experts_that_the_caller_has_overwritten_do_not_move(checkpoint, row):
     def check_rank(rank, model, barrier):
         if rank == 1:
@@ -95,6 +100,17 @@ def test_moved_experts_have_the_current_dtype_and_stay_frozen(checkpoint, dtype)
         assert_logits_are_close(compute_logits(model), expected)
 
     expected = compute_logits(create_model().to(dtype))
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_experts_do_not_move_while_only_some_of_a_layer_are_frozen(checkpoint):
+    def check_rank(rank, model, barrier):
+        experts = model.expert_parallelism.get_expert_parameters()
+        if rank == 0:
+            experts[1, 2]["down_proj"].requires_grad_(False)
+        assert_swap_is_rejected(rank, model, barrier, "MoE layer 1 differ in requires_grad")
+
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
@@ -163,6 +179,32 @@ def test_trained_experts_outlast_a_placement_that_is_applied_without_their_machi
 
     empty_slots, errors = [-1] * 12, {}
     with start_model_cluster(5, [*range(8), *empty_slots]) as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_process_that_a_missed_placement_does_not_affect_accepts_the_previous_one(checkpoint):
+    def try_evaluation(model, rank):
+        with contextlib.suppress(hulmesh.Error):
+            return [compute_logits(model, rank)]
+
+    def check_rank(rank, model, barrier):
+        for parameter in list_expert_parameters(model):
+            parameter.data.neg_()
+        barrier()
+        expected = compute_logits(model, rank)
+        barrier()
+        if rank == 0:
+            apply_placement_without_machines(cluster, [0, 1, 2, -1, *row[4:8], 3, *row[9:]])
+            wait_until(lambda: "unassigned experts" in str(cluster.get_status()["jobs"]))
+            with hulmesh.connect(cluster.state_dir) as operator:
+                operator.apply_placement([row])
+        barrier()
+        assert_logits_are_close(wait_until(lambda: try_evaluation(model, rank))[0], expected)
+        replicated_row = [*range(8), 4, *[-1] * 11]
+        assert_swap_is_rejected(rank, model, barrier, "differs from the checkpoint", replicated_row)
+
+    row = [*range(8), *[-1] * 12]
+    with start_model_cluster(5, row) as cluster:
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
 

@@ -12,6 +12,7 @@ from transformers_support import (
     compute_logits,
     create_model,
     list_expert_parameters,
+    make_prompt,
     parallelize_rank,
     run_backward,
     run_model_ranks,
@@ -100,8 +101,22 @@ def update_only_the_head(model, delay):
     torch.optim.SGD(model.lm_head.parameters(), lr=0).step()
 
 
+def update_with_zero_gradients(model, delay):
+    """As in a process whose experts have received no rows. Weight decay changes them."""
+    optimizer = torch.optim.AdamW(list_expert_parameters(model), lr=1, weight_decay=2)
+    optimizer.zero_grad(set_to_none=False)
+    delay()
+    optimizer.step()
+
+
 @pytest.mark.parametrize(
-    "update_model", [update_with_two_optimizers, update_without_optimizer, update_only_the_head]
+    "update_model",
+    [
+        update_with_two_optimizers,
+        update_without_optimizer,
+        update_only_the_head,
+        update_with_zero_gradients,
+    ],
 )
 def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model, caplog):
     def wait_for_evaluation():
@@ -120,6 +135,29 @@ def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model, 
         assert_logits_are_close(actual, compute_logits(model))
 
     is_evaluating = threading.Event()
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+    assert "runs without it" not in caplog.text
+
+
+@pytest.mark.parametrize("kind", ["manual_update", "autograd_grad", "accumulation"])
+def test_evaluation_proceeds_after_a_backward_pass_without_an_optimizer_step(kind, caplog):
+    def check_rank(rank, model, barrier):
+        prompt, parameters = make_prompt(rank), list_expert_parameters(model)
+        optimizer = None if kind == "manual_update" else torch.optim.SGD(parameters, lr=0)
+        loss = model.train()(prompt, labels=prompt).loss
+        if kind == "autograd_grad":
+            torch.autograd.grad(loss, model.get_input_embeddings().weight)
+        else:
+            loss.backward()
+        barrier()
+        if rank == 0:
+            assert_logits_are_close(compute_logits(model.eval()), expected)
+        if kind == "accumulation":
+            run_backward(model, rank)
+            optimizer.step()
+
+    expected = compute_logits(create_model())
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank)
     assert "runs without it" not in caplog.text

@@ -25,6 +25,10 @@ def _compute_checksum(weights: dict[str, Any]) -> bytes:
     return digest.digest()
 
 
+def _find_trainable_names(parameters: ExpertParameters) -> frozenset[str]:
+    return frozenset(name for name, each in parameters.items() if each.requires_grad)
+
+
 def _format_key(key: ExpertKey) -> str:
     return f"expert {key[1]} of MoE layer {key[0]}"
 
@@ -51,6 +55,7 @@ class LocalExperts:
         # Changed experts that the placement has taken away, and those that it has added since.
         self._kept_keys: set[ExpertKey] = set()
         self._outdated_keys: set[ExpertKey] = set()
+        self._lost_keys: set[ExpertKey] = set()  # All that have been in `_kept_keys`.
         self._dropped_parameters: list[weakref.ref[torch.Tensor]] = []
 
     def list_parameters(self) -> list[torch.nn.Parameter]:
@@ -95,7 +100,25 @@ class LocalExperts:
             self._outdated_keys.update(new_keys if is_outdated else ())
             self._kept_keys.difference_update(keys)
 
-    def approve_placement(self, rank: int, experts: list[list[int]]) -> None:
+    def has_unassigned_changes(self) -> bool:
+        return bool(self._kept_keys)
+
+    def is_restored(self, experts: list[list[int]]) -> bool:
+        """Returns whether `experts` has all changed experts that a placement has taken away."""
+        return self._lost_keys <= set(self._list_keys(experts))
+
+    def check_movable(self) -> None:
+        """Raises if an expert that another process loads would differ from this process's."""
+        with self._lock:
+            self._reject_changed_experts(self.weights)
+            for layer, module in enumerate(self._modules):
+                if len(set(map(_find_trainable_names, module.local_experts.values()))) > 1:
+                    raise Error(
+                        f"the experts of MoE layer {layer} differ in requires_grad, so experts "
+                        "cannot move"
+                    )
+
+    def check_lost_experts(self, experts: list[list[int]]) -> None:
         """Raises if a placement with `experts` takes a changed expert from this process."""
         with self._lock:
             lost_keys = self._assigned_keys - self._outdated_keys - set(self._list_keys(experts))
@@ -108,6 +131,7 @@ class LocalExperts:
                 self._assigned_keys.discard(key)
                 if key not in self._outdated_keys and self._is_changed(key):
                     self._kept_keys.add(key)
+                    self._lost_keys.add(key)
                 else:
                     self._remove_expert(key)
 
@@ -189,6 +213,4 @@ class LocalExperts:
     def _update_trainable_names(module: Any) -> None:
         """A new expert is frozen as the caller has frozen the others of its layer."""
         if held := list(module.local_experts.values()):
-            module.trainable_names = {
-                name for each in held for name, tensor in each.items() if tensor.requires_grad
-            }
+            module.trainable_names = set().union(*map(_find_trainable_names, held))

@@ -40,6 +40,10 @@ def get_trained_model_id(model_id: str) -> str:
     return f"{model_id} after training"
 
 
+def get_unassigned_model_id(model_id: str) -> str:
+    return f"{model_id} with unassigned experts"
+
+
 def connect_with_retries(
     state_dir: Path, ranks: list[int], timeout: float, **options: Any
 ) -> Client:
@@ -71,18 +75,17 @@ class PeerProcesses:
         """Raises if a process that stays connected has trained the experts of this model id."""
         trained_id = get_trained_model_id(self._model_id)
         deadline = time.monotonic() + min(self._timeout, _DISCONNECT_TIMEOUT)
-        while ranks := {
-            rank
-            for job in self._wait_for_status(time.monotonic() + self._timeout)["jobs"]
-            if job["model_id"] == trained_id
-            for rank in set(job["ranks"]) - set(job["lost_ranks"])
-        }:
+        while ranks := self._find_connected_ranks(trained_id):
             if time.monotonic() > deadline:
                 raise Error(
                     f"the processes of ranks {sorted(ranks)} have trained the experts of model_id="
                     f"{self._model_id!r}, and this one has the initial ones; restart all of them"
                 )
             time.sleep(_RETURN_POLL_SECONDS)
+
+    def has_unassigned_changes(self) -> bool:
+        """Returns whether a placement has taken changed experts from a connected process."""
+        return bool(self._find_connected_ranks(get_unassigned_model_id(self._model_id)))
 
     def wait_for_workers(self) -> None:
         """Returns when each expert of the current placement has a worker."""
@@ -118,6 +121,14 @@ class PeerProcesses:
                 pass
             if not self._wait_for_live_rank(unfinished_ranks):
                 return
+
+    def _find_connected_ranks(self, model_id: str) -> set[int]:
+        return {
+            rank
+            for job in self._wait_for_status(time.monotonic() + self._timeout)["jobs"]
+            if job["model_id"] == model_id
+            for rank in set(job["ranks"]) - set(job["lost_ranks"])
+        }
 
     def _wait_for_step(self, step: PendingStep) -> bool:
         """Returns whether `step` has ended before the status is due for a check."""

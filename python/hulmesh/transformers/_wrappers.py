@@ -5,12 +5,16 @@ shards of one tensor. The model no longer has the experts' original parameters, 
 them would be ignored.
 """
 
+import sys
+import traceback
 import weakref
 from collections.abc import Iterable, Mapping
 from typing import Any, NoReturn
 
 import torch
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
+from hulmesh._updates import list_parameter_ids
 from hulmesh.errors import InvalidArgument
 from hulmesh.transformers._weights import find_experts_modules, is_sharded
 
@@ -47,11 +51,15 @@ class ExpertParameters(torch.nn.ParameterDict):
 _all_experts: weakref.WeakSet[ExpertParameters] = weakref.WeakSet()
 
 
+def _find_expert_ids() -> set[int]:
+    return {id(each) for expert in list(_all_experts) for each in expert.parameters()}
+
+
 def _exclude_experts_from_replication(wrapper: Any, name: str, module: Any) -> None:
     """DistributedDataParallel gets its module before it broadcasts the parameters of rank 0."""
     if name != "module" or not isinstance(wrapper, torch.nn.parallel.DistributedDataParallel):
         return
-    expert_ids = {id(each) for expert in list(_all_experts) for each in expert.parameters()}
+    expert_ids = _find_expert_ids()
     for full_name, parameter in module.named_parameters():
         if id(parameter) in expert_ids:
             # Its reducer puts a dot before the name of a parameter of `module` itself.
@@ -66,6 +74,28 @@ def _exclude_experts_from_replication(wrapper: Any, name: str, module: Any) -> N
 
 
 torch.nn.modules.module.register_module_module_registration_hook(_exclude_experts_from_replication)
+
+
+def _reject_synchronizing_optimizer(optimizer: Any, *arguments: object) -> None:
+    """Raises before a step that would broadcast or average the processes' different experts."""
+    if (module := sys.modules.get("torch.distributed.optim")) is None:
+        return
+    # The step of PostLocalSGDOptimizer runs no hooks; only that of its inner optimizer does.
+    averaging_code = module.PostLocalSGDOptimizer.step.__code__
+    if isinstance(optimizer, module.ZeroRedundancyOptimizer):
+        name = "ZeroRedundancyOptimizer"
+    elif any(frame.f_code is averaging_code for frame, _ in traceback.walk_stack(None)):
+        name = "PostLocalSGDOptimizer"
+    else:
+        return
+    if not _find_expert_ids().isdisjoint(list_parameter_ids(optimizer)):
+        raise InvalidArgument(
+            f"{name} would take the processes' different experts for replicas; pass the "
+            "parameters of get_expert_parameters() to a separate, local optimizer"
+        )
+
+
+register_optimizer_step_pre_hook(_reject_synchronizing_optimizer)
 
 
 def check_state_dict(module: Any, state_dict: Mapping[str, Any], prefix: str, *_: object) -> None:

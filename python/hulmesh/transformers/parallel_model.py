@@ -23,12 +23,13 @@ from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh._updates import PendingUpdate
 from hulmesh.client import Client, connect, is_failure
 from hulmesh.errors import Error, InvalidArgument
-from hulmesh.steps import PendingStep
+from hulmesh.steps import DispatchHandle, PendingStep
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._processes import (
     PeerProcesses,
     connect_with_retries,
     get_trained_model_id,
+    get_unassigned_model_id,
 )
 from hulmesh.transformers._weights import (
     CheckpointWeights,
@@ -43,6 +44,7 @@ from hulmesh.transformers._weights import (
 from hulmesh.transformers._wrappers import check_adapters, check_state_dict
 
 _IMPLEMENTATION_NAME = "hulmesh"
+_QUERY_LABEL = 1  # The steps of the layers have label 0.
 _FINALIZER_PRIORITY = -100  # After multiprocessing has flushed its queues.
 
 
@@ -73,6 +75,12 @@ def _project_rows(
     if output is not None:
         return output
     return products[0] if len(products) == 1 else torch.cat(products)
+
+
+def _snapshot_weights(weights: list[Any]) -> list[Any]:
+    """Returns tensors of one dtype and device, although another thread may be in `model.to`."""
+    reference = weights[0]["down_proj"].data
+    return [{name: tensor.data.to(reference) for name, tensor in each.items()} for each in weights]
 
 
 def _run_grouped_experts(
@@ -136,9 +144,8 @@ class ExpertParallelism:
         self._experts = experts
         self._timeout = timeout
         self._merged_adapters = set(getattr(model, "peft_config", ()))
-        self._update = PendingUpdate(
-            self._list_training_parameters, timeout / 2, ignores_unoptimized=True
-        )
+        self._update = PendingUpdate(self._list_training_parameters, timeout / 2)
+        self._unassigned_marker: Client | None = None
         self._cleanup = contextlib.ExitStack()
         self._process_id = os.getpid()
         self._is_connected = False
@@ -214,6 +221,8 @@ class ExpertParallelism:
 
     def _connect(self, size: int, model_id: str, is_default_id: bool) -> None:
         state_dir, rank, experts = self._state_dir, self._rank, self._experts
+        self._model_id = model_id
+        self._cleanup.callback(self._close_unassigned_marker)
         self._peers = PeerProcesses(state_dir, rank, size, model_id, self._timeout)
         if is_default_id:
             self._trained_model_id = get_trained_model_id(model_id)
@@ -225,9 +234,9 @@ class ExpertParallelism:
                 state_dir,
                 [rank],
                 batched_expert_fn=self._serve_experts,
-                placement_fn=experts.approve_placement if experts.is_source_kept else None,
+                placement_fn=self._approve_placement if experts.is_source_kept else None,
                 load_fn=experts.load_experts if experts.is_source_kept else None,
-                drop_fn=experts.drop_experts if experts.is_source_kept else None,
+                drop_fn=self._drop_experts if experts.is_source_kept else None,
                 fixed_placement=not experts.is_source_kept,
                 **options,
             )
@@ -254,6 +263,35 @@ class ExpertParallelism:
             )
             self._cleanup.callback(finalizer.cancel)
 
+    def _approve_placement(self, rank: int, experts: list[list[int]]) -> None:
+        """A worker sees only its own `experts`, so any placement may add replicas of them."""
+        self._experts.check_lost_experts(experts)
+        if self._unassigned_marker is not None:
+            if self._experts.is_restored(_read_rank_experts(self.client, rank)):
+                self._close_unassigned_marker()
+                self._experts.check_movable()
+            return
+        try:
+            self._experts.check_movable()
+        except Error:
+            # The previous placement must remain applicable.
+            if not self._peers.has_unassigned_changes():
+                raise
+
+    def _drop_experts(self, rank: int, experts: list[list[int]]) -> None:
+        self._experts.drop_experts(rank, experts)
+        if self._experts.has_unassigned_changes() and self._unassigned_marker is None:
+            self._unassigned_marker = self._connect_marker(get_unassigned_model_id(self._model_id))
+
+    def _close_unassigned_marker(self) -> None:
+        marker, self._unassigned_marker = self._unassigned_marker, None
+        if marker is not None:
+            marker.close(wait=False)
+
+    def _connect_marker(self, model_id: str) -> Client:
+        """Returns an idle client, whose `model_id` the status shows to the other processes."""
+        return connect(self._state_dir, [self._rank], model_id=model_id, timeout=self._timeout)
+
     def _check_settings(self, settings: Any) -> None:
         actual_flags = {
             "experts": settings.expert_count,
@@ -277,6 +315,8 @@ class ExpertParallelism:
     ) -> torch.Tensor:
         self._experts.check_placement()
         weights = [self._experts.weights[layer, expert] for expert in experts]
+        if not torch.is_grad_enabled():
+            weights = _snapshot_weights(weights)
         return _run_grouped_experts(self._modules[layer], weights, rows, row_counts)
 
     @run_eagerly
@@ -285,12 +325,15 @@ class ExpertParallelism:
     ) -> torch.Tensor:
         rank, rows = self._rank, x.bfloat16()
         trains_experts = torch.is_grad_enabled() and self._experts.is_trainable()
-        if trains_experts and not rows.requires_grad:
+        is_training = self._modules[layer].training
+        is_recorded = trains_experts
+        if is_training and torch.is_grad_enabled() and not needs_gradient((rows, weights)):
+            is_recorded |= self._query_trainable_experts(layer, trains_experts)
+        if is_recorded and not rows.requires_grad:
             # Every rank records the layer, whichever experts its own and others' tokens choose.
             rows = rows.detach().requires_grad_()
         batch = (rows, ids, weights)
         # Once weights change, a layer must wait until all processes have finished their updates.
-        is_training = self._modules[layer].training
         self._is_trained |= is_training and torch.is_grad_enabled()
         if self.lockstep or (is_training and self._is_trained):
             output = self._run_group_layer(layer, batch, trains_experts and is_training)
@@ -316,9 +359,30 @@ class ExpertParallelism:
         except Error as error:
             self._group_client.reject_step(f"rank {self._rank}: {error}")
             raise
-        handle = self._group_client.dispatch({self._rank: batch}, layer)
+        handle = self._dispatch_batch(layer, batch)
         terms = {self._rank: run_experts(self._run_experts, layer, handle[self._rank])}
         return self._wait_for_output(layer, self._group_client.submit_combine(terms, handle))
+
+    @torch.no_grad()
+    def _query_trainable_experts(self, layer: int, is_trainable: bool) -> bool:
+        """Returns whether any process passes `is_trainable`. Sends each expert one token."""
+        client, settings = self._group_client, self._group_client.settings
+        ids = torch.arange(settings.expert_count + settings.top_k - 1, device="cpu")
+        ids = ids.masked_fill(ids >= settings.expert_count, -1)
+        ids = ids.unfold(0, settings.top_k, settings.top_k).contiguous()
+        rows = torch.zeros(len(ids), settings.hidden_size, dtype=torch.bfloat16, device="cpu")
+        batch = (rows, ids, torch.ones(ids.shape, device="cpu"))
+        handle = self._dispatch_batch(layer, batch, allow_refused=True, label=_QUERY_LABEL)
+        terms = {self._rank: torch.full_like(handle[self._rank].x, is_trainable)}
+        return bool(
+            (client.submit_combine(terms, handle).get_outputs()[self._rank].output > 0).any()
+        )
+
+    def _dispatch_batch(self, layer: int, batch: Any, **options: Any) -> DispatchHandle:
+        self._has_group_steps = True
+        # The dispatch waits for all processes, so one that evaluates must not wait for this one.
+        with self._update.suspend_waits():
+            return self._group_client.dispatch({self._rank: batch}, layer, **options)
 
     def _check_layer(self, layer: int) -> None:
         self._experts.check_placement()
@@ -331,14 +395,7 @@ class ExpertParallelism:
     def _record_backward(self, gradient: torch.Tensor) -> None:
         self._update.record_backward(has_gradients=torch.autograd._is_checkpoint_valid())
         if self._trained_model_id is not None:
-            # The status shows this idle client's id to a process that starts with the old weights.
-            marker = connect(
-                self._state_dir,
-                [self._rank],
-                model_id=self._trained_model_id,
-                timeout=self._timeout,
-            )
-            self._cleanup.callback(marker.close, wait=False)
+            self._cleanup.callback(self._connect_marker(self._trained_model_id).close, wait=False)
             self._trained_model_id = None
 
     def _wait_for_output(self, layer: int, step: PendingStep) -> torch.Tensor:
