@@ -44,6 +44,20 @@ std::string FindLatestModel(const WorkerTable& workers, int machine_count) {
   return latest->client.model_id;
 }
 
+// True if an active client has no rank in the job's next call, since its ranks have returned one by
+// one, for later calls. The job must not start without it, or it would miss the restart.
+bool HasAbsentClient(const Job& job) {
+  std::set<ClientId> clients;
+  for (const JobRank& rank : job.ranks) {
+    if (rank.status == RankStatus::kActive && !rank.IsInCall(job.next_index))
+      clients.insert(rank.client);
+  }
+  for (const JobRank& rank : job.ranks) {
+    if (rank.IsInCall(job.next_index)) clients.erase(rank.client);
+  }
+  return !clients.empty();
+}
+
 std::string DescribeModel(const ClientDescription& client) {
   return client.model_id.empty()
              ? fmt::format("{} has no model_id", client.process)
@@ -166,7 +180,7 @@ bool CallCoordinator::ProposeNextEntry(const Job& job) {
   // A joiner starts after every call that it or its node has used.
   const bool is_used_by_joiner = job.next_index < job.used_end_index && job.HasAnnouncedJoin();
   if (!job.is_running && job.failure &&
-      (job.next_index < reports.unnoticed_end_index || is_used_by_joiner)) {
+      (job.next_index < reports.unnoticed_end_index || is_used_by_joiner || HasAbsentClient(job))) {
     return ProposeFailure(job, call.layer, job.failure->failure, true);
   }
   if (const Failure* rejection = job.FindRejection(job.next_index)) {

@@ -475,5 +475,26 @@ TEST_F(RootRoleTest, RecordsARejectionBehindAnEqualOneAsItsConsequence) {
   EXPECT_EQ(GetJob(job).failure.value().index, 2);
 }
 
+TEST_F(RootRoleTest, StartsAgainOnlyAtACallInWhichEachClientHasARank) {
+  const auto make_attach = [](ClientId client, const std::vector<MachineId>& ranks) {
+    Attach attach = MakeAttach(client, 0);
+    attach.world = MachineRanges(MakeSet({0, 1, 2}));
+    attach.owned_ranks = attach.connected_ranks = MachineRanges(MakeSet(ranks));
+    return attach;
+  };
+  SendAttach(make_attach(10, {0}));
+  Attach attach = make_attach(11, {1, 2});
+  const JobId job = attach.job = SendAttach(attach).job;
+  SendReport(job, ReportKind::kSubmitted);
+  attach.next_index = 3;
+  for (const MachineId rank : {1, 2}) {
+    ++attach.attach_number;
+    attach.connected_ranks = MachineRanges(MakeSet({rank}));
+    EXPECT_EQ(SendAttach(attach).status, AttachStatus::kActive);
+  }
+  EXPECT_EQ(RequestFailure(job, 0, {FailureCode::kRejected, "invalid"}).size(), 3);
+  EXPECT_EQ(GetJob(job).GetCallRanks(GetJob(job).next_index), MakeSet({0, 1, 2}));
+}
+
 }  // namespace
 }  // namespace hulmesh

@@ -52,6 +52,7 @@ bool SimulatedCaller::ResolveOutcome() {
   if (has_expired_outcome_) return false;
   const std::optional<Outcome> outcome = std::exchange(unresolved_call_, nullptr)->outcome;
   if (outcome) client_.EditSession().RecordOutcomeDelivery(*outcome);
+  if (options_.kind == CallerKind::kContinue) return true;
   if (!outcome || !outcome->IsCommitted()) RestartPass(options_.kind == CallerKind::kSynchronize);
   return true;
 }
@@ -183,18 +184,21 @@ void SimulatedCaller::HandleError(const SimulatedCallPointer& call) {
   const std::optional<StepFailed> failure = call->FindError<StepFailed>();
   if (failure && call->previous_error_count >= unresolved_error_count_)
     unresolved_error_count_.reset();
-  if (options_.kind == CallerKind::kContinue) {
-    if (call->FindError<OutcomeUnknown>()) unresolved_error_count_ = error_count_;
+  // To go on without the outcome is a fault of the caller, which fails a step.
+  const bool is_unknown = call->FindError<OutcomeUnknown>().has_value();
+  const bool has_faults = fault_probability_ > 0;
+  if (options_.kind == CallerKind::kContinue && (!is_unknown || has_faults)) {
+    if (is_unknown) unresolved_error_count_ = error_count_;
     if (failure && failure->GetKind() == FailureKind::kJoin) RestartPass(/*synchronizes=*/true);
   } else if (failure) {
     RestartPass(options_.kind == CallerKind::kSynchronize);
-  } else if (call->FindError<OutcomeUnknown>()) {
+  } else if (is_unknown) {
     // The outcome follows those of the earlier calls, which an open handle would block.
     for (const SimulatedCallPointer& handle : std::exchange(handles_, {})) {
       client_.DiscardCall(*handle);
     }
     unresolved_call_ = call;
-    if (!scheduler_.DrawBool(kUnresolvedRestartProbability)) return;
+    if (!has_faults || !scheduler_.DrawBool(kUnresolvedRestartProbability)) return;
     scheduler_.Trace("FAULT {} restarts without the outcome", client_.GetName());
     unresolved_call_ = nullptr;
     unresolved_error_count_ = error_count_;
