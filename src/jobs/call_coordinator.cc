@@ -189,6 +189,9 @@ bool CallCoordinator::ProposeNextEntry(const Job& job) {
         !job.is_running && job.failure && job.failure->failure == *rejection;
     return ProposeFailure(job, call.layer, *rejection, is_consequence);
   }
+  // A process that is both rank and worker fails one step, although that had begun before its join.
+  if (call.failure && call.failure->code == FailureCode::kOwnerChange && job.HasUnannouncedJoin())
+    return ProposeFailure(job, call.layer, job.MakeJoinFailure(), false);
   if (call.failure) return ProposeFailure(job, call.layer, *call.failure, false);
   if (call.finished && job.is_running)
     return !DelayCommit(job) && ProposeCommit(job, *call.finished, call.finish_time);

@@ -436,6 +436,7 @@ CallProgress CallTracker::MakeProgress(const Inquiry& inquiry) const {
   const OpenCall& call = found->second;
   const SourceState source = exchange_.GetSourceState(inquiry.call);
   progress.shape = call.shape;
+  progress.needs_join = call.needs_join;
   if (!source.has_all_rows && !call.failure) {
     progress.phase = CallPhase::kUploading;
   } else if (call.stage == Stage::kAfterBarrier && !call.is_combined && wait.has_open_requests) {

@@ -125,8 +125,9 @@ struct CallProgress {
   MachineSet awaited_holders;
   MachineSet loading_hosts;  // This rank's tokens wait for their workers to connect or to load.
   bool is_client_paused = false;  // That of this rank.
+  bool needs_join = false;        // The call fails with kJoin, whatever its `shape`.
   HULMESH_FIELDS(call, version, phase, shape, has_open_requests, awaited_holders, loading_hosts,
-                 is_client_paused)
+                 is_client_paused, needs_join)
 };
 
 // From the root to all members.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "jobs/report_aggregator.h"
+#include "jobs/wait_diagnosis.h"
 #include "protocol/limits.h"
 #include "topology/topology_builders.h"
 
@@ -473,6 +474,28 @@ TEST_F(RootRoleTest, RecordsARejectionBehindAnEqualOneAsItsConsequence) {
     RequestFailure(job, index, {FailureCode::kRejected, "cancelled"}, true);
   EXPECT_EQ(SendReport(job, ReportKind::kFinished).size(), 3);
   EXPECT_EQ(GetJob(job).failure.value().index, 2);
+}
+
+TEST_F(RootRoleTest, AnnouncesAJoinWithTheFailureOfAnOwnerChange) {
+  const JobId job = StartJob();
+  DetachRank(job, 1, 1, 1);
+  EXPECT_EQ(SendAttach(MakeAttach(12, 1)).status, AttachStatus::kJoining);
+  const auto outcomes = RequestFailure(job, 1, {FailureCode::kOwnerChange, "replaced"});
+  ASSERT_EQ(outcomes.size(), 1);
+  EXPECT_EQ(outcomes[0].failure.value().code, FailureCode::kJoin);
+  SendReport(job, ReportKind::kSubmitted);
+  EXPECT_EQ(GetJob(job).GetCallRanks(2), MakeSet({0, 1}));
+}
+
+TEST(DiagnoseWaitTest, IgnoresTheLayerOfACallThatNeedsAJoin) {
+  const MachineSet ranks = MakeSet({0, 1, 2});
+  std::map<MachineId, CallProgress> answers = {
+      {0, {.phase = CallPhase::kRunning, .shape = CallShape{.layer = 0}}},
+      {1, {.phase = CallPhase::kRunning, .shape = CallShape{.layer = 1}}},
+      {2, {}}};
+  EXPECT_EQ(DiagnoseWait(ranks, ranks, answers).code, FailureCode::kMismatch);
+  answers[1].needs_join = true;
+  EXPECT_EQ(DiagnoseWait(ranks, ranks, answers).message, "ranks [2] have not submitted");
 }
 
 TEST_F(RootRoleTest, StartsAgainOnlyAtACallInWhichEachClientHasARank) {

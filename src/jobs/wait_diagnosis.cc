@@ -15,7 +15,7 @@ Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
     if (answer.has_open_requests) late_workers.Insert(machine);
     late_workers = late_workers | answer.loading_hosts;
     late_holders = late_holders | answer.awaited_holders;
-    if (!answer.shape) continue;
+    if (!answer.shape || answer.needs_join) continue;
     if (!shape) shape = answer.shape;
     if (std::optional<Failure> mismatch = FindMismatch(*shape, *answer.shape)) return *mismatch;
   }
