@@ -43,9 +43,9 @@ class RandomRun {
 
     faults_.StopStarting();
     faults_.EndFaults();
-    run_.AwaitHealthyCluster();
-    run_.AwaitProcesses();
-    run_.AwaitCompleteSteps();
+    AwaitRecovery();
+    // A link that was reset just before the faults ended can still evict a machine.
+    if (!run_.cluster.IsHealthy()) AwaitRecovery();
     scheduler_.Trace("the final calls start");
     phase_ = Phase::kFinalCalls;
     run_.AwaitCompleteSteps();
@@ -69,6 +69,12 @@ class RandomRun {
 
  private:
   enum class Phase : std::uint8_t { kFaults, kFinalCalls, kStopped };
+
+  void AwaitRecovery() {
+    run_.AwaitHealthyCluster();
+    run_.AwaitProcesses();
+    run_.AwaitCompleteSteps();
+  }
 
   // The other callers go on, and all results can be fetched, while the fault may still last.
   void RunWithSingleFault() {
