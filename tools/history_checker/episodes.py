@@ -93,23 +93,30 @@ def run_disk_error(recorder: Recorder, episode: Episode) -> None:
 
 
 def run_second_crash(recorder: Recorder, episode: Episode) -> None:
-    """Kills a machine and, after the repair, a neighbor; both lose their disks."""
+    """Kills a machine, which loses its disk, and then a neighbor.
+
+    The recent results must be repaired within 4 steps. In half of the episodes the neighbor dies
+    then. In the others it dies once the status shows all results repaired, and loses its disk too.
+    """
     cluster, first = recorder.cluster, recorder.select_target(episode)
     second = recorder.random.choice(recorder.torus.list_neighbors(first))
     episode.affected_machines.append(second)
     episode.fault_count = 2
+    loses_both_disks = recorder.random.random() < 0.5
     step = recorder.wait_for_acknowledgement()
     cluster.inject_machine_fault("kill", first)
     with recorder.record_outage([first]):
-        recorder.wait_for_steps(4)  # The promised bound for the repair.
+        recorder.wait_for_steps(4)
+        if loses_both_disks:
+            recorder.wait_for_repair()
         cluster.inject_machine_fault("kill", second)
         with recorder.record_outage([second]):
             recorder.wait_for_steps()
             for target in (first, second):
                 node = recorder.select_machine([first, second])
                 fetch_recent_results(recorder, step, target, node)
-    for target in (first, second):
-        cluster.inject_machine_fault("restart", target, "--wipe")
+    cluster.inject_machine_fault("restart", first, "--wipe")
+    cluster.inject_machine_fault("restart", second, *(["--wipe"] if loses_both_disks else []))
 
 
 def run_blocked_backup(recorder: Recorder, episode: Episode) -> None:

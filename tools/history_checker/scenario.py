@@ -120,11 +120,16 @@ def run_schedule(scenario: Scenario, recorder: Recorder) -> None:
     deadline = time.monotonic() + scenario.seconds
     recorder.start_job()
     recorder.wait_for_recovery()
+    # An unlimited link has no rate that a fault could lower.
+    excluded_kinds = ("slow_link", "drain") if scenario.link_rate == "unlimited" else ()
+    all_kinds = [kind for kind in scenario.kinds if kind not in excluded_kinds]
+    if not all_kinds:
+        raise ValueError(f"kinds={scenario.kinds} need a finite --link-rate")
     kinds: list[str] = []
     for _ in range(scenario.episodes):
         if time.monotonic() > deadline:
             break
-        kinds = kinds or recorder.random.sample(scenario.kinds, len(scenario.kinds))
+        kinds = kinds or recorder.random.sample(all_kinds, len(all_kinds))
         run_episode(recorder, kinds.pop())
     recorder.pool.stop_clients()
 
