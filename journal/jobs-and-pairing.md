@@ -29,8 +29,8 @@ faults, 1.97 million). Removing six of its seven rules each gave a counterexampl
 
 A job begins suspended. Each `Submit` carries the latest call for which the caller had seen an exception. While the job is suspended, a call
 made before its caller noticed the failure fails too. When all ranks have submitted the same call after noticing, or skip to it, the root
-records a start. A node holds a call while its job is suspended, and while the call of the caller's last exception is undecided. A join and a
-worker's replacement count as noticed only after `StepFailed`, since `OutcomeUnknown` does not tell a caller that its peers have changed.
+records a start. A node holds a call while its job is suspended, and while the call of the caller's last exception is undecided. With peers, an
+`OutcomeUnknown` counts only once the caller has asked for the outcome. A join and a worker's replacement count only after `StepFailed`.
 
 ## Choices within the design
 

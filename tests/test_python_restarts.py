@@ -3,7 +3,9 @@
 import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+import numpy as np
 import pytest
 
 import hulmesh
@@ -145,6 +147,64 @@ def test_call_after_cancel_never_pairs_with_the_restarted_pass_of_the_peer(clien
         later.result()
     client.synchronize()
     assert client.exchange({}).step == restarted.result().step
+
+
+@pytest.mark.parametrize("is_resolved", [False, True])
+def test_outcome_unknown_does_not_count_as_seeing_the_failure(clients, is_resolved):
+    client, peer = clients
+    peer.reject_step("out of memory")
+    with pytest.raises(hulmesh.StepFailed):
+        client.exchange({})
+    step = client.submit(make_batches(client, 3))
+    step.cancel()
+    with pytest.raises(hulmesh.OutcomeUnknown) as unknown:
+        step.result()
+    with pytest.raises(hulmesh.StepFailed, match="cancelled"):
+        peer.exchange({})
+    peer.synchronize()
+    restarted = peer.submit({})
+    if is_resolved:
+        assert not client.get_outcome(unknown.value).is_committed
+    else:
+        with pytest.raises(hulmesh.StepFailed, match="cancelled"):
+            client.exchange({})
+    assert client.exchange({}).step == restarted.result().step
+
+
+@pytest.mark.parametrize("wait", ["result", "get_outputs", "get_outcome"])
+@pytest.mark.parametrize("resolution", [None, "repeat", "get_outcome", "synchronize"])
+def test_call_after_the_timeout_of_a_wait_fails_unless_that_is_resolved(clients, wait, resolution):
+    client, peer = clients
+    # A suspended job gives no outputs before the peer's call.
+    peer.reject_step("out of memory")
+    with pytest.raises(hulmesh.StepFailed):
+        client.exchange({})
+    step = client.submit(make_batches(client, 3))
+    wait_for_step = (
+        partial(client.get_outcome, step) if wait == "get_outcome" else getattr(step, wait)
+    )
+    with pytest.raises(hulmesh.OutcomeUnknown) as unknown:
+        wait_for_step(timeout=0.01)
+    peer_step = peer.submit({})
+    if resolution == "repeat":
+        wait_for_step()
+    elif resolution == "get_outcome":
+        assert client.get_outcome(unknown.value).step == peer_step.result().step
+    else:
+        if resolution == "synchronize":
+            client.synchronize()
+        assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+    assert_step_commits(client, peer)
+
+
+@pytest.mark.parametrize("name", ["allow_refused", "copy"])
+def test_flag_without_a_truth_value_fails_the_step_of_the_peer(clients, name):
+    client, peer = clients
+    with pytest.raises(hulmesh.InvalidArgument, match=name):
+        client.submit({}, **{name: np.ones(4, bool)})
+    with pytest.raises(hulmesh.StepFailed, match=name):
+        peer.exchange({})
+    assert_step_commits(client, peer)
 
 
 def test_joiner_replaces_a_job_whose_other_clients_are_paused(cluster):

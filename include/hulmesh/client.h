@@ -105,6 +105,9 @@ class PendingStep {
   // Return whether Wait, or GetOutputs, would return or throw at once, after at most `timeout`.
   [[nodiscard]] bool WaitFor(Timeout timeout) const;
   [[nodiscard]] bool WaitForOutputs(Timeout timeout) const;
+  // For a wrapper that turns their timeout into OutcomeUnknown. With peers, further calls then fail
+  // until GetOutputs, Wait or Client::GetOutcome has returned for this step.
+  void RecordWaitTimeout();
   // Returns the rows as soon as all have arrived, usually before the acknowledgement. They are
   // exact and final, and Wait returns the same memory; but they are not yet durable, and the step
   // may still fail. Throws as Wait does. Can be called repeatedly.

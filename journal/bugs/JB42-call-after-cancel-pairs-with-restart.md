@@ -16,9 +16,9 @@ failure either.
 
 ## Fix
 
-With peers, it counts only once `result`, `get_outcome` or `synchronize` has told the caller. Until then, later calls fail with the
-cancelled step, and `synchronize` raises its failure. An interrupt is an exception, and still counts. The simulator's callers now cancel and
-go on too.
+With peers, it counts only once `get_outcome` or `synchronize` has told the caller. Until then, later calls fail with the
+cancelled step, and `synchronize` raises its failure. The simulator's callers now cancel and go on too. JB47 extends this to `result` and to
+interrupts.
 
 ## Cost
 

@@ -56,6 +56,13 @@ def _convert_unsigned(value: int, name: str) -> int:
     return _convert_integer(value, name, 0, 2**64)
 
 
+def _validate_flag(value: Any, name: str) -> None:
+    try:
+        bool(value)
+    except (TypeError, ValueError, RuntimeError):
+        raise InvalidArgument(f"{name}={value!r} has no truth value") from None
+
+
 def _convert_timeout(timeout: float | None) -> float | None:
     return None if timeout is None else convert_seconds(timeout)
 
@@ -163,7 +170,7 @@ class Client:
 
         With `copy=False`, the inputs must stay unchanged until the step has its outputs.
         """
-        call = self._convert_call(batches, layer, allow_refused, timeout, label)
+        call = self._convert_call(batches, layer, allow_refused, timeout, label, copy=copy)
         native = self._native.submit(call.native_batches, call.options, bool(copy))
         return PendingStep(native, self._make_exchange_format(call, layer))
 
@@ -260,9 +267,9 @@ class Client:
         seconds = _convert_timeout(self._timeout if timeout is None else timeout)
         if isinstance(ticket, PendingStep):
             start_time = time.monotonic()
-            ticket = ticket._get_ticket(seconds)
+            pending, ticket = ticket, ticket._get_ticket(seconds)
             if ticket.job == 0 and ticket.call_index != 0:
-                raise OutcomeUnknown(f"the call has no index after timeout={seconds}", ticket)
+                raise pending._record_wait_timeout(f"the call has no index after timeout={seconds}")
             seconds = seconds and max(seconds - (time.monotonic() - start_time), 0)
         elif isinstance(ticket, OutcomeUnknown):
             ticket = ticket.ticket
@@ -335,6 +342,7 @@ class Client:
         timeout: float | None,
         label: int,
         is_exchange: bool = True,
+        copy: bool = False,
     ) -> _Call:
         """An exception uses up the call's number, so that the group stays in step."""
         seconds, checked_label = None, 0
@@ -342,6 +350,8 @@ class Client:
             seconds = _convert_timeout(timeout)
             checked_label = _convert_unsigned(label, "label")
             layer = _convert_integer(layer, "layer")
+            _validate_flag(allow_refused, "allow_refused")
+            _validate_flag(copy, "copy")
             if not isinstance(batches, (dict, Mapping)):
                 raise InvalidArgument("batches must map ranks to (x, topk_idx, topk_weights)")
             converted, is_fp8, has_tokens = [], None, False

@@ -50,6 +50,10 @@ class PendingStep:
     def _get_ticket(self, timeout: float | None) -> StepTicket:
         return StepTicket(*self._native.get_ticket(timeout))
 
+    def _record_wait_timeout(self, message: str) -> OutcomeUnknown:
+        self._native.record_wait_timeout()
+        return OutcomeUnknown(message, self._get_ticket(0))
+
     def done(self) -> bool:
         """Returns whether `result` would return or raise at once."""
         return self._outcome is not None or self._native.wait_for(0)
@@ -64,7 +68,7 @@ class PendingStep:
         if self._outcome is not None:
             return _return_or_raise(self._outcome)
         if timeout is not None and not self._native.wait_for_outputs(convert_seconds(timeout)):
-            raise OutcomeUnknown(f"the call has no outputs after {timeout=}", self._get_ticket(0))
+            raise self._record_wait_timeout(f"the call has no outputs after {timeout=}")
         try:
             outputs = wait_for_result(self._native.get_outputs, self._format, self._early_outputs)
         except TokensRefused as refusal:
@@ -79,16 +83,15 @@ class PendingStep:
         """Waits for the acknowledgement, and returns or raises as `Client.exchange` does.
 
         If `timeout` expires before the step's own, raises OutcomeUnknown and leaves the step in
-        flight, so that this call can be repeated.
+        flight, so that this call can be repeated. With peers, a step that is submitted before that
+        fails, since the rank may have restarted alone; poll with `done` instead.
         """
         if (
             self._outcome is None
             and timeout is not None
             and not self._native.wait_for(convert_seconds(timeout))
         ):
-            raise OutcomeUnknown(
-                f"the call is still in flight after {timeout=}", self._get_ticket(0)
-            )
+            raise self._record_wait_timeout(f"the call is still in flight after {timeout=}")
         with self._lock:
             if self._outcome is None:
                 try:
@@ -101,7 +104,10 @@ class PendingStep:
         return _return_or_raise(self._outcome)
 
     def cancel(self) -> None:
-        """Stops the step. Unless it has completed, `result` then raises OutcomeUnknown."""
+        """Stops the step, which may fail it. Unless it has completed, its outcome is unknown.
+
+        `result` then raises OutcomeUnknown.
+        """
         if self._outcome is None:
             self._native.cancel()
 

@@ -218,6 +218,9 @@ void BindPendingStep(py::module_& module) {
           [](Pending& pending, double seconds) { return pending.step.WaitFor(Timeout(seconds)); },
           ReleaseGil())
       .def(
+          "record_wait_timeout", [](Pending& pending) { pending.step.RecordWaitTimeout(); },
+          ReleaseGil())
+      .def(
           "wait_for_outputs",
           [](Pending& pending, double seconds) {
             return pending.step.WaitForOutputs(Timeout(seconds));

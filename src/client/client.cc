@@ -96,6 +96,13 @@ bool PendingStep::WaitForOutputs(Timeout timeout) const {
   return core_->WaitForStep(*step_, &ClientCall::has_outputs, MakeDeadline(timeout));
 }
 
+void PendingStep::RecordWaitTimeout() {
+  core_->RequireOwnProcess();
+  core_->GetDriver().Update([&](ClientSession& session, Time) {
+    if (!step_->is_result_taken) session.RecordWaitTimeout(step_);
+  });
+}
+
 StepResult PendingStep::GetOutputs() { return core_->TakeResult(step_, /*is_early=*/true); }
 
 StepResult PendingStep::Wait() { return core_->TakeResult(step_, /*is_early=*/false); }

@@ -243,7 +243,7 @@ StepResult ClientCore::TakeResult(const StepPointer& step, bool is_early) {
     FinishStep(step, is_early ? &ClientCall::has_outputs : &ClientCall::is_complete);
     GetDriver().Update([&](ClientSession& session, Time) {
       if (step->error) return;
-      if (step->is_complete) session.RecordResultDelivery(*step);
+      session.RecordResultDelivery(*step);
       Require(is_early || !std::exchange(step->is_result_taken, true),
               "the result of call {} has already been taken", step->id.value().index);
       result = step->MakeResult(group_);

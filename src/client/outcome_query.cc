@@ -7,12 +7,12 @@ namespace {
 CallId WaitForSubmission(ClientCore& core, const StepTicket& ticket, TimePoint deadline) {
   SessionDriver& driver = core.GetDriver();
   const std::uint64_t undecided_serial = driver.Inspect([&](const ClientSession& session) {
-    const ClientCall* call = session.FindCall(ticket);
+    const CallPointer call = session.FindCall(ticket);
     return call == nullptr || call->IsDecided() ? 0 : call->serial;
   });
   if (Clock::now() < deadline) core.DiscardEarlierSteps(undecided_serial);
   const auto is_submitted = [&](const ClientSession& session) {
-    const ClientCall* call = session.FindCall(ticket);
+    const CallPointer call = session.FindCall(ticket);
     return call == nullptr || !session.IsQueued(*call);
   };
   const bool has_submitted = core.WaitInterruptibly(deadline, [&](TimePoint end) {
@@ -43,6 +43,12 @@ StepOutcome ResolveTicket(ClientCore& core, const StepTicket& ticket,
   } catch (const ClientRejected&) {
     throw;
   } catch (const Unavailable& error) {
+    if (has_ranks) {
+      core.GetDriver().Update([&](ClientSession& session, Time) {
+        if (const CallPointer own_call = session.FindCall(ticket))
+          session.RecordWaitTimeout(own_call);
+      });
+    }
     throw OutcomeUnknown(error.what(), ticket);
   }
   if (!outcome) {

@@ -10,16 +10,19 @@ bool IsUpTo(const ClientCall* call, const CallId& last) {
   return call != nullptr && call->id && call->id <= last;
 }
 
+void KeepLatest(std::shared_ptr<const ClientCall>& latest,
+                const std::shared_ptr<const ClientCall>& call) {
+  if (call && (!latest || latest->serial < call->serial)) latest = call;
+}
+
 }  // namespace
 
 void CallNumbering::BeginCall(ClientCall& call) const {
   call.error_call_ = error_call_;
   call.failed_call_ = failed_call_;
   call.unresolved_call_ = unknown_call_;
-  if (last_awaited_call_ &&
-      (!unknown_call_ || unknown_call_->serial < last_awaited_call_->serial)) {
-    call.unresolved_call_ = last_awaited_call_;
-  }
+  KeepLatest(call.unresolved_call_, last_awaited_call_);
+  KeepLatest(call.unresolved_call_, timed_out_call_);
 }
 
 void CallNumbering::AssignId(ClientCall& call) {
@@ -39,23 +42,24 @@ void CallNumbering::RecordErrorDelivery(const CallPointer& call) {
     if (join_failure_ && call->failed_step_ == join_failure_->step) NoticeJoin();
     return;
   }
-  const auto keep_latest = [&](std::shared_ptr<const ClientCall>& latest) {
-    if (!latest || latest->serial < call->serial) latest = call;
-  };
-  keep_latest(error_call_);
-  if (call->is_outcome_unknown_ && !(call->id && resolved_ids_.contains(*call->id)))
-    keep_latest(unknown_call_);
+  KeepLatest(error_call_, call);
+  if (IsUnresolved(*call)) KeepLatest(unknown_call_, call);
+  if (timed_out_call_ == call) timed_out_call_.reset();
   if (!call->failed_step_) return;
   // A RejectionNotice precedes the outcomes of earlier calls, and does not tell their failures.
   const FailureCode code = call->failed_code_;
   if (call->failed_step_ != kNoStep || code == FailureCode::kJoin ||
       code == FailureCode::kOwnerChange) {
-    keep_latest(failed_call_);
+    KeepLatest(failed_call_, call);
   }
 }
 
+bool CallNumbering::IsUnresolved(const ClientCall& call) const {
+  return call.is_outcome_unknown_ && !(call.id && resolved_ids_.contains(*call.id));
+}
+
 void CallNumbering::RecordCancellation(const CallPointer& call) {
-  if (!unknown_call_ || unknown_call_->serial < call->serial) unknown_call_ = call;
+  KeepLatest(unknown_call_, call);
   if (!cancelled_call_ || cancelled_call_->serial < call->serial) cancelled_call_ = call;
 }
 
@@ -69,6 +73,15 @@ void CallNumbering::RecordSynchronizeTimeout(const CallPointer& first, const Cal
   last_awaited_call_ = last;
 }
 
+void CallNumbering::RecordWaitTimeout(const CallPointer& call) {
+  KeepLatest(timed_out_call_, call);
+}
+
+void CallNumbering::RecordResultDelivery(const ClientCall& call) {
+  if (timed_out_call_ && timed_out_call_->serial <= call.serial) timed_out_call_.reset();
+  if (call.is_complete) RecordWaitEnd(call.serial);
+}
+
 void CallNumbering::RecordWaitEnd(std::uint64_t serial) {
   if (last_awaited_call_ && last_awaited_call_->serial <= serial)
     RecordSynchronizeTimeout(nullptr, nullptr);
@@ -78,6 +91,7 @@ void CallNumbering::RecordOutcomeDelivery(const CallId& call) {
   resolved_ids_.insert(call);
   if (resolved_ids_.size() > kMaxOpenCallCount) resolved_ids_.erase(resolved_ids_.begin());
   if (IsUpTo(unknown_call_.get(), call)) unknown_call_.reset();
+  if (IsUpTo(timed_out_call_.get(), call)) timed_out_call_.reset();
   if (IsUpTo(first_awaited_call_.get(), call)) RecordSynchronizeTimeout(nullptr, nullptr);
 }
 

@@ -17,13 +17,19 @@ class CallNumbering {
   [[nodiscard]] bool CanAssignId() const { return mode_ == Mode::kNumbered && !is_join_unnoticed_; }
   void AssignId(ClientCall& call);
   void RecordErrorDelivery(const CallPointer& call);
-  // The caller has cancelled `call`, and has got no exception.
+  // True if `call` has ended with OutcomeUnknown, and the caller has not asked for its outcome.
+  [[nodiscard]] bool IsUnresolved(const ClientCall& call) const;
+  // The caller knows that `call` was cancelled or has timed out, but not whether its step fails.
   void RecordCancellation(const CallPointer& call);
   // Returns the latest such call if `failed_call` is that one or a later one, or else null.
   [[nodiscard]] CallPointer TakeCancelledCall(const CallId& failed_call);
   // A Synchronize has thrown OutcomeUnknown for `first`, while it waited for the calls up to
   // `last`.
   void RecordSynchronizeTimeout(const CallPointer& first, const CallPointer& last);
+  // A wait for `call` has thrown OutcomeUnknown, and has left it in flight.
+  void RecordWaitTimeout(const CallPointer& call);
+  // The caller has got the early outputs or the acknowledgement of `call`.
+  void RecordResultDelivery(const ClientCall& call);
   // The caller has learned of the outcomes up to that of the call `serial`, by waiting for them.
   void RecordWaitEnd(std::uint64_t serial);
   // The caller has asked for the outcome of `call`.
@@ -66,6 +72,8 @@ class CallNumbering {
   // The arguments of RecordSynchronizeTimeout, until the caller knows more.
   std::shared_ptr<const ClientCall> first_awaited_call_;
   std::shared_ptr<const ClientCall> last_awaited_call_;
+  // The same for RecordWaitTimeout. A Synchronize leaves it, since one also precedes a restart.
+  std::shared_ptr<const ClientCall> timed_out_call_;
   std::set<CallId> resolved_ids_;  // The highest arguments of RecordOutcomeDelivery.
   CallPointer cancelled_call_;
   bool needs_join_ = false;

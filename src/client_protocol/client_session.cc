@@ -488,11 +488,7 @@ void ClientSession::CancelCall(const CallPointer& call, const std::string& cause
   if (call->is_complete) return;
   call->is_withdrawn_ = true;
   calls_.CancelCall(call, cause);
-  if (!has_peers_) return RecordErrorDelivery(call);
-  // The caller cannot know yet whether its peers restart, so its next calls fail with this one.
-  has_input_ = true;
-  errors_.RecordDelivery(*call);
-  numbering_.RecordCancellation(call);
+  RecordErrorDelivery(call);
 }
 
 void ClientSession::CombineCall(ClientCall& call, Duration timeout, Time now) {
@@ -527,8 +523,10 @@ void ClientSession::AwaitAcknowledgements() {
 void ClientSession::RecordErrorDelivery(const CallPointer& call) {
   if (call->serial == 0) return;
   has_input_ = true;
-  call->is_error_delivered_ = true;
   errors_.RecordDelivery(*call);
+  // The caller cannot know yet whether its peers restart, so its next calls fail with this one.
+  if (has_peers_ && numbering_.IsUnresolved(*call)) return numbering_.RecordCancellation(call);
+  call->is_error_delivered_ = true;
   numbering_.RecordErrorDelivery(call);
 }
 
@@ -537,8 +535,10 @@ void ClientSession::RecordOutcomeDelivery(const Outcome& outcome) {
   numbering_.RecordOutcomeDelivery(outcome.call);
   if (!outcome.failure) return;
   errors_.RecordFailedOutcome();
-  if (const CallPointer call = numbering_.TakeCancelledCall(outcome.call))
+  if (const CallPointer call = numbering_.TakeCancelledCall(outcome.call)) {
+    numbering_.RecordOutcomeDelivery(call->id.value());
     RecordErrorDelivery(call);
+  }
 }
 
 StepTicket ClientSession::MakeTicket(const ClientCall& call) {
@@ -556,13 +556,13 @@ CallId ClientSession::GetCallId(const StepTicket& ticket) const {
   return found->second;
 }
 
-const ClientCall* ClientSession::FindCall(const StepTicket& ticket) const {
+CallPointer ClientSession::FindCall(const StepTicket& ticket) const {
   if (ticket.client != 0 && ticket.client != options_.client.id) return nullptr;
   const auto found = std::ranges::find_if(calls_.GetCalls(), [&](const CallPointer& call) {
     return ticket.job == 0 ? call->serial == ticket.index
                            : call->id == CallId{ticket.job, ticket.index};
   });
-  return found == calls_.GetCalls().end() ? nullptr : found->get();
+  return found == calls_.GetCalls().end() ? nullptr : *found;
 }
 
 bool ClientSession::IsQueued(const ClientCall& call) const {

@@ -50,13 +50,15 @@ class ClientSession {
   // Must be called whenever the caller gets an outcome by asking for it.
   void RecordOutcomeDelivery(const Outcome& outcome);
 
-  // The caller has got the acknowledgement of `call`.
-  void RecordResultDelivery(const ClientCall& call) { numbering_.RecordWaitEnd(call.serial); }
+  // A wait for `call` has thrown OutcomeUnknown, and has left it in flight.
+  void RecordWaitTimeout(const CallPointer& call) { numbering_.RecordWaitTimeout(call); }
+  // The caller has got the early outputs or the acknowledgement of `call`.
+  void RecordResultDelivery(const ClientCall& call) { numbering_.RecordResultDelivery(call); }
 
   // A call that still waits for its index gets a ticket that only this session knows.
   [[nodiscard]] StepTicket MakeTicket(const ClientCall& call);
   // Returns the call of a ticket of this client, or nullptr if it is retired or another client's.
-  [[nodiscard]] const ClientCall* FindCall(const StepTicket& ticket) const;
+  [[nodiscard]] CallPointer FindCall(const StepTicket& ticket) const;
   // Returns the id that the call of a ticket of this client has by now. Its job is 0 if it has
   // none, or had ended before it got one.
   [[nodiscard]] CallId GetCallId(const StepTicket& ticket) const;

@@ -276,6 +276,12 @@ TEST_F(ClientSessionTest, CancelsCallAtTimeoutWhichIsNoStepFailed) {
   EXPECT_THROW(ThrowError(call), OutcomeUnknown);
   EXPECT_THAT(TakeSent<Cancel>(0), SizeIs(1));
   AddCall();
+  const Submit unresolved = TakeSent<Submit>(0).at(0);
+  EXPECT_EQ(unresolved.error_end_index, 0U);
+  EXPECT_EQ(unresolved.unresolved_end_index, 1U);
+  Fail(0);
+  session_->RecordOutcomeDelivery(call->outcome.value());
+  AddCall();
   const Submit next = TakeSent<Submit>(0).at(0);
   EXPECT_EQ(next.error_end_index, 1U);
   EXPECT_EQ(next.failed_end_index, 0U);
@@ -718,7 +724,7 @@ class SkippingSessionTest : public ClientSessionTest {
 TEST_F(SkippingSessionTest, ResolvesTicketOfCallThatGetsItsIndexLater) {
   const CallPointer call = AddCall();
   const StepTicket ticket = session_->MakeTicket(*call);
-  EXPECT_EQ(session_->FindCall(ticket), call.get());
+  EXPECT_EQ(session_->FindCall(ticket), call);
   EXPECT_TRUE(session_->IsQueued(*call));
   StartJob(5);
   DeliverRows(0, call);

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMinThinkTime = 2ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr double kUnresolvedRestartProbability = 0.3;
+constexpr double kWaitTimeoutProbability = 0.2;  // Instead of a cancellation.
 
 }  // namespace
 
@@ -165,6 +166,8 @@ void SimulatedCaller::MakeCall() {
   if (!scheduler_.DrawBool(fault_probability_ / 2)) return;
   client_.StartTimer(scheduler_.DrawLogUniform(10us, 20ms), [this, call] {
     if (call->is_complete || unresolved_call_) return;
+    if (std::ranges::count(open_calls_, call) > 0 && scheduler_.DrawBool(kWaitTimeoutProbability))
+      return HandleWaitTimeout(call);
     // Such a caller goes on, and gets the exception when it waits for the call.
     const bool is_silent = options_.kind == CallerKind::kSynchronize &&
                            std::ranges::count(open_calls_, call) > 0 && scheduler_.DrawBool(0.5);
@@ -175,6 +178,15 @@ void SimulatedCaller::MakeCall() {
     if (!is_silent) return HandleError(call);
     unresolved_error_count_ = ++error_count_;
   });
+}
+
+void SimulatedCaller::HandleWaitTimeout(const SimulatedCallPointer& call) {
+  scheduler_.Trace("FAULT {} stops waiting for position={}", client_.GetName(), call->position);
+  client_.EditSession().RecordWaitTimeout(call);
+  unresolved_error_count_ = ++error_count_;
+  if (options_.kind == CallerKind::kContinue) return;
+  // A lone Synchronize between the peers' overlapping dispatches would wait for their timeout.
+  RestartPass(options_.kind == CallerKind::kSynchronize && !options_.overlaps_dispatches);
 }
 
 void SimulatedCaller::HandleError(const SimulatedCallPointer& call) {

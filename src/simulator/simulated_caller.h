@@ -57,6 +57,8 @@ class SimulatedCaller {
   // Returns the time before the next call, if there is any.
   std::optional<Duration> DrawThinkTime();
   void MakeCall();
+  // A wait for `call` raises OutcomeUnknown, and the caller goes on without the outcome.
+  void HandleWaitTimeout(const SimulatedCallPointer& call);
   void HandleError(const SimulatedCallPointer& call);
   void RestartPass(bool synchronizes);
 
