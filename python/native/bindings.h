@@ -31,6 +31,12 @@ using ClientClass = pybind11::class_<Client, std::shared_ptr<Client>>;
   return {ticket.job, ticket.index, ticket.client};
 }
 
+// Replaces invalid UTF-8, which a C++ client or an earlier release may have stored. Needs the GIL.
+[[nodiscard]] inline pybind11::object DecodeText(std::string_view text) {
+  return pybind11::reinterpret_steal<pybind11::object>(
+      PyUnicode_DecodeUTF8(text.data(), static_cast<pybind11::ssize_t>(text.size()), "replace"));
+}
+
 // Returns the pool for copies of arrays, which lasts as long as any client. Needs the GIL.
 [[nodiscard]] std::shared_ptr<internal::MemoryPool> GetArrayPool();
 

@@ -25,17 +25,16 @@ void BindRequests(ClientClass& client_class) {
           [](Client& client, Seconds duration) { return client.Serve(ConvertTimeout(duration)); },
           ReleaseGil())
       .def("stop_serving", &Client::StopServing, ReleaseGil())
-      .def(
-          "get_outcome",
-          [](Client& client, const TicketTuple& ticket, Seconds timeout) {
-            const auto [job, index, client_id] = ticket;
-            const StepOutcome outcome =
-                client.GetOutcome({job, index, client_id}, ConvertTimeout(timeout));
-            return std::tuple(ConvertStep(outcome.step), outcome.is_committed,
-                              outcome.failure_reason, outcome.ranks,
-                              static_cast<int>(outcome.failure_kind));
-          },
-          ReleaseGil())
+      .def("get_outcome",
+           [](Client& client, const TicketTuple& ticket, Seconds timeout) {
+             const auto [job, index, client_id] = ticket;
+             const StepTicket step_ticket{job, index, client_id};
+             const StepOutcome outcome = CallWithoutGil(
+                 [&] { return client.GetOutcome(step_ticket, ConvertTimeout(timeout)); });
+             return std::tuple(ConvertStep(outcome.step), outcome.is_committed,
+                               DecodeText(outcome.failure_reason), outcome.ranks,
+                               static_cast<int>(outcome.failure_kind));
+           })
       .def(
           "fetch",
           [](Client& client, std::uint64_t step, int rank, Seconds timeout) {

@@ -9,9 +9,7 @@ namespace {
 template <typename... Arguments>
 void SetPythonError(const char* name, const Error& error, Arguments&&... arguments) {
   const py::object type = py::module_::import("hulmesh.errors").attr(name);
-  const std::string_view text = error.what();
-  const auto message = py::reinterpret_steal<py::object>(
-      PyUnicode_DecodeUTF8(text.data(), static_cast<py::ssize_t>(text.size()), "replace"));
+  const py::object message = DecodeText(error.what());
   PyErr_SetObject(type.ptr(), type(message, std::forward<Arguments>(arguments)...).ptr());
 }
 

@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 
 #include <exception>
+#include <sstream>
 
+#include "base/text.h"
 #include "cli/command_registry.h"
 
 namespace hulmesh {
@@ -36,6 +38,12 @@ int RunProgram(int argc, char** argv) {
   return runners.at(app.get_subcommands().front())();
 }
 
+// A message may have several lines, and may quote a worker's exception.
+void PrintError(const std::string& message) {
+  std::istringstream lines("hulmesh: " + message);
+  for (std::string line; std::getline(lines, line);) fmt::print(stderr, "{}\n", EscapeText(line));
+}
+
 }  // namespace
 }  // namespace hulmesh
 
@@ -43,7 +51,7 @@ int main(int argc, char** argv) {
   try {
     return hulmesh::RunProgram(argc, argv);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "hulmesh: {}\n", error.what());
+    hulmesh::PrintError(error.what());
     return 1;
   }
 }

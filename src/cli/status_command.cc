@@ -28,7 +28,11 @@ struct StatusOptions {
 
 std::string FormatDocument(const nlohmann::json& document, const StatusOptions& options) {
   if (options.use_prometheus) return FormatPrometheusMetrics(document);
-  if (options.use_json) return document.dump(options.watch ? -1 : 2) + "\n";
+  if (options.use_json) {
+    return document.dump(options.watch ? -1 : 2, ' ', false,
+                         nlohmann::json::error_handler_t::replace) +
+           "\n";
+  }
   if (!options.watch) return FormatStatusText(document);
   return (isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n") + FormatStatusText(document);
 }

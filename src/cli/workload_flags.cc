@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "base/check.h"
+#include "base/text.h"
 #include "cli/output_files.h"
 #include "placer/counts_file.h"
 #include "placer/counts_workload.h"
@@ -194,7 +195,7 @@ int WorkloadFlags::PublishReport(const RunReport& report) const {
   std::fflush(stdout);
   const std::span errors(report.GetErrors());
   for (const std::string& error : errors.first(std::min(errors.size(), kMaxPrintedErrorCount))) {
-    fmt::print(stderr, "hulmesh: {}\n", error);
+    fmt::print(stderr, "hulmesh: {}\n", EscapeText(error));
   }
   if (!json_path_.empty()) WriteJson(report.ConvertToJson());
   return errors.empty() ? 0 : 1;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "protocol/limits.h"
 
 namespace hulmesh::internal {
@@ -175,7 +176,7 @@ void WeightLoader::SendReply(std::size_t rank_index, const Request& request,
                              const std::string& error) {
   connections_[rank_index].SendReplies(
       request.generation, EncodeClientMessage(ExpertsLoaded{request.message.request_id,
-                                                            error.substr(0, kMaxTextBytes)}));
+                                                            TruncateText(error, kMaxTextBytes)}));
 }
 
 bool WeightLoader::WaitForFirstLoads(TimePoint quiet_time, TimePoint deadline) {

@@ -1,5 +1,6 @@
 #include "client_protocol/call_queue.h"
 
+#include "base/text.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -52,7 +53,7 @@ void CallQueue::AddCall(const CallPointer& call, Time now) {
   calls_.push_back(call);
   if (call->description.rejection.empty()) return;
   call->is_withdrawn_ = true;
-  call->cancellation_ = call->description.rejection.substr(0, kMaxTextBytes);
+  call->cancellation_ = TruncateText(call->description.rejection, kMaxTextBytes);
   CompleteCall(call, std::make_exception_ptr(InvalidArgument(call->description.rejection)));
 }
 

@@ -1,5 +1,6 @@
 #include "commit/history_writer.h"
 
+#include "base/text.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -28,7 +29,7 @@ void AppendToRing(KeySpace space, std::uint64_t ring_length, std::deque<Record>&
 }  // namespace
 
 void HistoryWriter::AddEvent(ClusterEvent event, Time now) {
-  event.message.resize(std::min(event.message.size(), kMaxTextBytes));
+  event.message = TruncateText(event.message, kMaxTextBytes);
   events_.push_back(std::move(event));
   flush_time_ = std::min(flush_time_, now + kFlushDelay);
 }

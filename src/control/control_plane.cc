@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/text.h"
 #include "commit/checkpoint_checks.h"
 #include "commit/outcome_archive.h"
 #include "membership/root_election.h"
@@ -48,7 +49,7 @@ SubtreeReport MakePlacementReport(const PlacementTable& table, MachineId machine
   }
   if (is_preparing && !facts.load_error.empty()) {
     report.error = fmt::format("the worker of rank={} has not loaded its experts: {}", machine,
-                               facts.load_error.substr(0, kMaxTextBytes));
+                               TruncateText(facts.load_error, kMaxTextBytes));
   }
   return report;
 }

@@ -1,5 +1,6 @@
 #include "exchange/expert_loader.h"
 
+#include "base/text.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -90,7 +91,7 @@ void ExpertLoader::HandleReply(const ExpertsLoaded& reply) {
     SetConfirmedExperts(std::move(*requested_experts_));
     is_loaded_ |= !needs_request_;
   } else if (!needs_request_) {
-    error_ = reply.error.substr(0, kMaxTextBytes);
+    error_ = TruncateText(reply.error, kMaxTextBytes);
   }
   requested_experts_.reset();
 }

@@ -1,5 +1,6 @@
 #include "exchange/source_batch.h"
 
+#include "base/text.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -7,7 +8,7 @@ namespace {
 
 // Returns an empty string for a valid `submit`.
 std::string FindSubmitError(const ClusterConfig& config, MachineId rank, const Submit& submit) {
-  if (!submit.rejection.empty()) return submit.rejection.substr(0, kMaxTextBytes);
+  if (!submit.rejection.empty()) return TruncateText(submit.rejection, kMaxTextBytes);
   const std::size_t slot_count = std::size_t{submit.token_count} * config.top_k;
   if (submit.layer >= config.layer_count) {
     return fmt::format("rank={}: layer={} is outside [0, {})", rank, submit.layer,

@@ -1,5 +1,6 @@
 #include "jobs/call_coordinator.h"
 
+#include "base/text.h"
 #include "jobs/wait_diagnosis.h"
 #include "protocol/limits.h"
 
@@ -119,7 +120,7 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const FailureRequest& 
   if (call->failure) return;
   call->layer = request.layer;
   call->failure = request.failure;
-  call->failure->message.resize(std::min(request.failure.message.size(), kMaxTextBytes));
+  call->failure->message = TruncateText(request.failure.message, kMaxTextBytes);
 }
 
 void CallCoordinator::HandleMessage(MachineId /*sender*/, const UnnoticedCall& request) {

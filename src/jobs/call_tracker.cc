@@ -1,5 +1,6 @@
 #include "jobs/call_tracker.h"
 
+#include "base/text.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -116,7 +117,7 @@ void CallTracker::HandleMessage(const Caller& caller, const Cancel& cancel) {
   // A dispatch's own tokens may be finished while the other ranks await its combine.
   const bool is_open_dispatch = call->shape.is_two_call && !call->is_combined;
   if (!is_open_dispatch && exchange_.GetSourceState(id).are_tokens_finished) return;
-  FailCall(id, *call, {FailureCode::kRejected, cancel.reason.substr(0, kMaxTextBytes)});
+  FailCall(id, *call, {FailureCode::kRejected, TruncateText(cancel.reason, kMaxTextBytes)});
   changed_jobs_.insert(caller.job);
 }
 

@@ -51,7 +51,8 @@ class DocumentCache {
     try {
       const nlohmann::json document = ConvertSnapshotToJson(
           TakeSnapshot(state_directory_, kQueryTimeout), /*includes_details=*/true);
-      return {document.dump(), FormatPrometheusMetrics(document)};
+      return {document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+              FormatPrometheusMetrics(document)};
     } catch (const std::exception& error) {
       return {.error = error.what()};
     }

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "etcd/blocking_store.h"
 
 namespace hulmesh {
@@ -120,7 +121,7 @@ std::string FormatStepHistory(const json& steps) {
                         step["job"].dump(), step["layer"].dump(), step["token_count"].dump(),
                         step["refused_count"].dump(), format_milliseconds(step["step_seconds"]));
     if (!step["failure"].is_null()) {
-      text += fmt::format(" failed: {}\n", step["failure"].get<std::string>());
+      text += fmt::format(" failed: {}\n", EscapeText(step["failure"].get<std::string>()));
       continue;
     }
     for (const char* phase : {"start", "exchange", "backup", "commit"}) {
@@ -135,7 +136,7 @@ std::string FormatEventHistory(const json& events) {
   std::string text;
   for (const json& event : events) {
     text += fmt::format("{}  {}\n", event["time"].get<std::string>(),
-                        event["message"].get<std::string>());
+                        EscapeText(event["message"].get<std::string>()));
   }
   return text;
 }

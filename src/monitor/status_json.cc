@@ -92,12 +92,9 @@ json DescribeSteps(const std::vector<StepStatus>& steps) {
 json DescribeJobs(const std::vector<JobStatus>& jobs) {
   json descriptions = json::array();
   for (const JobStatus& job : jobs) {
-    // A C++ client's id need not be UTF-8.
-    const std::string model_id =
-        json(job.model_id).dump(-1, ' ', false, json::error_handler_t::replace);
     descriptions.push_back({{"job", job.job},
                             {"state", job.is_running ? "running" : "suspended"},
-                            {"model_id", json::parse(model_id)},
+                            {"model_id", job.model_id},
                             {"next_call", job.next_index},
                             {"ranks", job.world.ToVector()},
                             {"awaited_ranks", job.awaited_ranks.ToVector()},

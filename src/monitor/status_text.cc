@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "monitor/problems.h"
 
 namespace hulmesh {
@@ -130,7 +131,7 @@ std::string FormatStatusText(const json& document) {
                                  get_text("topology"), get_text("policy"), get_text("link_rate"));
   for (const json& problem : document["problems"]) {
     text += fmt::format("{:<10} {}\n", problem["is_critical"] ? "CRITICAL" : "Warning",
-                        GetText(problem["message"]));
+                        EscapeText(GetText(problem["message"])));
   }
   if (document["state"] != "stopped") text += FormatEtcdMembers(document["etcd_members"]);
   if (document["state"] != "serving") return text;

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "base/text.h"
+
 namespace hulmesh {
 namespace {
 
@@ -115,7 +117,8 @@ std::string FormatStep(const Scenario& scenario, const StepRecord& record) {
       !record.step_seconds && !std::isnan(seconds)) {
     text += fmt::format("busiest link {:.3f} ms  ", 1e3 * seconds);
   }
-  text += record.is_acknowledged ? FormatResults(record) : "FAILED: " + record.failure_reason;
+  text += record.is_acknowledged ? FormatResults(record)
+                                 : "FAILED: " + EscapeText(record.failure_reason);
   if (record.step_seconds) text += fmt::format("  {:.4f} s", *record.step_seconds);
   const auto append_ratio = [&](std::string_view name, double ratio) {
     if (!std::isnan(ratio)) text += fmt::format("  {} {:.3f}", name, ratio);
