@@ -91,10 +91,11 @@ def create_hosts(tmp_path, run_hulmesh):
     """
     from hosts_support import CustomHosts  # It needs the Python package, unlike some tests.
 
-    def create_with_options(*flags, **options):
+    def create_with_options(*flags, torus=None, **options):
         options = options or {name: f"z={index} etcd" for index, name in enumerate("abc")}
         length = sum("z=" in text for text in options.values())
-        defaults = (f"--torus=1x1x{length}", "--experts=8", "--top-k=2", "--hidden=32")
+        torus = torus or f"1x1x{length}"
+        defaults = (f"--torus={torus}", "--experts=8", "--top-k=2", "--hidden=32")
         return CustomHosts(tmp_path, run_hulmesh, options, (*defaults, "--allow-faults", *flags))
 
     yield create_with_options

@@ -1,12 +1,17 @@
 """`hulmesh status`, the Prometheus metrics and the dashboard's access checks on real clusters."""
 
 import contextlib
+import functools
 import http.client
 import json
+import os
+import resource
 import select
+import shutil
 import socket
 import stat
 import subprocess
+import threading
 import time
 from urllib.parse import urlsplit
 
@@ -40,9 +45,9 @@ def run_steps(run_command, step_count):
     run_command("bench", "--workload", "uniform", "--tokens", 200, "--steps", step_count)
 
 
-def wait_for_status(run_command, is_expected):
+def wait_for_status(run_command, is_expected, timeout=1):
     deadline = time.monotonic() + 60
-    while not is_expected(status := get_status(run_command, "--timeout", 1)):
+    while not is_expected(status := get_status(run_command, "--timeout", timeout)):
         assert time.monotonic() < deadline, status
         time.sleep(0.1)
     return status
@@ -154,6 +159,82 @@ def test_status_shows_etcd_members_and_the_loss_of_their_quorum(run_command):
     run_command("fault", "kill", "--etcd-member", (leader + 1) % 3)
     assert "etcd_quorum" in list_problems(get_status(run_command, "--timeout", 1))
     assert run_command("status", "--check", "--timeout", 1, check=False).returncode in (3, 4)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as a second user")
+@pytest.mark.parametrize("has_step", [False, True])
+def test_member_of_client_group_sees_the_loss_of_etcds_quorum(
+    start_cluster, run_hulmesh, hulmesh_path, has_step
+):
+    group_id = 54321
+    directory = start_cluster(
+        "--torus=2x2x1", "--experts=8", "--allow-faults", f"--client-group={group_id}"
+    )
+    directory.parent.chmod(0o711)
+    program = shutil.copy(hulmesh_path, directory.parent)
+
+    def run_as_member(command, *flags, check):
+        arguments = [program, command, "--state-dir", directory, *map(str, flags)]
+        options = {"user": "nobody", "group": group_id, "extra_groups": []}
+        return subprocess.run(arguments, capture_output=True, check=check, **options)
+
+    def signal_etcd_members(kind):
+        for member in (0, 1):
+            run_hulmesh("fault", "--state-dir", directory, kind, "--etcd-member", member)
+
+    with hulmesh.connect(directory, [1]) as client:
+        client.exchange(make_batches(client, 2))
+        wait_for_status(run_as_member, lambda status: status["problems"] == [])
+        signal_etcd_members("pause")
+        try:
+            if has_step:
+                client.submit(make_batches(client, 2), timeout=300)
+            time.sleep(1.5)  # An answer from etcd counts for 1 s.
+            process = run_as_member("status", "--check", "--json", "--timeout=60", check=False)
+        finally:
+            signal_etcd_members("resume")
+        assert process.returncode == 4
+        assert list_problems(json.loads(process.stdout))[0] == "etcd_quorum"
+    wait_for_status(run_as_member, lambda status: status["problems"] == [])
+
+
+def test_host_far_from_the_root_reports_no_problem(create_hosts):
+    # Machine 6 is six links from machine 0, and 1.2 s of round trip.
+    hosts = create_hosts(
+        "--link-latency=100ms", a="z=0-2 etcd", b="z=3-5 etcd", c="z=6-11 etcd", torus="1x1x12"
+    )
+    hosts.start_all()
+    for name in "abc":
+        wait_for_status(
+            functools.partial(hosts.run, name), lambda status: status["problems"] == [], timeout=5
+        )
+
+
+def test_fetch_and_status_work_beside_the_maximum_of_clients(start_cluster, run_hulmesh):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    directory = start_cluster("--torus=2x1x1", "--experts=8", "--hidden=8", "--link-rate=unlimited")
+    with contextlib.ExitStack() as cleanup:
+        for _ in range(256):
+            client = hulmesh.connect(directory, [0, 1])
+            cleanup.callback(client.close, wait=False)
+        result = client.exchange(make_batches(client, 3))
+        assert (client.fetch(result.step, 0).output == result[0].output).all()
+        run_hulmesh("status", "--state-dir", directory, "--timeout=60")
+        with pytest.raises(hulmesh.Unavailable, match="maximum of 256 clients"):
+            hulmesh.connect(directory, [0, 1], timeout=5)
+
+
+def test_request_waits_for_a_free_connection(start_cluster, run_hulmesh):
+    directory = start_cluster("--torus=1x1x1", "--experts=8")
+    with contextlib.ExitStack() as cleanup:
+        for _ in range(256 + 64):
+            connection = cleanup.enter_context(socket.socket(socket.AF_UNIX))
+            connection.connect(str(directory / "machines/0/client.sock"))
+        process = run_hulmesh("status", "--state-dir", directory, "--timeout=3", check=False)
+        assert "maximum of 320 connections" in process.stdout
+        threading.Timer(1, connection.close).start()
+        run_hulmesh("status", "--state-dir", directory, "--timeout=60")
 
 
 def test_status_names_stuck_step_and_absent_workers(start_cluster, run_hulmesh):

@@ -190,6 +190,7 @@ bool ControlPlane::SendAdminMessage(MachineId destination, const AdminMessage& m
 void ControlPlane::HandleStoreResponse(const StoreResponse& response) {
   leadership_.HandleStoreResponse(response);
   lookup_.HandleStoreResponse(response);
+  status_.HandleStoreResponse(response, now_);
 }
 
 void ControlPlane::AdoptEpoch(const EpochRecord& record) {

@@ -1,5 +1,7 @@
 #include "control/log_follower.h"
 
+#include <cmath>
+
 #include "commit/checkpoint_checks.h"
 
 namespace hulmesh {
@@ -12,6 +14,14 @@ const Outcome* FindLastCommit(const LogBatch& batch) {
     if (decision != nullptr && decision->outcome.IsCommitted()) last_commit = &decision->outcome;
   }
   return last_commit;
+}
+
+void RecordLinkRates(const ClusterState& state, StepTelemetry& telemetry) {
+  for (Port port = 0; port < kPortCount && state.is_member; ++port) {
+    const float capacity = state.view.link_capacities[MakeLinkId(state.machine, port)];
+    if (capacity > 0)
+      telemetry.links[port].rate_permille = std::max(1L, std::lround(1000 * capacity));
+  }
 }
 
 }  // namespace
@@ -59,8 +69,10 @@ void LogFollower::AdoptBatch(ByteView encoded_batch) {
     channel_.SendToNeighbor(port, message);
     child_positions_[port] = batch.base.position + batch.entries.size();
   }
-  if (const Outcome* outcome = FindLastCommit(batch))
+  if (const Outcome* outcome = FindLastCommit(batch)) {
     telemetry_ = host_.GetTelemetry(outcome->call);
+    RecordLinkRates(state_, telemetry_);
+  }
   replica_.ApplyBatch(batch, encoded_batch,
                       [&](const Outcome& outcome) { host_.HandleOutcome(outcome); });
   SendBacklogs();

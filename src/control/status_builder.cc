@@ -38,11 +38,13 @@ void AddLoads(const ClusterState& state, std::span<const MachineTelemetry> telem
   for (LinkId link = 0; link < link_loads.size(); ++link) {
     if (!state.config.topology.HasLink(link)) continue;
     const float capacity = state.view.link_capacities[link];
-    status.links.push_back({.link = link,
-                            .is_live = capacity > 0,
-                            .measured_fraction = capacity > 0 ? capacity : 1,
-                            .step_bytes = link_loads[link].step_bytes,
-                            .peak_queue_bytes = link_loads[link].peak_queue_bytes});
+    status.links.push_back(
+        {.link = link,
+         .is_live = capacity > 0,
+         .measured_fraction = capacity > 0 ? capacity : 1,
+         .step_bytes = link_loads[link].step_bytes,
+         .peak_queue_bytes = link_loads[link].peak_queue_bytes,
+         .step_fraction = static_cast<float>(link_loads[link].rate_permille) / 1000});
   }
 }
 
@@ -70,7 +72,8 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .step_times = replica.MakeHistogram(
                            commit_times.GetDuration(registry.decided_step_count - 1)),
                        .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times),
-                       .required_hosts = registry.placements.GetRequiredHosts()};
+                       .required_hosts = registry.placements.GetRequiredHosts(),
+                       .cluster_id = state.cluster_id};
   AddLoads(state, telemetry, status);
   host.AddStatus(status);
   // The counts include the copies on the suspected machines.

@@ -16,7 +16,7 @@ constexpr Duration kMinUpdateInterval = 10ms;  // Bounds the root's CPU time on 
 constexpr double kTelemetryLinkShare = 0.02;
 constexpr Duration kMinTelemetryInterval = 20ms;
 constexpr Duration kTelemetryIntervalPerMachine = 1ms;
-constexpr double kTelemetryBytesPerMachine = 95;
+constexpr double kTelemetryBytesPerMachine = 107;
 constexpr Duration kTelemetryTimeout = 400ms;
 
 Duration ComputeTransferTime(const ClusterConfig& config, double byte_count, double link_share) {
@@ -34,7 +34,9 @@ void SwapLoads(ClusterStatus& first, ClusterStatus& second) {
 }  // namespace
 
 void StatusService::AddRequest(ConnectionId connection, const StatusRequest& request, Time now) {
-  requests_.push_back({connection, request.request_id, RequestQuery(), now + kRootTimeout});
+  const Duration timeout = std::chrono::milliseconds(request.root_timeout_milliseconds);
+  requests_.push_back(
+      {connection, request.request_id, RequestQuery(), now + std::max(timeout, kRootTimeout)});
 }
 
 void StatusService::HandleConnectionClosed(ConnectionId connection) {
@@ -82,6 +84,7 @@ void StatusService::HandleEpochEnd() {
 }
 
 void StatusService::Poll(Time now) {
+  etcd_probe_.Poll(now);
   deadline_ = kNever;
   if (!state_.IsServing() || (requests_.empty() && !HasChildQuery())) return;
   if (now < answer_time_) {
@@ -96,12 +99,20 @@ void StatusService::Poll(Time now) {
   if (state_.IsRoot()) return AnswerAsRoot(has_suspected_members, now);
 
   // While members are suspected, the root or the path to it may be dead.
-  const std::size_t late_count =
-      std::ranges::upper_bound(requests_, has_suspected_members ? kNever : now, {},
-                               &ClientRequest::deadline) -
-      requests_.begin();
-  if (late_count > 0) AnswerClients(late_count, BuildLocalStatus());
-  if (!requests_.empty()) deadline_ = requests_.front().deadline;
+  AnswerLateRequests(has_suspected_members ? kNever : now);
+}
+
+void StatusService::AnswerLateRequests(Time now) {
+  const auto is_late = [&](const ClientRequest& request) { return request.deadline <= now; };
+  if (std::ranges::any_of(requests_, is_late)) {
+    StatusReply reply{.status = BuildLocalStatus()};
+    for (const ClientRequest& request : requests_) {
+      reply.request_id = request.request_id;
+      if (is_late(request)) host_.SendToClient(request.connection, EncodeClientMessage(reply));
+    }
+    std::erase_if(requests_, is_late);
+  }
+  for (const ClientRequest& request : requests_) deadline_ = std::min(deadline_, request.deadline);
 }
 
 bool StatusService::IsQuorum(const MachineSet& component) const {
@@ -114,6 +125,15 @@ bool StatusService::HasChildQuery() const {
 
 ClusterStatus StatusService::BuildLocalStatus() const {
   return BuildStatus(state_, replica_, commit_times_, telemetry_.GetResult().machines, host_);
+}
+
+ClusterStatus StatusService::BuildRootStatus(Time now) const {
+  ClusterStatus status = BuildLocalStatus();
+  // A root resigns when its writes time out, even if etcd answers reads.
+  if (!state_.link_states.GetState(state_.machine).has_resigned) {
+    status.etcd_answer_age_seconds = etcd_probe_.GetAnswerAgeSeconds(now);
+  }
+  return status;
 }
 
 bool StatusService::IsTelemetryStale(Time now) const {
@@ -132,6 +152,7 @@ bool StatusService::IsTelemetryStale(Time now) const {
 
 void StatusService::StartQuery(bool has_suspected_members, Time now) {
   ++sequence_;
+  if (state_.IsRoot()) etcd_probe_.Refresh(now);
   if (state_.parent_port) {
     channel_.SendToNeighbor(*state_.parent_port, EncodeControlMessage(StatusQuery{
                                                      sequence_, telemetry_.GetResult().version}));
@@ -149,13 +170,13 @@ void StatusService::AnswerAsRoot(bool has_suspected_members, Time now) {
     deadline_ = round_time_ + kTelemetryTimeout;
     return;
   }
-  if (!requests_.empty()) AnswerClients(requests_.size(), BuildLocalStatus());
+  if (!requests_.empty()) AnswerClients(requests_.size(), BuildRootStatus(now));
   if (!HasChildQuery()) return;
   if (now < next_update_time_) {
     deadline_ = next_update_time_;
     return;
   }
-  ClusterStatus status = BuildLocalStatus();
+  ClusterStatus status = BuildRootStatus(now);
   ClusterStatus loads;
   SwapLoads(status, loads);
   const Bytes root_status = Encode(status);

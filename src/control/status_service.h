@@ -6,6 +6,7 @@
 #include "commit/log_replica.h"
 #include "control/commit_times.h"
 #include "control/control_host.h"
+#include "control/etcd_probe.h"
 #include "control/telemetry_collector.h"
 
 namespace hulmesh {
@@ -33,7 +34,7 @@ struct StatusUpdate {
 // replica. Measurements: journal/status-under-polling.md.
 class StatusService {
  public:
-  // A client waits this long for the root's status. It repeats its request after a second.
+  // A request waits at least this long for the root's status.
   static constexpr Duration kRootTimeout = std::chrono::milliseconds(800);
   // Updates have control priority, and use at most this share of a link.
   static constexpr double kUpdateLinkShare = 0.05;
@@ -47,18 +48,24 @@ class StatusService {
         commit_times_(commit_times),
         channel_(channel),
         telemetry_(telemetry),
-        host_(host) {}
+        host_(host),
+        etcd_probe_([&host](const StoreRequest& request) { host.SendStoreRequest(request); }) {}
 
   void AddRequest(ConnectionId connection, const StatusRequest& request, Time now);
   void HandleConnectionClosed(ConnectionId connection);
   void HandleQuery(Port port, const StatusQuery& query);
   // Throws CorruptData.
   void HandleUpdate(StatusUpdate update);
+  void HandleStoreResponse(const StoreResponse& response, Time now) {
+    etcd_probe_.HandleResponse(response, now);
+  }
   void HandleLinkStatesChanged(Time now);
   void HandleEpochEnd();
 
   void Poll(Time now);
-  [[nodiscard]] Time GetNextDeadline() const { return deadline_; }
+  [[nodiscard]] Time GetNextDeadline() const {
+    return std::min(deadline_, etcd_probe_.GetNextDeadline());
+  }
 
  private:
   // In both, `sequence` is that of this machine's first query after the arrival.
@@ -84,9 +91,11 @@ class StatusService {
   [[nodiscard]] bool IsQuorum(const MachineSet& component) const;
   [[nodiscard]] bool HasChildQuery() const;
   [[nodiscard]] ClusterStatus BuildLocalStatus() const;
+  [[nodiscard]] ClusterStatus BuildRootStatus(Time now) const;
   [[nodiscard]] bool IsTelemetryStale(Time now) const;
   void StartQuery(bool has_suspected_members, Time now);
   void AnswerAsRoot(bool has_suspected_members, Time now);
+  void AnswerLateRequests(Time now);
   void AnswerChildren(std::uint64_t sequence, ByteView root_status);
   // Answers the first `request_count` requests.
   void AnswerClients(std::size_t request_count, ClusterStatus status);
@@ -97,6 +106,7 @@ class StatusService {
   ControlChannel& channel_;
   TelemetryCollector& telemetry_;
   ControlHost& host_;
+  EtcdProbe etcd_probe_;
   std::deque<ClientRequest> requests_;  // Oldest first.
   std::array<Child, kPortCount> children_;
   std::uint64_t sequence_ = 0;  // Of the latest query.

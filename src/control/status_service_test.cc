@@ -109,6 +109,20 @@ TEST_F(StatusServiceTest, MachineAnswersFromItsReplicaIfRootIsLate) {
   EXPECT_EQ(reply.status.decided_step_count, 130);
 }
 
+TEST_F(StatusServiceTest, EachRequestWaitsForRootUntilItsOwnTimeout) {
+  for (Port port = 0; port < kPortCount; ++port) stalled_links.insert(MakeLinkId(0, port));
+  machines[kFarthestMachine]->control.RequestStatus(
+      1, {.request_id = 1, .root_timeout_milliseconds = 3000});
+  RequestStatus(2);
+  RunFor(StatusService::kRootTimeout + kTick);
+  ASSERT_EQ(GetReplies().size(), 1);
+  EXPECT_EQ(DecodeReply(GetReplies()[0]).request_id, 2);
+  stalled_links.clear();
+  RunFor(1s);
+  ASSERT_EQ(GetReplies().size(), 2);
+  EXPECT_EQ(DecodeReply(GetReplies()[1]).request_id, 1);
+}
+
 TEST_F(StatusServiceTest, EvictedMachineGivesNoOldStatusWhileItsLinksReturn) {
   for (Port port = 0; port < kPortCount; ++port) CutLink(MakeLinkId(kFarthestMachine, port));
   RequestStatus(1);

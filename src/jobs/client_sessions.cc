@@ -1,5 +1,6 @@
 #include "jobs/client_sessions.h"
 
+#include "hulmesh/types.h"
 #include "protocol/limits.h"
 
 namespace hulmesh {
@@ -33,7 +34,13 @@ void ClientSessions::HandleHello(ConnectionId connection, const Hello& hello) {
           "the cluster has restarted with --expert-mode {}, and this client has connected under "
           "the other mode",
           has_client_experts ? "client" : "builtin");
-  if (hello.group != kNoGroup) RefuseConflicts(hello);
+  if (hello.group != kNoGroup) {
+    RefuseConflicts(hello);
+    const std::size_t client_count = std::ranges::count_if(
+        sessions_, [](const auto& entry) { return entry.second.hello.group != kNoGroup; });
+    Require<Unavailable>(client_count < kMaxClientCount, "the node has its maximum of {} clients",
+                         kMaxClientCount);
+  }
   sessions_[connection] = {hello, now_};
   is_changed_ = true;
 }

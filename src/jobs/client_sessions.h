@@ -25,8 +25,8 @@ class ClientSessions {
   [[nodiscard]] bool IsLeaving(ConnectionId connection) const {
     return sessions_.at(connection).is_leaving;
   }
-  // Throws InvalidArgument if the client is refused for good, and CorruptData for a malformed
-  // hello.
+  // Throws InvalidArgument if the client is refused for good, Unavailable at the limit on clients,
+  // and CorruptData for a malformed hello.
   void HandleHello(ConnectionId connection, const Hello& hello);
   // Notes that the client is not paused. Ignored for a connection that is not open.
   void RecordActivity(ConnectionId connection);

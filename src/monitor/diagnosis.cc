@@ -32,8 +32,8 @@ std::vector<double> ComputePortRates(const ClusterConfig& config, const ClusterS
   for (const LinkStatus& link : status.links) {
     if (!link.is_live) continue;
     const MachineId machine = GetSender(link.link);
-    rates[machine] += (slow_machines.Contains(machine) ? 1 : link.measured_fraction) *
-                      config.link_bytes_per_second;
+    rates[machine] +=
+        (slow_machines.Contains(machine) ? 1 : link.step_fraction) * config.link_bytes_per_second;
   }
   return rates;
 }

@@ -18,12 +18,14 @@ class DiagnosisTest : public testing::Test {
       status_.links.push_back({.link = static_cast<LinkId>(link), .is_live = true});
   }
 
+  void SlowLink(LinkId link) {
+    status_.links[link].measured_fraction = status_.links[link].step_fraction = 0.1F;
+  }
   void SlowLinksOfMachineZero(bool slows_both_directions) {
     for (Port port = 0; port < kPortCount; ++port) {
       const LinkId link = MakeLinkId(0, port);
-      status_.links[link].measured_fraction = 0.1F;
-      if (slows_both_directions)
-        status_.links[config_.topology.GetReverseLink(link)].measured_fraction = 0.1F;
+      SlowLink(link);
+      if (slows_both_directions) SlowLink(config_.topology.GetReverseLink(link));
     }
   }
   [[nodiscard]] double EstimateSeconds() const {

@@ -103,7 +103,9 @@ constexpr std::array kRules = std::to_array<Rule>({
     {"credentials", true,
      [](const json& document) { return document.value("credentials_error", std::string()); }},
     {"etcd_quorum", true,
-     [](const json& document) { return DescribeUnhealthyEtcd(document, true); }},
+     [](const json& document) {
+       return document.value("etcd_error", DescribeUnhealthyEtcd(document, true));
+     }},
     {"unhosted_experts", true,
      [](const json& document) {
        return DescribeList(document, "unhosted_experts",

@@ -4,14 +4,38 @@
 #include <unistd.h>
 
 #include <future>
+#include <thread>
 
 #include "client/cluster_requests.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
 #include "deployment/credentials.h"
+#include "io/clock.h"
 
 namespace hulmesh {
 namespace {
+
+constexpr Timeout kMaxEtcdAnswerAge{1};  // At the first query.
+constexpr Timeout kEtcdTimeout{3};       // Outlasts etcd's election of a leader.
+constexpr auto kEtcdPollInterval = std::chrono::milliseconds(50);
+
+// Replaces `status` with later ones until the root has a recent answer from etcd. Returns the
+// problem if it gets none, and otherwise an empty string.
+std::string CheckEtcdThroughRoot(internal::ClusterRequests& requests, Timeout timeout,
+                                 ClusterStatus& status) {
+  const Timeout etcd_timeout = std::min(timeout, kEtcdTimeout);
+  const Time start = ReadClock();
+  for (Time query_time = start;;) {
+    const std::optional<double> age_seconds = status.etcd_answer_age_seconds;
+    if (age_seconds && Timeout(*age_seconds) <= ReadClock() - start + kMaxEtcdAnswerAge) return "";
+    if (query_time - start >= etcd_timeout) break;
+    std::this_thread::sleep_for(kEtcdPollInterval);
+    query_time = ReadClock();
+    status = requests.GetStatus({internal::MakeDeadline(timeout)});
+  }
+  return fmt::format("no root has reported an answer from etcd within {} s; steps need its quorum",
+                     etcd_timeout.count());
+}
 
 void QueryRoot(const StateDirectory& state_directory, Timeout timeout, Snapshot& snapshot) {
   if (snapshot.has_running_etcd_member &&
@@ -29,6 +53,9 @@ void QueryRoot(const StateDirectory& state_directory, Timeout timeout, Snapshot&
   try {
     internal::ClusterRequests requests(state_directory);
     ClusterStatus status = requests.GetStatus({internal::MakeDeadline(timeout)});
+    if (!snapshot.has_credentials) {
+      snapshot.etcd_error = CheckEtcdThroughRoot(requests, timeout, status);
+    }
     // Nothing reaches a suspected machine, so every view counts it as dead.
     status.members = status.members - status.suspected;
     if (!status.suspected.IsEmpty()) status.result_counts.reset();
@@ -36,11 +63,12 @@ void QueryRoot(const StateDirectory& state_directory, Timeout timeout, Snapshot&
       snapshot.config.placement = requests.GetPlacement({internal::MakeDeadline(timeout)}).rows;
     }
     snapshot.status = std::move(status);
-  } catch (const Unavailable&) {
+  } catch (const Unavailable& error) {
     snapshot.error = fmt::format(
-        "{} nodes run on this host, but no root answered within {} s. A root needs etcd and half "
-        "of the members; see {}",
-        snapshot.running_process_count, timeout.count(), state_directory.GetLogPath().string());
+        "{} nodes run on this host, but no root answered within {} s: {}. A root needs etcd and "
+        "half of the members; see {}",
+        snapshot.running_process_count, timeout.count(), error.what(),
+        state_directory.GetLogPath().string());
   }
 }
 

@@ -23,6 +23,7 @@ struct Snapshot {
   bool has_running_etcd_member = false;  // On this host; it may be paused.
   std::string credentials_error;         // Says why this host cannot use its credentials now.
   int running_process_count = 0;         // Node processes of this host, paused ones included.
+  std::string etcd_error;  // Without credentials: says that the root gets no answer from etcd.
   std::optional<ClusterStatus> status;
   std::string error;  // Says why `status` is absent.
 };

@@ -22,11 +22,12 @@ json DescribeLink(const ClusterConfig& config, const LinkStatus& link) {
                       {"measured_fraction", link.is_live ? link.measured_fraction : 0},
                       {"weight", link.weight},
                       {"step_bytes", link.step_bytes},
+                      {"step_fraction", link.step_fraction},
                       {"peak_queue_bytes", link.peak_queue_bytes},
                       {"busy_seconds", nullptr}};
   if (link.is_live && config.link_bytes_per_second > 0) {
     description["busy_seconds"] =
-        link.step_bytes / (link.measured_fraction * config.link_bytes_per_second);
+        link.step_bytes / (link.step_fraction * config.link_bytes_per_second);
   }
   return description;
 }
@@ -45,7 +46,7 @@ std::vector<LinkStatus> FindBusiestLinks(std::vector<LinkStatus> links) {
   std::erase_if(links,
                 [](const LinkStatus& link) { return !link.is_live || link.step_bytes == 0; });
   std::stable_sort(links.begin(), links.end(), [](const LinkStatus& left, const LinkStatus& right) {
-    return left.step_bytes / left.measured_fraction > right.step_bytes / right.measured_fraction;
+    return left.step_bytes / left.step_fraction > right.step_bytes / right.step_fraction;
   });
   links.resize(std::min(links.size(), kListedLinkCount));
   return links;
@@ -184,6 +185,7 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
   };
   const std::optional<double> ideal_seconds = EstimateIdealSeconds(config, status);
   return {
+      {"cluster_id", fmt::format("{:016x}", status.cluster_id)},
       {"epoch", status.epoch},
       {"root", status.root},
       {"member_count", members.GetCount()},
@@ -238,6 +240,7 @@ json ConvertSnapshotToJson(const Snapshot& snapshot, bool includes_details) {
   if (!snapshot.credentials_error.empty()) {
     document["credentials_error"] = snapshot.credentials_error;
   }
+  if (!snapshot.etcd_error.empty()) document["etcd_error"] = snapshot.etcd_error;
   if (snapshot.status) {
     document["state"] = "serving";
     document.update(DescribeStatus(snapshot, *snapshot.status));

@@ -1,6 +1,7 @@
 #include "node/client_gateway.h"
 
 #include "control/expert_hosts.h"
+#include "hulmesh/types.h"
 #include "protocol/wire_sizes.h"
 
 namespace hulmesh {
@@ -41,6 +42,8 @@ std::size_t ClientGateway::HandleBytes(ConnectionId connection, ByteView bytes) 
     RefuseConnection(connection, {error.what(), false});
   } catch (const InvalidArgument& error) {
     RefuseConnection(connection, {error.what(), true});
+  } catch (const Unavailable& error) {
+    RefuseConnection(connection, {error.what(), false});
   }
   return bytes.size();
 }

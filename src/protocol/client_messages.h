@@ -479,7 +479,9 @@ struct ListResultsReply {
 struct StatusRequest {
   static constexpr auto kType = ClientMessageType::kStatusRequest;
   std::uint64_t request_id = 0;
-  HULMESH_FIELDS(request_id)
+  // After this time without the root's status, the machine answers from its own replica.
+  std::uint16_t root_timeout_milliseconds = 0;
+  HULMESH_FIELDS(request_id, root_timeout_milliseconds)
 };
 
 struct StatusReply {

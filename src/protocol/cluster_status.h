@@ -14,7 +14,8 @@ namespace hulmesh {
 struct LinkLoad {
   std::uint64_t step_bytes = 0;  // Of dispatch and combine records.
   std::uint32_t peak_queue_bytes = 0;
-  HULMESH_FIELDS(step_bytes, peak_queue_bytes)
+  std::uint16_t rate_permille = 1000;  // Of the nominal rate, as measured at the step's commit.
+  HULMESH_FIELDS(step_bytes, peak_queue_bytes, rate_permille)
 };
 
 struct ExpertLoad {
@@ -47,7 +48,9 @@ struct LinkStatus {
   float weight = 1;             // Cost in hops.
   std::uint64_t step_bytes = 0;
   std::uint32_t peak_queue_bytes = 0;
-  HULMESH_FIELDS(link, is_live, measured_fraction, weight, step_bytes, peak_queue_bytes)
+  float step_fraction = 1;  // The `measured_fraction` at the commit of that step.
+  HULMESH_FIELDS(link, is_live, measured_fraction, weight, step_bytes, peak_queue_bytes,
+                 step_fraction)
 };
 
 struct StepStatus {
@@ -141,11 +144,15 @@ struct ClusterStatus {
   bool is_loading_placement = false;
   // The machines with experts in the current, the prepared or the retiring placement.
   MachineSet required_hosts;
+  ClusterId cluster_id = 0;
+  // Since the latest read for which etcd had a quorum. Each query makes the root repeat the read.
+  // Empty unless the status is from a root that has not resigned.
+  std::optional<double> etcd_answer_age_seconds;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_disks, jobs, failed_step_count, token_count, refused_token_count, step_times,
                  recent_steps, links, expert_counts, layers, placement_changes,
-                 is_loading_placement, required_hosts)
+                 is_loading_placement, required_hosts, cluster_id, etcd_answer_age_seconds)
 };
 
 }  // namespace hulmesh

@@ -23,6 +23,8 @@ inline constexpr std::string_view kLaunchMarker = " in launch ";
 
 // Of a failure's message, a model id and the description of a process.
 inline constexpr std::size_t kMaxTextBytes = 1024;
+// The clients that have the rank of one machine.
+inline constexpr std::size_t kMaxClientCount = 256;
 
 // A client that serves experts or has peers writes to each connection at least this often. After
 // kClientSilenceTimeout, plus the node's allowance for scheduling delays, it counts as paused.

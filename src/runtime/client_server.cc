@@ -113,7 +113,7 @@ void ClientServer::CloseClient(ConnectionId client) {
 void ClientServer::AcceptClients(const PollSet& poll_set) {
   for (FileDescriptor descriptor; (descriptor = listener_.Accept(poll_set)).IsOpen();) {
     SetSendBufferSize(descriptor, kSendBufferBytes);
-    if (clients_.size() < kMaxClientCount) {
+    if (clients_.size() < kMaxConnectionCount) {
       ClientSocket socket(std::move(descriptor));
       FileDescriptor process = WatchPeerProcess(socket);
       clients_.emplace(++last_client_id_, Client{std::move(socket), std::move(process)});
@@ -121,7 +121,7 @@ void ClientServer::AcceptClients(const PollSet& poll_set) {
     }
     Bytes message;
     AppendClientMessage(
-        FatalError{fmt::format("the node has its maximum of {} clients", kMaxClientCount)},
+        FatalError{fmt::format("the node has its maximum of {} connections", kMaxConnectionCount)},
         message);
     BufferedSocket(std::move(descriptor)).Send(message);
   }

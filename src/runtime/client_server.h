@@ -5,6 +5,7 @@
 #include <map>
 
 #include "link/listener.h"
+#include "protocol/limits.h"
 #include "runtime/client_socket.h"
 
 namespace hulmesh {
@@ -20,7 +21,8 @@ struct ClientOutputLimit {
 // opened it, even if a forked child still holds its descriptor.
 class ClientServer {
  public:
-  static constexpr std::size_t kMaxClientCount = 256;
+  // A request such as a fetch or the status uses a connection of its own.
+  static constexpr std::size_t kMaxConnectionCount = kMaxClientCount + 64;
 
   // As in Node.
   class Handler {

@@ -5,7 +5,7 @@
 namespace hulmesh {
 
 // The limit on open files that a node needs for its maximum of clients and files.
-inline constexpr int kDaemonDescriptorCount = 896;
+inline constexpr int kDaemonDescriptorCount = 1024;
 
 // Runs one machine of the cluster in `state_directory`, and logs to stderr. It has no shutdown
 // procedure, since a crash loses nothing: any signal may end it. Throws if the machine must stop.
