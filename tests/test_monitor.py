@@ -331,3 +331,58 @@ def test_dashboard_requires_token_and_loopback_host(run_command, state_directory
 
     process = run_command("dashboard", "--port", urlsplit(url).port, check=False, timeout=30)
     assert "choose another --port" in process.stderr
+
+
+def test_dashboard_ignores_ranges_and_encodings(state_directory, start_dashboard):
+    url = start_dashboard(state_directory)
+    ranges = "bytes=" + ",".join(["0-"] * 20)
+    for path in ("/", "/metrics"):
+        expected = send_request(url, path)
+        for headers in ({"Range": ranges}, {"Accept-Encoding": "br"}, {"Cookie": "a" * 20_000}):
+            is_unchanged = send_request(url, path, **headers) == expected
+            assert is_unchanged, (path, list(headers))
+
+
+def test_dashboard_closes_connection_after_64_kib_of_headers(state_directory, start_dashboard):
+    url = start_dashboard(state_directory)
+    with pytest.raises(ConnectionError):
+        send_request(url, "/", **{f"Header-{index}": "a" * 1000 for index in range(70)})
+    assert send_request(url, "/")[0] == 200
+
+
+def test_deleting_the_token_file_revokes_the_token(state_directory, start_dashboard):
+    url = start_dashboard(state_directory)
+    token_path = state_directory / "credentials" / "dashboard.token"
+
+    def request_metrics(token):
+        return send_request(url, "/metrics", Authorization=f"Bearer {token}")[0]
+
+    old_token = token_path.read_text()
+    assert request_metrics(old_token) == 200
+    token_path.unlink()
+    assert request_metrics(old_token) == 401
+    new_token = token_path.read_text()
+    assert stat.S_IMODE(token_path.stat().st_mode) == 0o600
+    assert request_metrics(new_token) == 200
+    token_path.write_text("")
+    assert [request_metrics(token) for token in (new_token, "")] == [401, 401]
+
+
+def test_dashboard_memory_does_not_grow_with_the_threads_that_have_answered(
+    hulmesh_path, state_directory
+):
+    command = [hulmesh_path, "dashboard", "--state-dir", state_directory, "--port=0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            url = server.stdout.readline().split()[1]
+
+            def measure_bytes_after_requests(request_count):
+                for _ in range(request_count):
+                    assert send_request(url, "/")[0] == 200
+                with open(f"/proc/{server.pid}/statm") as file:
+                    return int(file.read().split()[1]) * resource.getpagesize()
+
+            initial_bytes = measure_bytes_after_requests(1)
+            assert measure_bytes_after_requests(512) - initial_bytes < 32 << 20
+        finally:
+            server.terminate()

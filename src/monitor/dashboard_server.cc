@@ -1,6 +1,6 @@
 #include "monitor/dashboard_server.h"
 
-#include <httplib.h>
+#include <malloc.h>
 #include <sodium.h>
 
 #include <mutex>
@@ -11,6 +11,7 @@
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/tcp_socket.h"
+#include "monitor/http_server.h"
 #include "monitor/page.h"
 #include "monitor/prometheus_metrics.h"
 #include "monitor/status_json.h"
@@ -23,7 +24,6 @@ constexpr Timeout kQueryTimeout{5};  // Below Prometheus's default scrape timeou
 constexpr Duration kSnapshotLifetime = std::chrono::seconds(1);
 // A connection occupies a thread, also while a browser keeps it unused or reads slowly.
 constexpr int kThreadCount = 512;
-constexpr int kIdleTimeoutSeconds = 2;
 
 struct Documents {
   std::string status;
@@ -64,8 +64,11 @@ class DocumentCache {
   Time expiry_time_{};
 };
 
-std::string LoadOrCreateToken(const std::filesystem::path& path) {
-  Require<IoError>(sodium_init() >= 0, "cannot initialize libsodium");
+std::string LoadOrCreateToken(const StateDirectory& state_directory) {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  RequireOwner(state_directory.GetRoot());
+  const std::filesystem::path path = GetDashboardTokenPath(state_directory);
   if (!std::filesystem::exists(path)) {
     std::array<unsigned char, kTokenBytes> bytes{};
     randombytes_buf(bytes.data(), bytes.size());
@@ -99,7 +102,25 @@ void SetError(httplib::Response& response, int status, const std::string& messag
   response.set_content(message + "\n", "text/plain; charset=utf-8");
 }
 
-void AddAccessChecks(httplib::Server& server, const std::string& token,
+// Returns whether the request may proceed, and otherwise sets the error. Each request reads the
+// token's file, so that its deletion revokes the token at once.
+bool CheckToken(const StateDirectory& state_directory, const httplib::Request& request,
+                httplib::Response& response) {
+  const char* error =
+      "the token is missing or wrong; it is in credentials/dashboard.token, and follows the # of "
+      "the URL";
+  try {
+    if (HasToken(request, LoadOrCreateToken(state_directory))) return true;
+  } catch (const std::exception&) {
+    error = "the state directory holds no cluster, or its credentials/dashboard.token is invalid";
+  }
+  if (request.path == "/") return true;
+  response.set_header("WWW-Authenticate", "Bearer");
+  SetError(response, 401, error);
+  return false;
+}
+
+void AddAccessChecks(httplib::Server& server, const StateDirectory& state_directory,
                      const std::string& address) {
   const bool is_loopback = ResolveHost(address).starts_with("127.");
   server.set_default_headers({{"Cache-Control", "no-store"},
@@ -110,23 +131,11 @@ void AddAccessChecks(httplib::Server& server, const std::string& token,
       SetError(response, 403, "the Host header must name 127.0.0.1 or localhost");
     } else if (request.method != "GET" && request.method != "HEAD") {
       SetError(response, 405, "only GET and HEAD are supported");
-    } else if (request.path != "/" && !HasToken(request, token)) {
-      response.set_header("WWW-Authenticate", "Bearer");
-      SetError(response, 401, "the token is missing or wrong; `hulmesh dashboard` prints the URL");
-    } else {
+    } else if (CheckToken(state_directory, request, response)) {
       return httplib::Server::HandlerResponse::Unhandled;
     }
     return httplib::Server::HandlerResponse::Handled;
   });
-}
-
-std::unique_ptr<httplib::Server> CreateServer(const DashboardOptions& options) {
-  if (options.certificate_path.empty()) return std::make_unique<httplib::Server>();
-  auto server = std::make_unique<httplib::SSLServer>(options.certificate_path.c_str(),
-                                                     options.key_path.c_str());
-  Require(server->is_valid(), "{} and {} are not a PEM certificate and its key",
-          options.certificate_path, options.key_path);
-  return server;
 }
 
 // Returns the port.
@@ -161,22 +170,21 @@ void ServeDashboard(
     const StateDirectory& state_directory, const DashboardOptions& options,
     const std::function<void(const std::string& origin, const std::string& token)>& on_listening) {
   std::ignore = LoadClusterConfig(state_directory);  // Throws before a file is written there.
-  RequireOwner(state_directory.GetRoot());
+  Require<IoError>(sodium_init() >= 0, "cannot initialize libsodium");
+  // With an arena per thread, each would keep the freed memory of the documents that it has built.
+  mallopt(M_ARENA_MAX, 1);
   DocumentCache cache(state_directory);
-  const std::string token = LoadOrCreateToken(GetDashboardTokenPath(state_directory));
+  const std::string token = LoadOrCreateToken(state_directory);
 
-  const std::unique_ptr<httplib::Server> owned_server = CreateServer(options);
+  const std::unique_ptr<httplib::Server> owned_server =
+      CreateHttpServer(options.certificate_path, options.key_path);
   httplib::Server& server = *owned_server;
   RaiseDescriptorLimit(kThreadCount);
   server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  server.set_keep_alive_max_count(1);
-  server.set_keep_alive_timeout(kIdleTimeoutSeconds);
-  AddAccessChecks(server, token, options.address);
+  AddAccessChecks(server, state_directory, options.address);
   server.Get("/", [page = RenderDashboardPage()](const auto&, auto& response) {
     response.set_content(page, "text/html; charset=utf-8");
   });
-  // The library compresses the exact types "application/json" and "text/*" with Brotli at its
-  // highest level if the client accepts that, which takes longer than the polling interval.
   const auto serve = [&](const char* path, std::string Documents::*content, const char* type) {
     server.Get(path, [&cache, content, type](const auto&, auto& response) {
       const std::shared_ptr<const Documents> documents = cache.GetDocuments();
