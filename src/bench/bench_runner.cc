@@ -89,6 +89,7 @@ struct CounterInterval {
   std::vector<const StepTokens*> tokens;
   NetworkView view;
   LinkTraffic traffic;
+  bool has_all_counters = true;  // False if a member of `view` died before its counters were read.
   std::vector<StepMetrics> metrics;  // Parallel to `tokens`.
 };
 
@@ -347,6 +348,11 @@ class BenchRun {
     interval.traffic.capacity_changes =
         ListCapacityChanges(first_sample, last_sample, faults,
                             membership_.GetViewBefore(steps_[first].GetStep()).link_capacities);
+    for (const MachineId machine : interval.view.members.ToVector()) {
+      const std::optional<NodeReport>& earlier = first_sample.reports[machine];
+      const std::optional<NodeReport>& later = last_sample.reports[machine];
+      interval.has_all_counters &= earlier && later && earlier->incarnation == later->incarnation;
+    }
     return interval;
   }
 
@@ -374,9 +380,9 @@ class BenchRun {
     }
     // The ideal switch and the bounds take seconds for each step of a large cluster.
     RunInParallel(intervals.size(), [&](std::size_t index) {
-      auto& [tokens, view, traffic, metrics] = intervals[index];
+      auto& [tokens, view, traffic, has_all_counters, metrics] = intervals[index];
       metrics = IsReportingHost() ? ComputeIntervalMetrics(config_, *placements_[index + 1], view,
-                                                           tokens, traffic)
+                                                           tokens, has_all_counters, traffic)
                                   : std::vector(tokens.size(), MakeUndefinedMetrics());
     });
     for (std::size_t index = 0; index < intervals.size(); ++index) {
@@ -392,6 +398,13 @@ class BenchRun {
     const auto token_count = static_cast<double>(report_.CountTokens());
     report_.SetSummaryFields(
         {{"tokens_per_second", token_count / timed_seconds_}, {"local_rank_count", ranks_.size()}});
+    if (concurrency_ > 1) {  // The sum of the steps' times would count their overlap repeatedly.
+      double byte_count = 0;
+      for (const StepRecord& record : report_.GetSteps()) {
+        byte_count += static_cast<double>(record.metrics.total_link_bytes);
+      }
+      report_.SetSummaryFields({{"link_bytes_per_second", byte_count / timed_seconds_}});
+    }
     report_.SetSummaryFields(usage_.Summarize());
     if (reporting_host_) {
       report_.SetSummaryFields({{"reporting_host", deployment_.GetHostName(*reporting_host_)},

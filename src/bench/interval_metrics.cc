@@ -5,8 +5,7 @@ namespace hulmesh {
 std::vector<StepMetrics> ComputeIntervalMetrics(const ClusterConfig& config,
                                                 const Placement& placement, const NetworkView& view,
                                                 std::span<const StepTokens* const> steps,
-
-                                                LinkTraffic& traffic) {
+                                                bool has_all_counters, LinkTraffic& traffic) {
   StepTokens merged = *steps.front();
   for (const StepTokens* tokens : steps.subspan(1)) {
     for (int machine = 0; machine < merged.GetMachineCount(); ++machine) {
@@ -16,12 +15,12 @@ std::vector<StepMetrics> ComputeIntervalMetrics(const ClusterConfig& config,
     }
   }
   StepMetrics metrics = ComputeStepMetrics(config, placement, view, merged, traffic);
-  if (steps.size() == 1) return {metrics};
-
-  if (placement.GetRows().size() > 1) {
+  if (!has_all_counters || (steps.size() > 1 && placement.GetRows().size() > 1)) {
     metrics.dispatch_ratio = metrics.combine_ratio = metrics.load_ratio = kUndefined;
     metrics.overlapped_ratio = metrics.bound.ratio = kUndefined;
   }
+  if (steps.size() == 1) return {metrics};
+
   for (std::uint64_t& bytes : traffic.dispatch_bytes) bytes /= steps.size();
   for (std::uint64_t& bytes : traffic.combine_bytes) bytes /= steps.size();
   metrics.busiest_link_bytes /= steps.size();

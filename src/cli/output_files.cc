@@ -32,6 +32,14 @@ void ValidateOutputOption(const CLI::App& command, const char* option,
   ValidateOutputPath(option, output->results().back(), inputs);
 }
 
+bool IsSameOutputFile(const std::filesystem::path& first, const std::filesystem::path& second) {
+  if (first.empty() || second.empty()) return false;
+  if (exists(first) || exists(second)) {
+    return is_regular_file(first) && is_regular_file(second) && equivalent(first, second);
+  }
+  return weakly_canonical(absolute(first)) == weakly_canonical(absolute(second));
+}
+
 void WriteOutputFile(const std::filesystem::path& path, std::string_view content) {
   std::ofstream file(path);
   file << content;

@@ -20,6 +20,10 @@ void ValidateOutputPath(std::string_view option, const std::filesystem::path& pa
 void ValidateOutputOption(const CLI::App& command, const char* option,
                           std::initializer_list<const char*> input_options);
 
+// Returns whether writing one path would replace what was written to the other. Neither need exist.
+[[nodiscard]] bool IsSameOutputFile(const std::filesystem::path& first,
+                                    const std::filesystem::path& second);
+
 // Throws IoError.
 void WriteOutputFile(const std::filesystem::path& path, std::string_view content);
 

@@ -182,6 +182,10 @@ Scenario WorkloadFlags::CompleteScenario(ClusterConfig config, ExpertCounts coun
 
 void WorkloadFlags::ValidateOutput(const char* option) const {
   ValidateOutputOption(command_, option, {"--trace", "--counts", "--placement", "--topology"});
+  if (std::string_view(option) == "--json" || command_.count(option) == 0) return;
+  const auto path = command_.get_option(option)->as<std::string>();
+  Require(!IsSameOutputFile(path, json_path_), "{} and --json both name {}; choose another path",
+          option, path);
 }
 
 void WorkloadFlags::WriteJson(const nlohmann::ordered_json& document) const {

@@ -29,7 +29,8 @@ class WorkloadFlags {
   // `name` is a cluster option such as "--torus".
   [[nodiscard]] bool WasGiven(std::string_view name) const { return cluster_flags_.WasGiven(name); }
 
-  // Validates the file of `option` against the files that the flags read; see ValidateOutputPath.
+  // Validates the file of `option` against the files that the flags read, and against that of
+  // --json.
   void ValidateOutput(const char* option) const;
 
   // Writes `document` if --json was given.

@@ -13,6 +13,7 @@ namespace {
 
 constexpr auto kRetryInterval = std::chrono::milliseconds(20);
 constexpr Timeout kIdleTimeout{1};
+constexpr std::chrono::milliseconds kMaxStatusRootTimeout{10'000};
 // Workers may take long to load their experts. The root recognizes a repeated request.
 constexpr Timeout kPlacementIdleTimeout{5};
 // A fetch crosses links that may be slow and busy with steps. The timeout doubles with each node.
@@ -101,7 +102,13 @@ Reply ClusterRequests::SendRequest(const Request& request, const char* descripti
 }
 
 ClusterStatus ClusterRequests::GetStatus(const RequestLimits& limits) {
-  return SendRequest<StatusReply>(StatusRequest{}, "the status", kIdleTimeout, limits).status;
+  // The rest of the time suffices to ask another machine if the first one stalls.
+  const auto root_timeout =
+      std::min(GetRemainingTime(limits.deadline) / 4 * 3, kMaxStatusRootTimeout);
+  const StatusRequest request{.root_timeout_milliseconds =
+                                  static_cast<std::uint16_t>(root_timeout.count())};
+  const Timeout idle_timeout = std::max<Timeout>(kIdleTimeout, root_timeout + kIdleTimeout / 4);
+  return SendRequest<StatusReply>(request, "the status", idle_timeout, limits).status;
 }
 
 PlacementReply ClusterRequests::GetPlacement(const RequestLimits& limits, bool is_before_drain) {

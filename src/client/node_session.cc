@@ -33,7 +33,13 @@ NodeSession::NodeSession(const StateDirectory& state_directory, std::span<const 
       EncodeClientMessage(Hello{.protocol_version = kProtocolVersion, .cluster = cluster});
   Candidates candidates;
   std::string fatal_error;
+  const std::span<const MachineId> all_machines = machines;
   do {
+    // A node that has its maximum of connections accepts another when a request has ended.
+    if (machines.empty() && candidates.empty() && !fatal_error.empty()) {
+      WaitForEvents({}, limits_.deadline);
+      machines = all_machines;
+    }
     // Each round doubles the candidates; at the limit, it replaces the older half.
     if (candidates.size() >= kMaxCandidateCount && !machines.empty()) {
       candidates.erase(candidates.begin(), candidates.begin() + kMaxCandidateCount / 2);

@@ -39,6 +39,22 @@ LinkLoad ComputeLinkLoad(const LinkTraffic& traffic, LinkId link, float final_ca
   return load;
 }
 
+// Returns whether the step used a link or an expert that `view` lacks. The bound and the optimizer
+// know only `view`, and so say nothing about such a step.
+bool HasUsedFailedPart(const Placement& placement, const NetworkView& view,
+                       const StepTokens& tokens, const LinkTraffic& traffic) {
+  for (LinkId link = 0; link < view.link_capacities.size(); ++link) {
+    if (view.link_capacities[link] == 0 && traffic.combine_bytes[link] > 0) return true;
+  }
+  const auto live_hosts = placement.ListLiveHosts(tokens.layer, view.members);
+  const auto is_unhosted = [&](ExpertId expert) {
+    return expert != kNoExpert && live_hosts[expert].empty();
+  };
+  return std::ranges::any_of(view.members.ToVector(), [&](MachineId machine) {
+    return std::ranges::any_of(tokens.expert_ids[machine], is_unhosted);
+  });
+}
+
 }  // namespace
 
 void LinkTraffic::AppendLink(const LinkByteCounts& start, const LinkByteCounts& end) {
@@ -89,15 +105,17 @@ StepMetrics ComputeStepMetrics(const ClusterConfig& config, const Placement& pla
   metrics.load_ratio = std::max(metrics.dispatch_ratio, metrics.combine_ratio);
   metrics.overlapped_ratio =
       DivideOrNan(metrics.busiest_link_load, metrics.switch_loads.overlapped);
+  const bool has_bound =
+      metrics.switch_loads.overlapped > 0 && !HasUsedFailedPart(placement, view, tokens, traffic);
   metrics.bound =
-      metrics.switch_loads.overlapped > 0
-          ? ComputeTorusBound(config, placement, mean_view, tokens, metrics.switch_loads)
-          : TorusBound{.ratio = kUndefined};
+      has_bound ? ComputeTorusBound(config, placement, mean_view, tokens, metrics.switch_loads)
+                : TorusBound{.ratio = kUndefined};
   metrics.mean_link_bytes =
       static_cast<double>(metrics.total_link_bytes) / std::max(1, live_link_count);
   metrics.links_per_token =
       static_cast<double>(traffic.dispatch_record_count) /
       static_cast<double>(std::max<std::size_t>(1, CountRoutedTokens(view.members, tokens)));
+  if (!has_bound) return metrics;
   const PlacementRows& rows = placement.GetRows();
   metrics.problem = std::make_shared<const RoutingProblem>(RoutingProblem{
       rows[tokens.layer % rows.size()], std::move(mean_view), tokens, metrics.switch_loads});

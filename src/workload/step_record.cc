@@ -29,6 +29,10 @@ std::string FindCauseOfMiss(const StepMetrics& metrics) {
 }
 
 std::string DescribePromiseMiss(const StepMetrics& metrics) {
+  if (std::isnan(metrics.bound.ratio)) {
+    return fmt::format("load ratio above {}: a link or machine failed during the step",
+                       kPromisedLoadRatio);
+  }
   std::string text = fmt::format("load ratio above {}: the {} limit is {:.2f}", kPromisedLoadRatio,
                                  FormatBoundLimit(metrics.bound.limit), metrics.bound.ratio);
   if (!std::isnan(metrics.achievable_ratio))
