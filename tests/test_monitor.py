@@ -116,6 +116,40 @@ def test_slowed_link_is_listed_within_two_steps_until_restored(
     wait_for_status(run_command, lambda status: status["degraded_links"] == [])
 
 
+def test_up_on_a_running_cluster_ends_link_faults(run_command):
+    run_command("fault", "slow_link", "--machine=4", "--direction=+x")
+    run_command("fault", "cut_link", "--machine=0", "--direction=+y")
+    run_steps(run_command, 2)
+    wait_for_status(run_command, lambda status: status["degraded_links"] and status["down_links"])
+    run_command("up")
+    wait_for_status(run_command, lambda status: status["problems"] == [])
+
+
+def test_busy_time_of_a_step_stays_when_the_rate_changes_later(
+    run_command, state_directory, start_dashboard
+):
+    url = start_dashboard(state_directory)
+
+    def wait_for_link(is_expected):
+        deadline = time.monotonic() + 60
+        while True:
+            _, text = send_request(
+                url, "/status.json", Authorization=f"Bearer {urlsplit(url).fragment}"
+            )
+            link = json.loads(text)["links"][0]
+            if is_expected(link):
+                return link
+            assert time.monotonic() < deadline, link
+            time.sleep(0.1)
+
+    run_command("fault", "slow_link", "--machine=0", "--direction=+x", "--fraction=0.5")
+    run_steps(run_command, 3)
+    wait_for_link(lambda link: link["measured_fraction"] < 1 and link["step_bytes"] > 0)
+    run_command("fault", "restore_link", "--machine=0", "--direction=+x")
+    link = wait_for_link(lambda link: link["measured_fraction"] == 1)
+    assert link["busy_seconds"] == pytest.approx(link["step_bytes"] / (0.5 * 4e6 / 8), rel=0.3)
+
+
 def test_status_names_dead_machine_its_expert_and_cut_link(run_command):
     run_command("fault", "kill", "--machine", 0)
     run_command("fault", "cut_link", "--machine", 4, "--direction", "+y")

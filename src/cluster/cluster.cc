@@ -10,6 +10,7 @@
 #include "cluster/cluster_processes.h"
 #include "cluster/etcd_changes.h"
 #include "cluster/etcd_member.h"
+#include "cluster/fault_injection.h"
 #include "cluster/host_addresses.h"
 #include "cluster/host_checks.h"
 #include "cluster/process.h"
@@ -22,7 +23,6 @@
 #include "io/clock.h"
 #include "io/files.h"
 #include "io/temporary_directory.h"
-#include "link/link_fault.h"
 #include "runtime/cluster_log.h"
 
 namespace hulmesh {
@@ -138,16 +138,12 @@ void CreateClusterFiles(const StateDirectory& state_directory, const ClusterConf
   SaveClusterConfig(state_directory, config);  // Last: it marks the directory as complete.
 }
 
-void PrepareMachines(const StateDirectory& state_directory, std::span<const MachineId> machines,
-                     bool clears_link_faults) {
+void PrepareMachines(const StateDirectory& state_directory, std::span<const MachineId> machines) {
   if (!fs::exists(state_directory.GetMachinesRoot())) {
     CreatePrivateDirectory(state_directory.GetMachinesRoot());
   }
   for (const MachineId machine : machines) {
     CreatePrivateDirectory(state_directory.GetMachineDirectory(machine));
-    for (Port port = 0; port < kPortCount && clears_link_faults; ++port) {
-      SaveLinkFraction(state_directory, machine, port, 1);
-    }
   }
   SyncDirectoryAndAncestors(state_directory.GetMachinesRoot());
 }
@@ -223,7 +219,8 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
   for (const int member : missing.etcd_members) {
     CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
   }
-  PrepareMachines(state_directory, missing.machines, /*clears_link_faults=*/was_stopped);
+  PrepareMachines(state_directory, missing.machines);
+  EndLinkFaults(state_directory, deployment.GetLocalMachines(config));
   if (!deployment.client_group.empty() || had_client_group) {
     SetClientAccess(state_directory, deployment.client_group);
   }

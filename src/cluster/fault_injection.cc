@@ -33,6 +33,12 @@ std::vector<MachineId> SaveLinkFault(const StateDirectory& state_directory,
   return machines;
 }
 
+// A paused node reads the command when it resumes, and a dead one reads the file when it starts.
+void ReloadLinkFaults(const StateDirectory& state_directory, const MachineSet& senders) {
+  if (senders.IsEmpty()) return;
+  NodeProbe(state_directory).SendCommand(AdminCommand::kReloadLinkFaults, senders.ToVector());
+}
+
 void RestartProcess(const StateDirectory& state_directory, const Fault& fault,
                     const std::filesystem::path& executable) {
   if (fault.etcd_member) {
@@ -94,16 +100,25 @@ std::function<void()> PrepareFaults(const StateDirectory& state_directory,
         InjectProcessFault(state_directory, fault, executable);
       }
     }
-    if (senders.IsEmpty()) return;
-    // A paused node reads the command when it resumes, and a dead one reads the file when it
-    // starts.
-    NodeProbe(state_directory).SendCommand(AdminCommand::kReloadLinkFaults, senders.ToVector());
+    ReloadLinkFaults(state_directory, senders);
   };
 }
 
 void InjectFault(const StateDirectory& state_directory, const Fault& fault,
                  const std::filesystem::path& executable) {
   PrepareFaults(state_directory, {fault}, executable)();
+}
+
+void EndLinkFaults(const StateDirectory& state_directory, std::span<const MachineId> machines) {
+  MachineSet senders;
+  for (const MachineId machine : machines) {
+    for (Port port = 0; port < kPortCount; ++port) {
+      if (LoadLinkFraction(state_directory, machine, port) == 1) continue;
+      SaveLinkFraction(state_directory, machine, port, 1);
+      senders.Insert(machine);
+    }
+  }
+  ReloadLinkFaults(state_directory, senders);
 }
 
 }  // namespace hulmesh
