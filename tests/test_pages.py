@@ -1,5 +1,6 @@
 """The report and the dashboard in headless Chromium."""
 
+import collections
 import json
 import os
 import random
@@ -172,6 +173,50 @@ def test_report_draws_lines_between_real_neighbors(browser, run_hulmesh, tmp_pat
         assert centers[int(neighbor)][1:] == pytest.approx([2 * x2 - x1, 2 * y2 - y1])
 
 
+def test_report_labels_the_mean_of_a_batch(browser, run_hulmesh, tmp_path):
+    path = tmp_path / "report.json"
+    run_hulmesh("bench", "--torus=2x2x1", *WORKLOAD_FLAGS, "--back-to-back", "--json", path)
+    run_hulmesh("report", path)
+    open_page(browser, path.with_suffix(".html").as_uri())
+    label = "mean of steps 0\u20133"
+    assert [option.text for option in Select(browser.find_element(By.ID, "step")).options] == [
+        label
+    ]
+    for panel_id in ("heat-map", "links", "distribution"):
+        assert label in get_text(browser, panel_id)
+    assert not browser.find_element(By.ID, "errors").is_displayed()
+
+
+def test_report_names_pipelining_and_an_aborted_run(browser, run_hulmesh, tmp_path):
+    paths = [tmp_path / "plain.json", tmp_path / "pipelined.json"]
+    flags = ("--torus=2x2x1", "--layers=2", "--hidden=16", *WORKLOAD_FLAGS)
+    faults = [f"--fault=step=1,kind=kill,etcd_member={member}" for member in (0, 1)]
+    run_hulmesh("bench", *flags, *faults, "--timeout=3", "--json", paths[0], check=False)
+    run_hulmesh("bench", *flags, "--pipelined", "--json", paths[1])
+    run_hulmesh("report", *paths)
+    report = json.loads(paths[0].read_text())
+    open_page(browser, paths[0].with_suffix(".html").as_uri())
+    assert ["pipelined", "false", "true"] in read_table(browser, "warning")
+    errors = [error for _, error in read_table(browser, "errors")]
+    assert errors == [
+        f"aborted after {len(report['steps'])} of 4 steps",
+        *report["summary"]["errors"],
+    ]
+
+
+def test_heat_map_draws_parallel_links_apart(browser, run_hulmesh, tmp_path):
+    (tmp_path / "edges.txt").write_text("0 1\n0 1\n1 2\n2 0\n")
+    path = tmp_path / "report.json"
+    run_hulmesh("plan", "--topology", tmp_path / "edges.txt", "--steps=1", "--json", path)
+    run_hulmesh("report", path)
+    open_page(browser, path.with_suffix(".html").as_uri())
+    midpoints = collections.Counter(
+        tuple(round(float(line.get_dom_attribute(name)), 3) for name in ("x2", "y2"))
+        for line in browser.find_elements(By.CSS_SELECTOR, ".link")
+    )
+    assert list(midpoints.values()) == [2] * 4
+
+
 def test_markup_in_a_report_stays_text(browser, run_hulmesh, tmp_path, planned_report):
     markup = "</script><!--<b id=markup>\"'&amp;{title}"
     report = json.loads(planned_report.read_text())
@@ -208,7 +253,7 @@ def test_dashboard_follows_the_cluster_without_a_reload(
     open_page(browser, url)
     wait_until(lambda _: "27 / 27" in get_text(browser, "tiles"))
     run_hulmesh("bench", "--state-dir", state_directory, *WORKLOAD_FLAGS, "--fault", SLOW_LINK)
-    wait_until(lambda _: len(read_chart(browser, "step-time")[0]["adaptive"]) == 4)
+    wait_until(lambda _: len(read_chart(browser, "step-time")[0]["measured"]) == 4)
     wait_until(lambda _: count_elements(browser, "#heat-map .degraded") == 2)
     assert "4 +x to 5" in get_text(browser, "links")
     assert count_elements(browser, "#experts tr") == 1 + 8
@@ -218,6 +263,35 @@ def test_dashboard_follows_the_cluster_without_a_reload(
     wait_until(lambda _: "The cluster is stopped" in get_text(browser, "banner"))
     run_hulmesh("down", "--state-dir", state_directory, "--remove")
     wait_until(lambda _: "holds no cluster" in get_text(browser, "banner"))
+
+
+def test_dashboard_forgets_a_removed_cluster_and_shows_drained_machines(
+    browser, run_hulmesh, start_cluster, start_dashboard
+):
+    flags = ("--torus=2x2x1", "--experts=8", "--hidden=16")
+    state_directory = start_cluster(*flags, "--link-latency=50ms")
+    wait_until = WebDriverWait(browser, timeout=60).until
+
+    def run_command(command, *arguments):
+        return run_hulmesh(command, "--state-dir", state_directory, *arguments).stdout
+
+    run_command("bench", "--tokens=2", "--steps=2")
+    open_page(browser, start_dashboard(state_directory))
+    wait_until(lambda _: "latest of 2 steps" in get_text(browser, "tiles"))
+    run_command("down", "--remove")
+    run_command("up", *flags)
+    run_command("bench", "--tokens=2", "--steps=3")
+    token_path = state_directory / "credentials" / "dashboard.token"
+    wait_until(lambda _: token_path.exists())
+    browser.execute_script("location.hash = arguments[0]", token_path.read_text())
+    wait_until(lambda _: "latest of 3 steps" in get_text(browser, "tiles"))
+    steps = json.loads(run_command("status", "--json"))["recent_steps"]
+    assert read_chart(browser, "step-time")[0]["measured"] == [
+        step["step_seconds"] for step in steps
+    ]
+
+    run_command("drain", "--machines=3")
+    wait_until(lambda _: "drained: 3" in get_text(browser, "tiles"))
 
 
 def test_dashboard_names_faults_keeps_selection_and_dims_stale_values(
@@ -325,8 +399,8 @@ def test_dashboard_names_a_step_that_waits_for_etcd_and_then_shows_its_whole_tim
         finally:
             signal_etcd_members("resume")
         step.result()
-    wait_until(lambda _: len(read_chart(browser, "step-time")[0]["adaptive"]) == 2)
-    assert read_chart(browser, "step-time")[0]["adaptive"][1] >= 3
+    wait_until(lambda _: len(read_chart(browser, "step-time")[0]["measured"]) == 2)
+    assert read_chart(browser, "step-time")[0]["measured"][1] >= 3
 
 
 def test_dashboard_names_hosts_and_etcd_members(

@@ -111,6 +111,10 @@ class BenchCommand {
       PrintStep(scenario, record);
     };
     RunReport report = RunBench(state_directory, scenario, experts, options_);
+    report.SetConfigFields({{"pipelined", options_.is_pipelined},
+                            {"back_to_back", options_.is_back_to_back},
+                            {"expert", python_.function},
+                            {"expert_load_seconds", ConvertToSeconds(options_.expert_load_time)}});
     report.SetSummaryFields({{"cluster_start_seconds", start_seconds}});
     const int exit_code = flags_.PublishReport(report);
     PrintReportScope(report);

@@ -102,6 +102,8 @@ json ConvertRun(const json& report) {
           {"hidden_size", config.hidden_size},
           {"link_rate", FormatLinkRate(config.link_bytes_per_second)},
           {"settings", DescribeSettings(settings, config)},
+          {"requested_step_count", settings.at("steps").get<std::uint64_t>()},
+          {"errors", report.at("summary").at("errors").get<std::vector<std::string>>()},
           {"steps", ConvertSteps(steps)},
           {"summary", SelectNumbers(report.at("summary"))},
           {"link_details", ConvertLinkDetails(report.at("link_details"), config.topology)},

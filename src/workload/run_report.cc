@@ -211,6 +211,7 @@ Json RunReport::MakeConfigJson() const {
   } else {
     json["trace"] = scenario_.trace_path;
   }
+  json.update(config_fields_);
   json.update(ConvertConfigToJson(scenario_.config));
   return json;
 }

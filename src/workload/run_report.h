@@ -25,6 +25,8 @@ class RunReport {
   void AddError(std::string error) { errors_.push_back(std::move(error)); }
   // Records the time of a pipelined pass over all layers.
   void AddPass(double seconds) { pass_seconds_.push_back(seconds); }
+  // Adds the command's own settings to `config`.
+  void SetConfigFields(const nlohmann::ordered_json& fields) { config_fields_.update(fields); }
   // Adds or replaces fields of the summary.
   void SetSummaryFields(const nlohmann::ordered_json& fields) { summary_fields_.update(fields); }
 
@@ -54,6 +56,7 @@ class RunReport {
   std::vector<StepRecord> steps_;
   std::vector<double> pass_seconds_;
   std::vector<std::string> errors_;
+  nlohmann::ordered_json config_fields_ = nlohmann::ordered_json::object();
   nlohmann::ordered_json summary_fields_ = nlohmann::ordered_json::object();
   std::vector<LinkDetails> early_and_fault_details_;
   LinkDetails worst_details_;

@@ -37,9 +37,12 @@ jobPanel.note.append("A job is suspended until its first call, and after a faile
 const stepsByNumber = new Map();
 const idealSecondsByStep = new Map();
 const degradationSteps = new Map(); // By link; -1 if the page opened after it.
-let isFirstStatus = true;
+let clusterId = null;
 
 function recordHistory(status) {
+  const isFirstStatus = status.cluster_id !== clusterId;
+  clusterId = status.cluster_id;
+  if (isFirstStatus) for (const history of [stepsByNumber, idealSecondsByStep, degradationSteps]) history.clear();
   for (const step of status.recent_steps) {
     // Only the root that has recorded a step knows how long etcd took.
     if (step.step_seconds >= (stepsByNumber.get(step.step)?.step_seconds ?? 0)) stepsByNumber.set(step.step, step);
@@ -60,7 +63,6 @@ function recordHistory(status) {
   for (const name of names) {
     if (!degradationSteps.has(name)) degradationSteps.set(name, isFirstStatus ? -1 : latestStep);
   }
-  isFirstStatus = false;
 }
 
 function listMarkers(steps, placementChanges) {
@@ -93,6 +95,9 @@ function listStatusTiles(status) {
       isAlert: status.problems.some(({ kind }) => kind === "stuck_steps"),
     },
     ...(status.expert_mode === "client" ? [createCountTile(status.absent_workers.length, "absent workers")] : []),
+    ...(status.drained_machines.length > 0
+      ? [{ value: formatCount(status.drained_machines.length), label: `drained: ${formatList(status.drained_machines, 4)}` }]
+      : []),
     createCountTile(status.degraded_links.length, "slow links"),
     createCountTile(status.down_links.length, "down links"),
     createCountTile(status.failed_step_count, "failed steps in all"),
@@ -206,7 +211,7 @@ function showStatus(status) {
   const measuredPoints = steps.map((step) => ({ x: step.step, y: step.step_seconds }));
   const idealPoints = [...idealSecondsByStep].map(([x, y]) => ({ x, y }));
   showSteps([
-    { label: status.policy, color: getSeriesColor(0), points: measuredPoints },
+    { label: "measured", color: getSeriesColor(0), points: measuredPoints },
     { label: "ideal switch", color: REFERENCE_COLOR, isReference: true, points: idealPoints },
   ], listMarkers(steps, status.placement_changes));
   const links = status.links.map(convertLink);

@@ -4,6 +4,7 @@ const SOURCE_NAMES = new Map(
   [["bench", "real processes"], ["simulate", "the simulator"], ["plan", "the planner"]]);
 
 const LISTED_LINK_COUNT = 5;
+const LISTED_ERROR_COUNT = 12;
 
 const runs = JSON.parse(document.getElementById("data").textContent);
 const hasUniquePolicies = new Set(runs.map((run) => run.policy)).size === runs.length;
@@ -11,8 +12,10 @@ runs.forEach((run, index) => {
   run.label = hasUniquePolicies ? run.policy : `${run.file_name} (${run.policy})`;
   run.color = getSeriesColor(index);
   run.sourceName = SOURCE_NAMES.get(run.source) ?? run.source;
+  run.intervals = listIntervals(run);
 });
 
+const errorPanel = addPanel("errors", "Errors", "wide banner");
 const warningPanel = addPanel("warning", "The runs differ in more than their policy", "wide banner");
 const showTiles = addTiles();
 const stepPanel = addPanel("step-time", "Step time against the ideal switch");
@@ -34,6 +37,21 @@ const stepSelector = createElement("select", { id: "step", autocomplete: "off" }
 document.getElementById("controls").append(description,
   createElement("label", runs.length > 1 ? {} : { hidden: "" }, "Run", runSelector),
   createElement("label", {}, "Links in", stepSelector));
+
+// Returns one link detail for each interval between two readings of the links' counters. All steps
+// of an interval have its mean bytes.
+function listIntervals({ steps, link_details: linkDetails }) {
+  const intervals = [];
+  for (let index = 0; index < steps.length;) {
+    const { step: first, link_interval_step_count: count = 1 } = steps[index];
+    const last = first + count - 1;
+    const details = linkDetails.find(({ step }) => step >= first && step <= last);
+    const label = count === 1 ? `step ${first}` : `mean of steps ${first}\u2013${last}`;
+    if (details !== undefined) intervals.push({ ...details, label });
+    index += count;
+  }
+  return intervals;
+}
 
 // Turns "step=3,kind=slow_link,machine=17,direction=+x,fraction=0.1,at=combine" into a few words.
 function abbreviateFault(fault) {
@@ -111,7 +129,7 @@ function listLinks(details) {
 function showBusiestLinks(details) {
   const links = listLinks(details).filter(isLinkLive).sort((left, right) => getLinkLoad(right) - getLinkLoad(left));
   const meanLoad = links.reduce((sum, link) => sum + getLinkLoad(link), 0) / links.length;
-  linkPanel.note.replaceChildren(`Step ${details.step}, by bytes over capacity.`);
+  linkPanel.note.replaceChildren(`By bytes over capacity, ${details.label}.`);
   linkPanel.body.replaceChildren(createTable(["link", "bytes", "rate", "to mean"],
     links.slice(0, LISTED_LINK_COUNT).map((link) => [formatLinkName(link), formatBytes(link.bytes),
       formatPercent(link.capacity), formatRatio(meanLoad > 0 ? getLinkLoad(link) / meanLoad : null)])));
@@ -136,19 +154,29 @@ function showDifferentSettings() {
     names.map((name) => [name, ...runs.map((run) => run.settings[name] ?? MISSING_VALUE)])));
 }
 
+function showErrors() {
+  const rows = [
+    ...runs.filter((run) => run.steps.length < run.requested_step_count)
+      .map((run) => [run.label, `aborted after ${run.steps.length} of ${run.requested_step_count} steps`]),
+    ...runs.flatMap((run) => run.errors.map((error) => [run.label, error])),
+  ];
+  errorPanel.section.hidden = rows.length === 0;
+  errorPanel.body.append(createLimitedTable(["run", "error"], rows, LISTED_ERROR_COUNT));
+}
+
 function showSelectedStep() {
   const selectedRun = runs[runSelector.selectedIndex];
-  const details = selectedRun.link_details[stepSelector.selectedIndex];
+  const details = selectedRun.intervals[stepSelector.selectedIndex];
   heatPanel.section.hidden = linkPanel.section.hidden = histogramPanel.section.hidden = details === undefined;
   if (details === undefined) return;
   heatPanel.note.replaceChildren(
-    `${selectedRun.label}, step ${details.step}: bytes over capacity. Point at a link for its values.`);
+    `${selectedRun.label}, ${details.label}: bytes over capacity. Point at a link for its values.`);
   drawHeatMap(heatPanel.body, selectedRun.shape, selectedRun.machine_count, listLinks(details),
     details.dead_machines);
   showBusiestLinks(details);
-  histogramPanel.note.replaceChildren(`Step ${details.step}: bytes over capacity, per directed link.`);
-  showHistogram(runs.flatMap((run) => run.link_details
-    .filter(({ step }) => step === details.step)
+  histogramPanel.note.replaceChildren(`Bytes over capacity per directed link, ${details.label}.`);
+  showHistogram(runs.flatMap((run) => run.intervals
+    .filter(({ label }) => label === details.label)
     .map((match) => ({ label: run.label, color: run.color, links: listLinks(match) }))));
 }
 
@@ -170,14 +198,16 @@ function showSelectedRun() {
     ...achievableSeries], listMarkers(run));
   showTree(run);
   const slowestStep = findSlowestStep(run);
-  stepSelector.replaceChildren(...run.link_details.map(
-    ({ step }) => new Option(`step ${step}${step === slowestStep ? " (slowest)" : ""}`, step)));
-  stepSelector.selectedIndex = run.link_details.length - 1;
+  stepSelector.replaceChildren(...run.intervals.map(
+    ({ step, label }) => new Option(label === `step ${slowestStep}` ? `${label} (slowest)` : label, step)));
+  stepSelector.selectedIndex = run.intervals.length - 1;
   showSelectedStep();
 }
 
 stepPanel.note.append("From the first submission to the last acknowledgement. Faults are red.");
-ratioPanel.note.append("The load ratio: the larger of dispatch and combine.");
+ratioPanel.note.append("The load ratio: the larger of dispatch and combine.",
+  runs.some(({ steps }) => steps.some((step) => "link_interval_step_count" in step))
+    ? " Steps that were measured as a batch have the batch's ratio." : "");
 comparisonPanel.note.append("The speed-up is the median step time of the first run over that of each run.");
 comparisonPanel.body.append(createTable(
   ["run", "from", "workload", "faults", "step p50", "step p99", "speed-up", "time ratio p50",
@@ -192,5 +222,6 @@ comparisonPanel.body.append(createTable(
     formatCount(summary.lost_count)])));
 runSelector.addEventListener("change", showSelectedRun);
 stepSelector.addEventListener("change", showSelectedStep);
+showErrors();
 showDifferentSettings();
 showSelectedRun();

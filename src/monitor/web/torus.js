@@ -1,5 +1,6 @@
 // The heat map of link load. A link is {machine, port, neighbor, bytes, capacity}, where `capacity`
-// is the fraction of the nominal rate and 0 for a link that is down.
+// is the fraction of the nominal rate and 0 for a link that is down. If the rate may have changed
+// since the link sent `bytes`, `step_fraction` is the fraction at that time.
 
 const DIRECTIONS = ["+x", "-x", "+y", "-y", "+z", "-z"];
 // Per port: the far end of the link's line, in grid cells. The z links are diagonal.
@@ -13,6 +14,7 @@ const PLANE_PIXELS = 300;
 const MAX_CELL_PIXELS = 64;
 const MIN_CELL_PIXELS = 32;
 const RING_CELL_PIXELS = 26;
+const PARALLEL_LINK_PIXELS = 10;
 const CAPTION_PIXELS = 16;
 
 function isLinkLive(link) {
@@ -21,7 +23,7 @@ function isLinkLive(link) {
 
 // The bytes that would keep a link at the nominal rate busy for the same time.
 function getLinkLoad(link) {
-  return link.bytes / link.capacity;
+  return link.bytes / (link.step_fraction ?? link.capacity);
 }
 
 function getHeatColor(fraction) {
@@ -92,9 +94,16 @@ function createRingLayout(machineCount, links) {
     const [[x, y], [labelX, labelY]] = [getPoint(radius), getPoint(radius + 0.8 * RING_CELL_PIXELS)];
     return { drawing, x, y, labelX, labelY };
   };
+  const linksByMachine = Array.from({ length: machineCount }, () => []);
+  for (const link of links) linksByMachine[link.machine].push(link);
   const getOffset = (link) => {
     const [start, end] = [locateMachine(link.machine), locateMachine(link.neighbor)];
-    return [(end.x - start.x) / 2, (end.y - start.y) / 2];
+    const [dx, dy] = [(end.x - start.x) / 2, (end.y - start.y) / 2];
+    // The midpoints of parallel links lie side by side, so that none covers another.
+    const parallelLinks = linksByMachine[link.machine].filter(({ neighbor }) => neighbor === link.neighbor);
+    const index = parallelLinks.indexOf(link) - (parallelLinks.length - 1) / 2;
+    const shift = Math.sign(link.neighbor - link.machine) * index * PARALLEL_LINK_PIXELS / Math.hypot(dx, dy);
+    return [dx - shift * dy, dy + shift * dx];
   };
   const legend = "A line joins two neighbors, and each half belongs to the machine that it leaves.";
   return { drawings: [drawing], cellPixels: RING_CELL_PIXELS, locateMachine, getOffset, legend };
@@ -106,7 +115,9 @@ function formatLinkName(link) {
 
 function describeLink(link) {
   const rate = isLinkLive(link) ? `at ${formatPercent(link.capacity)} of its rate` : "down";
-  return `machine ${formatLinkName(link)}: ${formatBytes(link.bytes)}, ${rate}`;
+  const stepFraction = link.step_fraction ?? link.capacity;
+  const change = stepFraction === link.capacity ? "" : `sent at ${formatPercent(stepFraction)}, now `;
+  return `machine ${formatLinkName(link)}: ${formatBytes(link.bytes)}, ${change}${rate}`;
 }
 
 function drawLink({ cellPixels, locateMachine, getOffset }, link, maxLoad) {
