@@ -190,10 +190,15 @@ void RebalancerAdapter::Log(LogLevel level, std::string_view message) {
 }
 
 void StorageAdapter::SendStorageMessage(MachineId destination, StoragePriority priority,
-                                        std::span<const Port> path, ByteView message) {
-  constexpr std::array kChannels = {Channel::kStorageControl, Channel::kBackup, Channel::kBulk};
-  node_.transport.SendUnicast(kChannels.at(static_cast<std::size_t>(priority)), destination,
-                              message, path);
+                                        ByteView message) {
+  const Channel channel =
+      priority == StoragePriority::kBulk ? Channel::kBulk : Channel::kStorageControl;
+  node_.transport.SendUnicast(channel, destination, message);
+}
+
+void StorageAdapter::SendBackup(JobId job, MachineId destination, std::span<const Port> path,
+                                ByteView message) {
+  node_.transport.SendBackup(job, destination, message, path);
 }
 
 void StorageAdapter::SendToClient(ConnectionId connection, ByteView messages) {

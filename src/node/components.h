@@ -49,7 +49,9 @@ class StorageAdapter final : public StorageHost {
  public:
   explicit StorageAdapter(NodeComponents& node) : node_(node) {}
   void SendStorageMessage(MachineId destination, StoragePriority priority,
-                          std::span<const Port> path, ByteView message) override;
+                          ByteView message) override;
+  void SendBackup(JobId job, MachineId destination, std::span<const Port> path,
+                  ByteView message) override;
   void SendToClient(ConnectionId connection, ByteView messages) override;
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId connection) const override;
   void SendStoreRequest(const StoreRequest& request) override;

@@ -29,8 +29,7 @@ enum class RecordType : std::uint8_t {
 enum class Channel : std::uint8_t {
   kControl,
   kStorageControl,
-  kOrderedBackup,
-  kBackup,  // May take a detour and so change order.
+  kBackup,  // Starts with a BackupHeader. May take a detour and so change order.
   kBulk,
   kDetour,
 };
@@ -124,6 +123,11 @@ struct RoutedHeader {
   Channel channel = Channel::kControl;
   std::uint16_t hop_count = 0;
   std::uint16_t next_hop = 0;
+};
+
+// Precedes the message of Channel::kBackup, which counts against this job's share of each link.
+struct BackupHeader {
+  JobId job = 0;
 };
 
 // The content of a detour is this header and one record, which is handled as if it had arrived on

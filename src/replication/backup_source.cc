@@ -365,7 +365,7 @@ void BackupSource::AnnounceBackup(const Backup& backup, MachineId holder) {
   if (!config_.fsync || !IsNextCall(backup.id.call)) return;
   const BackupReservation message{backup.id, backup.description.row_count};
   if (holder == peers_.GetMachine()) return local_holder_.HandleReservation(holder, message);
-  peers_.SendBytes(holder, StoragePriority::kBackup, {}, Encode(BackupReservation::kType, message));
+  peers_.SendBackupBytes(backup.id.call.job, holder, {}, Encode(BackupReservation::kType, message));
 }
 
 void BackupSource::SendToHolder(Backup& backup, MachineId holder, ByteView row_message, bool seals,
@@ -375,7 +375,7 @@ void BackupSource::SendToHolder(Backup& backup, MachineId holder, ByteView row_m
     local_holder_.HandleRow(machine, Decode<BackupRow>(row_message.subspan(1)));
   }
   if (!seals) {
-    if (holder != machine) peers_.SendBytes(holder, StoragePriority::kBackup, path, row_message);
+    if (holder != machine) peers_.SendBackupBytes(backup.id.call.job, holder, path, row_message);
     return;
   }
   const ResultDescription& description = backup.description;
@@ -389,7 +389,7 @@ void BackupSource::SendToHolder(Backup& backup, MachineId holder, ByteView row_m
   Writer writer(message_buffer_);
   writer.Write(BackupSeal::kType);
   writer.Write(seal);
-  peers_.SendBytes(holder, StoragePriority::kBackup, path, message_buffer_);
+  peers_.SendBackupBytes(backup.id.call.job, holder, path, message_buffer_);
 }
 
 void BackupSource::SendMissingRows(Backup& backup, MachineId holder, ByteView token_bitmap) {

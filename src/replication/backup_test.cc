@@ -44,6 +44,14 @@ TEST(BackupTest, ConfirmsOnlyAfterEveryHolderHasSyncedAllRowsAndTheSeal) {
   EXPECT_THAT(ListDurableCopies(cluster.machines[1].disk), SizeIs(1));
 }
 
+TEST(BackupTest, SendsAllMessagesOfABackupInTheTurnsOfItsJob) {
+  TestStoreCluster cluster;
+  for (const JobId job : {cluster.CreateJob(), cluster.CreateJob()}) {
+    cluster.StoreResults({job, 0}, 0, 5);
+    EXPECT_THAT(std::exchange(cluster.backup_jobs, {}), ElementsAre(job));
+  }
+}
+
 TEST(BackupTest, SyncInProgressConfirmsNoLaterSealAndTheNextOneCoversAll) {
   TestStoreCluster cluster;
   std::vector<CallId> calls;

@@ -10,7 +10,6 @@ namespace hulmesh {
 
 enum class StoragePriority : std::uint8_t {
   kControl,  // Small messages; ahead of all data.
-  kBackup,   // Ahead of dispatch and combine. May arrive in any order.
   kBulk,     // Repair and fetch; gets idle capacity, and a small share of a saturated link.
 };
 
@@ -23,10 +22,14 @@ class StorageHost {
   virtual ~StorageHost() = default;
 
   // Sends at most 1 MiB to ResultStore::HandleMessage of a member, which may be this machine. The
-  // message arrives once, in the current epoch, or a new epoch follows. An empty `path` selects the
-  // shortest. Messages of kControl and of kBulk to one destination each stay in order.
+  // message arrives once, in the current epoch, or a new epoch follows. Messages of one priority to
+  // one destination stay in order.
   virtual void SendStorageMessage(MachineId destination, StoragePriority priority,
-                                  std::span<const Port> path, ByteView message) = 0;
+                                  ByteView message) = 0;
+  // Likewise, but in any order, within the share of `job` and ahead of its dispatch and combine.
+  // An empty `path` selects the shortest.
+  virtual void SendBackup(JobId job, MachineId destination, std::span<const Port> path,
+                          ByteView message) = 0;
   // Sends encoded client messages. Ignored if the connection is closed.
   virtual void SendToClient(ConnectionId connection, ByteView messages) = 0;
   // Returns the output that waits in this process for the client to read it.

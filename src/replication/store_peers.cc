@@ -18,13 +18,12 @@ MachineId StorePeers::GetTracker(MachineId rank) const {
   return member_list_[rank % member_list_.size()];
 }
 
-void StorePeers::SendBytes(MachineId destination, StoragePriority priority,
-                           std::span<const Port> path, ByteView message) {
+void StorePeers::SendBytes(MachineId destination, StoragePriority priority, ByteView message) {
   if (!IsMember(destination)) return;
   if (destination == machine_) {
     local_messages_.emplace_back(message.begin(), message.end());
   } else {
-    host_.SendStorageMessage(destination, priority, path, message);
+    host_.SendStorageMessage(destination, priority, message);
   }
 }
 

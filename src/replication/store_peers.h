@@ -34,11 +34,15 @@ class StorePeers {
   [[nodiscard]] MachineId GetTracker(MachineId rank) const;
 
   // Does nothing outside an epoch.
-  void SendBytes(MachineId destination, StoragePriority priority, std::span<const Port> path,
-                 ByteView message);
+  void SendBytes(MachineId destination, StoragePriority priority, ByteView message);
+  // Likewise. `destination` must be another machine.
+  void SendBackupBytes(JobId job, MachineId destination, std::span<const Port> path,
+                       ByteView message) {
+    if (IsMember(destination)) host_.SendBackup(job, destination, path, message);
+  }
   template <typename Message>
   void SendBackupMessage(MachineId destination, const Message& message) {
-    SendBytes(destination, StoragePriority::kControl, {}, Encode(Message::kType, message));
+    SendBytes(destination, StoragePriority::kControl, Encode(Message::kType, message));
   }
   template <typename Message>
   void SendNotice(MachineId destination, const Message& message,
@@ -69,7 +73,7 @@ class StorePeers {
   template <typename Message>
   void SendWithHeader(MachineId destination, StoragePriority priority, StorageMessageType type,
                       std::uint64_t request_id, const Message& message) {
-    SendBytes(destination, priority, {},
+    SendBytes(destination, priority,
               Encode(type, MessageHeader{registry_.position, request_id}, message));
   }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 
 #include "replication/result_store.h"
 #include "store/memory_disk.h"
@@ -48,15 +49,18 @@ class TestStoreCluster {
     Machine(TestStoreCluster& cluster, MachineId id) : cluster_(cluster), id_(id) {}
 
     void SendStorageMessage(MachineId destination, StoragePriority priority,
-                            std::span<const Port> /*path*/, ByteView message) override {
+                            ByteView message) override {
+      cluster_.messages_.push_back({id_, destination, {message.begin(), message.end()}});
+      if (priority == StoragePriority::kBulk) cluster_.bulk_bytes += message.size();
+    }
+    void SendBackup(JobId job, MachineId destination, std::span<const Port> /*path*/,
+                    ByteView message) override {
       auto& messages = cluster_.messages_;
-      const std::size_t index = priority == StoragePriority::kBackup
-                                    ? cluster_.random() % (messages.size() + 1)
-                                    : messages.size();
+      const std::size_t index = cluster_.random() % (messages.size() + 1);
       messages.insert(messages.begin() + static_cast<std::ptrdiff_t>(index),
                       {id_, destination, {message.begin(), message.end()}});
-      if (priority == StoragePriority::kBackup) cluster_.backup_bytes += message.size();
-      if (priority == StoragePriority::kBulk) cluster_.bulk_bytes += message.size();
+      cluster_.backup_bytes += message.size();
+      cluster_.backup_jobs.insert(job);
     }
     void SendToClient(ConnectionId /*connection*/, ByteView messages) override {
       client_bytes.insert(client_bytes.end(), messages.begin(), messages.end());
@@ -312,6 +316,7 @@ class TestStoreCluster {
   std::map<std::string, Bytes> etcd;
   bool is_etcd_reachable = true;
   std::size_t backup_bytes = 0;
+  std::set<JobId> backup_jobs;
   std::size_t bulk_bytes = 0;
   std::size_t fetched_row_count = 0;  // With repetitions.
   MachineId root = 0;

@@ -13,7 +13,7 @@
 namespace hulmesh {
 namespace {
 
-constexpr std::size_t kBackupOverheadBytes = 50;
+constexpr std::size_t kBackupOverheadBytes = 58;
 constexpr std::size_t kControlOverheadBytes = kFrameHeaderBytes + 8;
 // From the end of a step to the next. It is long enough that each step updates its layer's prices.
 constexpr Duration kStepInterval = std::chrono::seconds(1);

@@ -264,9 +264,13 @@ void Transport::CountSentBytes(Port port, const RecordAttributes& first_record, 
     StepLinkLoad& load = first_record.stream->loads[port];
     load.dispatch_bytes += run.GetByteCount(ByteCategory::kDispatch);
     load.combine_bytes += run.GetByteCount(ByteCategory::kCombine);
-  } else if (first_record.traffic_class == TrafficClass::kBackup && !streams_.empty()) {
-    // Backups carry no step tag; they mostly belong to the oldest step.
-    streams_.front().loads[port].combine_bytes += run.GetByteCount(ByteCategory::kStorage);
+  } else if (first_record.traffic_class == TrafficClass::kStep) {
+    // Backups carry no step tag; they mostly belong to the oldest step of their job.
+    const auto stream = std::ranges::find_if(streams_, [&](const StepStream& candidate) {
+      return candidate.tag.job == first_record.backup_job;
+    });
+    if (stream == streams_.end()) return;
+    stream->loads[port].combine_bytes += run.GetByteCount(ByteCategory::kStorage);
   }
 }
 

@@ -53,7 +53,8 @@ RecordAttributes LinkQueue::GetFrontAttributes() const {
           .allows_detour = entry.allows_detour,
           .wakes_receiver = entry.wakes_receiver,
           .priority = bucket.rank.priority,
-          .stream = bucket.stream};
+          .stream = bucket.stream,
+          .backup_job = bucket.stream == nullptr ? bucket.rank.job : 0};
 }
 
 bool LinkQueue::IsFrontMoreUrgent(const LinkQueue& other) const {
@@ -150,9 +151,10 @@ std::size_t LinkQueue::FindBucket(const Rank& rank) const {
 
 LinkQueue::Bucket& LinkQueue::OpenBucket(const RecordAttributes& attributes) {
   StepStream* const stream = attributes.stream;
-  Rank rank{attributes.traffic_class};
+  Rank rank{attributes.traffic_class, attributes.backup_job};
   if (stream != nullptr) {
-    rank = {attributes.traffic_class, stream->tag.job, stream->tag.index, attributes.priority};
+    rank = {attributes.traffic_class, stream->tag.job, true, stream->tag.index,
+            attributes.priority};
   }
   std::size_t index = FindBucket(rank);
   // A call has several streams if its ranks have different tags.

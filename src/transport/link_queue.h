@@ -29,8 +29,8 @@ struct StepStream {
   bool predates_slowdown = false;  // A link of this machine lost capacity while it was open.
 };
 
-// In descending priority.
-enum class TrafficClass : std::uint8_t { kControl, kBackup, kStep, kBulk };
+// In descending priority. kStep includes the backups of a step's results.
+enum class TrafficClass : std::uint8_t { kControl, kStep, kBulk };
 
 // The field of LinkByteCounts to which a record is added.
 enum class ByteCategory : std::uint8_t { kControl, kDispatch, kCombine, kStorage };
@@ -44,7 +44,8 @@ struct RecordAttributes {
   bool wakes_receiver = false;  // Ends its batching delay.
   // Within a step; lower is earlier. Each value in use costs a partly filled chunk.
   std::uint16_t priority = 0;
-  StepStream* stream = nullptr;  // Set for TrafficClass::kStep.
+  StepStream* stream = nullptr;  // Set for TrafficClass::kStep, except for a backup.
+  JobId backup_job = 0;
 };
 
 // Consecutive records that have left a queue. They have one traffic class and one stream.
@@ -61,9 +62,9 @@ struct RecordRun {
 // The head of a record is the concatenation of the parts.
 using RecordParts = std::initializer_list<ByteView>;
 
-// The records that wait for one link, ordered by class. Jobs take turns with equal bytes, and the
-// records of one job are ordered by call, priority and arrival. While bulk records wait, they get a
-// fixed small share of the link, so that repair and fetch cannot starve.
+// The records that wait for one link, ordered by class. Jobs take turns with equal bytes. A job's
+// backups go first, and its other records are ordered by call, priority and arrival. While bulk
+// records wait, they get a fixed small share of the link, so that repair and fetch cannot starve.
 // Records of one rank are stored back to back in their wire form, so a hop costs one copy.
 class LinkQueue {
  public:
@@ -97,6 +98,7 @@ class LinkQueue {
   struct Rank {
     TrafficClass traffic_class = TrafficClass::kControl;
     JobId job = 0;
+    bool has_stream = false;
     CallIndex index = 0;
     std::uint16_t priority = 0;
     auto operator<=>(const Rank&) const = default;

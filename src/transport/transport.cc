@@ -11,15 +11,23 @@ ByteCategory GetCategory(Channel channel) {
 }
 
 // Classifies a routed record that is not a detour.
-void ClassifyRouted(Channel channel, RecordAttributes& record) {
+void ClassifyRouted(Channel channel, ByteView content, RecordAttributes& record) {
   record.category = GetCategory(channel);
   record.wakes_receiver = channel == Channel::kControl;
   record.allows_detour = channel == Channel::kBackup;
-  if (channel == Channel::kBackup || channel == Channel::kOrderedBackup) {
-    record.traffic_class = TrafficClass::kBackup;
+  if (channel == Channel::kBackup) {
+    record.traffic_class = TrafficClass::kStep;
+    record.backup_job = ReadHeader<BackupHeader>(content).job;
   } else if (channel == Channel::kBulk) {
     record.traffic_class = TrafficClass::kBulk;
   }
+}
+
+// Returns what follows the path of a routed record. Throws CorruptData.
+ByteView GetRoutedContent(ByteView record) {
+  const std::size_t offset = sizeof(RoutedHeader) + ReadHeader<RoutedHeader>(record).hop_count;
+  Require<CorruptData>(offset <= record.size(), "routed record is malformed");
+  return record.subspan(offset);
 }
 
 }  // namespace
@@ -79,6 +87,17 @@ void Transport::SendAdvisoryMessage(Port port, ByteView message) {
 
 void Transport::SendUnicast(Channel channel, MachineId destination, ByteView message,
                             std::span<const Port> path) {
+  SendRouted(channel, destination, path, {}, message);
+}
+
+void Transport::SendBackup(JobId job, MachineId destination, ByteView message,
+                           std::span<const Port> path) {
+  const BackupHeader header{job};
+  SendRouted(Channel::kBackup, destination, path, ViewAsBytes(header), message);
+}
+
+void Transport::SendRouted(Channel channel, MachineId destination, std::span<const Port> path,
+                           ByteView channel_header, ByteView message) {
   if (!is_member_) return;
   if (destination == machine_) {
     local_messages_.push_back({channel, Bytes(message.begin(), message.end())});
@@ -91,12 +110,13 @@ void Transport::SendUnicast(Channel channel, MachineId destination, ByteView mes
     shortest_path = unicast_paths_->GetPath(destination);
     path = shortest_path;
   }
-  ForwardRouted(
-      {.header = {RecordType::kRouted, sizeof(RoutedHeader) + path.size() + message.size()},
-       .sender = machine_,
-       .channel = channel,
-       .hop_count = static_cast<std::uint16_t>(path.size())},
-      path, message, nullptr);
+  const std::size_t size =
+      sizeof(RoutedHeader) + path.size() + channel_header.size() + message.size();
+  ForwardRouted({.header = {RecordType::kRouted, size},
+                 .sender = machine_,
+                 .channel = channel,
+                 .hop_count = static_cast<std::uint16_t>(path.size())},
+                path, channel_header, nullptr, message);
 }
 
 void Transport::SendStepRecord(StepStream& stream, Port port, ByteCategory category,
@@ -154,15 +174,18 @@ void Transport::HandleRecords(Port port, std::span<const ReceivedRecord> records
 
 void Transport::HandleRouted(ByteView record, StepStream* stream) {
   const auto header = ReadHeader<RoutedHeader>(record);
-  const ByteView body = record.subspan(sizeof(header));
-  Require<CorruptData>(header.next_hop <= header.hop_count && header.hop_count <= body.size() &&
+  ByteView content = GetRoutedContent(record);
+  Require<CorruptData>(header.next_hop <= header.hop_count &&
                            header.sender < config_.GetMachineCount() &&
                            header.channel <= Channel::kDetour && record.size() <= kMaxRecordBytes,
                        "routed record is malformed");
-  ByteView content = body.subspan(header.hop_count);
   if (header.next_hop < header.hop_count) {
-    ForwardRouted(header, body.first(header.hop_count), content, stream);
+    ForwardRouted(header, record.subspan(sizeof(header), header.hop_count), content, stream);
     return;
+  }
+  if (header.channel == Channel::kBackup) {
+    Require<CorruptData>(content.size() >= sizeof(BackupHeader), "backup record is malformed");
+    content = content.subspan(sizeof(BackupHeader));
   }
   if (header.channel != Channel::kDetour) {
     listener_.HandleUnicast(header.channel, header.sender, content);
@@ -178,17 +201,17 @@ void Transport::HandleRouted(ByteView record, StepStream* stream) {
 }
 
 void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView content,
-                              StepStream* stream) {
+                              StepStream* stream, ByteView suffix) {
   const Port port = path[header.next_hop++];
   Require<CorruptData>(port < kPortCount, "routed record has port={}", port);
   RecordAttributes record;
   if (header.channel == Channel::kDetour) {
     record.priority = ReadHeader<DetourHeader>(content).priority;
-    const RecordType type =
-        ReadHeader<RecordHeader>(content.subspan(sizeof(DetourHeader))).GetType();
+    const ByteView inner = content.subspan(sizeof(DetourHeader));
+    const RecordType type = ReadHeader<RecordHeader>(inner).GetType();
     if (type == RecordType::kRouted) {
-      record.traffic_class = TrafficClass::kBackup;
-      record.category = ByteCategory::kStorage;
+      ClassifyRouted(Channel::kBackup, GetRoutedContent(inner), record);
+      record.allows_detour = false;
     } else {
       if (stream == nullptr) return;
       record.traffic_class = TrafficClass::kStep;
@@ -197,9 +220,9 @@ void Transport::ForwardRouted(RoutedHeader header, ByteView path, ByteView conte
       record.stream = stream;
     }
   } else {
-    ClassifyRouted(header.channel, record);
+    ClassifyRouted(header.channel, content, record);
   }
-  Enqueue(port, record, {ViewAsBytes(header), path, content});
+  Enqueue(port, record, {ViewAsBytes(header), path, content, suffix});
 }
 
 }  // namespace hulmesh

@@ -76,8 +76,11 @@ class Transport {
   // Like SendToNeighbor within an epoch, but the neighbor may read it as late as a token.
   void SendAdvisoryMessage(Port port, ByteView message);
   // An empty `path` selects the shortest. A message to this machine waits for DeliverLocalMessages.
+  // `channel` must not be kBackup.
   void SendUnicast(Channel channel, MachineId destination, ByteView message,
                    std::span<const Port> path = {});
+  // Like SendUnicast on Channel::kBackup, in the turns of `job`.
+  void SendBackup(JobId job, MachineId destination, ByteView message, std::span<const Port> path);
   void SendStepRecord(StepStream& stream, Port port, ByteCategory category, std::uint16_t priority,
                       RecordParts parts, const HashedBytes& payload);
 
@@ -118,7 +121,11 @@ class Transport {
   // Hands the records of one frame to their consumers.
   void HandleFrame(Port port, Epoch epoch, std::span<const ReceivedRecord> records);
   void HandleRouted(ByteView record, StepStream* stream);
-  void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream);
+  void SendRouted(Channel channel, MachineId destination, std::span<const Port> path,
+                  ByteView channel_header, ByteView message);
+  // The record continues with `suffix`; `content` includes the channel's header.
+  void ForwardRouted(RoutedHeader header, ByteView path, ByteView content, StepStream* stream,
+                     ByteView suffix = {});
   // Returns true if only a detour may send the front record of `port`.
   [[nodiscard]] bool IsWaitingForDetour(Port port) const;
   [[nodiscard]] bool IsAheadOfOtherDetours(const Detour& detour) const;

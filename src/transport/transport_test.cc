@@ -63,6 +63,57 @@ TEST(TransportTest, SharesLinkEquallyAmongJobs) {
   }
 }
 
+TEST(TransportTest, SendsBackupsInTheTurnsOfTheirJobAndBeforeItsTokens) {
+  TestNetwork network({3, 1, 1});
+  Transport& sender = *network.machines[0].transport;
+  std::vector<std::uint32_t> handles;
+  CollectHandles(network, handles);
+  for (int count = 0; count < 1000; ++count) {
+    for (const JobId job : {1, 2}) SendTerm(network, 0, job, 0, job);
+    sender.SendBackup(1, 1, Bytes(500), {});
+  }
+  network.DeliverFrame(0, 256 << 10);
+  const std::vector<Bytes>& backups = network.machines[1].messages;
+  EXPECT_THAT(handles, testing::Each(2));
+  EXPECT_NEAR(backups.size(), handles.size(), 32);
+  EXPECT_THAT(backups, testing::Each(Bytes(500)));
+}
+
+TEST(TransportTest, RelayedAndDetouredBackupsTakeTurnsWithThoseOfAnotherJob) {
+  for (const bool is_degraded : {false, true}) {
+    TestNetwork network({4, 4, 1});
+    Transport& sender = *network.machines[0].transport;
+    NetworkView view = MakeHealthyView(network.config.topology);
+    if (is_degraded) view.link_capacities[0] = 0.001F;
+    sender.SetView(view);
+    const std::vector<Port> path = {0, 0};
+    // Each job's backups leave machine 0 before the next job's are queued.
+    for (const auto& [job, backup_count] : {std::pair(1, 1000), std::pair(2, 1)}) {
+      for (int count = 0; count < backup_count; ++count) {
+        sender.SendBackup(job, 2, Bytes(500, job), path);
+      }
+      for (Port port = is_degraded ? 1 : 0; port < kPortCount; ++port) {
+        while (network.DeliverFrame(MakeLinkId(0, port), 1024)) continue;
+      }
+    }
+    network.DeliverFrames();
+    const std::vector<Bytes>& backups = network.machines[2].messages;
+    ASSERT_EQ(backups.size(), 1001);
+    EXPECT_LT(std::ranges::find(backups, Bytes(500, 2)) - backups.begin(), 100) << is_degraded;
+  }
+}
+
+TEST(TransportTest, AddsBackupsToTheLoadOfTheirOwnJob) {
+  TestNetwork network({3, 1, 1});
+  TestNetwork::Machine& sender = network.machines[0];
+  const StepStream& other_stream = *sender.FindOrOpenStream({.job = 1});
+  const StepStream& own_stream = *sender.FindOrOpenStream({.job = 2});
+  sender.transport->SendBackup(2, 1, Bytes(500), {});
+  const std::size_t frame_bytes = sender.transport->FillFrame(0, 1024).size;
+  EXPECT_EQ(own_stream.loads[0].combine_bytes, frame_bytes);
+  EXPECT_EQ(other_stream.loads[0].combine_bytes, 0);
+}
+
 TEST(TransportTest, GivesBulkRecordsOneSixteenthOfSaturatedLink) {
   TestNetwork network({3, 1, 1});
   Transport& sender = *network.machines[0].transport;
