@@ -37,6 +37,11 @@ PathTree BuildSpanningTree(const Topology& topology, const EpochRecord& record) 
   return tree;
 }
 
+bool IsAdmitted(const ClusterState& state, const EpochRecord& record) {
+  return record.machines.size() > state.machine &&
+         record.machines[state.machine].incarnation == state.incarnation;
+}
+
 // Requires a prepared or a retiring placement.
 SubtreeReport MakePlacementReport(const PlacementTable& table, MachineId machine,
                                   const LocalFacts& facts) {
@@ -115,11 +120,8 @@ void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, Byt
   switch (type) {
     case LinkStates::kType:
       return flooder_.HandleLinkStates(port, Decode<LinkStates>(body));
-    case EpochAnnouncement::kType: {
-      const EpochRecord record = Decode<EpochAnnouncement>(body).record;
-      flooder_.RecordNeighborEpoch(port, record.epoch);
-      return AdoptEpoch(record);
-    }
+    case EpochAnnouncement::kType:
+      return HandleAnnouncement(port, Decode<EpochAnnouncement>(body).record);
     case LogSubscription::kType:
       return follower_.HandleSubscription(port, Decode<LogSubscription>(body));
     case LogBatchMessage::kType:
@@ -143,6 +145,21 @@ void ControlPlane::HandleNeighborMessage(Port port, ControlMessageType type, Byt
     default:
       throw CorruptData(fmt::format("control message has type={}", static_cast<int>(type)));
   }
+}
+
+// A node of a removed cluster can have the same link key. Only etcd says which cluster is current.
+void ControlPlane::HandleAnnouncement(Port port, const EpochRecord& record) {
+  const ClusterId cluster_id =
+      state_.cluster_id != 0 ? state_.cluster_id : follower_.GetCheckpoint().cluster;
+  // An epoch that admits this process was recorded after its start, and so in the current etcd.
+  if (cluster_id == 0 && !IsAdmitted(state_, record)) return;
+  if (cluster_id != 0 && cluster_id != record.cluster_id) {
+    leadership_.HandleObsoleteEpoch();
+    throw CorruptData(fmt::format("the neighbor has cluster id={:016x}, and this machine {:016x}",
+                                  record.cluster_id, cluster_id));
+  }
+  flooder_.RecordNeighborEpoch(port, record.epoch);
+  AdoptEpoch(record);
 }
 
 void ControlPlane::HandleRootRequest(MachineId sender, const RootRequest& request) {
@@ -198,10 +215,8 @@ void ControlPlane::AdoptEpoch(const EpochRecord& record) {
   const Checkpoint& seen = follower_.GetCheckpoint();
   CheckClusterId(seen, record.cluster_id);
   if (record.epoch < seen.epoch) return leadership_.HandleObsoleteEpoch();
-  const bool is_member = record.machines.size() > state_.machine &&
-                         record.machines[state_.machine].incarnation == state_.incarnation;
   // An epoch that admits this process is later than everything in its checkpoint at the start.
-  if (record.epoch > seen.epoch || (is_member && state_.registry.position == 0)) {
+  if (record.epoch > seen.epoch || (IsAdmitted(state_, record) && state_.registry.position == 0)) {
     CheckNotBehind(seen, record.epoch - 1, record.base);
   }
   const PathTree tree = BuildSpanningTree(state_.config.topology, record);
@@ -231,7 +246,7 @@ void ControlPlane::InstallEpoch(const EpochRecord& record, const PathTree& tree)
   state_.view = state_.link_states.MakeView(record);
   state_.absent_workers = state_.link_states.FindAbsentWorkers(state_.view.members);
   state_.compute_loads = state_.link_states.ListComputeLoads(state_.view.members);
-  state_.is_member = record.machines[state_.machine].incarnation == state_.incarnation;
+  state_.is_member = IsAdmitted(state_, record);
   state_.parent_port.reset();
   state_.child_ports.clear();
   state_.child_subtrees = {};

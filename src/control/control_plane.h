@@ -77,6 +77,7 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
 
   void HandleWholeMessage(std::optional<Port> port, MachineId sender, ByteView message);
   void HandleNeighborMessage(Port port, ControlMessageType type, ByteView body);
+  void HandleAnnouncement(Port port, const EpochRecord& record);
   void HandleRootRequest(MachineId sender, const RootRequest& request);
   void HandleDrainRequest(const Requester& requester, DrainRequest request);
   void RequestDrainChanges();

@@ -240,6 +240,7 @@ TEST_F(DecisionLogTest, MachineStopsWhenRestoredEtcdHasOvertakenItsCheckpoint) {
 }
 
 TEST_F(DecisionLogTest, MachineWithCheckpointOfOtherClusterStops) {
+  resets_corrupt_links = true;
   StartCluster();
   for (const MachineId id : {0, 3}) {
     StopMachine(id);
@@ -249,6 +250,34 @@ TEST_F(DecisionLogTest, MachineWithCheckpointOfOtherClusterStops) {
     RunFor(5s);
     EXPECT_THAT(errors[id], HasSubstr("another cluster"));
   }
+}
+
+TEST_F(DecisionLogTest, NodeOfRemovedClusterStopsNoNodeOfItsSuccessor) {
+  resets_corrupt_links = true;
+  StartCluster();
+  for (int restart = 0; restart < 4; ++restart) {
+    StartMachine(1);
+    ASSERT_TRUE(RunUntilSettled());
+  }
+  machines_without_store.Insert(3);
+  for (const MachineId id : {0, 1, 2}) {
+    StopMachine(id);
+    checkpoints[id] = {};
+  }
+  store = {};
+  // The old node meets its neighbors before their first epoch, and again after it.
+  for (const MachineId id : {0, 1, 2}) StartMachine(id);
+  RunFor(10s);
+  for (Port port = 0; port < kPortCount; ++port) ConnectLink(MakeLinkId(3, port));
+  RunFor(10s);
+  ASSERT_THAT(errors, testing::Each(""));
+  for (const MachineId id : {0, 1, 2}) {
+    EXPECT_TRUE(machines[id]->state.IsServing());
+    EXPECT_EQ(machines[id]->state.view.members.GetCount(), 3);
+  }
+  machines_without_store = {};
+  RunFor(60s);
+  EXPECT_THAT(errors, testing::ElementsAre("", "", "", HasSubstr("another cluster")));
 }
 
 TEST_F(DecisionLogTest, UpgradeKeepsStepCountPlacementAndOldOutcomes) {

@@ -174,6 +174,7 @@ class TestCluster {
   MachineSet machines_without_store;
   int lost_response_count = 0;  // The next transactions apply, but their answers are lost.
   std::set<LinkId> stalled_links;
+  bool resets_corrupt_links = false;  // As a node does. Otherwise the receiver stops.
 
   int write_count = 0;
   std::size_t largest_put_bytes = 0;
@@ -237,7 +238,14 @@ class TestCluster {
     }
     for (const std::pair<Endpoint, Bytes>& frame : frames) {
       RunOnMachine(frame.first.machine, [&](Machine& machine) {
-        std::ignore = machine.transport.HandleLinkBytes(frame.first.port, frame.second);
+        const LinkId link = MakeLinkId(frame.first.machine, frame.first.port);
+        if (machine.monitor.GetSession(frame.first.port) == 0) return;
+        try {
+          std::ignore = machine.transport.HandleLinkBytes(frame.first.port, frame.second);
+        } catch (const CorruptData&) {
+          if (!resets_corrupt_links) throw;
+          CutLink(link);
+        }
       });
     }
     for (std::size_t id = 0; id < machines.size(); ++id) {
