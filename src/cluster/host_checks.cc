@@ -5,6 +5,7 @@
 #include "deployment/credentials.h"
 #include "io/memory_usage.h"
 #include "runtime/daemon.h"
+#include "runtime/disk_budget.h"
 
 namespace hulmesh {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 constexpr std::uint64_t kNodeMemoryBytes = 4 << 20;
 constexpr std::uint64_t kEtcdMemoryBytes = 64 << 20;
 constexpr std::uint64_t kNodeDiskBytes = 256 << 10;
-constexpr std::uint64_t kEtcdDiskBytes = 160 << 20;  // It preallocates two log files of 64 MB.
 
 }  // namespace
 
@@ -34,7 +34,7 @@ void CheckHostResources(const StateDirectory& state_directory, const ProcessList
                  node_count, memory_bytes >> 20U, resources.memory_bytes >> 20U);
 
   if (std::filesystem::exists(state_directory.GetConfigPath())) return;  // The space is in use.
-  const std::uint64_t disk_bytes = node_count * kNodeDiskBytes + member_count * kEtcdDiskBytes;
+  const std::uint64_t disk_bytes = node_count * kNodeDiskBytes + member_count * kEtcdPeakBytes;
   Require<Error>(
       disk_bytes <= resources.disk_bytes,
       "too little disk space in {}: {} machines and etcd need {} MiB before any results, "

@@ -25,16 +25,16 @@ class HostResourcesTest : public testing::Test {
 };
 
 TEST_F(HostResourcesTest, NamesRequiredAndAvailableMemory) {
-  EXPECT_NO_THROW(CheckResources(224, 482));
-  EXPECT_THAT([&] { CheckResources(223, 482); },
+  EXPECT_NO_THROW(CheckResources(224, 1538));
+  EXPECT_THAT([&] { CheckResources(223, 1538); },
               ThrowsMessage<Error>(
                   HasSubstr("too little memory: 8 idle machines need 224 MiB, and 223 MiB")));
 }
 
 TEST_F(HostResourcesTest, RequiresDiskSpaceOnlyForNewCluster) {
   EXPECT_THAT(
-      [&] { CheckResources(224, 481); },
-      ThrowsMessage<Error>(HasSubstr("need 482 MiB before any results, and 481 MiB are free")));
+      [&] { CheckResources(224, 1537); },
+      ThrowsMessage<Error>(HasSubstr("need 1538 MiB before any results, and 1537 MiB are free")));
   WritePrivateFile(state_directory_.GetConfigPath(), "{}");
   EXPECT_NO_THROW(CheckResources(224, 0));
 }

@@ -33,6 +33,8 @@ struct LogLimits {
   Duration retention_time = std::chrono::minutes(10);
   // At this rate, the outcomes of `retention_time` and their revisions fit etcd's quota of 8 GiB.
   std::int64_t outcome_bytes_per_second = 4 << 20;
+  // While etcd is short of disk space. At this rate, a member stays within kEtcdPeakBytes.
+  std::int64_t reduced_outcome_bytes_per_second = 128 << 10;
   Duration outcome_burst_time = std::chrono::seconds(16);  // Whose unused rate is saved up.
   std::uint64_t retention_interval_steps = 1 << 14;        // Between two RetentionAdvanced entries.
   // Events, and steps that have failed or taken `slow_step_time`, stay for this many keys each.

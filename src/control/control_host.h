@@ -23,9 +23,10 @@ struct LocalFacts {
   std::string load_error;  // Of loading the present required experts.
   // The oldest that an undecided call of this machine uses.
   std::optional<PlacementVersion> oldest_placement_version;
-  bool has_step_in_flight = false;     // On the root, it delays an epoch that only adds machines.
-  ComputeLoad compute_load;            // For the status.
-  ComputeLoad published_compute_load;  // For the link state.
+  bool has_step_in_flight = false;      // On the root, it delays an epoch that only adds machines.
+  bool is_etcd_short_of_space = false;  // On the root, it lowers the rate of outcomes.
+  ComputeLoad compute_load;             // For the status.
+  ComputeLoad published_compute_load;   // For the link state.
 };
 
 // What the control plane needs from its node. A method may call only ControlPlane::FindOutcome.

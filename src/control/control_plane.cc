@@ -325,7 +325,7 @@ void ControlPlane::Poll() {
   if (state_.IsServing()) PublishReports(facts);
   if (now_ >= worker_event_time_) RecordWorkerChanges();
   RequestDrainChanges();
-  leadership_.Poll(facts.has_step_in_flight);
+  leadership_.Poll(facts);
   flooder_.PublishLocalState(leadership_.HasResigned(), facts);
   telemetry_.SetComputeLoad(facts.compute_load);
   const std::uint64_t change_count = state_.link_states.GetLinkChangeCount();

@@ -345,6 +345,21 @@ TEST_F(DecisionLogTest, KeepsOutcomeUntilTheTickAfterItsRetentionTime) {
   EXPECT_FALSE(FindOutcome(1, StepId{0}));
 }
 
+TEST_F(DecisionLogTest, LowersTheRateOfOutcomesWhileEtcdIsShortOfSpace) {
+  limits.reduced_outcome_bytes_per_second = 10 * std::ssize(Encode(Outcome()));
+  limits.outcome_burst_time = 2s;
+  StartCluster();
+  bool& is_short = machines[machines[0]->state.record.root]->facts.is_etcd_short_of_space;
+  is_short = true;
+  RunFor(60s);
+  due_step_count = 200;
+  RunFor(10s);
+  EXPECT_NEAR(static_cast<double>(ReadHead().cursor.decided_step_count), 120, 2);
+  is_short = false;
+  RunFor(1s);
+  EXPECT_EQ(ReadHead().cursor.decided_step_count, 200);
+}
+
 TEST_F(DecisionLogTest, LimitsTheRateOfOutcomesButNotOfEpochs) {
   const auto outcome_bytes = static_cast<int>(Encode(Outcome()).size());
   limits.outcome_bytes_per_second = 10 * outcome_bytes;

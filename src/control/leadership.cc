@@ -214,7 +214,8 @@ void Leadership::HandleWrite(const Bytes& encoded_batch) {
   }
 }
 
-void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries) {
+void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries,
+                                std::int64_t bytes_per_second) {
   std::int64_t byte_count = 0;
   for (const LogEntry& entry : entries) {
     if (const auto* decision = std::get_if<CallDecided>(&entry)) {
@@ -222,11 +223,11 @@ void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries) {
     }
   }
   next_batch_time_ = std::max(next_batch_time_, now_ - limits_.outcome_burst_time) +
-                     Duration(1s) * byte_count / limits_.outcome_bytes_per_second;
+                     Duration(1s) * byte_count / bytes_per_second;
 }
 
-void Leadership::ProposeNextBatch(bool has_step_in_flight) {
-  if (scheduler_->IsEpochDue(has_step_in_flight, now_)) {
+void Leadership::ProposeNextBatch(const LocalFacts& facts) {
+  if (scheduler_->IsEpochDue(facts.has_step_in_flight, now_)) {
     const MachineSet component = state_.link_states.FindComponent();
     if (HasQuorum(component)) return ProposeEpoch(component);
     host_.Log(LogLevel::kWarning,
@@ -243,7 +244,8 @@ void Leadership::ProposeNextBatch(bool has_step_in_flight) {
   if (entries.empty() && now_ >= writer_->GetFlushTime())
     entries.emplace_back(ServingTimeAdvanced{});
   if (entries.empty()) return;
-  ChargeOutcomes(entries);
+  ChargeOutcomes(entries, facts.is_etcd_short_of_space ? limits_.reduced_outcome_bytes_per_second
+                                                       : limits_.outcome_bytes_per_second);
   std::vector<EventDescription> events = DescribeEntries(state_.registry, entries);
   ProposeEntries(std::move(entries), std::move(events));
 }
@@ -290,7 +292,7 @@ void Leadership::StopLeading() {
   proposed_events_.clear();
 }
 
-void Leadership::Poll(bool has_step_in_flight) {
+void Leadership::Poll(const LocalFacts& facts) {
   if (store_call_.IsBusy()) {
     if (now_ < store_call_.GetStartTime() + kStoreTimeout) return store_call_.Poll(now_);
     host_.Log(state_.IsRoot() && writer_ ? LogLevel::kWarning : LogLevel::kDebug,
@@ -305,7 +307,7 @@ void Leadership::Poll(bool has_step_in_flight) {
   }
   if (now_ >= evaluation_time_) EvaluateLinkStates();
   if (now_ >= probe_time_ && !store_call_.IsBusy()) StartRead();
-  if (IsLeading() && !store_call_.IsBusy()) ProposeNextBatch(has_step_in_flight);
+  if (IsLeading() && !store_call_.IsBusy()) ProposeNextBatch(facts);
 }
 
 Time Leadership::GetNextDeadline() const {

@@ -53,7 +53,7 @@ class Leadership {
   void HandleObsoleteEpoch();
   // Ignores the responses to other requests. Throws Error if etcd contradicts this machine.
   void HandleStoreResponse(const StoreResponse& response);
-  void Poll(bool has_step_in_flight);
+  void Poll(const LocalFacts& facts);
   [[nodiscard]] Time GetNextDeadline() const;
 
  private:
@@ -67,8 +67,8 @@ class Leadership {
   // Notes the delay of steps that a failed or resigned root has recorded and not announced.
   void MeasureLateBatch();
   void HandleWrite(const Bytes& encoded_batch);
-  void ChargeOutcomes(const std::vector<LogEntry>& entries);
-  void ProposeNextBatch(bool has_step_in_flight);
+  void ChargeOutcomes(const std::vector<LogEntry>& entries, std::int64_t bytes_per_second);
+  void ProposeNextBatch(const LocalFacts& facts);
   void ProposeEpoch(const MachineSet& component);
   void StartWrite();
   // The events are logged when the entries that they describe are recorded.

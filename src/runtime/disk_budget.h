@@ -8,8 +8,7 @@
 namespace hulmesh {
 
 // What an etcd member needs for four log files of 64 MB, and a database with the outcomes of a
-// million steps. More than 1,500 steps a second need more. Measurements:
-// journal/bugs/ST9-results-starve-etcd.md.
+// million steps. More than 1,500 steps a second need more; see IsEtcdShortOfSpace.
 inline constexpr std::uint64_t kEtcdPeakBytes = 512 << 20;
 
 // Says how much of a file system the result log may take. It leaves a headroom for logs and
