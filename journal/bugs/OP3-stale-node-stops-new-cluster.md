@@ -16,16 +16,16 @@ A neighbor's announcement of an epoch was taken as etcd's word. A machine with a
 ## Fix
 
 An announcement with another cluster id resets the link and makes the machine read etcd, so only etcd's answer ends a node. A machine without a
-cluster id takes only an announcement that admits its own process, which the removed cluster cannot have recorded.
+cluster id takes an announcement that admits its own process, which the removed cluster cannot have recorded. After any other, it reads etcd.
 
 ## Failed attempts
 
-Making every machine without a cluster id read etcd first was rejected: a first start would send 1,000 reads, and a new machine without a path to etcd
-could not join.
+At first, a machine without a cluster id ignored the other announcements. After all disks were wiped, machine 0 had the last epoch from etcd and
+waited for that epoch's root, while the others had none and waited for machine 0. `test_status_counts_the_results_of_wiped_disks_as_lost` showed it.
 
 ## Cost
 
-A node with another cluster's directory stops up to 3 s later, and only once it reaches etcd.
+A node with another cluster's directory stops only once it reaches etcd. A machine with a new directory that waits for its admission reads etcd once.
 
 ## Test
 

@@ -152,7 +152,7 @@ void ControlPlane::HandleAnnouncement(Port port, const EpochRecord& record) {
   const ClusterId cluster_id =
       state_.cluster_id != 0 ? state_.cluster_id : follower_.GetCheckpoint().cluster;
   // An epoch that admits this process was recorded after its start, and so in the current etcd.
-  if (cluster_id == 0 && !IsAdmitted(state_, record)) return;
+  if (cluster_id == 0 && !IsAdmitted(state_, record)) return leadership_.HandleObsoleteEpoch();
   if (cluster_id != 0 && cluster_id != record.cluster_id) {
     leadership_.HandleObsoleteEpoch();
     throw CorruptData(fmt::format("the neighbor has cluster id={:016x}, and this machine {:016x}",

@@ -22,6 +22,8 @@ constexpr Duration kBridgeTimeout = 2s;
 constexpr Duration kMaxMinorityDelay = 8s;
 // A candidate without a quorum checks this often whether the membership has changed.
 constexpr Duration kReadInterval = 3s;
+// The same for a machine that doubts an announced epoch.
+constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kStoreTimeout = 3s;
 // A resigned machine reads etcd after this time, which doubles with each further timeout.
 constexpr Duration kMinResignationTime = 5s;
@@ -114,7 +116,8 @@ void Leadership::EvaluateLinkStates() {
   if (!state_.is_member && !HasAllLinks(state_.config.topology, state_.link_states)) {
     read_time = std::max(read_time, last_change_time_ + kStartStableTime);
   }
-  read_time = std::min(read_time, last_read_time_ + kReadInterval);
+  read_time =
+      std::min(read_time, last_read_time_ + (must_check_store_ ? kCheckInterval : kReadInterval));
   if (now_ >= read_time) {
     StartRead();
   } else {

@@ -49,7 +49,8 @@ class Leadership {
   void SetDrained(const MachineSet& machines, bool is_drained);
   void HandleLinkStatesChanged();
   void HandleEpochBegin();
-  // An announced epoch contradicts this machine's checkpoint, so etcd must be checked.
+  // An announced epoch contradicts this machine's checkpoint, or may be another cluster's, so etcd
+  // must be checked.
   void HandleObsoleteEpoch();
   // Ignores the responses to other requests. Throws Error if etcd contradicts this machine.
   void HandleStoreResponse(const StoreResponse& response);
