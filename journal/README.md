@@ -3,6 +3,9 @@
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of
 its time, and the [manual](../README.md#documentation) describes today's.
 
+[bugs/](bugs) has one file for each bug: its finder, symptom, cause, fix, cost and test. The prefixes are ST (storage), PL (placement),
+OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring).
+
 ## Jobs, commit and membership
 
 - [Jobs, and how calls pair](jobs-and-pairing.md)
