@@ -33,8 +33,8 @@ struct ClientOptions {
   // Optional, for a worker. It is called before a new placement is used, and on connecting unless
   // the cluster has its initial placement.
   PlacementCallback placement_callback;
-  // The limit on concurrent calls of the expert function and `placement_callback`, which run on
-  // background threads. 0 means one per rank, at most one per core.
+  // The limit on concurrent calls of the expert function, which runs on background threads. 0 means
+  // one per rank, at most one per core. `placement_callback` runs beside these calls.
   int expert_concurrency = 0;
   int io_thread_count = 0;  // 0 selects a count that suits the ranks and the cores.
   Timeout timeout{60};      // For connecting, and the default of every call.
