@@ -1,19 +1,32 @@
 #include "io/memory_usage.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <sys/resource.h>
 
 namespace hulmesh {
 namespace {
 
-TEST(AvailableMemoryTest, FollowsTheDataLimit) {
+TEST(MemoryUsageTest, AvailableMemoryRespectsAddressSpaceLimit) {
+  constexpr std::uint64_t kMarginBytes = 64 << 20;
+  rlimit original{};
+  getrlimit(RLIMIT_AS, &original);
+  const rlimit limit{ReadMemoryField("/proc/self/status", "VmSize:") + kMarginBytes,
+                     original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
+  const std::uint64_t bytes = MeasureAvailableMemory() - mallinfo2().fordblks;
+  setrlimit(RLIMIT_AS, &original);
+  EXPECT_NEAR(bytes, kMarginBytes, kMarginBytes / 4.0);
+}
+
+TEST(MemoryUsageTest, AvailableMemoryRespectsDataLimit) {
   constexpr rlim_t kHeadroomBytes = 64 << 20;
   rlimit original{};
   ASSERT_EQ(getrlimit(RLIMIT_DATA, &original), 0);
   const rlimit lowered{ReadMemoryField("/proc/self/status", "VmData:") + kHeadroomBytes,
                        original.rlim_max};
   ASSERT_EQ(setrlimit(RLIMIT_DATA, &lowered), 0);
-  const std::uint64_t available_bytes = MeasureAvailableMemory();
+  const std::uint64_t available_bytes = MeasureAvailableMemory() - mallinfo2().fordblks;
   ASSERT_EQ(setrlimit(RLIMIT_DATA, &original), 0);
   EXPECT_NEAR(available_bytes, kHeadroomBytes, kHeadroomBytes / 4.0);
   EXPECT_GT(MeasureAvailableMemory(), available_bytes);
