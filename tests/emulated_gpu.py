@@ -112,5 +112,6 @@ def provide_gpu(set_attribute=setattr):
     set_attribute(torch.cuda, "current_stream", _get_current_stream)
     set_attribute(torch.cuda, "stream", _use_stream)
     set_attribute(torch.cuda, "is_initialized", lambda: True)
+    set_attribute(torch.cuda, "get_rng_state", lambda device: torch.get_rng_state())
     for name in _FACTORIES:
         set_attribute(torch, name, functools.partial(_create_tensor, getattr(torch, name)))

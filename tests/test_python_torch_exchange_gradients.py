@@ -84,6 +84,69 @@ def test_experts_get_their_gradient_if_the_inputs_are_frozen(cluster, kind):
     assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
 
 
+def test_experts_that_are_compiled_as_one_graph_get_their_gradient(cluster):
+    torch.compiler.reset()
+    experts = Experts()
+    function = torch.compile(experts, backend="aot_eager", fullgraph=True, dynamic=True)
+    with connect_worker(cluster, function) as client:
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+
+
+@pytest.mark.parametrize("change", ["assign", "adapter"])
+def test_parameters_that_are_added_after_an_exchange_get_their_gradient(cluster, change):
+    def run_expert(layer, expert, rows):
+        return modules[-1](layer, expert, rows)
+
+    modules = [Experts().requires_grad_(False)]
+    with connect_worker(cluster, run_expert) as client:
+        client.exchange({0: make_batch()})
+        if change == "assign":
+            modules[0].load_state_dict(Experts().state_dict(), assign=True)
+        else:
+            modules.append(Experts())
+        modules[-1].requires_grad_(True)
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+    assert_is_close(modules[-1].weights.grad, compute_plain_gradients()[1])
+
+
+def test_experts_that_arrive_with_a_placement_get_their_gradient():
+    def run_expert(layer, expert, rows):
+        return modules[expert](layer, expert, rows)
+
+    modules = [Experts().requires_grad_(expert == 3) for expert in range(EXPERT_COUNT)]
+    flags = {"experts": EXPERT_COUNT, "top_k": 2, "hidden": HIDDEN_SIZE, "expert_mode": "client"}
+    with (
+        start_small_cluster("2x1x1", placement=[range(EXPERT_COUNT)], **flags) as cluster,
+        connect_worker(cluster, run_expert, [0]) as client,
+    ):
+        client.exchange({})
+        client.apply_placement([[0, 1, 2, 3, -1, -1, -1, -1]])
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+    assert_is_close(modules[3].weights.grad[3], compute_plain_gradients()[1][3])
+
+
+def test_submit_does_not_wait_for_the_expert_function(cluster):
+    def run_expert(layer, expert, rows):
+        assert is_submitted.wait(30)
+        return experts(layer, expert, rows)
+
+    experts, is_submitted = Experts(), threading.Event()
+    with connect_worker(cluster, run_expert) as client:
+        step = client.submit({0: make_batch()})
+        is_submitted.set()
+        step.result()[0].output.sum().backward()
+    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+
+
+def test_expert_function_that_uses_numpy_is_not_recorded(cluster):
+    def run_expert(layer, expert, rows):
+        return torch.from_numpy(rows.float().numpy()).bfloat16()
+
+    with connect_worker(cluster, run_expert) as client:
+        assert not client.exchange({0: make_batch()})[0].output.requires_grad
+
+
 def test_frozen_experts_are_not_recorded_until_they_are_trainable(cluster):
     experts = Experts().requires_grad_(False)
     with connect_worker(cluster, experts) as client:
@@ -154,6 +217,41 @@ def test_backward_through_random_experts_raises(cluster, generator):
         output = client.exchange({0: make_batch(requires_grad=True)})[0].output
         with pytest.raises(hulmesh.Error, match="is random"):
             output.sum().backward()
+
+
+@pytest.mark.parametrize(
+    ("scale", "generator"), [(0.0, None), (2**-8, None), (2**-8, torch.Generator())]
+)
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_backward_through_dropout_of_a_small_adapter_raises(cluster, scale, generator, is_compiled):
+    def run_expert(layer, expert, rows):
+        if generator is None:
+            return (rows + torch.nn.functional.dropout(rows, 0.1) * adapter).bfloat16()
+        mask = torch.rand(rows.shape, generator=generator) > 0.1
+        return (rows + rows * mask * adapter).bfloat16()
+
+    adapter = torch.full([HIDDEN_SIZE], scale, requires_grad=True)
+    torch.compiler.reset()
+    options = {"backend": "aot_eager", "dynamic": True, "fullgraph": generator is None}
+    function = torch.compile(run_expert, **options) if is_compiled else run_expert
+    with connect_worker(cluster, function) as client:
+        output = client.exchange({0: make_batch()})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
+    assert adapter.grad is None
+
+
+def test_random_numbers_of_another_thread_do_not_fail_backward(cluster):
+    def run_expert(layer, expert, rows):
+        thread = threading.Thread(target=torch.rand, args=[1])
+        thread.start()
+        thread.join()
+        return experts(layer, expert, rows)
+
+    experts = Experts()
+    with connect_worker(cluster, run_expert) as client:
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
 
 
 def test_calls_for_gradients_respect_expert_concurrency(cluster):
@@ -233,6 +331,60 @@ def test_exchange_after_a_two_call_backward_has_the_updated_experts(cluster, req
 
     expected_scale = 1 - 6 * HIDDEN_SIZE
     assert run_thread_ranks(2, run_rank) == [[2 * expected_scale]] * 2
+
+
+@pytest.mark.parametrize("kind", ["manual_update", "autograd_grad", "router_only"])
+@pytest.mark.parametrize("has_barrier", [True, False])
+def test_other_job_is_served_after_a_backward_pass(cluster, kind, has_barrier):
+    """Without the barrier, rank 1 is in its next exchange during the other job's step."""
+
+    def run_rank(rank, comm):
+        experts, batch = Experts(), make_batch(rank)
+        optimizer = torch.optim.SGD([batch[2].requires_grad_()], lr=0)
+        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+            comm.Barrier()
+            loss = client.exchange({rank: batch})[rank].output.sum()
+            if kind == "autograd_grad":
+                torch.autograd.grad(loss, batch[2])
+            else:
+                loss.backward()
+            if kind == "manual_update":
+                experts.weights.data -= 0 * experts.weights.grad
+            optimizer.step()
+            comm.Barrier()
+            if rank == 0:
+                with cluster.connect([0], timeout=20) as other:
+                    output = other.exchange({0: make_batch()})[0].output
+                assert_is_close(output, experts.run_layer(*make_batch()))
+            if has_barrier:
+                comm.Barrier()
+            assert_is_close(client.exchange({rank: batch})[rank].output, experts.run_layer(*batch))
+
+    run_thread_ranks(2, run_rank)
+
+
+@pytest.mark.parametrize("failure", ["invalid_call", "reject_step", "timeout"])
+def test_calls_stay_paired_if_the_first_one_after_a_backward_pass_fails(cluster, failure):
+    def run_rank(rank, comm):
+        experts, batch = Experts(), make_batch(rank)
+        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+            comm.Barrier()
+            client.exchange({rank: batch})[rank].output.sum().backward()
+            if rank == 0:
+                with pytest.raises(hulmesh.StepFailed):
+                    client.exchange({0: batch}, timeout=5 if failure == "timeout" else None)
+            if failure == "timeout":
+                comm.Barrier()
+            if rank == 1 and failure == "reject_step":
+                client.reject_step("no batch")
+            elif rank == 1:
+                with pytest.raises((hulmesh.InvalidArgument, hulmesh.StepFailed)):
+                    client.exchange({1: batch if failure == "timeout" else None})
+            for label in (1, 2):
+                output = client.exchange({rank: batch}, label=label)[rank].output
+                assert_is_close(output, experts.run_layer(*batch))
+
+    run_thread_ranks(2, run_rank)
 
 
 def test_inputs_may_change_after_submit(cluster):

@@ -170,6 +170,30 @@ def test_selected_expert_trains_although_a_process_has_no_trainable_one(trains_h
         run_model_ranks(cluster, check_rank, timeout=20)
 
 
+def test_training_resumes_after_one_process_raises_and_all_retry_after_a_barrier():
+    def raise_error(module, arguments):
+        raise MemoryError
+
+    def check_rank(rank, model, barrier):
+        hook = model.model.layers[1].register_forward_pre_hook(raise_error)
+        if rank == 0:
+            hook.remove()
+        for _ in range(2):
+            barrier()
+            with pytest.raises((MemoryError, hulmesh.StepFailed)):
+                run_backward(model, rank)
+            hook.remove()
+        barrier()
+        run_backward(model, rank)
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain = create_model()
+    for rank in range(2):
+        run_backward(plain, rank)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, timeout=15)
+
+
 def test_head_alone_trains_with_replicas():
     def check_rank(rank, model, barrier):
         model.requires_grad_(False).lm_head.requires_grad_(True)

@@ -118,8 +118,9 @@ def update_with_zero_gradients(model, delay):
         update_with_zero_gradients,
     ],
 )
-def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model, caplog):
+def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model):
     def wait_for_evaluation():
+        has_optimizers.set()
         is_evaluating.wait(60)
         time.sleep(1)
 
@@ -127,21 +128,22 @@ def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model, 
         run_backward(model, rank)
         update_model(model, wait_for_evaluation if rank == 1 else lambda: None)
         if rank == 1:  # It stays in training mode.
+            has_optimizers.set()
             barrier()
             return
+        has_optimizers.wait(60)  # The ranks are threads, so each sees the other's optimizer steps.
         is_evaluating.set()
         actual = compute_logits(model.eval())
         barrier()
         assert_logits_are_close(actual, compute_logits(model))
 
-    is_evaluating = threading.Event()
+    is_evaluating, has_optimizers = threading.Event(), threading.Event()
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank)
-    assert "runs without it" not in caplog.text
 
 
 @pytest.mark.parametrize("kind", ["manual_update", "autograd_grad", "accumulation"])
-def test_evaluation_proceeds_after_a_backward_pass_without_an_optimizer_step(kind, caplog):
+def test_evaluation_proceeds_after_a_backward_pass_without_an_optimizer_step(kind):
     def check_rank(rank, model, barrier):
         prompt, parameters = make_prompt(rank), list_expert_parameters(model)
         optimizer = None if kind == "manual_update" else torch.optim.SGD(parameters, lr=0)
@@ -160,4 +162,37 @@ def test_evaluation_proceeds_after_a_backward_pass_without_an_optimizer_step(kin
     expected = compute_logits(create_model())
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank)
-    assert "runs without it" not in caplog.text
+
+
+def test_evaluation_is_refused_while_an_optimizer_step_is_overdue():
+    def check_rank(rank, model, barrier):
+        optimizer = torch.optim.SGD(list_expert_parameters(model), lr=3)
+        run_backward(model, rank)
+        if rank == 0:
+            optimizer.step()
+            for _ in range(2):
+                with pytest.raises(hulmesh.TokensRefused):
+                    compute_logits(model.eval())
+        barrier()
+        if rank == 1:
+            optimizer.step()
+        barrier()
+        return compute_logits(model.eval())
+
+    with start_model_cluster() as cluster:
+        assert_logits_are_close(*run_model_ranks(cluster, check_rank, timeout=30))
+
+
+@pytest.mark.xfail(strict=True, reason="a late manual update cannot be told from none (CN61)")
+def test_evaluation_without_a_barrier_waits_for_a_late_manual_update():
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        update_without_optimizer(model, lambda: rank == 0 or is_evaluated.wait(45))
+        actual = compute_logits(model.eval())
+        is_evaluated.set()
+        barrier()
+        assert_logits_are_close(actual, compute_logits(model))
+
+    is_evaluated = threading.Event()
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, timeout=120)

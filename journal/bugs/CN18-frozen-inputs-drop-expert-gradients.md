@@ -14,7 +14,7 @@ A call was recorded only if an argument required a gradient, and the experts' pa
 
 ## Fix
 
-With gradients enabled, the first `exchange` of a layer runs each local expert on a row of zeros. The tensors that it reads and the leaves of its graph are kept by weak references, and those that are trainable at a call become inputs of that call. Recording every call was rejected: it breaks `.numpy()` with frozen experts, and training only a head with replicas.
+With gradients enabled, the first `exchange` of a layer runs each local expert on a row of zeros. The tensors that it reads and the leaves of its graph are kept by weak references, and those that are trainable at a call become inputs of that call. Recording every call was rejected: it breaks `.numpy()` with frozen experts, and training only a head with replicas. CN55 removes the cache.
 
 ## Cost
 

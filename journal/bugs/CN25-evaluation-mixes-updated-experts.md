@@ -26,7 +26,7 @@ With `timeout=16` and a delay of 12 s, the other process's logits were 47% off, 
 
 ## Cost
 
-Evaluating on one rank while another accumulates gradients in training mode waits for half of `timeout`.
+Evaluating on one rank while another accumulates gradients in training mode waits for half of `timeout`. CN61 and CN62 change the limits of this wait.
 
 ## Test
 

@@ -14,7 +14,7 @@ A one-call step has no barrier, so a worker serves before its process has made t
 
 ## Fix
 
-After a backward pass, also one of `dispatch` and `combine`, the worker's background calls wait as in CN25, or until its client's next `exchange`. An extra step as a barrier was rejected: after a failure or a timeout, the ranks would disagree on their call indexes.
+After a backward pass, also one of `dispatch` and `combine`, the worker's background calls wait as in CN25, or until its client's next `exchange`. An extra step as a barrier was rejected: after a failure or a timeout, the ranks would disagree on their call indexes. CN53 replaces this fix with such a step.
 
 ## Cost
 

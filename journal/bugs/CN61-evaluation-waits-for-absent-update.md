@@ -18,7 +18,7 @@ The long wait applies only while an optimizer has an expert with a nonzero gradi
 
 ## Cost
 
-A process cannot tell a late manual update from none. One that is over 5 s late needs a barrier before the evaluation, as every update did in version 0.3.0.
+A process cannot tell a late manual update from none. One that is over 5 s late needs a barrier before the evaluation, as every update did in version 0.3.0. This remains open: `test_evaluation_without_a_barrier_waits_for_a_late_manual_update` is an expected failure.
 
 ## Test
 

@@ -13,8 +13,9 @@ from hulmesh import _gradients
 from hulmesh._arrays import Array
 from hulmesh._expert_parameters import find_expert_parameters
 from hulmesh._gradients import Tensors
+from hulmesh._random_experts import is_random
 from hulmesh._row_keys import make_row_keys
-from hulmesh._updates import PendingUpdate
+from hulmesh._torch_support import needs_gradient
 from hulmesh.errors import Error, RankLost
 from hulmesh.results import RankResult, ReceivedTokens
 
@@ -28,9 +29,6 @@ _Recorder: TypeAlias = Callable[[dict[int, RankResult]], None]
 # Keeps a rank's backward steps from pairing with the forward steps of another. Those of a combined
 # dispatch subtract 1 plus its call index, so they do not pair with another route's either.
 _BACKWARD_LABEL = 2**64 - 1
-MIN_BACKWARD_LABEL = 2**64 - 2**56
-# Of the outputs of two calls of an expert function. It allows for the order of a GPU's additions.
-_MAX_RELATIVE_DIFFERENCE = 2**-7
 
 
 def _list_inputs(client: "Client", batches: "Batches") -> list[list[Any]]:
@@ -68,13 +66,8 @@ class ClientRoute:
         self._handle: DispatchHandle | None = None
 
     def dispatch_rows(self, rows: Tensors) -> Tensors:
+        self._client._needs_barrier = False
         self._client._prepare_training()
-        worker = self._client._worker
-        if worker.as_tensor and worker.has_experts():
-            find_expert_parameters(self._client, self._layer, is_fp8=False)
-            if worker.pending_update is None:
-                timeout = self._client._timeout
-                worker.pending_update = PendingUpdate(worker.list_expert_tensors, timeout)
         batches = {
             rank: (x, ids, torch.zeros_like(ids, dtype=torch.float32))
             for rank, x, ids in zip(self.ranks, rows, self._ids, strict=True)
@@ -102,7 +95,6 @@ class ClientRoute:
         handle, self._handle = self._handle, None
         assert handle is not None
         result = self._client.combine(dict(zip(self.ranks, rows, strict=True)), handle)
-        self._record_backward(has_gradients=torch.autograd._is_checkpoint_valid())
         return [result[rank].output for rank in self.ranks]
 
     def reject_step(self, reason: str) -> None:
@@ -110,19 +102,10 @@ class ClientRoute:
         self._client.reject_step(reason, label=self.label)
 
     def take_empty_step(self) -> list[int]:
-        is_uncombined = self._handle is not None
         self._discard_step()
         lost_ranks = self._client.exchange({}, self._layer, label=self.label).lost_ranks
-        if not is_uncombined:
-            return lost_ranks
-        self._record_backward(has_gradients=False)  # The experts are differentiated later.
-        return sorted({*lost_ranks, *self.take_empty_step()})
-
-    def _record_backward(self, has_gradients: bool) -> None:
-        """Delays expert calls until the update. The caller has waited for all earlier steps, which
-        may need such calls, and takes a further one, so that no rank has gone on yet."""
-        if (update := self._client._worker.pending_update) is not None:
-            update.record_backward(has_gradients)
+        self._client._needs_barrier = self._client._orders_updates
+        return lost_ranks
 
     def _discard_step(self) -> None:
         """Only one route of a client has an open step, since a combine discards earlier ones."""
@@ -230,15 +213,14 @@ def run_experts(
 
 
 def _run_deterministic_experts(
-    function: "BatchedExpertFunction", layer: int, received: ReceivedTokens
+    function: "BatchedExpertFunction", layer: int, received: ReceivedTokens, device: Any
 ) -> torch.Tensor:
     """Raises if the outputs are random, since they then differ from those of the forward pass."""
     terms = run_experts(function, layer, received)
-    with torch.no_grad():
-        without_graph = dataclasses.replace(received, x=received.x.detach())
-        first = terms.double().nan_to_num(0, 0, 0)
-        second = run_experts(function, layer, without_graph).double().nan_to_num(0, 0, 0)
-    if (first - second).norm() > _MAX_RELATIVE_DIFFERENCE * first.norm():
+    without_graph = dataclasses.replace(received, x=received.x.detach())
+    if len(terms) > 0 and is_random(
+        lambda: run_experts(function, layer, without_graph), terms, device
+    ):
         raise Error(
             f"the expert function of layer {layer} is random, as with dropout, but the backward "
             "pass of exchange repeats it; use dispatch and combine"
@@ -246,30 +228,43 @@ def _run_deterministic_experts(
     return terms
 
 
-def prepare_exchange(
-    client: "Client",
-    function: "BatchedExpertFunction | str",
-    batches: "Batches",
-    layer: int,
-    parameters: Tensors,
-) -> _Recorder:
-    """`function` runs the client's experts, or says why they cannot be differentiated.
-    `parameters` are their trainable tensors."""
+def prepare_exchange(client: "Client", batches: "Batches", layer: int, is_fp8: bool) -> _Recorder:
+    """The recorder leaves the results alone unless an input or a local expert is trainable."""
+    function = client._worker.get_differentiable_function(client._timeout)
+    has_gradient = needs_gradient(batches.values())
     x, ids, weights = _list_inputs(client, batches)
+    reason = None
+    if function is None:
+        reason = "exchange needs this client to have an expert function and tensors=True"
     if not all(torch.is_tensor(each) for each in x + weights):
-        function = "its rows are FP8, or some inputs are not tensors"
-    # Autograd calls the hooks of an input even if it gets no gradient, so an empty tensor stands
-    # for parameters that have any.
-    parameters = [
+        reason = "its rows are FP8, or some inputs are not tensors"
+    inputs = x + weights if reason else _clone_inputs(x + weights)
+
+    def record_results(results: dict[int, RankResult]) -> None:
+        parameters = _list_parameter_inputs(client, layer, is_fp8)
+        if not has_gradient and not parameters:
+            return
+        if reason:
+            record_missing_gradient(inputs + parameters, reason, results)
+        else:
+            assert function is not None
+            _record_exchange(client, function, layer, inputs, ids, parameters, results)
+
+    return record_results
+
+
+def _list_parameter_inputs(client: "Client", layer: int, is_fp8: bool) -> Tensors:
+    """An empty tensor stands for unknown parameters, and for one with hooks, since autograd calls
+    the hooks of an input even if it gets no gradient."""
+    parameters = find_expert_parameters(client, layer, is_fp8)
+    if parameters is None:
+        return [_gradients.make_link().requires_grad_()]
+    return [
         _gradients.make_link().requires_grad_()
         if each._backward_hooks or each._post_accumulate_grad_hooks
         else each
         for each in parameters
     ]
-    if isinstance(function, str):
-        return functools.partial(record_missing_gradient, x + weights + parameters, function)
-    inputs = _clone_inputs(x + weights)
-    return functools.partial(_record_exchange, client, function, layer, inputs, ids, parameters)
 
 
 def _record_exchange(
@@ -284,6 +279,7 @@ def _record_exchange(
     """The backward pass repeats the step in two calls, and differentiates `function` in between."""
 
     def run_backward(gradients: Tensors, saved: Tensors) -> list[torch.Tensor | None]:
+        client._needs_barrier = False
         leaves = [each.detach().requires_grad_() for each in saved]
         inputs = zip(leaves[: len(ids)], ids, leaves[len(ids) :], strict=True)
         with torch.enable_grad():
@@ -295,7 +291,9 @@ def _record_exchange(
             )
             try:
                 terms = {
-                    rank: _run_deterministic_experts(function, layer, handle[rank])
+                    rank: _run_deterministic_experts(
+                        function, layer, handle[rank], client._worker.device
+                    )
                     for rank in client.ranks
                 }
             except Exception as error:

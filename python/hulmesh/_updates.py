@@ -6,7 +6,6 @@ A faster process may already be in its next forward pass, which must not get the
 import contextlib
 import functools
 import gc
-import logging
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -15,10 +14,11 @@ from typing import Any
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
-_POLL_SECONDS = 0.005
-_UNCERTAIN_UPDATE_TIMEOUT = 5
+from hulmesh.errors import Error
 
-_logger = logging.getLogger("hulmesh")
+_POLL_SECONDS = 0.005
+_MAX_POLL_SECONDS = 0.1  # A longer interval is a stall, which has delayed the update too.
+_UNCERTAIN_UPDATE_TIMEOUT = 5
 
 
 def list_parameter_ids(optimizer: Any) -> list[int]:
@@ -34,11 +34,11 @@ def _find_optimized_ids() -> set[int]:
 
 class PendingUpdate:
     """An update is pending while one of `list_parameters()` has a gradient that no optimizer has
-    applied and that is not cleared, until `finish` or for `timeout` seconds.
+    applied and that is not cleared. `wait_for_update` raises after `timeout` seconds.
 
     Unless an optimizer has a parameter with a nonzero gradient, the caller may never update it, so
-    the timeout is at most _UNCERTAIN_UPDATE_TIMEOUT. An optimizer's step shows that the parameters
-    of no optimizer stay unchanged.
+    the update counts as complete after _UNCERTAIN_UPDATE_TIMEOUT. An optimizer's step shows that
+    the parameters of no optimizer stay unchanged.
     """
 
     def __init__(self, list_parameters: Callable[[], list[Any]], timeout: float) -> None:
@@ -47,6 +47,7 @@ class PendingUpdate:
         self._is_over = threading.Event()
         self._is_over.set()
         self._is_suspended = False
+        self._waited_seconds = 0.0
         self._updated_ids: set[int] = set()
         self._has_gradients = True
         self._hook = register_optimizer_step_post_hook(self._record_step)
@@ -62,6 +63,7 @@ class PendingUpdate:
         """Without `has_gradients`, as with `autograd.grad`, an absent `.grad` shows no update."""
         self._updated_ids = set()
         self._has_gradients = has_gradients
+        self._waited_seconds = 0.0
         self._is_over.clear()
 
     @contextlib.contextmanager
@@ -76,21 +78,20 @@ class PendingUpdate:
     def wait_for_update(self) -> None:
         if self._is_over.is_set():
             return
-        start_time = time.monotonic()
         find_optimized_ids = functools.cache(_find_optimized_ids)
         while not self._is_suspended:
-            seconds = time.monotonic() - start_time
-            if not self._is_pending(find_optimized_ids, seconds > _UNCERTAIN_UPDATE_TIMEOUT):
+            seconds, poll_time = self._waited_seconds, time.monotonic()
+            is_overdue = seconds > min(self._timeout, _UNCERTAIN_UPDATE_TIMEOUT)
+            if not self._is_pending(find_optimized_ids, is_overdue):
                 self.finish()
             elif seconds > self._timeout:
-                _logger.warning(
-                    "an expert call has waited %g s for the update after a backward pass, and now "
-                    "runs without it",
-                    self._timeout,
+                raise Error(
+                    f"no optimizer has applied the experts' gradients in {self._timeout:g} s; call "
+                    "model.eval() in all processes to evaluate before the optimizer's step"
                 )
-                self.finish()
             if self._is_over.wait(_POLL_SECONDS):
                 return
+            self._waited_seconds += min(time.monotonic() - poll_time, _MAX_POLL_SECONDS)
 
     def _record_step(self, optimizer: Any, *arguments: object) -> None:
         if self._is_over.is_set():

@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import math
 import operator
 import os
 import signal
@@ -33,6 +34,7 @@ from hulmesh.steps import DispatchHandle, PendingStep, convert_seconds
 Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
 
 _MAX_SLOT_COUNT = 8192
+_BARRIER_LABEL = 2**64 - 2**56  # Below those of the backward steps.
 
 
 class _Call(NamedTuple):
@@ -40,7 +42,6 @@ class _Call(NamedTuple):
     devices: dict[int, Device] | None  # As in OutputFormat.
     native_batches: list["_native.Batch"]
     options: "_native.StepOptions"
-    expert_parameters: list[Any]  # The trainable ones, for an `exchange` with gradients enabled.
 
 
 def _convert_integer(value: Any, name: str, minimum: int = -(2**31), limit: int = 2**31) -> int:
@@ -99,6 +100,8 @@ class Client:
         self._process_id = os.getpid()
         self._placement_pin: Client | None = None
         self._trained_placement: list[list[int]] | None = None
+        self._orders_updates = False  # Whether a backward pass sets `_needs_barrier`.
+        self._needs_barrier = False
         self._backward_route: Any = None  # A weak reference to the latest with an open step.
         _open_clients.add(self)
         if worker.has_experts():
@@ -118,7 +121,6 @@ class Client:
         """
         if os.getpid() != self._process_id:
             return
-        self._worker.finish_update()
         try:
             self._native.close() if wait else self._native.abort()
         except BaseException as error:
@@ -168,7 +170,8 @@ class Client:
     ) -> PendingStep:
         """Starts an `exchange` and returns at once. A step beyond the window waits its turn.
 
-        With `copy=False`, the inputs must stay unchanged until the step has its outputs.
+        With `copy=False`, the inputs must stay unchanged until the step has its outputs. The first
+        call after a backward pass waits until all ranks have made it.
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label, copy=copy)
         native = self._native.submit(call.native_batches, call.options, bool(copy))
@@ -242,6 +245,7 @@ class Client:
     def reject_step(self, reason: str, *, timeout: float | None = None, label: int = 0) -> None:
         """Fails the group's next step with `reason`, for a caller that cannot make its batches."""
         options = (0, _convert_timeout(timeout), False, None, _convert_unsigned(label, "label"))
+        self._take_barrier_step(options[1], waits=False)
         self._native.reject_step(str(reason), options)
 
     def serve(self, timeout: float | None = None) -> None:
@@ -249,7 +253,6 @@ class Client:
 
         Experts are served in the background with or without this call.
         """
-        self._worker.finish_update()
         self._native.serve(_convert_timeout(timeout))
 
     def stop_serving(self) -> None:
@@ -370,30 +373,36 @@ class Client:
                     is_fp8, has_tokens = native[3] is not None, native[1] > 0
                 elif native[1] > 0 and is_fp8 != (native[3] is not None):
                     raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
-            parameters = (
-                self._begin_exchange(layer, bool(is_fp8), checked_label) if is_exchange else []
-            )
+            seconds = self._take_barrier_step(seconds, waits=is_exchange)
         except BaseException as error:
             self.reject_step(str(error) or repr(error), timeout=seconds, label=checked_label)
             raise
         options = (layer, seconds, bool(allow_refused), is_fp8, checked_label)
         device = next(filter(None, devices.values()), self._worker.device)
         if device is None:
-            return _Call(batches, None, converted, options, parameters)
+            return _Call(batches, None, converted, options)
         # An omitted rank gets its results where the others do.
         devices = dict.fromkeys(self.ranks, device) | devices
-        return _Call(host_batches, devices, converted, options, parameters)
+        return _Call(host_batches, devices, converted, options)
 
-    def _begin_exchange(self, layer: int, is_fp8: bool, label: int) -> list[Any]:
-        """Returns the parameters of the local experts for which autograd records the call."""
-        if not self._worker.as_tensor or not self._worker.has_experts():
-            return []
-        from hulmesh._client_gradients import MIN_BACKWARD_LABEL
-        from hulmesh._expert_parameters import find_expert_parameters
+    def _take_barrier_step(self, timeout: float | None, waits: bool) -> float | None:
+        """Precedes the first call after a backward pass, since a worker serves an `exchange` before
+        its process has made that call, and so before its update. Returns the remaining `timeout`.
 
-        if label < MIN_BACKWARD_LABEL:
-            self._worker.finish_update()
-        return find_expert_parameters(self, layer, is_fp8) if is_recording_gradients() else []
+        Every kind of call takes the step, so that the ranks' calls stay paired. If it fails, so
+        does the call, which is submitted before the failure is raised.
+        """
+        if not self._needs_barrier:
+            return timeout
+        is_valid = timeout is None or timeout >= 0  # The call itself rejects any other.
+        seconds = timeout if timeout is not None and is_valid else self._timeout
+        self._worker.wait_for_caller_stream()
+        self._needs_barrier, start_time = False, time.monotonic()
+        step = self._native.submit([], (0, seconds, False, None, _BARRIER_LABEL), True)
+        if not waits or not is_valid:
+            return timeout
+        step.wait_for(math.inf)  # The step ends within its timeout.
+        return max(seconds - (time.monotonic() - start_time), 0)
 
     def _returns_tensors(self, call: _Call) -> bool:
         return (
@@ -403,15 +412,14 @@ class Client:
         )
 
     def _make_exchange_format(self, call: _Call, layer: int) -> OutputFormat:
-        if not call.expert_parameters and not needs_gradient(call.batches.values()):
+        may_train_experts = (
+            self._worker.as_tensor and self._worker.has_experts() and is_recording_gradients()
+        )
+        if not may_train_experts and not needs_gradient(call.batches.values()):
             return OutputFormat(self.settings, self._returns_tensors(call), None, call.devices)
         from hulmesh._client_gradients import prepare_exchange
 
-        function = self._worker.get_differentiable_function(self._timeout)
-        reason = "exchange needs this client to have an expert function and tensors=True"
-        record_gradient = prepare_exchange(
-            self, function or reason, call.batches, layer, call.expert_parameters
-        )
+        record_gradient = prepare_exchange(self, call.batches, layer, is_fp8=bool(call.options[3]))
         return OutputFormat(self.settings, True, record_gradient, call.devices)
 
     def _prepare_training(self) -> None:
@@ -555,6 +563,7 @@ def connect(
     deadline = time.monotonic() + timeout
     native = _native.connect(os.fsencode(state_dir), options)
     client = Client(native, os.path.abspath(state_dir), worker, timeout)
+    client._orders_updates = not set(options.world) <= set(options.ranks)
     try:
         native.wait_for_first_loads(max(deadline - time.monotonic(), 0))
     except BaseException:

@@ -4,16 +4,13 @@ import contextlib
 import logging
 import threading
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any, TypeAlias
+from dataclasses import dataclass
+from typing import Any, TypeAlias
 
 from hulmesh import _native
 from hulmesh._arrays import Array, Rows, borrow_bf16_rows, unpack_rows
 from hulmesh._devices import Device, copy_to_device, copy_to_host
 from hulmesh.errors import Unavailable
-
-if TYPE_CHECKING:
-    from hulmesh._updates import PendingUpdate
 
 # Takes layer, expert and rows.
 ExpertFunction: TypeAlias = Callable[[int, int, Rows], Array]
@@ -37,9 +34,6 @@ class Worker:
     as_tensor: bool
     device: Device  # Of the rows that the expert function gets.
     concurrency: int
-    # By layer and whether the rows are FP8; see `find_expert_parameters`.
-    expert_tensors: dict[tuple[int, bool], Any] = field(default_factory=dict)
-    pending_update: "PendingUpdate | None" = None  # Since the first backward pass.
 
     def __post_init__(self) -> None:
         self.drop_lock = threading.Lock()  # Held by `drop_fn`, and by calls outside of steps.
@@ -63,16 +57,13 @@ class Worker:
     def clear(self) -> None:
         self.expert_fn = self.batched_expert_fn = None
         self.weight_functions = []
-        if self.pending_update is not None:
-            self.pending_update.close()
 
-    def finish_update(self) -> None:
-        """The caller has gone on after its backward pass, so the experts are up to date."""
-        if self.pending_update is not None:
-            self.pending_update.finish()
+    def wait_for_caller_stream(self) -> None:
+        """The caller may have enqueued an update of the experts on another stream than theirs."""
+        if self.device is not None:
+            import torch
 
-    def list_expert_tensors(self) -> list[Any]:
-        return [each for found in list(self.expert_tensors.values()) for each in found.values()]
+            torch.cuda.current_stream(self.device).synchronize()
 
     @contextlib.contextmanager
     def reserve_call(self, timeout: float) -> Iterator[None]:
@@ -127,7 +118,6 @@ class Worker:
             try:
                 with lock, self._use_stream():
                     function(rank, experts)
-                self.expert_tensors = {}
             except Exception:
                 _logger.exception("rank %d failed to change its experts", rank)
                 raise
@@ -152,8 +142,6 @@ class Worker:
             if not self.as_tensor:
                 output = self.call_function(layer, experts, rows)
             else:
-                if self.pending_update is not None:
-                    self.pending_update.wait_for_update()
                 with self._call_slots, self._use_stream():
                     output = self.call_function(layer, experts, rows)
             name = "the output of the expert function"

@@ -7,6 +7,7 @@ import multiprocessing.util
 import os
 import sys
 import threading
+import time
 from pathlib import Path
 from typing import Any, Self
 
@@ -22,7 +23,7 @@ from hulmesh._rank_group import RankGroup
 from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh._updates import PendingUpdate
 from hulmesh.client import Client, connect, is_failure
-from hulmesh.errors import Error, InvalidArgument
+from hulmesh.errors import Error, FailureReason, InvalidArgument, StepFailed
 from hulmesh.steps import DispatchHandle, PendingStep
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._processes import (
@@ -151,6 +152,7 @@ class ExpertParallelism:
         self._is_connected = False
         self._is_trained = False
         self._has_group_steps = False  # Since the end of the previous forward pass.
+        self._has_missed_step = False  # The latest dispatch had timed out before it was made.
         self._trained_model_id: str | None = None  # Until the first backward pass.
 
     def __enter__(self) -> Self:
@@ -251,6 +253,7 @@ class ExpertParallelism:
                 state_dir, [rank], world=range(size), group_name=model_id, **options
             )
         )
+        self._group_client._orders_updates = False  # Each dispatch waits for all processes.
         self._peers.wait_for_workers()
         if is_default_id:  # The machines of such processes may have returned meanwhile.
             self._peers.reject_trained_processes()
@@ -379,10 +382,20 @@ class ExpertParallelism:
         )
 
     def _dispatch_batch(self, layer: int, batch: Any, **options: Any) -> DispatchHandle:
-        self._has_group_steps = True
-        # The dispatch waits for all processes, so one that evaluates must not wait for this one.
-        with self._update.suspend_waits():
-            return self._group_client.dispatch({self._rank: batch}, layer, **options)
+        """A process that has omitted a call, as after its own exception, is one call behind. If the
+        processes wait for each other between attempts, it would miss each further step too."""
+        self._has_group_steps, start_time = True, time.monotonic()
+        had_missed_step, self._has_missed_step = self._has_missed_step, False
+        try:
+            # The dispatch waits for all processes, so one that evaluates must not wait for this.
+            with self._update.suspend_waits():
+                return self._group_client.dispatch({self._rank: batch}, layer, **options)
+        except StepFailed as failure:
+            is_early = time.monotonic() - start_time < self._timeout / 2
+            self._has_missed_step = failure.reason == FailureReason.TIMEOUT and is_early
+            if not (had_missed_step and self._has_missed_step):
+                raise
+        return self._dispatch_batch(layer, batch, **options)
 
     def _check_layer(self, layer: int) -> None:
         self._experts.check_placement()
