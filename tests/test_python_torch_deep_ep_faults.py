@@ -236,6 +236,21 @@ def test_destroy_raises_the_failure_of_the_last_combine():
         run_buffers(cluster, 2, check_rank, timeout=20)
 
 
+def test_destroy_raises_the_failure_of_a_later_step_that_was_combined_first():
+    def check_rank(rank, buffer):
+        ids = torch.tensor([[rank, -1]])
+        calls = [dispatch_rows(buffer, make_rows(1), ids) for _ in range(2)]
+        for rows, _, handle in calls[::-1] if rank == 0 else calls[:1]:
+            assert (buffer.combine(rows, handle)[0] == 1).all()
+        if rank == 0:
+            with pytest.raises(hulmesh.StepFailed, match="timeout"):
+                buffer.destroy()
+        buffer.group.Barrier()
+
+    with start_cluster(2) as cluster:
+        run_buffers(cluster, 2, check_rank, timeout=10)
+
+
 def check_death_before_first_dispatch(rank):
     from hulmesh import deep_ep
 

@@ -95,8 +95,9 @@ class BufferSteps:
         self._dispatch_count = 0  # Since the latest join.
         self._step_count = 0
         self._label = 0  # Without the route's bits.
-        # Each client's latest combine that has returned, unless a call has raised a failure since.
-        self._returned_combines: dict[Client, PendingStep] = {}
+        # Each client's latest step whose combine has returned, with its index, unless a call has
+        # raised a failure since. It fails if an earlier one does.
+        self._returned_combines: dict[Client, tuple[int, PendingStep]] = {}
         # Dropping a route discards its step.
         self._open_routes: weakref.WeakSet[Route] = weakref.WeakSet()
 
@@ -108,9 +109,10 @@ class BufferSteps:
         self._discard_steps(self._step_count)
         try:
             while self._returned_combines:
+                _, (_, pending) = self._returned_combines.popitem()
                 with contextlib.suppress(TokensRefused):
                     # Indexing raises RankLost if the step has committed without this rank.
-                    self._returned_combines.popitem()[1].result()[self.ranks.rank]
+                    pending.result()[self.ranks.rank]
         finally:
             # The other steps are dispatches without a combine, which have no result.
             with contextlib.suppress(StepFailed, RankLost):
@@ -177,9 +179,9 @@ class BufferSteps:
             self._handle_failure(route.client, failure)
             raise
         except TokensRefused:
-            self._returned_combines[route.client] = pending  # The caller gets the other sums.
+            self._record_combine(route, pending)  # The caller gets the other sums.
             raise
-        self._returned_combines[route.client] = pending
+        self._record_combine(route, pending)
         return output
 
     def dispatch_placeholders(
@@ -200,6 +202,11 @@ class BufferSteps:
         self._discard_steps(self._step_count)
         label = self._make_label(route)
         return self._take_labeled_step(route.client, route.client.exchange, {}, label).lost_ranks
+
+    def _record_combine(self, route: Route, pending: PendingStep) -> None:
+        latest = self._returned_combines.get(route.client)
+        if latest is None or latest[0] < route.step_index:
+            self._returned_combines[route.client] = (route.step_index, pending)
 
     def _count_dispatch(self) -> None:
         self._dispatch_count += 1
