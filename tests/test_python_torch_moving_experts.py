@@ -208,6 +208,31 @@ def test_process_that_a_missed_placement_does_not_affect_accepts_the_previous_on
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
 
+@pytest.mark.xfail(reason="an absent process does not learn of its experts' new replicas (CN65)")
+def test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint(checkpoint):
+    def check_rank(rank, model, barrier):
+        if rank == 0:
+            for parameter in list_expert_parameters(model):
+                parameter.data.neg_()
+        barrier()
+        expected = compute_logits(model)
+        barrier()
+        if rank == 0:
+            cluster.inject_fault("kill", machine=0)
+            wait_for_member_count(cluster, 3)
+            with hulmesh.connect(cluster.state_dir) as operator:
+                operator.apply_placement([[*range(4), *[-1] * 4, *range(8), *[-1] * 16]])
+            cluster.inject_fault("restart", machine=0)
+            wait_until(lambda: 0 not in cluster.get_status()["dead_machines"])
+            wait_until(lambda: 0 not in cluster.get_status()["absent_workers"])
+        barrier()
+        with contextlib.suppress(hulmesh.Error):
+            assert_logits_are_close(compute_logits(model), expected)
+
+    with start_model_cluster(4, [*range(8), *[-1] * 8]) as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
 def test_backward_of_a_client_raises_after_a_placement_that_its_pin_missed():
     def run_step(client):
         x = torch.ones(1, 64, dtype=torch.bfloat16, requires_grad=True)

@@ -84,6 +84,8 @@ def _reject_synchronizing_optimizer(optimizer: Any, *arguments: object) -> None:
     averaging_code = module.PostLocalSGDOptimizer.step.__code__
     if isinstance(optimizer, module.ZeroRedundancyOptimizer):
         name = "ZeroRedundancyOptimizer"
+    elif torch.compiler.is_compiling():  # The compiler cannot trace the call stack.
+        return
     elif any(frame.f_code is averaging_code for frame, _ in traceback.walk_stack(None)):
         name = "PostLocalSGDOptimizer"
     else:
