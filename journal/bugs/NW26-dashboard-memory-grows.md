@@ -15,6 +15,7 @@ Its 512 threads answer in turn. glibc gives threads separate arenas, and each ke
 ## Fix
 
 The dashboard uses one arena. With 27 machines and one poll a second, it grew from 24 to 33 MB in two minutes, against 169 MB before.
+It reached 59 MB after eight minutes and 62 MB after twelve, by when each thread had answered once.
 
 ## Cost
 

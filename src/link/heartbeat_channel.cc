@@ -1,10 +1,14 @@
 #include "link/heartbeat_channel.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
 
 #include "io/clock.h"
 #include "io/scheduling.h"
@@ -23,6 +27,7 @@ constexpr Duration kMinPostponement = 50ms;
 constexpr Duration kMaxRoundInterval = 500ms;
 // Per round, so that a flood of datagrams cannot hold up the event loop.
 constexpr int kMaxReceiveCount = 512;
+constexpr const char* kThreadName = "heartbeat";
 
 // Lets the calling thread preempt the event loops on its CPU when it wakes up. A refusal only
 // lengthens the timeouts, and is ignored.
@@ -144,6 +149,7 @@ void HeartbeatChannel::ArmTimer(Time due_time) {
 }
 
 void HeartbeatChannel::SendHeartbeats(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), kThreadName);
   RequestPreemption();
   while (!stop_token.stop_requested()) {
     const Time now = ReadClock();
@@ -167,6 +173,19 @@ void HeartbeatChannel::SendHeartbeats(const std::stop_token& stop_token) {
     std::uint64_t expiration_count = 0;
     std::ignore = read(timer_.Get(), &expiration_count, sizeof(expiration_count));
   }
+}
+
+bool IsHeartbeatThreadRunnable(pid_t pid) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
+       !error && thread != end; thread.increment(error)) {
+    pid_t thread_id = 0;
+    std::string name;
+    char state = 0;
+    std::ifstream(thread->path() / "stat") >> thread_id >> name >> state;
+    if (name == fmt::format("({})", kThreadName)) return state == 'R';
+  }
+  return false;
 }
 
 }  // namespace hulmesh

@@ -95,4 +95,8 @@ class HeartbeatChannel {
   std::jthread thread_;  // Last, because it uses the other members.
 };
 
+// Returns whether the heartbeat thread of the process `pid` has woken up and not yet slept again,
+// as when it waits for a CPU. Returns false for a stopped process, and if /proc does not tell.
+[[nodiscard]] bool IsHeartbeatThreadRunnable(pid_t pid);
+
 }  // namespace hulmesh

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/clock.h"
+#include "io/unix_socket.h"
 #include "link/local_channel.h"
 #include "link/tcp_channel.h"
 
@@ -95,6 +96,10 @@ std::size_t Link::Transmit(const PollSet& poll_set, Node& node, double forwardin
     node.HandleInterfaceCounters(port_, counters_);
   }
   return sent_bytes;
+}
+
+pid_t Link::GetNeighborPid() const {
+  return IsUp() ? GetPeerCredentials(connection_.socket.GetDescriptor()).pid : 0;
 }
 
 PortReport Link::MakeReport(const Node& node) const {

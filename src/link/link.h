@@ -48,6 +48,8 @@ class Link {
     return std::exchange(connection_.has_sent_control_message, false);
   }
 
+  // Returns 0 unless the neighbor is connected by a Unix socket and is in this PID namespace.
+  [[nodiscard]] pid_t GetNeighborPid() const;
   [[nodiscard]] PortReport MakeReport(const Node& node) const;
 
  private:

@@ -1,5 +1,7 @@
 #include "link/link_set.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "io/clock.h"
@@ -140,7 +142,17 @@ std::size_t LinkSet::Transmit(const PollSet& poll_set) {
 }
 
 void LinkSet::ReportSchedulingDelay(Time now) {
-  node_.GetLinkMonitor().RecordSchedulingDelay(heartbeats_.TakeSchedulingDelay(now), now);
+  LinkMonitor& monitor = node_.GetLinkMonitor();
+  monitor.RecordSchedulingDelay(heartbeats_.TakeSchedulingDelay(now), now);
+  // One check suffices: a thread that sleeps again has sent its heartbeat, and a later round reads
+  // that before the silence is confirmed.
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (!monitor.IsSilenceCheckDue(port, now)) continue;
+    const pid_t pid = links_[port].GetNeighborPid();
+    if (pid == 0 || !IsHeartbeatThreadRunnable(pid)) continue;
+    spdlog::debug("the neighbor at link {} waits for a CPU", FormatDirection(port));
+    monitor.RecordHeartbeat(monitor.GetSession(port), now);
+  }
 }
 
 void LinkSet::FinishRound(std::size_t link_bytes, Duration batching_delay) {

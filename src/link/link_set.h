@@ -45,7 +45,8 @@ class LinkSet {
   // Both return the number of bytes moved.
   std::size_t Receive(const PollSet& poll_set);
   std::size_t Transmit(const PollSet& poll_set);
-  // Tells the node how late the heartbeat thread is. Call it directly before Node::Poll.
+  // Tells the node how late the heartbeat thread is, and which silent neighbors on this host only
+  // wait for a CPU. Call it directly before Node::Poll.
   void ReportSchedulingDelay(Time now);
   // Takes the bytes that the round moved, and the delay before the next one.
   void FinishRound(std::size_t link_bytes, Duration batching_delay);

@@ -50,6 +50,10 @@ class LinkMonitor {
   [[nodiscard]] bool IsBetweenHosts(Port port) const {
     return links_[port].announced_interval != Duration{};
   }
+  // Returns true if the silence timeout has expired, and DetectSilence has not seen that yet.
+  [[nodiscard]] bool IsSilenceCheckDue(Port port, Time now) const {
+    return links_[port].confirmation_time == kNever && now >= GetSilenceDeadline(port);
+  }
   // Returns true if the link has failed. The first call after the timeout does not, because the
   // caller may have been descheduled since it read its input.
   [[nodiscard]] bool DetectSilence(Port port, Time now);
