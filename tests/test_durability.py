@@ -16,6 +16,7 @@ from history_checker.cluster import limit_file_size
 from history_checker.recorder import wait_until
 
 import hulmesh
+from client_process import ClientProcess
 from python_support import (
     assert_results_equal,
     compute_expected,
@@ -175,6 +176,29 @@ def test_status_counts_the_results_of_wiped_disks_as_lost():
         with cluster.connect() as client, pytest.raises(hulmesh.ResultLost) as error:
             client.fetch(step, 2)
         assert not isinstance(error.value, hulmesh.ResultUnreachable)
+
+
+def run_step_with_ticket(client):
+    step = client.submit(make_batches(client, 5))
+    return step.ticket.job, step.result().step, step.result()[3].output.copy()
+
+
+def test_job_of_a_client_that_is_paused_while_its_machine_restarts_keeps_its_results():
+    with (
+        start_small_cluster("2x2x1", allow_faults=True) as cluster,
+        ClientProcess(cluster, [3], world=[3]) as client,
+    ):
+        job, step, output = client.call(run_step_with_ticket)
+        client.call("exchange", {})  # It carries the receipt of `step`.
+        client.pause()
+        cluster.inject_fault("restart", machine=3)
+        time.sleep(5)  # The node stops waiting for its clients.
+        with cluster.connect([0], world=[0]) as other_client:
+            for _ in range(10):
+                other_client.exchange({})
+            client.resume()
+            assert client.call(run_step_with_ticket)[0] == job
+            assert (other_client.fetch(step, 3).output == output).all()
 
 
 def leave_unclaimed_result(cluster):

@@ -65,13 +65,19 @@ def test_ticket_of_a_dead_process_never_resolves_to_a_step_of_its_successor(clus
 
 
 def test_call_that_its_ended_job_never_decided_has_failed(cluster):
-    with cluster.connect([3]) as client:
-        client.exchange({})
+    world = [2, 3]
+    with cluster.connect([3], world=world) as client:
+        with cluster.connect([2], world=world) as peer:
+            for step in [client.submit({}), peer.submit({})]:
+                step.result()
         cluster.inject_fault("pause", machine=3)
         (ticket,) = submit_calls(client, 1)
         client.close(wait=False)
     cluster.inject_fault("restart", machine=3)
-    wait_until(lambda: not cluster.get_status()["jobs"])
+    wait_until(lambda: cluster.get_status()["jobs"][0]["lost_ranks"] == world)
+    # The restarted node cannot know that the client has left, so the world's next job ends it.
+    with cluster.connect([2], world=world):
+        wait_until(lambda: ticket.job not in [job["job"] for job in cluster.get_status()["jobs"]])
     with cluster.connect([]) as observer:
         outcome = observer.get_outcome(ticket)
     assert (outcome.is_committed, outcome.reason) == (False, FailureReason.ABANDONED)

@@ -252,8 +252,8 @@ std::optional<RankDetachment> ClientSessions::FindDetachment(const Job& job) con
         job.HasTimedOut() && sessions_.at(connection).is_silent && HasPeers(job, rank->client);
     if (!is_paused && !calls_.HasMissedBarrier(job.id)) return std::nullopt;
   } else if (IsGone(rank->client)) {
-    // A client that this process has never seen may be paused. One without peers can start anew.
-    has_client_left = departure_times_.contains(rank->client) || !HasPeers(job, rank->client);
+    // A client that this process has never seen may be paused.
+    has_client_left = departure_times_.contains(rank->client);
   } else {
     return std::nullopt;
   }

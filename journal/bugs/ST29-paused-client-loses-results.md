@@ -1,0 +1,28 @@
+# ST29: a restart beside a paused client ends its job and expires its results
+
+## Found by
+
+Independent testing of the core.
+
+## Symptom
+
+A job's only process was paused while its machine restarted. After ten steps of another job, the fetch of its latest step raised `ResultExpired`, and
+its next step ran in a new job.
+
+## Cause
+
+A restarted node reported a client without peers as having left once it had not reconnected in time. The job then ended, and with it its window of
+recent steps.
+
+## Fix
+
+Only a closed connection says that a client has left. Otherwise its ranks are lost and it may return, as in a job with peers.
+
+## Cost
+
+A job whose only process has died together with its node stays in the status, with all ranks lost, until the limit of jobs removes it. It keeps its
+recent results as in ST1.
+
+## Test
+
+`test_job_of_a_client_that_is_paused_while_its_machine_restarts_keeps_its_results` in `tests/test_durability.py`.
