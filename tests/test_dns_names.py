@@ -80,3 +80,18 @@ def test_rotation_to_credentials_without_the_key_of_the_authority_finishes(hosts
     run_in_parallel(lambda name: hosts.run(name, *rotation), "abc")
     hosts.wait_until_healthy()
     hosts.run_step()
+
+
+def test_replaced_host_stays_out_although_its_name_has_a_new_address(hosts, tmp_path):
+    hosts.start_all()
+    hosts.run("b", "down")
+    hosts.addresses["b"] = f"{hosts.network}.9"
+    hosts.write_host_file()
+    hosts.start("b", directory_name="spare")
+    hosts.wait_until_healthy()
+    hosts.run("spare", "down")
+    names = tmp_path / "names"
+    names.write_text(names.read_text().replace(".2 b.", ".12 b."))
+    hosts.assert_refused("b", "has been replaced by a spare", "up", "--timeout=20")
+    hosts.run("spare", "up")
+    hosts.run_step("spare")

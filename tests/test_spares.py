@@ -1,11 +1,13 @@
 """Only a host of the cluster takes a name, and hosts without machines follow changes too."""
 
+import base64
 import json
 import shutil
 import socket
 
 import pytest
 
+from hosts_support import run_in_parallel
 from python_support import wait_until
 
 FOUR_HOSTS = {"a": "z=0 etcd", "b": "z=1 etcd", "c": "z=2 etcd", "d": "z=3"}
@@ -135,3 +137,43 @@ def test_status_of_a_host_without_machines_is_that_of_etcd(create_hosts):
     assert hosts.run("c", "status", check=False).returncode == 3
     hosts.run("c", "down")
     assert hosts.get_status("c")["state"] == "stopped"
+
+
+def test_first_command_without_a_quorum_does_not_restore_the_first_retention(
+    create_hosts, tmp_path
+):
+    # Host d has half of the machines, and so a quorum.
+    options = {"a": "z=0 etcd", "b": "z=1 etcd", "c": "z=2 etcd", "d": "z=3-5"}
+    hosts = create_hosts(torus="1x1x6", **options)
+    hosts.start_all()
+    hosts.stop_all()
+    run_in_parallel(lambda name: hosts.run(name, "up", "--retain-steps=1000"), "abcd")
+    results = [hosts.run_step("b") for _ in range(20)]
+    hosts.stop_all()
+    shutil.rmtree(tmp_path / "d")
+    hosts.start("d", "--no-wait")
+    for name in "abc":
+        hosts.run(name, "up", "--no-wait")
+    wait_until(lambda: "settings differ in retain" in (tmp_path / "d/cluster.log").read_text())
+    wait_until(lambda: hosts.get_status().get("member_count") == 3)
+    hosts.run("d", "down")
+    hosts.run("d", "up", "--retain-steps=1000")
+    hosts.wait_until_healthy()
+    for result in results:
+        hosts.assert_stored(*result)
+
+
+def test_corrupt_record_of_its_address_does_not_replace_a_host(create_hosts):
+    hosts = create_hosts(**FOUR_HOSTS)
+    hosts.start_all()
+    wait_until(lambda: [3, 1] in hosts.read_deployment("d")["host_generations"])
+    hosts.run("d", "down")
+    entries = hosts.post_to_etcd(0, "kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]
+    (entry,) = (each for each in entries if b"first_addresses" in base64.b64decode(each["key"]))
+    value = base64.b64decode(entry["value"]).replace(b'.4"', b'.5"')
+    hosts.post_to_etcd(
+        0, "kv/put", {"key": entry["key"], "value": base64.b64encode(value).decode()}
+    )
+    hosts.run("d", "up")
+    hosts.run_step("d")
+    assert hosts.read_deployment("d")["successor_ip"] == ""

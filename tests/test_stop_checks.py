@@ -62,6 +62,18 @@ def test_stopped_host_is_not_safe_to_remove(create_hosts):
     hosts.assert_stored(*result)
 
 
+def test_host_with_a_dead_machine_is_not_safe_to_remove(create_hosts):
+    hosts = create_hosts("--replicas=2", torus="1x1x5", **(FOUR_HOSTS | {"d": "z=3-4"}))
+    hosts.start_all()
+    hosts.run("a", "drain", "--host=d")
+    hosts.run("d", "fault", "kill", "--machine=3")
+    wait_until(lambda: hosts.get_status().get("member_count") == 4)
+    wait_until(lambda: hosts.get_status()["lost_result_count"] == 0)
+    hosts.assert_refused("d", "only copy", "down", "--if-safe", "--remove")
+    hosts.run("d", "up")
+    assert "stopped 2 processes" in hosts.run("d", "down", "--if-safe", "--remove").stdout
+
+
 def test_drained_host_is_safe_to_stop_although_its_rack_has_no_copies(create_hosts):
     racks = {name: f"{text} rack={name == 'd'}" for name, text in FOUR_HOSTS.items()}
     hosts = create_hosts(**racks)

@@ -203,6 +203,8 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
   CheckPorts(config, deployment, missing, is_new ? AddressCheck::kRequired : AddressCheck::kNone);
   if (!changed_keys.empty()) {
     SaveClusterConfig(state_directory, config);
+    UpdateDeployment(state_directory,
+                     [](Deployment& stored) { stored.has_unchecked_settings = false; });
     AppendToClusterLog(state_directory,
                        fmt::format("changed settings: {}", fmt::join(changed_keys, ", ")));
   }

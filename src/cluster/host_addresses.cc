@@ -25,6 +25,7 @@ std::optional<ClusterConfig> FindRunningCluster(const ClusterConfig& config,
   try {
     return CheckNewHost(config, gateway, deployment);
   } catch (const IoError&) {
+    deployment.has_unchecked_settings = true;
     return std::nullopt;
   }
 }

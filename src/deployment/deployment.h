@@ -42,7 +42,10 @@ struct Deployment {
   std::map<int, std::uint64_t> host_generations;
   std::uint64_t etcd_generation = 0;
   bool has_unpublished_address = false;  // This host is new, or its address has changed.
-  std::string successor_ip;              // Set once a spare has replaced this host.
+  // The directory was created while etcd did not answer, and may have outdated settings. Its nodes
+  // write no log until etcd's record of the settings is absent or equal.
+  bool has_unchecked_settings = false;
+  std::string successor_ip;     // Set once a spare has replaced this host.
   std::string etcd_cluster_id;  // Of the etcd that has those records. Empty until it has answered.
 
   bool operator==(const Deployment&) const = default;

@@ -156,7 +156,15 @@ bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, Deploymen
     // A first host may have stopped before it reached etcd. A spare's member joins only afterwards.
     const bool is_first_host =
         generation == 0 && has_member_data && records.IsFirstAddress(host, deployment.GetLocalIp());
-    if (!deployment.has_unpublished_address || is_first_host) {
+    // A new address of its DNS name does not make a replaced host the spare of its successor.
+    const bool is_replaced =
+        generation != 0 && record.generation > generation &&
+        (record.dns_name.empty() || record.dns_name != deployment.GetDnsName(host));
+    Require<IoError>(
+        record.generation != generation || deployment.has_unpublished_address,
+        "an etcd member is corrupt: its record of generation={} has address {} in place of {}",
+        generation, record.ip, deployment.GetLocalIp());
+    if (!deployment.has_unpublished_address || is_first_host || is_replaced) {
       deployment.successor_ip = record.ip;
       return true;
     }

@@ -1,11 +1,13 @@
 #include "etcd/deployment_watcher.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <fstream>
 
+#include "base/check.h"
 #include "etcd/deployment_records.h"
 #include "etcd/etcd_membership.h"
 #include "etcd/settings_record.h"
@@ -31,7 +33,8 @@ DeploymentWatcher::DeploymentWatcher(const StateDirectory& state_directory,
     : state_directory_(state_directory),
       config_(config),
       machine_(machine),
-      deployment_(deployment) {
+      deployment_(deployment),
+      has_unchecked_settings_(deployment.has_unchecked_settings) {
   RequireUnreplacedHost(deployment);
   if (deployment.host_ips.size() == 1) return;
   thread_ = std::jthread([this](const std::stop_token& token) { WatchDeployment(token); });
@@ -55,18 +58,43 @@ void DeploymentWatcher::WatchDeployment(const std::stop_token& stop_token) {
     const bool had_settings_request = has_settings_request_;
     try {
       ReloadFile();
-      if (had_settings_request && !has_published_settings_) TryPublishSettings();
-      if (ClaimPoll()) PollEtcd();
+      const bool polls = ClaimPoll();
+      if (has_unchecked_settings_ && (polls || had_settings_request)) TryCheckSettings();
+      if (had_settings_request && !has_published_settings_ && !has_unchecked_settings_) {
+        TryPublishSettings();
+      }
+      if (polls) PollEtcd();
       ReloadFile();
     } catch (const std::exception& error) {
-      if (std::exchange(latest_error_, error.what()) != error.what()) {
-        spdlog::warn("cannot follow the changes of hosts: {}", error.what());
-      }
+      LogWarningOnce(fmt::format("cannot follow the changes of hosts: {}", error.what()));
     }
     std::unique_lock lock(mutex_);
     sleeper_.wait_for(lock, stop_token, kFileInterval,
                       [&] { return has_settings_request_ != had_settings_request; });
   }
+}
+
+void DeploymentWatcher::LogWarningOnce(const std::string& message) {
+  if (std::exchange(latest_error_, message) != message) spdlog::warn("{}", message);
+}
+
+void DeploymentWatcher::TryCheckSettings() {
+  try {
+    EtcdGateway gateway(ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory());
+    const std::vector<std::string> keys =
+        ListChangedSettings(config_, ReadClusterSettings(config_, deployment_, gateway));
+    Require(keys.empty(),
+            "the cluster's settings differ in {}; run `hulmesh down`, and `hulmesh up` with "
+            "--settings and another host's cluster.json",
+            fmt::join(keys, ", "));
+  } catch (const IoError&) {
+    return;  // The status reports an etcd that is down.
+  } catch (const InvalidArgument& error) {
+    return LogWarningOnce(fmt::format("this host cannot have the root: {}", error.what()));
+  }
+  has_unchecked_settings_ = false;
+  UpdateDeployment(state_directory_,
+                   [](Deployment& deployment) { deployment.has_unchecked_settings = false; });
 }
 
 void DeploymentWatcher::TryPublishSettings() {
@@ -88,6 +116,7 @@ void DeploymentWatcher::ReloadFile() {
   if (deployment == deployment_) return;
   if (ListEtcdAddresses(deployment) != ListEtcdAddresses(deployment_)) gateway_.reset();
   deployment_ = deployment;
+  if (!deployment.has_unchecked_settings) has_unchecked_settings_ = false;
   const std::lock_guard lock(mutex_);
   change_ = deployment;
   has_change_ = true;

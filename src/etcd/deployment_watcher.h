@@ -24,9 +24,13 @@ class DeploymentWatcher {
   // Makes this node's settings those against which new hosts are checked. Only the first call has
   // an effect.
   void RequestSettingsPublication();
+  // See Deployment::has_unchecked_settings. RequestSettingsPublication starts a check.
+  [[nodiscard]] bool HasUncheckedSettings() const { return has_unchecked_settings_; }
 
  private:
   void WatchDeployment(const std::stop_token& stop_token);
+  void LogWarningOnce(const std::string& message);
+  void TryCheckSettings();
   void TryPublishSettings();
   void ReloadFile();
   // Returns whether this node polls for its host now.
@@ -49,6 +53,7 @@ class DeploymentWatcher {
   std::mutex mutex_;
   std::condition_variable_any sleeper_;
   std::atomic<bool> has_settings_request_ = false;
+  std::atomic<bool> has_unchecked_settings_;
   std::optional<Deployment> change_;
   std::atomic<bool> has_change_ = false;
   std::jthread thread_;  // Last, because it uses the other members.

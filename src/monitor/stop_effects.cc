@@ -67,9 +67,8 @@ bool MayHoldOnlyCopy(const ClusterConfig& config, const ClusterStatus& status,
                      const MachineSet& local_machines, bool deletes_data) {
   if (!status.result_counts) return true;
   const ResultCounts& counts = *status.result_counts;
-  // The disk of a dead machine can hold results that count as lost.
-  if (deletes_data && !local_machines.IsSubsetOf(status.members) && counts.lost_count > 0)
-    return true;
+  // No count has the older unclaimed results whose only copy is on a dead machine's disk.
+  if (deletes_data && !local_machines.IsSubsetOf(status.members)) return true;
   // Without a drained host, there may be too few racks or hosts for any result to be fully
   // replicated.
   if (local_machines.IsSubsetOf(status.drained) && counts.repair_count == 0) return false;

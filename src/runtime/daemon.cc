@@ -108,8 +108,11 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   }
   void ResetLink(Port port) override { links_.RequestReset(port); }
   void SendStoreRequest(const StoreRequest& request) override {
+    if (request.condition) {  // Only a root writes the log.
+      watcher_.RequestSettingsPublication();
+      if (watcher_.HasUncheckedSettings()) return;  // The node repeats the request, or resigns.
+    }
     etcd_.SendRequest(request);
-    if (request.condition) watcher_.RequestSettingsPublication();  // Only a root writes the log.
   }
   std::uint64_t GetAvailableMemory() override { return MeasureAvailableMemory(); }
   Duration GetWallClockTime() override { return ReadWallClock(); }
