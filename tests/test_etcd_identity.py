@@ -93,3 +93,19 @@ def test_member_of_a_host_that_has_reached_the_cluster_founds_no_other(create_ho
     hosts.start("b", "--no-wait")
     hosts.assert_refused("c", "waits for both others", "up", "--timeout=3")
     assert list(tmp_path.glob("[bc]/etcd/*/data/member/wal/*.wal")) == []
+
+
+def test_new_members_that_have_seen_the_survivor_found_no_cluster_when_it_stops(
+    create_hosts, tmp_path
+):
+    hosts = create_hosts()
+    hosts.start_all()
+    for name in "bc":
+        hosts.run(name, "down", "--remove")
+    for member, name in enumerate("bc", 1):
+        hosts.start(name, "--no-wait")
+        (log_path,) = (tmp_path / name).glob(f"etcd/{member}/*log")
+        wait_until(lambda path=log_path: "see `hulmesh recover`" in path.read_text())
+    hosts.run("a", "down")
+    hosts.assert_refused("b", "see `hulmesh recover`", "up", "--timeout=5")
+    assert list(tmp_path.glob("[bc]/etcd/*/data/member/wal/*.wal")) == []

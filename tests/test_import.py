@@ -186,6 +186,15 @@ def test_files_that_are_named_after_layers_stay_apart(run_hulmesh, tmp_path, nam
     assert "Joined" not in output
 
 
+def test_archives_that_are_named_after_layers_stay_apart(run_hulmesh, tmp_path):
+    routes = make_routes(token_count=20, layer_count=3)
+    paths = [tmp_path / f"layer{layer}.npz" for layer in range(3)]
+    for layer, path in enumerate(paths):
+        np.savez_compressed(path, topk_ids=routes[:, layer])
+    run_hulmesh("import", "trace", *paths, "--torus=2x1x1", "--output", tmp_path / "trace.npy")
+    np.testing.assert_array_equal(extract_routes(np.load(tmp_path / "trace.npy")), routes)
+
+
 def test_joining_files_into_one_layer_is_reported(run_hulmesh, tmp_path):
     routes = make_routes(token_count=20, layer_count=1)
     output, imported = import_arrays(run_hulmesh, tmp_path, "ids{}.npy", np.split(routes[:, 0], 2))

@@ -179,7 +179,7 @@ std::string DescribeWait(const Deployment& deployment, std::optional<int> establ
   return fmt::format(
       "waits for a quorum of the cluster that runs on host {0}. If two members have lost their "
       "data, see `hulmesh recover`; if that cluster is obsolete, run `hulmesh down --remove` on "
-      "{0}",
+      "{0}, and restart this host",
       deployment.GetHostName(deployment.etcd_host_indexes[*established_peer]));
 }
 
@@ -191,17 +191,19 @@ FirstStart WaitForFirstStart(const StateDirectory& state_directory, int member) 
     return {record.token};
   }
   std::optional<EtcdPairing> pairing;
+  std::optional<int> known_peer;  // The latest established one. A recovery stops it.
   std::string reported_wait;
   for (Duration interval = 10ms;; interval = std::min<Duration>(interval + 1ms, 250ms)) {
     const Deployment deployment = LoadDeployment(state_directory);
     RequireLocalMember(deployment, member);
-    if (!deployment.etcd_cluster_id.empty()) {
+    if (!deployment.etcd_cluster_id.empty() || known_peer) {
       pairing.reset();  // This host has reached the cluster, so that exists.
     } else if (!pairing) {
       pairing.emplace(state_directory, deployment, member, path);
     }
     const PeerMemberLists lists = ReadPeerMemberLists(state_directory, deployment, member);
     const std::optional<int> established_peer = FindEstablishedPeer(lists);
+    if (established_peer) known_peer = established_peer;
     try {
       // If no peer answers, the members may have moved to hosts that the host file does not mark.
       if (established_peer || (lists.empty() && !(pairing && pairing->HasPartner()))) {
@@ -213,7 +215,7 @@ FirstStart WaitForFirstStart(const StateDirectory& state_directory, int member) 
     if (pairing && !established_peer) {
       if (const auto token = pairing->TryPair(deployment, lists)) return {*token};
     }
-    if (const std::string wait = DescribeWait(deployment, established_peer);
+    if (const std::string wait = DescribeWait(deployment, known_peer);
         std::exchange(reported_wait, wait) != wait) {
       fmt::print(stderr, "etcd member {} has no data, and {}\n", member, wait);
     }

@@ -121,6 +121,7 @@ std::size_t CaptureReader::CountIds() const {
 
 void CaptureReader::AppendArchive(std::string_view content, const std::string& name) {
   std::optional<std::string> first_label;
+  std::optional<std::int64_t> file_layer;
   VisitNpzArrays(content, name, [&](const std::string& label, std::string_view member) {
     if (fnmatch(options_.array_pattern.c_str(), label.c_str(), 0) != 0 || !HasIntegerType(member)) {
       return;
@@ -128,7 +129,12 @@ void CaptureReader::AppendArchive(std::string_view content, const std::string& n
     const NpyArray array = ParseNpyFile(member, fmt::format("{}: array {}", name, label));
     if (array.GetShape().size() < 2) return;
     try {
-      AppendSavedArray(array, ParseLayerLabel(label).value_or(0));
+      std::optional<std::int64_t> layer = ParseLayerLabel(label);
+      if (!layer && array.GetShape().size() == 2) {
+        if (!file_layer) file_layer = SelectLayerOfFile(name);
+        layer = file_layer;
+      }
+      AppendSavedArray(array, layer.value_or(0));
     } catch (const InvalidArgument& error) {
       throw InvalidArgument(
           fmt::format("{}; if only some arrays hold expert ids, select them with --array PATTERN",

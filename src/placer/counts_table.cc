@@ -121,8 +121,11 @@ void RejectSkippedCells(const std::vector<TextLine>& all_lines, const std::strin
   static const std::regex kEmptyCell(R"((^|\t {0,32})\t {0,32}\S)");
   static const std::regex kErrorValue(
       R"(^(#([A-Z][A-Z/]|[^\s\w,;]{1,4}/[^\s\w/]|[^\sa-z,;]{2,32}[!?])[^\sa-z,;]{0,32})([,;\t]| {0,32}$))");
+  // A spreadsheet shows this for a number that is wider than its column.
+  static const std::regex kOverflowCell(R"(([,;\t]#{3,32} {0,32}$)|(^|[,;\t])#{3,32}[,;\t]\S)");
   for (const auto& [number, text, comment] : all_lines) {
-    Require(!std::regex_search(comment, kErrorValue),
+    const bool has_overflow = !comment.empty() && std::regex_search(text + comment, kOverflowCell);
+    Require(!std::regex_search(comment, kErrorValue) && !has_overflow,
             "{}:{}: a cell holds the spreadsheet error {}; a comment needs a space after the #",
             name, number, comment.substr(0, comment.find_first_of(",;\t ")));
     Require(text.find_first_of(",;") != text.npos || !std::regex_search(text, kEmptyCell),
@@ -132,7 +135,7 @@ void RejectSkippedCells(const std::vector<TextLine>& all_lines, const std::strin
 }
 
 // Rejects a row without counts above other rows. That is a line of separators, or in a single
-// column a blank line, unless one follows every count.
+// column a blank line or a cell of number signs, unless one follows every count.
 void RejectSkippedRows(const std::vector<TextLine>& all_lines, bool is_single_column,
                        const std::string& name) {
   std::vector<int> count_line_numbers;
@@ -140,10 +143,14 @@ void RejectSkippedRows(const std::vector<TextLine>& all_lines, bool is_single_co
   for (const TextLine& line : all_lines) {
     if (line.text.find_first_not_of(" \t\v\f,;") != line.text.npos) {
       count_line_numbers.push_back(line.number);
-    } else if (empty_line_number == 0 && line.comment.empty() &&
-               (is_single_column || !line.IsBlank()) &&
-               (line.number == 1 ? is_single_column : !count_line_numbers.empty())) {
-      empty_line_number = line.number;
+    } else if (empty_line_number == 0) {
+      const bool follows_count = !count_line_numbers.empty();
+      const bool is_overflow =
+          line.comment.size() >= 3 && line.comment.find_first_not_of('#') == line.comment.npos;
+      const bool is_empty_cell =
+          line.comment.empty() ? follows_count || line.number == 1 : follows_count && is_overflow;
+      if (is_single_column ? is_empty_cell : line.comment.empty() && !line.IsBlank())
+        empty_line_number = line.number;
     }
   }
   const bool is_double_spaced =
@@ -184,6 +191,11 @@ Json ParseCountsTable(std::string_view content, const std::string& name) {
   const bool is_single_column =
       std::ranges::all_of(rows, [](const Json& row) { return row.size() == 1; });
   RejectSkippedRows(all_lines, is_single_column, name);
+  // Several rows with the same empty cells at their ends are the padding of a sheet.
+  static const std::regex kEmptyLastCells(R"([,;] {0,32}[,;] {0,32}$)");
+  Require(lines.size() > 1 || !std::regex_search(lines.front().text, kEmptyLastCells),
+          "{}: the last cells are empty; remove them, or write 0 for an expert without load",
+          table.front().location);
   if (is_single_column) {
     for (Json& row : rows) row = Json(row.front());
   }
