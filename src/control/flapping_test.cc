@@ -115,5 +115,17 @@ TEST_F(FlappingTest, MachineInCrashLoopDoesNotRestartStepInFlightUntilItIsStable
   EXPECT_TRUE(machines[3]->state.is_member);
 }
 
+TEST_F(FlappingTest, MachineInCrashLoopDoesNotRestartStepsOfJobsOnOtherMachines) {
+  const MachineRanges ranks(MachineSet(std::vector<MachineId>{1}));
+  due_entries = {JobCreated{1, 1, ranks}, ClientAttached{1, {.id = 1}, 1, ranks, ranks}};
+  ASSERT_TRUE(RunUntilSettled());
+  RestartMachine(3);
+  const Epoch epoch = GetRecord().epoch;
+  RestartMachine(5);
+  EXPECT_EQ(GetRecord().epoch, epoch);
+  RunFor(4s);
+  EXPECT_TRUE(machines[3]->state.is_member);
+}
+
 }  // namespace
 }  // namespace hulmesh

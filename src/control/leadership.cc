@@ -230,7 +230,12 @@ void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries,
 }
 
 void Leadership::ProposeNextBatch(const LocalFacts& facts) {
-  if (scheduler_->IsEpochDue(facts.has_step_in_flight, now_)) {
+  // The root knows only of the steps that pass through its own machine.
+  const bool may_have_step =
+      facts.has_step_in_flight ||
+      (scheduler_->HasUnstableJoin(now_) &&
+       std::ranges::any_of(state_.registry.jobs.GetJobs(), &Job::HasLiveClient));
+  if (scheduler_->IsEpochDue(may_have_step, now_)) {
     const MachineSet component = state_.link_states.FindComponent();
     if (HasQuorum(component)) return ProposeEpoch(component);
     host_.Log(LogLevel::kWarning,

@@ -21,6 +21,8 @@ class EpochScheduler {
   void RequestEpoch(Time now);
   // A step has been committed, so the next one has only just begun.
   void HandleCommit(Time now);
+  // True while the joining machines are in a crash loop, and have not lasted long enough.
+  [[nodiscard]] bool HasUnstableJoin(Time now) const { return now < stable_join_time_; }
   [[nodiscard]] bool IsEpochDue(bool has_step_in_flight, Time now) const {
     return now >= (has_step_in_flight ? busy_time_ : idle_time_);
   }
