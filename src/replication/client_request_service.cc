@@ -105,7 +105,8 @@ void ClientRequestService::LocateCopies(Task& task, std::span<const MachineId> m
               [this](Task& task) { ContinueFetch(task); });
 }
 
-// A copy is dropped only when it expires or is corrupt, so one round of all members finds any.
+// One round of all members finds a copy, unless a repair and the removal of a surplus copy move it
+// meanwhile. The tracker then knows the new holder, so it is asked last.
 void ClientRequestService::ContinueFetch(Task& task) {
   if (!task.untried_holders.empty()) {
     const MachineId holder = task.untried_holders.back();
@@ -127,6 +128,9 @@ void ClientRequestService::ContinueFetch(Task& task) {
   }
   if (!std::exchange(task.has_asked_all_members, true)) {
     return LocateCopies(task, peers_.GetMembers());
+  }
+  if (!std::exchange(task.has_asked_tracker_last, true)) {
+    return LocateCopies(task, std::array{peers_.GetTracker(task.result.rank)});
   }
   // The log does not say which steps of format version 1 are recent.
   if (step < registry_.format1_step_count && task.is_received) {
@@ -164,6 +168,7 @@ void ClientRequestService::EndDownload(Task& task, MachineId holder, DownloadSta
     return AddRequest(entry.mapped().connection, entry.mapped().request);
   }
   if (status == DownloadStatus::kDiskSlow) task.slow_holders.push_back(holder);
+  task.has_asked_tracker_last = false;
   ContinueFetch(task);
 }
 

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "topology/articulation_points.h"
+#include "topology/copy_holders.h"
 
 namespace hulmesh {
 namespace {
@@ -52,6 +54,31 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
   }
   return SelectByDisks(holders, first_candidates, all_candidates, disks, accepts_slow_disk,
                        [](MachineId) { return true; });
+}
+
+std::vector<MachineId> HolderPolicy::ExtractSurplusHolders(MachineId rank,
+                                                           std::vector<MachineId>& holders) const {
+  if (std::ssize(holders) <= config_.copy_count) return {};
+  // A drained holder still protects a result, but is about to leave.
+  const auto measure_redundancy = [&](std::span<const MachineId> machines) {
+    const std::vector<MachineId> undrained = RemoveExcluded(machines);
+    return std::tuple(CountDomains(machines), CountCrashDomains(machines), CountDomains(undrained),
+                      CountCrashDomains(undrained));
+  };
+  const auto redundancy = measure_redundancy(holders);
+  const std::vector<MachineId> candidates = ListHolderCandidates(config_, rank);
+  std::ranges::sort(holders, std::greater(), [&](MachineId holder) {
+    return std::pair(excluded_.Contains(holder), std::ranges::find(candidates, holder));
+  });
+  std::vector<MachineId> surplus_holders;
+  for (const MachineId holder : std::vector(holders)) {
+    std::vector<MachineId> other_holders = holders;
+    std::erase(other_holders, holder);
+    if (measure_redundancy(other_holders) != redundancy) continue;
+    holders = std::move(other_holders);
+    surplus_holders.push_back(holder);
+  }
+  return surplus_holders;
 }
 
 std::optional<MachineId> HolderPolicy::SelectByDisks(
@@ -128,6 +155,14 @@ HolderPolicy::DomainCounts HolderPolicy::CountDomains(std::span<const MachineId>
     }
   }
   return counts;
+}
+
+int HolderPolicy::CountCrashDomains(std::span<const MachineId> machines) const {
+  if (crash_domains_.empty()) return 0;
+  std::set<MachineId> domains;
+  for (const MachineId machine : machines) domains.insert(crash_domains_[machine]);
+  domains.erase(kNoMachine);
+  return std::min(static_cast<int>(domains.size()), config_.copy_count);
 }
 
 std::optional<int> HolderPolicy::FindDeficientLevel(std::span<const MachineId> holders,

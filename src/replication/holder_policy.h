@@ -36,6 +36,11 @@ class HolderPolicy {
                                                       std::span<const MachineId> all_candidates,
                                                       const DiskConditions& disks,
                                                       bool accepts_slow_disk) const;
+  // Removes from `holders`, and returns, those without which a result of `rank` has as many failure
+  // domains and crash domains as before, up to the number of copies. Drained holders go first, and
+  // then those that are the last candidates of `rank`.
+  [[nodiscard]] std::vector<MachineId> ExtractSurplusHolders(MachineId rank,
+                                                             std::vector<MachineId>& holders) const;
 
  private:
   static constexpr int kLevelCount = 3;
@@ -53,6 +58,8 @@ class HolderPolicy {
   [[nodiscard]] std::vector<MachineId> RemoveExcluded(std::span<const MachineId> holders) const;
   [[nodiscard]] int GetDomain(int level, MachineId machine) const;
   [[nodiscard]] DomainCounts CountDomains(std::span<const MachineId> machines) const;
+  // Stops at the number of copies.
+  [[nodiscard]] int CountCrashDomains(std::span<const MachineId> machines) const;
   // Returns the highest level at which `holders` have too few domains, or std::nullopt.
   [[nodiscard]] std::optional<int> FindDeficientLevel(std::span<const MachineId> holders,
                                                       const DomainCounts& expected_counts) const;

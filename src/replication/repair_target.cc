@@ -15,10 +15,17 @@ void RepairTarget::EndEpoch() {
 }
 
 void RepairTarget::HandleRequest(const ReplyAddress& address, RepairRequest request) {
+  if (request.action == RepairRequest::Action::kDrop) {
+    catalog_.DropCopy(request.id);
+    return peers_.SendReply(address, Reply::kUnavailable);
+  }
   const Duration timeout = ScaleTimeout(kDiskTimeout, request.timeout_count);
   if ((health_.IsSlow() && !request.accepts_slow_disk) ||
       now_ >= store_.GetLog().GetSyncDeadline(timeout)) {
     return peers_.SendReply(address, Reply::kDiskSlow);
+  }
+  if (request.action == RepairRequest::Action::kVerify) {
+    return VerifyCopy({request.id, address, timeout}, request.timeout_count);
   }
   const auto [entry, is_new] = repairs_.try_emplace(request.id);
   entry->second.address = address;
@@ -46,6 +53,18 @@ Time RepairTarget::GetNextDeadline() const {
     if (copy.address) deadline = std::min(deadline, store_.GetLog().GetSyncDeadline(copy.timeout));
   }
   return deadline;
+}
+
+// A download from this machine checks each row and the digest, and drops a corrupt copy.
+void RepairTarget::VerifyCopy(const SyncingCopy& copy, std::uint8_t timeout_count) {
+  const auto end_download = [this, copy, epoch = peers_.GetEpoch()](DownloadStatus status,
+                                                                    const Seal* /*seal*/) {
+    if (epoch != peers_.GetEpoch()) return;
+    if (status == DownloadStatus::kComplete) return AwaitSync(copy);
+    peers_.SendReply(copy.address.value(), Reply::kUnavailable);
+  };
+  transfer_.StartDownload({copy.id, peers_.GetMachine(), timeout_count,
+                           [](const Seal&, const StoredRow&) {}, end_download});
 }
 
 void RepairTarget::ContinueRepair(ResultId id) {

@@ -8,8 +8,9 @@
 
 namespace hulmesh {
 
-// Makes the copies that trackers ask this machine for. A repair outlasts its request, which ends
-// with the epoch or with a timeout, and the tracker then learns of the copy from an Inventory.
+// Makes, verifies and drops this machine's copies for their trackers. A repair outlasts its
+// request, which ends with the epoch or with a timeout, and the tracker then learns of the copy
+// from an Inventory.
 class RepairTarget {
  public:
   RepairTarget(StorePeers& peers, CopyStore& store, CopyCatalog& catalog, CopyTransfer& transfer,
@@ -38,6 +39,7 @@ class RepairTarget {
     SyncTicket ticket = 0;
   };
 
+  void VerifyCopy(const SyncingCopy& copy, std::uint8_t timeout_count);
   void ContinueRepair(ResultId id);
   void OpenCopy(Repair& repair, const Seal& seal);
   void RefuseCopy(Repair& repair);

@@ -53,6 +53,7 @@ void ResultTracker::EndEpoch() {
   full_disks_ = {};
   is_reclaiming_ = false;
   candidates_.clear();
+  surplus_remover_.EndEpoch();
   for (const auto& [id, entry] : results_.GetEntries()) {
     Result& result = *results_.Find(id);
     result.holders.clear();
@@ -143,11 +144,13 @@ void ResultTracker::Poll(Time now) {
     if (has_young_results()) interval_end_time_ = now + kUnclaimedInterval;
   }
   RepairResults(now);
+  if (is_repair_started_) surplus_remover_.Poll(now);
 }
 
 Time ResultTracker::GetNextDeadline() const {
   if (receipt_time_ == kNever && !unsent_receipts_.empty()) return {};
-  return std::min({receipt_time_, interval_end_time_, retry_time_});
+  return std::min(
+      {receipt_time_, interval_end_time_, retry_time_, surplus_remover_.GetNextDeadline()});
 }
 
 std::optional<ResultCounts> ResultTracker::GetCounts() const {
@@ -205,6 +208,8 @@ void ResultTracker::ClassifyResult(ResultId id, const Result* result) {
       repair_queue_, id,
       has_copy && !policy_.IsSufficient(result->holders) && !repairs_in_flight_.contains(id));
   postponed_repairs_.erase(id);
+  if (has_copy && std::ssize(result->holders) > config_.copy_count)
+    surplus_remover_.QueueResult(id);
   if (has_copy && !store_.GetReceivedSteps(id.rank).Contains(id.step)) {
     unreceived_steps_[id.rank].insert(id.step);
   } else if (const auto found = unreceived_steps_.find(id.rank); found != unreceived_steps_.end()) {

@@ -8,11 +8,13 @@
 #include "replication/retained_results.h"
 #include "replication/slow_disk_list.h"
 #include "replication/store_peers.h"
+#include "replication/surplus_remover.h"
 
 namespace hulmesh {
 
 // Knows the holders of the retained results of this machine's rank, and of the absent ranks for
-// which it is the tracker. It forwards receipts to them, has missing copies made, and counts.
+// which it is the tracker. It forwards receipts to them, has missing copies made and surplus ones
+// dropped, and counts.
 class ResultTracker {
  public:
   ResultTracker(const ClusterConfig& config, const Registry& registry, StorePeers& peers,
@@ -87,6 +89,9 @@ class ResultTracker {
   bool is_reclaiming_ = false;  // A ReclaimRequest is in flight.
   Time retry_time_ = kNever;
   std::map<MachineId, std::vector<MachineId>> candidates_;  // Per rank.
+  SurplusRemover surplus_remover_{peers_, policy_,
+                                  std::bind_front(&ResultTracker::GetHolders, this),
+                                  std::bind_front(&ResultTracker::RemoveCopy, this)};
 };
 
 }  // namespace hulmesh

@@ -193,15 +193,21 @@ struct CopyMissing {
   HULMESH_FIELDS(id)
 };
 
-// The receiver is to download a copy from one of `holders`.
+// From the result's tracker, about the receiver's copy.
 struct RepairRequest {
   static constexpr auto kType = StorageMessageType::kRepairRequest;
+  enum class Action : std::uint8_t {
+    kDownload,  // From one of `holders`, unless it has one.
+    kVerify,    // Read it from the disk. kSynced says that it is intact and durable.
+    kDrop,      // Answered with kUnavailable.
+  };
   enum class Reply : std::uint8_t { kSynced, kDiskFull, kDiskSlow, kSourceSlow, kUnavailable };
   ResultId id;
   std::vector<MachineId> holders;
   bool accepts_slow_disk = false;
   std::uint8_t timeout_count = 0;  // As in ReadRequest; also for the receiver's sync.
-  HULMESH_FIELDS(id, holders, accepts_slow_disk, timeout_count)
+  Action action = Action::kDownload;
+  HULMESH_FIELDS(id, holders, accepts_slow_disk, timeout_count, action)
 };
 
 // Asks for one window of a committed copy. RowChunks precede the reply.

@@ -154,6 +154,7 @@ class TestStoreCluster {
       record.machines.push_back({machines[id].store ? 1U : 0U});
       if (machines[id].store) record.root = std::min(record.root, id);
     }
+    record.drained = drained_machines;
     root = record.root;
     for (Machine& machine : machines) {
       if (machine.store) {
@@ -315,6 +316,7 @@ class TestStoreCluster {
   std::vector<Outcome> outcomes;
   std::map<std::string, Bytes> etcd;
   bool is_etcd_reachable = true;
+  MachineSet drained_machines;  // From the next epoch on.
   std::size_t backup_bytes = 0;
   std::set<JobId> backup_jobs;
   std::size_t bulk_bytes = 0;
