@@ -33,6 +33,7 @@ void RestartAfterRepair(TestStoreCluster& cluster, MachineId id) {
 TEST(SurplusTest, RollingRestartLeavesOnlyTheOriginalCopies) {
   TestStoreCluster cluster(MakeTestConfig("2x2x2"));
   const StepId step = cluster.CommitStep(cluster.CreateJob(), {0}, true, 4000);
+  cluster.Run();
   for (MachineId id = 0; id < 8; ++id) {
     RestartAfterRepair(cluster, id);
     cluster.BeginEpoch();
