@@ -1,6 +1,7 @@
 """No call waits for good behind a dispatch that is open, dropped or cancelled."""
 
 import contextlib
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -43,6 +44,18 @@ def test_peer_that_is_paused_before_its_combine_is_lost_behind_a_dropped_handle(
                 assert combine_slot_terms(client, client.dispatch({}, timeout=3)).lost_ranks == [1]
                 return
         pytest.fail("the job has not resumed")
+
+
+def test_synchronize_that_has_timed_out_fails_no_step_of_a_slow_peer(cluster, options):
+    with cluster.connect([0], **options) as client, cluster.connect([1], **options) as peer:
+        with ThreadPoolExecutor(1) as pool:
+            peer_dispatch = pool.submit(peer.dispatch, make_batches(peer, 20), allow_refused=True)
+            client.dispatch(make_batches(client, 20), timeout=4).cancel()
+        with pytest.raises(hulmesh.OutcomeUnknown):
+            client.synchronize(timeout=0)
+        time.sleep(5)
+        assert combine_slot_terms(peer, peer_dispatch.result()).lost_ranks == []
+        assert client.synchronize() == []
 
 
 def test_close_with_a_dropped_handle_fails_no_step(cluster, options):

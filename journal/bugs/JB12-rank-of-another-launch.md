@@ -25,8 +25,7 @@ crashes before it connects, and rank 1 of the next launch connects at that time.
 that it has never seen. The first must commit, since ranks start at different times and in different parent processes, so the second commits too.
 Different values of `model_id` or `group_name` keep such launches apart.
 
-The proof covers only processes without a distinguishing id. `torchrun` makes a new id only for a single host without `--master-port`, or with
-`--standalone`; otherwise it is `--rdzv-id`, by default `none`.
+The proof covers only processes without a distinguishing id. JB52 adds the ids of other launchers, and those of `torchrun` without `--rdzv-id`.
 
 ## Cost
 

@@ -1,9 +1,11 @@
 #include "client/group_description.h"
 
+#include <fmt/format.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
 #include <cstdlib>
+#include <filesystem>
 
 #include "client/cluster_requests.h"
 #include "protocol/limits.h"
@@ -47,15 +49,42 @@ MachineSet ConvertRanks(const std::vector<int>& ranks, const char* name, int mac
   return machines;
 }
 
+std::string GetVariable(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return value == nullptr ? "" : value;
+}
+
+// Returns the ids that the launchers have given this process, as described at kLaunchMarker.
+std::vector<std::string> ListLaunchIds() {
+  std::vector<std::string> ids;
+  // A hash has a bounded length.
+  const auto add_id = [&](const std::string& name, const auto&... values) {
+    if ((values.empty() && ...)) return;
+    ids.push_back(fmt::format("{}={:016x}", name, HashBytes(Encode(values...))));
+  };
+  const std::string run_id = GetVariable("TORCHELASTIC_RUN_ID");
+  const bool has_default_run_id = run_id == "none";
+  // Each agent of torchrun counts its own restarts, and has its own directory for each attempt.
+  const std::filesystem::path error_file =
+      has_default_run_id ? GetVariable("TORCHELASTIC_ERROR_FILE") : "";
+  add_id(fmt::format("agent{}", std::strtoul(GetVariable("GROUP_RANK").c_str(), nullptr, 10)),
+         GetVariable("TORCHELASTIC_RESTART_COUNT"),
+         error_file.parent_path().parent_path().string());
+  add_id("run", run_id, has_default_run_id ? GetVariable("MASTER_PORT") : "");
+  if (!run_id.empty() && !has_default_run_id) return ids;
+  add_id("slurm", GetVariable("SLURM_JOB_ID"), GetVariable("SLURM_RESTART_COUNT"));
+  // Slurm has a namespace for each `srun`, and a launch may use one for each host.
+  const std::string pmix_namespace = GetVariable("PMIX_NAMESPACE");
+  if (run_id.empty() && !pmix_namespace.starts_with("slurm.")) add_id("pmix", pmix_namespace);
+  return ids;
+}
+
 std::string DescribeProcess() {
   utsname system{};
   uname(&system);
-  std::string process = fmt::format("process {} on {}", getpid(), system.nodename);
-  // torchrun gives all processes of a launch this id. Its hash has a bounded length.
-  const char* launch_id = std::getenv("TORCHELASTIC_RUN_ID");  // NOLINT(concurrency-mt-unsafe)
-  if (launch_id == nullptr || *launch_id == 0) return process;
-  return fmt::format("{}{}{:016x}", process, kLaunchMarker,
-                     HashBytes(Encode(std::string(launch_id))));
+  const std::vector<std::string> launch_ids = ListLaunchIds();
+  return fmt::format("process {} on {}{}{}", getpid(), system.nodename,
+                     launch_ids.empty() ? "" : kLaunchMarker, fmt::join(launch_ids, " "));
 }
 
 ClientDescription DescribeClient(const ClusterSettings& settings, const ClientOptions& options) {

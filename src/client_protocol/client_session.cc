@@ -25,8 +25,8 @@ ClientSession::ClientSession(SessionOptions options, SessionHost& host)
 
 Time ClientSession::Poll(Time now) {
   if (!std::exchange(has_input_, false) && now < next_poll_time_) return next_poll_time_;
-  ReleaseLostRanks();
   FollowRankStates();
+  ReleaseLostRanks();
   if (ranks_.NeedsAttach(numbering_.IsJoining(), now)) {
     const auto unsent = std::ranges::find_if(calls_.GetCalls(), [](const CallPointer& call) {
       return call->id && !call->is_sent_ && !call->is_decided_;
@@ -69,8 +69,13 @@ void ClientSession::FollowRankStates() {
   for (const std::size_t index : ranks_.TakeChangedRanks()) {
     const RankState* state = ranks_.FindState(index);
     if (state == nullptr) continue;
-    numbering_.HandleRankState(*state);
     sent_skip_.reset();
+    if (numbering_.GetAttachJob() != 0 && state->job > numbering_.GetJob()) {
+      // A late copy of the first Attach has added the rank to a later job, so its own has ended.
+      ranks_.Detach(index);
+    } else {
+      numbering_.HandleRankState(*state);
+    }
   }
 }
 
@@ -287,10 +292,14 @@ Time ClientSession::ExpireBlockingDispatch(Time now) {
   Time deadline = kNever;
   Time cluster_deadline = kNever;
   // Synchronize fails no step by a short timeout, so the dispatch has at least its own.
-  if (synchronize_wait_.last_serial >= dispatch->serial) {
-    const Duration timeout = std::max(synchronize_wait_.timeout, dispatch->description.timeout);
-    deadline = synchronize_wait_.start_time + timeout;
-    cluster_deadline = synchronize_wait_.start_time + GetRootTimeout(timeout);
+  const SynchronizeWait& wait = synchronize_wait_;
+  const Duration own_timeout = dispatch->description.timeout;
+  const Time own_cluster_deadline = wait.first_start_time + GetRootTimeout(own_timeout);
+  const Time end_time = wait.start_time + wait.timeout;
+  if (wait.last_serial >= dispatch->serial && own_cluster_deadline <= end_time) {
+    deadline = std::max(wait.first_start_time + own_timeout, end_time);
+    cluster_deadline =
+        std::max(own_cluster_deadline, wait.start_time + GetRootTimeout(wait.timeout));
   }
   for (const CallPointer& call : calls_.GetCalls()) {
     if (call->deadline_ >= deadline) continue;
@@ -585,8 +594,9 @@ std::uint64_t ClientSession::BeginSynchronize(Duration timeout, Time now) {
   has_input_ = true;
   AwaitAcknowledgements();
   const std::uint64_t last_serial = calls_.GetCalls().back()->serial;
-  // Repeated waits for the same calls count as one.
-  if (synchronize_wait_.last_serial != last_serial) synchronize_wait_ = {last_serial, now, timeout};
+  const bool is_repeated = synchronize_wait_.last_serial == last_serial;
+  synchronize_wait_ = {last_serial, is_repeated ? synchronize_wait_.first_start_time : now, now,
+                       timeout};
   return last_serial;
 }
 

@@ -142,9 +142,10 @@ class ClientSession {
     std::uint64_t timed_serial = 0;
   };
   std::optional<SentSkip> sent_skip_;
-  // The Synchronize that waits for the calls up to `last_serial`.
+  // The latest Synchronize, which waits for the calls up to `last_serial`.
   struct SynchronizeWait {
     std::uint64_t last_serial = 0;
+    Time first_start_time{};  // Among the waits for the same calls.
     Time start_time{};
     Duration timeout{};
   };

@@ -793,8 +793,23 @@ TEST_F(DiscardedDispatchTest, GetsATimeoutWhenALaterCallIsAboutToExpire) {
 }
 
 TEST_F(DiscardedDispatchTest, GetsAtLeastItsOwnTimeoutFromSynchronize) {
-  std::ignore = session_->BeginSynchronize(0s, now_);
-  Advance(7s);
+  const auto poll_for = [&](int second_count) {
+    for (int count = 0; count < second_count; ++count) {
+      std::ignore = session_->BeginSynchronize(0s, now_);
+      Advance(1s);
+    }
+  };
+  poll_for(7);
+  EXPECT_THAT(TakeSent<Combine>(0), IsEmpty());
+  poll_for(2);
+  EXPECT_THAT(TakeSent<Combine>(0), SizeIs(1));
+}
+
+TEST_F(DiscardedDispatchTest, GetsNoTimeoutFromASynchronizeThatHasEnded) {
+  std::ignore = session_->BeginSynchronize(1s, now_);
+  Advance(100s);
+  std::ignore = session_->BeginSynchronize(100s, now_);
+  Advance(97s);
   EXPECT_THAT(TakeSent<Combine>(0), IsEmpty());
   Advance(2s);
   EXPECT_THAT(TakeSent<Combine>(0), SizeIs(1));
@@ -855,6 +870,16 @@ TEST_F(ClientSessionTest, DemandsAJoinInTheJobThatFollowsItsOwn) {
   EXPECT_THROW(ThrowError(old_call), RankLost);
   AddCall();
   EXPECT_TRUE(TakeSent<Submit>(0).at(1).needs_join);
+}
+
+TEST_F(ClientSessionTest, SubmitsNoCallOfItsJobToARankOfTheNextOne) {
+  ConnectSession(1, 2);
+  Deliver(0, RankState{kJob + 1, attach_number_, RankStatus::kActive, 0});
+  AddCall();
+  EXPECT_THAT(TakeSent<Submit>(0), IsEmpty());
+  EXPECT_EQ(AnswerAttach(AttachStatus::kJobEnded, 0).job, kJob);
+  AnswerAttach(AttachStatus::kActive, kJob + 1);
+  EXPECT_TRUE(TakeSent<Submit>(0).at(0).needs_join);
 }
 
 TEST_F(ClientSessionTest, CountsCancellationAsNoticedOnlyOnceTheCallerKnowsOfTheFailure) {

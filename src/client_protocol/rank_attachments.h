@@ -35,6 +35,8 @@ class RankAttachments {
   // attachment `attach_number`. Its node may be paused, and unable to say so.
   void HandleExclusion(std::size_t rank_index, CallIndex index);
   void HandleEviction(std::size_t rank_index, std::uint32_t attach_number);
+  // Gives the rank up as lost, so that the next Attach covers it.
+  void Detach(std::size_t rank_index);
   // Closes all connections permanently.
   void Reject(const std::string& reason);
 
@@ -80,7 +82,6 @@ class RankAttachments {
 
   void Connect(std::size_t rank_index);
   void Close(std::size_t rank_index);
-  void Detach(std::size_t rank_index);
   void Evict(std::size_t rank_index);
   void RepeatAttach(Time now);
   void UpdateIsConnected(Time now);

@@ -1,6 +1,7 @@
 #include "jobs/attachment_coordinator.h"
 
 #include <map>
+#include <sstream>
 #include <tuple>
 
 #include "protocol/limits.h"
@@ -21,26 +22,35 @@ bool HasConnectedRank(const Job& job, ClientId owner, const ClientAttached& entr
   });
 }
 
-// Returns an empty string if the client has none.
-std::string_view GetLaunchId(const ClientDescription& client) {
+// Returns the values of the client's launch ids by their names.
+std::map<std::string, std::string> ParseLaunchIds(const ClientDescription& client) {
+  std::map<std::string, std::string> ids;
   const std::size_t position = client.process.find(kLaunchMarker);
-  return position == std::string::npos ? "" : std::string_view(client.process).substr(position);
+  if (position == std::string::npos) return ids;
+  std::istringstream text(client.process.substr(position + kLaunchMarker.size()));
+  for (std::string name, value; std::getline(text >> std::ws, name, '=') >> value;)
+    ids[name] = value;
+  return ids;
 }
 
 // True if `job` has a live client that another launch than that of `client` has started.
 bool HasOtherLaunch(const Job& job, const ClientDescription& client) {
-  const std::string_view launch_id = GetLaunchId(client);
-  return !launch_id.empty() && std::ranges::any_of(job.ranks, [&](const JobRank& rank) {
-    if (!job.IsLive(rank)) return false;
-    const std::string_view other_id = GetLaunchId(job.FindClient(rank.client)->description);
-    return !other_id.empty() && other_id != launch_id;
+  const std::map<std::string, std::string> ids = ParseLaunchIds(client);
+  const auto is_other_id = [&](const auto& id) {
+    return ids.contains(id.first) && ids.at(id.first) != id.second;
+  };
+  return !ids.empty() && std::ranges::any_of(job.ranks, [&](const JobRank& rank) {
+    return job.IsLive(rank) &&
+           std::ranges::any_of(ParseLaunchIds(job.FindClient(rank.client)->description),
+                               is_other_id);
   });
 }
 
 // For a client with peers whose job has ended, or has been superseded by `job`.
 bool CanEnterNextJob(const Registry& state, const Job* job, const Attach& attach) {
   const auto has_other_owner = [&](const JobRank& rank) {
-    return rank.client != 0 && attach.owned_ranks.Contains(rank.rank);
+    return rank.client != 0 && rank.client != attach.client.id &&
+           attach.owned_ranks.Contains(rank.rank);
   };
   return !state.jobs.abandoned_calls.IsReplaced(attach.job, attach.client.id) &&
          (job == nullptr || (std::ranges::none_of(job->ranks, has_other_owner) &&
@@ -176,7 +186,10 @@ AttachReply AttachmentCoordinator::ProposeAttachment(const Attach& attach) {
   Require(job == nullptr || MachineRanges(job->GetWorld()) == attach.world,
           "the group's running job has another world");
   const JobClient* client = job == nullptr ? nullptr : job->FindClient(attach.client.id);
-  if (client == nullptr && attach.job != 0) {
+  // A late copy of its first Attach may have added the client to a job that it does not know.
+  const bool is_in_unknown_job =
+      client != nullptr && attach.job != job->id && attach.attach_number > client->attach_number;
+  if (attach.job != 0 && (client == nullptr || is_in_unknown_job)) {
     Require(attach.owned_ranks == attach.world || CanEnterNextJob(state, job, attach),
             "this client was replaced: another process has its ranks, or another launch has "
             "followed its job={}",
@@ -186,6 +199,13 @@ AttachReply AttachmentCoordinator::ProposeAttachment(const Attach& attach) {
             "this client needs a fixed placement, but the cluster's placement has changed since "
             "its job={} began",
             attach.job);
+    if (is_in_unknown_job) {
+      MachineSet ranks;
+      for (const JobRank& rank : job->ranks) {
+        if (rank.client == attach.client.id) ranks.Insert(rank.rank);
+      }
+      proposal_.AddEntry(RanksLost{job->id, MachineRanges(ranks)});
+    }
     return {attach.attach_number, AttachStatus::kJobEnded};
   }
   if (client != nullptr && client->attach_number >= attach.attach_number) {

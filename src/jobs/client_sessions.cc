@@ -257,16 +257,16 @@ std::optional<RankDetachment> ClientSessions::FindDetachment(const Job& job) con
   } else {
     return std::nullopt;
   }
-  if (rank->status == RankStatus::kLost &&
+  const CallIndex end_index = calls_.FindFirstIncompleteCall(job);
+  // A restart of this node loses the calls that the rank had completed before it was lost.
+  const bool has_lost_calls = rank->end_index > std::max(end_index, rank->begin_index);
+  if (rank->status == RankStatus::kLost && !has_lost_calls &&
       (!has_client_left || job.FindClient(rank->client)->has_left)) {
     return std::nullopt;
   }
-  return RankDetachment{job.id,
-                        rank->client,
-                        rank->attach_number,
-                        calls_.FindFirstIncompleteCall(job),
-                        calls_.GetUsedEndIndex(job.id),
-                        has_client_left};
+  return RankDetachment{
+      job.id,         rank->client, rank->attach_number, end_index, calls_.GetUsedEndIndex(job.id),
+      has_client_left};
 }
 
 void ClientSessions::DetachRanks(std::set<ClientId>& pending_clients) {

@@ -408,7 +408,7 @@ TEST_F(RootRoleTest, AdmitsAnAwaitedRankAsAJoinerOnlyFromAnotherLaunch) {
   const auto attach_in_launch = [&](ClientId client, MachineId rank, const char* launch_id) {
     Attach attach = MakeAttach(client, rank);
     attach.group = client / 10;
-    attach.client.process += fmt::format("{}{}", kLaunchMarker, launch_id);
+    attach.client.process += fmt::format("{}run={}", kLaunchMarker, launch_id);
     return SendAttach(attach).status;
   };
   attach_in_launch(10, 0, "a");
@@ -496,6 +496,20 @@ TEST(DiagnoseWaitTest, IgnoresTheLayerOfACallThatNeedsAJoin) {
   EXPECT_EQ(DiagnoseWait(ranks, ranks, answers).code, FailureCode::kMismatch);
   answers[1].needs_join = true;
   EXPECT_EQ(DiagnoseWait(ranks, ranks, answers).message, "ranks [2] have not submitted");
+}
+
+TEST_F(RootRoleTest, TellsAClientThatItsJobHasEndedAfterALateCopyOfItsFirstAttach) {
+  const JobId old_job = StartJob();
+  for (const MachineId rank : {0, 1}) DetachRank(old_job, rank, 1, 1);
+  const JobId job = SendAttach(MakeAttach(12, 1)).job;
+  EXPECT_EQ(SendAttach(MakeAttach(10, 0)).job, job);
+  EXPECT_EQ(SendAttach(MakeReturn(10, 0, old_job, 1)).status, AttachStatus::kJobEnded);
+  EXPECT_EQ(GetJob(job).GetCallRanks(0), MakeSet({1}));
+  Attach attach = MakeReturn(10, 0, 0, 0);
+  attach.attach_number = 3;
+  EXPECT_EQ(SendAttach(attach).job, job);
+  SendAttach(MakeReturn(10, 0, old_job, 1));
+  EXPECT_EQ(GetJob(job).GetCallRanks(0), MakeSet({0, 1}));
 }
 
 TEST_F(RootRoleTest, StartsAgainOnlyAtACallInWhichEachClientHasARank) {

@@ -399,6 +399,25 @@ TEST_P(FaultScenarioTest, PairsNoCallOfClientWhoseUnknownOutcomeHasExpired) {
   CheckRecovery();
 }
 
+// The calls have no timeout, and only the restarted node knows that nobody has the lost rank's.
+TEST_P(FaultScenarioTest, DecidesCallOfLostRankWhoseNodeHasRestarted) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  setup.has_unbounded_timeouts = true;
+  AddJob(setup, {{kRank}, {0}, {1}}, {.max_think_time = 100ms});
+  StartRun(std::move(setup));
+  RunUntilCommit();
+  GetClient(2).SetPaused(true);
+  RunUntilPoint(ProtocolPoint::kSubmitted, kRank);
+  scheduler_.RunFor(200ms);
+  GetClient(kRankSlot).Kill();
+  scheduler_.RunFor(50ms);
+  GetCluster().KillMachine(kRank);
+  RestartMachines();
+  GetClient(2).SetPaused(false);
+  RunSteps(2);
+  CheckRecovery();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));
 
 }  // namespace

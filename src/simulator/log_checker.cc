@@ -138,6 +138,11 @@ void LogChecker::CheckLostRank(const Outcome& outcome, MachineId rank) const {
     call = latest->second.call;
   } else if (history_.GetRegistry().epoch == 1) {
     call = history_.FindRankCall(outcome.call, rank);
+    // A rank that was lost before its first call may return after the barrier.
+    if (call && call->description.is_two_call &&
+        history_.GetReturnTime(outcome.call.job, rank) > Time::min()) {
+      return;
+    }
   }
   if (!call) return;
   const Time connected_time =

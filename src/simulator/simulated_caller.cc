@@ -60,7 +60,8 @@ bool SimulatedCaller::ResolveOutcome() {
 
 bool SimulatedCaller::Synchronize() {
   if (!synchronized_serial_) {
-    synchronized_serial_ = client_.EditSession().BeginSynchronize({}, scheduler_.GetTime());
+    synchronized_serial_ =
+        client_.EditSession().BeginSynchronize(max_timeout_, scheduler_.GetTime());
   }
   if (!client_.GetSession().CanSynchronize(*synchronized_serial_)) return false;
   scheduler_.Trace("{} has synchronized", client_.GetName());
@@ -149,6 +150,7 @@ void SimulatedCaller::MakeCall() {
   has_slept_ = false;
   const SimulatedCallPointer call = make_call_(position_);
   call->position = position_++;
+  max_timeout_ = std::max(max_timeout_, call->description.timeout);
   call->previous_error_count = error_count_;
   call->follows_unresolved_outcome = unresolved_error_count_.has_value();
   call->description.is_two_call = options_.is_two_call;

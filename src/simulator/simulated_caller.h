@@ -69,6 +69,7 @@ class SimulatedCaller {
   CallFactory make_call_;
   std::uint64_t position_ = 0;
   std::uint64_t error_count_ = 0;
+  Duration max_timeout_{};  // Of its calls.
   std::deque<SimulatedCallPointer> open_calls_;
   std::deque<SimulatedCallPointer> handles_;  // Dispatches that are not combined.
   SimulatedCallPointer unresolved_call_;

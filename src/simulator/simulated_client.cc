@@ -206,6 +206,8 @@ void SimulatedClient::SendSubmit(const CallPointer& client_call, std::size_t ran
   Require<Error>(!std::exchange(data.is_sent, true), "P2: {} sends index={} twice to rank={}",
                  GetName(), submit.index, options_.ranks[rank_index]);
   call->needs_join |= submit.needs_join;
+  // The client no longer waits for its job to start.
+  std::erase_if(waits_, [](const Wait& wait) { return wait.is_skip; });
   cluster_.ReachPoint(ProtocolPoint::kSubmitted, options_.ranks[rank_index]);
   if (!submit.rejection.empty()) return SendMessage(rank_index, EncodeClientMessage(submit));
   connections_[rank_index].calls[submit.index] = call;

@@ -1,4 +1,4 @@
-# JB45: a survivor's first step in its peers' next job fails with `MISMATCH`, not `JOIN`
+# JB50: a survivor's first step in its peers' next job fails with `MISMATCH`, not `JOIN`
 
 ## Found by
 
