@@ -24,4 +24,4 @@ Without direct I/O, each start writes all stored results once more.
 
 ## Test
 
-`tests/test_failed_sync.py`, on a FUSE file system that behaves so. The simulator's disk drops the writes of a failed sync, and cannot show this.
+`tests/test_failed_sync.py`, on a FUSE file system that behaves so. The simulator's disk keeps such writes too, but it replaces the code that has this fix.

@@ -184,7 +184,7 @@ void RandomFaults::InjectMachineFault(Kind kind, MachineId machine, Duration dur
     ScheduleFault(duration, [this, machine] { cluster_.SetPaused(machine, false); });
   } else if (kind == Kind::kFailingDisk) {
     failing_disks_.Insert(machine);
-    disk.SetSyncFailure(true);
+    disk.SetSyncFailure(true, /*keeps_writes=*/scheduler_.DrawBool(0.5));
     ScheduleFault(duration, [&disk] { RepairDisk(disk); });
   } else if (kind == Kind::kFullDisk) {
     history_.disk_faults.full_disks.Insert(machine);

@@ -103,11 +103,12 @@ SyncId MemoryDisk::StartSync(Time now) {
 }
 
 SyncId MemoryDisk::PollSyncs(Time now) {
+  const bool has_inherited_writes = are_syncs_durable_ && durable_sync_ < completed_sync_;
+  if (fails_syncs_ && (has_inherited_writes || GetNextCompletionTime() <= now)) {
+    if (!keeps_failed_writes_) UndoWritesAfter(completed_sync_);
+    throw IoError(fmt::format("cannot sync {}: input/output error", write_name_));
+  }
   for (; GetNextCompletionTime() <= now; ++completed_sync_) {
-    if (fails_syncs_) {
-      UndoWritesAfter(completed_sync_);
-      throw IoError(fmt::format("cannot sync {}: input/output error", write_name_));
-    }
     busy_time_ += pending_syncs_.front().completion_time - pending_syncs_.front().start_time;
     pending_syncs_.pop_front();
   }

@@ -38,8 +38,12 @@ class MemoryDisk final : public Disk {
   [[nodiscard]] Time GetNextCompletionTime() const;
   // Without durable syncs, as with --no-fsync, a power loss can undo any write.
   void SetSyncsDurable(bool are_durable) { are_syncs_durable_ = are_durable; }
-  // A failing sync loses its writes, and makes PollSyncs throw.
-  void SetSyncFailure(bool fails) { fails_syncs_ = fails; }
+  // A failing sync makes PollSyncs throw. With `keeps_writes`, its writes stay readable without
+  // being durable, as in Linux's page cache. Otherwise they are lost, as with direct I/O.
+  void SetSyncFailure(bool fails, bool keeps_writes = true) {
+    fails_syncs_ = fails;
+    keeps_failed_writes_ = keeps_writes;
+  }
   // Allocations that would raise the total size of the files above `capacity_bytes` fail. Those
   // that are not for results may exceed it by `headroom_bytes`.
   void SetCapacity(std::size_t capacity_bytes, std::size_t headroom_bytes = 0) {
@@ -102,6 +106,7 @@ class MemoryDisk final : public Disk {
   Duration busy_time_{};
   bool are_syncs_durable_ = true;
   bool fails_syncs_ = false;
+  bool keeps_failed_writes_ = true;
   std::size_t capacity_bytes_ = std::size_t{1} << 60U;
   std::size_t headroom_bytes_ = 0;
   std::size_t used_bytes_ = 0;
