@@ -2,6 +2,7 @@
 
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -90,6 +91,18 @@ def test_load_that_hangs_stops_no_step_and_is_never_installed(cluster, worker):
         assert client.get_placement() == INITIAL
         client.apply_placement(SWAPPED)
         exchange_and_check(client)
+
+
+def test_close_during_a_load_leaves_the_outcome_of_the_placement_unknown(cluster, worker):
+    with cluster.connect([]) as client, ThreadPoolExecutor(1) as pool:
+        worker.may_load.clear()
+        change = pool.submit(client.apply_placement, SWAPPED)
+        wait_until(lambda: cluster.get_status()["is_loading_placement"])
+        client.close()
+        with pytest.raises(hulmesh.OutcomeUnknown, match="closed"):
+            change.result()
+    worker.may_load.set()
+    wait_until(lambda: worker.holds_only(SWAPPED))
 
 
 @pytest.mark.parametrize("worker", [2], indirect=True)

@@ -151,7 +151,7 @@ bool ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLim
       is_sent = true;
       return ReceiveReply(session, request, kPlacementIdleTimeout, reply);
     });
-  } catch (const Unavailable& error) {
+  } catch (const Error& error) {
     if (!is_sent) throw;
     throw OutcomeUnknown(fmt::format("the placement may still be installed: {}", error.what()),
                          {.index = UINT64_MAX});
