@@ -100,6 +100,29 @@ def test_drain_keeps_the_experts_of_a_two_call_job_on_its_ranks(run_hulmesh, has
         assert_results_equal(result, batches, expert_fn=run_scaling_expert)
 
 
+def test_drain_knows_a_two_call_job_after_all_machines_have_restarted(run_hulmesh):
+    with (
+        start_client_cluster([0, 1, 2, 3, -1, -1, -1, -1]) as cluster,
+        connect_loader(cluster, range(8)),
+        cluster.connect(range(4)) as client,
+    ):
+        combine_slot_terms(client, client.dispatch(make_batches(client, 30)))
+        for kind in ("kill", "restart"):
+            for machine in range(8):
+                cluster.inject_fault(kind, machine=machine)
+        wait_for_member_count(cluster, 8)
+
+        def is_everything_attached():
+            status = cluster.get_status()
+            return not status["absent_workers"] and not any(
+                job["lost_ranks"] for job in status["jobs"]
+            )
+
+        wait_until(is_everything_attached)
+        run_hulmesh("drain", "--state-dir", cluster.state_dir, "--machines", 3)
+        assert list_hosts(client) == [0, 1, 2]
+
+
 def test_undrain_waits_for_the_lost_rank_of_a_two_call_job(run_hulmesh):
     placement = [0, 1, 2, 3, -1, -1, -1, -1]
     with (

@@ -321,7 +321,9 @@ TEST(LogFormatTest, SnapshotHasTheTrailingFieldsOfItsRelease) {
   LogSnapshot snapshot{.log_hash = 7, .step_times = {.pending = {5}}};
   snapshot.registry.results.job_absences = {{3, 9000}};
   snapshot.registry.jobs.abandoned_calls.AddJobEnd({.id = 4}, 0, 0);
+  snapshot.registry.jobs.ApplyEntry(JobDispatched{5});
   const Bytes encoded = EncodeSnapshot(snapshot);
+  EXPECT_TRUE(DecodeSnapshot(encoded).registry.jobs.HasDispatched(5));
   EXPECT_TRUE(DecodeSnapshot(encoded).registry.jobs.abandoned_calls.HasJobEndedBefore({4, 0}));
   EXPECT_EQ(DecodeSnapshot(encoded).registry.results.job_absences.at(0).begin_milliseconds, 9000);
 

@@ -91,6 +91,7 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const CallReport& repo
   PendingCall* call = FindCall(report.call, report.version);
   if (call == nullptr) return;
   if (report.shape) call->layer = report.shape->layer;
+  reports_.at(report.call.job).has_dispatch |= report.shape && report.shape->is_two_call;
   if (report.kind == ReportKind::kSubmitted) {
     call->submitted = report;
     call->submission_time = now_;
@@ -177,6 +178,11 @@ bool CallCoordinator::ProposeNextEntry(const Job& job) {
     return true;
   }
   JobReports& reports = GetReports(job);
+  if (std::exchange(reports.has_dispatch, false) &&
+      !proposal_.GetState().jobs.HasDispatched(job.id)) {
+    proposal_.AddEntry(JobDispatched{job.id});
+    return true;
+  }
   PendingCall& call = reports.calls[job.next_index];
   // A joiner starts after every call that it or its node has used.
   const bool is_used_by_joiner = job.next_index < job.used_end_index && job.HasAnnouncedJoin();

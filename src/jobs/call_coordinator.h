@@ -60,6 +60,7 @@ class CallCoordinator {
     CallIndex synced_end_index = 0;  // Of the latest SyncRequest.
     Time sync_request_time{};
     CallIndex due_end_index = 0;  // The calls before it are not delayed.
+    bool has_dispatch = false;    // Among the reports since the latest proposal.
     std::map<CallIndex, PendingCall> calls;
   };
 

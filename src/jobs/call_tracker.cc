@@ -156,7 +156,6 @@ void CallTracker::FailCall(const CallId& id, OpenCall& call, Failure failure) {
 }
 
 void CallTracker::HandleBarrier(const CallId& call) {
-  two_call_jobs_.insert(call.job);
   const auto job_calls = job_calls_.find(call.job);
   if (job_calls == job_calls_.end()) return;
   const auto found = job_calls->second.calls.find(call.index);
@@ -176,7 +175,6 @@ void CallTracker::HandleEpochEnd() {
 }
 
 void CallTracker::HandleRegistryChanged() {
-  std::erase_if(two_call_jobs_, [&](JobId job) { return jobs_.FindJob(job) == nullptr; });
   for (auto entry = job_calls_.begin(); entry != job_calls_.end();) {
     const Job* job = jobs_.FindJob(entry->first);
     if (job == nullptr) {
@@ -474,11 +472,6 @@ CallIndex CallTracker::FindFirstIncompleteCall(const Job& job) const {
 std::size_t CallTracker::GetOpenCallCount(JobId job) const {
   const auto job_calls = job_calls_.find(job);
   return job_calls == job_calls_.end() ? 0 : job_calls->second.calls.size();
-}
-
-MachineSet CallTracker::GetTwoCallRanks(const Job& job) const {
-  if (!two_call_jobs_.contains(job.id)) return {};
-  return job.GetRanks(RankStatus::kActive) | job.GetRanks(RankStatus::kJoining);
 }
 
 CallIndex CallTracker::GetUsedEndIndex(JobId job) const {

@@ -49,8 +49,6 @@ class CallTracker {
   [[nodiscard]] bool TakeMissedBarrierFlag() { return std::exchange(has_missed_barrier_, false); }
   // Returns the first call of `job` that this node cannot finish without its client.
   [[nodiscard]] CallIndex FindFirstIncompleteCall(const Job& job) const;
-  // Returns the connected ranks of `job` if this process has seen one of its dispatch barriers.
-  [[nodiscard]] MachineSet GetTwoCallRanks(const Job& job) const;
   // Returns one more than the latest call of `job` that this process has accepted, or 0.
   [[nodiscard]] CallIndex GetUsedEndIndex(JobId job) const;
 
@@ -139,7 +137,6 @@ class CallTracker {
   const Time& now_;
   std::map<JobId, JobCalls> job_calls_;
   std::set<JobId> changed_jobs_;
-  std::set<JobId> two_call_jobs_;
   bool has_missed_barrier_ = false;
 };
 

@@ -183,7 +183,7 @@ void JobService::AddStatus(ClusterStatus& status) const {
     status.jobs.push_back({job.id, job.next_index, job.is_running, job.GetWorld(),
                            job.GetRanks(RankStatus::kAwaited), job.GetRanks(RankStatus::kJoining),
                            job.GetRanks(RankStatus::kLost)});
-    status.jobs.back().two_call_ranks = calls_.GetTwoCallRanks(job);
+    status.jobs.back().two_call_ranks = state_.registry.jobs.GetTwoCallRanks(job);
     for (const JobClient& client : job.clients) {
       std::string& model_id = status.jobs.back().model_id;
       if (model_id.empty()) model_id = client.description.model_id;

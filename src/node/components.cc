@@ -30,7 +30,7 @@ NodeComponents::NodeComponents(const ClusterConfig& config, const NodeOptions& o
       store(OpenResultStore(config, options.machine, options.incarnation, disk, state.registry,
                             control, storage_adapter)),
       exchange(config, options.machine, state.registry, *router, transport, *store, clients, now),
-      jobs(state, options.log_limits, transport, exchange, control, clients,
+      jobs(state, options.log_limits, transport, exchange, store->GetOutcomeFinder(), clients,
            std::bind_front(&ResultStore::RequestSync, store.get()), now),
       demand_recorder(config, options.machine),
       demand_collector(state, transport, demand_recorder),
@@ -180,7 +180,7 @@ void RebalancerAdapter::RequestPlacement(const ApplyPlacementRequest& request) {
 std::vector<MachineSet> RebalancerAdapter::ListTwoCallRanks() const {
   std::vector<MachineSet> groups;
   for (const Job& job : node_.state.registry.jobs.GetJobs()) {
-    MachineSet ranks = node_.jobs.GetCalls().GetTwoCallRanks(job);
+    MachineSet ranks = node_.state.registry.jobs.GetTwoCallRanks(job);
     if (!ranks.IsEmpty()) groups.push_back(std::move(ranks));
   }
   return groups;

@@ -84,6 +84,12 @@ struct CallRejected {
   HULMESH_FIELDS(call, failure)
 };
 
+// The job has made a two-call step, so its experts must stay on its ranks.
+struct JobDispatched {
+  JobId job = 0;
+  HULMESH_FIELDS(job)
+};
+
 // No further call of the job gets an outcome.
 struct JobEnded {
   JobId job = 0;

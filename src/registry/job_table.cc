@@ -53,6 +53,15 @@ bool JobTable::IsDecided(const CallId& call) const {
   return job != nullptr ? call.index < job->next_index : call.job < next_job_id_;
 }
 
+bool JobTable::HasDispatched(JobId job) const {
+  return std::ranges::find(two_call_jobs, job) != two_call_jobs.end();
+}
+
+MachineSet JobTable::GetTwoCallRanks(const Job& job) const {
+  if (!HasDispatched(job.id)) return {};
+  return job.GetRanks(RankStatus::kActive) | job.GetRanks(RankStatus::kJoining);
+}
+
 const ClientDescription* JobTable::FindFixedPlacementClient() const {
   for (const Job& job : jobs_) {
     for (const JobRank& rank : job.ranks) {
@@ -81,6 +90,7 @@ void JobTable::ApplyEntry(const JobCreated& entry, const MachineSet& members) {
 }
 
 void JobTable::ApplyEntry(const JobEnded& entry) {
+  std::erase(two_call_jobs, entry.job);
   jobs_.erase(jobs_.begin() + (&GetJob(entry.job) - jobs_.data()));
 }
 

@@ -18,14 +18,19 @@ class JobTable {
 
   // True if the call has an outcome, or belongs to a job that has ended.
   [[nodiscard]] bool IsDecided(const CallId& call) const;
+  [[nodiscard]] bool HasDispatched(JobId job) const;
+  // Returns the active and joining ranks of a job that has dispatched, and else none.
+  [[nodiscard]] MachineSet GetTwoCallRanks(const Job& job) const;
   // Returns a connected client for which the placement must not change, or nullptr.
   [[nodiscard]] const ClientDescription* FindFixedPlacementClient() const;
 
   void ApplyEntry(const JobCreated& entry, const MachineSet& members);
+  void ApplyEntry(const JobDispatched& entry) { two_call_jobs.push_back(entry.job); }
   void ApplyEntry(const JobEnded& entry);
   // For a recovery of the log. Any job below `next_job_id` then counts as ended.
   void EndAllJobs(JobId next_job_id) {
     jobs_.clear();
+    two_call_jobs.clear();
     next_job_id_ = next_job_id;
   }
   void EvictRanks(const MachineSet& members);
@@ -38,7 +43,9 @@ class JobTable {
 
  public:
   HULMESH_FIELDS(jobs_, next_job_id_)
-  AbandonedCalls abandoned_calls;  // A trailing field of the snapshot.
+  // Trailing fields of the snapshot.
+  AbandonedCalls abandoned_calls;
+  std::vector<JobId> two_call_jobs;
 };
 
 }  // namespace hulmesh

@@ -57,6 +57,7 @@ struct EntryApplier {
   void operator()(const CallRejected& entry) const {
     registry.jobs.GetJob(entry.call.job).ApplyEntry(entry);
   }
+  void operator()(const JobDispatched& entry) const { registry.jobs.ApplyEntry(entry); }
   void operator()(const JobEnded& entry) const {
     registry.jobs.abandoned_calls.AddJobEnd(registry.jobs.GetJob(entry.job),
                                             registry.decided_step_count,

@@ -18,7 +18,7 @@ using LogEntry =
                  CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced, PlacementStaged,
                  PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired,
                  RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated, CommitDelayed,
-                 MemberOutcomesPinned>;
+                 MemberOutcomesPinned, JobDispatched>;
 
 // Sums over all outcomes of format version 2.
 struct StepTotals {

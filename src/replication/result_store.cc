@@ -155,6 +155,8 @@ class ReplicatedResultStore final : public ResultStore {
     root_service_.ProposeEntries(entries);
   }
 
+  [[nodiscard]] OutcomeFinder& GetOutcomeFinder() override { return outcome_finder_; }
+
   void BeginResults(const ResultDescription& description) override {
     source_.BeginResults(description);
   }

@@ -43,6 +43,8 @@ class ResultStore : public ResultWriter {
   // On the serving root: adds the entries that record releases to the next transaction.
   virtual void ProposeEntries(std::vector<LogEntry>& entries) = 0;
 
+  // Returns a finder that asks the root if this machine cannot reach etcd.
+  [[nodiscard]] virtual OutcomeFinder& GetOutcomeFinder() = 0;
   // The local client has this rank's results of `step`.
   virtual void MarkReceived(StepId step) = 0;
 

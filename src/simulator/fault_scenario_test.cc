@@ -418,6 +418,25 @@ TEST_P(FaultScenarioTest, DecidesCallOfLostRankWhoseNodeHasRestarted) {
   CheckRecovery();
 }
 
+TEST_P(FaultScenarioTest, ResolvesArchivedOutcomeOnMachineWithoutAPathToEtcd) {
+  RandomSetup setup = MakeStorageSetup();
+  setup.options.log_limits = kSmallLogLimits;
+  StartRun(std::move(setup));
+  const Outcome expected = GetSteps()[RunUntilCommit()].outcome;
+  GetCluster().GetEtcd().disconnected_machines.Insert(kRank);
+  RunSteps(40);
+  std::optional<Outcome> outcome;
+  NodeConnection connection(GetCluster(), kRank, [&](const ClientMessageView& message) {
+    if (message.type == Welcome::kType) {
+      connection.SendBytes(EncodeClientMessage(OutcomeQuery{expected.call}));
+    } else {
+      outcome = Decode<OutcomeNotice>(message.body).outcome;
+    }
+  });
+  scheduler_.RunUntil([&] { return outcome.has_value(); }, 10s);
+  EXPECT_EQ(outcome, expected);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));
 
 }  // namespace
