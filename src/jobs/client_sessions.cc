@@ -284,12 +284,15 @@ void ClientSessions::DetachRanks(std::set<ClientId>& pending_clients) {
 
 void ClientSessions::UpdateWorker(std::set<ClientId>& pending_clients) {
   const WorkerRecord& record = state_.registry.workers.GetWorker(state_.machine);
-  const ConnectionId worker = record.is_attached ? FindConnection(record.client.id) : 0;
+  // The root may have recorded the detachment, although this node's log does not have it yet.
+  const bool is_attached = record.is_attached && record.attach_count != detached_attach_count_;
+  const ConnectionId worker = is_attached ? FindConnection(record.client.id) : 0;
   if (std::exchange(worker_, worker) != worker) exchange_.SetWorker(worker);
   if (worker != 0) {
     exchange_.SetWorkerPaused(sessions_.at(worker).is_silent);
   } else if (record.is_attached && IsGone(record.client.id)) {
     pending_clients.insert(record.client.id);
+    detached_attach_count_ = record.attach_count;
     const WorkerDetachment detachment{record.attach_count};
     if (std::exchange(sent_worker_detachment_, detachment) != detachment) {
       outbox_.to_root.emplace_back(detachment);

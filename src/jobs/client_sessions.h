@@ -86,6 +86,7 @@ class ClientSessions {
   std::map<JobId, RankDetachment> sent_rank_detachments_;
   std::optional<WorkerDetachment> sent_worker_detachment_;
   std::vector<ConnectionId> closed_connections_;
+  std::uint32_t detached_attach_count_ = 0;  // Of the latest WorkerDetachment in any epoch.
   ConnectionId worker_ = 0;
   Time reconnect_deadline_ = kNever;  // Set when this process first serves.
   bool awaits_reconnections_ = true;

@@ -321,6 +321,29 @@ TEST_P(FaultScenarioTest, TakesNoTermFromWorkerThatReplacesAcceptedOne) {
   CheckRecovery();
 }
 
+// The log that `kRank` lacks has its worker detached, so the new job would accept any successor.
+TEST_P(FaultScenarioTest, TakesNoTermFromWorkerThatReconnectsWhileItsNodeLacksTheLog) {
+  RandomSetup setup = MakeSetup(ExpertMode::kClient);
+  setup.config.placement = {{0, 0, 0, 0, 1, 0, 0}};
+  AddJob(setup, {{kRank - 1}}, {.max_think_time = 5ms});
+  setup.processes[kRankSlot].serves_experts = false;
+  setup.processes.push_back({{kRank}, std::nullopt, true});
+  setup.processes.push_back({{0, 1, 2, 3, 5, 6}, std::nullopt, true});
+  StartRun(std::move(setup));
+  GetClient(kRankSlot).Kill();
+  const Topology& topology = setup_.config.topology;
+  for (const LinkId link : {MakeLinkId(kRank + 1, 0), MakeLinkId(kRank + 1, 1)}) {
+    if (topology.GetEndpoint(link).machine == kRank)
+      GetCluster().GetNetwork().StallLink(link, 500ms);
+  }
+  GetClient(kOtherSlot).BreakConnection(0);
+  scheduler_.RunFor(100ms);
+  EXPECT_FALSE(run_->checker.history.GetRegistry().workers.GetWorker(kRank).is_attached);
+  run_->launcher.StartMissingProcesses();
+  scheduler_.RunFor(400ms);
+  CheckRecovery();
+}
+
 TEST_P(FaultScenarioTest, PairsNoCallOfRestartedJobWithOpenCallOfOldOne) {
   StartRun(MakeWorkerSetup({.pass_length = 4, .is_two_call = true}));
   RunUntilCommit();
