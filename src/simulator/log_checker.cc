@@ -132,17 +132,18 @@ void LogChecker::CheckRankCall(const Outcome& outcome, MachineId rank,
 
 // A rank may be missing only if its client or machine has failed since its latest committed call.
 void LogChecker::CheckLostRank(const Outcome& outcome, MachineId rank) const {
+  // A rank that was lost when its peers dispatched may have returned after the barrier.
+  const auto is_earlier_dispatch = [&](const SimulatedCallPointer& call) {
+    return call->description.is_two_call && !call->client->FindRankIndex(rank) &&
+           call->start_time < history_.GetReturnTime(outcome.call.job, rank);
+  };
+  if (std::ranges::any_of(history_.GetCalls(outcome.call), is_earlier_dispatch)) return;
   const auto latest = latest_commits_.find({outcome.call.job, rank});
   SimulatedCallPointer call;
   if (latest != latest_commits_.end()) {
     call = latest->second.call;
   } else if (history_.GetRegistry().epoch == 1) {
     call = history_.FindRankCall(outcome.call, rank);
-    // A rank that was lost before its first call may return after the barrier.
-    if (call && call->description.is_two_call &&
-        history_.GetReturnTime(outcome.call.job, rank) > Time::min()) {
-      return;
-    }
   }
   if (!call) return;
   const Time connected_time =
