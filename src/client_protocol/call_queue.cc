@@ -94,7 +94,7 @@ Time CallQueue::Poll(Time activity_time, Time now) {
     next_time = std::min(next_time, call->deadline_);
     is_oldest = false;
     follows_open_dispatch |= call->description.is_two_call && !call->is_decided_;
-    awaits_combine |= call->AwaitsCombine();
+    awaits_combine |= call->AwaitsCombine(options_.HasPeers());
   }
   std::erase_if(calls_, [&](const CallPointer& call) {
     if (!call->is_complete || !call->is_decided_) return false;

@@ -77,9 +77,10 @@ class ClientCall {
 
   [[nodiscard]] bool IsWithdrawn() const { return is_withdrawn_; }
   [[nodiscard]] bool IsDecided() const { return is_decided_; }
-  // Returns whether its outcome waits for the caller's Combine.
-  [[nodiscard]] bool AwaitsCombine() const {
-    return description.is_two_call && !is_combined && !is_discarded && !is_complete;
+  // Returns whether its outcome waits for the caller's Combine, or may wait for that of a peer
+  // which has kept the handle that the caller has discarded.
+  [[nodiscard]] bool AwaitsCombine(bool has_peers) const {
+    return description.is_two_call && !is_combined && (has_peers || !is_discarded) && !is_complete;
   }
 
  private:

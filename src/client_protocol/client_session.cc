@@ -213,9 +213,9 @@ Time ClientSession::QueryOutcomes(Time now) {
   for (const CallPointer& call : calls_.GetCalls()) {
     if (!call->is_admitted_ || call->is_decided_) continue;
     if (!is_orphaned(*call) && !is_stalled) {
-      if (call->is_dispatched && call->AwaitsCombine()) {
+      if (call->is_dispatched && call->AwaitsCombine(has_peers_)) {
         follows_open_dispatch = true;
-        continue;
+        if (!call->is_discarded) continue;
       }
       const Time stall_time = std::max(call->wait_start_, activity_time_) + kStallPeriod;
       is_stalled = now >= stall_time;

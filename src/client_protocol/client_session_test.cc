@@ -848,6 +848,25 @@ TEST_F(ClientSessionTest, GivesOutputsWithoutDeadRankBehindAnOpenDispatch) {
   EXPECT_THAT(fetched_ranks_, ElementsAre(1));
 }
 
+TEST_F(ClientSessionTest, GivesOutputsWithoutEvictedRankBehindADispatchThatAPeerMayHold) {
+  ConnectSession(2, 3);
+  const std::array calls = {AddCall({.is_two_call = true}), AddCall({.is_two_call = true})};
+  for (const CallIndex index : {0, 1}) {
+    for (const int rank : {0, 1}) Deliver(rank, DispatchComplete{index});
+  }
+  session_->DiscardCall(*calls[0]);
+  session_->CombineCall(*calls[1], 60s, now_);
+  DeliverRows(0, calls[1]);
+  Advance(1100ms);
+  const std::size_t spare = 2;
+  Deliver(spare, Welcome{kCluster});
+  const std::uint64_t request_id = TakeSent<StatusRequest>(spare).at(0).request_id;
+  Deliver(spare, StatusReply{request_id, {.members = MachineSet(std::vector<MachineId>{0, 2, 3})}});
+  ASSERT_TRUE(calls[1]->has_outputs);
+  EXPECT_TRUE(calls[1]->HasRows(0));
+  EXPECT_FALSE(calls[1]->HasRows(1));
+}
+
 TEST_F(ClientSessionTest, NumbersNoMoreCallsThanAJoinCanFail) {
   ConnectSession(1, 2);
   const CallPointer first = AddCall();
