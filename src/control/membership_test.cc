@@ -257,6 +257,18 @@ TEST_F(SlabTest, MachineOfAnotherHostTakesOverFromRootWhoseHostLostEtcd) {
   EXPECT_EQ(ReadHead().epoch, 2);
 }
 
+TEST_F(SlabTest, RestartedMachinesTakeOverFromMembersWhoseHostHasNoEtcd) {
+  for (int machine = 0; machine < 64; ++machine) config.host_indexes.push_back(machine / 32);
+  machines_without_store = MachineSet::MakeFull(64) - MachineSet::MakeFull(32);
+  for (MachineId machine = 0; machine < 32; ++machine) StopMachine(machine);
+  RunFor(1s);
+  for (MachineId machine = 0; machine < 32; ++machine) StartMachine(machine);
+  due_step_count = 1;
+  RunFor(8s);
+  EXPECT_EQ(machines[63]->state.record.root, 0);
+  EXPECT_EQ(machines[63]->state.registry.decided_step_count, 1);
+}
+
 // A torus with periodic heartbeats, of which the test withholds some.
 class SuspicionTest : public testing::Test, public TestCluster {
  protected:

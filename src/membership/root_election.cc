@@ -17,8 +17,10 @@ MachineId SelectCandidate(const ClusterConfig& config, const LinkStateDatabase& 
     const LinkState& state = link_states.GetState(machine);
     const bool is_member =
         record.epoch != 0 && record.machines[machine].incarnation == state.incarnation;
-    return std::tuple(state.has_resigned, !is_member, record.drained.Contains(machine),
-                      machine != record.root, get_count(machine), machine);
+    const bool is_drained = record.drained.Contains(machine);
+    const bool is_root = is_member && machine == record.root;
+    return std::tuple(state.has_resigned, !is_root || is_drained, get_count(machine), !is_member,
+                      is_drained, !is_root, machine);
   });
 }
 
