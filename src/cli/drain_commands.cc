@@ -179,27 +179,34 @@ class Drainer {
     return hosts;
   }
 
-  // Returns `rows` without `drained`, and with a serving host for each expert as far as there is
-  // room.
-  [[nodiscard]] static PlacementRows RepairRows(PlacementRows rows, const PlacementState& state,
-                                                const MachineSet& drained,
-                                                const MachineSet& old_hosts,
-                                                const MachineSet& kept_hosts) {
+  // Returns `rows` without `drained`, and with the serving hosts that each expert needs, as far as
+  // there is room. A machine that is away for now, and has experts, keeps them.
+  [[nodiscard]] PlacementRows RepairRows(PlacementRows rows, const PlacementState& state,
+                                         const MachineSet& drained) const {
     const MachineSet hosts = state.serving_hosts - drained;
     Require<Error>(!hosts.IsEmpty(), "no other machine has a worker");
     ClusterConfig config = state.config;
     config.placement = std::move(rows);
     return RepairPlacement(config, hosts, {std::vector<double>(config.expert_count, 1)},
-                           state.ListTargetLimits(old_hosts, drained), kept_hosts);
+                           state.ListTargetLimits(drained),
+                           ListHosts(state.config.placement) - state.serving_hosts - drained,
+                           state.ListHostGroups(drained));
+  }
+
+  [[nodiscard]] bool HasAdditionalReplica(const PlacementRows& rows,
+                                          const PlacementRows& original_rows) const {
+    const ClusterConfig& config = snapshot_.config;
+    const auto make_placement = [&](const PlacementRows& each) {
+      return Placement(each, config.GetMachineCount(), config.expert_count, config.layer_count);
+    };
+    return CountMovedSlots(make_placement(original_rows), make_placement(rows),
+                           config.layer_count) > 0;
   }
 
   [[nodiscard]] PlacementRows ComputeDrainedRows(const PlacementState& state) const {
     const MachineSet drained = state.basis.drained | machines_;
-    const MachineSet hosts = ListHosts(state.config.placement);
-    if ((hosts & machines_).IsEmpty()) return state.config.placement;
-    // A machine that is away for now keeps its experts.
-    PlacementRows rows = RepairRows(state.config.placement, state, drained, drained,
-                                    hosts - state.serving_hosts - drained);
+    if ((ListHosts(state.config.placement) & machines_).IsEmpty()) return state.config.placement;
+    PlacementRows rows = RepairRows(state.config.placement, state, drained);
     Require<Error>((ListHosts(rows) & machines_).IsEmpty(), "no other machine can take them; {}",
                    kNoTargetReason);
     return rows;
@@ -208,14 +215,13 @@ class Drainer {
   [[nodiscard]] PlacementRows ComputeRestoredRows(const PlacementRows& rows,
                                                   PlacementState& state) const {
     const MachineSet drained = state.basis.drained - machines_;
-    ClusterConfig config = state.config;
-    config.placement = rows;
-    const bool needs_repair = !(ListHosts(rows) & drained).IsEmpty() ||
-                              !FindUnhostedExperts(config, state.serving_hosts).empty();
-    PlacementRows restored_rows =
-        needs_repair ? RepairRows(rows, state, drained,
-                                  ListHosts(rows) - (state.serving_hosts - drained), {})
-                     : rows;
+    PlacementRows restored_rows = rows;
+    if (const MachineSet lost_hosts = ListHosts(rows) - (state.serving_hosts - drained);
+        !lost_hosts.IsEmpty()) {
+      PlacementRows repaired_rows = RepairRows(rows, state, drained);
+      if (!(lost_hosts & drained).IsEmpty() || HasAdditionalReplica(repaired_rows, rows))
+        restored_rows = std::move(repaired_rows);
+    }
     // A worker without a callback gets back the experts that it had.
     for (const MachineId machine : machines_.ToVector()) {
       if (state.slot_limits[machine] == 0) state.slot_limits[machine] = kUnlimitedSlotCount;

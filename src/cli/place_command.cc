@@ -11,6 +11,7 @@
 #include "cli/workload_flags.h"
 #include "cluster/host_file.h"
 #include "hulmesh/client.h"
+#include "monitor/diagnosis.h"
 #include "monitor/snapshot.h"
 #include "placer/counts_workload.h"
 #include "placer/placement_repair.h"
@@ -106,12 +107,17 @@ class PlaceCommand {
     internal::RequestLimits limits{internal::MakeDeadline(Timeout(timeout_seconds_))};
     PlacementRows rows;
     const auto compute_rows = [&](const PlacementState& state) {
-      std::vector<int> slot_limits =
-          state.ListTargetLimits(state.config.MakePlacement().GetAllHosts(), state.basis.drained);
+      std::vector<int> slot_limits = state.ListTargetLimits(
+          HasDemand() || UsesStatistics() ? state.FindHostsExcludedFromSearch()
+                                          : state.basis.drained);
+      std::vector<HostGroup> host_groups = state.ListHostGroups(state.basis.drained);
       // A search takes seconds, in which the rebalancer could change the placement again.
       const bool is_search = HasDemand() || (UsesStatistics() && !WasGiven("--max-moves"));
-      if (is_search && !rows.empty() && slot_limits == slot_limits_) return rows;
+      if (is_search && !rows.empty() && slot_limits == slot_limits_ && host_groups == host_groups_)
+        return rows;
       slot_limits_ = std::move(slot_limits);
+      host_groups_ = std::move(host_groups);
+      model_groups_ = state.model_groups;
       serving_hosts_ = state.serving_hosts;
       snapshot_.config = state.config;
       snapshot_.status = state.status;
@@ -128,6 +134,7 @@ class PlaceCommand {
       InstallPlacement(requests, ClusterConfig(snapshot_.config), limits, compute_rows);
     }
     fmt::print("The cluster uses the new placement.\n");
+    if (excludes_dead_ && !HasDemand() && !UsesStatistics()) RequireUsableHosts(rows);
     const MachineSet dead_hosts =
         MachineSet::MakeFull(snapshot_.config.GetMachineCount()) - snapshot_.status->members;
     if (!excludes_dead_ && WasGiven("--placement") && !dead_hosts.IsEmpty())
@@ -182,8 +189,8 @@ class PlaceCommand {
         state_directory_, snapshot_,
         {slot_count, max_move_count_, command_.get_option("--seed")->as<std::uint64_t>(),
          Timeout(timeout_seconds_),
-         applies_ ? serving_hosts_ - snapshot_.status->drained : GetUsableMachines(),
-         slot_limits_});
+         applies_ ? serving_hosts_ - snapshot_.status->drained : GetUsableMachines(), slot_limits_,
+         host_groups_});
   }
 
   void ValidateFlags() const {
@@ -217,7 +224,9 @@ class PlaceCommand {
       fmt::print("Placed layer {}.\n", layer);
       std::fflush(stdout);
     };
-    return SearchPlacement(config, members, demands, search_options_);
+    return model_groups_.empty()
+               ? SearchPlacement(config, members, demands, search_options_)
+               : SearchGroupPlacement(config, members, demands, search_options_, model_groups_);
   }
 
   // Returns the used slots of the current placement's fullest layer, as far as `members` have room.
@@ -248,11 +257,20 @@ class PlaceCommand {
     if (config.layer_count == 1 && latest_counts.size() == counts.size()) {
       std::ranges::transform(latest_counts, counts.begin(), [](double count) { return count + 1; });
     }
-    config.placement = RepairPlacement(config, GetUsableMachines(), {counts}, slot_limits_);
+    config.placement =
+        RepairPlacement(config, GetUsableMachines(), {counts}, slot_limits_, {}, host_groups_);
+    // A group without room must not prevent the repair of the others.
+    if (!FindUnhostedExperts(config, GetUsableMachines()).empty())
+      RequireUsableHosts(config.placement);
+    return config.placement;
+  }
+
+  void RequireUsableHosts(const PlacementRows& rows) const {
+    ClusterConfig config = snapshot_.config;
+    config.placement = rows;
     const MachineSet hosts = config.MakePlacement().GetAllHosts() - GetUsableMachines();
     Require<Error>(hosts.IsEmpty(), "no machine can take the experts of machines {}; {}",
                    hosts.ToString(), kNoTargetReason);
-    return config.placement;
   }
 
   const CLI::App& command_;
@@ -271,6 +289,8 @@ class PlaceCommand {
   // With --apply: where experts are computed, and where they can move.
   MachineSet serving_hosts_;
   std::vector<int> slot_limits_;
+  std::vector<HostGroup> host_groups_;
+  std::vector<HostGroup> model_groups_;
 };
 
 CommandRunner DefinePlaceCommand(CLI::App& command) {

@@ -46,7 +46,8 @@ PlacementRows PlaceFromStatistics(const std::filesystem::path& state_directory,
 
   const MachineSet& hosts = options.available_hosts;
   HostConstraints constraints{hosts, std::vector<int>(machine_count), options.slot_count,
-                              RedundancyRule(config, hosts), options.max_move_count};
+                              RedundancyRule(config, hosts, options.host_groups),
+                              options.max_move_count};
   for (const MachineId machine : hosts.ToVector())
     constraints.slot_limits[machine] =
         options.slot_limits.empty() ? INT_MAX : options.slot_limits[machine];

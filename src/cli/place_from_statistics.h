@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "monitor/snapshot.h"
+#include "topology/host_group.h"
 
 namespace hulmesh {
 
@@ -13,6 +14,7 @@ struct StatisticsPlacementOptions {
   Timeout timeout{};
   MachineSet available_hosts;
   std::vector<int> slot_limits;  // As in HostConstraints. Empty if there are none.
+  std::vector<HostGroup> host_groups;
 };
 
 // Returns the placement of a serving cluster, improved for its recent tokens, and prints each

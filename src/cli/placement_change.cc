@@ -31,8 +31,14 @@ class LayerPlanner {
     for (int machine = 0; machine < std::ssize(limits_); ++machine) {
       if (!state.serving_hosts.Contains(machine)) limits_[machine] = kUnlimitedSlotCount;
     }
-    for (const JobStatus& job : state.status.jobs)
-      host_groups_.push_back(state.GetTwoCallRanks(job));
+    for (const JobStatus& job : state.status.jobs) {
+      host_groups_.push_back(state.GetTwoCallRanks(job) & state.status.members);
+      group_names_.push_back(fmt::format("the ranks of two-call job {},", job.job));
+    }
+    for (const HostGroup& model : state.model_groups) {
+      host_groups_.push_back(model.serving_hosts & state.status.members);
+      group_names_.emplace_back("the workers of one model_id,");
+    }
   }
 
   // Returns the first step from `current` to `target`. Throws Error unless further ones reach it.
@@ -54,12 +60,9 @@ class LayerPlanner {
       const MachineSet& machines = host_groups_[group];
       for (std::size_t expert = 0; expert < target.size(); ++expert) {
         if (HasHostIn(target[expert], machines) || !HasHostIn(current[expert], machines)) continue;
-        throw Error(fmt::format(
-            "expert {} of layer {} would lose its last host among {} {}; {}", expert, layer,
-            group == 0
-                ? "the serving machines"
-                : fmt::format("the ranks of two-call job {},", state_.status.jobs[group - 1].job),
-            machines.ToString(), kNoTargetReason));
+        throw Error(fmt::format("expert {} of layer {} would lose its last host among {} {}; {}",
+                                expert, layer, group_names_[group], machines.ToString(),
+                                kNoTargetReason));
       }
     }
   }
@@ -82,7 +85,8 @@ class LayerPlanner {
 
   const PlacementState& state_;
   std::vector<int> limits_;
-  std::vector<MachineSet> host_groups_;  // The serving hosts, and then those of each job.
+  std::vector<MachineSet> host_groups_;  // The serving hosts, then of each job and model.
+  std::vector<std::string> group_names_{"the serving machines"};
 };
 
 // Returns `target` itself if one change reaches it.
@@ -98,7 +102,8 @@ PlacementRows PlanFirstChange(const PlacementState& state, const PlacementRows& 
 }
 
 bool HaveSameHosts(const PlacementState& left, const PlacementState& right) {
-  return left.serving_hosts == right.serving_hosts && left.basis.drained == right.basis.drained;
+  return left.serving_hosts == right.serving_hosts && left.basis.drained == right.basis.drained &&
+         left.ListHostGroups({}) == right.ListHostGroups({});
 }
 
 }  // namespace
@@ -112,13 +117,31 @@ MachineSet PlacementState::GetTwoCallRanks(const JobStatus& job) const {
   return needs_ranks ? job.world - job.lost_ranks : MachineSet();
 }
 
-std::vector<int> PlacementState::ListTargetLimits(const MachineSet& old_hosts,
-                                                  const MachineSet& drained) const {
-  MachineSet targets = serving_hosts - drained;
+std::vector<HostGroup> PlacementState::ListHostGroups(const MachineSet& drained) const {
+  std::vector<HostGroup> groups;
   for (const JobStatus& job : status.jobs) {
     const MachineSet ranks = GetTwoCallRanks(job);
-    if (!ranks.IsEmpty() && !(job.world & old_hosts).IsEmpty()) targets = targets & ranks;
+    if (!ranks.IsEmpty()) groups.push_back({job.world, ranks});
   }
+  groups.insert(groups.end(), model_groups.begin(), model_groups.end());
+  for (HostGroup& group : groups)
+    group.serving_hosts = group.serving_hosts & (status.members - drained);
+  return groups;
+}
+
+MachineSet PlacementState::FindHostsExcludedFromSearch() const {
+  const MachineSet hosts = config.MakePlacement().GetAllHosts();
+  MachineSet excluded_hosts = basis.drained;
+  for (const JobStatus& job : status.jobs) {
+    const MachineSet ranks = GetTwoCallRanks(job);
+    if (!ranks.IsEmpty() && !(job.world & hosts).IsEmpty())
+      excluded_hosts = excluded_hosts | (serving_hosts - ranks);
+  }
+  return excluded_hosts;
+}
+
+std::vector<int> PlacementState::ListTargetLimits(const MachineSet& excluded_hosts) const {
+  const MachineSet targets = serving_hosts - excluded_hosts;
   std::vector<int> limits(slot_limits.size());
   for (const MachineId machine : targets.ToVector()) limits[machine] = slot_limits[machine];
   return limits;
@@ -135,8 +158,12 @@ PlacementState QueryPlacementState(internal::ClusterRequests& requests, ClusterC
     if (reply.slot_limits[machine] > 0) serving_hosts.Insert(machine);
   }
   serving_hosts = serving_hosts & status.members;
-  return {std::move(config), std::move(status), std::move(reply.basis), std::move(serving_hosts),
-          std::move(reply.slot_limits)};
+  return {std::move(config),
+          std::move(status),
+          std::move(reply.basis),
+          std::move(serving_hosts),
+          std::move(reply.slot_limits),
+          std::move(reply.model_groups)};
 }
 
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,

@@ -11,22 +11,27 @@ namespace hulmesh {
 // Explains why an expert has no machine to move to.
 inline constexpr const char* kNoTargetReason =
     "experts move only to a worker with a free slot and a load_fn, or with a placement_fn, which "
-    "can be empty if it has all weights; and only to the ranks of a running two-call job";
+    "can be empty if it has all weights; only to the ranks of a running two-call job; and only "
+    "among the workers of one model_id";
 
 struct PlacementState {
   ClusterConfig config;  // With the placement in use.
   ClusterStatus status;  // Suspected machines are no members.
   PlacementBasis basis;
-  MachineSet serving_hosts;      // Drained ones included.
-  std::vector<int> slot_limits;  // As in PlacementReply.
+  MachineSet serving_hosts;             // Drained ones included.
+  std::vector<int> slot_limits;         // As in PlacementReply.
+  std::vector<HostGroup> model_groups;  // As in PlacementReply.
 
   // Returns the ranks that must keep a host of each of their experts, or none if `job` uses
   // workers.
   [[nodiscard]] MachineSet GetTwoCallRanks(const JobStatus& job) const;
-  // Returns `slot_limits`, with 0 for the machines that may not take the experts of `old_hosts`:
-  // those of `drained`, and those outside a two-call job that has a rank among `old_hosts`.
-  [[nodiscard]] std::vector<int> ListTargetLimits(const MachineSet& old_hosts,
-                                                  const MachineSet& drained) const;
+  // Returns the groups of the two-call jobs and the models. `drained` do not serve in them.
+  [[nodiscard]] std::vector<HostGroup> ListHostGroups(const MachineSet& drained) const;
+  // Returns `slot_limits`, with 0 for the machines that do not serve or are among `excluded_hosts`.
+  [[nodiscard]] std::vector<int> ListTargetLimits(const MachineSet& excluded_hosts) const;
+  // Returns the machines to which a search gives no expert: the drained ones, and those outside a
+  // two-call job that has experts.
+  [[nodiscard]] MachineSet FindHostsExcludedFromSearch() const;
 };
 
 // Takes everything but the placement from `config`.

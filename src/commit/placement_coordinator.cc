@@ -145,19 +145,7 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
   const auto request = std::ranges::find(
       requests_, request_id, [](const Request& each) { return each.message.request_id; });
   const bool is_computed = request != requests_.end() && request->message.basis.has_value();
-  MachineSet serving_hosts = FindAttachedHosts(registry_);
-  // No step needs a worker then.
-  if (serving_hosts.IsEmpty() || config_.expert_mode == ExpertMode::kBuiltin)
-    serving_hosts = registry_.members;
-  MachineSet failed_hosts;
-  for (const MachineId host :
-       (table.FindPrepared()->placement->GetAllHosts() - serving_hosts).ToVector()) {
-    // An explicit placement may name a machine that was without a worker from the start.
-    const WorkerRecord& worker = registry_.workers.GetWorker(host);
-    if (is_computed || worker.is_attached || worker.detach_position > table.GetChangePosition())
-      failed_hosts.Insert(host);
-  }
-  std::string error = DescribeLostHost(serving_hosts, failed_hosts);
+  std::string error = DescribeLostService(is_computed);
   if (error.empty()) {
     entries.emplace_back(PlacementSwitched{});
     return;
@@ -167,6 +155,39 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
   if (request == requests_.end())
     deadline = std::min(deadline, lost_host_time_ + kUnknownRequestTimeout);
   if (now >= deadline) entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});
+}
+
+std::string PlacementCoordinator::DescribeLostService(bool is_computed) const {
+  // An explicit placement may take the experts of a model without a job.
+  std::vector<MachineSet> groups;
+  MachineSet serving_hosts;
+  for (const ModelHosts& model : ListRequiredModels(registry_)) {
+    if (!is_computed && !model.has_running_job) continue;
+    groups.push_back(model.group.serving_hosts);
+    serving_hosts = serving_hosts | groups.back();
+  }
+  if (groups.empty()) {
+    serving_hosts = registry_.workers.GetAttachedMachines();
+    // No step needs a worker then.
+    if (serving_hosts.IsEmpty() || config_.expert_mode == ExpertMode::kBuiltin)
+      serving_hosts = registry_.members;
+    groups.push_back(serving_hosts);
+  }
+  const PlacementTable& table = registry_.placements;
+  const MachineSet& prepared_hosts = table.FindPrepared()->placement->GetAllHosts();
+  MachineSet failed_hosts;
+  for (const MachineId host : (prepared_hosts - serving_hosts).ToVector()) {
+    // An explicit placement may name a machine that was without a worker from the start.
+    const WorkerRecord& worker = registry_.workers.GetWorker(host);
+    if (worker.is_attached || worker.detach_position > table.GetChangePosition())
+      failed_hosts.Insert(host);
+  }
+  for (const MachineSet& group : groups) {
+    std::string error =
+        DescribeLostHost(group, is_computed ? prepared_hosts - group : failed_hosts);
+    if (!error.empty()) return error;
+  }
+  return {};
 }
 
 std::string PlacementCoordinator::DescribeLostHost(const MachineSet& serving_hosts,
@@ -182,8 +203,12 @@ std::string PlacementCoordinator::DescribeLostHost(const MachineSet& serving_hos
       const std::span<const MachineId> hosts = prepared.GetHosts(layer, expert);
       if (std::ranges::any_of(hosts, has_failed) && std::ranges::none_of(hosts, is_serving) &&
           std::ranges::any_of(current.GetHosts(layer, expert), is_serving)) {
-        return fmt::format("expert {} of layer {} would be only on machines {}, which do not serve",
-                           expert, layer, MachineSet(hosts).ToString());
+        return fmt::format(
+            "expert {} of layer {} would be only on machines {}, which do not serve{}", expert,
+            layer, MachineSet(hosts).ToString(),
+            HasHostIn(hosts, registry_.workers.GetAttachedMachines())
+                ? fmt::format(" the model of workers {}", serving_hosts.ToString())
+                : "");
       }
     }
   }

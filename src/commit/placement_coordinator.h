@@ -63,8 +63,10 @@ class PlacementCoordinator {
   void ContinuePreparation(const SubtreeReport* progress, const ClientDescription* fixed_client,
                            Time now, std::vector<LogEntry>& entries);
   // Switches to a placement that all workers have prepared, unless an expert would lose its last
-  // host with a worker.
+  // host with a worker of some model.
   void FinishPreparation(Time deadline, Time now, std::vector<LogEntry>& entries);
+  // Returns DescribeLostHost of the first model for which that is not empty.
+  [[nodiscard]] std::string DescribeLostService(bool is_computed) const;
   // Returns an empty string if no served expert has only unserving hosts in the prepared placement,
   // one of which is among `failed_hosts`.
   [[nodiscard]] std::string DescribeLostHost(const MachineSet& serving_hosts,

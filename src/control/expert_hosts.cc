@@ -11,6 +11,15 @@ MachineSet FindWorkingHosts(const ClusterState& state) {
              : hosts & FindAttachedHosts(state.registry);
 }
 
+std::vector<HostGroup> ListModelGroups(const ClusterState& state) {
+  std::vector<HostGroup> groups;
+  for (const ModelHosts& model : ListRequiredModels(state.registry)) {
+    groups.push_back({model.group.machines,
+                      model.group.serving_hosts & (state.view.members - state.absent_workers)});
+  }
+  return groups;
+}
+
 std::vector<int> ListSlotLimits(const ClusterState& state) {
   const WorkerTable& workers = state.registry.workers;
   // While no worker is attached, no step needs one.

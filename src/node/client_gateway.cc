@@ -125,7 +125,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
                                      is_before_drain ? table.GetRowsBeforeDrain()
                                                      : table.GetCurrent().placement->GetRows(),
                                      {table.GetCurrent().version, state_.record.drained},
-                                     ListSlotLimits(state_)});
+                                     ListSlotLimits(state_),
+                                     ListModelGroups(state_)});
     }
     default:
       throw CorruptData(fmt::format("client message has type={}", static_cast<int>(message.type)));

@@ -177,11 +177,11 @@ void RebalancerAdapter::RequestPlacement(const ApplyPlacementRequest& request) {
   node_.control.ForwardToRoot(kRebalancerConnection, EncodeClientMessage(request));
 }
 
-std::vector<MachineSet> RebalancerAdapter::ListTwoCallRanks() const {
-  std::vector<MachineSet> groups;
+std::vector<HostGroup> RebalancerAdapter::ListTwoCallRanks() const {
+  std::vector<HostGroup> groups;
   for (const Job& job : node_.state.registry.jobs.GetJobs()) {
     MachineSet ranks = node_.state.registry.jobs.GetTwoCallRanks(job);
-    if (!ranks.IsEmpty()) groups.push_back(std::move(ranks));
+    if (!ranks.IsEmpty()) groups.push_back({job.GetWorld(), std::move(ranks)});
   }
   return groups;
 }

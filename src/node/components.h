@@ -67,7 +67,7 @@ class RebalancerAdapter final : public RebalancerHost {
   explicit RebalancerAdapter(NodeComponents& node) : node_(node) {}
   void RunInBackground(std::function<void()> task) override;
   void RequestPlacement(const ApplyPlacementRequest& request) override;
-  [[nodiscard]] std::vector<MachineSet> ListTwoCallRanks() const override;
+  [[nodiscard]] std::vector<HostGroup> ListTwoCallRanks() const override;
   void Log(LogLevel level, std::string_view message) override;
 
  private:

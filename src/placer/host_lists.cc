@@ -1,6 +1,7 @@
 #include "placer/host_lists.h"
 
 #include <algorithm>
+#include <array>
 
 namespace hulmesh {
 namespace {
@@ -45,10 +46,6 @@ std::vector<double> ComputeHostLoads(const HostLists& hosts, std::span<const dou
   return loads;
 }
 
-bool HasHostIn(std::span<const MachineId> hosts, const MachineSet& machines) {
-  return std::ranges::any_of(hosts, [&](MachineId host) { return machines.Contains(host); });
-}
-
 void KeepLastHosts(const HostLists& current, std::span<const MachineSet> groups, HostLists& next) {
   for (const MachineSet& group : groups) {
     for (std::size_t expert = 0; expert < next.size(); ++expert) {
@@ -58,6 +55,24 @@ void KeepLastHosts(const HostLists& current, std::span<const MachineSet> groups,
       }
     }
   }
+}
+
+void KeepLastHosts(const HostLists& current, std::span<const HostGroup> groups, HostLists& next) {
+  for (const HostGroup& group : groups)
+    KeepLastHosts(current, std::array{group.serving_hosts, group.machines}, next);
+}
+
+bool NeedsHostIn(const HostGroup& group, std::span<const MachineId> hosts,
+                 const MachineSet& available_hosts) {
+  return !HasHostIn(hosts, group.serving_hosts) &&
+         HasHostIn(hosts, group.machines - available_hosts);
+}
+
+HostLists RemoveUnavailableHosts(HostLists hosts, const MachineSet& available_hosts) {
+  for (std::vector<MachineId>& expert_hosts : hosts) {
+    std::erase_if(expert_hosts, [&](MachineId host) { return !available_hosts.Contains(host); });
+  }
+  return hosts;
 }
 
 HostLists PlanNextChange(const HostLists& current, const HostLists& target,

@@ -20,9 +20,15 @@ namespace hulmesh {
                                                    std::span<const double> pick_rates,
                                                    int machine_count);
 
-[[nodiscard]] bool HasHostIn(std::span<const MachineId> hosts, const MachineSet& machines);
 // An expert that has a host in one of `groups` in `current`, and none in `next`, keeps those hosts.
 void KeepLastHosts(const HostLists& current, std::span<const MachineSet> groups, HostLists& next);
+// The same for the serving hosts of each group, and then for all of its machines.
+void KeepLastHosts(const HostLists& current, std::span<const HostGroup> groups, HostLists& next);
+// Returns whether an expert with `hosts` has no serving host in `group`, because one of the group's
+// machines is not among `available_hosts`.
+[[nodiscard]] bool NeedsHostIn(const HostGroup& group, std::span<const MachineId> hosts,
+                               const MachineSet& available_hosts);
+[[nodiscard]] HostLists RemoveUnavailableHosts(HostLists hosts, const MachineSet& available_hosts);
 
 // Returns the hosts that are closest to `target` and can follow `current` in one change, in which a
 // machine holds its old and its new experts together in at most its entry of `limits` slots. A full

@@ -14,33 +14,49 @@ constexpr std::size_t kComparedMachineCount = 8;
 
 class LayerRepair {
  public:
-  LayerRepair(const MachineGraph& graph, HostLists live_hosts, const std::vector<double>& counts,
-              RepairLimits& limits)
+  LayerRepair(const MachineGraph& graph, const HostLists& hosts, const MachineSet& available_hosts,
+              const std::vector<double>& counts, RepairLimits& limits)
       : graph_(graph),
+        original_hosts_(hosts),
+        available_hosts_(available_hosts),
         limits_(limits),
         counts_(counts),
         ports_(graph, std::max(1.0, std::ranges::max(counts))),
-        hosts_(std::move(live_hosts)),
+        hosts_(RemoveUnavailableHosts(hosts, available_hosts)),
         used_slot_counts_(CountHostedExperts(hosts_, graph.GetMachineCount())) {
     for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
       ports_.SpreadLoad(hosts_[expert], counts[expert]);
     }
   }
 
-  // Every expert gets its first host before any gets its second.
+  // Every expert gets its first host, in each of its groups, before any gets its second.
   HostLists AddMissingReplicas() {
     std::vector<std::size_t> experts(hosts_.size());
     std::iota(experts.begin(), experts.end(), 0);
     std::ranges::stable_sort(experts, {}, [&](std::size_t expert) { return -counts_[expert]; });
+    const std::vector<HostGroup>& groups = limits_.redundancy.GetGroups();
+    for (const HostGroup& group : groups) {
+      for (const std::size_t expert : experts) {
+        if (NeedsHostIn(group, original_hosts_[expert], available_hosts_) &&
+            !HasHostIn(hosts_[expert], group.serving_hosts)) {
+          AddReplica(expert, group.serving_hosts & available_hosts_, /*is_first_host=*/true);
+        }
+      }
+    }
     for (int count = 1; count <= limits_.redundancy.GetRequiredCount(); ++count) {
       for (const std::size_t expert : experts) {
-        if (limits_.redundancy.CountDomains(hosts_[expert]) < count) AddReplica(expert);
+        if (limits_.redundancy.CountDomains(hosts_[expert]) < count)
+          AddReplica(expert, FindMachinesInNewDomains(expert), hosts_[expert].empty());
       }
     }
     const MachineSet members(graph_.GetMembers());
     while (CountReplicas(hosts_) > limits_.slot_count &&
            TryRemoveReplica(limits_.redundancy, members, /*needs_empty_slot=*/false)) {
     }
+    for (std::size_t expert = 0; expert < hosts_.size(); ++expert) {
+      if (hosts_[expert].empty()) hosts_[expert] = original_hosts_[expert];
+    }
+    KeepLastHosts(original_hosts_, groups, hosts_);
     return std::move(hosts_);
   }
 
@@ -50,13 +66,28 @@ class LayerRepair {
            used_slot_counts_[machine];
   }
 
-  // Gives `expert` a host in a new domain, if there is room.
-  void AddReplica(std::size_t expert) {
-    std::vector<MachineId> machines = graph_.GetMembers();
-    std::erase_if(machines, [&](MachineId machine) {
-      return limits_.redundancy.CountInDomain(hosts_[expert], machine) > 0;
-    });
-    if (!MakeEmptySlot(machines, hosts_[expert].empty())) return;
+  [[nodiscard]] MachineSet FindMachinesInNewDomains(std::size_t expert) const {
+    MachineSet machines;
+    for (const MachineId machine : graph_.GetMembers()) {
+      if (limits_.redundancy.CountInDomain(hosts_[expert], machine) == 0) machines.Insert(machine);
+    }
+    return machines;
+  }
+
+  // Gives `expert` a host among `machines`, if there is room. It prefers those in all groups in
+  // which the expert has lost a host.
+  void AddReplica(std::size_t expert, const MachineSet& machines, bool is_first_host) {
+    MachineSet preferred = machines;
+    for (const HostGroup& group : limits_.redundancy.GetGroups()) {
+      if (HasHostIn(original_hosts_[expert], group.machines - available_hosts_))
+        preferred = preferred & group.serving_hosts;
+    }
+    if (preferred == machines || !TryAddReplica(expert, preferred.ToVector(), false))
+      TryAddReplica(expert, machines.ToVector(), is_first_host);
+  }
+
+  bool TryAddReplica(std::size_t expert, std::vector<MachineId> machines, bool is_first_host) {
+    if (!MakeEmptySlot(machines, is_first_host)) return false;
     if (std::reduce(used_slot_counts_.begin(), used_slot_counts_.end()) >= limits_.slot_count)
       TryRemoveReplica(limits_.redundancy, MachineSet(graph_.GetMembers()));
 
@@ -73,6 +104,7 @@ class LayerRepair {
           return trial.ComputePenalty();
         });
     ChangeHost(expert, kNoMachine, host);
+    return true;
   }
 
   // Returns whether one of `machines` has an empty slot. As the last resort, an expert without any
@@ -85,7 +117,8 @@ class LayerRepair {
     while (std::ranges::none_of(machines, has_empty_slot)) {
       if (TryRemoveReplica(limits_.redundancy, MachineSet(machines))) continue;
       if (std::ranges::none_of(machines, is_below_limit))
-        return is_first_host && TryRemoveReplica(RedundancyRule(), MachineSet(machines));
+        return is_first_host && TryRemoveReplica(RedundancyRule(limits_.redundancy.GetGroups()),
+                                                 MachineSet(machines));
       ++limits_.slots_per_machine;
     }
     return true;
@@ -120,6 +153,8 @@ class LayerRepair {
   }
 
   const MachineGraph& graph_;
+  const HostLists& original_hosts_;
+  const MachineSet& available_hosts_;
   RepairLimits& limits_;
   const std::vector<double>& counts_;
   PortLoadModel ports_;
@@ -129,18 +164,19 @@ class LayerRepair {
 
 }  // namespace
 
-HostLists RepairHosts(const MachineGraph& graph, HostLists live_hosts,
-                      const std::vector<double>& counts, RepairLimits& limits) {
-  return LayerRepair(graph, std::move(live_hosts), counts, limits).AddMissingReplicas();
+HostLists RepairHosts(const MachineGraph& graph, const HostLists& hosts,
+                      const MachineSet& available_hosts, const std::vector<double>& counts,
+                      RepairLimits& limits) {
+  return LayerRepair(graph, hosts, available_hosts, counts, limits).AddMissingReplicas();
 }
 
 PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& members,
                               const ExpertCounts& counts, const std::vector<int>& slot_limits,
-                              const MachineSet& kept_hosts) {
+                              const MachineSet& kept_hosts, const std::vector<HostGroup>& groups) {
   const MachineGraph graph(config.topology, members);
   const int machine_count = config.GetMachineCount();
   const Placement placement = config.MakePlacement();
-  RepairLimits limits{RedundancyRule(config, members), slot_limits};
+  RepairLimits limits{RedundancyRule(config, members, groups), slot_limits};
   limits.slot_limits.resize(machine_count, INT_MAX);
   for (const std::vector<ExpertId>& row : config.placement) {
     limits.slots_per_machine =
@@ -148,13 +184,13 @@ PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& mem
   }
   std::vector<HostLists> layers;
   for (int layer = 0; layer < std::ssize(config.placement); ++layer) {
-    layers.push_back(RepairHosts(graph, placement.ListLiveHosts(layer, members),
-                                 counts[layer % counts.size()], limits));
+    layers.push_back(
+        RepairHosts(graph, placement.ListLiveHosts(layer, MachineSet::MakeFull(machine_count)),
+                    members, counts[layer % counts.size()], limits));
     for (int expert = 0; expert < config.expert_count; ++expert) {
       std::vector<MachineId>& hosts = layers.back()[expert];
-      const bool keeps_all_hosts = hosts.empty();
       for (const MachineId host : placement.GetHosts(layer, expert)) {
-        if (keeps_all_hosts || kept_hosts.Contains(host)) ReplaceHost(hosts, host, host);
+        if (kept_hosts.Contains(host)) ReplaceHost(hosts, host, host);
       }
     }
   }

@@ -14,11 +14,13 @@ namespace hulmesh {
 // where it adds least to the port loads. It takes an empty slot, or else that of a redundant
 // replica; if there is neither, every machine gets one more slot. `counts` has one row, or one per
 // row of the placement. `slot_limits` are as in RepairLimits, or empty; an expert for which they
-// leave no room keeps its hosts. `kept_hosts` are not `members`, but keep their experts.
+// leave no room keeps its hosts. `kept_hosts` are not `members`, but keep their experts. An expert
+// that loses its hosts in one of `groups` gets a new one there, or else keeps them.
 [[nodiscard]] PlacementRows RepairPlacement(const ClusterConfig& config, const MachineSet& members,
                                             const ExpertCounts& counts,
                                             const std::vector<int>& slot_limits = {},
-                                            const MachineSet& kept_hosts = {});
+                                            const MachineSet& kept_hosts = {},
+                                            const std::vector<HostGroup>& groups = {});
 
 struct RepairLimits {
   RedundancyRule redundancy;
@@ -29,7 +31,8 @@ struct RepairLimits {
 };
 
 // The same for one layer.
-[[nodiscard]] HostLists RepairHosts(const MachineGraph& graph, HostLists live_hosts,
+[[nodiscard]] HostLists RepairHosts(const MachineGraph& graph, const HostLists& hosts,
+                                    const MachineSet& available_hosts,
                                     const std::vector<double>& counts, RepairLimits& limits);
 
 }  // namespace hulmesh

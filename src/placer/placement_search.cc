@@ -375,4 +375,39 @@ PlacementRows SearchPlacement(const ClusterConfig& config, const MachineSet& mem
   return PadPlacementRows(std::move(rows), graph.GetMachineCount());
 }
 
+PlacementRows SearchGroupPlacement(const ClusterConfig& config, const MachineSet& members,
+                                   std::span<const LayerDemand> demands,
+                                   const SearchOptions& options,
+                                   std::span<const HostGroup> groups) {
+  std::vector<MachineSet> group_hosts;
+  for (const HostGroup& group : groups) {
+    const MachineSet hosts = group.serving_hosts & (members - options.excluded_hosts);
+    if (!hosts.IsEmpty()) group_hosts.push_back(hosts);
+  }
+  if (group_hosts.empty()) return SearchPlacement(config, members, demands, options);
+  const auto group_count = static_cast<int>(group_hosts.size());
+  const int minimum_slot_count = group_count * config.expert_count * config.min_replica_count;
+  Require(options.slot_count >= minimum_slot_count,
+          "--slots {} is below the {} that the workers of {} models need", options.slot_count,
+          minimum_slot_count, group_count);
+  const int machine_count = config.GetMachineCount();
+  std::vector<HostLists> layers(demands.size(), HostLists(config.expert_count));
+  for (int group = 0; group < group_count; ++group) {
+    SearchOptions group_options = options;
+    group_options.slot_count = (options.slot_count + group) / group_count;
+    group_options.excluded_hosts = members - group_hosts[group];
+    const Placement placement(SearchPlacement(config, members, demands, group_options),
+                              machine_count, config.expert_count, static_cast<int>(layers.size()));
+    for (int layer = 0; layer < std::ssize(layers); ++layer) {
+      for (int expert = 0; expert < config.expert_count; ++expert) {
+        for (const MachineId host : placement.GetHosts(layer, expert))
+          ReplaceHost(layers[layer][expert], kNoMachine, host);
+      }
+    }
+  }
+  PlacementRows rows;
+  for (const HostLists& hosts : layers) rows.push_back(MakePlacementRow(hosts, machine_count));
+  return PadPlacementRows(std::move(rows), machine_count);
+}
+
 }  // namespace hulmesh

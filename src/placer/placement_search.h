@@ -27,6 +27,14 @@ struct SearchOptions {
                                             std::span<const LayerDemand> demands,
                                             const SearchOptions& options);
 
+// Returns the union of a SearchPlacement on the serving hosts of each of the disjoint `groups`,
+// which share the slots equally. A group whose hosts are all excluded gets no expert.
+[[nodiscard]] PlacementRows SearchGroupPlacement(const ClusterConfig& config,
+                                                 const MachineSet& members,
+                                                 std::span<const LayerDemand> demands,
+                                                 const SearchOptions& options,
+                                                 std::span<const HostGroup> groups);
+
 struct RefinementOptions : SlotBudget {
   // What a move must gain, as a share of the predicted step time; journal/rebalancing.md.
   double relative_move_cost = 2e-4;

@@ -150,8 +150,9 @@ TEST(RepairHostsTest, PrefersAFirstHostToAnotherExpertsRedundancy) {
   const ClusterConfig config{.topology = MakeTorus({2, 1, 1}), .min_replica_count = 2};
   const MachineSet members = MachineSet::MakeFull(2);
   RepairLimits limits{RedundancyRule(config, members), {1, 1}};
-  EXPECT_THAT(RepairHosts(MachineGraph(config.topology, members), {{0, 1}, {}}, {1, 1}, limits),
-              testing::UnorderedElementsAre(ElementsAre(0), ElementsAre(1)));
+  EXPECT_THAT(
+      RepairHosts(MachineGraph(config.topology, members), {{0, 1}, {}}, members, {1, 1}, limits),
+      testing::UnorderedElementsAre(ElementsAre(0), ElementsAre(1)));
 }
 
 TEST(PlanNextChangeTest, FreesTheSlotOfAFullMachineBeforeItLoads) {
@@ -172,9 +173,12 @@ TEST(PlanNextChangeTest, NeverDropsAnOnlyHost) {
 TEST(RepairHostsTest, RespectsTheSlotLimits) {
   const MachineGraph graph(MakeTorus({3, 1, 1}), MachineSet::MakeFull(3));
   RepairLimits limits{.slot_limits = {0, 1, 1}};
-  EXPECT_THAT(RepairHosts(graph, {{0, 1}, {2}, {}}, {1, 1, 1}, limits),
-              ElementsAre(ElementsAre(0), ElementsAre(2), ElementsAre(1)));
-  EXPECT_TRUE(RepairHosts(graph, {{1}, {2}, {}}, {1, 1, 1}, limits)[2].empty());
+  EXPECT_THAT(
+      RepairHosts(graph, {{0, 1}, {2}, {}}, MachineSet(graph.GetMembers()), {1, 1, 1}, limits),
+      ElementsAre(ElementsAre(0), ElementsAre(2), ElementsAre(1)));
+  EXPECT_TRUE(
+      RepairHosts(graph, {{1}, {2}, {}}, MachineSet(graph.GetMembers()), {1, 1, 1}, limits)[2]
+          .empty());
 }
 
 }  // namespace

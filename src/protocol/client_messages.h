@@ -10,6 +10,7 @@
 #include "protocol/cluster_status.h"
 #include "protocol/job_entries.h"
 #include "protocol/outcome.h"
+#include "topology/host_group.h"
 #include "topology/placement.h"
 
 // The protocol between a client and one node. A message is a uint32 size of what follows, one
@@ -518,7 +519,8 @@ struct PlacementReply {
   // Per machine: the experts that its worker can hold in one layer. 0 if it has no worker, or one
   // that cannot take other experts than those that it has.
   std::vector<int> slot_limits;
-  HULMESH_FIELDS(request_id, rows, basis, slot_limits)
+  std::vector<HostGroup> model_groups;  // Empty if all workers have one model.
+  HULMESH_FIELDS(request_id, rows, basis, slot_limits, model_groups)
 };
 
 // Answered with a RequestReply once the placement is in use, or is certain not to be installed.

@@ -19,13 +19,6 @@ constexpr double kCostOfMovingAllSlots = 0.02;
 // each move never begins. So a second search moves them freely.
 constexpr int kReorganizationSweepCount = 40;
 
-HostLists RemoveUnavailableHosts(HostLists hosts, const MachineSet& available_hosts) {
-  for (std::vector<MachineId>& expert_hosts : hosts) {
-    std::erase_if(expert_hosts, [&](MachineId host) { return !available_hosts.Contains(host); });
-  }
-  return hosts;
-}
-
 int GetSlotsPerMachine(const HostConstraints& constraints) {
   const auto machine_count = static_cast<int>(constraints.slot_limits.size());
   return (constraints.slot_count + machine_count - 1) / machine_count;
@@ -47,16 +40,13 @@ std::vector<double> ComputePickRates(const DemandStatistics& statistics) {
 HostLists ReplaceLostHosts(const MachineGraph& graph, const HostLists& hosts,
                            const std::vector<double>& pick_counts,
                            const HostConstraints& constraints) {
-  const HostLists available = RemoveUnavailableHosts(hosts, constraints.available_hosts);
   RepairLimits limits{constraints.redundancy, constraints.slot_limits,
                       GetSlotsPerMachine(constraints), constraints.slot_count};
   HostLists repaired =
-      RepairHosts(graph, available,
+      RepairHosts(graph, hosts, constraints.available_hosts,
                   pick_counts.empty() ? std::vector<double>(hosts.size(), 1) : pick_counts, limits);
-  if (repaired == available && CountReplicas(hosts) <= constraints.slot_count) return hosts;
-  for (std::size_t expert = 0; expert < hosts.size(); ++expert) {
-    if (repaired[expert].empty()) repaired[expert] = hosts[expert];
-  }
+  if (CountMoves(hosts, repaired) == 0 && CountReplicas(hosts) <= constraints.slot_count)
+    return hosts;
   return repaired;
 }
 

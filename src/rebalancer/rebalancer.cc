@@ -53,9 +53,25 @@ Rebalancer::~Rebalancer() {
 
 void Rebalancer::HandleOutcome(const Outcome& outcome) {
   if (state_.config.rebalance_slot_count == 0) return;
+  if (outcome.failure && outcome.failure->code == FailureCode::kModelMismatch && state_.IsRoot()) {
+    // A token fails its step, and is not refused, if only another model has its expert.
+    UpdateHosts();
+    needs_repair_ = true;
+  }
   if (!outcome.IsCommitted() || outcome.layer >= layers_.size()) return;
   layers_[outcome.layer].AddStep(outcome.totals.token_count);
   if (!state_.IsRoot()) return;
+  UpdateHosts();
+  const ComputeSpeeds speeds = EstimateComputeSpeeds(state_.compute_loads);
+  if ((speeds.is_bound && !is_compute_bound_) || !speeds.slow_hosts.IsSubsetOf(slow_hosts_)) {
+    for (LayerSchedule& layer : layers_) layer.RequestSearch();
+  }
+  is_compute_bound_ = speeds.is_bound;
+  slow_hosts_ = speeds.slow_hosts;
+  if (outcome.totals.refused_count > 0) needs_repair_ = true;
+}
+
+void Rebalancer::UpdateHosts() {
   may_have_work_ = true;
   const PlacementVersion version = state_.registry.placements.GetCurrent().version;
   bool has_changed = std::exchange(placement_version_, version) != version;
@@ -65,14 +81,7 @@ void Rebalancer::HandleOutcome(const Outcome& outcome) {
     drained_machines_ = state_.record.drained;
     has_changed = true;
   }
-  const ComputeSpeeds speeds = EstimateComputeSpeeds(state_.compute_loads);
-  if ((speeds.is_bound && !is_compute_bound_) || !speeds.slow_hosts.IsSubsetOf(slow_hosts_)) {
-    for (LayerSchedule& layer : layers_) layer.RequestSearch();
-  }
-  is_compute_bound_ = speeds.is_bound;
-  slow_hosts_ = speeds.slow_hosts;
-  if (outcome.totals.refused_count > 0 || (has_changed && !ListDeficientLayers().empty()))
-    needs_repair_ = true;
+  if (has_changed && !ListDeficientLayers().empty()) needs_repair_ = true;
 }
 
 void Rebalancer::Poll(Time now) {
@@ -175,18 +184,22 @@ HostLists Rebalancer::GetHosts(int layer) const {
       layer, MachineSet::MakeFull(state_.config.GetMachineCount()));
 }
 
+std::vector<HostGroup> Rebalancer::ListHostGroups() const {
+  std::vector<HostGroup> groups = host_.ListTwoCallRanks();
+  std::ranges::copy(ListModelGroups(state_), std::back_inserter(groups));
+  return groups;
+}
+
 HostConstraints Rebalancer::MakeConstraints() const {
   const ClusterConfig& config = state_.config;
   HostConstraints constraints{GetServingHosts() - state_.record.drained,
                               std::vector<int>(config.GetMachineCount()),
                               config.rebalance_slot_count};
-  constraints.redundancy = RedundancyRule(config, constraints.available_hosts);
+  std::vector<HostGroup> groups = ListHostGroups();
+  for (HostGroup& group : groups) group.serving_hosts = group.serving_hosts - state_.record.drained;
+  constraints.redundancy = RedundancyRule(config, constraints.available_hosts, std::move(groups));
   constraints.row_costs = ComputeRowCosts(config, state_.compute_loads);
-  // A two-call job cannot use a replica outside its ranks.
-  MachineSet targets = constraints.available_hosts;
-  for (const MachineSet& ranks : host_.ListTwoCallRanks()) targets = targets & ranks;
-  for (const MachineId machine :
-       (targets.IsEmpty() ? constraints.available_hosts : targets).ToVector()) {
+  for (const MachineId machine : constraints.available_hosts.ToVector()) {
     const WorkerRecord& worker = state_.registry.workers.GetWorker(machine);
     const int worker_limit = worker.client.LoadsOnRequest() ? worker.client.expert_slot_count : 0;
     constraints.slot_limits[machine] =
@@ -195,6 +208,17 @@ HostConstraints Rebalancer::MakeConstraints() const {
   for (const auto& [machine, backoff] : backoffs_) {
     if (backoff.end_time) constraints.slot_limits[machine] = 0;
   }
+  return constraints;
+}
+
+HostConstraints Rebalancer::MakeSearchConstraints() const {
+  HostConstraints constraints = MakeConstraints();
+  // A two-call job cannot use a replica outside its ranks.
+  MachineSet targets = constraints.available_hosts;
+  for (const HostGroup& job : host_.ListTwoCallRanks()) targets = targets & job.serving_hosts;
+  if (targets.IsEmpty()) return constraints;
+  for (const MachineId machine : (constraints.available_hosts - targets).ToVector())
+    constraints.slot_limits[machine] = 0;
   return constraints;
 }
 
@@ -217,11 +241,18 @@ void Rebalancer::StopFullSearch() {
 std::vector<int> Rebalancer::ListDeficientLayers() const {
   const RedundancyRule rule = MakeConstraints().redundancy;
   const Placement& placement = *state_.registry.placements.GetCurrent().placement;
+  const std::vector<HostGroup> groups = ListHostGroups();
+  const auto lacks_group = [&](const std::vector<MachineId>& hosts) {
+    return std::ranges::any_of(
+        groups, [&](const HostGroup& group) { return NeedsHostIn(group, hosts, serving_hosts_); });
+  };
   std::vector<int> layers;
   for (int layer = 0; layer < std::ssize(layers_); ++layer) {
+    const HostLists all_hosts = GetHosts(layer);
     if (!std::ranges::all_of(placement.ListLiveHosts(layer, serving_hosts_),
                              [&](const auto& hosts) { return rule.IsSatisfiedBy(hosts); }) ||
-        (!targets_.contains(layer) && ExceedsBudget(GetHosts(layer)))) {
+        std::ranges::any_of(all_hosts, lacks_group) ||
+        (!targets_.contains(layer) && ExceedsBudget(all_hosts))) {
       layers.push_back(layer);
     }
   }
@@ -293,7 +324,7 @@ void Rebalancer::StartSearch(const DueSearch& due, DemandStatistics statistics) 
   computation->initial_hosts[due.layer] = GetHosts(due.layer);
   StartComputation(std::move(computation),
                    [&config = state_.config, due, statistics = std::move(statistics),
-                    constraints = MakeConstraints(),
+                    constraints = MakeSearchConstraints(),
                     seed = random_.DrawBits()](const MachineGraph& graph, Computation& result) {
                      result.proposal =
                          ProposeHosts(config, graph, result.initial_hosts.at(due.layer), statistics,
@@ -343,7 +374,7 @@ void Rebalancer::RequestNextChange(Time now) {
   const auto is_available = [&](MachineId host) {
     return constraints.available_hosts.Contains(host);
   };
-  const std::vector<MachineSet> two_call_ranks = host_.ListTwoCallRanks();
+  const std::vector<HostGroup> groups = ListHostGroups();
   std::vector<HostLists> layers;
   for (int layer = 0; layer < std::ssize(layers_); ++layer) layers.push_back(GetHosts(layer));
   for (auto entry = targets_.begin(); entry != targets_.end();) {
@@ -354,7 +385,7 @@ void Rebalancer::RequestNextChange(Time now) {
     for (std::size_t expert = 0; expert < next.size(); ++expert) {
       if (std::ranges::none_of(next[expert], is_available)) next[expert] = hosts[expert];
     }
-    KeepLastHosts(hosts, two_call_ranks, next);
+    KeepLastHosts(hosts, groups, next);
     if (next == hosts && ExceedsBudget(hosts)) {
       needs_repair_ = true;
       next_change_time_ = now + kRetryDelay;

@@ -19,8 +19,8 @@ class RebalancerHost {
   virtual void RunInBackground(std::function<void()> task) = 0;
   // Passes the request to the root, as a client would. Its result appears in the registry.
   virtual void RequestPlacement(const ApplyPlacementRequest& request) = 0;
-  // Returns JobStatus::two_call_ranks of each job that has any.
-  [[nodiscard]] virtual std::vector<MachineSet> ListTwoCallRanks() const = 0;
+  // Returns the world and JobStatus::two_call_ranks of each job that has such ranks.
+  [[nodiscard]] virtual std::vector<HostGroup> ListTwoCallRanks() const = 0;
   virtual void Log(LogLevel level, std::string_view message) = 0;
 };
 
@@ -63,11 +63,15 @@ class Rebalancer {
 
   [[nodiscard]] MachineSet GetServingHosts() const;
   [[nodiscard]] HostLists GetHosts(int layer) const;
+  [[nodiscard]] std::vector<HostGroup> ListHostGroups() const;
   [[nodiscard]] HostConstraints MakeConstraints() const;
+  [[nodiscard]] HostConstraints MakeSearchConstraints() const;
   [[nodiscard]] std::optional<DueSearch> FindDueSearch() const;
   [[nodiscard]] bool ExceedsBudget(const HostLists& hosts) const;
   // Returns the layers with an expert that has too few serving hosts, or with too many replicas.
   [[nodiscard]] std::vector<int> ListDeficientLayers() const;
+  // Notes which machines serve, and whether that or the placement calls for a repair.
+  void UpdateHosts();
   void StopFullSearch();
   void StartRepair();
   void CollectNextStatistics(Time now);
@@ -86,7 +90,8 @@ class Rebalancer {
   RebalancerHost& host_;
   SplitMix random_;
   std::vector<LayerSchedule> layers_;
-  // The latest committed step's. Machines and workers that leave an idle cluster cause no moves.
+  // As of the latest step that has committed, or failed for a worker's model. Machines and workers
+  // that leave an idle cluster cause no moves.
   MachineSet serving_hosts_;
   MachineSet drained_machines_;
   bool is_compute_bound_ = false;

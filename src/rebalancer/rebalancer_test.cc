@@ -198,6 +198,16 @@ TEST_F(RepairTest, MovesNoExpertToAWorkerOfAModelThatNoJobRuns) {
   EXPECT_THAT(RunSteps(2)[0], testing::ElementsAre(testing::Le(3)));
 }
 
+TEST_F(RepairTest, ReplacesTheLostHostOfEachTwoCallJobOnItsOwnRanks) {
+  Start({0, 1, 2, 3, 0, 1, 2, 3}, 8);
+  GetDriver().AddTwoCallJob(MachineSet({{0, 1, 2, 3}}));
+  GetDriver().AddTwoCallJob(MachineSet({{4, 5, 6, 7}}));
+  GetDriver().GetState().view.members.Erase(3);
+  GetDriver().GetState().view.members.Erase(5);
+  const HostLists hosts = RunSteps(1);
+  EXPECT_THAT(hosts, testing::Each(testing::ElementsAre(testing::Le(3), testing::Ge(4))));
+}
+
 TEST(DemandCollectorTest, OpenRequestsOfClientsDoNotFailThatOfTheRebalancer) {
   TestCluster cluster(MakeTorus({2, 1, 1}));
   const ClusterState state(cluster.config, 0, 1);  // No member, so each collection stays open.

@@ -1,11 +1,24 @@
 #pragma once
 
+#include <vector>
+
 #include "registry/registry.h"
+#include "topology/host_group.h"
 
 namespace hulmesh {
 
-// Returns the machines with an attached worker. If a running job's model has one, the workers of
-// the models that no running job has are left out.
+struct ModelHosts {
+  HostGroup group;  // Its serving hosts have an attached worker.
+  bool has_running_job = false;
+};
+
+// Returns the models that jobs depend on: those with an attached worker and a running job, and
+// those with an undrained worker and a replica of every expert, with which a job can start.
+// Returns none unless the attached workers have several models.
+[[nodiscard]] std::vector<ModelHosts> ListRequiredModels(const Registry& registry);
+
+// Returns the machines with an attached worker of a required model, or of any model if none is
+// required.
 [[nodiscard]] MachineSet FindAttachedHosts(const Registry& registry);
 
 }  // namespace hulmesh

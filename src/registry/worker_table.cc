@@ -15,6 +15,14 @@ MachineSet WorkerTable::GetAttachedMachines() const {
   return machines;
 }
 
+MachineSet WorkerTable::GetAssignedMachines() const {
+  MachineSet machines;
+  for (std::size_t machine = 0; machine < workers_.size(); ++machine) {
+    if (workers_[machine].client.id != 0) machines.Insert(machine);
+  }
+  return machines;
+}
+
 void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet& machines,
                                LogPosition position) {
   for (const MachineId machine : machines.ToVector()) {

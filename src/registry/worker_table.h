@@ -25,6 +25,8 @@ class WorkerTable {
  public:
   [[nodiscard]] const WorkerRecord& GetWorker(MachineId machine) const;
   [[nodiscard]] MachineSet GetAttachedMachines() const;
+  // Returns the machines that have, or have had, a worker.
+  [[nodiscard]] MachineSet GetAssignedMachines() const;
 
   void AttachWorker(const ClientDescription& client, const MachineSet& machines,
                     LogPosition position);

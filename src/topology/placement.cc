@@ -125,6 +125,10 @@ std::size_t CountMovedSlots(const Placement& previous, const Placement& next, in
   return count;
 }
 
+bool HasHostIn(std::span<const MachineId> hosts, const MachineSet& machines) {
+  return std::ranges::any_of(hosts, [&](MachineId host) { return machines.Contains(host); });
+}
+
 void ReplaceHost(std::vector<MachineId>& hosts, MachineId removed, MachineId added) {
   std::erase(hosts, removed);
   if (added != kNoMachine) hosts.insert(std::ranges::lower_bound(hosts, added), added);

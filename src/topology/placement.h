@@ -51,6 +51,7 @@ class Placement {
 [[nodiscard]] std::size_t CountMovedSlots(const Placement& previous, const Placement& next,
                                           int layer_count);
 
+[[nodiscard]] bool HasHostIn(std::span<const MachineId> hosts, const MachineSet& machines);
 // Keeps `hosts` ascending. Either machine may be kNoMachine.
 void ReplaceHost(std::vector<MachineId>& hosts, MachineId removed, MachineId added);
 

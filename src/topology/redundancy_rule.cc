@@ -30,10 +30,12 @@ bool TryExchangeReplica(const RedundancyRule& rule, std::size_t expert, MachineI
 
 }  // namespace
 
-RedundancyRule::RedundancyRule(const ClusterConfig& config, const MachineSet& usable_machines)
+RedundancyRule::RedundancyRule(const ClusterConfig& config, const MachineSet& usable_machines,
+                               std::vector<HostGroup> groups)
     : domains_(config.GetFailureDomains()),
       required_count_(
-          std::clamp(CountDomains(usable_machines.ToVector()), 1, config.min_replica_count)) {}
+          std::clamp(CountDomains(usable_machines.ToVector()), 1, config.min_replica_count)),
+      groups_(std::move(groups)) {}
 
 int RedundancyRule::CountDomains(std::span<const MachineId> hosts) const {
   if (domains_.empty()) return static_cast<int>(hosts.size());
@@ -49,6 +51,13 @@ int RedundancyRule::CountInDomain(std::span<const MachineId> hosts, MachineId ma
 
 bool RedundancyRule::PermitsChange(std::span<const MachineId> hosts, MachineId removed,
                                    MachineId added) const {
+  for (const HostGroup& group : groups_) {
+    const auto is_serving = [&](MachineId host) {
+      return host != kNoMachine && group.serving_hosts.Contains(host);
+    };
+    if (is_serving(removed) && !is_serving(added) && std::ranges::count_if(hosts, is_serving) == 1)
+      return false;
+  }
   if (required_count_ == 1) return added != kNoMachine || hosts.size() > 1;
   if (added != kNoMachine &&
       (GetDomain(added) == GetDomain(removed) || CountInDomain(hosts, added) == 0)) {

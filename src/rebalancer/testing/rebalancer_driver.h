@@ -30,7 +30,7 @@ class RebalancerDriver final : private DemandSource, private RebalancerHost {
   // Each change that gives `machine` its first expert is abandoned.
   void SetFailingHost(MachineId machine) { failing_host_ = machine; }
   [[nodiscard]] const std::optional<PlacementBasis>& GetLatestBasis() const { return basis_; }
-  void AddTwoCallJob(const MachineSet& ranks) { two_call_ranks_.push_back(ranks); }
+  void AddTwoCallJob(const MachineSet& ranks) { two_call_ranks_.push_back({ranks, ranks}); }
 
   void RunStep(const StepTokens& tokens) {
     Outcome outcome{.call = {.index = step_count_++},
@@ -91,8 +91,10 @@ class RebalancerDriver final : private DemandSource, private RebalancerHost {
     table.ApplyEntry(PlacementRetired{}, 0);
   }
 
-  [[nodiscard]] std::vector<MachineSet> ListTwoCallRanks() const override {
-    return two_call_ranks_;
+  [[nodiscard]] std::vector<HostGroup> ListTwoCallRanks() const override {
+    std::vector<HostGroup> groups = two_call_ranks_;
+    for (HostGroup& group : groups) group.serving_hosts = group.machines & state_.view.members;
+    return groups;
   }
 
   void Log(LogLevel /*level*/, std::string_view message) override { log_.emplace_back(message); }
@@ -103,7 +105,7 @@ class RebalancerDriver final : private DemandSource, private RebalancerHost {
   std::function<void()> reply_;
   std::string load_error_;
   RequestReply failure_reply_;
-  std::vector<MachineSet> two_call_ranks_;
+  std::vector<HostGroup> two_call_ranks_;
   MachineId failing_host_ = kNoMachine;
   std::optional<PlacementBasis> basis_;
   std::vector<std::string> log_;

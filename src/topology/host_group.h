@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/machine_set.h"
+#include "base/serialization.h"
+
+namespace hulmesh {
+
+// The only machines whose replicas some job can use: the workers of its model, or the ranks of a
+// two-call job. An expert with a host in a group must keep one there.
+struct HostGroup {
+  MachineSet machines;       // Includes those that have died, or whose client has left.
+  MachineSet serving_hosts;  // A subset of `machines`.
+  HULMESH_FIELDS(machines, serving_hosts)
+  bool operator==(const HostGroup&) const = default;
+};
+
+}  // namespace hulmesh

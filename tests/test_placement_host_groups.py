@@ -1,0 +1,185 @@
+"""A computed placement leaves each model, and each two-call job, a host of each of its experts."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+import hulmesh
+from python_support import (
+    assert_results_equal,
+    combine_slot_terms,
+    list_hosted_experts,
+    make_batches,
+    run_scaling_expert,
+    start_small_cluster,
+    wait_for_member_count,
+    wait_until,
+)
+
+TWO_REPLICAS = [0, 1, 2, 3] * 2
+
+
+def start_cluster(placement=TWO_REPLICAS, **flags):
+    return start_small_cluster(
+        experts=4, top_k=1, placement=placement, expert_mode="client", allow_faults=True, **flags
+    )
+
+
+def connect_worker(cluster, ranks, model_id, load_fn=lambda rank, experts: None):
+    return cluster.connect(ranks, expert_fn=run_scaling_expert, load_fn=load_fn, model_id=model_id)
+
+
+def collect_experts(client, machines):
+    return {expert for machine in machines for expert in list_hosted_experts(client, machine)}
+
+
+def check_exchange(client, token_count=40):
+    batches = make_batches(client, token_count)
+    assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
+
+
+def kill_machine(cluster, machine, remaining_count=7):
+    cluster.inject_fault("kill", machine=machine)
+    wait_for_member_count(cluster, remaining_count)
+
+
+@contextlib.contextmanager
+def start_two_models(running_models=("v1", "v2"), **flags):
+    """Yields a cluster, and a client on one rank of the workers of v1 (0-3) and of v2 (4-7)."""
+    with (
+        start_cluster(**flags) as cluster,
+        connect_worker(cluster, [0], "v1") as first,
+        connect_worker(cluster, [1, 2, 3], "v1"),
+        connect_worker(cluster, [4], "v2") as second,
+        connect_worker(cluster, [5, 6, 7], "v2"),
+    ):
+        wait_until(lambda: not cluster.get_status()["absent_workers"])
+        for model_id in running_models:
+            check_exchange(first if model_id == "v1" else second)
+        yield cluster, first, second
+
+
+@pytest.mark.parametrize("running_models", [("v1", "v2"), ("v1",), ("v2",), ()])
+def test_drain_moves_an_expert_among_the_workers_of_its_model(run_hulmesh, running_models):
+    with start_two_models(running_models) as (cluster, first, second):
+        flags = ("--state-dir", cluster.state_dir, "--machines", 3)
+        placement = first.get_placement()
+        run_hulmesh("drain", *flags)
+        assert collect_experts(first, range(3)) == {0, 1, 2, 3}
+        check_exchange(first)
+        check_exchange(second)
+        run_hulmesh("undrain", *flags)
+        assert first.get_placement() == placement
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_all_workers_of_a_model_are_drained_only_without_its_job(run_hulmesh, is_running):
+    with start_two_models(("v1", "v2") if is_running else ("v2",)) as (cluster, first, second):
+        process = run_hulmesh(
+            "drain", "--state-dir", cluster.state_dir, "--machines", "0-3", check=not is_running
+        )
+        assert collect_experts(second, range(4)) == ({0, 1, 2, 3} if is_running else set())
+        if is_running:
+            assert process.returncode != 0 and "model_id" in process.stderr
+            check_exchange(first)
+        check_exchange(second)
+
+
+@pytest.mark.parametrize(
+    "flags", [["--exclude-dead"], ["--slots", 9], ["--workload", "uniform", "--slots", 8]]
+)
+def test_place_replaces_a_dead_worker_within_its_model(run_hulmesh, flags):
+    with start_two_models() as (cluster, first, second):
+        kill_machine(cluster, 3)
+        run_hulmesh("place", "--state-dir", cluster.state_dir, *flags, "--apply")
+        assert collect_experts(first, range(3)) == {0, 1, 2, 3}
+        check_exchange(first)
+        check_exchange(second)
+
+
+def test_model_that_cannot_load_does_not_prevent_the_repair_of_another(run_hulmesh):
+    with (
+        start_cluster() as cluster,
+        connect_worker(cluster, range(4), "v1", load_fn=None),
+        connect_worker(cluster, range(4, 8), "v2") as client,
+    ):
+        wait_until(lambda: not cluster.get_status()["absent_workers"])
+        kill_machine(cluster, 3)
+        kill_machine(cluster, 6, remaining_count=6)
+        process = run_hulmesh(
+            "place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply", check=False
+        )
+        assert process.returncode != 0 and "experts of machines [3];" in process.stderr
+        assert collect_experts(client, [4, 5, 7]) == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("running_models", [("v1", "v2"), ("v1",)])
+def test_rebalancer_replicates_a_hot_expert_beside_two_models(running_models):
+    with start_two_models(running_models, rebalance_slots=10) as (_, first, second):
+        rows, expert_ids, weights = make_batches(first, 2000)[0]
+        hot_batches = {0: (rows, np.zeros_like(expert_ids), weights)}
+
+        def has_replicated_hot_expert():
+            first.exchange(hot_batches)
+            return first.get_placement()[0].count(0) > 2
+
+        wait_until(has_replicated_hot_expert)
+        assert np.count_nonzero(np.array(first.get_placement()[0]) >= 0) <= 10
+        assert collect_experts(first, range(4)) == {0, 1, 2, 3}
+        assert collect_experts(first, range(4, 8)) == {0, 1, 2, 3}
+        check_exchange(first)
+        check_exchange(second)
+
+
+def test_rebalancer_replaces_a_dead_worker_although_no_step_commits():
+    with start_two_models(rebalance_slots=8) as (cluster, first, second):
+        kill_machine(cluster, 3)
+
+        def is_served():
+            try:
+                check_exchange(first)
+            except hulmesh.StepFailed:
+                return False
+            return True
+
+        wait_until(is_served)
+        check_exchange(second)
+
+
+@pytest.mark.parametrize("command", ["drain", "place"])
+@pytest.mark.parametrize("last_expert", [3, -1])
+def test_outside_replica_does_not_count_for_a_two_call_job(run_hulmesh, command, last_expert):
+    with (
+        start_cluster([*TWO_REPLICAS[:-1], last_expert]) as cluster,
+        cluster.connect(range(4)) as client,
+        cluster.connect(range(4, 8)) as other_client,
+    ):
+        batches = {0: make_batches(client, 40)[0]}
+        combine_slot_terms(client, client.dispatch(batches))
+        other_client.dispatch({}).cancel()
+        if command == "drain":
+            run_hulmesh("drain", "--state-dir", cluster.state_dir, "--machines", 3)
+        else:
+            kill_machine(cluster, 3)
+            run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        assert collect_experts(client, range(3)) == {0, 1, 2, 3}
+        assert collect_experts(client, range(4, 8)) == {0, 1, 2, last_expert} - {-1}
+        result = combine_slot_terms(client, client.dispatch(batches))
+        assert_results_equal(result, batches, expert_fn=run_scaling_expert)
+
+
+def test_undrain_keeps_the_minimum_of_live_replicas(run_hulmesh):
+    placement = [0, 1, 0, 1, 2, 3, 2, 3, *[-1] * 8]
+    with (
+        start_cluster(placement, min_replicas=2) as cluster,
+        connect_worker(cluster, range(8), "v1") as client,
+    ):
+        flags = ("--state-dir", cluster.state_dir, "--machines", 3)
+        run_hulmesh("drain", *flags)
+        kill_machine(cluster, 1)
+        run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        run_hulmesh("undrain", *flags)
+        assert collect_experts(client, [3]) == {2, 3}
+        assert collect_experts(client, [1]) == set()
+        assert collect_experts(client, range(2, 8)) == {0, 1, 2, 3}
