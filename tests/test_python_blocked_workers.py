@@ -14,6 +14,7 @@ from python_support import (
     make_batches,
     run_scaling_expert,
     start_small_cluster,
+    wait_for_member_count,
     wait_until,
 )
 
@@ -48,6 +49,38 @@ def test_blocked_worker_is_avoided_after_one_timeout_and_used_again_when_it_retu
         call_counts.clear()
         assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
         assert call_counts
+
+
+def test_refusal_names_absent_workers_but_not_one_that_still_computes():
+    may_return = threading.Event()
+
+    def run_blocked_expert(layer, expert, rows):
+        may_return.wait(120)
+        return run_scaling_expert(layer, expert, rows)
+
+    flags = {"experts": 4, "top_k": 3, "placement": [0, 1, 2, 3], "allow_faults": True}
+    with (
+        start_small_cluster("2x2x1", expert_mode="client", **flags) as cluster,
+        cluster.connect([1], expert_fn=run_blocked_expert),
+        cluster.connect([0]) as client,
+        contextlib.ExitStack() as cleanup,
+    ):
+        cleanup.callback(may_return.set)
+        rows, _, weights = make_batches(client, 1)[0]
+        cluster.inject_fault("kill", machine=3)
+        wait_for_member_count(cluster, 3)
+        with pytest.raises((hulmesh.StepFailed, hulmesh.OutcomeUnknown)):
+            client.exchange({0: (rows, np.array([[1, -1, -1]]), weights)}, timeout=3)
+        wait_until(lambda: cluster.get_status()["absent_workers"] == [0, 1, 2])
+        with contextlib.suppress(hulmesh.StepFailed):
+            client.synchronize()
+
+        def get_refused_slots():
+            batches = {0: (rows, np.array([[1, 2, 3]]), weights)}
+            return client.exchange(batches, allow_refused=True)[0].refused_experts[0].tolist()
+
+        wait_until(lambda: get_refused_slots()[1])
+        assert get_refused_slots() == [False, True, True]
 
 
 def block_expert(layer, expert, rows):

@@ -32,6 +32,7 @@ struct ClusterState {
   Registry registry;
   // Advisory: the members whose link states name no available worker.
   MachineSet absent_workers;
+  MachineSet busy_workers;  // Those of `absent_workers` that may still answer a token.
   std::vector<ComputeLoad> compute_loads;  // Advisory; per machine.
 
   // The latest epoch, and this machine's position in its spanning tree.

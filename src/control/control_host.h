@@ -16,6 +16,7 @@ namespace hulmesh {
 // What the other components of a node tell its control plane. Read in each Poll.
 struct LocalFacts {
   bool has_available_worker = false;  // Always true with built-in experts.
+  bool has_busy_worker = false;       // As in LinkState.
   // The store has synced what the outcomes up to this position mean for its copies.
   LogPosition durable_position = 0;
   // The worker holds all of PlacementTable::GetRequiredExperts, or there is no worker to wait for.

@@ -245,6 +245,7 @@ void ControlPlane::InstallEpoch(const EpochRecord& record, const PathTree& tree)
   state_.record = record;
   state_.view = state_.link_states.MakeView(record);
   state_.absent_workers = state_.link_states.FindAbsentWorkers(state_.view.members);
+  state_.busy_workers = state_.link_states.FindBusyWorkers(state_.view.members);
   state_.compute_loads = state_.link_states.ListComputeLoads(state_.view.members);
   state_.is_member = IsAdmitted(state_, record);
   state_.parent_port.reset();
@@ -266,16 +267,18 @@ void ControlPlane::UpdateView() {
   if (!state_.is_member) return;
   NetworkView view = state_.link_states.MakeView(state_.record);
   MachineSet absent_workers = state_.link_states.FindAbsentWorkers(view.members);
+  MachineSet busy_workers = state_.link_states.FindBusyWorkers(view.members);
   std::vector<ComputeLoad> compute_loads = state_.link_states.ListComputeLoads(view.members);
   const bool has_same_capacities = view.link_capacities == state_.view.link_capacities;
   if (has_same_capacities && absent_workers == state_.absent_workers &&
-      compute_loads == state_.compute_loads) {
+      busy_workers == state_.busy_workers && compute_loads == state_.compute_loads) {
     return;
   }
   if (state_.IsRoot()) leadership_.RecordEvents(DescribeLinkChanges(state_.view, view));
   worker_event_time_ = std::min(worker_event_time_, now_ + kWorkerEventDelay);
   state_.view = std::move(view);
   state_.absent_workers = std::move(absent_workers);
+  state_.busy_workers = std::move(busy_workers);
   state_.compute_loads = std::move(compute_loads);
   if (!has_same_capacities) transport_.SetView(state_.view);
   host_.HandleViewChanged();

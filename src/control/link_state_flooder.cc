@@ -29,6 +29,7 @@ void LinkStateFlooder::RecordNeighborEpoch(Port port, Epoch epoch) {
 void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& facts) {
   LinkState local{.has_resigned = has_resigned,
                   .has_available_worker = facts.has_available_worker,
+                  .has_busy_worker = facts.has_busy_worker,
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
                   .compute_load = facts.published_compute_load};
   for (Port port = 0; port < kPortCount; ++port) {

@@ -23,7 +23,10 @@ void Exchange::EndEpoch() {
   }
 }
 
-void Exchange::SetAvoidedHosts(const MachineSet& hosts) { context_->avoided_hosts = hosts; }
+void Exchange::SetAvoidedHosts(const MachineSet& hosts, const MachineSet& busy_hosts) {
+  context_->avoided_hosts = hosts;
+  context_->busy_hosts = busy_hosts;
+}
 
 void Exchange::SetComputeLoads(std::vector<ComputeLoad> loads) {
   context_->balancer.SetLoads(std::move(loads));
@@ -141,6 +144,8 @@ void Exchange::HandleExpertCallsEnded(ConnectionId connection) {
 }
 
 bool Exchange::IsWorkerAvailable() const { return expert_host_->IsWorkerAvailable(); }
+
+bool Exchange::IsWorkerBusy() const { return expert_host_->IsWorkerBusy(); }
 
 ExpertLoadState Exchange::GetLoadState() const { return expert_host_->GetLoadState(); }
 

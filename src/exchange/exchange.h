@@ -33,8 +33,9 @@ class Exchange final : private StepRecordHandler {
 
   // Voids all trees and partial sums. Finished tokens stand. Precedes Transport::BeginEpoch.
   void EndEpoch();
-  // Sets the machines whose worker seems unavailable. It affects only the choice among replicas.
-  void SetAvoidedHosts(const MachineSet& hosts);
+  // Sets the machines whose worker seems unavailable. It affects only the choice among replicas,
+  // and which experts a refusal names: not those of `busy_hosts`, which may still serve.
+  void SetAvoidedHosts(const MachineSet& hosts, const MachineSet& busy_hosts = {});
   // Takes each machine's published load, by which sources divide tokens among replicas.
   void SetComputeLoads(std::vector<ComputeLoad> loads);
   // Return this machine's load as measured, and as it should be published.
@@ -85,6 +86,8 @@ class Exchange final : private StepRecordHandler {
   // True with built-in experts, or if a worker is set, holds its experts, is not paused, and is not
   // in an expert call for which a step has timed out.
   [[nodiscard]] bool IsWorkerAvailable() const;
+  // True if the worker is not available, but still gets tokens: it computes or loads.
+  [[nodiscard]] bool IsWorkerBusy() const;
   [[nodiscard]] ExpertLoadState GetLoadState() const;
   // Returns the oldest version that an unfinished source uses, or else the current one.
   [[nodiscard]] std::uint32_t GetOldestPlacementVersion() const;

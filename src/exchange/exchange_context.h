@@ -31,6 +31,7 @@ struct ExchangeContext {
   ReplicaBalancer balancer{machine};
   bool is_serving = false;  // The log had reached the current epoch at the latest Poll.
   MachineSet avoided_hosts;
+  MachineSet busy_hosts;                                 // Avoided, but they may still serve.
   std::size_t open_token_count = 0;                      // Of all relays.
   std::vector<CallId> changed_calls;                     // May have duplicates.
   std::map<std::uint32_t, TwoCallHost*> two_call_hosts;  // By the number in their request ids.

@@ -98,6 +98,8 @@ bool ExpertHost::IsWorkerAvailable() const {
           worker_->loader.HoldsCurrentExperts());
 }
 
+bool ExpertHost::IsWorkerBusy() const { return worker_ && !IsPaused() && !IsWorkerAvailable(); }
+
 ExpertLoadState ExpertHost::GetLoadState() const {
   // The root must know that the worker is gone when it decides on the Switch.
   if (!worker_) return {!context_.registry.workers.GetWorker(context_.machine).is_attached};

@@ -27,6 +27,7 @@ class ExpertHost {
   void HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply);
   void HandleExpertCallsEnded(ConnectionId connection);
   [[nodiscard]] bool IsWorkerAvailable() const;
+  [[nodiscard]] bool IsWorkerBusy() const;
   [[nodiscard]] ExpertLoadState GetLoadState() const;
 
   void RunExperts(const ExpertWork& work);

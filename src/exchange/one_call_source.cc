@@ -143,7 +143,8 @@ SlotMask OneCallSource::FindUnservedSlots(std::uint32_t token_index) const {
   const Placement& placement = *context.registry.placements.GetCurrent().placement;
   const std::span<const ExpertId> expert_ids = GetExpertIds(token_index);
   const auto is_unavailable = [&](MachineId host) {
-    return context.avoided_hosts.Contains(host) || !context.registry.members.Contains(host);
+    return (context.avoided_hosts.Contains(host) && !context.busy_hosts.Contains(host)) ||
+           !context.registry.members.Contains(host);
   };
   SlotMask slots = 0;
   for (std::size_t slot = 0; slot < expert_ids.size(); ++slot) {

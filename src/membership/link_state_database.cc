@@ -59,6 +59,7 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
   }
   previous.version = state.version;
   previous.has_available_worker = state.has_available_worker;
+  previous.has_busy_worker = state.has_busy_worker;
   previous.compute_load = state.compute_load;
   if (previous != state) ++link_change_count_;
   MarkUpdated(state.machine, source_port);
@@ -92,6 +93,14 @@ MachineSet LinkStateDatabase::FindAbsentWorkers(const MachineSet& machines) cons
     if (!states_[machine].has_available_worker) absent_workers.Insert(machine);
   }
   return absent_workers;
+}
+
+MachineSet LinkStateDatabase::FindBusyWorkers(const MachineSet& machines) const {
+  MachineSet busy_workers;
+  for (const MachineId machine : machines.ToVector()) {
+    if (states_[machine].has_busy_worker) busy_workers.Insert(machine);
+  }
+  return busy_workers;
 }
 
 std::vector<ComputeLoad> LinkStateDatabase::ListComputeLoads(const MachineSet& machines) const {

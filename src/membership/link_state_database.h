@@ -31,6 +31,7 @@ class LinkStateDatabase {
   [[nodiscard]] std::uint64_t GetLinkChangeCount() const { return link_change_count_; }
   // Returns those of `machines` whose states name no available worker.
   [[nodiscard]] MachineSet FindAbsentWorkers(const MachineSet& machines) const;
+  [[nodiscard]] MachineSet FindBusyWorkers(const MachineSet& machines) const;
   // Returns one load per machine, which is empty outside `machines`.
   [[nodiscard]] std::vector<ComputeLoad> ListComputeLoads(const MachineSet& machines) const;
   // Returns the session of `link` if both ends report the same one, and otherwise 0.

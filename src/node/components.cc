@@ -79,7 +79,7 @@ void ControlAdapter::HandleEpochBegin() {
   node_.demand_collector.HandleEpochBegin();
   if (!state.is_member) return node_.store->LeaveEpoch();
   node_.router->BeginEpoch(state.view, {state.parent_port, state.child_ports});
-  node_.exchange.SetAvoidedHosts(state.absent_workers);
+  node_.exchange.SetAvoidedHosts(state.absent_workers, state.busy_workers);
   node_.exchange.SetComputeLoads(state.compute_loads);
   node_.store->BeginEpoch(state.cluster_id, state.record.epoch, state.record.root,
                           state.view.members);
@@ -87,7 +87,7 @@ void ControlAdapter::HandleEpochBegin() {
 
 void ControlAdapter::HandleViewChanged() {
   node_.router->SetView(node_.state.view);
-  node_.exchange.SetAvoidedHosts(node_.state.absent_workers);
+  node_.exchange.SetAvoidedHosts(node_.state.absent_workers, node_.state.busy_workers);
   node_.exchange.SetComputeLoads(node_.state.compute_loads);
 }
 
@@ -113,6 +113,7 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
   Exchange& exchange = node_.exchange;
   ExpertLoadState load_state = exchange.GetLoadState();
   return {.has_available_worker = exchange.IsWorkerAvailable(),
+          .has_busy_worker = exchange.IsWorkerBusy(),
           .durable_position = node_.store->GetDurablePosition(),
           .are_experts_loaded = load_state.is_loaded,
           .load_error = std::move(load_state.error),

@@ -39,6 +39,7 @@ struct LinkState {
   std::uint64_t version = 0;  // 0 means that nothing is known about the machine.
   bool has_resigned = false;  // The machine could not reach etcd and should not be the root.
   bool has_available_worker = false;
+  bool has_busy_worker = false;      // It is not available, but may answer a token.
   bool has_worker_callback = false;  // As in ExpertsLoaded.
   std::uint8_t silent_ports = 0;     // Bit p: the link of port p is down because it was silent.
   std::uint8_t suspected_ports = 0;  // Bit p: that link is still up, but has fallen silent.
@@ -47,7 +48,7 @@ struct LinkState {
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   ComputeLoad compute_load;
-  HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker,
+  HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, has_busy_worker,
                  has_worker_callback, silent_ports, suspected_ports, held_down_ports, slow_ports,
                  sessions, capacities, compute_load)
   bool operator==(const LinkState&) const = default;
