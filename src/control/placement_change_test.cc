@@ -122,6 +122,23 @@ TEST_F(PlacementChangeTest, AbandonsComputedChangeIfTheNewHostsWorkerDiesDuringI
   EXPECT_THAT(WaitForReply(), HasSubstr("expert 0 of layer 0 would be only on machines [3]"));
 }
 
+TEST_F(PlacementChangeTest, AbandonsComputedChangeThatTakesTheLastReplicaOfOneModel) {
+  const PlacementRows both_models{{0, 1, 2, 3, 0, 1, 2, 3}};
+  SendRequest(both_models);
+  ASSERT_EQ(WaitForReply(), "");
+  config.expert_mode = ExpertMode::kClient;
+  for (const MachineId job : {1, 2}) {
+    const MachineRanges world(job == 1 ? MachineSet({{0, 1}}) : MachineSet({{2, 3}}));
+    const ClientDescription worker{job, "", fmt::format("v{}", job), true};
+    due_entries = {JobCreated{job, job, world}, ClientAttached{job, worker, 1, world, world}};
+    RunFor(1s);
+  }
+  SendComputedRequest({{0, 1, 2, 0, 0, 1, 2, 3}}, {1});
+  EXPECT_THAT(WaitForReply(), HasSubstr("expert 3 of layer 0 would be only on machines [3], which "
+                                        "do not serve the model of workers [0, 1]"));
+  EXPECT_EQ(GetTable().GetCurrent().placement->GetRows(), both_models);
+}
+
 TEST_F(PlacementChangeTest, ExplicitChangeAwaitsTheNewHostsWorkerIfItDiesDuringItsLoad) {
   LoseWorkerDuringLoad([&] { SendRequest(reversed_rows_); });
   const MachineRanges world(MachineSet::MakeFull(4));
