@@ -512,6 +512,25 @@ TEST_F(RootRoleTest, TellsAClientThatItsJobHasEndedAfterALateCopyOfItsFirstAttac
   EXPECT_EQ(GetJob(job).GetCallRanks(0), MakeSet({0, 1}));
 }
 
+TEST_F(RootRoleTest, ReadmitsALostJoinerAsAJoinerAlthoughItsOtherRankHasMissedNothing) {
+  const auto make_attach = [](ClientId client, const std::vector<MachineId>& ranks) {
+    Attach attach = MakeAttach(client, 0);
+    attach.world = MachineRanges(MakeSet({0, 1, 2}));
+    attach.owned_ranks = attach.connected_ranks = MachineRanges(MakeSet(ranks));
+    return attach;
+  };
+  const JobId job = SendAttach(make_attach(10, {0})).job;
+  SendAttach(make_attach(11, {1, 2}));
+  SendReport(job, ReportKind::kSubmitted);
+  for (const MachineId rank : {1, 2}) DetachRank(job, rank, 0, 0);
+  Attach attach = make_attach(12, {1, 2});
+  attach.connected_ranks = MachineRanges(MakeSet({1}));
+  EXPECT_EQ(SendAttach(attach).status, AttachStatus::kJoining);
+  DetachRank(job, 1, 0, 0);
+  ++attach.attach_number;
+  EXPECT_EQ(SendAttach(attach).status, AttachStatus::kJoining);
+}
+
 TEST_F(RootRoleTest, StartsAgainOnlyAtACallInWhichEachClientHasARank) {
   const auto make_attach = [](ClientId client, const std::vector<MachineId>& ranks) {
     Attach attach = MakeAttach(client, 0);

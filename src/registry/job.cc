@@ -153,6 +153,8 @@ void Job::ApplyEntry(const ClientAttached& entry) {
     const bool is_new_owner = std::exchange(rank.client, client_id) != client_id;
     if (!entry.connected_ranks.Contains(rank.rank)) {
       if (is_new_owner) LoseRank(*this, rank, 0);
+      // A joiner must not return through this rank as if it had missed nothing.
+      if (entry.is_joining) rank.resume_index = JobRank::kNoEnd;
       continue;
     }
     rank.attach_number = entry.attach_number;
