@@ -255,6 +255,24 @@ def test_flag_without_a_truth_value_fails_the_step_of_the_peer(clients, name):
     assert_step_commits(client, peer)
 
 
+def test_rejection_with_a_lone_surrogate_fails_the_step_of_the_peer(clients):
+    client, peer = clients
+    client.reject_step("cannot load batch_\udce9.npy")
+    with pytest.raises(hulmesh.StepFailed, match=r"batch_\\udce9"):
+        peer.exchange({})
+    assert_step_commits(client, peer)
+
+
+@pytest.mark.parametrize("options", [{"label": -1}, {"timeout": "soon"}])
+def test_rejection_with_an_invalid_option_fails_the_step_of_the_peer(clients, options):
+    client, peer = clients
+    with pytest.raises(hulmesh.InvalidArgument, match=next(iter(options))):
+        client.reject_step("out of memory", **options)
+    with pytest.raises(hulmesh.StepFailed, match="out of memory"):
+        peer.exchange({})
+    assert_step_commits(client, peer)
+
+
 def test_joiner_replaces_a_job_whose_other_clients_are_paused(cluster):
     with ClientProcess(cluster, [1], world=WORLD) as peer:
         with cluster.connect([0], world=WORLD) as client:

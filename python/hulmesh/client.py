@@ -244,9 +244,14 @@ class Client:
 
     def reject_step(self, reason: str, *, timeout: float | None = None, label: int = 0) -> None:
         """Fails the group's next step with `reason`, for a caller that cannot make its batches."""
-        options = (0, _convert_timeout(timeout), False, None, _convert_unsigned(label, "label"))
-        self._take_barrier_step(options[1], waits=False)
-        self._native.reject_step(str(reason), options)
+        message, seconds, checked_label = "", None, 0
+        try:
+            message = str(reason).encode(errors="backslashreplace").decode()
+            seconds = _convert_timeout(timeout)
+            checked_label = _convert_unsigned(label, "label")
+        finally:  # An invalid argument uses up the call's number too.
+            self._take_barrier_step(seconds, waits=False)
+            self._native.reject_step(message, (0, seconds, False, None, checked_label))
 
     def serve(self, timeout: float | None = None) -> None:
         """Blocks until `stop_serving`, `close` or `timeout` (None: forever). Raises ExpertFailed.
