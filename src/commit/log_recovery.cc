@@ -28,8 +28,7 @@ Registry MakeRecoveredRegistry(Registry registry) {
   registry.decided_step_count = SkipNumbers(known_step_count, kStepGap);
   registry.jobs.EndAllJobs(SkipNumbers(registry.jobs.GetNextJobId(), kJobGap));
   registry.workers.DetachWorkers(registry.workers.GetAttachedMachines(), registry.position);
-  // The lost steps may have made the holders drop the results of these.
-  registry.results.ForgetRecentSteps();
+  registry.results.skipped_steps.InsertRange({known_step_count, registry.decided_step_count});
   // Readers of the archive stop at the expired steps, and so never walk through the gap.
   registry.retention.PinOutcomes(registry.members, known_step_count);
   registry.retention.ApplyEntry(

@@ -44,6 +44,24 @@ std::vector<ResultRetention::StepRun> ResultRetention::ListRecentSteps() const {
   return runs;
 }
 
+bool ResultRetention::IsDisplacedBySkippedSteps(StepId step, const RangeSet& decided_steps) const {
+  const auto count_newer_steps = [step](StepId begin, StepId end) {
+    return end - std::min(end, std::max(begin, step + 1));
+  };
+  std::uint64_t step_count = 0;
+  for (const RangeSet::Range& skipped : skipped_steps.GetRanges()) {
+    for (const RangeSet::Range& decided : decided_steps.GetRanges()) {
+      step_count += count_newer_steps(std::max(skipped.begin, decided.begin),
+                                      std::min(skipped.end, decided.end));
+    }
+  }
+  if (step_count == 0) return false;
+  for (const StepRun& run : cluster_window_.runs) {
+    step_count += count_newer_steps(run.steps.begin, run.steps.end);
+  }
+  return step_count >= limits_.cluster_step_count;
+}
+
 bool ResultRetention::WasMemberSince(MachineId machine, StepId step) const {
   return step < initial_step_count_.value_or(0) ||
          (machine < removal_step_counts_.size() && step < removal_step_counts_[machine]);

@@ -48,6 +48,9 @@ class ResultRetention {
   [[nodiscard]] std::optional<JobId> FindRecentJob(StepId step) const;
   // Returns all recent steps, some of them twice.
   [[nodiscard]] std::vector<StepRun> ListRecentSteps() const;
+  // Returns whether the steps of `decided_steps` that a recovery has skipped had already displaced
+  // `step` from the cluster's recent steps, so that its holders have dropped its received results.
+  [[nodiscard]] bool IsDisplacedBySkippedSteps(StepId step, const RangeSet& decided_steps) const;
   // An older step that is not recent has expired, even if no client has received its results.
   [[nodiscard]] StepId GetFirstUnexpiredStep() const { return first_unexpired_step_; }
   // Releases below `forgotten_release_end` may be missing, but not those of recent steps or of the
@@ -60,12 +63,6 @@ class ResultRetention {
 
   void ApplyEntry(const ResultRetentionUpdated& entry);
   void AddOutcome(const Outcome& outcome, const JobTable& jobs);
-  // For a recovery of the log. The cluster's recent results stay until enough steps have followed.
-  void ForgetRecentSteps() {
-    cluster_window_ = {};
-    job_windows_.clear();
-    job_absences.clear();
-  }
   // Called after each entry that can attach or take a job's client.
   void HandleClientsChanged(const JobTable& jobs);
   void AdvanceServingTime(std::uint64_t serving_milliseconds, std::uint64_t decided_step_count,
@@ -76,6 +73,8 @@ class ResultRetention {
   // Trailing fields of the snapshot, which are not part of this class's encoding.
   std::vector<JobAbsence> job_absences;
   StepId forgotten_release_end = 0;
+  RangeSet
+      skipped_steps;  // By recoveries of the log. The first ones of a range may have committed.
 
  private:
   struct StepWindow {

@@ -85,6 +85,15 @@ void ResultTracker::HandleInventory(MachineId sender, const Inventory& inventory
 
 void ResultTracker::StartRepair() {
   is_repair_started_ = true;
+  // The inventories have brought the receipts, which name steps that a recovery of the log has
+  // lost.
+  for (const ResultId id : std::set(lost_results_)) {
+    const RangeSet& received_steps = store_.GetReceivedSteps(id.rank);
+    if (received_steps.Contains(id.step) &&
+        registry_.results.IsDisplacedBySkippedSteps(id.step, received_steps)) {
+      results_.Erase(id);
+    }
+  }
   for (const auto& [rank, senders] : std::exchange(inventory_senders_, {})) {
     for (const MachineId sender : senders.ToVector()) {
       peers_.SendNotice(sender, ReceiptNotice{{rank, store_.GetReceivedSteps(rank)}});
