@@ -85,6 +85,9 @@ void ClientRequestService::StartTask(Task& task, const FetchRequest& request) {
     const auto [step, rank] = task.result;
     if (step >= registry_.decided_step_count) return FailFetch(task, FetchStatus::kUndecided);
     if (rank >= config_.GetMachineCount()) return FailFetch(task, FetchStatus::kRankMissing);
+    // Any member may have a release of format version 1 that is not yet in the log.
+    task.has_asked_all_members = step < registry_.format1_step_count;
+    if (task.has_asked_all_members) return LocateCopies(task, peers_.GetMembers());
     LocateCopies(task, std::array{peers_.GetTracker(rank), peers_.GetMachine()});
   });
 }
@@ -94,6 +97,7 @@ void ClientRequestService::LocateCopies(Task& task, std::span<const MachineId> m
     task.is_received |= reply.is_received;
     task.may_be_received |= reply.may_be_received;
     task.is_tracked |= reply.is_tracked;
+    task.is_released |= reply.is_released;
     for (const MachineId holder : reply.holders) {
       if (task.tried_holders.Contains(holder) || !peers_.IsMember(holder)) continue;
       task.tried_holders.Insert(holder);
@@ -108,12 +112,12 @@ void ClientRequestService::LocateCopies(Task& task, std::span<const MachineId> m
 // One round of all members finds a copy, unless a repair and the removal of a surplus copy move it
 // meanwhile. The tracker then knows the new holder, so it is asked last.
 void ClientRequestService::ContinueFetch(Task& task) {
-  if (!task.untried_holders.empty()) {
+  if (!task.untried_holders.empty() && !task.is_released) {
     const MachineId holder = task.untried_holders.back();
     task.untried_holders.pop_back();
     return DownloadCopy(task, holder);
   }
-  if (!task.slow_holders.empty()) {
+  if (!task.slow_holders.empty() && !task.is_released) {
     if (!std::exchange(task.has_asked_all_members, true)) {
       return LocateCopies(task, peers_.GetMembers());
     }
@@ -123,7 +127,7 @@ void ClientRequestService::ContinueFetch(Task& task) {
   }
   if (!task.job) return LookUpOutcome(task);
   const StepId step = task.result.step;
-  if (IsResultExpired(registry_.results, step, *task.job, task.is_received)) {
+  if (task.is_released || IsResultExpired(registry_.results, step, *task.job, task.is_received)) {
     return FailFetch(task, FetchStatus::kExpired);
   }
   if (!std::exchange(task.has_asked_all_members, true)) {
@@ -240,8 +244,9 @@ void ClientRequestService::StartTask(Task& task, const ReleaseRequest& request) 
           task, peers_.GetMembers(), Ping{}, [](Task&, EmptyReply) {},
           [this](Task& task) { FinishTask(task, RequestReply{}); });
     };
-    peers_.SendRequest(peers_.GetRoot(), LogReleaseRequest{{first_step, last_step + 1}},
-                       BindTask(task, await_members));
+    LogReleaseRequest release;
+    release.steps.InsertRange({first_step, last_step + 1});
+    peers_.SendRequest(peers_.GetRoot(), release, BindTask(task, await_members));
   });
 }
 

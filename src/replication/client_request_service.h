@@ -51,6 +51,7 @@ class ClientRequestService {
     bool is_received = false;
     bool may_be_received = false;
     bool is_tracked = false;
+    bool is_released = false;
     bool has_asked_all_members = false;
     bool has_asked_tracker_last = false;  // After all members, and after the latest download.
     std::optional<JobId> job;  // Set once the outcome has been looked up; 0 if there is none.

@@ -5,9 +5,14 @@
 
 namespace hulmesh {
 
-Format1Importer::Format1Importer(MachineId machine, Disk& disk, CopyStore& store,
+Format1Importer::Format1Importer(StorePeers& peers, Disk& disk, CopyStore& store,
                                  CopyCatalog& catalog, ArchiveClient& archive)
-    : machine_(machine), disk_(disk), store_(store), catalog_(catalog), archive_(archive) {
+    : peers_(peers),
+      machine_(peers.GetMachine()),
+      disk_(disk),
+      store_(store),
+      catalog_(catalog),
+      archive_(archive) {
   std::array<Bytes, 2> checkpoints;
   std::array<Bytes, 2> ledgers;
   for (const FileDescription& file : disk.ListFiles()) {
@@ -37,6 +42,11 @@ void Format1Importer::StartVerification(std::uint64_t step_count) {
   state_ = State::kVerifying;
   RequireMatch(checkpoint_.decided_step_count <= step_count, "its checkpoint",
                checkpoint_.decided_step_count - 1);
+  RangeSet decided_releases;
+  for (const auto& [begin, end] : ledger_.released_steps.GetRanges()) {
+    if (begin < step_count) decided_releases.InsertRange({begin, std::min(end, step_count)});
+  }
+  ledger_.released_steps = std::move(decided_releases);
   for (const auto& [file, copy, is_verified] : copies_) {
     if (copy.step) RequireMatch(*copy.step < step_count, file.name, *copy.step);
   }
@@ -53,7 +63,9 @@ void Format1Importer::Poll() {
     unused_files_.push_back(copies_.back().file.name);
     copies_.pop_back();
   } else if (!metadata_files_.empty()) {
-    if (store_.WriteState()) unused_files_ = metadata_files_;
+    if (store_.WriteState()) {
+      (ledger_.released_steps.IsEmpty() ? unused_files_ : release_files_) = metadata_files_;
+    }
     metadata_files_.clear();
   } else {
     state_ = State::kComplete;
@@ -63,6 +75,16 @@ void Format1Importer::Poll() {
 
 bool Format1Importer::HasWork() const {
   return IsVerified() && !IsComplete() && store_.GetLog().IsSynced(ticket_);
+}
+
+void Format1Importer::LogReleases() {
+  if (ledger_.released_steps.IsEmpty()) return;
+  peers_.SendRequest(peers_.GetRoot(), LogReleaseRequest{ledger_.released_steps},
+                     [this](EmptyReply) {
+                       ledger_.released_steps = {};
+                       for (const std::string& name : std::exchange(release_files_, {}))
+                         disk_.RemoveFile(name);
+                     });
 }
 
 void Format1Importer::RequireMatch(bool matches, std::string_view subject, StepId step) const {
@@ -123,9 +145,7 @@ void Format1Importer::CompareSummaries(std::size_t index) {
       });
 }
 
-// A released result that a machine with an older ledger still has expires as a received one.
 void Format1Importer::ImportReceipts() {
-  ledger_.received_steps[machine_].Merge(ledger_.released_steps);
   for (const auto& [rank, steps] : ledger_.received_steps) store_.AddReceipt({rank, steps});
 }
 

@@ -5,6 +5,7 @@
 #include "format/format1.h"
 #include "replication/archive_client.h"
 #include "replication/copy_catalog.h"
+#include "replication/store_peers.h"
 
 namespace hulmesh {
 
@@ -13,7 +14,7 @@ namespace hulmesh {
 class Format1Importer {
  public:
   // Reads the files, and changes none.
-  Format1Importer(MachineId machine, Disk& disk, CopyStore& store, CopyCatalog& catalog,
+  Format1Importer(StorePeers& peers, Disk& disk, CopyStore& store, CopyCatalog& catalog,
                   ArchiveClient& archive);
 
   [[nodiscard]] const Checkpoint& GetCheckpoint() const { return checkpoint_; }
@@ -25,6 +26,11 @@ class Format1Importer {
   void Poll();
   [[nodiscard]] bool HasWork() const;
   [[nodiscard]] bool IsComplete() const { return state_ == State::kComplete; }
+  // Version 1 has its releases only in the machines' files, and a machine that was absent lacks
+  // some. This has the root record them in the decision log, and then removes those files. Call it
+  // in each epoch, once IsComplete.
+  void LogReleases();
+  [[nodiscard]] bool IsReleased(StepId step) const { return ledger_.released_steps.Contains(step); }
 
  private:
   enum class State : std::uint8_t { kNew, kVerifying, kVerified, kConverting, kComplete };
@@ -42,6 +48,7 @@ class Format1Importer {
   void ImportReceipts();
   void ImportCopy(const CopyFile& copy_file);
 
+  StorePeers& peers_;
   const MachineId machine_;
   Disk& disk_;
   CopyStore& store_;
@@ -53,6 +60,8 @@ class Format1Importer {
   std::vector<CopyFile> copies_;
   std::vector<std::string> unused_files_;  // To be removed after the sync of `ticket_`.
   std::vector<std::string> metadata_files_;
+  std::vector<std::string>
+      release_files_;  // To be removed once the releases are in the decision log.
   SyncTicket ticket_ = 0;
 };
 

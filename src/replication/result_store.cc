@@ -229,6 +229,7 @@ class ReplicatedResultStore final : public ResultStore {
     source_.BeginEpoch();
     requests_.BeginEpoch();
     transfer_.BeginEpoch();
+    importer_.LogReleases();
   }
 
   void UpdateHolderPolicy() {
@@ -459,9 +460,10 @@ class ReplicatedResultStore final : public ResultStore {
   }
 
   [[nodiscard]] LocateRequest::Reply LocateResult(ResultId id) {
-    LocateRequest::Reply reply{
-        tracker_.GetHolders(id), store_.GetReceivedSteps(id.rank).Contains(id.step),
-        store_.MayHaveForgottenReceipt(id.rank, id.step), tracker_.IsTracked(id)};
+    LocateRequest::Reply reply{tracker_.GetHolders(id),
+                               store_.GetReceivedSteps(id.rank).Contains(id.step),
+                               store_.MayHaveForgottenReceipt(id.rank, id.step),
+                               tracker_.IsTracked(id), importer_.IsReleased(id.step)};
     if (catalog_.FindCopy(id)) reply.holders.push_back(peers_.GetMachine());
     return reply;
   }
@@ -484,7 +486,7 @@ class ReplicatedResultStore final : public ResultStore {
   HolderPolicy policy_{config_};
   CopyCatalog catalog_;
   ArchiveClient archive_{host_};
-  Format1Importer importer_{peers_.GetMachine(), disk_, store_, catalog_, archive_};
+  Format1Importer importer_{peers_, disk_, store_, catalog_, archive_};
   DiskHealth health_{store_, config_.GetResultRowBytes()};
   SlowDiskList slow_disks_;
   BackupHolder holder_{registry_, peers_, store_, catalog_, health_};

@@ -41,9 +41,10 @@ void RootStorageService::HandleCountReport(MachineId sender, const CountReport& 
 
 void RootStorageService::HandleReleaseRequest(const ReplyAddress& address,
                                               const LogReleaseRequest& request) {
-  Require<CorruptData>(request.steps.end <= registry_.decided_step_count,
-                       "a release ends at step={}, but only {} steps are decided",
-                       request.steps.end, registry_.decided_step_count);
+  const StepId end_step = request.steps.IsEmpty() ? 0 : request.steps.GetRanges().back().end;
+  Require<CorruptData>(end_step <= registry_.decided_step_count,
+                       "a release ends at step={}, but only {} steps are decided", end_step,
+                       registry_.decided_step_count);
   releases_.push_back({address, request.steps});
 }
 
@@ -65,7 +66,7 @@ void RootStorageService::ProposeEntries(std::vector<LogEntry>& entries) {
   for (Release& release : releases_) {
     if (release.update_count) continue;
     release.update_count = registry_.results.GetUpdateCount() + 1;
-    entry.released_steps.InsertRange(release.steps);
+    entry.released_steps.Merge(release.steps);
     is_needed = true;
   }
   if (is_needed) entries.emplace_back(std::move(entry));

@@ -32,7 +32,7 @@ class RootStorageService {
  private:
   struct Release {
     ReplyAddress address;
-    RangeSet::Range steps;
+    RangeSet steps;
     std::optional<std::uint64_t> update_count;  // Of ResultRetention, once its entry is applied.
   };
 

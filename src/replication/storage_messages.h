@@ -244,7 +244,8 @@ struct LocateRequest {
     bool is_received = false;
     bool may_be_received = false;  // The sender has forgotten the receipts of this age.
     bool is_tracked = false;       // The sender is the tracker, and counts the result as retained.
-    HULMESH_FIELDS(holders, is_received, may_be_received, is_tracked)
+    bool is_released = false;      // In the sender's files of format version 1.
+    HULMESH_FIELDS(holders, is_received, may_be_received, is_tracked, is_released)
   };
   ResultId id;
   HULMESH_FIELDS(id)
@@ -267,7 +268,7 @@ struct ListRequest {
 struct LogReleaseRequest {
   static constexpr auto kType = StorageMessageType::kLogReleaseRequest;
   using Reply = EmptyReply;
-  RangeSet::Range steps;
+  RangeSet steps;
   HULMESH_FIELDS(steps)
 };
 
