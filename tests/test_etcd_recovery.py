@@ -61,3 +61,17 @@ def test_killed_recovery_can_be_repeated(create_hosts, hulmesh_path, tmp_path):
         process.send_signal(signal.SIGKILL)
     output = hosts.run("a", "recover", "--accept-loss").stdout
     assert int(re.search(r"next step is (\d+)", output)[1]) >= FIRST_RECOVERED_STEP
+
+
+def test_status_counts_the_results_that_were_lost_before_a_recovery(create_hosts, tmp_path):
+    hosts = create_hosts("--copies=1")
+    hosts.start_all()
+    hosts.run_step("b")
+    hosts.run_step()  # Its commit makes the first one durable on the survivor.
+    hosts.stop_all()
+    for path in ("b/machines/1/data", "b/etcd/1/data", "c/etcd/2/data"):
+        shutil.rmtree(tmp_path / path)
+    hosts.run("a", "recover", "--accept-loss")
+    run_in_parallel(hosts.start, "abc")
+    wait_until(lambda: hosts.get_status().get("lost_result_count") is not None)
+    assert hosts.get_status()["lost_result_count"] == 1

@@ -1,8 +1,13 @@
 """Data of each storage format opens whole. data/generate_fixture.py describes its steps."""
 
 import base64
+import contextlib
 import json
+import os
 import shutil
+import subprocess
+import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -23,6 +28,20 @@ ALL_KEYS = {
     "key": base64.b64encode(b"hulmesh/").decode(),
     "range_end": base64.b64encode(b"hulmesh0").decode(),
 }
+# `tools/check_upgrade.py fbe2bc7` builds it there.
+FIRST_RELEASE_BUILD = Path(
+    os.environ.get("HULMESH_OLD_BUILD", Path(__file__).parent.parent / "build-fbe2bc7/build")
+)
+FIRST_RELEASE_CLIENT = """
+import subprocess, sys, numpy as np, hulmesh
+program, directory = sys.argv[1:]
+x, weights = np.full((20, 64), 0x3F80, np.uint16), np.ones((20, 2), np.float32)
+with hulmesh.connect(directory, ranks=[3]) as client:
+    client.exchange({3: (x, np.tile([0, 1], (20, 1)), weights)})
+subprocess.run([program, "fault", "kill", "--state-dir", directory, "--machine=3"], check=True)
+with hulmesh.connect(directory, ranks=[0]) as client:
+    client.release(0)
+"""
 
 
 def replace_data_directory(run_hulmesh, state_directory, fixture_directory, machine):
@@ -111,3 +130,34 @@ def test_format_1_directory_whose_copy_contradicts_etcd_is_refused(
     log_path = state_directory / "cluster.log"
     assert wait_until(lambda: "contradicts the recorded outcome" in log_path.read_text())
     assert read_files(data_directory) == read_files(fixture_directory / "machines" / "1")
+
+
+@pytest.mark.parametrize("fixture_directory", ["format_1"], indirect=True)
+def test_release_of_format_1_outlasts_the_data_directories(state_directory, run_hulmesh):
+    assert wait_until(lambda: not list(state_directory.glob("machines/*/data/retention-*")))
+    run_hulmesh("down", "--state-dir", state_directory)
+    for machine in range(4):
+        shutil.rmtree(state_directory / "machines" / str(machine) / "data")
+    run_hulmesh("up", "--state-dir", state_directory)
+    with hulmesh.connect(state_directory) as client, pytest.raises(hulmesh.ResultExpired):
+        client.fetch(133, 0)
+
+
+@pytest.mark.skipif(not FIRST_RELEASE_BUILD.exists(), reason="needs a build of version 0.1.0")
+def test_result_stays_released_after_the_upgrade_from_format_1(run_hulmesh, tmp_path):
+    program, state_flag = FIRST_RELEASE_BUILD / "bin/hulmesh", f"--state-dir={tmp_path}/state"
+    flags = "--torus=2x2x2 --experts=8 --top-k=2 --hidden=64 --retain-steps=1000 --allow-faults"
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(run_hulmesh, "down", state_flag, check=False)
+        subprocess.run([program, "up", state_flag, *flags.split()], check=True, timeout=60)
+        subprocess.run(
+            [sys.executable, "-c", FIRST_RELEASE_CLIENT, program, tmp_path / "state"],
+            env={**os.environ, "PYTHONPATH": str(FIRST_RELEASE_BUILD / "python")},
+            check=True,
+            timeout=60,
+        )
+        time.sleep(4)  # The machines write their ledgers.
+        run_hulmesh("down", state_flag)
+        run_hulmesh("up", state_flag)
+        with hulmesh.connect(tmp_path / "state") as client, pytest.raises(hulmesh.ResultExpired):
+            client.fetch(0, 3)

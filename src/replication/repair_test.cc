@@ -191,5 +191,22 @@ TEST(RepairTest, PartOfALineThatContinuesAfterACrashHasEveryResult) {
   }
 }
 
+TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHaveDisplaced) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  for (int step = 0; step < 3; ++step) cluster.CommitStep(job, {0, 2});
+  ResultRetention recovered_retention = cluster.registry.results;
+  recovered_retention.skipped_steps.InsertRange({3, 5});
+  for (int step = 3; step < 5; ++step) cluster.CommitStep(job, {0, 2});
+  cluster.Run();
+  cluster.registry.results = recovered_retention;
+  cluster.RestartAll();
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts());
+  for (const MachineId id : {2, 3}) cluster.Wipe(id);
+  cluster.RestartAll();
+  // Without a receipt of rank 2, nothing says that its steps 0 and 1 have expired.
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 3, 0}));
+}
+
 }  // namespace
 }  // namespace hulmesh
