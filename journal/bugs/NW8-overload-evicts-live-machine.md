@@ -21,7 +21,7 @@ Before that reset, the neighbor was 1,053 ms late, while the node that reset the
 ## Fix
 
 When the timeout of a link within a host expires, the node reads the state of the neighbor's heartbeat thread from `/proc`. A runnable thread counts as a heartbeat,
-for at most 30 s without a frame. A paused process is not runnable, and is detected as before.
+for at most 30 s without a frame. A paused process is not runnable. One that was paused while it waited for a CPU took 9.7 s to evict (one run).
 
 Two alternatives were not built. A timeout from the neighbor's earlier lateness misses a sudden overload. The state of the event loop's thread would hide a cut link of a busy neighbor.
 

@@ -26,6 +26,8 @@ steps, 938 MiB were free and all three members were healthy (real processes, one
 
 A fixed reserve alone: outcomes stay for 10 minutes at any step rate, so no size suffices.
 
+At first `up` did not count the start reserves and the headroom. Independent testing found that it accepted 1,800 MiB, in which no result fits.
+
 ## Cost
 
 A host with three members needs about 2 GiB before any result, also in an existing cluster. With less, steps that store rows fail, and the others are

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "cluster/etcd_member.h"
+#include "cluster/start_reserve.h"
 #include "deployment/credentials.h"
 #include "io/memory_usage.h"
 #include "runtime/daemon.h"
@@ -17,7 +18,9 @@ constexpr std::uint64_t kNodeDiskBytes = 256 << 10;
 }  // namespace
 
 FreeResources MeasureFreeResources(const StateDirectory& state_directory) {
-  return {MeasureAvailableMemory(), std::filesystem::space(state_directory.GetRoot()).available};
+  return {
+      MeasureAvailableMemory(), std::filesystem::space(state_directory.GetRoot()).available,
+      DiskBudget(state_directory.GetRoot(), state_directory.GetEtcdRoot()).QueryHeadroomBytes()};
 }
 
 void CheckHostResources(const StateDirectory& state_directory, const ProcessList& processes,
@@ -34,7 +37,9 @@ void CheckHostResources(const StateDirectory& state_directory, const ProcessList
                  node_count, memory_bytes >> 20U, resources.memory_bytes >> 20U);
 
   if (std::filesystem::exists(state_directory.GetConfigPath())) return;  // The space is in use.
-  const std::uint64_t disk_bytes = node_count * kNodeDiskBytes + member_count * kEtcdPeakBytes;
+  const std::uint64_t disk_bytes = node_count * kNodeDiskBytes +
+                                   member_count * (kEtcdPeakBytes + kEtcdReserveBytes) +
+                                   resources.disk_headroom_bytes;
   Require<Error>(
       disk_bytes <= resources.disk_bytes,
       "too little disk space in {}: {} machines and etcd need {} MiB before any results, "

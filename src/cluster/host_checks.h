@@ -9,7 +9,8 @@ namespace hulmesh {
 
 struct FreeResources {
   std::uint64_t memory_bytes = 0;
-  std::uint64_t disk_bytes = 0;  // On the file system of the state directory.
+  std::uint64_t disk_bytes = 0;           // On the file system of the state directory.
+  std::uint64_t disk_headroom_bytes = 0;  // The part of `disk_bytes` that results leave free.
 };
 
 [[nodiscard]] FreeResources MeasureFreeResources(const StateDirectory& state_directory);
