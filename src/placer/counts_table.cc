@@ -122,7 +122,8 @@ void RejectSkippedCells(const std::vector<TextLine>& all_lines, const std::strin
   static const std::regex kErrorValue(
       R"(^(#([A-Z][A-Z/]|[^\s\w,;]{1,4}/[^\s\w/]|[^\sa-z,;]{2,32}[!?])[^\sa-z,;]{0,32})([,;\t]| {0,32}$))");
   // A spreadsheet shows this for a number that is wider than its column.
-  static const std::regex kOverflowCell(R"(([,;\t]#{3,32} {0,32}$)|(^|[,;\t])#{3,32}[,;\t]\S)");
+  static const std::regex kOverflowCell(
+      R"(([,;\t] {0,32}#{2,32} {0,32}$)|(^|[,;\t]) {0,32}#{2,32} {0,32}[,;\t] {0,32}[\d#])");
   for (const auto& [number, text, comment] : all_lines) {
     const bool has_overflow = !comment.empty() && std::regex_search(text + comment, kOverflowCell);
     Require(!std::regex_search(comment, kErrorValue) && !has_overflow,
@@ -146,7 +147,7 @@ void RejectSkippedRows(const std::vector<TextLine>& all_lines, bool is_single_co
     } else if (empty_line_number == 0) {
       const bool follows_count = !count_line_numbers.empty();
       const bool is_overflow =
-          line.comment.size() >= 3 && line.comment.find_first_not_of('#') == line.comment.npos;
+          line.comment.size() >= 2 && line.comment.find_first_not_of('#') == line.comment.npos;
       const bool is_empty_cell =
           line.comment.empty() ? follows_count || line.number == 1 : follows_count && is_overflow;
       if (is_single_column ? is_empty_cell : line.comment.empty() && !line.IsBlank())
