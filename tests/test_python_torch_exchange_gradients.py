@@ -387,6 +387,105 @@ def test_calls_stay_paired_if_the_first_one_after_a_backward_pass_fails(cluster,
     run_thread_ranks(2, run_rank)
 
 
+def assert_calls_are_paired(client, rank, experts):
+    batch = make_batch(rank)
+    for label in (1, 2):
+        output = client.exchange({rank: batch}, label=label)[rank].output
+        assert_is_close(output, experts.run_layer(*batch))
+
+
+@pytest.mark.parametrize("finished_layer_count", [0, 1, 2])
+def test_rejection_in_a_backward_pass_fails_one_call(cluster, finished_layer_count):
+    """After both layers, it fails the first call after the backward pass of rank 0."""
+
+    def raise_error(gradient):
+        raise MemoryError
+
+    def run_rank(rank, comm):
+        experts, (x, ids, weights) = Experts(), make_batch(rank, True)
+        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+            comm.Barrier()
+            rows = [x]
+            for _ in range(2):
+                rows.append(client.exchange({rank: (rows[-1], ids, weights)})[rank].output)
+            if rank == 1:
+                rows[2 - finished_layer_count].register_hook(raise_error)
+                with pytest.raises(MemoryError):
+                    rows[2].sum().backward()
+                client.reject_step("out of memory")
+            else:
+                with pytest.raises(hulmesh.StepFailed, match="out of memory"):
+                    rows[2].sum().backward()
+                    client.exchange({})
+            comm.Barrier()
+            assert_calls_are_paired(client, rank, experts)
+
+    run_thread_ranks(2, run_rank)
+
+
+def test_calls_stay_paired_if_one_rank_misses_the_outcome_of_a_backward_pass(cluster):
+    def run_rank(rank, comm):
+        def exchange_without_outcome(*arguments, **options):
+            hulmesh.Client.exchange(client, *arguments, **options)
+            raise hulmesh.OutcomeUnknown("the acknowledgement is late", (0, 0))
+
+        experts = Experts()
+        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+            comm.Barrier()
+            loss = client.exchange({rank: make_batch(rank)})[rank].output.sum()
+            if rank == 1:
+                client.exchange = exchange_without_outcome
+                with pytest.raises(hulmesh.OutcomeUnknown):
+                    loss.backward()
+                del client.exchange
+            else:
+                loss.backward()
+            with pytest.raises(hulmesh.StepFailed) as failure:
+                client.exchange({})
+            assert failure.value.reason == hulmesh.FailureReason.MISMATCH
+            assert_calls_are_paired(client, rank, experts)
+
+    run_thread_ranks(2, run_rank)
+
+
+def test_synchronize_raises_the_failure_of_a_dropped_step_after_a_backward_pass(cluster):
+    def run_rank(rank, comm):
+        experts = Experts()
+        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+            comm.Barrier()
+            client.exchange({rank: make_batch(rank)})[rank].output.sum().backward()
+            if rank == 1:
+                client.reject_step("no batch")
+            else:
+                client.submit({})
+                with pytest.raises(hulmesh.StepFailed, match="no batch"):
+                    client.synchronize()
+            assert_calls_are_paired(client, rank, experts)
+
+    run_thread_ranks(2, run_rank)
+
+
+@pytest.mark.xfail(strict=True, reason="a failed barrier step without an outcome (CN72)")
+def test_calls_stay_paired_if_one_rank_misses_the_failure_of_the_barrier_step(cluster):
+    def raise_error(ticket, timeout):
+        raise hulmesh.OutcomeUnknown("no machine has answered", ticket)
+
+    def run_rank(rank, comm):
+        experts = Experts()
+        with connect_worker(cluster, experts, [rank], world=range(2), timeout=20) as client:
+            comm.Barrier()
+            client.exchange({rank: make_batch(rank)})[rank].output.sum().backward()
+            if rank == 1:
+                client.reject_step("no batch")
+            else:
+                client._placement_pin.get_outcome = raise_error
+                with pytest.raises(hulmesh.StepFailed):
+                    client.exchange({})
+            assert_calls_are_paired(client, rank, experts)
+
+    run_thread_ranks(2, run_rank)
+
+
 def test_inputs_may_change_after_submit(cluster):
     experts, (leaf, ids, weights) = Experts(), make_batch(requires_grad=True)
     with connect_worker(cluster, experts) as client:

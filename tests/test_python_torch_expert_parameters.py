@@ -151,10 +151,28 @@ def test_experts_alone_train_although_a_rank_receives_no_row():
         run_model_ranks(cluster, check_rank, models)
 
 
+@pytest.mark.parametrize(
+    "has_input_gradient",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                reason="a process skips the backward pass (CN58)",
+                raises=(RuntimeError, hulmesh.Error),
+                strict=True,
+            ),
+        ),
+    ],
+)
 @pytest.mark.parametrize("trains_head", [False, True])
-def test_selected_expert_trains_although_a_process_has_no_trainable_one(trains_head):
+def test_selected_expert_trains_although_a_process_has_no_trainable_one(
+    trains_head, has_input_gradient
+):
     def check_rank(rank, model, barrier):
         model.requires_grad_(False).lm_head.requires_grad_(trains_head)
+        if has_input_gradient:
+            model.enable_input_require_grads()
         if rank == 1:
             parameter = model.expert_parallelism.get_expert_parameters()[1, 6]["down_proj"]
             parameter.requires_grad_(True)
@@ -170,6 +188,72 @@ def test_selected_expert_trains_although_a_process_has_no_trainable_one(trains_h
         run_model_ranks(cluster, check_rank, timeout=20)
 
 
+def test_experts_train_if_the_inputs_of_only_one_process_need_a_gradient():
+    def run_pass(model, rank):
+        prompt = make_prompt(rank)
+        embeddings = model.get_input_embeddings()(prompt).requires_grad_(rank == 0)
+        model.train()(inputs_embeds=embeddings, labels=prompt).loss.backward()
+
+    def check_rank(rank, model, barrier):
+        run_pass(model, rank)
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain, *models = (create_model_with_only_trainable_experts() for _ in range(3))
+    for rank in range(2):
+        run_pass(plain, rank)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, models)
+
+
+@pytest.mark.parametrize("evaluated_layers", [(0, 1), (1,)])
+def test_last_layer_accumulates_gradients_above_layers_in_evaluation_mode(evaluated_layers):
+    def run_pass(model, rank):
+        model.train().requires_grad_(False).model.layers[2].requires_grad_(True)
+        for layer in evaluated_layers:
+            model.model.layers[layer].eval()
+        model(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
+
+    def check_rank(rank, model, barrier):
+        optimizer = torch.optim.SGD(list_expert_parameters(model), lr=0)
+        for _ in range(2):
+            run_pass(model, rank)
+        for (layer, expert), weights in model.expert_parallelism.get_expert_parameters().items():
+            if layer == 2:
+                expected = get_plain_experts(plain, 2).down_proj.grad[expert].float()
+                actual = 0 if weights["down_proj"].grad is None else weights["down_proj"].grad
+                assert (expected - actual).norm() <= 2**-5 * expected.norm()
+        barrier()
+        optimizer.step()
+
+    plain = create_model()
+    for rank in (0, 1) * 2:
+        run_pass(plain, rank)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_process_that_is_late_for_two_passes_sees_both_failures():
+    def check_rank(rank, model, barrier):
+        if rank == 1:
+            barrier()
+        for _ in range(2):
+            with pytest.raises(hulmesh.StepFailed):
+                run_backward(model, rank)
+        if rank == 0:
+            barrier()
+        run_backward(model, rank)
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain = create_model()
+    for rank in range(2):
+        run_backward(plain, rank)
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, timeout=15)
+
+
+@pytest.mark.xfail(
+    reason="a process stays one call behind (CN63)", raises=hulmesh.StepFailed, strict=True
+)
 def test_training_resumes_after_one_process_raises_and_all_retry_after_a_barrier():
     def raise_error(module, arguments):
         raise MemoryError

@@ -1,5 +1,6 @@
 """A forward pass of a parallelized model uses one version of the experts' weights."""
 
+import math
 import threading
 import time
 
@@ -118,7 +119,10 @@ def update_with_zero_gradients(model, delay):
         update_with_zero_gradients,
     ],
 )
-def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model):
+def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model, monkeypatch):
+    # Only the update ends the wait before half of the step's timeout.
+    monkeypatch.setattr("hulmesh._updates._UNCERTAIN_UPDATE_TIMEOUT", math.inf)
+
     def wait_for_evaluation():
         has_optimizers.set()
         is_evaluating.wait(60)
@@ -130,6 +134,8 @@ def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model):
         if rank == 1:  # It stays in training mode.
             has_optimizers.set()
             barrier()
+            update = model.expert_parallelism._update
+            assert update._waited_seconds < update._timeout
             return
         has_optimizers.wait(60)  # The ranks are threads, so each sees the other's optimizer steps.
         is_evaluating.set()
@@ -138,6 +144,26 @@ def test_evaluation_of_one_rank_waits_for_the_update_of_the_other(update_model):
         assert_logits_are_close(actual, compute_logits(model))
 
     is_evaluating, has_optimizers = threading.Event(), threading.Event()
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
+def test_evaluation_waits_for_the_update_above_layers_in_evaluation_mode():
+    def check_rank(rank, model, barrier):
+        model.train().requires_grad_(False).model.layers[2].requires_grad_(True)
+        model.model.layers[:2].eval()
+        optimizer = torch.optim.SGD(list_expert_parameters(model), lr=30)
+        model(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
+        if rank == 1:
+            is_evaluating.wait(60)
+            time.sleep(2)
+        optimizer.step()
+        is_evaluating.set()
+        actual = compute_logits(model.eval())
+        barrier()
+        assert torch.equal(actual, compute_logits(model))
+
+    is_evaluating = threading.Event()
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank)
 

@@ -14,7 +14,7 @@ CN43's fix made the worker wait for an update, which it inferred from gradients 
 
 ## Fix
 
-Workers no longer wait. In a job with several clients, the first call after a backward pass is preceded by an empty step, and an `exchange` is sent only after that step has ended. Every kind of call takes the step, and the call is submitted even if the step has failed, so all ranks use the same number of call indexes.
+Workers no longer wait. In a job with several clients, the first call after a backward pass is preceded by an empty step, and an `exchange` is sent only after that step has ended. CN66 describes how the ranks' calls stay paired.
 
 ## Cost
 

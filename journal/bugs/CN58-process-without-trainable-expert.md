@@ -14,16 +14,16 @@ With frozen inputs, a process recorded a layer only if one of its own experts wa
 
 ## Fix
 
-In training mode, a layer whose inputs need no gradient first sends each expert a token, whose host answers whether it has a trainable expert. If any has, all processes record the layer.
+None; the bug is open. `model.enable_input_require_grads()` avoids it.
 
 ## Failed attempts
 
-Recording every layer in training mode was rejected: training only a head with replicas would raise.
+Recording every layer in training mode was rejected: training only a head with replicas would raise. A step that asked for trainable experts was taken by only some processes (CN68).
 
 ## Cost
 
-One more step for the first layer if any expert is trainable, and otherwise for each layer with frozen inputs.
+None.
 
 ## Test
 
-`test_selected_expert_trains_although_a_process_has_no_trainable_one` and `test_head_alone_trains_with_replicas` in `tests/test_python_torch_expert_parameters.py`.
+`test_selected_expert_trains_although_a_process_has_no_trainable_one`, an expected failure with frozen inputs, and `test_head_alone_trains_with_replicas` in `tests/test_python_torch_expert_parameters.py`.

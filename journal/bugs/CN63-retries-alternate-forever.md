@@ -14,12 +14,16 @@ That process had made one call fewer. Its next call failed at once with the step
 
 ## Fix
 
-A process whose dispatch fails early with `TIMEOUT` twice in a row repeats it. The first such failure is raised, since a process that was merely late must see what the others saw.
+None; the bug is open. Restart the processes.
+
+## Failed attempts
+
+Repeating a dispatch that had failed early with `TIMEOUT` twice in a row shifted the iterations of a process that was merely late (CN67).
 
 ## Cost
 
-Two attempts time out before training resumes.
+None.
 
 ## Test
 
-`test_training_resumes_after_one_process_raises_and_all_retry_after_a_barrier` in `tests/test_python_torch_expert_parameters.py`.
+`test_training_resumes_after_one_process_raises_and_all_retry_after_a_barrier` in `tests/test_python_torch_expert_parameters.py`, an expected failure.

@@ -66,7 +66,6 @@ class ClientRoute:
         self._handle: DispatchHandle | None = None
 
     def dispatch_rows(self, rows: Tensors) -> Tensors:
-        self._client._needs_barrier = False
         self._client._prepare_training()
         batches = {
             rank: (x, ids, torch.zeros_like(ids, dtype=torch.float32))
@@ -279,7 +278,6 @@ def _record_exchange(
     """The backward pass repeats the step in two calls, and differentiates `function` in between."""
 
     def run_backward(gradients: Tensors, saved: Tensors) -> list[torch.Tensor | None]:
-        client._needs_barrier = False
         leaves = [each.detach().requires_grad_() for each in saved]
         inputs = zip(leaves[: len(ids)], ids, leaves[len(ids) :], strict=True)
         with torch.enable_grad():

@@ -35,6 +35,7 @@ Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
 
 _MAX_SLOT_COUNT = 8192
 _BARRIER_LABEL = 2**64 - 2**56  # Below those of the backward steps.
+_MIN_OUTCOME_TIMEOUT = 5  # For the outcome of a barrier step that has used up the call's timeout.
 
 
 class _Call(NamedTuple):
@@ -42,6 +43,7 @@ class _Call(NamedTuple):
     devices: dict[int, Device] | None  # As in OutputFormat.
     native_batches: list["_native.Batch"]
     options: "_native.StepOptions"
+    failed_barrier: "_native.PendingStep | None"  # If set, it is the step of the call.
 
 
 def _convert_integer(value: Any, name: str, minimum: int = -(2**31), limit: int = 2**31) -> int:
@@ -153,6 +155,8 @@ class Client:
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label)
         output_format = self._make_exchange_format(call, layer)
+        if call.failed_barrier is not None:
+            return wait_for_result(call.failed_barrier.wait, output_format)
         return wait_for_result(
             lambda: self._native.exchange(call.native_batches, call.options), output_format
         )
@@ -174,7 +178,9 @@ class Client:
         call after a backward pass waits until all ranks have made it.
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label, copy=copy)
-        native = self._native.submit(call.native_batches, call.options, bool(copy))
+        native = call.failed_barrier or self._native.submit(
+            call.native_batches, call.options, bool(copy)
+        )
         return PendingStep(native, self._make_exchange_format(call, layer))
 
     @run_eagerly
@@ -250,7 +256,7 @@ class Client:
             seconds = _convert_timeout(timeout)
             checked_label = _convert_unsigned(label, "label")
         finally:  # An invalid argument uses up the call's number too.
-            self._take_barrier_step(seconds, waits=False)
+            self._clear_barrier_request()
             self._native.reject_step(message, (0, seconds, False, None, checked_label))
 
     def serve(self, timeout: float | None = None) -> None:
@@ -353,7 +359,7 @@ class Client:
         copy: bool = False,
     ) -> _Call:
         """An exception uses up the call's number, so that the group stays in step."""
-        seconds, checked_label = None, 0
+        seconds, checked_label, failed_barrier = None, 0, None
         try:
             seconds = _convert_timeout(timeout)
             checked_label = _convert_unsigned(label, "label")
@@ -378,36 +384,50 @@ class Client:
                     is_fp8, has_tokens = native[3] is not None, native[1] > 0
                 elif native[1] > 0 and is_fp8 != (native[3] is not None):
                     raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
-            seconds = self._take_barrier_step(seconds, waits=is_exchange)
+            if self._clear_barrier_request() and is_exchange:
+                seconds, failed_barrier = self._take_barrier_step(seconds)
         except BaseException as error:
             self.reject_step(str(error) or repr(error), timeout=seconds, label=checked_label)
             raise
         options = (layer, seconds, bool(allow_refused), is_fp8, checked_label)
         device = next(filter(None, devices.values()), self._worker.device)
         if device is None:
-            return _Call(batches, None, converted, options)
+            return _Call(batches, None, converted, options, failed_barrier)
         # An omitted rank gets its results where the others do.
         devices = dict.fromkeys(self.ranks, device) | devices
-        return _Call(host_batches, devices, converted, options)
+        return _Call(host_batches, devices, converted, options, failed_barrier)
 
-    def _take_barrier_step(self, timeout: float | None, waits: bool) -> float | None:
-        """Precedes the first call after a backward pass, since a worker serves an `exchange` before
-        its process has made that call, and so before its update. Returns the remaining `timeout`.
+    def _clear_barrier_request(self) -> bool:
+        """Returns whether this is the first call after a backward pass. A dispatch waits for all
+        ranks by itself, and so does the first call after a failed step."""
+        needs_barrier, self._needs_barrier = self._needs_barrier, False
+        if needs_barrier:
+            self._worker.wait_for_caller_stream()
+        return needs_barrier
 
-        Every kind of call takes the step, so that the ranks' calls stay paired. If it fails, so
-        does the call, which is submitted before the failure is raised.
+    def _take_barrier_step(
+        self, timeout: float | None
+    ) -> tuple[float | None, "_native.PendingStep | None"]:
+        """Waits for all ranks, since a worker serves an `exchange` before its process has made that
+        call, and so before its update. Returns the remaining `timeout`, and the step if it failed.
+
+        The step commits only if all ranks take it. Otherwise it replaces the call, which then uses
+        one index, as it does on a rank that has rejected it or has not finished its backward pass.
         """
-        if not self._needs_barrier:
-            return timeout
-        is_valid = timeout is None or timeout >= 0  # The call itself rejects any other.
-        seconds = timeout if timeout is not None and is_valid else self._timeout
-        self._worker.wait_for_caller_stream()
-        self._needs_barrier, start_time = False, time.monotonic()
+        seconds = self._timeout if timeout is None else timeout
+        if not seconds >= 0 or self._placement_pin is None:
+            return timeout, None  # The call itself rejects an invalid timeout.
+        deadline = time.monotonic() + seconds
         step = self._native.submit([], (0, seconds, False, None, _BARRIER_LABEL), True)
-        if not waits or not is_valid:
-            return timeout
         step.wait_for(math.inf)  # The step ends within its timeout.
-        return max(seconds - (time.monotonic() - start_time), 0)
+        has_failed = False
+        with contextlib.suppress(Error):  # Without an outcome, the call is submitted.
+            # A query of this client would count as the report of the failure to the caller.
+            has_failed = not self._placement_pin.get_outcome(
+                StepTicket(*step.get_ticket(0)),
+                timeout=max(deadline - time.monotonic(), _MIN_OUTCOME_TIMEOUT),
+            ).is_committed
+        return max(deadline - time.monotonic(), 0), step if has_failed else None
 
     def _returns_tensors(self, call: _Call) -> bool:
         return (

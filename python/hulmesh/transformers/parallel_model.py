@@ -7,7 +7,6 @@ import multiprocessing.util
 import os
 import sys
 import threading
-import time
 from pathlib import Path
 from typing import Any, Self
 
@@ -23,8 +22,8 @@ from hulmesh._rank_group import RankGroup
 from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh._updates import PendingUpdate
 from hulmesh.client import Client, connect, is_failure
-from hulmesh.errors import Error, FailureReason, InvalidArgument, StepFailed
-from hulmesh.steps import DispatchHandle, PendingStep
+from hulmesh.errors import Error, InvalidArgument
+from hulmesh.steps import PendingStep
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._processes import (
     PeerProcesses,
@@ -45,7 +44,6 @@ from hulmesh.transformers._weights import (
 from hulmesh.transformers._wrappers import check_adapters, check_state_dict
 
 _IMPLEMENTATION_NAME = "hulmesh"
-_QUERY_LABEL = 1  # The steps of the layers have label 0.
 _FINALIZER_PRIORITY = -100  # After multiprocessing has flushed its queues.
 
 
@@ -152,7 +150,6 @@ class ExpertParallelism:
         self._is_connected = False
         self._is_trained = False
         self._has_group_steps = False  # Since the end of the previous forward pass.
-        self._has_missed_step = False  # The latest dispatch had timed out before it was made.
         self._trained_model_id: str | None = None  # Until the first backward pass.
 
     def __enter__(self) -> Self:
@@ -310,7 +307,9 @@ class ExpertParallelism:
     def _serve_experts(
         self, layer: int, experts: list[int], row_counts: list[int], rows: torch.Tensor
     ) -> torch.Tensor:
-        self._update.wait_for_update()
+        # The training passes of all processes need a frozen layer that is in evaluation mode.
+        if self._modules[layer].training:
+            self._update.wait_for_update()
         return self._run_experts(layer, experts, row_counts, rows)
 
     def _run_experts(
@@ -329,10 +328,7 @@ class ExpertParallelism:
         rank, rows = self._rank, x.bfloat16()
         trains_experts = torch.is_grad_enabled() and self._experts.is_trainable()
         is_training = self._modules[layer].training
-        is_recorded = trains_experts
-        if is_training and torch.is_grad_enabled() and not needs_gradient((rows, weights)):
-            is_recorded |= self._query_trainable_experts(layer, trains_experts)
-        if is_recorded and not rows.requires_grad:
+        if trains_experts and not rows.requires_grad and self._needs_recording(layer):
             # Every rank records the layer, whichever experts its own and others' tokens choose.
             rows = rows.detach().requires_grad_()
         batch = (rows, ids, weights)
@@ -340,7 +336,7 @@ class ExpertParallelism:
         self._is_trained |= is_training and torch.is_grad_enabled()
         if self.lockstep or (is_training and self._is_trained):
             output = self._run_group_layer(layer, batch, trains_experts and is_training)
-            if trains_experts:
+            if trains_experts and output.requires_grad:
                 output.register_hook(self._record_backward)
             return output.to(x.dtype)
         self._check_layer(layer)
@@ -353,6 +349,12 @@ class ExpertParallelism:
             (output,) = record_missing_gradient([rows, weights], [output], reason)
         return output.to(x.dtype)
 
+    def _needs_recording(self, layer: int) -> bool:
+        """A backward pass to a layer without trainable experts must not cross one that raises."""
+        if self.lockstep or all(module.training for module in self._modules[layer:]):
+            return True
+        return any(each.requires_grad for each in self._modules[layer].local_experts.parameters())
+
     def _run_group_layer(self, layer: int, batch: Any, is_optimized: bool) -> torch.Tensor:
         self._has_group_steps = True
         try:
@@ -362,40 +364,11 @@ class ExpertParallelism:
         except Error as error:
             self._group_client.reject_step(f"rank {self._rank}: {error}")
             raise
-        handle = self._dispatch_batch(layer, batch)
+        # The dispatch waits for all processes, so one that evaluates must not wait for this one.
+        with self._update.suspend_waits():
+            handle = self._group_client.dispatch({self._rank: batch}, layer)
         terms = {self._rank: run_experts(self._run_experts, layer, handle[self._rank])}
         return self._wait_for_output(layer, self._group_client.submit_combine(terms, handle))
-
-    @torch.no_grad()
-    def _query_trainable_experts(self, layer: int, is_trainable: bool) -> bool:
-        """Returns whether any process passes `is_trainable`. Sends each expert one token."""
-        client, settings = self._group_client, self._group_client.settings
-        ids = torch.arange(settings.expert_count + settings.top_k - 1, device="cpu")
-        ids = ids.masked_fill(ids >= settings.expert_count, -1)
-        ids = ids.unfold(0, settings.top_k, settings.top_k).contiguous()
-        rows = torch.zeros(len(ids), settings.hidden_size, dtype=torch.bfloat16, device="cpu")
-        batch = (rows, ids, torch.ones(ids.shape, device="cpu"))
-        handle = self._dispatch_batch(layer, batch, allow_refused=True, label=_QUERY_LABEL)
-        terms = {self._rank: torch.full_like(handle[self._rank].x, is_trainable)}
-        return bool(
-            (client.submit_combine(terms, handle).get_outputs()[self._rank].output > 0).any()
-        )
-
-    def _dispatch_batch(self, layer: int, batch: Any, **options: Any) -> DispatchHandle:
-        """A process that has omitted a call, as after its own exception, is one call behind. If the
-        processes wait for each other between attempts, it would miss each further step too."""
-        self._has_group_steps, start_time = True, time.monotonic()
-        had_missed_step, self._has_missed_step = self._has_missed_step, False
-        try:
-            # The dispatch waits for all processes, so one that evaluates must not wait for this.
-            with self._update.suspend_waits():
-                return self._group_client.dispatch({self._rank: batch}, layer, **options)
-        except StepFailed as failure:
-            is_early = time.monotonic() - start_time < self._timeout / 2
-            self._has_missed_step = failure.reason == FailureReason.TIMEOUT and is_early
-            if not (had_missed_step and self._has_missed_step):
-                raise
-        return self._dispatch_batch(layer, batch, **options)
 
     def _check_layer(self, layer: int) -> None:
         self._experts.check_placement()
@@ -403,7 +376,8 @@ class ExpertParallelism:
         check_adapters(self.model, name, module, self._merged_adapters)
 
     def _list_training_parameters(self) -> list[torch.nn.Parameter]:
-        return self._experts.list_parameters() if self._modules[0].training else []
+        is_training = any(module.training for module in self._modules)
+        return self._experts.list_parameters() if is_training else []
 
     def _record_backward(self, gradient: torch.Tensor) -> None:
         self._update.record_backward(has_gradients=torch.autograd._is_checkpoint_valid())
