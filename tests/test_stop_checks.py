@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 import hulmesh
 from hosts_support import run_in_parallel
 from python_support import make_batches, wait_until
@@ -107,3 +109,62 @@ def test_ranks_of_a_two_call_job_host_its_experts(create_hosts, tmp_path):
         second_client.close()
         wait_until(lambda: hosts.get_status()["unhosted_experts"] == [4, 5, 6, 7])
     wait_until(lambda: hosts.get_status()["unhosted_experts"] == list(range(8)))
+
+
+def write_placement(directory, machine_count, host):
+    """Returns the flag of a placement that has all experts on the machine `host`."""
+    slots = [
+        expert if machine == host else -1 for machine in range(machine_count) for expert in range(8)
+    ]
+    path = directory / "placement.json"
+    path.write_text(json.dumps({"physical_to_logical_map": [slots]}))
+    return f"--placement={path}"
+
+
+def test_leader_that_connects_the_other_members_is_not_safe_to_stop(create_hosts, tmp_path):
+    options = FOUR_HOSTS | {"d": "z=3-5"}
+    hosts = create_hosts(write_placement(tmp_path, 6, host=5), torus="1x1x6", **options)
+    hosts.start_all()
+    entries = hosts.post_to_etcd(0, "cluster/member/list", {})["members"]
+    entries.sort(key=lambda entry: entry["name"])
+    # Members 1 and 2 go on dialing member 0, but nothing listens at their own URLs.
+    for member, name in enumerate("bc", 1):
+        hosts.run(name, "fault", "kill", "--machine", member)  # It would repair the URL.
+        url = f"https://{hosts.network}.9:{entries[member]['peerURLs'][0].rpartition(':')[2]}"
+        request = {"ID": entries[member]["ID"], "peerURLs": [url]}
+        wait_until(lambda r=request: "members" in hosts.post_to_etcd(0, "cluster/member/update", r))
+
+    def is_followed_by_all():
+        members = hosts.get_status()["etcd_members"]
+        for member in members[1:]:
+            if member["is_leader"]:
+                request = {"targetID": entries[0]["ID"]}
+                hosts.post_to_etcd(member["member"], "maintenance/transfer-leadership", request)
+        return members[0]["is_leader"] and all(member["is_healthy"] for member in members)
+
+    for member, name in enumerate("bc", 1):
+        wait_until(is_followed_by_all)
+        hosts.run(name, "fault", "restart", "--etcd-member", member)
+    wait_until(is_followed_by_all)
+    wait_until(lambda: hosts.get_status().get("member_count") == 4)
+    hosts.assert_refused("a", "etcd loses its quorum", "down", "--if-safe")
+    hosts.run_step()
+
+
+def test_host_that_connects_an_unfinished_drain_is_not_safe_to_stop(create_hosts, tmp_path):
+    options = {"a": "z=0 etcd", "b": "z=1", "c": "z=2", "d": "z=3", "e": "z=4-5"}
+    hosts = create_hosts(write_placement(tmp_path, 6, host=0), torus="1x1x6", **options)
+    hosts.start_all()
+    hosts.run("b", "down")
+    wait_until(lambda: hosts.get_status().get("member_count") == 5)
+    with hulmesh.connect(tmp_path / "c", [2]) as client:
+        step = client.exchange(make_batches(client, 30_000)).step  # The copies are on c and d.
+    hosts.stop_all()
+    # At this rate, a new copy takes minutes.
+    run_in_parallel(lambda name: hosts.run(name, "up", "--link-rate=100kbit"), "acde")
+    hosts.run("a", "drain", "--host=c", "--timeout=5", check=False)
+    wait_until(lambda: hosts.get_status().get("drained_machines") == [2])
+    hosts.assert_refused("d", "only copy", "down", "--if-safe")
+    hosts.run("d", "down")
+    with hulmesh.connect(tmp_path / "a") as client, pytest.raises(hulmesh.ResultUnreachable):
+        client.fetch(step, 2)

@@ -4,14 +4,19 @@
 #include <future>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <thread>
 
+#include "base/check.h"
 #include "deployment/deployment.h"
+#include "etcd/deployment_records.h"
 #include "etcd/etcd_gateway.h"
+#include "io/clock.h"
 
 namespace hulmesh {
 namespace {
 
 constexpr std::chrono::seconds kResponseTimeout{1};
+constexpr std::chrono::seconds kLeaderChangeTimeout{5};
 
 EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
                                   const Deployment& deployment, int member) {
@@ -32,6 +37,25 @@ EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
     health.error = error.what();
   }
   return health;
+}
+
+// A read that needs a quorum passes from the member to its leader and back.
+void RequireLeaderConnection(const StateDirectory& state_directory, const Deployment& deployment,
+                             int member, int leader) {
+  EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
+                      state_directory.GetCredentialsDirectory(), kResponseTimeout);
+  for (const Time deadline = ReadClock() + kLeaderChangeTimeout;;) {
+    try {
+      std::ignore = ReadDeploymentVersion(gateway);
+      return;
+    } catch (const IoError&) {
+      Require<IoError>(ReadClock() < deadline,
+                       "etcd loses its quorum without this host, because member {} cannot reach "
+                       "member {}",
+                       member, leader);
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
 }
 
 }  // namespace
@@ -74,6 +98,12 @@ std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
                  state_directory.GetCredentialsDirectory())
       .Post("/v3/maintenance/transfer-leadership",
             nlohmann::json{{"targetID", successor->member_id}}.dump());
+  // Their health has shown only that each reaches the previous leader.
+  for (const EtcdMemberHealth& health : members) {
+    if (health.IsHealthy() && !is_stopping(health) && health.member != successor->member) {
+      RequireLeaderConnection(state_directory, deployment, health.member, successor->member);
+    }
+  }
   return successor->member;
 }
 

@@ -26,7 +26,8 @@ struct EtcdMemberHealth {
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory);
 
 // If one of `stopping_members` leads, and another member is healthy, makes that one the leader,
-// which spares the cluster an election. Returns the new leader. Throws IoError if etcd refuses.
+// which spares the cluster an election. Returns the new leader. Throws IoError if etcd refuses, or
+// if another healthy member that stays cannot reach the new leader.
 std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
                                           const std::vector<EtcdMemberHealth>& members,
                                           std::span<const int> stopping_members);

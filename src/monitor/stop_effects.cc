@@ -36,8 +36,10 @@ bool HasQuorumWithout(const Snapshot& snapshot, int host_index) {
   return 2 * std::ranges::count_if(snapshot.etcd_members, is_remaining) > kEtcdMemberCount;
 }
 
-void AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus& status,
-                            const MachineSet& local_machines, std::vector<std::string>& effects) {
+// Returns the members that remain connected.
+MachineSet AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus& status,
+                                  const MachineSet& local_machines,
+                                  std::vector<std::string>& effects) {
   const MachineSet others = status.members - local_machines;
   const MachineSet in_service = others - status.drained;
   MachineSet remaining = others;
@@ -61,14 +63,23 @@ void AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus& statu
   if (!((status.required_hosts - current_hosts) & local_machines & status.members).IsEmpty()) {
     effects.emplace_back("an unfinished change of the placement still uses this host");
   }
+  return remaining;
 }
 
 bool MayHoldOnlyCopy(const ClusterConfig& config, const ClusterStatus& status,
-                     const MachineSet& local_machines, bool deletes_data) {
+                     const MachineSet& local_machines, const MachineSet& remaining,
+                     bool deletes_data) {
   if (!status.result_counts) return true;
   const ResultCounts& counts = *status.result_counts;
   // No count has the older unclaimed results whose only copy is on a dead machine's disk.
   if (deletes_data && !local_machines.IsSubsetOf(status.members)) return true;
+  // Drained members that lose their connection may have the other copies, until the drain has moved
+  // those. It moves none if too few members are in service.
+  if (remaining != status.members - local_machines &&
+      (counts.repair_count > 0 ||
+       (status.members - status.drained).GetCount() < config.copy_count)) {
+    return true;
+  }
   // Without a drained host, there may be too few racks or hosts for any result to be fully
   // replicated.
   if (local_machines.IsSubsetOf(status.drained) && counts.repair_count == 0) return false;
@@ -111,8 +122,8 @@ std::vector<std::string> ListStopEffects(const Snapshot& snapshot, bool deletes_
     return effects;
   }
   const ClusterStatus& status = *snapshot.status;
-  AppendEffectsOnMembers(snapshot, status, local_machines, effects);
-  if (MayHoldOnlyCopy(snapshot.config, status, local_machines, deletes_data)) {
+  const MachineSet remaining = AppendEffectsOnMembers(snapshot, status, local_machines, effects);
+  if (MayHoldOnlyCopy(snapshot.config, status, local_machines, remaining, deletes_data)) {
     effects.emplace_back("this host may have the only copy of some results");
   }
   return effects;
