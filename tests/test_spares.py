@@ -139,6 +139,15 @@ def test_status_of_a_host_without_machines_is_that_of_etcd(create_hosts):
     assert hosts.get_status("c")["state"] == "stopped"
 
 
+def stop_in_current_epoch(hosts):
+    """Stops etcd first. Otherwise the hosts that stop last evict the others, which changes the
+    machines that have a quorum at the next start."""
+    hosts.wait_until_healthy()
+    for member, name in enumerate("abc"):
+        hosts.run(name, "fault", "kill", "--etcd-member", member)
+    hosts.stop_all()
+
+
 def test_first_command_without_a_quorum_does_not_restore_the_first_retention(
     create_hosts, tmp_path
 ):
@@ -149,7 +158,7 @@ def test_first_command_without_a_quorum_does_not_restore_the_first_retention(
     hosts.stop_all()
     run_in_parallel(lambda name: hosts.run(name, "up", "--retain-steps=1000"), "abcd")
     results = [hosts.run_step("b") for _ in range(20)]
-    hosts.stop_all()
+    stop_in_current_epoch(hosts)
     shutil.rmtree(tmp_path / "d")
     hosts.start("d", "--no-wait")
     for name in "abc":
@@ -161,6 +170,69 @@ def test_first_command_without_a_quorum_does_not_restore_the_first_retention(
     hosts.wait_until_healthy()
     for result in results:
         hosts.assert_stored(*result)
+
+
+def start_etcd_members(hosts):
+    """Starts the members of the stopped hosts a, b and c, without their nodes."""
+    for member, name in enumerate("abc"):
+        hosts.run(name, "fault", "restart", "--etcd-member", member)
+    wait_until(lambda: all(member["is_healthy"] for member in hosts.get_status()["etcd_members"]))
+
+
+def test_settings_from_an_outdated_record_are_reported(create_hosts, tmp_path):
+    hosts = create_hosts(**FOUR_HOSTS)
+    hosts.start_all()
+    stop_in_current_epoch(hosts)
+    shutil.rmtree(tmp_path / "d")
+    for name in "abc":
+        hosts.run(name, "up", "--retain-steps=1000", "--prepare-only")
+    start_etcd_members(hosts)
+    hosts.start("d", "--no-wait")  # No root has recorded the change yet.
+    run_in_parallel(lambda name: hosts.run(name, "up", "--no-wait"), "abc")
+    wait_until(lambda: "settings differ in retain" in (tmp_path / "d/cluster.log").read_text())
+    hosts.run("d", "down")
+    hosts.run("d", "up", "--settings", tmp_path / "a/cluster.json")
+    hosts.wait_until_healthy()
+
+
+def test_change_of_another_setting_does_not_restore_the_first_retention(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2", torus="1x1x6", **(FOUR_HOSTS | {"d": "z=3-5"}))
+    hosts.start_all()
+    hosts.stop_all()
+    run_in_parallel(lambda name: hosts.run(name, "up", "--retain-steps=1000"), "abcd")
+    results = [hosts.run_step("b") for _ in range(20)]
+    stop_in_current_epoch(hosts)
+    shutil.rmtree(tmp_path / "d")
+    hosts.start("d", "--prepare-only")
+    start_etcd_members(hosts)
+    hosts.assert_refused("d", "does not serve", "up", "--link-rate=1Gbit", "--timeout=5")
+    wait_until(lambda: "differ in retained_step_count;" in (tmp_path / "d/cluster.log").read_text())
+    hosts.run("d", "down")
+    # Host d has half of the machines, and now has the root although the record has another rate.
+    hosts.run("d", "up", "--retain-steps=1000")
+    for name in "abc":
+        hosts.run(name, "down")
+        hosts.run(name, "up", "--link-rate=1Gbit")
+    hosts.wait_until_healthy()
+    for result in results:
+        hosts.assert_stored(*result)
+
+
+@pytest.mark.parametrize("names", ["d", "de"])
+def test_settings_change_although_all_machines_have_new_directories(create_hosts, tmp_path, names):
+    options = {name: f"z={index}" for index, name in enumerate(names)}
+    hosts = create_hosts(**options, a="etcd", b="etcd", c="etcd")
+    run_in_parallel(hosts.start, hosts.options)
+    hosts.run_step("d")
+    hosts.stop_all()
+    for name in names:
+        shutil.rmtree(tmp_path / name)
+        hosts.start(name, "--retain-steps=100", "--prepare-only")
+    run_in_parallel(lambda name: hosts.run(name, "up", "--retain-steps=100"), "abc")
+    # One of several hosts cannot tell that the others' results are gone too.
+    flags = ["--settings", tmp_path / "a/cluster.json"] if len(names) > 1 else []
+    run_in_parallel(lambda name: hosts.run(name, "up", *flags, "--timeout=60"), names)
+    hosts.run_step("d")
 
 
 def test_corrupt_record_of_its_address_does_not_replace_a_host(create_hosts):

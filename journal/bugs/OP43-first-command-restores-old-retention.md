@@ -17,7 +17,7 @@ of the settings.
 ## Fix
 
 Such a directory is marked in `deployment.json`. Its nodes write no log until they have found the record of the settings absent or equal, and log the
-keys that differ. An `up` that changes a setting removes the mark.
+keys that differ. OP53 to OP55 revise when the mark is set and removed.
 
 ## Cost
 

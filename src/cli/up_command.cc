@@ -62,6 +62,7 @@ int RunUp(const UpArguments& arguments) {
   const ClusterConfig config = ResolveConfig(state_directory, arguments, hosts);
   LaunchOptions options{.client_group = arguments.client_group,
                         .credentials_directory = arguments.credentials_directory,
+                        .has_settings_file = !arguments.settings_file.empty(),
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
   if (arguments.skips_wait) options.last_stage = LaunchStage::kSpawned;
   if (arguments.only_prepares) options.last_stage = LaunchStage::kPrepared;

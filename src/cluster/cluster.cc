@@ -111,6 +111,18 @@ std::vector<std::string> CheckSettingChanges(const StateDirectory& state_directo
   return keys;
 }
 
+// Exempts what the operator has set since the first command from the check of a new directory. A
+// command with a host file may be a repetition of that one, with its outdated flags.
+void RecordExplicitSettings(const StateDirectory& state_directory, const LaunchOptions& options,
+                            const std::vector<std::string>& changed_keys) {
+  if (options.deployment) return;
+  UpdateDeployment(state_directory, [&](Deployment& deployment) {
+    if (options.has_settings_file) deployment.ConfirmSettings();
+    if (!deployment.has_unchecked_settings) return;
+    deployment.explicit_setting_keys.insert(changed_keys.begin(), changed_keys.end());
+  });
+}
+
 // Credentials that share the secret or the authority with the installed ones are those of the same
 // cluster, and repair a partial copy.
 void RepairCredentials(const StateDirectory& state_directory, const fs::path& source) {
@@ -203,11 +215,11 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
   CheckPorts(config, deployment, missing, is_new ? AddressCheck::kRequired : AddressCheck::kNone);
   if (!changed_keys.empty()) {
     SaveClusterConfig(state_directory, config);
-    UpdateDeployment(state_directory,
-                     [](Deployment& stored) { stored.has_unchecked_settings = false; });
     AppendToClusterLog(state_directory,
                        fmt::format("changed settings: {}", fmt::join(changed_keys, ", ")));
   }
+
+  if (!is_new) RecordExplicitSettings(state_directory, options, changed_keys);
 
   std::optional<ClusterGuard> guard;
   if (is_new || (was_stopped && !has_other_hosts)) {

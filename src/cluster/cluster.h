@@ -27,6 +27,7 @@ struct LaunchOptions {
   std::optional<std::string> client_group;
   // Credentials to copy into a new state directory. Required with several hosts.
   std::filesystem::path credentials_directory;
+  bool has_settings_file = false;  // The requested settings are a copy of another host's.
   LaunchStage last_stage = LaunchStage::kServing;
   Duration timeout = std::chrono::seconds(120);
 };

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,13 +43,21 @@ struct Deployment {
   std::map<int, std::uint64_t> host_generations;
   std::uint64_t etcd_generation = 0;
   bool has_unpublished_address = false;  // This host is new, or its address has changed.
-  // The directory was created while etcd did not answer, and may have outdated settings. Its nodes
-  // write no log until etcd's record of the settings is absent or equal.
+  // No node of this new directory has served yet, so it may have outdated settings, even from
+  // etcd's record. Its nodes write the log only while that record is absent or equal, and never
+  // replace it.
   bool has_unchecked_settings = false;
+  std::set<std::string>
+      explicit_setting_keys;    // The operator has changed these, so they may differ.
   std::string successor_ip;     // Set once a spare has replaced this host.
   std::string etcd_cluster_id;  // Of the etcd that has those records. Empty until it has answered.
 
   bool operator==(const Deployment&) const = default;
+
+  void ConfirmSettings() {
+    has_unchecked_settings = false;
+    explicit_setting_keys.clear();
+  }
 
   [[nodiscard]] const std::string& GetHostName(int host_index) const {
     return (host_names.empty() ? host_ips : host_names).at(host_index);

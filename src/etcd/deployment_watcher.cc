@@ -53,15 +53,28 @@ void DeploymentWatcher::RequestSettingsPublication() {
   sleeper_.notify_one();
 }
 
+void DeploymentWatcher::ConfirmSettings() {
+  has_unchecked_settings_ = false;
+  const std::lock_guard lock(mutex_);
+  sleeper_.notify_one();
+}
+
 void DeploymentWatcher::WatchDeployment(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const bool had_settings_request = has_settings_request_;
+    const bool had_unchecked_settings = has_unchecked_settings_;
     try {
       ReloadFile();
       const bool polls = ClaimPoll();
-      if (has_unchecked_settings_ && (polls || had_settings_request)) TryCheckSettings();
+      if (has_unchecked_settings_ && (polls || had_settings_request)) {
+        // Only a node that repeats the check in each round may rely on it.
+        has_matching_settings_ = TryCheckSettings() && had_settings_request;
+      }
       if (had_settings_request && !has_published_settings_ && !has_unchecked_settings_) {
         TryPublishSettings();
+      }
+      if (!has_unchecked_settings_ && deployment_.has_unchecked_settings) {
+        UpdateDeployment(state_directory_, &Deployment::ConfirmSettings);
       }
       if (polls) PollEtcd();
       ReloadFile();
@@ -69,8 +82,10 @@ void DeploymentWatcher::WatchDeployment(const std::stop_token& stop_token) {
       LogWarningOnce(fmt::format("cannot follow the changes of hosts: {}", error.what()));
     }
     std::unique_lock lock(mutex_);
-    sleeper_.wait_for(lock, stop_token, kFileInterval,
-                      [&] { return has_settings_request_ != had_settings_request; });
+    sleeper_.wait_for(lock, stop_token, kFileInterval, [&] {
+      return has_settings_request_ != had_settings_request ||
+             has_unchecked_settings_ != had_unchecked_settings;
+    });
   }
 }
 
@@ -78,23 +93,24 @@ void DeploymentWatcher::LogWarningOnce(const std::string& message) {
   if (std::exchange(latest_error_, message) != message) spdlog::warn("{}", message);
 }
 
-void DeploymentWatcher::TryCheckSettings() {
+bool DeploymentWatcher::TryCheckSettings() {
   try {
     EtcdGateway gateway(ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory());
-    const std::vector<std::string> keys =
+    std::vector<std::string> keys =
         ListChangedSettings(config_, ReadClusterSettings(config_, deployment_, gateway));
+    std::erase_if(keys,
+                  [&](const auto& key) { return deployment_.explicit_setting_keys.contains(key); });
     Require(keys.empty(),
             "the cluster's settings differ in {}; run `hulmesh down`, and `hulmesh up` with "
-            "--settings and another host's cluster.json",
+            "only --state-dir and --settings with another host's cluster.json",
             fmt::join(keys, ", "));
+    return true;
   } catch (const IoError&) {
-    return;  // The status reports an etcd that is down.
+    // The status reports an etcd that is down.
   } catch (const InvalidArgument& error) {
-    return LogWarningOnce(fmt::format("this host cannot have the root: {}", error.what()));
+    LogWarningOnce(fmt::format("this host cannot have the root: {}", error.what()));
   }
-  has_unchecked_settings_ = false;
-  UpdateDeployment(state_directory_,
-                   [](Deployment& deployment) { deployment.has_unchecked_settings = false; });
+  return false;
 }
 
 void DeploymentWatcher::TryPublishSettings() {

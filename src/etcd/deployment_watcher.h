@@ -24,13 +24,20 @@ class DeploymentWatcher {
   // Makes this node's settings those against which new hosts are checked. Only the first call has
   // an effect.
   void RequestSettingsPublication();
-  // See Deployment::has_unchecked_settings. RequestSettingsPublication starts a check.
+  // See Deployment::has_unchecked_settings.
   [[nodiscard]] bool HasUncheckedSettings() const { return has_unchecked_settings_; }
+  // Returns whether the node may write the log. RequestSettingsPublication starts the checks.
+  [[nodiscard]] bool AreSettingsAccepted() const {
+    return !has_unchecked_settings_ || has_matching_settings_;
+  }
+  // Call it once the node serves, which shows that it has the settings of the root.
+  void ConfirmSettings();
 
  private:
   void WatchDeployment(const std::stop_token& stop_token);
   void LogWarningOnce(const std::string& message);
-  void TryCheckSettings();
+  // Returns whether etcd has answered, with no record of the settings or with an equal one.
+  bool TryCheckSettings();
   void TryPublishSettings();
   void ReloadFile();
   // Returns whether this node polls for its host now.
@@ -54,6 +61,7 @@ class DeploymentWatcher {
   std::condition_variable_any sleeper_;
   std::atomic<bool> has_settings_request_ = false;
   std::atomic<bool> has_unchecked_settings_;
+  std::atomic<bool> has_matching_settings_ = false;  // As of the latest round of the thread.
   std::optional<Deployment> change_;
   std::atomic<bool> has_change_ = false;
   std::jthread thread_;  // Last, because it uses the other members.

@@ -110,7 +110,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   void SendStoreRequest(const StoreRequest& request) override {
     if (request.condition) {  // Only a root writes the log.
       watcher_.RequestSettingsPublication();
-      if (watcher_.HasUncheckedSettings()) return;  // The node repeats the request, or resigns.
+      if (!watcher_.AreSettingsAccepted()) return;  // The node repeats the request, or resigns.
     }
     etcd_.SendRequest(request);
   }
@@ -130,6 +130,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
  private:
   void FollowDeployment() {
+    if (watcher_.HasUncheckedSettings() && node_.GetStatus().is_serving) watcher_.ConfirmSettings();
     const std::optional<Deployment> deployment = watcher_.TakeChange();
     if (!deployment) return;
     RequireUnreplacedHost(*deployment);
