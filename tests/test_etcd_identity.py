@@ -1,5 +1,6 @@
 """No two clusters share etcd's ids, and a member without data never gets an id that has voted."""
 
+import os
 import shutil
 
 import pytest
@@ -109,3 +110,44 @@ def test_new_members_that_have_seen_the_survivor_found_no_cluster_when_it_stops(
     hosts.run("a", "down")
     hosts.assert_refused("b", "see `hulmesh recover`", "up", "--timeout=5")
     assert list(tmp_path.glob("[bc]/etcd/*/data/member/wal/*.wal")) == []
+
+
+def interrupt_first_start(data_path, log_name):
+    """Leaves a stopped member as after a crash between the creation of its log and a write."""
+    (path,) = data_path.glob("member/wal/*.wal")
+    with path.open("r+b") as file:
+        for _ in range(3):  # The checksum, the ids and an empty snapshot, padded to 8 bytes.
+            size = int.from_bytes(file.read(8)[:7], "little")
+            file.seek(size + -size % 8, os.SEEK_CUR)
+        file.truncate()
+        file.truncate(64_000_000)
+    path.parent.rename(data_path / "member" / log_name)
+
+
+@pytest.mark.parametrize("log_name", ["wal", "wal.tmp"])
+def test_cluster_is_founded_after_a_crash_at_the_creation_of_a_log(
+    create_hosts, tmp_path, log_name
+):
+    hosts = create_hosts()
+    for name in "ab":
+        hosts.start(name, "--prepare-only")
+    (tmp_path / "a/etcd/0/is_new").write_text("0123456789abcdef 1")  # Drawn for member 1.
+    (tmp_path / "b/etcd/1/is_new").write_text("0123456789abcdef")
+    hosts.run("b", "up", "--no-wait")
+    wait_until(lambda: list(tmp_path.glob("b/etcd/1/data/member/wal/*.wal")))
+    hosts.run("b", "down")
+    interrupt_first_start(tmp_path / "b/etcd/1/data", log_name)
+    hosts.start_all("--timeout=60")
+    hosts.run_step()
+
+
+def test_used_log_is_kept_at_the_second_start(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start_all()
+    step, batches = hosts.run_step()
+    hosts.stop_all()
+    assert len(list(tmp_path.glob("a/etcd/*/data/cluster_token"))) == 3
+    hosts.start_all()
+    hosts.assert_stored(step, batches)
+    assert hosts.run_step()[0] == step + 1
+    assert list(tmp_path.glob("a/etcd/*/data/cluster_token")) == []

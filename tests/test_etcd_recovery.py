@@ -1,10 +1,13 @@
 """After `recover`, all etcd members continue one history."""
 
+import json
 import re
 import shutil
 import signal
 import subprocess
 import time
+
+import pytest
 
 from hosts_support import FIRST_RECOVERED_STEP, run_in_parallel
 from python_support import wait_until
@@ -55,7 +58,7 @@ def test_killed_recovery_can_be_repeated(create_hosts, hulmesh_path, tmp_path):
     hosts.stop_all()
     command = [hulmesh_path, "recover", "--state-dir", tmp_path / "a", "--accept-loss"]
     with subprocess.Popen(command) as process:
-        socket_path = tmp_path / "a/etcd/recovery/etcd/0/client:0"
+        socket_path = tmp_path / "a/etcd/0/data/recovery/etcd/0/client:0"
         while not socket_path.exists() and process.poll() is None:
             time.sleep(0.001)
         process.send_signal(signal.SIGKILL)
@@ -75,3 +78,63 @@ def test_status_counts_the_results_that_were_lost_before_a_recovery(create_hosts
     run_in_parallel(hosts.start, "abc")
     wait_until(lambda: hosts.get_status().get("lost_result_count") is not None)
     assert hosts.get_status()["lost_result_count"] == 1
+
+
+def test_removed_member_is_reported_with_its_remedy(create_hosts, tmp_path):
+    hosts = create_hosts()
+    hosts.start_all()
+    result = hosts.run_step()
+    hosts.stop_all()
+    hosts.run("a", "recover", "--accept-loss")
+    hosts.run("a", "up", "--no-wait")
+    wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_leader"])
+    for member, name in enumerate("bc", 1):
+        data_path = tmp_path / name / f"etcd/{member}/data"
+        cause = f"has removed it, as `hulmesh recover` on another host does. Delete {data_path} "
+        hosts.assert_refused(name, cause, "up")
+        shutil.rmtree(data_path)
+        hosts.run(name, "up")
+    hosts.wait_until_healthy()
+    hosts.assert_stored(*result)
+
+
+def test_exit_of_a_member_is_not_explained_by_an_earlier_message(
+    create_hosts, tmp_path, monkeypatch
+):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start("a", "--prepare-only")
+    program = tmp_path / "etcd"
+    program.write_text("#!/bin/sh\n")
+    program.chmod(0o700)
+    for member in range(3):
+        (tmp_path / f"a/etcd/{member}/etcd.log").write_text("an earlier message\n")
+    monkeypatch.setenv("PATH", str(tmp_path))
+    hosts.assert_refused("a", "exited: it wrote no cause to", "up")
+
+
+@pytest.mark.parametrize("is_directory_of_release", [False, True])
+def test_recovered_member_keeps_its_data_beside_a_second_cluster(
+    create_hosts, tmp_path, is_directory_of_release
+):
+    hosts = create_hosts("--replicas=2")
+    hosts.start_all()
+    result = hosts.run_step()
+    hosts.stop_all()
+    if is_directory_of_release:
+        deployment = hosts.read_deployment("a")
+        del deployment["etcd_cluster_id"]
+        (tmp_path / "a/deployment.json").write_text(json.dumps(deployment))
+    hosts.run("a", "recover", "--accept-loss")
+    for name in "bc":
+        shutil.rmtree(tmp_path / name)
+        hosts.start(name, "--no-wait")
+    wait_until(lambda: hosts.get_status("b").get("member_count") == 2)
+    advice = "keep this directory, remove their new ones"
+    wait_until(lambda: advice in hosts.run("a", "up", "--timeout=5", check=False).stderr)
+    hosts.run("c", "down", "--remove")  # The second cluster has no quorum now.
+    hosts.assert_refused("a", "belongs to a second cluster", "up", "--timeout=5")
+    hosts.run("b", "down", "--remove")
+    hosts.run("a", "up", "--no-wait")
+    wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_leader"])
+    hosts.start_all()
+    hosts.assert_stored(*result)

@@ -14,6 +14,7 @@
 #include "cluster/credential_rotation.h"
 #include "cluster/process.h"
 #include "cluster/start_reserve.h"
+#include "cluster/state_changes.h"
 #include "deployment/credentials.h"
 #include "runtime/cluster_log.h"
 
@@ -71,7 +72,7 @@ int CleanUpCluster(const StateDirectory& state_directory, Removal removal) {
         GetAlternateDirectory(state_directory.GetCredentialsDirectory()),
         GetRotationScratchDirectory(state_directory), state_directory.GetDeploymentPath(),
         GetDeploymentLockPath(state_directory)}) {
-    std::filesystem::remove_all(path);
+    RemoveDirectoryTree(path);
   }
   if (removal == Removal::kAll) {
     std::filesystem::remove(state_directory.GetLogPath());

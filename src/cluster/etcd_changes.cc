@@ -8,6 +8,7 @@
 #include "cluster/etcd_member.h"
 #include "cluster/host_checks.h"
 #include "cluster/process.h"
+#include "cluster/state_changes.h"
 #include "deployment/credentials.h"
 #include "etcd/deployment_records.h"
 #include "etcd/etcd_membership.h"
@@ -79,7 +80,7 @@ bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
   PrepareMemberStop(state_directory, member);
 
   // The other two have a quorum, so it loses nothing if etcd still counts this copy.
-  std::filesystem::remove_all(state_directory.GetEtcdDirectory(member));
+  RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
   CreatePrivateDirectory(state_directory.GetEtcdRoot());
   CreatePrivateDirectory(state_directory.GetEtcdDirectory(member));
   SyncDirectoryAndAncestors(state_directory.GetEtcdRoot());
@@ -87,7 +88,7 @@ bool TryAssignEtcdMember(const StateDirectory& state_directory, int member) {
     ClaimEtcdMember(gateway, member, planned.etcd_generation, deployment);
   });
   if (!result.IsLocalEtcdMember(member)) {
-    std::filesystem::remove(state_directory.GetEtcdDirectory(member));
+    RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
     return false;
   }
   AppendToClusterLog(state_directory,
@@ -130,7 +131,7 @@ std::vector<int> RemoveMovedEtcdMembers(const StateDirectory& state_directory,
         !HasFinishedMove(state_directory, deployment, member)) {
       retained_members.push_back(member);
     } else {
-      std::filesystem::remove_all(state_directory.GetEtcdDirectory(member));
+      RemoveDirectoryTree(state_directory.GetEtcdDirectory(member));
     }
   }
   return retained_members;

@@ -14,10 +14,12 @@
 #include "cluster/etcd_pairing.h"
 #include "cluster/host_addresses.h"
 #include "cluster/process.h"
+#include "cluster/state_changes.h"
 #include "deployment/credentials.h"
 #include "deployment/deployment.h"
 #include "etcd/deployment_records.h"
 #include "etcd/deployment_watcher.h"
+#include "etcd/etcd_log_header.h"
 #include "etcd/etcd_membership.h"
 #include "io/clock.h"
 #include "io/files.h"
@@ -31,6 +33,8 @@ constexpr Duration kReplacementTimeout = 120s;
 constexpr Duration kPeerListTimeout = 30s;
 // Marks a member that has never run from this directory.
 constexpr const char* kNewMemberFileName = "is_new";
+// In the data directory, the token of a member that creates a cluster, until its log has records.
+constexpr const char* kTokenFileName = "cluster_token";
 // Marks data that `recover` has written, and from which the member has not run yet.
 constexpr const char* kRecoveredFileName = "is_recovered";
 // Marks a member whose latest process was not started by a command of this program.
@@ -57,6 +61,31 @@ bool CheckFirstStart(const StateDirectory& state_directory, int member) {
     std::filesystem::rename(prepared_path, path);
   }
   return std::filesystem::exists(path);
+}
+
+// etcd creates its log, and only then appends the entries that name the members of a new cluster.
+// After a crash in between, it would run without members forever. Such a member has not voted, so
+// this makes it new again, with the same token and thus the same id.
+void RevertInterruptedFirstStart(const StateDirectory& state_directory, int member) {
+  const std::filesystem::path token_path =
+      GetEtcdDataPath(state_directory, member) / kTokenFileName;
+  if (!std::filesystem::exists(token_path) || IsNewEtcdMember(state_directory, member)) return;
+  const std::filesystem::path log_path = GetEtcdWalPath(state_directory, member);
+  // etcd deletes the directory with the marker, and then renames this one.
+  const std::filesystem::path temporary_path = log_path.string() + ".tmp";
+  const bool has_log = HasEtcdData(state_directory, member);
+  if (has_log ? !IsEtcdLogUnused(log_path) : !std::filesystem::exists(temporary_path)) {
+    std::filesystem::remove(token_path);
+    return;
+  }
+  // Each step leaves a state from which this can be repeated.
+  if (has_log) {
+    std::filesystem::rename(log_path, temporary_path);
+    SyncDirectory(log_path.parent_path());
+  }
+  std::filesystem::remove_all(log_path.parent_path() / "snap");
+  CreateLogDirectory(state_directory, member);
+  NewMemberRecord::Load(token_path).Save(log_path / kNewMemberFileName);
 }
 
 EtcdGateway ConnectToOtherMembers(const StateDirectory& state_directory,
@@ -236,13 +265,26 @@ void ForkDeploymentWatcher(const StateDirectory& state_directory, int member) {
   while (true) pause();
 }
 
-// No member can have joined a recovered one before its first start, so any that runs is an old one.
-// Two of those are a quorum, whose commits the recovered member would discard by removing them.
+// No member can have joined a recovered one before its first start, so any that runs is an old one,
+// or belongs to another cluster. Two old ones are a quorum, whose commits the recovered member
+// would discard by removing them.
 void CheckFirstStartAfterRecovery(const StateDirectory& state_directory,
                                   const Deployment& deployment, int member) {
   const std::filesystem::path data_path = GetEtcdDataPath(state_directory, member);
-  if (!std::filesystem::exists(data_path / kRecoveredFileName)) return;
-  if (const auto lists = ReadPeerMemberLists(state_directory, deployment, member); !lists.empty()) {
+  const std::filesystem::path marker_path =
+      GetEtcdContentPath(state_directory, member) / kRecoveredFileName;
+  if (!std::filesystem::exists(marker_path)) return;
+  const PeerMemberLists lists = ReadPeerMemberLists(state_directory, deployment, member);
+  for (const auto& [peer, list] : lists) {
+    Require<Error>(
+        ReadPeerClusterId(state_directory, deployment, member, peer) ==
+            ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member)).cluster_id,
+        "member {} of host {} belongs to a second cluster, which two members without data have "
+        "created. Keep this host's data: run `hulmesh down --remove` on their hosts, which "
+        "discards that cluster's steps, and start this host first",
+        peer, deployment.GetHostName(deployment.etcd_host_indexes[peer]));
+  }
+  if (!lists.empty()) {
     const int peer = lists.begin()->first;
     throw Error(fmt::format(
         "member {} of host {} runs with its data from before `hulmesh recover`. If both other "
@@ -250,8 +292,8 @@ void CheckFirstStartAfterRecovery(const StateDirectory& state_directory,
         "Otherwise stop that one and delete its data",
         peer, deployment.GetHostName(deployment.etcd_host_indexes[peer]), data_path.native()));
   }
-  std::filesystem::remove(data_path / kRecoveredFileName);
-  SyncDirectory(data_path);
+  std::filesystem::remove(marker_path);
+  SyncDirectory(marker_path.parent_path());
 }
 
 // etcd saves a snapshot once `snapshot_entry_count` log entries follow the previous one.
@@ -361,7 +403,7 @@ bool IsNewEtcdMember(const StateDirectory& state_directory, int member) {
 }
 
 void WipeEtcdMember(const StateDirectory& state_directory, int member) {
-  std::filesystem::remove_all(GetEtcdDataPath(state_directory, member));
+  RemoveDirectoryTree(GetEtcdDataPath(state_directory, member));
 }
 
 bool IsEtcdMemberSupervised(const StateDirectory& state_directory, int member) {
@@ -377,6 +419,7 @@ bool HasOutdatedCredentials(const StateDirectory& state_directory, int member) {
 }
 
 void RunEtcdMember(const StateDirectory& state_directory, int member) {
+  fmt::print(stderr, "{} member {}\n", kEtcdStartPrefix, member);
   Deployment deployment = LoadDeployment(state_directory);
   if (member >= 0 && member < kEtcdMemberCount && HasEtcdData(state_directory, member)) {
     // `up` also starts a member whose move is unfinished. etcd ends it if it has been removed.
@@ -401,6 +444,8 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
   WriteMemberCredentials(state_directory, member);
   CheckFirstStartAfterRecovery(state_directory, deployment, member);
 
+  RevertInterruptedFirstStart(state_directory, member);
+
   FirstStart start;
   if (!HasEtcdData(state_directory, member)) {
     if (CheckFirstStart(state_directory, member))
@@ -413,6 +458,10 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
     deployment = LoadDeployment(state_directory);
     RequireLocalMember(deployment, member);
     WriteMemberCredentials(state_directory, member);
+    if (!start.token.empty()) {
+      NewMemberRecord{start.token}.Save(GetEtcdDataPath(state_directory, member) / kTokenFileName);
+    }
+    fmt::print(stderr, "{} member {} with a new log\n", kEtcdStartPrefix, member);
   }
   SyncDirectoryAndAncestors(GetEtcdWalPath(state_directory, member));
   ForkDeploymentWatcher(state_directory, member);
@@ -421,7 +470,7 @@ void RunEtcdMember(const StateDirectory& state_directory, int member) {
 
 void RunIsolatedEtcdMember(const StateDirectory& state_directory, int member) {
   CheckSystemCall(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the member to its parent");
-  WritePrivateFile(GetEtcdDataPath(state_directory, member) / kRecoveredFileName, "");
+  WritePrivateFile(GetEtcdContentPath(state_directory, member) / kRecoveredFileName, "");
   const std::string client_url = MakeSocketUrl(state_directory, member);
   std::vector<std::string> arguments = MakeCommonArguments(state_directory, member, 1);
   arguments.insert(arguments.end(),

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <filesystem>
+#include <string_view>
 
 #include "deployment/deployment.h"
 #include "etcd/etcd_membership.h"
 #include "io/state_directory.h"
 
 namespace hulmesh {
+
+// Begins a line of the member's log before which all messages are obsolete.
+inline constexpr std::string_view kEtcdStartPrefix = "hulmesh starts etcd";
 
 // Searches $PATH. Throws Error if etcd is not installed.
 [[nodiscard]] std::filesystem::path FindEtcdProgram();

@@ -25,8 +25,9 @@ namespace fs = std::filesystem;
 
 constexpr Duration kStoreTimeout = std::chrono::seconds(60);
 
-fs::path GetScratchPath(const StateDirectory& state_directory) {
-  return state_directory.GetEtcdRoot() / "recovery";
+// It is on the file system of the member's data, which may have its own disk.
+fs::path GetScratchPath(const StateDirectory& state_directory, int member) {
+  return GetEtcdDataPath(state_directory, member) / "recovery";
 }
 
 int FindSurvivor(const StateDirectory& state_directory, const Deployment& deployment) {
@@ -38,7 +39,7 @@ int FindSurvivor(const StateDirectory& state_directory, const Deployment& deploy
                  "if a member's data is corrupt, move its directory `data` away",
                  fmt::join(members, " and "));
   const int survivor = members.front();
-  if (fs::exists(GetScratchPath(state_directory)) &&
+  if (fs::exists(GetScratchPath(state_directory, survivor)) &&
       !IsAnyPortOpen(std::array{deployment.GetEtcdPeerAddress(survivor)})) {
     // The isolated member of an interrupted recovery may not have ended yet.
     KillProcesses(std::array{state_directory.GetEtcdPidPath(survivor)});
@@ -108,10 +109,10 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
 
   // No node may see the member alone before its log has skipped the lost numbers. The scratch
   // directory has no credentials, so the store can reach only the isolated member.
-  const StateDirectory scratch(GetScratchPath(state_directory));
+  const StateDirectory scratch(GetScratchPath(state_directory, member));
   fs::remove_all(scratch.GetRoot());
-  CreatePrivateDirectory(scratch.GetEtcdDirectory(member));
-  CopyDurably(GetEtcdDataPath(state_directory, member), GetEtcdDataPath(scratch, member));
+  CreatePrivateDirectory(GetEtcdDataPath(scratch, member));
+  CopyDurably(GetEtcdContentPath(state_directory, member), GetEtcdContentPath(scratch, member));
   const std::array pid_paths{state_directory.GetEtcdPidPath(member)};
   SpawnProcess({.arguments = {fs::canonical(executable), "etcd", "--state-dir", scratch.GetRoot(),
                               "--member", std::to_string(member), std::string(kIsolatedEtcdFlag)},
@@ -130,7 +131,8 @@ EtcdRecoveryResult RecoverEtcd(const StateDirectory& state_directory, const fs::
   }
   KillProcesses(pid_paths);
   result.member = member;
-  ExchangeDirectories(GetEtcdDataPath(state_directory, member), GetEtcdDataPath(scratch, member));
+  ExchangeDirectories(GetEtcdContentPath(state_directory, member),
+                      GetEtcdContentPath(scratch, member));
   fs::remove_all(scratch.GetRoot());
   AppendToClusterLog(state_directory,
                      fmt::format("recovered etcd from member {}, which had {} steps", member,

@@ -45,8 +45,7 @@ void RestartProcess(const StateDirectory& state_directory, const Fault& fault,
     if (fault.wipes_disk) WipeEtcdMember(state_directory, *fault.etcd_member);
     SpawnEtcdMember(state_directory, *fault.etcd_member, executable);
   } else {
-    if (fault.wipes_disk)
-      std::filesystem::remove_all(state_directory.GetDataDirectory(fault.machine));
+    if (fault.wipes_disk) RemoveDirectoryTree(state_directory.GetDataDirectory(fault.machine));
     SpawnNode(state_directory, fault.machine, executable);
   }
 }

@@ -1,5 +1,6 @@
 #include "cluster/readiness.h"
 
+#include <csignal>
 #include <fstream>
 #include <thread>
 
@@ -12,6 +13,8 @@
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
 #include "deployment/deployment.h"
+#include "etcd/deployment_records.h"
+#include "etcd/etcd_log_header.h"
 #include "etcd/port_probe.h"
 #include "io/clock.h"
 #include "io/files.h"
@@ -24,13 +27,15 @@ using namespace std::chrono_literals;
 
 constexpr Duration kJoinTimeout = 5s;
 
-// Returns the last line of a log that contains `pattern`.
-std::string FindLastLine(const std::filesystem::path& path, const std::string& pattern) {
+// Returns the last line of a log that contains `pattern`, unless one with `start_prefix` follows.
+std::string FindLastLine(const std::filesystem::path& path, const std::string& pattern,
+                         std::string_view start_prefix = {}) {
   constexpr std::size_t kMaxLength = 400;
   std::string found;
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
     if (line.find(pattern) != std::string::npos) found = line.substr(0, kMaxLength);
+    if (!start_prefix.empty() && line.starts_with(start_prefix)) found.clear();
   }
   return found;
 }
@@ -58,6 +63,35 @@ std::string DescribeUnreadiness(const ClusterConfig& config, const Deployment& d
                      status.is_serving, status.has_all_links);
 }
 
+// Returns whether etcd's list lacks the id of the member's data.
+bool IsRemovedMember(const StateDirectory& state_directory, int member) {
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  const Deployment deployment = LoadDeployment(state_directory);
+  try {
+    const EtcdLogHeader header = ReadEtcdLogHeader(GetEtcdWalPath(state_directory, member));
+    EtcdGateway gateway(ListEtcdAddresses(deployment), state_directory.GetCredentialsDirectory());
+    // Afterwards, the list of the member that has answered is current.
+    std::ignore = ReadDeploymentVersion(gateway);
+    return gateway.GetClusterId() == header.cluster_id &&
+           std::ranges::count(ListEtcdMembers(gateway, deployment), header.member_id,
+                              &EtcdMemberEntry::id) == 0;
+  } catch (const IoError&) {
+    return false;
+  }
+}
+
+std::string DescribeEtcdExit(const StateDirectory& state_directory, int member) {
+  if (IsRemovedMember(state_directory, member)) {
+    return fmt::format(
+        "etcd has removed it, as `hulmesh recover` on another host does. Delete {} and repeat "
+        "`hulmesh up`, and the member rejoins",
+        GetEtcdDataPath(state_directory, member).native());
+  }
+  const std::filesystem::path log_path = GetEtcdLogPath(state_directory, member);
+  const std::string line = FindLastLine(log_path, " ", kEtcdStartPrefix);
+  return line.empty() ? fmt::format("it wrote no cause to {}", log_path.native()) : line;
+}
+
 // A host that starts before etcd has a quorum learns only later which members have moved. One that
 // has left ends when etcd removes it, and one that has come has no directory yet.
 void RequireLiveEtcdMembers(const StateDirectory& state_directory, const ClusterConfig& config,
@@ -80,7 +114,7 @@ void RequireLiveEtcdMembers(const StateDirectory& state_directory, const Cluster
     }
     if (!LoadDeployment(state_directory).IsLocalEtcdMember(member)) continue;
     throw Error(fmt::format("etcd member {} exited: {}", member,
-                            FindLastLine(GetEtcdLogPath(state_directory, member), " ")));
+                            DescribeEtcdExit(state_directory, member)));
   }
 }
 
@@ -143,7 +177,8 @@ std::string FindRootCause(const StateDirectory& state_directory, const ClusterCo
     std::string cause = DescribeUnhealthyEtcd(members);
     for (const int member : deployment.GetLocalEtcdMembers()) {
       if (HasEtcdData(state_directory, member)) continue;
-      const std::string wait = FindLastLine(GetEtcdLogPath(state_directory, member), "has no data");
+      const std::string wait =
+          FindLastLine(GetEtcdLogPath(state_directory, member), "has no data", kEtcdStartPrefix);
       if (!wait.empty()) cause = wait;
     }
     return fmt::format("{}; etcd has no quorum: {}", deficit, cause);

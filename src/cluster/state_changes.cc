@@ -42,6 +42,30 @@ FileDescriptor LockStateDirectory(const fs::path& root) {
   return lock;
 }
 
+namespace {
+
+// Returns false if `path` remains, because it is or has a mount point.
+bool TryRemoveDirectoryTree(const fs::path& path) {
+  bool is_empty = true;
+  if (fs::is_directory(fs::symlink_status(path))) {
+    // Only root can list the one of a file system.
+    if (path.filename() == "lost+found" && access(path.c_str(), R_OK) != 0) return false;
+    for (const auto& entry : fs::directory_iterator(path)) {
+      is_empty &= TryRemoveDirectoryTree(entry.path());
+    }
+  }
+  std::error_code error;
+  if (is_empty) fs::remove(path, error);
+  if (error && error != std::errc::device_or_resource_busy) {
+    throw fs::filesystem_error("cannot remove", path, error);
+  }
+  return is_empty && !error;
+}
+
+}  // namespace
+
+void RemoveDirectoryTree(const fs::path& path) { TryRemoveDirectoryTree(path); }
+
 void ExchangeDirectories(const fs::path& first, const fs::path& second) {
   CheckSystemCall(renameat2(AT_FDCWD, first.c_str(), AT_FDCWD, second.c_str(), RENAME_EXCHANGE),
                   "exchange {} and {}", first.native(), second.native());

@@ -15,6 +15,10 @@ void RequireOwner(const std::filesystem::path& root);
 // the lock.
 [[nodiscard]] FileDescriptor LockStateDirectory(const std::filesystem::path& root);
 
+// Deletes `path` and its content, if it exists. A mount point and its ancestors are only emptied.
+// Throws std::filesystem::filesystem_error.
+void RemoveDirectoryTree(const std::filesystem::path& path);
+
 // Swaps two directories of one file system atomically and durably. Throws IoError.
 void ExchangeDirectories(const std::filesystem::path& first, const std::filesystem::path& second);
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "etcd/etcd_log_header.h"
 #include "etcd/etcd_membership.h"
 #include "etcd/port_probe.h"
 #include "etcd/settings_record.h"
@@ -59,9 +60,9 @@ class DeploymentRecords {
         first_addresses_(Get<FirstAddressesRecord>(kFirstAddressesKey)) {
     if (deployment.etcd_cluster_id.empty()) deployment.etcd_cluster_id = gateway.GetClusterId();
     Require(deployment.etcd_cluster_id == gateway.GetClusterId(),
-            "etcd holds another cluster than this state directory. If the directory's cluster was "
-            "removed, delete it with `hulmesh down --remove`; if two etcd members have lost their "
-            "data, remove their new directories and see `hulmesh recover`");
+            "etcd holds another cluster than this state directory. If two etcd members have lost "
+            "their data, keep this directory, remove their new ones, and see `hulmesh recover`; if "
+            "the directory's cluster was removed, delete it with `hulmesh down --remove`");
   }
 
   template <typename Record>
@@ -208,6 +209,13 @@ ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
 
 void SynchronizeDeployment(const StateDirectory& state_directory, const ClusterConfig& config,
                            EtcdGateway& gateway, Deployment& deployment) {
+  if (const std::vector<int> members = ListLocalMembersWithData(state_directory, deployment);
+      deployment.etcd_cluster_id.empty() && !members.empty()) {
+    // A directory of an earlier release has no id, and must not take that of another cluster.
+    std::ignore = ReadDeploymentVersion(gateway);  // The id also says that a quorum has answered.
+    deployment.etcd_cluster_id =
+        ReadEtcdLogHeader(GetEtcdWalPath(state_directory, members.front())).cluster_id;
+  }
   while (deployment.successor_ip.empty()) {
     DeploymentRecords records(gateway, deployment);
     if (!records.HasFirstAddresses()) {

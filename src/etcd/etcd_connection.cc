@@ -81,4 +81,12 @@ nlohmann::json EtcdConnection::Get(const std::string& path) {
   return ParseResponse(address_, client_->Get(path));
 }
 
+std::string EtcdConnection::ReadResponseHeader(const std::string& path, const std::string& name) {
+  const httplib::Result result = client_->Get(path);
+  std::ignore = ParseResponse(address_, result);
+  Require<IoError>(result->has_header(name), "etcd at {} returned no header {}",
+                   address_.ToString(), name);
+  return result->get_header_value(name);
+}
+
 }  // namespace hulmesh

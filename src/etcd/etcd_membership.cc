@@ -33,8 +33,12 @@ std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory, int
   return state_directory.GetEtcdDirectory(member) / "data";
 }
 
+std::filesystem::path GetEtcdContentPath(const StateDirectory& state_directory, int member) {
+  return GetEtcdDataPath(state_directory, member) / "member";
+}
+
 std::filesystem::path GetEtcdWalPath(const StateDirectory& state_directory, int member) {
-  return GetEtcdDataPath(state_directory, member) / "member/wal";
+  return GetEtcdContentPath(state_directory, member) / "wal";
 }
 
 bool HasEtcdData(const StateDirectory& state_directory, int member) {
@@ -87,6 +91,13 @@ PeerMemberLists ReadPeerMemberLists(const StateDirectory& state_directory,
     }
   }
   return lists;
+}
+
+std::string ReadPeerClusterId(const StateDirectory& state_directory, const Deployment& deployment,
+                              int member, int peer) {
+  const std::string hexadecimal_id = ConnectToPeer(state_directory, deployment, member, peer)
+                                         .ReadResponseHeader("/members", "X-Etcd-Cluster-ID");
+  return std::to_string(std::strtoull(hexadecimal_id.c_str(), nullptr, 16));
 }
 
 std::vector<EtcdMemberEntry> ListEtcdMembers(EtcdGateway& gateway, const Deployment& deployment) {

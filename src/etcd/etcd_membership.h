@@ -22,6 +22,9 @@ using PeerMemberLists = std::map<int, std::vector<EtcdMemberEntry>>;  // By the 
 
 [[nodiscard]] std::filesystem::path GetEtcdDataPath(const StateDirectory& state_directory,
                                                     int member);
+// The subdirectory that has all of etcd's files. Unlike its parent, it is no mount point.
+[[nodiscard]] std::filesystem::path GetEtcdContentPath(const StateDirectory& state_directory,
+                                                       int member);
 // The directory of the member's write-ahead log.
 [[nodiscard]] std::filesystem::path GetEtcdWalPath(const StateDirectory& state_directory,
                                                    int member);
@@ -43,6 +46,9 @@ void WriteMemberIdentity(const StateDirectory& state_directory, const Deployment
 // That needs no quorum, so a list may be outdated. A starting etcd gets its ids in the same way.
 [[nodiscard]] PeerMemberLists ReadPeerMemberLists(const StateDirectory& state_directory,
                                                   const Deployment& deployment, int member);
+// Returns the id, in decimal, of the cluster to which `peer` belongs. That needs no quorum either.
+[[nodiscard]] std::string ReadPeerClusterId(const StateDirectory& state_directory,
+                                            const Deployment& deployment, int member, int peer);
 
 [[nodiscard]] std::vector<EtcdMemberEntry> ListEtcdMembers(EtcdGateway& gateway,
                                                            const Deployment& deployment);
