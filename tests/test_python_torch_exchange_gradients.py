@@ -139,6 +139,31 @@ def test_submit_does_not_wait_for_the_expert_function(cluster):
     assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
 
 
+@pytest.mark.parametrize(
+    "has_gradients",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="the trace needs a slot (CN71)"))],
+)
+def test_result_of_a_finished_step_does_not_wait_for_a_later_one(cluster, has_gradients):
+    def run_expert(layer, expert, rows):
+        if is_finished.is_set() and not is_running.is_set():
+            is_running.set()
+            was_read.append(is_read.wait(10))
+        return rows
+
+    is_finished, is_running, is_read = (threading.Event() for _ in range(3))
+    was_read = []
+    with connect_worker(cluster, run_expert) as client, torch.set_grad_enabled(has_gradients):
+        step = client.submit({0: make_batch()})
+        while not step.done():
+            time.sleep(0.01)
+        is_finished.set()
+        client.submit({0: make_batch()})
+        assert is_running.wait(60)
+        step.result(timeout=0)
+        is_read.set()
+    assert was_read == [True]
+
+
 def test_expert_function_that_uses_numpy_is_not_recorded(cluster):
     def run_expert(layer, expert, rows):
         return torch.from_numpy(rows.float().numpy()).bfloat16()

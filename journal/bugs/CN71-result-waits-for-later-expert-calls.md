@@ -1,0 +1,29 @@
+# CN71: the result of a finished step waits for the expert calls of later steps
+
+## Found by
+
+An independent retest of the connectors.
+
+## Symptom
+
+With `tensors=True` and gradients enabled, `result(timeout=0.5)` returned after 11.5 s although `done` was true. The outputs were right.
+
+## Cause
+
+CN55's fix calls the expert function when a result is first read, and `expert_concurrency` makes that call wait for running ones.
+
+## Fix
+
+None; the bug is open, and `torch.no_grad()` avoids it. CN55's fix stays, since without it experts silently get no gradient.
+
+## Failed attempts
+
+Reserving one slot for all experts did not shorten the wait. Three designs were rejected. A trace that starts at `submit` delays the expert calls of earlier steps. One that `done` awaits delays the report of a failed step. One that gives up at the timeout makes the outputs of frozen experts require gradients.
+
+## Cost
+
+None.
+
+## Test
+
+`test_result_of_a_finished_step_does_not_wait_for_a_later_one` in `tests/test_python_torch_exchange_gradients.py`, an expected failure with gradients enabled.
