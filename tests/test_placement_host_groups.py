@@ -1,11 +1,13 @@
 """A computed placement leaves each model, and each two-call job, a host of each of its experts."""
 
 import contextlib
+import json
 
 import numpy as np
 import pytest
 
 import hulmesh
+from hosts_support import run_in_parallel
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
@@ -92,7 +94,9 @@ def test_all_workers_of_a_model_are_drained_only_without_its_job(run_hulmesh, is
 def test_place_replaces_a_dead_worker_within_its_model(run_hulmesh, flags):
     with start_two_models() as (cluster, first, second):
         kill_machine(cluster, 3)
+        assert cluster.get_status()["unhosted_experts"] == [3]
         run_hulmesh("place", "--state-dir", cluster.state_dir, *flags, "--apply")
+        wait_until(lambda: not cluster.get_status()["unhosted_experts"])
         assert collect_experts(first, range(3)) == {0, 1, 2, 3}
         check_exchange(first)
         check_exchange(second)
@@ -183,3 +187,19 @@ def test_undrain_keeps_the_minimum_of_live_replicas(run_hulmesh):
         assert collect_experts(client, [3]) == {2, 3}
         assert collect_experts(client, [1]) == set()
         assert collect_experts(client, range(2, 8)) == {0, 1, 2, 3}
+
+
+def test_replica_of_another_model_does_not_make_a_host_safe_to_stop(create_hosts, tmp_path):
+    placement_path = tmp_path / "placement.json"
+    placement_path.write_text(json.dumps({"physical_to_logical_map": [[*range(8)] * 4]}))
+    options = {"c": "z=2 etcd", "a": "z=0", "b": "z=1", "d": "z=3"}
+    hosts = create_hosts("--expert-mode=client", f"--placement={placement_path}", **options)
+    run_in_parallel(hosts.start, "abcd")
+    with (
+        hulmesh.connect(tmp_path / "a", [0], expert_fn=run_scaling_expert, model_id="v1") as first,
+        hulmesh.connect(tmp_path / "b", [1], expert_fn=run_scaling_expert, model_id="v2") as second,
+    ):
+        for client in (first, second):
+            client.exchange(make_batches(client, 5))
+        wait_until(lambda: hosts.get_status()["absent_workers"] == [2, 3])
+        hosts.assert_refused("b", "lose their last host", "down", "--if-safe")

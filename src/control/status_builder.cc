@@ -1,6 +1,7 @@
 #include "control/status_builder.h"
 
 #include "control/compute_speeds.h"
+#include "registry/attached_hosts.h"
 
 namespace hulmesh {
 namespace {
@@ -74,6 +75,10 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times),
                        .required_hosts = registry.placements.GetRequiredHosts(),
                        .cluster_id = state.cluster_id};
+  for (const ModelHosts& model : ListRequiredModels(registry)) {
+    if (model.has_running_job && model.has_all_experts)
+      status.model_hosts.push_back(model.group.serving_hosts & status.available_workers);
+  }
   AddLoads(state, telemetry, status);
   host.AddStatus(status);
   // The counts include the copies on the suspected machines.

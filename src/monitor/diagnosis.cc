@@ -74,7 +74,7 @@ std::vector<double> EstimateReceivedTokens(const ClusterConfig& config, const Cl
 
 }  // namespace
 
-std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status) {
+std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status, bool includes_models) {
   std::vector<MachineSet> host_sets;
   for (const JobStatus& job : status.jobs) {
     if (!job.two_call_ranks.IsEmpty()) host_sets.push_back(job.two_call_ranks & status.members);
@@ -83,6 +83,8 @@ std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status) {
       !status.available_workers.IsEmpty()) {
     host_sets.push_back(status.members - status.absent_workers);
   }
+  if (includes_models)
+    host_sets.insert(host_sets.end(), status.model_hosts.begin(), status.model_hosts.end());
   return host_sets;
 }
 

@@ -14,8 +14,10 @@ namespace hulmesh {
 }
 
 // Returns the sets of machines of which each must host all experts: the live ranks of each two-call
-// job, and the members with a worker, unless only two-call jobs use the cluster.
-[[nodiscard]] std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status);
+// job, and the members with a worker, unless only two-call jobs use the cluster. With
+// `includes_models`, also ClusterStatus::model_hosts.
+[[nodiscard]] std::vector<MachineSet> ListExpertHostSets(const ClusterStatus& status,
+                                                         bool includes_models = true);
 
 // Returns the experts that have no host among `machines` in at least one layer.
 [[nodiscard]] std::vector<int> FindUnhostedExperts(const ClusterConfig& config,

@@ -176,9 +176,9 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
     return !link.is_live && members.Contains(GetSender(link.link)) &&
            members.Contains(config.topology.GetEndpoint(link.link).machine);
   };
-  const auto find_experts = [&](const auto& find_among) {
+  const auto find_experts = [&](const auto& find_among, bool includes_models) {
     std::set<int> experts;
-    for (const MachineSet& hosts : ListExpertHostSets(status)) {
+    for (const MachineSet& hosts : ListExpertHostSets(status, includes_models)) {
       for (const int expert : find_among(config, hosts)) experts.insert(expert);
     }
     return experts;
@@ -190,8 +190,9 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"root", status.root},
       {"member_count", members.GetCount()},
       {"dead_machines", (MachineSet::MakeFull(config.GetMachineCount()) - members).ToVector()},
-      {"unhosted_experts", find_experts(FindUnhostedExperts)},
-      {"under_replicated_experts", find_experts(FindUnderReplicatedExperts)},
+      {"unhosted_experts", find_experts(FindUnhostedExperts, /*includes_models=*/true)},
+      {"under_replicated_experts",
+       find_experts(FindUnderReplicatedExperts, /*includes_models=*/false)},
       {"drained_machines", status.drained.ToVector()},
       {"absent_workers", status.absent_workers.ToVector()},
       {"slow_workers", status.slow_workers.ToVector()},

@@ -148,11 +148,14 @@ struct ClusterStatus {
   // Since the latest read for which etcd had a quorum. Each query makes the root repeat the read.
   // Empty unless the status is from a root that has not resigned.
   std::optional<double> etcd_answer_age_seconds;
+  // If the workers have several models: the available ones of each that runs with all experts.
+  std::vector<MachineSet> model_hosts;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_disks, jobs, failed_step_count, token_count, refused_token_count, step_times,
                  recent_steps, links, expert_counts, layers, placement_changes,
-                 is_loading_placement, required_hosts, cluster_id, etcd_answer_age_seconds)
+                 is_loading_placement, required_hosts, cluster_id, etcd_answer_age_seconds,
+                 model_hosts)
 };
 
 }  // namespace hulmesh

@@ -40,11 +40,11 @@ std::vector<ModelHosts> ListRequiredModels(const Registry& registry) {
   const MachineSet& drained = registry.epochs.GetLatestRecord().drained;
   std::vector<ModelHosts> models;
   for (const auto& [model_id, group] : groups) {
-    const bool has_running_job = HasRunningJob(registry.jobs, model_id);
-    if (has_running_job ||
-        (!group.serving_hosts.IsSubsetOf(drained) && HostsAllExperts(placement, group.machines))) {
-      models.push_back({group, has_running_job});
-    }
+    const ModelHosts model{group, HasRunningJob(registry.jobs, model_id),
+                           HostsAllExperts(placement, group.machines)};
+    if (model.has_running_job ||
+        (model.has_all_experts && !group.serving_hosts.IsSubsetOf(drained)))
+      models.push_back(model);
   }
   return models;
 }

@@ -10,6 +10,7 @@ namespace hulmesh {
 struct ModelHosts {
   HostGroup group;  // Its serving hosts have an attached worker.
   bool has_running_job = false;
+  bool has_all_experts = false;  // On the group's machines, dead ones included.
 };
 
 // Returns the models that jobs depend on: those with an attached worker and a running job, and
