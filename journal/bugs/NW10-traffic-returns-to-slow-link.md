@@ -30,6 +30,7 @@ records. They took only the dispatch records and a backlog above 5 ms, which a s
 That left the first step to use the slow link. Its sources route all tokens before any machine can have measured the link, and the link kept a queue of
 5 ms in a step of 2 ms: a load ratio of 3.3. Whether that was the fault's step or the next one depended on timing. `FindDetours` now gives the detours
 all tokens of a link whose capacity is at most 5% of their first links' together. That step then has 1.2-1.6, like the steps without a fault.
+A faster degraded link had the same queue, and keeps none now in the steps that were open when it slowed down: 1.62 became 1.42 at 50%.
 
 ## Failed attempts
 

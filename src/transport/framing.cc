@@ -8,7 +8,8 @@ namespace hulmesh {
 namespace {
 
 constexpr std::size_t kMaxBudgetBytes = kMaxFrameBytes / 4;
-// A degraded link keeps the records that it can send within this time.
+// A degraded link keeps the records that it can send within this time, unless they were routed for
+// a higher capacity. A short step can be over sooner.
 constexpr double kRetainedBacklogSeconds = 0.005;
 // Detours that take all of a link's tokens share them evenly, within this many bytes.
 constexpr std::size_t kMaxDetourLeadBytes = 16 << 10;
@@ -178,13 +179,13 @@ const Detour* Transport::SelectDetour(Port port) const {
   for (const Detour& detour : detours_) {
     if (detour.path.front() != port || !link.is_in_epoch) continue;
     // Detours of a planned queue would overload the neighbor's other links, which have theirs.
-    if (detour.degraded_capacity >= kMinUndetouredCapacity &&
-        (streams_.empty() || !streams_.front().predates_slowdown)) {
-      continue;
-    }
+    const bool is_planned = streams_.empty() || !streams_.front().predates_slowdown;
+    if (detour.degraded_capacity >= kMinUndetouredCapacity && is_planned) continue;
     const LinkQueue& queue = links_[detour.degraded_port].queue;
     const double retained_bytes =
-        kRetainedBacklogSeconds * config_.link_bytes_per_second * detour.degraded_capacity;
+        is_planned
+            ? kRetainedBacklogSeconds * config_.link_bytes_per_second * detour.degraded_capacity
+            : 0;
     const bool is_eligible = IsWaitingForDetour(detour.degraded_port)
                                  ? !IsAheadOfOtherDetours(detour)
                                  : static_cast<double>(queue.GetByteCount()) > retained_bytes;
