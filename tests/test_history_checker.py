@@ -94,11 +94,13 @@ def test_promises_hold_when_one_of_four_hosts_loses_its_disk(hulmesh_path, tmp_p
 
 def test_status_shows_the_drain_of_a_slow_link_in_small_steps(hulmesh_path, tmp_path):
     scenario = Scenario(torus="4x4x4", experts=32, top_k=8, hidden=32, replicas=2, window=2)
-    scenario = dataclasses.replace(scenario, call_timeout=30, episodes=4, kinds=["drain"])
+    scenario = dataclasses.replace(
+        scenario, call_timeout=30, episodes=4, kinds=["drain"], seconds=600
+    )
     record_scenario(scenario, hulmesh_path, tmp_path)
     checker = HistoryChecker(load_history(tmp_path))
     assert checker.find_violations() == []
-    assert checker.counts["drain samples"] == 4
+    assert checker.counts["drain samples"] == 4 * 6
 
 
 def test_attached_run_passes_on_healthy_cluster(hulmesh_path, start_cluster, tmp_path):

@@ -21,6 +21,7 @@ ETCD_MEMBER_COUNT = 3
 FLIPPED_BYTE_COUNT = 16
 FAILING_FILE_BYTES = 170
 STORM_MACHINE_COUNT = 3
+DRAIN_SAMPLE_COUNT = 6
 UPLOAD_SECONDS = 0.3
 MAX_CRASH_DELAY_SECONDS = 0.1
 ABANDONED_STEP_AGE = 12  # More than the default of --retain-steps.
@@ -188,13 +189,14 @@ def run_link_fault(recorder: Recorder, episode: Episode, kind: str) -> None:
 
 
 def run_drain(recorder: Recorder, episode: Episode) -> None:
-    """Slows a link to 10% and samples its load two steps later."""
+    """Slows a link to 10% and samples its load two steps later, and repeatedly after that."""
     link = select_link(recorder, episode)
     recorder.wait_for_status("healthy links", lambda status: not status["degraded_links"])
     recorder.cluster.inject_link_faults("slow_link", [link], "--fraction", "0.1")
-    recorder.wait_for_steps(2)
-    document = recorder.cluster.get_status()
-    recorder.writer.append_event(DrainSample(*link, time.monotonic(), document))
+    for _ in range(DRAIN_SAMPLE_COUNT):
+        recorder.wait_for_steps(2)
+        document = recorder.cluster.get_status()
+        recorder.writer.append_event(DrainSample(*link, time.monotonic(), document))
     recorder.cluster.inject_link_faults("restore_link", [link])
     recorder.wait_for_status("healthy links", lambda status: not status["degraded_links"])
 

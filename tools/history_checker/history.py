@@ -152,7 +152,7 @@ class ProgressWindow:
 
 @dataclass
 class DrainSample:
-    """The status two steps after a link was slowed to 10%."""
+    """The status two or more steps after a link was slowed to 10%."""
 
     machine: int
     direction: str
