@@ -62,18 +62,58 @@ def test_miss_is_blamed_on_routing_or_on_the_placement(run_plan):
     assert "is achievable; cause: placement" in uniform["load_promise_note"]
 
 
-@pytest.mark.parametrize("seed", range(101, 107))
+def assert_within_limit(steps):
+    """The limit is 1.2. Only if the optimizer misses that, it is 1.1 times the achievable ratio."""
+    for step in steps:
+        achievable_ratio = step["achievable_ratio"] or 0
+        limit = 1.2 if achievable_ratio <= 1.2 else 1.1 * achievable_ratio
+        assert step["load_ratio"] <= limit, f"step={step['step']}"
+
+
+def mark_known_miss(*values, reason):
+    return pytest.param(
+        *values, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+    )
+
+
+@pytest.mark.parametrize(
+    "seed", [101, 102, mark_known_miss(103, reason="NW11: 1.22, optimizer 1.19"), 104, 105, 106]
+)
 def test_random_scenario_is_within_the_limit(run_plan, seed):
-    """The limit is 1.2, or 1.1 times the achievable ratio if that is more."""
-    for step in run_plan("--workload", "random", "--seed", seed, "--steps", 2)["steps"]:
-        assert step["load_ratio"] <= max(1.2, 1.1 * (step["achievable_ratio"] or 0))
+    assert_within_limit(run_plan("--workload", "random", "--seed", seed, "--steps", 2)["steps"])
 
 
+@pytest.mark.parametrize(
+    "seed", [3006, 3008, mark_known_miss(3011, reason="NW11: 1.21, optimizer 1.08")]
+)
+def test_random_scenario_is_within_the_limit_with_late_prices(run_plan, seed):
+    """A price wave is as slow as on saturated CPUs, so a step lasts one or two round trips."""
+    flags = ("--workload", "random", "--seed", seed, "--steps", 4, "--link-latency", "5ms")
+    assert_within_limit(run_plan(*flags, compression="on")["steps"])
+
+
+def test_batches_of_eight_tokens_follow_prices(run_plan):
+    steps = run_plan("--tokens", 8, "--optimize", 0, compression="on")["steps"]
+    ratios = [step["load_ratio"] for step in steps]
+    # Without prices, the first step has 1.29 and the median is 1.25.
+    assert ratios[0] <= 1.2
+    assert np.median(ratios) <= 1.12
+
+
+@pytest.mark.xfail(reason="NW12: sampling noise", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("compression", ["on", "off"])
+def test_every_step_of_eight_tokens_keeps_the_load_promise(run_plan, compression):
+    """The optimizer reaches 0.91 with compression and 1.06 without."""
+    steps = run_plan("--tokens", 8, "--optimize", 0, compression=compression)["steps"]
+    assert max(step["load_ratio"] for step in steps) <= 1.2
+
+
+@pytest.mark.parametrize("workload", ["hot_ring", "reference"])
 @pytest.mark.parametrize("kind", ["slow_link,direction=+y", "cut_link,direction=+y", "kill"])
-def test_is_within_the_limit_from_the_second_step_after_a_fault(run_plan, kind):
-    flags = ("--workload", "hot_ring", "--torus", "4x4x4", "--experts", 64, "--steps", 3)
-    step = run_plan(*flags, "--fault", f"step=1,machine=0,kind={kind}")["steps"][-1]
-    assert step["load_ratio"] <= max(1.2, 1.1 * (step["achievable_ratio"] or 0))
+def test_is_within_the_limit_in_every_step_after_a_fault(run_plan, kind, workload):
+    flags = ("--workload", workload, "--torus", "4x4x4", "--experts", 64, "--steps", 10)
+    report = run_plan(*flags, "--optimize", 10, "--fault", f"step=1,machine=0,kind={kind}")
+    assert_within_limit(report["steps"][1:])
 
 
 def test_traffic_does_not_return_to_a_slow_link_of_a_hot_machine(run_plan):

@@ -58,16 +58,31 @@ def test_slow_link_of_a_hot_machine_stays_drained_in_short_steps(run_hulmesh, tm
     assert max(step["load_ratio"] for step in steps[5:]) < 1.7
 
 
+def simulate_slowdown_in_short_steps(run_hulmesh, tmp_path, fault, seed):
+    """Returns the load ratios from step 4, in which a link of a hot machine slows down."""
+    flags = "--torus 4x4x4 --experts 32 --top-k 4 --hidden 256 --tokens 16 --layers 4 --steps 7"
+    flags += f" --optimize 0 --link-rate 200Mbit --seed {seed}"
+    flags += f" --fault step=4,kind=slow_link,machine=13,direction=-z,{fault}"
+    path = tmp_path / "report.json"
+    run_hulmesh("simulate", *flags.split(), "--json", path)
+    return [step["load_ratio"] for step in json.loads(path.read_text())["steps"][4:]]
+
+
 @pytest.mark.parametrize("seed", [1, 3])
 @pytest.mark.parametrize("moment", ["dispatch", "commit"])
 def test_short_step_that_was_routed_before_a_slowdown_is_detoured(
     run_hulmesh, tmp_path, moment, seed
 ):
-    flags = "--torus 4x4x4 --experts 32 --top-k 4 --hidden 256 --tokens 16 --layers 4 --steps 7"
-    flags += f" --optimize 0 --link-rate 200Mbit --seed {seed}"
-    fault = f"step=4,at={moment},kind=slow_link,machine=13,direction=-z"
-    path = tmp_path / "report.json"
-    run_hulmesh("simulate", *flags.split(), "--fault", fault, "--json", path)
-    steps = json.loads(path.read_text())["steps"]
     # The step that first uses the slow link has 2.7 to 3.3 if that link keeps its queue.
-    assert max(step["load_ratio"] for step in steps[4:]) < 1.7
+    assert max(simulate_slowdown_in_short_steps(run_hulmesh, tmp_path, f"at={moment}", seed)) < 1.7
+
+
+def test_short_step_is_detoured_around_a_link_at_half_of_its_rate(run_hulmesh, tmp_path):
+    ratios = simulate_slowdown_in_short_steps(run_hulmesh, tmp_path, "at=commit,fraction=0.5", 1)
+    # It has 1.62 if the link keeps a queue of 5 ms.
+    assert max(ratios) < 1.5
+
+
+@pytest.mark.xfail(reason="NW11: detours add 20% to 40%", raises=AssertionError, strict=True)
+def test_short_step_keeps_the_load_promise_during_a_slowdown(run_hulmesh, tmp_path):
+    assert max(simulate_slowdown_in_short_steps(run_hulmesh, tmp_path, "at=dispatch", 1)) <= 1.2

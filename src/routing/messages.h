@@ -35,8 +35,9 @@ struct Request {
   bool is_optional = false;
   std::uint16_t source_count = 0;  // The ranks of the step.
   std::vector<SourceSample>
-      samples;  // Of the subtree's batches that have begun since the last one.
-  HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count, samples)
+      samples;           // Of the subtree's batches that have begun since the last one.
+  bool is_held = false;  // A source waits for a wave with a schedule, or for a timeout.
+  HULMESH_FIELDS(step, layer, is_two_call, is_optional, source_count, samples, is_held)
 };
 
 // When a source sends the tokens that are not due yet.
@@ -59,7 +60,9 @@ struct Wave {
   // step.
   Bytes surcharges;
   Bytes layer_surcharges;
-  HULMESH_FIELDS(step, layer, number, is_last, schedule, surcharges, layer_surcharges)
+  bool holds_next_step = false;  // In the last wave: the layer's next step waits for its prices.
+  HULMESH_FIELDS(step, layer, number, is_last, schedule, surcharges, layer_surcharges,
+                 holds_next_step)
 };
 
 // What has happened in a subtree since its last report.

@@ -137,7 +137,7 @@ void PacedBatch::RouteNextToken(Time /*now*/, TokenRoute& route) {
   HULMESH_CHECK(GetUnsentCount() > 0, "all {} tokens of the batch are routed", tokens_.size());
   if (sent_count_ == block_start_ + block_.size() || block_graph_ != context_.graph) RouteBlock();
   std::swap(route, block_[sent_count_++ - block_start_]);
-  if (IsSmall()) return;
+  if (IsSmall() && !relay_) return;
   VisitTreeLinks(context_.config.topology, context_.machine, route,
                  [&](LinkId edge, const Subtree& subtree) {
                    context_.builder.TakeTurn(edge);

@@ -25,8 +25,7 @@ class CostCache {
 // demand, and routes each block on the latest prices when it is due.
 class PacedBatch final : public BatchRouter {
  public:
-  // A batch of at most this many tokens is limited by latency. It is sent at once, without prices
-  // and on shallow trees.
+  // A batch of at most this many tokens is limited by latency. It is sent on shallow trees.
   static constexpr std::size_t kSmallBatchTokenCount = 8;
 
   // The references must outlive the batch.

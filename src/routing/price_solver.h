@@ -17,6 +17,8 @@ struct LayerLevels {
   DemandEstimate::Shares demand;
   std::shared_ptr<const LinkGraph> graph;
   std::shared_ptr<const Placement> placement;
+  double load_ratio = 0;       // A decaying maximum of its steps' estimated load ratios.
+  Duration round_trip_time{};  // Of the last answered wave.
 };
 
 // The two objectives of a step. With the busier phase alone, both phases would fill the same links,

@@ -15,11 +15,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The first prices of a step arrive after about this time on a large cluster. A shorter step is
-// sent at once, on the prices that its layer has.
-constexpr Duration kMinGuidedDuration = 60ms;
+// A source holds its tokens at most this long for a step's first prices.
+constexpr float kMaxHoldSeconds = 5;
+// A held step of at least this duration sends this share of its tokens at once. They keep the links
+// busy during the hold, and feedback makes up for their routes.
+constexpr Duration kMinPrefilledDuration = 600ms;
+constexpr float kPrefilledShare = 0.12F;
+// Small batches whose mean link has the bytes of fewer terms are mostly noise, and prices harm
+// them.
+constexpr float kMinPricedTermCount = 30;
 // Waves are worth their bytes only if a link can carry this many messages within kControlShare.
 constexpr int kMinMessageCount = 3;
+// Short steps accumulate that budget if their mean link carries the bytes of this many messages.
+constexpr int kMinStepMessageCount = 10;
 // Short steps get waves, which update their layer's prices, after this time without any.
 constexpr Duration kRefreshInterval = 200ms;
 // A source keeps the counts of a short step for that long, in case another source has asked.
@@ -141,7 +149,11 @@ class TreeRouter final : public Router {
     ValidateRequest(request);
     begun_step_ = id;
     auto batch = std::make_unique<PacedBatch>(context_, unpriced_costs_, request, now);
-    if (batch->IsSmall() || context_.graph->GetMemberCount() == 1) return batch;
+    const bool limits_link_load = IsAdaptive() && context_.config.link_bytes_per_second > 0;
+    if (batch->GetUnsentCount() == 0 || (batch->IsSmall() && !limits_link_load) ||
+        context_.graph->GetMemberCount() == 1) {
+      return batch;
+    }
 
     context_.sizes.Update(traffic_);
     // Until the root knows better, all sources are assumed to be like this one.
@@ -150,8 +162,13 @@ class TreeRouter final : public Router {
     DemandEstimate demand(context_);
     demand.AddTokens(request, context_.machine, request.expert_ids.size() / context_.config.top_k,
                      static_cast<float>(source_count), 1);
-    const std::shared_ptr<const Bytes>& surcharges = layers_[request.layer].surcharges;
-    if (IsAdaptive()) {
+    if (batch->IsSmall() &&
+        demand.GetMeanBytes(false) < kMinPricedTermCount * context_.sizes.GetTermBytes()) {
+      return batch;
+    }
+    Layer& layer = layers_[request.layer];
+    const std::shared_ptr<const Bytes>& surcharges = layer.surcharges;
+    if (IsAdaptive() && (surcharges || !batch->IsSmall())) {
       batch->SetSurcharges(
           surcharges ? surcharges
                      : std::make_shared<const Bytes>(EncodeSurcharges(demand.ComputeSurcharges())));
@@ -159,20 +176,33 @@ class TreeRouter final : public Router {
     const double peak_bytes = demand.GetPeakBytes(is_two_call);
     const Duration expected_duration = ConvertToDuration(context_.ConvertToLinkSeconds(peak_bytes));
     batch->SetBusiestLinkTime(expected_duration);
-    const bool is_optional = expected_duration < kMinGuidedDuration;
+    // The peak of a small batch is mostly noise.
+    const double mean_bytes = demand.GetMeanBytes(is_two_call);
+    const bool is_optional = context_.ConvertToLinkSeconds(
+                                 batch->IsSmall() ? mean_bytes : peak_bytes) < kMinGuidedSeconds;
     const double control_bytes = kControlShare * peak_bytes;
+    control_budget_bytes_ += control_bytes;
+    const double min_control_bytes = kMinMessageCount * context_.GetLinkIdCount();
     // Whatever this source concludes, it takes part in the waves for which another one asks.
-    const bool needs_waves = control_bytes >= kMinMessageCount * context_.GetLinkIdCount() &&
-                             (!is_optional || IsAdaptive());
+    const bool is_paced = !is_optional && control_bytes >= min_control_bytes;
+    const bool allows_waves = control_bytes >= min_control_bytes ||
+                              mean_bytes >= kMinStepMessageCount * context_.GetLinkIdCount();
+    // Pipelined short steps are not held, since the root would run all their solvers at once.
+    const bool is_held = limits_link_load && layer.holds_next_step &&
+                         (is_paced || (allows_waves && !surcharges && !HasOtherActiveStep(id)));
+    // Only a paced step is certain to get a last wave that decides this again.
+    if (is_held && !is_paced) layer.holds_next_step = false;
 
     Step& step = GetStep(id);
     if (step.batch != nullptr) WithdrawBatch(step);
     step.request = {id, static_cast<std::uint16_t>(request.layer), is_two_call,
-                    is_optional || !needs_waves, static_cast<std::uint16_t>(source_count)};
+                    !is_paced && !is_held, static_cast<std::uint16_t>(source_count)};
+    step.is_held |= is_held;
     step.expiry_time = step.request.is_optional ? now + kShortStepLifetime : now;
-    // A token of the sample has about one byte per slot, and the root has several links.
-    const double sample_size =
-        std::min<double>(context_.options.sample_size, 8 * control_bytes / context_.config.top_k);
+    // A token of the sample has about one byte per slot, and the root has several links. In a
+    // short step, no feedback moves tokens off those links.
+    const double sample_size = std::min<double>(
+        context_.options.sample_size, (is_paced ? 8 : 3) * control_bytes / context_.config.top_k);
     step.sample_quota =
         std::max<std::size_t>(1, static_cast<std::size_t>(std::ceil(sample_size / source_count)));
     step.batch = batch.get();
@@ -184,15 +214,18 @@ class TreeRouter final : public Router {
     if (!step.request.is_optional) {
       // The mean link gives a rate that is rather too high. That fills the queues early, which pays
       // only if the layer has prices.
-      const double mean_bytes = demand.GetMeanBytes(is_two_call);
-      const double unpriced_bytes =
-          IsAdaptive() && needs_waves ? kUnpricedPeakRatio * mean_bytes : 0;
+      const double unpriced_bytes = IsAdaptive() ? kUnpricedPeakRatio * mean_bytes : 0;
       const double bytes = surcharges ? mean_bytes : std::max(peak_bytes, unpriced_bytes);
+      const bool is_prefilled = is_held && expected_duration >= kMinPrefilledDuration;
       batch->SetSchedule(
-          now, {.remaining_seconds = static_cast<float>(context_.ConvertToLinkSeconds(bytes)),
+          now, {.released_share = is_prefilled ? kPrefilledShare : 0,
+                .timeout_seconds = is_held ? kMaxHoldSeconds : 0,
+                .remaining_seconds = static_cast<float>(context_.ConvertToLinkSeconds(bytes)),
                 .expected_seconds = static_cast<float>(ConvertToSeconds(expected_duration))});
     }
-    if (needs_waves && is_optional) HandleRequest(step.request, now);
+    if (step.request.is_optional && IsAdaptive() && allows_waves &&
+        control_budget_bytes_ >= min_control_bytes)
+      HandleRequest(step.request, now);
     return batch;
   }
 
@@ -242,6 +275,7 @@ class TreeRouter final : public Router {
     HolderOrder holder_order;
     std::shared_ptr<const Bytes> surcharges;  // Of its latest last wave.
     LayerLevels levels;                       // At the root.
+    bool holds_next_step = true;              // As in Wave.
   };
   struct Step {
     std::shared_ptr<StepRelay> relay;
@@ -251,12 +285,24 @@ class TreeRouter final : public Router {
     Time expiry_time{};
     std::vector<SourceSample> samples;  // Of the subtree, and not yet passed on.
     bool is_urgent = false;             // A source waits for the root to get them.
+    bool is_held = false;               // A source of the subtree waits for prices.
     bool has_old_placement = false;     // Its prices do not suit the layer's later steps.
     Time wave_time{};
     std::unique_ptr<StepController> controller;  // At the root.
+
+    // True if it has waves, or a batch that waits for them.
+    [[nodiscard]] bool IsActive() const {
+      return relay->IsActive() || controller ||
+             (batch != nullptr && !request.is_optional && batch->GetUnsentCount() > 0);
+    }
   };
 
   [[nodiscard]] bool IsAdaptive() const { return context_.config.policy == Policy::kAdaptive; }
+
+  [[nodiscard]] bool HasOtherActiveStep(const RoutingStepId& id) const {
+    return std::ranges::any_of(
+        steps_, [&](const auto& entry) { return entry.first != id && entry.second.IsActive(); });
+  }
 
   void SortHolders(std::span<const Cost> link_costs, int max_ratio, std::span<MachineId> holders) {
     std::map<MachineId, int> costs;
@@ -323,6 +369,7 @@ class TreeRouter final : public Router {
       Step& step = GetStep(request.step);
       std::ranges::move(std::exchange(request.samples, {}), std::back_inserter(step.samples));
       step.is_urgent |= !request.is_optional;
+      step.is_held |= request.is_held;
       if (step.batch == nullptr && step.is_urgent) step.request = request;
       if (position_.parent_port) return;
       // The root decodes them here, where the caller expects CorruptData.
@@ -330,9 +377,8 @@ class TreeRouter final : public Router {
       step.samples.clear();
       return;
     }
-    const bool is_busy = std::ranges::any_of(steps_, [](const auto& entry) {
-      return entry.second.relay->IsActive() || entry.second.controller;
-    });
+    const bool is_busy =
+        std::ranges::any_of(steps_, [](const auto& entry) { return entry.second.IsActive(); });
     if (is_busy || now - message_time_ < kRefreshInterval) return;
     PassRequest(GetStep(request.step), request, now);
   }
@@ -341,6 +387,7 @@ class TreeRouter final : public Router {
     if (step.samples.empty()) return;
     Request request = step.request;
     request.is_optional = !std::exchange(step.is_urgent, false);
+    request.is_held = step.is_held;
     request.samples = std::exchange(step.samples, {});
     PassRequest(step, std::move(request), now);
   }
@@ -356,11 +403,13 @@ class TreeRouter final : public Router {
       step.controller = std::make_unique<StepController>(
           context_, request, layers_[request.layer].levels, next_first_wave_, now);
     }
+    step.controller->MergeRequest(request);
     step.controller->AddSamples(samples, now);
   }
 
   void HandleWave(const Wave& wave, Time now) {
     message_time_ = now;
+    control_budget_bytes_ = 0;
     context_.sizes.Update(traffic_);
     Step& step = GetStep(wave.step);
     Layer& layer = layers_[wave.layer];
@@ -376,6 +425,8 @@ class TreeRouter final : public Router {
       if (wave.is_last) layer.levels = {};
     } else if (!wave.layer_surcharges.empty()) {
       layer.surcharges = std::make_shared<const Bytes>(wave.layer_surcharges);
+      layer.holds_next_step = wave.holds_next_step;
+      if (step.batch != nullptr) step.batch->SetSurcharges(layer.surcharges);
       latest_layer_ = wave.layer;
     }
   }
@@ -410,6 +461,7 @@ class TreeRouter final : public Router {
   RoutingStepId begun_step_;  // Of the latest batch, however small.
   std::uint32_t next_first_wave_ = 0;
   Time message_time_ = Time::min() / 2;  // Of the latest request or wave.
+  double control_budget_bytes_ = 0;      // kControlShare of the busiest link since the latest wave.
   std::vector<RouterMessage> messages_;
 };
 

@@ -14,7 +14,7 @@
 
 // The routing component of one machine. The routers of all machines agree on link prices through
 // messages that are opaque to the node. These messages are advisory: one that is lost or late costs
-// balance, and never stops a batch. Small steps send none.
+// balance, and never stops a batch. Steps of few bytes send none.
 //
 // A router does no I/O and reads no clock. Equal inputs give equal outputs. Not thread-safe.
 namespace hulmesh {

@@ -34,6 +34,30 @@ constexpr double kMinPacedShare = 0.7;
 constexpr float kMinStartedShare = 0.9F;
 // A step whose sources send nothing during this many waves is left alone.
 constexpr int kMaxIdleReportCount = 16;
+// These load ratios are the root's estimates; journal/bugs/NW11-late-prices.md. A step cannot reach
+// 1.2 if its mean link is above the first, and has little margin above the second.
+constexpr double kMaxSkewedMeanRatio = 1.2;
+constexpr double kMaxUnstretchedMeanRatio = 0.5;
+// The same in a layer's first step, whose solver starts from no prices.
+constexpr double kMaxUnstretchedFirstMeanRatio = 0.35;
+// A layer's steps are held while its busiest link is above the first, and stretched above the
+// second.
+constexpr double kMaxUnheldLoadRatio = 1.1;
+constexpr double kMaxUnstretchedLoadRatio = 1.15;
+// Feedback is late in a step of fewer round trips than the first. Stored prices then give up
+// to 1.35 times the ratio of the solver's, so the steps are held above the second.
+constexpr double kMinTimelyRoundTripCount = 5;
+constexpr double kMaxUncorrectedLoadRatio = 0.88;
+// A layer's ratio falls by at most this much a step, from at most this value.
+constexpr double kLoadRatioDecay = 0.01;
+constexpr double kMaxRetainedLoadRatio = 1.2;
+// A stretched step would have had a load ratio that is about this much higher.
+constexpr double kStretchLoadRatioGain = 0.05;
+// It lasts this many round trips, but at most this multiple of its busiest link's time.
+constexpr double kStretchedRoundTripCount = 6;
+constexpr double kMaxStretchFactor = 32;
+// Above this ratio of the mean link, it lasts twice as many round trips.
+constexpr double kMaxSingleStretchMeanRatio = 0.8;
 
 std::vector<ExpertId> DecodeSample(const RoutingContext& context, const SourceSample& sample) {
   const ClusterConfig& config = context.config;
@@ -72,6 +96,11 @@ StepController::StepController(RoutingContext& context, const Request& request, 
       offered_terms_(context.GetLinkIdCount()),
       stalled_terms_(context.GetLinkIdCount()) {}
 
+void StepController::MergeRequest(const Request& request) {
+  request_.is_optional &= request.is_optional;
+  request_.is_held |= request.is_held;
+}
+
 void StepController::AddSamples(std::span<const SourceSample> samples, Time now) {
   for (const SourceSample& sample : samples) {
     const BatchRequest& request =
@@ -94,6 +123,7 @@ void StepController::HandleReport(std::span<const std::int32_t> counters, Time n
   const std::uint32_t wave = next_report_++;
   has_report_ = true;
   round_trip_time_ = now - waves_[wave].time;
+  max_round_trip_time_ = std::max(max_round_trip_time_, round_trip_time_);
   has_new_sources_ = sample_time_ > waves_[wave].time;
   source_count_ = std::max(source_count_, counters[CounterLayout::kSourceCountIndex]);
   token_count_ -= static_cast<float>(counters[CounterLayout::kWithdrawnCountIndex]);
@@ -135,11 +165,37 @@ void StepController::HandleReport(std::span<const std::int32_t> counters, Time n
   }
 }
 
+void StepController::ClassifyDemand() {
+  mean_load_ratio_ = demand_.ComputeMeanLoadRatio();
+  is_skewed_ = mean_load_ratio_ <= kMaxSkewedMeanRatio;
+  has_new_demand_ = levels_.graph != context_.graph || levels_.placement != context_.placement ||
+                    !demand_.IsSimilarTo(levels_.demand);
+  if (request_.is_optional) return;
+  is_paced_ = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) >=
+              kMinGuidedSeconds;
+  is_held_ = is_skewed_ && request_.is_held;
+  is_stretched_ =
+      is_skewed_ && is_paced_ &&
+      (levels_.load_ratio > kMaxUnstretchedLoadRatio || (has_new_demand_ && !is_held_) ||
+       mean_load_ratio_ >
+           (levels_.phase.empty() ? kMaxUnstretchedFirstMeanRatio : kMaxUnstretchedMeanRatio));
+  // A short first step needs no feedback, so the last wave releases all of its tokens.
+  is_sending_finished_ |= !is_paced_ && levels_.phase.empty();
+}
+
+double StepController::EstimateLoadRatio() const {
+  if (!objectives_ || reported_count_ <= 0) return 0;
+  const float peak_bytes = std::ranges::max(objectives_->ScaleLoads(loads_).first);
+  return demand_.ComputeLoadRatio(peak_bytes * token_count_ / reported_count_);
+}
+
 // Late sources give the solver more work, in proportion to their share of the step.
 void StepController::ScheduleSolver(Time now) {
   if (!is_priced_ || IsAwaitingSources() || sampled_batch_token_count_ <= solved_batch_token_count_)
     return;
   if (!objectives_) {
+    ClassifyDemand();
+    if (is_sending_finished_ && !is_held_) return;
     LayerLevels prior;
     if (levels_.phase.empty()) {
       for (const float surcharge : demand_.ComputeSurcharges())
@@ -150,7 +206,7 @@ void StepController::ScheduleSolver(Time now) {
   }
   const bool is_short = context_.ConvertToLinkSeconds(demand_.GetPeakBytes(request_.is_two_call)) <=
                         kMinCorrectedRoundTripCount * ConvertToSeconds(round_trip_time_);
-  if ((is_short || request_.is_optional) && solver_token_limit_ == 0 &&
+  if ((is_short || request_.is_optional) && !is_held_ && solver_token_limit_ == 0 &&
       levels_.graph == context_.graph && levels_.placement == context_.placement &&
       demand_.IsSimilarTo(levels_.demand)) {
     return;
@@ -218,11 +274,21 @@ double StepController::GetPacedSeconds() const {
           ? std::min(unpriced_seconds,
                      kMinLearningRoundTripCount * ConvertToSeconds(round_trip_time_))
           : 0;
-  return std::max({seconds, learning_seconds, GetMinWaveSeconds()});
+  // On saturated CPUs, the round trips grow once the sources send.
+  const Duration loaded_round_trip_time =
+      std::max({round_trip_time_, max_round_trip_time_, levels_.round_trip_time});
+  const double round_trip_count =
+      kStretchedRoundTripCount * (mean_load_ratio_ > kMaxSingleStretchMeanRatio ? 2 : 1);
+  const double stretched_seconds =
+      is_stretched_ ? std::min(kMaxStretchFactor * expected_seconds_,
+                               round_trip_count * ConvertToSeconds(loaded_round_trip_time))
+                    : 0;
+  return std::max({seconds, learning_seconds, stretched_seconds, GetMinWaveSeconds()});
 }
 
 Time StepController::GetNextWaveTime() const {
   if (waves_.empty()) return start_time_;
+  if (IsHolding()) return kNever;
   if (is_sending_finished_) return IsSolving() ? kNever : start_time_;
   // Until there are prices, a wave only asks for a report.
   const bool has_prices = objectives_.has_value();
@@ -240,8 +306,8 @@ void StepController::RunSolver(Time now) {
   const double seconds =
       solver_.GetBatchSize() *
       (kSolverSecondsPerToken + kSolverSecondsPerMachine * context_.config.GetMachineCount());
-  const Duration batch_time =
-      ConvertToDuration(is_sending_finished_ ? seconds / kBackgroundSolverShare : seconds);
+  const Duration batch_time = ConvertToDuration(
+      is_sending_finished_ && !is_held_ ? seconds / kBackgroundSolverShare : seconds);
   solver_time_ = std::max(solver_time_, now - kMaxSolverTimePerPoll);
   for (; IsSolving() && solver_time_ <= now; solver_time_ += batch_time)
     solver_.RunBatch(*objectives_, earlier_batch_count_);
@@ -278,6 +344,7 @@ LinkObjective::Progress StepController::GetProgress() const {
 }
 
 float StepController::ReleaseTokens(Time now, Wave& wave) {
+  is_held_ = false;
   UpdateExpectedSeconds();
   const double paced_seconds = GetPacedSeconds();
   // If this wave is late, the sources have continued on the prices of the last one.
@@ -319,18 +386,29 @@ float StepController::ReleaseTokens(Time now, Wave& wave) {
 Wave StepController::MakeWave(Time now) {
   Wave wave{.step = request_.step, .layer = request_.layer, .number = next_wave_};
   WaveRecord record{.time = now};
-  if (token_count_ > 0 && (is_sending_finished_ || objectives_)) {
+  if (token_count_ > 0 && !IsHolding() && (is_sending_finished_ || objectives_)) {
     record.released_count = ReleaseTokens(now, wave);
   }
   if (record.released_count == 0) next_wave_time_ = now + ConvertToDuration(GetMinWaveSeconds());
   wave.is_last = is_sending_finished_ && !IsSolving();
   if (wave.is_last && objectives_) {
+    const double load_ratio =
+        std::max(EstimateLoadRatio() + (is_stretched_ ? kStretchLoadRatioGain : 0),
+                 std::min(levels_.load_ratio, kMaxRetainedLoadRatio) - kLoadRatioDecay);
+    const bool has_late_feedback =
+        expected_seconds_ < kMinTimelyRoundTripCount * ConvertToSeconds(max_round_trip_time_);
+    wave.holds_next_step =
+        is_skewed_ && is_paced_ &&
+        (has_late_feedback ? has_new_demand_ || load_ratio > kMaxUncorrectedLoadRatio
+                           : load_ratio > kMaxUnheldLoadRatio);
     levels_ = {objectives_->phase.GetLevels(),
                objectives_->overlap.GetLevels(),
                request_.step,
                demand_.GetShares(),
                context_.graph,
-               context_.placement};
+               context_.placement,
+               load_ratio,
+               round_trip_time_};
     wave.layer_surcharges =
         EncodeSurcharges(objectives_->CombineLevels(levels_.phase, levels_.overlap));
   }

@@ -21,6 +21,8 @@ class StepController {
   StepController(RoutingContext& context, const Request& request, LayerLevels& levels,
                  std::uint32_t first_wave, Time now);
 
+  // Takes the flags of a further request. Sources with unequal batches classify a step differently.
+  void MergeRequest(const Request& request);
   // Throws CorruptData.
   void AddSamples(std::span<const SourceSample> samples, Time now);
   // Takes the sum of the reports for the oldest unanswered wave.
@@ -42,6 +44,11 @@ class StepController {
     return objectives_ && solver_.GetRoutedCount() < solver_token_limit_;
   }
   [[nodiscard]] bool IsAwaitingSources() const;
+  // True while the sources hold their tokens for the solver's prices.
+  [[nodiscard]] bool IsHolding() const { return is_held_ && IsSolving(); }
+  // Decides from the first complete estimate of the demand how the step is held and paced.
+  void ClassifyDemand();
+  [[nodiscard]] double EstimateLoadRatio() const;
   [[nodiscard]] double GetMinWaveSeconds() const;
   // Returns kNever if the wave must wait for a report or for the solver.
   [[nodiscard]] Time GetNextWaveTime() const;
@@ -58,7 +65,7 @@ class StepController {
                          std::vector<float>& overlapped_loads) const;
 
   RoutingContext& context_;
-  const Request request_;  // Without samples.
+  Request request_;  // Without samples.
   LayerLevels& levels_;
   // False also if the waves of a step start again for a few late sources, whose demand is not
   // typical.
@@ -69,8 +76,15 @@ class StepController {
   std::uint32_t next_report_;                  // The oldest unanswered wave.
   std::map<std::uint32_t, WaveRecord> waves_;  // The latest ones.
   Duration round_trip_time_{};
+  Duration max_round_trip_time_{};  // Of the answered waves.
   Time next_wave_time_{};
   bool is_sending_finished_ = false;
+  bool is_paced_ = false;      // By the demand of all sources, it is long enough for feedback.
+  bool is_held_ = false;       // Until the first wave with a schedule.
+  bool is_stretched_ = false;  // It lasts enough round trips for feedback to keep the load promise.
+  bool is_skewed_ = false;     // Some routing may keep that promise.
+  bool has_new_demand_ = false;  // The layer's prices are for another problem.
+  double mean_load_ratio_ = 0;
   bool has_report_ = false;
   Time sample_time_{};           // Of the latest sample.
   bool has_new_sources_ = true;  // Since the last answered wave, so more may be about to start.

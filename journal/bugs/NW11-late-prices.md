@@ -1,0 +1,65 @@
+# NW11: steps of few round trips miss the load promise
+
+Open. Most misses are gone, and the counts below remain.
+
+## Found by
+
+Review of the history, and independent testing of random scenarios.
+
+## Symptom
+
+Steps that last few round trips of the price waves had load ratios of 1.2-1.8 where the optimizer reaches 1.2.
+
+## Cause
+
+Most tokens left before the step's prices arrived. A layer's stored prices give up to 1.35 times the ratio of the solver's, and the solver's alone
+give up to 1.35 where feedback gives 1.1.
+
+## Fix
+
+Steps that need it are held for the solver's prices, or stretched over several round trips; [the router's README](../../src/routing/README.md#prices)
+has the conditions. The root merges the flags of all requests, since sources with unequal batches classify a step differently.
+
+The table counts the steps above 1.2 among those in which the optimizer reaches 1.2. It uses 4 steps of each of the seeds 7200-7247 of `--workload random`,
+on which nothing was tuned. The planner is `routing_study`, in which 6 ms a hop resembles saturated CPUs.
+
+| Run | Before | After | Worst after |
+|---|---|---|---|
+| Planner, 1.5 ms a hop | 0 of 178 | 1 | 1.22, optimizer 1.19 |
+| Planner, 6 ms a hop | 8 of 178 | 2 | 1.26, optimizer 1.19 |
+| Planner, 1.5 ms a hop, no compression | 5 of 171 | 4 | 1.24, optimizer 1.16 |
+| Planner, 6 ms a hop, no compression | 33 of 171 | 7 | 1.24, optimizer 1.16 |
+| `bench`, 22 of the seeds, load average 430-680 on 32 cores | Not run | 11 of 78 | 1.59, and one step with 3.96 |
+
+What remains:
+
+- The router stays up to 11% above the optimizer, so it can miss when that has 1.1-1.2.
+- Nine of the misses of `bench` had a wide margin, in steps of 11-25 s. Probably the hold's timeout of 5 s expired; that was not confirmed.
+  The 3.96 (seed 7219, step 1) is unexplained, and did not recur in a second run or in the planner.
+- A step of 2 ms in which a hot machine's link slows down has 1.3-1.6, since its tokens are routed already and take detours.
+- Short steps with few records a link miss through noise, as in NW12.
+
+## Failed attempts
+
+1. A hold of 0.5 s, and a stretch of at most 4 times the busiest link's time, by the latest round trip. Round trips grow once the sources send, so
+   real steps still had 1.2-1.4.
+2. A hold without a stretch gave 1.24-1.35 at 80 ms a hop.
+3. More weight on the load ratio (`phase_rms` 2.5-4, `overlap_rms` 0.3) or 20 round trips gained at most 0.02 on the seeds that are near the limit.
+
+## Cost
+
+| Case | Before | After |
+|---|---|---|
+| Planner, mean of the larger of sending time and link time; 1.5 ms a hop | 0.611 s | 0.619 s |
+| The same at 6 ms a hop; without compression | 0.645 s; 0.844 s | 0.747 s; 1.076 s |
+| `simulate --torus 4x4x4 --experts 32`, first step; later ones | 753 ms; 753 ms | 768 ms; 756 ms |
+| `simulate --workload random --seed 3011`, which has little margin | 142 ms | 194 ms |
+| A layer's first short step in `simulate`, 16 tokens on 4x4x4 | 5-8 ms | 56-59 ms |
+
+On an overloaded host, a stretched step took about twice as long. A held step sends nothing more while a silent fault keeps its prices away.
+Requests and waves each have one more field.
+
+## Test
+
+`test_random_scenario_is_within_the_limit_with_late_prices` in `tests/test_plan.py`. Its seed 3011, seed 103 of `test_random_scenario_is_within_the_limit`,
+and `test_short_step_keeps_the_load_promise_during_a_slowdown` in `tests/test_simulate.py` are expected failures.
