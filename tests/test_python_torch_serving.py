@@ -153,6 +153,20 @@ def test_start_outlasts_an_outage_of_the_cluster():
         assert all(wait_for_close() for wait_for_close in [*map(start_closing, models)])
 
 
+def test_start_begins_during_an_outage_of_the_cluster():
+    with start_model_cluster() as cluster, ThreadPoolExecutor() as pool:
+        for machine in range(2):
+            cluster.inject_fault("kill", machine=machine)
+        starts = [pool.submit(parallelize_rank, create_model(), cluster, rank) for rank in range(2)]
+        time.sleep(2)
+        for machine in range(2):
+            cluster.inject_fault("restart", machine=machine)
+        models = [start.result() for start in starts]
+        (logits,) = wait_until(lambda: try_logits(models[1]))
+        assert_logits_are_close(logits, compute_logits(create_model()))
+        assert all(wait_for_close() for wait_for_close in [*map(start_closing, models)])
+
+
 def test_start_waits_for_the_machine_of_its_process():
     with start_model_cluster(3, SPREAD_ROW) as cluster, ThreadPoolExecutor() as pool:
         cluster.inject_fault("kill", machine=1)

@@ -3,8 +3,9 @@
 import contextlib
 import json
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from hulmesh._cluster_directory import run_program
 from hulmesh.client import Client, connect
@@ -18,6 +19,8 @@ from hulmesh.errors import (
     Unavailable,
 )
 from hulmesh.steps import PendingStep
+
+_Result = TypeVar("_Result")
 
 _WORKER_POLL_SECONDS = 0.05
 _RETURN_POLL_SECONDS = 0.25
@@ -48,10 +51,15 @@ def connect_with_retries(
     state_dir: Path, ranks: list[int], timeout: float, **options: Any
 ) -> Client:
     """Calls `connect`, and repeats it for `timeout` seconds while the machines are absent."""
+    return call_with_retries(lambda: connect(state_dir, ranks, timeout=timeout, **options), timeout)
+
+
+def call_with_retries(function: Callable[[], _Result], timeout: float) -> _Result:
+    """Repeats `function` for `timeout` seconds while it raises `Unavailable`."""
     deadline = time.monotonic() + timeout
     while True:
         try:
-            return connect(state_dir, ranks, timeout=timeout, **options)
+            return function()
         except Unavailable as error:
             if isinstance(error, ClientRejected) or time.monotonic() > deadline:
                 raise

@@ -27,6 +27,7 @@ from hulmesh.steps import PendingStep
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._processes import (
     PeerProcesses,
+    call_with_retries,
     connect_with_retries,
     get_trained_model_id,
     get_unassigned_model_id,
@@ -45,6 +46,8 @@ from hulmesh.transformers._wrappers import check_adapters, check_state_dict
 
 _IMPLEMENTATION_NAME = "hulmesh"
 _FINALIZER_PRIORITY = -100  # After multiprocessing has flushed its queues.
+# In seconds. A cluster that does not answer the first request for longer is probably stopped.
+_MAX_FIRST_OUTAGE = 30
 
 
 def _run_layer(module: Any, x: torch.Tensor, ids: torch.Tensor, weights: torch.Tensor) -> Any:
@@ -114,10 +117,11 @@ def _get_cluster_flags(modules: list[Any]) -> dict[str, int]:
     }
 
 
-def _read_rank_experts(client: Client, rank: int) -> list[list[int]]:
-    """Returns one list for each row of the placement."""
+def _read_rank_experts(client: Client, rank: int, timeout: float = 0) -> list[list[int]]:
+    """Returns one list for each row of the placement. Outlasts an outage of `timeout` seconds."""
+    rows = call_with_retries(client.get_placement, timeout)
     shape = (client.settings.machine_count, -1)
-    slots = (np.reshape(row, shape)[rank] for row in client.get_placement())
+    slots = (np.reshape(row, shape)[rank] for row in rows)
     return [row[row >= 0].tolist() for row in slots]
 
 
@@ -215,7 +219,7 @@ class ExpertParallelism:
         self._state_dir, self._rank = state_dir, rank
         with connect(state_dir, timeout=self._timeout) as observer:
             self._check_settings(observer.settings)
-            experts = _read_rank_experts(observer, rank)
+            experts = _read_rank_experts(observer, rank, min(self._timeout, _MAX_FIRST_OUTAGE))
         self._experts.preload_experts(experts)
 
     def _connect(self, size: int, model_id: str, is_default_id: bool) -> None:
@@ -242,7 +246,7 @@ class ExpertParallelism:
         )
         # The placement may have changed while the experts were read.
         if not experts.is_source_kept:
-            experts.load_experts(rank, _read_rank_experts(self.client, rank))
+            experts.load_experts(rank, _read_rank_experts(self.client, rank, self._timeout))
             experts.source = ModelWeights([])
         experts.drop_unassigned_experts()
         self._group_client = self._cleanup.enter_context(
