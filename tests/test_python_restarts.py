@@ -1,6 +1,8 @@
 """Whatever can make one rank restart fails a step for all, and a job resumes after any failure."""
 
 import contextlib
+import itertools
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -241,6 +243,54 @@ def test_call_after_the_timeout_of_a_wait_fails_unless_that_is_resolved(clients,
     else:
         if resolution == "synchronize":
             client.synchronize()
+        assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+    assert_step_commits(client, peer)
+
+
+@pytest.mark.parametrize("wait", ["result", "get_outputs", "get_outcome", "synchronize"])
+def test_call_after_an_interrupted_wait_fails(clients, wait):
+    client, peer = clients
+    peer.reject_step("out of memory")
+    with pytest.raises(hulmesh.StepFailed):
+        client.exchange({})
+    step = client.submit(make_batches(client, 3))
+    wait_for_step = {
+        "get_outcome": partial(client.get_outcome, step),
+        "synchronize": client.synchronize,
+    }.get(wait) or getattr(step, wait)
+
+    def interrupt_wait(number, frame):
+        # Outside of the native wait, no code of the client would see the exception.
+        if frame.f_code.co_name in (wait, "<lambda>") and next(signal_counts) >= 2:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            raise KeyboardInterrupt
+
+    signal_counts = itertools.count()
+    previous_handler = signal.signal(signal.SIGALRM, interrupt_wait)
+    try:
+        signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+        with pytest.raises(KeyboardInterrupt):
+            wait_for_step(timeout=60)
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous_handler)
+    peer.exchange({})
+    client.synchronize()
+    assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+    assert_step_commits(client, peer)
+
+
+@pytest.mark.parametrize("is_resolved", [False, True])
+def test_call_after_the_timeout_of_a_query_for_a_finished_step_fails(clients, is_resolved):
+    client, peer = clients
+    step = client.submit({})
+    peer.exchange({})
+    client.synchronize()
+    with pytest.raises(hulmesh.OutcomeUnknown):
+        client.get_outcome(step.ticket, timeout=0)
+    if is_resolved:
+        step.result()
+    else:
         assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
     assert_step_commits(client, peer)
 

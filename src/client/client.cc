@@ -76,10 +76,13 @@ PendingStep::~PendingStep() {
 
 StepTicket PendingStep::GetTicket(std::optional<Timeout> timeout) const {
   core_->RequireOwnProcess();
-  core_->WaitInterruptibly(timeout ? MakeDeadline(*timeout) : TimePoint::max(), [&](TimePoint end) {
-    return core_->GetDriver().WaitUntil(
-        end, [&](const ClientSession&) { return step_->id || step_->is_complete; });
-  });
+  core_->WaitInterruptibly(
+      timeout ? MakeDeadline(*timeout) : TimePoint::max(),
+      [&](TimePoint end) {
+        return core_->GetDriver().WaitUntil(
+            end, [&](const ClientSession&) { return step_->id || step_->is_complete; });
+      },
+      [&] { core_->RecordWaitTimeout(step_); });
   StepTicket ticket;
   core_->GetDriver().Update(
       [&](ClientSession& session, Time) { ticket = session.MakeTicket(*step_); });
@@ -89,19 +92,16 @@ StepTicket PendingStep::GetTicket(std::optional<Timeout> timeout) const {
 bool PendingStep::WaitFor(Timeout timeout) const {
   core_->RequireOwnProcess();
   if (timeout > Timeout::zero()) core_->DiscardEarlierSteps(step_->serial);
-  return core_->WaitForStep(*step_, &ClientCall::is_complete, MakeDeadline(timeout));
+  return core_->WaitForStep(*step_, &ClientCall::is_complete, MakeDeadline(timeout),
+                            [&] { core_->RecordWaitTimeout(step_); });
 }
 
 bool PendingStep::WaitForOutputs(Timeout timeout) const {
-  return core_->WaitForStep(*step_, &ClientCall::has_outputs, MakeDeadline(timeout));
+  return core_->WaitForStep(*step_, &ClientCall::has_outputs, MakeDeadline(timeout),
+                            [&] { core_->RecordWaitTimeout(step_); });
 }
 
-void PendingStep::RecordWaitTimeout() {
-  core_->RequireOwnProcess();
-  core_->GetDriver().Update([&](ClientSession& session, Time) {
-    if (!step_->is_result_taken) session.RecordWaitTimeout(step_);
-  });
-}
+void PendingStep::RecordWaitTimeout() { core_->RecordWaitTimeout(step_); }
 
 StepResult PendingStep::GetOutputs() { return core_->TakeResult(step_, /*is_early=*/true); }
 

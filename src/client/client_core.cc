@@ -123,14 +123,28 @@ RequestLimits ClientCore::MakeLimits(std::optional<Timeout> timeout) const {
           }};
 }
 
-bool ClientCore::WaitInterruptibly(TimePoint deadline,
-                                   const std::function<bool(TimePoint)>& wait) const {
+bool ClientCore::WaitInterruptibly(TimePoint deadline, const std::function<bool(TimePoint)>& wait,
+                                   const std::function<void()>& handle_interrupt) const {
   if (!check_interrupt_ || !is_interruptible_) return wait(deadline);
   while (!wait(std::min(deadline, MakeDeadline(kInterruptCheckInterval)))) {
     if (Clock::now() >= deadline) return false;
-    check_interrupt_();
+    try {
+      check_interrupt_();
+    } catch (const abi::__forced_unwind&) {
+      throw;
+    } catch (...) {
+      if (handle_interrupt) handle_interrupt();
+      throw;
+    }
   }
   return true;
+}
+
+void ClientCore::RecordWaitTimeout(const StepPointer& step) {
+  RequireOwnProcess();
+  GetDriver().Update([&](ClientSession& session, Time) {
+    if (!step->is_result_taken) session.RecordWaitTimeout(step);
+  });
 }
 
 StepPointer ClientCore::CreateStep(const StepOptions& options, Timeout timeout) const {
@@ -199,16 +213,20 @@ void ClientCore::RejectStep(const std::string& reason, const StepOptions& option
   });
 }
 
-bool ClientCore::WaitForStep(const ClientStep& step, bool ClientCall::*flag, TimePoint deadline) {
+bool ClientCore::WaitForStep(const ClientStep& step, bool ClientCall::*flag, TimePoint deadline,
+                             const std::function<void()>& handle_interrupt) {
   RequireOwnProcess();
   if (flag == &ClientCall::is_complete) {
     GetDriver().Update([&](ClientSession& session, Time) {
       if (!step.is_complete) session.AwaitAcknowledgements();
     });
   }
-  return WaitInterruptibly(deadline, [&](TimePoint end) {
-    return GetDriver().WaitUntil(end, [&](const ClientSession&) { return step.*flag; });
-  });
+  return WaitInterruptibly(
+      deadline,
+      [&](TimePoint end) {
+        return GetDriver().WaitUntil(end, [&](const ClientSession&) { return step.*flag; });
+      },
+      handle_interrupt);
 }
 
 void ClientCore::FinishStep(const StepPointer& step, bool ClientCall::*flag) {
@@ -307,13 +325,20 @@ std::vector<int> ClientCore::Synchronize(std::optional<Timeout> timeout) {
   if (!driver_) return {};
   DiscardEarlierSteps(UINT64_MAX);
   std::uint64_t last_serial = 0;
+  StepPointer last_step;
   driver_->Update([&](ClientSession& session, Time now) {
+    if (!session.GetCalls().empty())
+      last_step = std::static_pointer_cast<ClientStep>(session.GetCalls().back());
     last_serial = session.BeginSynchronize(deadline.time_since_epoch() - now, now);
   });
   const auto is_finished = [&](const ClientSession& session) {
     return session.CanSynchronize(last_serial);
   };
-  WaitInterruptibly(deadline, [&](TimePoint end) { return driver_->WaitUntil(end, is_finished); });
+  WaitInterruptibly(
+      deadline, [&](TimePoint end) { return driver_->WaitUntil(end, is_finished); },
+      [&] {
+        if (last_step) RecordWaitTimeout(last_step);
+      });
   std::exception_ptr error;
   SessionDriver::Report report;
   driver_->Update([&](ClientSession& session, Time) {

@@ -29,7 +29,8 @@ class ClientCore {
                                        bool waits_for_acknowledgement);
   void RejectStep(const std::string& reason, const StepOptions& options);
   // Returns whether `flag` of `step` is set by `deadline`.
-  bool WaitForStep(const ClientStep& step, bool ClientCall::*flag, TimePoint deadline);
+  bool WaitForStep(const ClientStep& step, bool ClientCall::*flag, TimePoint deadline,
+                   const std::function<void()>& handle_interrupt = {});
   // Waits without a deadline, cancels the step on an interrupt, and throws its error.
   void FinishStep(const StepPointer& step, bool ClientCall::*flag);
   // Finishes `step` up to its outputs or its acknowledgement, and throws for refusals.
@@ -46,7 +47,11 @@ class ClientCore {
   [[nodiscard]] RequestLimits MakeLimits(std::optional<Timeout> timeout) const;
   // Calls `wait` with deadlines up to `deadline` until it returns true, and returns whether it did.
   // Checks for an interrupt in between.
-  bool WaitInterruptibly(TimePoint deadline, const std::function<bool(TimePoint)>& wait) const;
+  // An interrupt calls `handle_interrupt`, if there is one, before its exception leaves.
+  bool WaitInterruptibly(TimePoint deadline, const std::function<bool(TimePoint)>& wait,
+                         const std::function<void()>& handle_interrupt = {}) const;
+  // The caller gets an exception from a wait for `step`, which stays in flight.
+  void RecordWaitTimeout(const StepPointer& step);
 
   [[nodiscard]] const GroupDescription& GetGroup() const { return group_; }
   [[nodiscard]] ConnectionPool& GetConnections() { return connections_; }

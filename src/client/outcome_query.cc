@@ -35,6 +35,11 @@ StepOutcome ResolveTicket(ClientCore& core, const StepTicket& ticket,
           "the ticket with job=0 and index={} is that of a placement, which get_placement "
           "resolves, or of a call without an index, which only its own client resolves",
           ticket.index);
+  const auto record_unanswered_query = [&] {
+    if (!has_ranks) return;
+    core.GetDriver().Update(
+        [&](ClientSession& session, Time) { session.RecordUnansweredQuery(ticket); });
+  };
   std::optional<Outcome> outcome;
   try {
     if (has_ranks && call != CallId{}) call = WaitForSubmission(core, ticket, limits.deadline);
@@ -43,13 +48,13 @@ StepOutcome ResolveTicket(ClientCore& core, const StepTicket& ticket,
   } catch (const ClientRejected&) {
     throw;
   } catch (const Unavailable& error) {
-    if (has_ranks) {
-      core.GetDriver().Update([&](ClientSession& session, Time) {
-        if (const CallPointer own_call = session.FindCall(ticket))
-          session.RecordWaitTimeout(own_call);
-      });
-    }
+    record_unanswered_query();
     throw OutcomeUnknown(error.what(), ticket);
+  } catch (const abi::__forced_unwind&) {
+    throw;
+  } catch (...) {
+    record_unanswered_query();
+    throw;
   }
   if (!outcome) {
     return {kNoStep,

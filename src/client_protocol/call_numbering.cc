@@ -23,6 +23,7 @@ void CallNumbering::BeginCall(ClientCall& call) const {
   call.unresolved_call_ = unknown_call_;
   KeepLatest(call.unresolved_call_, last_awaited_call_);
   KeepLatest(call.unresolved_call_, timed_out_call_);
+  if (queried_id_ > delivered_id_) call.queried_id_ = queried_id_;
 }
 
 void CallNumbering::AssignId(ClientCall& call) {
@@ -32,7 +33,9 @@ void CallNumbering::AssignId(ClientCall& call) {
   };
   call.error_end_index_ = std::max(noticed_end_index_, take_end_index(call.error_call_));
   call.failed_end_index_ = std::max(noticed_end_index_, take_end_index(call.failed_call_));
-  call.unresolved_end_index_ = take_end_index(call.unresolved_call_);
+  call.unresolved_end_index_ =
+      std::max(take_end_index(call.unresolved_call_),
+               call.queried_id_.job == job_ ? call.queried_id_.index + 1 : 0);
   call.id = {job_, next_index_++};
 }
 
@@ -77,7 +80,12 @@ void CallNumbering::RecordWaitTimeout(const CallPointer& call) {
   KeepLatest(timed_out_call_, call);
 }
 
+void CallNumbering::RecordUnansweredQuery(const CallId& call) {
+  if (call.job == job_ && call.index < next_index_) queried_id_ = std::max(queried_id_, call);
+}
+
 void CallNumbering::RecordResultDelivery(const ClientCall& call) {
+  delivered_id_ = std::max(delivered_id_, call.id.value_or(CallId{}));
   if (timed_out_call_ && timed_out_call_->serial <= call.serial) timed_out_call_.reset();
   if (call.is_complete) RecordWaitEnd(call.serial);
 }
@@ -88,6 +96,7 @@ void CallNumbering::RecordWaitEnd(std::uint64_t serial) {
 }
 
 void CallNumbering::RecordOutcomeDelivery(const CallId& call) {
+  delivered_id_ = std::max(delivered_id_, call);
   resolved_ids_.insert(call);
   if (resolved_ids_.size() > kMaxOpenCallCount) resolved_ids_.erase(resolved_ids_.begin());
   if (IsUpTo(unknown_call_.get(), call)) unknown_call_.reset();

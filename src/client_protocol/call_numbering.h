@@ -28,6 +28,8 @@ class CallNumbering {
   void RecordSynchronizeTimeout(const CallPointer& first, const CallPointer& last);
   // A wait for `call` has thrown OutcomeUnknown, and has left it in flight.
   void RecordWaitTimeout(const CallPointer& call);
+  // The same for a query of the outcome of a retired call.
+  void RecordUnansweredQuery(const CallId& call);
   // The caller has got the early outputs or the acknowledgement of `call`.
   void RecordResultDelivery(const ClientCall& call);
   // The caller has learned of the outcomes up to that of the call `serial`, by waiting for them.
@@ -74,6 +76,8 @@ class CallNumbering {
   std::shared_ptr<const ClientCall> last_awaited_call_;
   // The same for RecordWaitTimeout. A Synchronize leaves it, since one also precedes a restart.
   std::shared_ptr<const ClientCall> timed_out_call_;
+  CallId queried_id_;              // The highest argument of RecordUnansweredQuery.
+  CallId delivered_id_;            // Of the latest call whose result or outcome the caller has got.
   std::set<CallId> resolved_ids_;  // The highest arguments of RecordOutcomeDelivery.
   CallPointer cancelled_call_;
   bool needs_join_ = false;

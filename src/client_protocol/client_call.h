@@ -149,6 +149,7 @@ class ClientCall {
   CallIndex failed_end_index_ = 0;
   // The same for an OutcomeUnknown that the caller had not resolved.
   std::shared_ptr<const ClientCall> unresolved_call_;
+  CallId queried_id_;  // The same for a retired call.
   CallIndex unresolved_end_index_ = 0;
 };
 

@@ -550,6 +550,13 @@ void ClientSession::RecordOutcomeDelivery(const Outcome& outcome) {
   }
 }
 
+void ClientSession::RecordUnansweredQuery(const StepTicket& ticket) {
+  if (const CallPointer call = FindCall(ticket)) return numbering_.RecordWaitTimeout(call);
+  if (ticket.client != 0 && ticket.client != options_.client.id) return;
+  if (ticket.job != 0 || ticket_ids_.contains(ticket.index))
+    numbering_.RecordUnansweredQuery(GetCallId(ticket));
+}
+
 StepTicket ClientSession::MakeTicket(const ClientCall& call) {
   if (call.id) return {call.id->job, call.id->index, options_.client.id};
   if (call.is_complete) return {0, 0, options_.client.id};
