@@ -10,6 +10,7 @@ import pytest
 import real_links
 
 import faulty_cables
+import faulty_host_port
 
 SMALL_CLUSTER = ("--torus", "2x2x1", "--experts", 8, "--hidden", 64)
 
@@ -57,6 +58,12 @@ def test_cable_without_large_packets_or_address_stays_out_until_it_is_repaired(r
     assert results["verified_counts"] == [8 * 40] * 3
     assert all({"0 +x", "1 -x"} <= set(links) for links in results["down_links"])
     assert results["member_count"] == 8
+
+
+def test_host_without_large_packets_is_evicted_until_it_is_repaired(run_in_namespaces):
+    process = run_in_namespaces("--torus=2x2x2", "--experts=8", module=faulty_host_port)
+    assert process.returncode == 0, process.stderr
+    assert json.loads(process.stdout) == {"dead_machines": [[faulty_host_port.FAULTY_MACHINE]] * 10}
 
 
 def test_miswired_cable_is_reported_with_both_ends(run_in_namespaces):

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "membership/root_election.h"
+#include "topology/articulation_points.h"
 
 namespace hulmesh {
 namespace {
@@ -98,7 +99,12 @@ Time Leadership::GetTakeoverTime(const MachineSet& component) const {
   if (!state_.is_member || component != read_component_) return kNever;
   const int member_count = state_.view.members.GetCount();
   const int deficit = member_count - 2 * (component & state_.view.members).GetCount();
-  return first_read_time_ + kBridgeTimeout + kMaxMinorityDelay * deficit / member_count;
+  // Among several equal parts, only the preferred one has a copy of every result.
+  const MachineSet preferred_part = FindPreferredPart(state_.config.topology);
+  const bool loses_tie =
+      component.GetCount() == preferred_part.GetCount() && component != preferred_part;
+  return first_read_time_ + (loses_tie ? 2 : 1) * kBridgeTimeout +
+         kMaxMinorityDelay * deficit / member_count;
 }
 
 void Leadership::EvaluateLinkStates() {

@@ -33,7 +33,7 @@ void LinkStateFlooder::PublishLocalState(bool has_resigned, const LocalFacts& fa
                   .silent_ports = static_cast<std::uint8_t>(silent_ports_.to_ulong()),
                   .compute_load = facts.published_compute_load};
   for (Port port = 0; port < kPortCount; ++port) {
-    local.sessions[port] = monitor_.GetSession(port);
+    local.sessions[port] = monitor_.GetVerifiedSession(port);
     local.capacities[port] = monitor_.GetCapacity(port);
     if (monitor_.IsSuspected(port)) local.suspected_ports |= 1U << port;
   }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "control/testing/test_cluster.h"
+#include "topology/articulation_points.h"
 #include "topology/topology_builders.h"
 
 namespace hulmesh {
@@ -327,6 +328,29 @@ TEST_F(SuspicionTest, SuspicionDelaysEpochOnlyWhileItLasts) {
 TEST_F(SuspicionTest, MachineThatHearsNobodyCutsOffNoNeighbor) {
   for (Port port = 0; port < kPortCount; ++port) SuspectNeighbor(MakeLinkId(13, port));
   EXPECT_FALSE(IsNeighborCutOff(MakeLinkId(13, 0)));
+}
+
+TEST(MembershipTieTest, PreferredOneOfThreeEqualBranchesContinues) {
+  // Machines 0 to 2 are the leaves of machine 3. Each rotation of its ports prefers another one.
+  for (int rotation = 0; rotation < 3; ++rotation) {
+    std::vector<Endpoint> endpoints(std::size_t{4} * kPortCount);
+    for (MachineId leaf = 0; leaf < 3; ++leaf) {
+      const auto port = static_cast<Port>((leaf + rotation) % 3);
+      endpoints[MakeLinkId(leaf, 0)] = {3, port};
+      endpoints[MakeLinkId(3, port)] = {leaf, 0};
+    }
+    const Topology topology("star", {}, endpoints);
+    TestCluster cluster(topology);
+    cluster.StartAllMachines();
+    ASSERT_TRUE(cluster.RunUntilSettled());
+    cluster.StopMachine(3);
+    cluster.RunFor(30s);
+    const MachineId leaf = FindPreferredPart(topology).ToVector().at(0);
+    EXPECT_TRUE(cluster.machines[leaf]->state.IsServing()) << rotation;
+    EXPECT_THAT(cluster.machines[leaf]->state.view.members.ToVector(), ElementsAre(leaf));
+    EXPECT_EQ(std::ranges::count(FindCrashDomains(topology), leaf), 1);
+    EXPECT_EQ(std::ranges::count(FindCrashDomains(topology), 3), 3);
+  }
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <utility>
+
 #include "node/components.h"
 
 namespace hulmesh {
@@ -8,8 +10,13 @@ namespace {
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(250);
 // Tokens also change what the other parts observe, such as loads and free space.
 constexpr Duration kMaxBusyPollInterval = std::chrono::milliseconds(20);
-// Fills a packet of any network, so that a cable that drops large ones fails before its return.
-constexpr std::size_t kHeldDownHeartbeatBytes = 16 << 10;
+
+bool IsNeighborOnOtherHost(const ClusterState& state, Port port) {
+  const std::vector<std::uint16_t>& hosts = state.config.host_indexes;
+  const MachineId neighbor =
+      state.config.topology.GetEndpoint(MakeLinkId(state.machine, port)).machine;
+  return !hosts.empty() && neighbor != kNoMachine && hosts[neighbor] != hosts[state.machine];
+}
 
 bool IsOmittedByHoldDown(const ClusterState& state, Port port) {
   const LinkId link = MakeLinkId(state.machine, port);
@@ -45,6 +52,7 @@ void Node::HandleLinkUp(Port port, std::uint32_t session, Time now) {
   parts_->monitor.HandleLinkUp(port, session, now);
   parts_->transport.HandleLinkUp(port);
   parts_->control.HandleLinkUp(port);
+  due_mtu_probes_.set(port);
 }
 
 void Node::HandleLinkDown(Port port, Time now) {
@@ -63,7 +71,9 @@ std::size_t Node::HandleLinkBytes(Port port, ByteView bytes, Time now) {
   if (parts_->monitor.GetSession(port) == 0) return bytes.size();
   parts_->monitor.RecordReceive(port, now);
   try {
-    return parts_->transport.HandleLinkBytes(port, bytes);
+    const std::size_t byte_count = parts_->transport.HandleLinkBytes(port, bytes);
+    if (parts_->monitor.RecordDeliveredBytes(port, byte_count)) parts_->has_control_input = true;
+    return byte_count;
   } catch (const CorruptData& error) {
     ResetLink(port, LogLevel::kWarning, error.what());
     return bytes.size();
@@ -122,17 +132,29 @@ std::vector<ReceivedAdminMessage> Node::TakeAdminMessages() {
   return parts_->control.TakeAdminMessages();
 }
 
+// A path that drops large packets passes handshakes and link states, and its connections fall
+// silent once they carry tokens. So a link to another host that was silent is live again only after
+// a probe. The failure of one link has all others probed, since the links of a host may share that
+// path.
 void Node::PollLinks() {
   LinkMonitor& monitor = parts_->monitor;
+  const ClusterState& state = parts_->state;
+  if (std::exchange(polled_epoch_, state.record.epoch) != state.record.epoch &&
+      std::exchange(polled_members_, state.view.members) == state.view.members) {
+    due_mtu_probes_.set();
+  }
   for (Port port = 0; port < kPortCount; ++port) {
     if (monitor.DetectSilence(port, parts_->now) ||
         (monitor.ConfirmSuspicion(port, parts_->now) && parts_->control.IsNeighborCutOff(port))) {
       parts_->control.HandleLinkSilent(port);
       ResetLink(port, LogLevel::kDebug, "the neighbor is silent");
+      if (IsNeighborOnOtherHost(state, port)) monitor.RequireMtuProbe(port);
     }
     if (monitor.TakeHeartbeat(port, parts_->now) && GetQueuedBytes(port) == 0) {
-      if (monitor.IsBetweenHosts(port) && IsOmittedByHoldDown(parts_->state, port)) {
-        SendPadding(port, kHeldDownHeartbeatBytes);
+      if ((due_mtu_probes_[port] && IsNeighborOnOtherHost(state, port)) ||
+          (monitor.IsBetweenHosts(port) && IsOmittedByHoldDown(state, port))) {
+        due_mtu_probes_.reset(port);
+        SendPadding(port, LinkMonitor::kMtuProbeBytes);
       } else {
         SendPadding(port, monitor.GetCapacity(port) < 1 ? LinkMonitor::kSampleBytes : 0);
       }

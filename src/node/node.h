@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <functional>
 #include <memory>
 #include <span>
@@ -147,6 +148,9 @@ class Node {
   Time poll_time_;
   Time control_deadline_{};  // The latest time to poll the parts other than the exchange.
   Time control_poll_time_{};
+  std::bitset<kPortCount> due_mtu_probes_;  // The link's next heartbeat is one.
+  Epoch polled_epoch_ = 0;
+  MachineSet polled_members_;
 };
 
 }  // namespace hulmesh

@@ -55,29 +55,51 @@ MachineId FindCenter(const Topology& topology) {
   });
 }
 
+// Each child of the root leads one of the parts that the root's crash leaves. Returns those that
+// lead the largest ones.
+std::vector<MachineId> ListLargestParts(const SearchTree& tree) {
+  std::vector<MachineId> children;
+  int largest_size = 0;
+  for (const MachineId machine : tree.order) {
+    const SearchTree::Vertex& vertex = tree.vertices[machine];
+    if (vertex.parent != tree.order.front() || vertex.subtree_size < largest_size) continue;
+    if (vertex.subtree_size > largest_size) children.clear();
+    largest_size = vertex.subtree_size;
+    children.push_back(machine);
+  }
+  return children;
+}
+
 }  // namespace
+
+MachineSet FindPreferredPart(const Topology& topology) {
+  if (topology.GetMachineCount() < 3) return {};
+  const SearchTree tree = SearchDepthFirst(topology, FindCenter(topology));
+  const std::vector<MachineId> largest_parts = ListLargestParts(tree);
+  if (largest_parts.size() < 3) return {};
+  const SearchTree::Vertex& vertex = tree.vertices[largest_parts.front()];
+  return MachineSet(std::span(tree.order).subspan(vertex.index, vertex.subtree_size));
+}
 
 std::vector<MachineId> FindCrashDomains(const Topology& topology) {
   if (topology.GetMachineCount() < 3) return {};
   const MachineId center = FindCenter(topology);
   const SearchTree tree = SearchDepthFirst(topology, center);
-  // Each child of the center leads one of the parts that the center's crash leaves.
-  std::vector<int> part_sizes;
-  for (const SearchTree::Vertex& vertex : tree.vertices) {
-    if (vertex.parent == center) part_sizes.push_back(vertex.subtree_size);
-  }
-  const int largest_size = std::ranges::max(part_sizes);
-  // Any of several largest parts may continue, so each needs a copy.
-  const bool has_tie = std::ranges::count(part_sizes, largest_size) > 1;
+  std::vector<MachineId> largest_parts = ListLargestParts(tree);
+  // Either of two largest parts may continue, so each needs a copy. Of more, the preferred one
+  // does.
+  const bool has_tie = largest_parts.size() == 2;
+  if (!has_tie) largest_parts.resize(1);
 
   std::vector<MachineId> domains(tree.vertices.size());
   std::vector<bool> shares_domain(tree.vertices.size());  // With all of its subtree.
   domains[center] = has_tie ? kNoMachine : center;
-  bool has_articulation_point = part_sizes.size() > 1;
+  bool has_articulation_point =
+      std::ranges::count(tree.vertices, center, &SearchTree::Vertex::parent) > 1;
   for (const MachineId machine : std::span(tree.order).subspan(1)) {
     const SearchTree::Vertex& vertex = tree.vertices[machine];
     if (vertex.parent == center) {
-      const bool is_largest = vertex.subtree_size == largest_size;
+      const bool is_largest = std::ranges::count(largest_parts, machine) > 0;
       shares_domain[machine] = has_tie || !is_largest;
       domains[machine] = is_largest ? machine : domains[center];
       continue;

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/machine_set.h"
 #include "topology/topology.h"
 
 namespace hulmesh {
@@ -11,5 +12,9 @@ namespace hulmesh {
 // with different ids from that part. A machine that no other one complements in this way has
 // kNoMachine. Returns an empty vector for a graph without articulation points.
 [[nodiscard]] std::vector<MachineId> FindCrashDomains(const Topology& topology);
+
+// Two copies cannot cover three or more largest parts of equal size, so one of those has priority.
+// Returns its machines, or an empty set if no single crash leaves such parts.
+[[nodiscard]] MachineSet FindPreferredPart(const Topology& topology);
 
 }  // namespace hulmesh

@@ -63,7 +63,9 @@ TEST(CrashDomainsTest, PartThatContinuesHasOneOfAnyTwoDomains) {
     for (int crashed = 0; crashed < machine_count; ++crashed) {
       for (int start = 0; start < machine_count; ++start) {
         const std::set<MachineId> component = FindComponent(topology, start, crashed);
-        if (2 * std::ssize(component) + 1 < machine_count) continue;
+        const bool is_preferred =
+            std::ranges::equal(component, FindPreferredPart(topology).ToVector());
+        if (2 * std::ssize(component) + 1 < machine_count && !is_preferred) continue;
         std::set<MachineId> removed_domains;
         for (int machine = 0; machine < machine_count; ++machine) {
           if (!component.contains(machine)) {

@@ -55,6 +55,7 @@ void LinkMonitor::DecayingMaximum::Record(Duration value, Time now) {
 void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
   links_[port].announced_interval = {};
   links_[port].session = session;
+  if (links_[port].missing_probe_bytes > 0) RequireMtuProbe(port);
   RecordSend(port, now);
   RecordReceive(port, now);
 }
@@ -62,6 +63,13 @@ void LinkMonitor::HandleLinkUp(Port port, std::uint32_t session, Time now) {
 void LinkMonitor::RecordReceive(Port port, Time now) {
   links_[port].last_receive_time = now;
   links_[port].ClearSilence();
+}
+
+bool LinkMonitor::RecordDeliveredBytes(Port port, std::size_t byte_count) {
+  std::size_t& missing_bytes = links_[port].missing_probe_bytes;
+  if (missing_bytes == 0) return false;
+  missing_bytes -= std::min(missing_bytes, byte_count);
+  return missing_bytes == 0;
 }
 
 void LinkMonitor::RecordHeartbeat(std::uint32_t session, Time now, Duration interval,

@@ -18,6 +18,8 @@ class LinkMonitor {
  public:
   // The smallest transmission from which a rate is computed, and so the size of a probe.
   static constexpr std::size_t kSampleBytes = 512;
+  // Fills a packet of any network, so that it stalls on a path that drops large packets.
+  static constexpr std::size_t kMtuProbeBytes = 16 << 10;
   // The longest time between two frames on a link.
   static constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(200);
 
@@ -32,6 +34,10 @@ class LinkMonitor {
   // that the neighbor could have sent frames.
   void RecordHeartbeat(std::uint32_t session, Time now, Duration interval = {},
                        bool is_loop_running = false);
+  // Makes the link's sessions unverified until one has delivered kMtuProbeBytes.
+  void RequireMtuProbe(Port port) { links_[port].missing_probe_bytes = kMtuProbeBytes; }
+  // Returns true if these bytes have verified the session.
+  bool RecordDeliveredBytes(Port port, std::size_t byte_count);
   void RecordSend(Port port, Time now) { links_[port].last_send_time = now; }
   void RecordCounters(Port port, const InterfaceCounters& counters);
   // Records how late this process sends heartbeats. Its neighbors are assumed to be as late.
@@ -43,6 +49,10 @@ class LinkMonitor {
 
   // Returns 0 if the link is down.
   [[nodiscard]] std::uint32_t GetSession(Port port) const { return links_[port].session; }
+  // Also returns 0 while the session is unverified.
+  [[nodiscard]] std::uint32_t GetVerifiedSession(Port port) const {
+    return links_[port].missing_probe_bytes == 0 ? links_[port].session : 0;
+  }
   // Returns the measured fraction of the nominal rate: exactly 1 unless the link is degraded.
   [[nodiscard]] float GetCapacity(Port port) const { return links_[port].capacity; }
   [[nodiscard]] Time GetLastSendTime(Port port) const { return links_[port].last_send_time; }
@@ -94,6 +104,7 @@ class LinkMonitor {
     }
 
     std::uint32_t session = 0;
+    std::size_t missing_probe_bytes = 0;
     Duration announced_interval{};  // Zero without periodic heartbeats.
     Time announcement_time{};
     DecayingMaximum heartbeat_lateness;  // Through loss, queues and scheduling.
