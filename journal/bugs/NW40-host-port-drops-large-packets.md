@@ -15,9 +15,13 @@ down, the members needed them, so each epoch had them all.
 
 ## Fix
 
-A machine that has found a link to another host silent publishes its next session only after it has received 16 KiB on it, and the first heartbeat of each
+A machine whose connection to another host has ended while it was silent publishes its next session only after it has received 16 KiB on it, and the first heartbeat of each
 session between hosts has that size. An epoch with unchanged members has such a heartbeat sent on all links between hosts, so that they fail together and
 not one after the other. The host is then evicted, and returns when its port works.
+
+## Failed attempts
+
+At first only the end that had reset the connection required the probe. With a fault in one direction that can be the wrong end, and the host returned.
 
 ## Cost
 

@@ -33,7 +33,14 @@ Node::Node(const ClusterConfig& config, const NodeOptions& options, NodeEnvironm
 
 Node::~Node() = default;
 
+// A path that drops large packets passes handshakes and link states, and its connections stall once
+// they carry tokens. So a link to another host is live again only after a probe, whichever end has
+// closed the stalled connection.
 void Node::CloseLink(Port port) {
+  if (IsNeighborOnOtherHost(parts_->state, port) &&
+      parts_->monitor.IsInputStalled(port, parts_->now)) {
+    parts_->monitor.RequireMtuProbe(port);
+  }
   parts_->has_control_input = true;
   parts_->monitor.HandleLinkDown(port);
   parts_->transport.HandleLinkDown(port);
@@ -132,10 +139,7 @@ std::vector<ReceivedAdminMessage> Node::TakeAdminMessages() {
   return parts_->control.TakeAdminMessages();
 }
 
-// A path that drops large packets passes handshakes and link states, and its connections fall
-// silent once they carry tokens. So a link to another host that was silent is live again only after
-// a probe. The failure of one link has all others probed, since the links of a host may share that
-// path.
+// The failure of one link has all others probed, since the links of a host may share a faulty port.
 void Node::PollLinks() {
   LinkMonitor& monitor = parts_->monitor;
   const ClusterState& state = parts_->state;
@@ -148,7 +152,6 @@ void Node::PollLinks() {
         (monitor.ConfirmSuspicion(port, parts_->now) && parts_->control.IsNeighborCutOff(port))) {
       parts_->control.HandleLinkSilent(port);
       ResetLink(port, LogLevel::kDebug, "the neighbor is silent");
-      if (IsNeighborOnOtherHost(state, port)) monitor.RequireMtuProbe(port);
     }
     if (monitor.TakeHeartbeat(port, parts_->now) && GetQueuedBytes(port) == 0) {
       if ((due_mtu_probes_[port] && IsNeighborOnOtherHost(state, port)) ||

@@ -64,6 +64,7 @@ TEST(CrashDomainsTest, PartThatContinuesHasOneOfAnyTwoDomains) {
       for (int start = 0; start < machine_count; ++start) {
         const std::set<MachineId> component = FindComponent(topology, start, crashed);
         const bool is_preferred =
+            !component.empty() &&
             std::ranges::equal(component, FindPreferredPart(topology).ToVector());
         if (2 * std::ssize(component) + 1 < machine_count && !is_preferred) continue;
         std::set<MachineId> removed_domains;

@@ -60,6 +60,11 @@ class LinkMonitor {
   [[nodiscard]] bool IsBetweenHosts(Port port) const {
     return links_[port].announced_interval != Duration{};
   }
+  // Returns true if the connection has missed several heartbeats, whatever has bypassed it.
+  [[nodiscard]] bool IsInputStalled(Port port, Time now) const {
+    return links_[port].session != 0 &&
+           now >= links_[port].last_receive_time + 3 * kHeartbeatInterval;
+  }
   // Returns true if the silence timeout has expired, and DetectSilence has not seen that yet.
   [[nodiscard]] bool IsSilenceCheckDue(Port port, Time now) const {
     return links_[port].confirmation_time == kNever && now >= GetSilenceDeadline(port);
