@@ -31,6 +31,7 @@ on which nothing was tuned. The planner is `routing_study`, in which 6 ms a hop 
 | Planner, 6 ms a hop, no compression | 33 of 171 | 7 | 1.24, optimizer 1.16 |
 | `bench`, 22 of the seeds, load average 430-680 on 32 cores | Not run | 11 of 78 | 1.59, and one step with 3.96 |
 | `bench`, 18 others, load average 251-497 | Not run | 2 of 68 | 1.22, optimizer 1.13 |
+| `bench`, the last 8, load average 83-154 | Not run | 0 of 32 | 1.19 |
 
 What remains:
 
