@@ -19,8 +19,7 @@ Of three or more largest parts, `FindPreferredPart` names one. It gets a copy of
 
 ## Cost
 
-Backups gather in the preferred branch. Another branch still wins if the preferred one is delayed by over 2 s, as by a pause. Copies that an earlier version
-has placed are not moved.
+Backups gather in the preferred branch. Another branch still wins if the preferred one is delayed by over 2 s, as by a pause.
 
 ## Test
 

@@ -15,8 +15,12 @@ recovered log lacks may have displaced results that it still lists.
 
 ## Fix
 
-The list stays, and the snapshot names the skipped steps. A rank's receipts show which of those were decided, so its tracker leaves out the received
+The list stays, and the snapshot names the skipped steps. The receipts and copies of all members show which of those were decided, so a tracker leaves out the received
 results that they have displaced.
+
+## Failed attempts
+
+At first a tracker used only the receipts of the result's own rank. Those lack the steps during which the rank was down, so expired results counted as lost.
 
 ## Cost
 

@@ -20,7 +20,7 @@ if any can be. The middle of an odd line holds no copies, since either half may 
 ## Cost
 
 On such graphs, backups travel farther, and gather on the machines next to an articulation point. The groups are those of the whole graph, not of what
-earlier failures have left. Copies that an earlier version has placed are not moved.
+earlier failures have left.
 
 ## Test
 

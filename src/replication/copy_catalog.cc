@@ -61,6 +61,24 @@ void CopyCatalog::IdentifyCopy(CopyNumber number) {
                               });
 }
 
+RangeSet CopyCatalog::FindDecidedSkippedSteps() const {
+  RangeSet steps;
+  for (const RangeSet::Range& skipped : registry_.results.skipped_steps.GetRanges()) {
+    StepId end_step = skipped.begin;
+    if (const auto next = GetCopies().lower_bound({skipped.end}); next != GetCopies().begin()) {
+      end_step = std::max(end_step, std::prev(next)->first.step + 1);
+    }
+    for (const auto& [rank, received_steps] : store_.GetReceipts()) {
+      for (const RangeSet::Range& received : received_steps.GetRanges()) {
+        if (received.begin >= skipped.end) break;
+        end_step = std::max(end_step, std::min(received.end, skipped.end));
+      }
+    }
+    if (end_step > skipped.begin) steps.InsertRange({skipped.begin, end_step});
+  }
+  return steps;
+}
+
 void CopyCatalog::UpdateDurablePosition() {
   if (store_.HasUnwrittenCommits()) {
     commit_ticket_ = store_.GetLog().GetNextSync();

@@ -24,6 +24,9 @@ class CopyCatalog {
   void ApplyOutcome(CopyNumber number, const Outcome* outcome);
   void IdentifyCopy(CopyNumber number);
   [[nodiscard]] bool HasUnidentifiedCopies() const { return unidentified_count_ > 0; }
+  // Returns the steps that recoveries of the log have skipped, up to the last one of each recovery
+  // for which this machine has a copy or a receipt.
+  [[nodiscard]] RangeSet FindDecidedSkippedSteps() const;
 
   void HandleRetentionChanged() { copies_.HandleRetentionChanged(); }
   void HandleReceipt(const Receipt& receipt) { copies_.HandleReceipt(receipt); }

@@ -26,6 +26,7 @@ void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drain
   excluded_ = (members - drained).GetCount() >= config_.copy_count ? drained : MachineSet();
   members_ = members - excluded_;
   required_counts_ = CountDomains(members_.ToVector());
+  has_several_crash_domains_ = CountCrashDomains(members_.ToVector()) > 1;
 }
 
 bool HolderPolicy::IsFullyReplicated(std::span<const MachineId> holders) const {
@@ -34,6 +35,17 @@ bool HolderPolicy::IsFullyReplicated(std::span<const MachineId> holders) const {
 
 bool HolderPolicy::IsSufficient(std::span<const MachineId> all_holders) const {
   return !FindDeficientLevel(RemoveExcluded(all_holders), required_counts_);
+}
+
+bool HolderPolicy::LacksCrashDomain(std::span<const MachineId> holders) const {
+  return has_several_crash_domains_ && CountCrashDomains(RemoveExcluded(holders)) < 2;
+}
+
+bool HolderPolicy::AddsCrashDomain(std::span<const MachineId> holders, MachineId machine) const {
+  std::vector<MachineId> machines = RemoveExcluded(holders);
+  const int previous_count = CountCrashDomains(machines);
+  machines.push_back(machine);
+  return CountCrashDomains(machines) > previous_count;
 }
 
 std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> holders,

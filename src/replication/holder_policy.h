@@ -27,6 +27,10 @@ class HolderPolicy {
   // Both compare with what the cluster is configured for, and with what its members allow.
   [[nodiscard]] bool IsFullyReplicated(std::span<const MachineId> holders) const;
   [[nodiscard]] bool IsSufficient(std::span<const MachineId> all_holders) const;
+  // Returns whether one crash could cut off all of `holders`, although the members allow holders
+  // for which it cannot. A step does not wait for that, but a repair follows.
+  [[nodiscard]] bool LacksCrashDomain(std::span<const MachineId> holders) const;
+  [[nodiscard]] bool AddsCrashDomain(std::span<const MachineId> holders, MachineId machine) const;
   // Returns a further holder, from `first_candidates` or else from `all_candidates`, which begin
   // with the result's rank. Machines often share their host's disk, so it prefers the rank and the
   // hosts without a full or slow one, and gives up on a host with many full ones. Before all that,
@@ -70,6 +74,7 @@ class HolderPolicy {
   MachineSet members_;
   MachineSet excluded_;
   DomainCounts required_counts_{};
+  bool has_several_crash_domains_ = false;  // Among `members_`, and with several copies.
 };
 
 }  // namespace hulmesh

@@ -197,15 +197,43 @@ TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHav
   for (int step = 0; step < 3; ++step) cluster.CommitStep(job, {0, 2});
   ResultRetention recovered_retention = cluster.registry.results;
   recovered_retention.skipped_steps.InsertRange({3, 5});
-  for (int step = 3; step < 5; ++step) cluster.CommitStep(job, {0, 2});
+  cluster.Run();
+  cluster.Kill(2);  // So the receipts of rank 2 lack the skipped steps.
+  cluster.BeginEpoch();
+  for (int step = 3; step < 5; ++step) cluster.CommitStep(job, {0});
+  cluster.Start(2);
+  cluster.BeginEpoch();
   cluster.Run();
   cluster.registry.results = recovered_retention;
   cluster.RestartAll();
   EXPECT_EQ(cluster.GetCounts(), ResultCounts());
-  for (const MachineId id : {2, 3}) cluster.Wipe(id);
+  EXPECT_EQ(cluster.GetFetchStatus(0, 1, 2), FetchStatus::kExpired);
+  for (const MachineId id : {0, 1}) cluster.Wipe(id);
   cluster.RestartAll();
-  // Without a receipt of rank 2, nothing says that its steps 0 and 1 have expired.
+  EXPECT_EQ(cluster.GetFetchStatus(0, 2, 0), FetchStatus::kLost);
+  // Without a receipt of rank 0, nothing says that its steps 0 and 1 have expired.
   EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 3, 0}));
+}
+
+TEST(RepairTest, CopiesInOneHalfOfALineAreRepairedWhenTheOtherHalfReturns) {
+  TestStoreCluster cluster(MakeTestConfig("mesh:8x1x1"));
+  for (MachineId id = 4; id < 8; ++id) cluster.Kill(id);
+  cluster.BeginEpoch();
+  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0});
+  cluster.Run();
+  for (MachineId id = 4; id < 8; ++id) {
+    cluster.Start(id);
+    cluster.machines[id].disk.SetCapacity(0);
+  }
+  cluster.BeginEpoch();
+  cluster.Run(std::chrono::seconds(5));
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts({1, 0, 0, 1}));
+  cluster.machines[5].disk.SetCapacity(10000000);
+  cluster.Run(std::chrono::seconds(2));
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts());
+  for (MachineId id = 0; id < 3; ++id) cluster.Kill(id);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.GetFetchStatus(7, step, 0), FetchStatus::kOk);
 }
 
 }  // namespace

@@ -309,7 +309,7 @@ class ReplicatedResultStore final : public ResultStore {
     }
     const auto count_reply = [this](EmptyReply) {
       if (--awaited_inventory_count_.value() == 0) {
-        peers_.SendNotice(peers_.GetRoot(), InventoryComplete{});
+        peers_.SendNotice(peers_.GetRoot(), InventoryComplete{catalog_.FindDecidedSkippedSteps()});
       }
     };
     awaited_inventory_count_ = 1;
@@ -381,9 +381,9 @@ class ReplicatedResultStore final : public ResultStore {
       case StorageMessageType::kInventory:
         return HandleInventory(address, Decode<Inventory>(fields));
       case StorageMessageType::kInventoryComplete:
-        return root_service_.HandleInventoryComplete(sender);
+        return root_service_.HandleInventoryComplete(sender, Decode<InventoryComplete>(fields));
       case StorageMessageType::kRepairStart:
-        tracker_.StartRepair();
+        tracker_.StartRepair(Decode<RepairStart>(fields).decided_skipped_steps);
         return AnswerLists();
       case StorageMessageType::kCountReport:
         return root_service_.HandleCountReport(sender, Decode<CountReport>(fields));

@@ -83,14 +83,11 @@ void ResultTracker::HandleInventory(MachineId sender, const Inventory& inventory
   for (const CopyDescription& description : inventory.copies) AddCopies(description, {&sender, 1});
 }
 
-void ResultTracker::StartRepair() {
+void ResultTracker::StartRepair(const RangeSet& decided_skipped_steps) {
   is_repair_started_ = true;
-  // The inventories have brought the receipts, which name steps that a recovery of the log has
-  // lost.
   for (const ResultId id : std::set(lost_results_)) {
-    const RangeSet& received_steps = store_.GetReceivedSteps(id.rank);
-    if (received_steps.Contains(id.step) &&
-        registry_.results.IsDisplacedBySkippedSteps(id.step, received_steps)) {
+    if (store_.GetReceivedSteps(id.rank).Contains(id.step) &&
+        registry_.results.IsDisplacedBySkippedSteps(id.step, decided_skipped_steps)) {
       results_.Erase(id);
     }
   }
@@ -211,11 +208,12 @@ ResultTracker::Result* ResultTracker::FindOrAddResult(const CopyDescription& des
 void ResultTracker::ClassifyResult(ResultId id, const Result* result) {
   const bool has_copy = result != nullptr && !result->holders.empty();
   SetMembership(lost_results_, id, result != nullptr && !has_copy);
+  const bool lacks_crash_domain = has_copy && policy_.LacksCrashDomain(result->holders);
   SetMembership(under_replicated_results_, id,
-                has_copy && !policy_.IsFullyReplicated(result->holders));
-  SetMembership(
-      repair_queue_, id,
-      has_copy && !policy_.IsSufficient(result->holders) && !repairs_in_flight_.contains(id));
+                has_copy && (lacks_crash_domain || !policy_.IsFullyReplicated(result->holders)));
+  SetMembership(repair_queue_, id,
+                has_copy && (lacks_crash_domain || !policy_.IsSufficient(result->holders)) &&
+                    !repairs_in_flight_.contains(id));
   postponed_repairs_.erase(id);
   if (has_copy && std::ssize(result->holders) > config_.copy_count)
     surplus_remover_.QueueResult(id);
@@ -258,7 +256,9 @@ bool ResultTracker::RequestRepair(ResultId id) {
   const std::optional<MachineId> target = policy_.SelectHolder(
       result.holders, {}, candidates, {full_disks_, slow_disks_.ListAvoidedDisks()},
       /*accepts_slow_disk=*/true);
-  if (!target) {
+  // A copy that adds nothing would be dropped as surplus.
+  if (!target ||
+      (policy_.IsSufficient(result.holders) && !policy_.AddsCrashDomain(result.holders, *target))) {
     if (!full_disks_.IsEmpty() && !std::exchange(is_reclaiming_, true)) {
       peers_.SendRequest(peers_.GetRoot(),
                          ReclaimRequest{store_.GetRequiredBytes(result.token_count)},

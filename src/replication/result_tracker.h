@@ -25,8 +25,8 @@ class ResultTracker {
   // Requires that the registry has reached the epoch.
   void BeginEpoch();
   void HandleInventory(MachineId sender, const Inventory& inventory);
-  // All inventories of the epoch have arrived.
-  void StartRepair();
+  // All inventories of the epoch have arrived. The argument is that of RepairStart.
+  void StartRepair(const RangeSet& decided_skipped_steps);
   void AddCopies(const CopyDescription& description, std::span<const MachineId> holders);
   void RemoveCopy(ResultId id, MachineId holder);
   void HandleRetentionChanged() { results_.HandleRetentionChanged(); }

@@ -23,10 +23,14 @@ void RootStorageService::EndEpoch() {
   pins_.clear();
 }
 
-void RootStorageService::HandleInventoryComplete(MachineId sender) {
+void RootStorageService::HandleInventoryComplete(MachineId sender,
+                                                 const InventoryComplete& notice) {
+  decided_skipped_steps_.Merge(notice.decided_skipped_steps);
   inventoried_members_.Insert(sender);
   if (inventoried_members_ != peers_.GetMemberSet()) return;
-  for (const MachineId member : peers_.GetMembers()) peers_.SendNotice(member, RepairStart{});
+  for (const MachineId member : peers_.GetMembers()) {
+    peers_.SendNotice(member, RepairStart{decided_skipped_steps_});
+  }
 }
 
 void RootStorageService::HandleCountReport(MachineId sender, const CountReport& report) {

@@ -15,7 +15,7 @@ class RootStorageService {
   RootStorageService(const ClusterConfig& config, const Registry& registry, StorePeers& peers);
 
   void EndEpoch();
-  void HandleInventoryComplete(MachineId sender);
+  void HandleInventoryComplete(MachineId sender, const InventoryComplete& notice);
   void HandleCountReport(MachineId sender, const CountReport& report);
   void HandleReleaseRequest(const ReplyAddress& address, const LogReleaseRequest& request);
   void HandlePinNotice(MachineId sender, const PinNotice& notice) {
@@ -40,6 +40,7 @@ class RootStorageService {
   StorePeers& peers_;
   RetentionLimits limits_;
   MachineSet inventoried_members_;
+  RangeSet decided_skipped_steps_;
   std::map<MachineId, CountReport> reports_;
   MachineSet etcd_shortages_;  // The members that report one. It outlasts the reports of an epoch.
   std::vector<Release> releases_;

@@ -167,13 +167,16 @@ struct Inventory {
 // To the root: all inventories of the sender are answered.
 struct InventoryComplete {
   static constexpr auto kType = StorageMessageType::kInventoryComplete;
-  HULMESH_FIELDS()
+  // The steps that a recovery of the log has skipped, but that the sender's data shows as decided.
+  RangeSet decided_skipped_steps;
+  HULMESH_FIELDS(decided_skipped_steps)
 };
 
 // From the root: the inventories of all members are complete.
 struct RepairStart {
   static constexpr auto kType = StorageMessageType::kRepairStart;
-  HULMESH_FIELDS()
+  RangeSet decided_skipped_steps;  // Of all members.
+  HULMESH_FIELDS(decided_skipped_steps)
 };
 
 // To the root, whenever it changes.
