@@ -222,3 +222,29 @@ def test_evaluation_without_a_barrier_waits_for_a_late_manual_update():
     is_evaluated = threading.Event()
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, timeout=120)
+
+
+def test_evaluation_between_micro_batches_does_not_block_frozen_layers_in_evaluation_mode():
+    def run_micro_batch(rank, model):
+        model.train()
+        for layer in model.model.layers[:-1]:
+            layer.eval()
+        model(make_prompt(rank), labels=make_prompt(rank)).loss.backward()
+
+    def check_rank(rank, model, barrier):
+        model.requires_grad_(False).model.layers[-1].requires_grad_(True)
+        parameters = [each for each in list_expert_parameters(model) if each.requires_grad]
+        optimizer = torch.optim.SGD(parameters, lr=1)
+        run_micro_batch(rank, model)
+        barrier()
+        if rank == 0:
+            assert_logits_are_close(compute_logits(model.eval()), expected)
+        else:
+            time.sleep(2)  # The evaluation waits for this rank's update meanwhile.
+        run_micro_batch(rank, model)
+        barrier()
+        optimizer.step()
+
+    expected = compute_logits(create_model())
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)

@@ -210,6 +210,7 @@ TEST_F(RepairTest, ReplacesTheLostHostOfEachTwoCallJobOnItsOwnRanks) {
 
 TEST(DemandCollectorTest, OpenRequestsOfClientsDoNotFailThatOfTheRebalancer) {
   TestCluster cluster(MakeTorus({2, 1, 1}));
+  cluster.StartMachine(0);
   const ClusterState state(cluster.config, 0, 1);  // No member, so each collection stays open.
   const DemandRecorder recorder(cluster.config, 0);
   DemandCollector collector(state, cluster.machines[0]->transport, recorder);

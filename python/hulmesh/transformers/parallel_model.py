@@ -344,7 +344,10 @@ class ExpertParallelism:
                 output.register_hook(self._record_backward)
             return output.to(x.dtype)
         self._check_layer(layer)
-        with torch.no_grad():
+        # A waiting evaluation holds the expert slot that this layer of a training pass needs.
+        is_training_pass = self._is_trained and any(m.training for m in self._modules[layer:])
+        waits = self._update.suspend_waits() if is_training_pass else contextlib.nullcontext()
+        with torch.no_grad(), waits:
             output = self._wait_for_output(
                 layer, self.client.submit({rank: batch}, layer, copy=False)
             )
