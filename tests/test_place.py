@@ -77,6 +77,8 @@ def test_counts_file_sets_experts_and_layers(run_hulmesh, tmp_path, dtype):
         (b"5, 6, ####, 8\n", "counts:1: a cell holds the spreadsheet error ####"),
         (b"5,6,##,8\n", "counts:1: a cell holds the spreadsheet error ##"),
         (b"5, 6\n####, ####\n", "counts:2: a cell holds the spreadsheet error ####"),
+        (b'"900",######,"41"\n', "counts:1: a cell holds the spreadsheet error ######"),
+        (b"900,######,.5\n", "counts:1: a cell holds the spreadsheet error ######"),
         (b"900,10,#SPILL!,41\n", "counts:1: a cell holds the spreadsheet error #SPILL!"),
         (b"900;10;#NV;41\n", "counts:1: a cell holds the spreadsheet error #NV"),
         (b"900\n#ERROR!\n41\n", "counts:2: a cell holds the spreadsheet error #ERROR!"),

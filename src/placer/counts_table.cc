@@ -123,7 +123,7 @@ void RejectSkippedCells(const std::vector<TextLine>& all_lines, const std::strin
       R"(^(#([A-Z][A-Z/]|[^\s\w,;]{1,4}/[^\s\w/]|[^\sa-z,;]{2,32}[!?])[^\sa-z,;]{0,32})([,;\t]| {0,32}$))");
   // A spreadsheet shows this for a number that is wider than its column.
   static const std::regex kOverflowCell(
-      R"(([,;\t] {0,32}#{2,32} {0,32}$)|(^|[,;\t]) {0,32}#{2,32} {0,32}[,;\t] {0,32}[\d#])");
+      R"(([,;\t] {0,32}#{2,32} {0,32}$)|(^|[,;\t]) {0,32}#{2,32} {0,32}[,;\t] {0,32}[^\sA-Za-z])");
   for (const auto& [number, text, comment] : all_lines) {
     const bool has_overflow = !comment.empty() && std::regex_search(text + comment, kOverflowCell);
     Require(!std::regex_search(comment, kErrorValue) && !has_overflow,
