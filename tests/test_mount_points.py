@@ -49,3 +49,7 @@ def test_removal_empties_the_mount_points(create_hosts, hulmesh_path, tmp_path):
     run_with_mount_points(paths, hulmesh_path, "down", "--remove", "--state-dir", root)
     ancestors = [root / "etcd", root / "etcd/1", root / "machines", root / "machines/0"]
     assert sorted(root.rglob("*")) == sorted(paths + ancestors)
+    hosts.start("a", "--prepare-only")
+    run_with_mount_points(paths, hulmesh_path, "up", "--state-dir", root)
+    hosts.wait_until_healthy()
+    hosts.run_step()

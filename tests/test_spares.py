@@ -7,8 +7,9 @@ import socket
 
 import pytest
 
+import hulmesh
 from hosts_support import run_in_parallel
-from python_support import wait_until
+from python_support import assert_results_equal, wait_until
 
 FOUR_HOSTS = {"a": "z=0 etcd", "b": "z=1 etcd", "c": "z=2 etcd", "d": "z=3"}
 
@@ -229,10 +230,33 @@ def test_settings_change_although_all_machines_have_new_directories(create_hosts
         shutil.rmtree(tmp_path / name)
         hosts.start(name, "--retain-steps=100", "--prepare-only")
     run_in_parallel(lambda name: hosts.run(name, "up", "--retain-steps=100"), "abc")
-    # One of several hosts cannot tell that the others' results are gone too.
-    flags = ["--settings", tmp_path / "a/cluster.json"] if len(names) > 1 else []
+    # A new directory cannot tell whether its flags or etcd's record are outdated.
+    flags = ["--settings", tmp_path / "a/cluster.json"]
     run_in_parallel(lambda name: hosts.run(name, "up", *flags, "--timeout=60"), names)
     hosts.run_step("d")
+
+
+def test_host_with_all_machines_does_not_restore_the_first_retention(create_hosts, tmp_path):
+    hosts = create_hosts(d="z=0", a="etcd", b="etcd", c="etcd")
+    run_in_parallel(lambda name: hosts.start(name, "--retain-steps=1000"), hosts.options)
+    request = {"key": "AA==", "range_end": "AA=="}  # All keys.
+    wait_until(
+        lambda: any(
+            base64.b64decode(entry["key"]).endswith(b"settings")
+            for entry in hosts.post_to_etcd(0, "kv/range", request).get("kvs", [])
+        )
+    )
+    hosts.stop_all()
+    shutil.rmtree(tmp_path / "d")
+    hosts.start("d", "--no-wait")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "abc")
+    wait_until(lambda: "differ in retained_step_count;" in (tmp_path / "d/cluster.log").read_text())
+    hosts.run("d", "down")
+    hosts.run("d", "up", "--settings", tmp_path / "a/cluster.json")
+    results = [hosts.run_step("d") for _ in range(20)]
+    with hulmesh.connect(tmp_path / "d") as client:
+        for step, batches in results:
+            assert_results_equal({0: client.fetch(step, 0)}, batches)
 
 
 def test_corrupt_record_of_its_address_does_not_replace_a_host(create_hosts):

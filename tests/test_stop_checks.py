@@ -1,6 +1,9 @@
 """`down --if-safe` stops a host only on positive evidence about what remains."""
 
+import contextlib
 import json
+import shutil
+import subprocess
 
 import pytest
 
@@ -31,6 +34,35 @@ def test_stalled_member_does_not_make_the_last_one_safe_to_stop(create_hosts):
     hosts.assert_refused("c", "because etcd loses its quorum", "down", "--if-safe")
     hosts.run("b", "fault", "resume", "--etcd-member=1")
     hosts.run_step()
+
+
+@contextlib.contextmanager
+def delay_syncs(pid):
+    """Blocks each `fdatasync` of the process, as a stalled disk does."""
+    flags = ["--trace=fdatasync", "--inject=fdatasync:delay_enter=300s", "--output=/dev/null"]
+    command = ["strace", "--follow-forks", f"--attach={pid}", *flags]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            if "attached" not in tracer.stderr.readline():
+                pytest.skip("ptrace is not permitted")
+            yield
+        finally:
+            tracer.kill()
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_follower_is_not_safe_to_stop_beside_a_stalled_disk(create_hosts, tmp_path):
+    hosts = create_hosts(d="z=0", a="etcd", b="etcd", c="etcd")
+    run_in_parallel(hosts.start, hosts.options)
+    hosts.wait_until_healthy()
+    members = hosts.get_status()["etcd_members"]
+    stalled, stopping = [member["member"] for member in members if not member["is_leader"]][:2]
+    pid_path = tmp_path / "abc"[stalled] / f"etcd/{stalled}/pid"
+    with delay_syncs(int(pid_path.read_text().split()[0])):
+        for _ in range(3):
+            hosts.run_step("d")
+        hosts.assert_refused("abc"[stopping], "etcd loses its quorum", "down", "--if-safe")
+        hosts.run_step("d")
 
 
 def test_host_that_connects_the_others_is_not_safe_to_stop(create_hosts, tmp_path):
@@ -147,7 +179,8 @@ def test_leader_that_connects_the_other_members_is_not_safe_to_stop(create_hosts
         hosts.run(name, "fault", "restart", "--etcd-member", member)
     wait_until(is_followed_by_all)
     wait_until(lambda: hosts.get_status().get("member_count") == 4)
-    hosts.assert_refused("a", "etcd loses its quorum", "down", "--if-safe")
+    for _ in range(2):  # The first refusal leaves the leadership moved.
+        hosts.assert_refused("a", "etcd loses its quorum", "down", "--if-safe")
     hosts.run_step()
 
 

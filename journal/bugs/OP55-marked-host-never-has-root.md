@@ -14,11 +14,11 @@ Only a root without the mark updates the record, and `--settings` removed the ma
 
 ## Fix
 
-A host with all machines gets no mark, since no other has results. `up --settings` without a host file always removes it.
+`up --settings` without a host file always removes the mark. An exemption of a host with all machines caused OP57, and was reverted.
 
 ## Cost
 
-If several hosts have machines, all lose their disks, and a setting changes at the same stop, they need that command.
+If all hosts with machines lose their disks, and a setting changes at the same stop, they need that command.
 
 ## Test
 

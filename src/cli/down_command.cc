@@ -49,10 +49,14 @@ void PrepareStop(const StateDirectory& state_directory, const DownArguments& arg
   Require<Error>(!requires_safety || effects.empty(), "nothing was stopped, because {}",
                  fmt::join(effects, "; "));
   for (const std::string& effect : effects) fmt::print(stderr, "hulmesh: warning: {}\n", effect);
-  if (const std::optional<int> leader = TransferEtcdLeadership(
-          state_directory, snapshot.etcd_members, snapshot.deployment.GetLocalEtcdMembers())) {
-    fmt::print("etcd member {} has taken over as the leader\n", *leader);
+  const std::vector<int> members = snapshot.deployment.GetLocalEtcdMembers();
+  const std::optional<int> leader =
+      TransferEtcdLeadership(state_directory, snapshot.etcd_members, members);
+  if (leader ||
+      (requires_safety && (snapshot.has_running_etcd_member || arguments.removes_files))) {
+    RequireEtcdQuorumWithout(state_directory, snapshot.etcd_members, members);
   }
+  if (leader) fmt::print("etcd member {} has taken over as the leader\n", *leader);
 }
 
 // Directories named like a cluster's are deleted only next to its own files, one of which may be

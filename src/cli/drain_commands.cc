@@ -67,8 +67,10 @@ class Drainer {
       }
     }
     if (host_index_) {
-      TransferEtcdLeadership(state_directory_, ReadEtcdHealth(state_directory_),
-                             snapshot_.deployment.GetEtcdMembers(*host_index_));
+      const std::vector<EtcdMemberHealth> health = ReadEtcdHealth(state_directory_);
+      const std::vector<int> members = snapshot_.deployment.GetEtcdMembers(*host_index_);
+      TransferEtcdLeadership(state_directory_, health, members);
+      RequireEtcdQuorumWithout(state_directory_, health, members);
     }
     WaitUntil("the root, the open steps and the copies of all results have left the machines",
               [&] { return IsSafeToStop(); });

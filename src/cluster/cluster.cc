@@ -33,12 +33,20 @@ namespace fs = std::filesystem;
 // How long a host that serves again waits for the other machines.
 constexpr Duration kRestartGracePeriod = std::chrono::seconds(5);
 
+// A removal leaves mount points and their ancestors, as directories without files.
+bool HasFiles(const fs::path& path) {
+  if (!fs::is_directory(path)) return fs::exists(path);
+  return std::ranges::any_of(
+      fs::recursive_directory_iterator(path, fs::directory_options::skip_permission_denied),
+      [](const fs::directory_entry& entry) { return !fs::is_directory(entry.symlink_status()); });
+}
+
 Deployment PlanNewCluster(const StateDirectory& state_directory, const ClusterConfig& config,
                           const LaunchOptions& options) {
   for (const fs::path& path :
        {state_directory.GetMachinesRoot(), state_directory.GetEtcdRoot(),
         state_directory.GetCredentialsDirectory(), state_directory.GetDeploymentPath()}) {
-    Require(!fs::exists(path),
+    Require(!HasFiles(path),
             "state directory {} is stale: it has {} but no cluster.json; delete it or use another",
             state_directory.GetRoot().native(), path.filename().native());
   }

@@ -43,6 +43,7 @@ void PrepareMemberStop(const StateDirectory& state_directory, int member) {
                      health[other.member].error);
   }
   TransferEtcdLeadership(state_directory, health, std::array{member});
+  RequireEtcdQuorumWithout(state_directory, health, std::array{member});
 }
 
 void WaitUntilHealthy(const StateDirectory& state_directory, int member, bool is_supervised,

@@ -1,5 +1,8 @@
 #include "cluster/etcd_health.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
@@ -39,23 +42,25 @@ EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
   return health;
 }
 
-// A read that needs a quorum passes from the member to its leader and back.
-void RequireLeaderConnection(const StateDirectory& state_directory, const Deployment& deployment,
-                             int member, int leader) {
-  EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
-                      state_directory.GetCredentialsDirectory(), kResponseTimeout);
-  for (const Time deadline = ReadClock() + kLeaderChangeTimeout;;) {
+// A read that needs a quorum passes from the member to its leader and back, and waits until the
+// member has applied all committed entries. Returns an empty string if each of `members` completes
+// one, and one of them leads.
+std::string DescribeQuorumFailure(const StateDirectory& state_directory,
+                                  std::span<const int> members) {
+  const Deployment deployment = LoadDeployment(state_directory);
+  for (const int member : members) {
+    EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
+                        state_directory.GetCredentialsDirectory(), kResponseTimeout);
     try {
       std::ignore = ReadDeploymentVersion(gateway);
-      return;
     } catch (const IoError&) {
-      Require<IoError>(ReadClock() < deadline,
-                       "etcd loses its quorum without this host, because member {} cannot reach "
-                       "member {}",
-                       member, leader);
+      return fmt::format("member {} is stalled or cannot reach the leader", member);
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
+  // After an election, the reads may have passed through a member that stops.
+  const bool has_leader =
+      std::ranges::any_of(ReadEtcdHealth(state_directory, members), &EtcdMemberHealth::is_leader);
+  return has_leader ? "" : "no other member is the leader";
 }
 
 }  // namespace
@@ -98,13 +103,26 @@ std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
                  state_directory.GetCredentialsDirectory())
       .Post("/v3/maintenance/transfer-leadership",
             nlohmann::json{{"targetID", successor->member_id}}.dump());
-  // Their health has shown only that each reaches the previous leader.
+  return successor->member;
+}
+
+void RequireEtcdQuorumWithout(const StateDirectory& state_directory,
+                              const std::vector<EtcdMemberHealth>& members,
+                              std::span<const int> stopping_members) {
+  if (stopping_members.empty()) return;
+  std::vector<int> remaining_members;
   for (const EtcdMemberHealth& health : members) {
-    if (health.IsHealthy() && !is_stopping(health) && health.member != successor->member) {
-      RequireLeaderConnection(state_directory, deployment, health.member, successor->member);
+    if (health.IsHealthy() && std::ranges::count(stopping_members, health.member) == 0) {
+      remaining_members.push_back(health.member);
     }
   }
-  return successor->member;
+  for (const Time deadline = ReadClock() + kLeaderChangeTimeout;;) {
+    const std::string failure = DescribeQuorumFailure(state_directory, remaining_members);
+    if (failure.empty()) return;
+    Require<IoError>(ReadClock() < deadline, "etcd loses its quorum without member {}, because {}",
+                     fmt::join(stopping_members, ", "), failure);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
 }
 
 }  // namespace hulmesh

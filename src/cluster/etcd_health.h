@@ -26,10 +26,16 @@ struct EtcdMemberHealth {
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory);
 
 // If one of `stopping_members` leads, and another member is healthy, makes that one the leader,
-// which spares the cluster an election. Returns the new leader. Throws IoError if etcd refuses, or
-// if another healthy member that stays cannot reach the new leader.
+// which spares the cluster an election. Returns the new leader. Throws IoError if etcd refuses.
 std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,
                                           const std::vector<EtcdMemberHealth>& members,
                                           std::span<const int> stopping_members);
+
+// Throws IoError unless each healthy member outside `stopping_members` completes a linearizable
+// read through a leader among them. A member counts as healthy even if its disk is stalled. The
+// caller checks the number of healthy members, and transfers the leadership first.
+void RequireEtcdQuorumWithout(const StateDirectory& state_directory,
+                              const std::vector<EtcdMemberHealth>& members,
+                              std::span<const int> stopping_members);
 
 }  // namespace hulmesh

@@ -58,7 +58,11 @@ bool CheckFirstStart(const StateDirectory& state_directory, int member) {
   const std::filesystem::path path = GetEtcdWalPath(state_directory, member) / kNewMemberFileName;
   if (std::filesystem::exists(prepared_path)) {
     CreateLogDirectory(state_directory, member);
-    std::filesystem::rename(prepared_path, path);
+    // The data directory may be a mount point, which rules out a rename.
+    WritePrivateFile(path, ReadWholeFile(prepared_path));
+    SyncDirectoryAndAncestors(path.parent_path());
+    std::filesystem::remove(prepared_path);
+    SyncDirectory(prepared_path.parent_path());
   }
   return std::filesystem::exists(path);
 }

@@ -19,9 +19,7 @@ std::optional<ClusterConfig> FindRunningCluster(const ClusterConfig& config,
                                                 const std::filesystem::path& credentials_directory,
                                                 Deployment& deployment) {
   if (deployment.host_ips.size() == 1) return std::nullopt;
-  // The settings can harm only the results on other hosts' machines.
-  const auto machine_count = std::ssize(deployment.GetLocalMachines(config));
-  deployment.has_unchecked_settings = machine_count > 0 && machine_count < config.GetMachineCount();
+  deployment.has_unchecked_settings = !deployment.GetLocalMachines(config).empty();
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   EtcdGateway gateway(ListEtcdAddresses(deployment), credentials_directory,
                       EtcdConnection::kTransferTimeout);

@@ -1,0 +1,28 @@
+# OP56: `down --if-safe` stops an etcd follower although the other one is stalled
+
+## Found by
+
+Independent testing of the fix of OP51.
+
+## Symptom
+
+One follower's disk was frozen. `down --if-safe` on the other follower's host succeeded, and no step committed afterwards. A repetition of the command
+that OP51 refuses could succeed too.
+
+## Cause
+
+A member counts as healthy if it knows a leader and completes a local read. OP51's linearizable read ran only after a transfer of the leadership.
+
+## Fix
+
+`down --if-safe`, `drain --host`, `rotate` and `move-etcd` always require that read of each remaining member, and then that one of them is the leader.
+
+## Cost
+
+Such a refusal takes 5 s. The read detects a stalled disk only after etcd's next write. `status` still calls the member healthy, and a plain `down` of
+a follower's host gives no warning.
+
+## Test
+
+`test_follower_is_not_safe_to_stop_beside_a_stalled_disk` and `test_leader_that_connects_the_other_members_is_not_safe_to_stop` in
+`tests/test_stop_checks.py`.
