@@ -61,7 +61,7 @@ def test_follower_is_not_safe_to_stop_beside_a_stalled_disk(create_hosts, tmp_pa
     with delay_syncs(int(pid_path.read_text().split()[0])):
         for _ in range(3):
             hosts.run_step("d")
-        hosts.assert_refused("abc"[stopping], "etcd loses its quorum", "down", "--if-safe")
+        hosts.assert_refused("abc"[stopping], "its quorum", "down", "--if-safe")
         hosts.run_step("d")
 
 
@@ -180,7 +180,7 @@ def test_leader_that_connects_the_other_members_is_not_safe_to_stop(create_hosts
     wait_until(is_followed_by_all)
     wait_until(lambda: hosts.get_status().get("member_count") == 4)
     for _ in range(2):  # The first refusal leaves the leadership moved.
-        hosts.assert_refused("a", "etcd loses its quorum", "down", "--if-safe")
+        hosts.assert_refused("a", "its quorum", "down", "--if-safe")
     hosts.run_step()
 
 

@@ -16,6 +16,7 @@ A member counts as healthy if it knows a leader and completes a local read. OP51
 ## Fix
 
 `down --if-safe`, `drain --host`, `rotate` and `move-etcd` always require that read of each remaining member, and then that one of them is the leader.
+For the last two, that check also decides after a transfer that has timed out, as one of two simultaneous transfers can.
 
 ## Cost
 

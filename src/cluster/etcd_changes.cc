@@ -42,7 +42,11 @@ void PrepareMemberStop(const StateDirectory& state_directory, int member) {
                      deployment.GetHostName(deployment.etcd_host_indexes[other.member]),
                      health[other.member].error);
   }
-  TransferEtcdLeadership(state_directory, health, std::array{member});
+  try {
+    TransferEtcdLeadership(state_directory, health, std::array{member});
+  } catch (const IoError&) {
+    // A concurrent transfer makes this one time out. The next check requires another leader.
+  }
   RequireEtcdQuorumWithout(state_directory, health, std::array{member});
 }
 

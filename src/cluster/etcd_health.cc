@@ -119,7 +119,8 @@ void RequireEtcdQuorumWithout(const StateDirectory& state_directory,
   for (const Time deadline = ReadClock() + kLeaderChangeTimeout;;) {
     const std::string failure = DescribeQuorumFailure(state_directory, remaining_members);
     if (failure.empty()) return;
-    Require<IoError>(ReadClock() < deadline, "etcd loses its quorum without member {}, because {}",
+    Require<IoError>(ReadClock() < deadline,
+                     "etcd would lose its quorum without member {}, because {}",
                      fmt::join(stopping_members, ", "), failure);
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
