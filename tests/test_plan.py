@@ -92,6 +92,15 @@ def test_random_scenario_is_within_the_limit_with_late_prices(run_plan, seed):
     assert_within_limit(run_plan(*flags, compression="on")["steps"])
 
 
+def test_step_with_late_prices_and_a_low_mean_link_load_is_not_held(run_plan):
+    flags = ("--steps", 4, "--optimize", 0, "--link-latency", "10ms")
+    steps = run_plan(*flags, compression="on")["steps"]
+    assert max(step["load_ratio"] for step in steps) <= 1.2
+    # In virtual time, a held step sends for 0.98 or more of its busiest link's time.
+    for step in steps[2:]:
+        assert step["send_seconds"] <= 0.85 * step["busiest_link_seconds"]
+
+
 def test_batches_of_eight_tokens_follow_prices(run_plan):
     steps = run_plan("--tokens", 8, "--optimize", 0, compression="on")["steps"]
     ratios = [step["load_ratio"] for step in steps]

@@ -21,7 +21,8 @@ Steps that need it are held for the solver's prices, or stretched over several r
 has the conditions. The root merges the flags of all requests, since sources with unequal batches classify a step differently.
 
 The table counts the steps above 1.2 among those in which the optimizer reaches 1.2. It uses 4 steps of each of the seeds 7200-7247 of `--workload random`,
-on which nothing was tuned. The planner is `routing_study`, in which 6 ms a hop resembles saturated CPUs.
+on which only the mean link's limit of 0.3 for a hold was chosen, at 25 ms a hop. The `bench` rows predate that limit.
+The planner is `routing_study`, in which 6 ms a hop resembles saturated CPUs.
 
 | Run | Before | After | Worst after |
 |---|---|---|---|
@@ -47,16 +48,23 @@ What remains:
    real steps still had 1.2-1.4.
 2. A hold without a stretch gave 1.24-1.35 at 80 ms a hop.
 3. More weight on the load ratio (`phase_rms` 2.5-4, `overlap_rms` 0.3) or 20 round trips gained at most 0.02 on the seeds that are near the limit.
+4. A hold after every step with late feedback and a ratio above 0.88, whatever its mean link. It held every step of `reference`, whose mean link has 0.25.
+   On an idle host, the median step went from 0.88 s to 1.055 s, for a load ratio of 0.93 where it had 0.93-0.97.
+5. The limit of 1.1 in place of 0.88 for all steps. The counts above were the same, but three steps at 25 and 80 ms a hop went from 1.02-1.11 to 1.30-1.36.
+   With 0.88 for a mean link above 0.3, those runs have as many steps above 1.2 as with attempt 4: 25 of 288 and 6 of 144, achievable or not.
 
 ## Cost
 
 | Case | Before | After |
 |---|---|---|
 | Planner, mean of the larger of sending time and link time; 1.5 ms a hop | 0.611 s | 0.619 s |
-| The same at 6 ms a hop; without compression | 0.645 s; 0.844 s | 0.747 s; 1.076 s |
+| The same at 6 ms a hop; without compression | 0.645 s; 0.844 s | 0.745 s; 1.072 s |
 | `simulate --torus 4x4x4 --experts 32`, first step; later ones | 753 ms; 753 ms | 768 ms; 756 ms |
 | `simulate --workload random --seed 3011`, which has little margin | 142 ms | 194 ms |
 | A layer's first short step in `simulate`, 16 tokens on 4x4x4 | 5-8 ms | 56-59 ms |
+
+With late feedback, the first two steps of `reference` are held. In `plan --link-latency 10ms`, later ones send for 0.49 s, and for 0.75 s if they are held.
+Its step time on an idle host was not measured again after attempt 4. On an overloaded one, its load ratio is 0.99-1.03.
 
 On an overloaded host, a stretched step took about twice as long. A held step sends nothing more while a silent fault keeps its prices away.
 Requests and waves each have one more field.
@@ -65,3 +73,4 @@ Requests and waves each have one more field.
 
 `test_random_scenario_is_within_the_limit_with_late_prices` in `tests/test_plan.py`. Its seed 3011, seed 103 of `test_random_scenario_is_within_the_limit`,
 and `test_short_step_keeps_the_load_promise_during_a_slowdown` in `tests/test_simulate.py` are expected failures.
+`test_step_with_late_prices_and_a_low_mean_link_load_is_not_held` in `tests/test_plan.py` fails with attempt 4.

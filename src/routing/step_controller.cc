@@ -48,6 +48,8 @@ constexpr double kMaxUnstretchedLoadRatio = 1.15;
 // to 1.35 times the ratio of the solver's, so the steps are held above the second.
 constexpr double kMinTimelyRoundTripCount = 5;
 constexpr double kMaxUncorrectedLoadRatio = 0.88;
+// Up to this ratio of the mean link, stored prices lose little, and kMaxUnheldLoadRatio applies.
+constexpr double kMaxUncorrectedMeanRatio = 0.3;
 // A layer's ratio falls by at most this much a step, from at most this value.
 constexpr double kLoadRatioDecay = 0.01;
 constexpr double kMaxRetainedLoadRatio = 1.2;
@@ -397,10 +399,11 @@ Wave StepController::MakeWave(Time now) {
                  std::min(levels_.load_ratio, kMaxRetainedLoadRatio) - kLoadRatioDecay);
     const bool has_late_feedback =
         expected_seconds_ < kMinTimelyRoundTripCount * ConvertToSeconds(max_round_trip_time_);
-    wave.holds_next_step =
-        is_skewed_ && is_paced_ &&
-        (has_late_feedback ? has_new_demand_ || load_ratio > kMaxUncorrectedLoadRatio
-                           : load_ratio > kMaxUnheldLoadRatio);
+    const double max_load_ratio = has_late_feedback && mean_load_ratio_ > kMaxUncorrectedMeanRatio
+                                      ? kMaxUncorrectedLoadRatio
+                                      : kMaxUnheldLoadRatio;
+    wave.holds_next_step = is_skewed_ && is_paced_ &&
+                           ((has_late_feedback && has_new_demand_) || load_ratio > max_load_ratio);
     levels_ = {objectives_->phase.GetLevels(),
                objectives_->overlap.GetLevels(),
                request_.step,
