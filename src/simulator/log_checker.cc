@@ -19,12 +19,46 @@ void LogChecker::CheckEntry(const LogEntry& entry) {
     CheckDecision(*decision);
   } else if (const auto* attachment = std::get_if<ClientAttached>(&entry)) {
     if (attachment->is_joining) ++unannounced_join_counts_[attachment->job];
+    RecordAttachment(*attachment);
   } else if (std::holds_alternative<PlacementPrepared>(entry)) {
     preparation_time_ = history_.GetTime();
     preparation_epoch_ = registry.epoch;
   } else if (std::holds_alternative<PlacementSwitched>(entry)) {
     CheckSwitch();
   }
+}
+
+void LogChecker::RecordAttachment(const ClientAttached& entry) {
+  const Registry& registry = history_.GetRegistry();
+  const SimulatedClient* client =
+      *std::ranges::find(history_.GetClients(), entry.client.id,
+                         [](const SimulatedClient* each) { return each->GetOptions().client.id; });
+  for (const MachineId rank : entry.connected_ranks.ToSet().ToVector()) {
+    Attachment& previous = attachments_[{entry.job, rank}];
+    const Time connected_time = client->GetConnectedTime(client->FindRankIndex(rank).value());
+    const bool has_fault = previous.client != client || previous.connected_time != connected_time ||
+                           !history_.GetMemberBounds(previous.epoch).certain.Contains(rank);
+    const bool is_lost =
+        registry.jobs.FindJob(entry.job)->FindRank(rank)->status == RankStatus::kLost;
+    previous = {client, connected_time, registry.epoch,
+                is_lost && has_fault ? history_.GetTime() : previous.return_time};
+  }
+}
+
+bool LogChecker::HasMissedBarrier(const CallId& call, MachineId rank,
+                                  const MachineSet& peers) const {
+  const auto attachment = attachments_.find({call.job, rank});
+  if (attachment == attachments_.end()) return false;
+  bool has_other_client = false;
+  for (const MachineId peer : peers.ToVector()) {
+    const SimulatedCallPointer peer_call = history_.FindRankCall(call, peer);
+    if (!peer_call || !peer_call->description.is_two_call ||
+        peer_call->start_time >= attachment->second.return_time) {
+      return false;
+    }
+    has_other_client |= !peer_call->client->FindRankIndex(rank);
+  }
+  return has_other_client;
 }
 
 void LogChecker::CheckSwitch() const {
@@ -132,12 +166,7 @@ void LogChecker::CheckRankCall(const Outcome& outcome, MachineId rank,
 
 // A rank may be missing only if its client or machine has failed since its latest committed call.
 void LogChecker::CheckLostRank(const Outcome& outcome, MachineId rank) const {
-  // A rank that was lost when its peers dispatched may have returned after the barrier.
-  const auto is_earlier_dispatch = [&](const SimulatedCallPointer& call) {
-    return call->description.is_two_call && !call->client->FindRankIndex(rank) &&
-           call->start_time < history_.GetReturnTime(outcome.call.job, rank);
-  };
-  if (std::ranges::any_of(history_.GetCalls(outcome.call), is_earlier_dispatch)) return;
+  if (HasMissedBarrier(outcome.call, rank, outcome.ranks.ToSet())) return;
   const auto latest = latest_commits_.find({outcome.call.job, rank});
   SimulatedCallPointer call;
   if (latest != latest_commits_.end()) {

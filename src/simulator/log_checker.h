@@ -22,6 +22,18 @@ class LogChecker {
     CallIndex run_index = 0;
   };
 
+  // A rank's latest attachment to a job.
+  struct Attachment {
+    const SimulatedClient* client = nullptr;
+    Time connected_time{};  // Of `client`, at the attachment.
+    Epoch epoch = 0;
+    Time return_time = Time::min();  // Of the latest attachment after a loss that a fault explains.
+  };
+
+  void RecordAttachment(const ClientAttached& entry);
+  // Returns whether the rank returned from a fault after each of `peers` had dispatched `call`.
+  [[nodiscard]] bool HasMissedBarrier(const CallId& call, MachineId rank,
+                                      const MachineSet& peers) const;
   void CheckDecision(const CallDecided& entry);
   void CheckSwitch() const;
   void CheckCommit(const Outcome& outcome);
@@ -33,6 +45,7 @@ class LogChecker {
 
   const RunHistory& history_;
   std::map<std::pair<JobId, MachineId>, LatestCommit> latest_commits_;
+  std::map<std::pair<JobId, MachineId>, Attachment> attachments_;
   std::map<JobId, int> unannounced_join_counts_;
   std::set<JobId> failed_jobs_;
   Time preparation_time_{};
