@@ -41,6 +41,14 @@ def check_exchange(client, token_count=40):
     assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
 
 
+def is_served(client):
+    try:
+        check_exchange(client)
+    except hulmesh.StepFailed:
+        return False
+    return True
+
+
 def kill_machine(cluster, machine, remaining_count=7):
     cluster.inject_fault("kill", machine=machine)
     wait_for_member_count(cluster, remaining_count)
@@ -139,15 +147,61 @@ def test_rebalancer_replicates_a_hot_expert_beside_two_models(running_models):
 def test_rebalancer_replaces_a_dead_worker_although_no_step_commits():
     with start_two_models(rebalance_slots=8) as (cluster, first, second):
         kill_machine(cluster, 3)
+        wait_until(lambda: is_served(first))
+        check_exchange(second)
 
-        def is_served():
-            try:
-                check_exchange(first)
-            except hulmesh.StepFailed:
-                return False
-            return True
 
-        wait_until(is_served)
+@pytest.mark.parametrize("load_fn", [lambda rank, experts: None, None], ids=["loading", "fixed"])
+def test_rebalancer_keeps_the_experts_of_a_model_whose_workers_restart(load_fn):
+    with (
+        start_cluster(rebalance_slots=10) as cluster,
+        connect_worker(cluster, range(4, 8), "v2") as second,
+    ):
+        with connect_worker(cluster, range(4), "v1", load_fn) as first:
+            check_exchange(first)
+        wait_until(lambda: cluster.get_status()["absent_workers"] == [0, 1, 2, 3])
+        rows, expert_ids, weights = make_batches(second, 2000)[4]
+
+        def has_replicated_hot_expert():
+            second.exchange({4: (rows, np.zeros_like(expert_ids), weights)})
+            return sum(0 in list_hosted_experts(second, machine) for machine in range(4, 8)) > 1
+
+        wait_until(has_replicated_hot_expert)
+        assert collect_experts(second, range(4)) == {0, 1, 2, 3}
+        with connect_worker(cluster, range(4), "v1", load_fn) as first:
+            check_exchange(first)
+        check_exchange(second)
+
+
+def test_drain_frees_the_experts_of_a_stopped_model(run_hulmesh):
+    with (
+        start_cluster(rebalance_slots=10) as cluster,
+        connect_worker(cluster, range(4, 8), "v2") as second,
+    ):
+        with connect_worker(cluster, range(4), "v1") as first:
+            check_exchange(first)
+        wait_until(lambda: cluster.get_status()["absent_workers"] == [0, 1, 2, 3])
+        run_hulmesh("drain", "--state-dir", cluster.state_dir, "--machines", "0-3")
+        assert collect_experts(second, range(4)) == set()
+        check_exchange(second)
+
+
+@pytest.mark.parametrize("has_rebalancer", [False, True])
+def test_repair_gives_a_running_model_the_experts_that_it_lacks(run_hulmesh, has_rebalancer):
+    flags = {"rebalance_slots": 8} if has_rebalancer else {}
+    with (
+        start_cluster([0, -1, -1, -1, 0, 1, 2, 3], **flags) as cluster,
+        connect_worker(cluster, range(4), "v1") as first,
+        connect_worker(cluster, range(4, 8), "v2") as second,
+    ):
+        if has_rebalancer:
+            wait_until(lambda: is_served(first))
+        else:
+            wait_until(lambda: not cluster.get_status()["absent_workers"])
+            assert not is_served(first)
+            run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        assert collect_experts(first, range(4)) == {0, 1, 2, 3}
+        check_exchange(first)
         check_exchange(second)
 
 

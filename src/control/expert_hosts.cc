@@ -15,7 +15,8 @@ std::vector<HostGroup> ListModelGroups(const ClusterState& state) {
   std::vector<HostGroup> groups;
   for (const ModelHosts& model : ListRequiredModels(state.registry)) {
     groups.push_back({model.group.machines,
-                      model.group.serving_hosts & (state.view.members - state.absent_workers)});
+                      model.group.serving_hosts & (state.view.members - state.absent_workers),
+                      model.has_running_job});
   }
   return groups;
 }

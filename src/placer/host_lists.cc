@@ -65,7 +65,7 @@ void KeepLastHosts(const HostLists& current, std::span<const HostGroup> groups, 
 bool NeedsHostIn(const HostGroup& group, std::span<const MachineId> hosts,
                  const MachineSet& available_hosts) {
   return !HasHostIn(hosts, group.serving_hosts) &&
-         HasHostIn(hosts, group.machines - available_hosts);
+         (group.needs_all_experts || HasHostIn(hosts, group.machines - available_hosts));
 }
 
 HostLists RemoveUnavailableHosts(HostLists hosts, const MachineSet& available_hosts) {

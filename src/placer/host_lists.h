@@ -24,8 +24,8 @@ namespace hulmesh {
 void KeepLastHosts(const HostLists& current, std::span<const MachineSet> groups, HostLists& next);
 // The same for the serving hosts of each group, and then for all of its machines.
 void KeepLastHosts(const HostLists& current, std::span<const HostGroup> groups, HostLists& next);
-// Returns whether an expert with `hosts` has no serving host in `group`, because one of the group's
-// machines is not among `available_hosts`.
+// Returns whether an expert with `hosts` has no serving host in `group`, although the group needs
+// all experts, or because one of the group's machines is not among `available_hosts`.
 [[nodiscard]] bool NeedsHostIn(const HostGroup& group, std::span<const MachineId> hosts,
                                const MachineSet& available_hosts);
 [[nodiscard]] HostLists RemoveUnavailableHosts(HostLists hosts, const MachineSet& available_hosts);

@@ -3,6 +3,7 @@
 #include "control/compute_speeds.h"
 #include "control/expert_hosts.h"
 #include "placer/host_lists.h"
+#include "registry/attached_hosts.h"
 
 // journal/rebalancing.md has the measurements behind the constants.
 namespace hulmesh {
@@ -187,6 +188,8 @@ HostLists Rebalancer::GetHosts(int layer) const {
 std::vector<HostGroup> Rebalancer::ListHostGroups() const {
   std::vector<HostGroup> groups = host_.ListTwoCallRanks();
   std::ranges::copy(ListModelGroups(state_), std::back_inserter(groups));
+  // Their workers may be restarting, and no replica of another model replaces theirs.
+  std::ranges::copy(ListDetachedModels(state_.registry), std::back_inserter(groups));
   return groups;
 }
 

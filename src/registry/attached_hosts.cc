@@ -22,21 +22,35 @@ bool HasRunningJob(const JobTable& jobs, std::string_view model_id) {
   });
 }
 
+// Groups the machines by the model of their latest worker.
+std::map<std::string_view, HostGroup> GroupHostsByModel(const WorkerTable& workers) {
+  std::map<std::string_view, HostGroup> groups;
+  for (const MachineId host : workers.GetAssignedMachines().ToVector()) {
+    const WorkerRecord& worker = workers.GetWorker(host);
+    HostGroup& group = groups[worker.client.model_id];
+    group.machines.Insert(host);
+    if (worker.is_attached) group.serving_hosts.Insert(host);
+  }
+  return groups;
+}
+
 }  // namespace
 
-std::vector<ModelHosts> ListRequiredModels(const Registry& registry) {
-  std::map<std::string_view, HostGroup> groups;
-  for (const MachineId host : registry.workers.GetAttachedMachines().ToVector()) {
-    HostGroup& group = groups[registry.workers.GetWorker(host).client.model_id];
-    group.machines.Insert(host);
-    group.serving_hosts.Insert(host);
+std::vector<HostGroup> ListDetachedModels(const Registry& registry) {
+  std::vector<HostGroup> groups;
+  for (const auto& [model_id, group] : GroupHostsByModel(registry.workers)) {
+    if (group.serving_hosts.IsEmpty() &&
+        HostsAllExperts(*registry.placements.GetCurrent().placement, group.machines))
+      groups.push_back(group);
   }
+  return groups;
+}
+
+std::vector<ModelHosts> ListRequiredModels(const Registry& registry) {
+  std::map<std::string_view, HostGroup> groups = GroupHostsByModel(registry.workers);
+  std::erase_if(groups, [](const auto& entry) { return entry.second.serving_hosts.IsEmpty(); });
   if (groups.size() < 2) return {};
   const Placement& placement = *registry.placements.GetCurrent().placement;
-  for (const MachineId host : registry.workers.GetAssignedMachines().ToVector()) {
-    const auto group = groups.find(registry.workers.GetWorker(host).client.model_id);
-    if (group != groups.end()) group->second.machines.Insert(host);
-  }
   const MachineSet& drained = registry.epochs.GetLatestRecord().drained;
   std::vector<ModelHosts> models;
   for (const auto& [model_id, group] : groups) {

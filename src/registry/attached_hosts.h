@@ -18,6 +18,9 @@ struct ModelHosts {
 // Returns none unless the attached workers have several models.
 [[nodiscard]] std::vector<ModelHosts> ListRequiredModels(const Registry& registry);
 
+// Returns the models without an attached worker whose machines have a replica of every expert.
+[[nodiscard]] std::vector<HostGroup> ListDetachedModels(const Registry& registry);
+
 // Returns the machines with an attached worker of a required model, or of any model if none is
 // required.
 [[nodiscard]] MachineSet FindAttachedHosts(const Registry& registry);
