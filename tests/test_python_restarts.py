@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -277,6 +278,59 @@ def test_call_after_an_interrupted_wait_fails(clients, wait):
     peer.exchange({})
     client.synchronize()
     assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+    assert_step_commits(client, peer)
+
+
+@pytest.mark.parametrize("wait", ["result", "synchronize"])
+def test_call_after_an_interrupt_just_before_the_end_of_a_wait_fails(clients, wait):
+    client, peer = clients
+    step = client.submit({})
+    wait_for_step = step.result if wait == "result" else client.synchronize
+    is_waiting = threading.Event()
+    signal_counts = itertools.count()
+
+    def detect_wait(number, frame):
+        if frame.f_code.co_name in (wait, "<lambda>") and next(signal_counts) >= 2:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            is_waiting.set()
+
+    def interrupt_and_complete_step():
+        assert is_waiting.wait(60)
+        time.sleep(0.01)  # Lets the current interrupt check return.
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        peer.exchange({})
+
+    handlers = {signal.SIGALRM: detect_wait, signal.SIGUSR1: signal.default_int_handler}
+    previous_handlers = {number: signal.signal(number, each) for number, each in handlers.items()}
+    try:
+        with ThreadPoolExecutor() as executor:
+            peer_step = executor.submit(interrupt_and_complete_step)
+            signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+            with pytest.raises(KeyboardInterrupt):
+                wait_for_step(timeout=60)
+            peer_step.result()
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        for number, handler in previous_handlers.items():
+            signal.signal(number, handler)
+    client.synchronize()
+    assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+    assert_step_commits(client, peer)
+
+
+@pytest.mark.parametrize("resolving_wait", [None, "result", "get_outputs"])
+def test_early_outputs_do_not_resolve_a_later_timeout_of_a_query(clients, resolving_wait):
+    client, peer = clients
+    step = client.submit({})
+    peer.exchange({})
+    client.synchronize()
+    step.get_outputs()
+    with pytest.raises(hulmesh.OutcomeUnknown):
+        client.get_outcome(step.ticket, timeout=0)
+    if resolving_wait:
+        getattr(step, resolving_wait)()
+    else:
+        assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
     assert_step_commits(client, peer)
 
 

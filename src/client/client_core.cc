@@ -126,8 +126,16 @@ RequestLimits ClientCore::MakeLimits(std::optional<Timeout> timeout) const {
 bool ClientCore::WaitInterruptibly(TimePoint deadline, const std::function<bool(TimePoint)>& wait,
                                    const std::function<void()>& handle_interrupt) const {
   if (!check_interrupt_ || !is_interruptible_) return wait(deadline);
-  while (!wait(std::min(deadline, MakeDeadline(kInterruptCheckInterval)))) {
-    if (Clock::now() >= deadline) return false;
+  if (handle_interrupt) {
+    // A call that does not block needs no check.
+    const TimePoint now = Clock::now();
+    if (deadline <= now) return wait(deadline);
+    if (wait(now)) return true;
+  }
+  while (true) {
+    const bool is_finished = wait(std::min(deadline, MakeDeadline(kInterruptCheckInterval)));
+    const bool is_last = is_finished || Clock::now() >= deadline;
+    if (is_last && !handle_interrupt) return is_finished;
     try {
       check_interrupt_();
     } catch (const abi::__forced_unwind&) {
@@ -136,8 +144,8 @@ bool ClientCore::WaitInterruptibly(TimePoint deadline, const std::function<bool(
       if (handle_interrupt) handle_interrupt();
       throw;
     }
+    if (is_last) return is_finished;
   }
-  return true;
 }
 
 void ClientCore::RecordWaitTimeout(const StepPointer& step) {
@@ -232,7 +240,7 @@ bool ClientCore::WaitForStep(const ClientStep& step, bool ClientCall::*flag, Tim
 void ClientCore::FinishStep(const StepPointer& step, bool ClientCall::*flag) {
   RequireOwnProcess();
   try {
-    WaitForStep(*step, flag, TimePoint::max());
+    WaitForStep(*step, flag, TimePoint::max(), [&] { RecordWaitTimeout(step); });
   } catch (const abi::__forced_unwind&) {
     throw;
   } catch (...) {
@@ -261,7 +269,7 @@ StepResult ClientCore::TakeResult(const StepPointer& step, bool is_early) {
     FinishStep(step, is_early ? &ClientCall::has_outputs : &ClientCall::is_complete);
     GetDriver().Update([&](ClientSession& session, Time) {
       if (step->error) return;
-      session.RecordResultDelivery(*step);
+      session.RecordResultDelivery(*step, is_early);
       Require(is_early || !std::exchange(step->is_result_taken, true),
               "the result of call {} has already been taken", step->id.value().index);
       result = step->MakeResult(group_);

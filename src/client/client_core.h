@@ -47,7 +47,8 @@ class ClientCore {
   [[nodiscard]] RequestLimits MakeLimits(std::optional<Timeout> timeout) const;
   // Calls `wait` with deadlines up to `deadline` until it returns true, and returns whether it did.
   // Checks for an interrupt in between.
-  // An interrupt calls `handle_interrupt`, if there is one, before its exception leaves.
+  // An interrupt calls `handle_interrupt`, if there is one, before its exception leaves. In that
+  // case a wait that has blocked also ends with a check, so that no pending interrupt bypasses it.
   bool WaitInterruptibly(TimePoint deadline, const std::function<bool(TimePoint)>& wait,
                          const std::function<void()>& handle_interrupt = {}) const;
   // The caller gets an exception from a wait for `step`, which stays in flight.

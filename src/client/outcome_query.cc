@@ -45,6 +45,8 @@ StepOutcome ResolveTicket(ClientCore& core, const StepTicket& ticket,
     if (has_ranks && call != CallId{}) call = WaitForSubmission(core, ticket, limits.deadline);
     if (call.job == 0) return {kNoStep, false, "the call ended before the client could send it"};
     outcome = core.GetRequests().QueryOutcome(call, ticket.client, limits);
+    // An interrupt that is still pending would keep the outcome from the caller.
+    limits.check_interrupt();
   } catch (const ClientRejected&) {
     throw;
   } catch (const Unavailable& error) {

@@ -84,8 +84,11 @@ void CallNumbering::RecordUnansweredQuery(const CallId& call) {
   if (call.job == job_ && call.index < next_index_) queried_id_ = std::max(queried_id_, call);
 }
 
-void CallNumbering::RecordResultDelivery(const ClientCall& call) {
-  delivered_id_ = std::max(delivered_id_, call.id.value_or(CallId{}));
+void CallNumbering::RecordResultDelivery(const ClientCall& call, bool is_early) {
+  const CallId id = call.id.value_or(CallId{});
+  // Early outputs tell no outcome, so they resolve only the queries that preceded them.
+  if (!is_early) delivered_id_ = std::max(delivered_id_, id);
+  if (queried_id_ <= id) queried_id_ = {};
   if (timed_out_call_ && timed_out_call_->serial <= call.serial) timed_out_call_.reset();
   if (call.is_complete) RecordWaitEnd(call.serial);
 }

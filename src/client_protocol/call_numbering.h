@@ -31,7 +31,7 @@ class CallNumbering {
   // The same for a query of the outcome of a retired call.
   void RecordUnansweredQuery(const CallId& call);
   // The caller has got the early outputs or the acknowledgement of `call`.
-  void RecordResultDelivery(const ClientCall& call);
+  void RecordResultDelivery(const ClientCall& call, bool is_early);
   // The caller has learned of the outcomes up to that of the call `serial`, by waiting for them.
   void RecordWaitEnd(std::uint64_t serial);
   // The caller has asked for the outcome of `call`.
@@ -77,7 +77,7 @@ class CallNumbering {
   // The same for RecordWaitTimeout. A Synchronize leaves it, since one also precedes a restart.
   std::shared_ptr<const ClientCall> timed_out_call_;
   CallId queried_id_;              // The highest argument of RecordUnansweredQuery.
-  CallId delivered_id_;            // Of the latest call whose result or outcome the caller has got.
+  CallId delivered_id_;            // Of the latest call whose outcome the caller has got.
   std::set<CallId> resolved_ids_;  // The highest arguments of RecordOutcomeDelivery.
   CallPointer cancelled_call_;
   bool needs_join_ = false;

@@ -55,7 +55,9 @@ class ClientSession {
   // The caller has asked for the outcome of `ticket`, and has got an exception instead.
   void RecordUnansweredQuery(const StepTicket& ticket);
   // The caller has got the early outputs or the acknowledgement of `call`.
-  void RecordResultDelivery(const ClientCall& call) { numbering_.RecordResultDelivery(call); }
+  void RecordResultDelivery(const ClientCall& call, bool is_early) {
+    numbering_.RecordResultDelivery(call, is_early);
+  }
 
   // A call that still waits for its index gets a ticket that only this session knows.
   [[nodiscard]] StepTicket MakeTicket(const ClientCall& call);

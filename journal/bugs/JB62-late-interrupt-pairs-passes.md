@@ -1,0 +1,30 @@
+# JB62: a restart after a late interrupt, or after early outputs, pairs different passes
+
+## Found by
+
+Independent testing of the fix of JB61.
+
+## Symptom
+
+As in JB46, in two cases. Ctrl-C arrived in the last 100 ms of a wait for a step. Or `get_outcome` timed out for a finished step after
+`get_outputs` had returned.
+
+## Cause
+
+A wait did not check for an interrupt after its last interval, so Python raised `KeyboardInterrupt` and the next call stayed unmarked.
+Early outputs counted as a known outcome, which exempts later queries from marking it.
+
+## Fix
+
+A wait for a step that has blocked ends with an interrupt check, and so does `get_outcome`. An interrupt marks the next call even if the
+step has completed. Early outputs resolve only the queries that preceded them.
+
+## Cost
+
+On Python's main thread, such a wait acquires the GIL once more. The client cannot see an interrupt that arrives after that check, just as
+it cannot see one in the caller's own code.
+
+## Test
+
+`test_call_after_an_interrupt_just_before_the_end_of_a_wait_fails` and `test_early_outputs_do_not_resolve_a_later_timeout_of_a_query` in
+`tests/test_python_restarts.py`.
