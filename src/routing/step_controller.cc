@@ -57,7 +57,7 @@ constexpr double kMaxRetainedLoadRatio = 1.2;
 constexpr double kStretchLoadRatioGain = 0.05;
 // It lasts this many round trips, but at most this multiple of its busiest link's time.
 constexpr double kStretchedRoundTripCount = 6;
-constexpr double kMaxStretchFactor = 32;
+constexpr double kMaxStretchFactor = 2;
 // Above this ratio of the mean link, it lasts twice as many round trips.
 constexpr double kMaxSingleStretchMeanRatio = 0.8;
 
