@@ -59,6 +59,18 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
     const auto is_in_new_domain = [&](MachineId machine) {
       return domains.size() > 2 || !domains.contains(crash_domains_[machine]);
     };
+    // The first holder must leave a second one that differs in both its host and its crash domain.
+    const auto has_partner = [&](MachineId machine) {
+      const auto is_apart = [&](MachineId other) {
+        return is_in_new_domain(other) && crash_domains_[other] != crash_domains_[machine];
+      };
+      return is_in_new_domain(machine) && FindCandidate({&machine, 1}, all_candidates, is_apart);
+    };
+    if (holders.empty()) {
+      if (const auto holder = SelectByDisks(holders, first_candidates, all_candidates, disks,
+                                            accepts_slow_disk, has_partner))
+        return holder;
+    }
     if (const auto holder = SelectByDisks(holders, first_candidates, all_candidates, disks,
                                           accepts_slow_disk, is_in_new_domain)) {
       return holder;
