@@ -15,12 +15,17 @@ The root held the join back only while its own machine had a step in flight. The
 
 ## Fix
 
-The join of a machine in a crash loop waits while any job has a live client.
+While any job has a live client, the join of a machine in a crash loop waits for up to 4 s, in which the ranks report a slow call. With such a call,
+it waits as in NW35.
+
+## Failed attempts
+
+At first the whole delay of NW35 applied beside any live job. A machine that was restarted repeatedly under short steps then stayed out for 20 s.
 
 ## Cost
 
-The delay of NW35 also applies beside an idle job.
+Beside a job with short steps or none, such a machine returns up to 4 s late.
 
 ## Test
 
-`FlappingTest.MachineInCrashLoopDoesNotRestartStepsOfJobsOnOtherMachines`.
+`FlappingTest.MachineInCrashLoopDoesNotRestartStepsOfJobsOnOtherMachines` and `MachineInCrashLoopWaitsBeyondFourSecondsOnlyForASlowCall`.

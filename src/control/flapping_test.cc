@@ -127,5 +127,18 @@ TEST_F(FlappingTest, MachineInCrashLoopDoesNotRestartStepsOfJobsOnOtherMachines)
   EXPECT_TRUE(machines[3]->state.is_member);
 }
 
+TEST_F(FlappingTest, MachineInCrashLoopWaitsBeyondFourSecondsOnlyForASlowCall) {
+  const MachineRanges ranks(MachineSet(std::vector<MachineId>{1}));
+  due_entries = {JobCreated{1, 1, ranks}, ClientAttached{1, {.id = 1}, 1, ranks, ranks}};
+  ASSERT_TRUE(RunUntilSettled());
+  machines[0]->facts.has_slow_call = true;
+  RestartMachine(4);
+  RunFor(1500ms);
+  EXPECT_FALSE(machines[3]->state.is_member);
+  machines[0]->facts.has_slow_call = false;
+  RunFor(100ms);
+  EXPECT_TRUE(machines[3]->state.is_member);
+}
+
 }  // namespace
 }  // namespace hulmesh

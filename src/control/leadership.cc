@@ -239,7 +239,7 @@ void Leadership::ProposeNextBatch(const LocalFacts& facts) {
   // The root knows only of the steps that pass through its own machine.
   const bool may_have_step =
       facts.has_step_in_flight ||
-      (scheduler_->HasUnstableJoin(now_) &&
+      (scheduler_->HasUnstableJoin(facts.has_slow_call, now_) &&
        std::ranges::any_of(state_.registry.jobs.GetJobs(), &Job::HasLiveClient));
   if (scheduler_->IsEpochDue(may_have_step, now_)) {
     const MachineSet component = state_.link_states.FindComponent();

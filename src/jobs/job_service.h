@@ -42,6 +42,8 @@ class JobService {
   void SendMessages();
   [[nodiscard]] Time GetNextDeadline() const;
   void AddStatus(ClusterStatus& status) const;
+  // True on the root while a rank reports a call as slow.
+  [[nodiscard]] bool HasSlowCall() const;
 
  private:
   void HandleMessage(MachineId sender, const JobMessage& message);

@@ -21,8 +21,12 @@ class EpochScheduler {
   void RequestEpoch(Time now);
   // A step has been committed, so the next one has only just begun.
   void HandleCommit(Time now);
-  // True while the joining machines are in a crash loop, and have not lasted long enough.
-  [[nodiscard]] bool HasUnstableJoin(Time now) const { return now < stable_join_time_; }
+  // True while the joining machines are in a crash loop, and have not lasted long enough. Without
+  // `has_slow_call`, that ends once the root would have heard of one.
+  [[nodiscard]] bool HasUnstableJoin(bool has_slow_call, Time now) const {
+    return now < stable_join_time_ &&
+           (has_slow_call || now - kSlowCallDelay < first_difference_time_);
+  }
   [[nodiscard]] bool IsEpochDue(bool has_step_in_flight, Time now) const {
     return now >= (has_step_in_flight ? busy_time_ : idle_time_);
   }
@@ -31,6 +35,8 @@ class EpochScheduler {
   }
 
  private:
+  static constexpr Duration kSlowCallDelay = std::chrono::seconds(4);  // Above kSlowCallInterval.
+
   enum class LinkLoss : std::uint8_t { kNone, kUnconfirmed, kConfirmed };
 
   [[nodiscard]] LinkLoss FindLinkLoss(const MachineSet& component) const;

@@ -119,6 +119,7 @@ LocalFacts ControlAdapter::GetLocalFacts() const {
           .load_error = std::move(load_state.error),
           .oldest_placement_version = exchange.GetOldestPlacementVersion(),
           .has_step_in_flight = exchange.HasStepInFlight(),
+          .has_slow_call = node_.jobs.HasSlowCall(),
           .is_etcd_short_of_space = node_.store->IsEtcdShortOfSpace(),
           .compute_load = exchange.GetComputeLoad(),
           .published_compute_load = exchange.SelectPublishedComputeLoad()};
