@@ -205,6 +205,18 @@ def test_repair_gives_a_running_model_the_experts_that_it_lacks(run_hulmesh, has
         check_exchange(second)
 
 
+@pytest.mark.xfail(reason="PL44: the status misses experts that a model never had")
+def test_status_names_the_experts_that_a_running_model_lacks():
+    with (
+        start_cluster([0, -1, -1, -1, 0, 1, 2, 3]) as cluster,
+        connect_worker(cluster, range(4), "v1") as first,
+        connect_worker(cluster, range(4, 8), "v2"),
+    ):
+        wait_until(lambda: not cluster.get_status()["absent_workers"])
+        assert not is_served(first)
+        assert cluster.get_status()["unhosted_experts"] == [1, 2, 3]
+
+
 @pytest.mark.parametrize("command", ["drain", "place"])
 @pytest.mark.parametrize("last_expert", [3, -1])
 def test_outside_replica_does_not_count_for_a_two_call_job(run_hulmesh, command, last_expert):

@@ -101,6 +101,14 @@ def test_step_with_late_prices_and_a_low_mean_link_load_is_not_held(run_plan):
         assert step["send_seconds"] <= 0.85 * step["busiest_link_seconds"]
 
 
+def test_stretch_does_not_multiply_a_step_with_long_round_trips(run_plan):
+    flags = "--torus 16x1x1 --experts 32 --top-k 2 --tokens 256 --link-latency 5ms"
+    flags += " --link-rate 200Mbit --steps 4 --optimize 0"
+    # In virtual time, 12 round trips are 12 times the busiest link's time. The hold adds to it.
+    for step in run_plan(*flags.split(), compression="on")["steps"]:
+        assert step["send_seconds"] <= 3.5 * step["busiest_link_seconds"]
+
+
 def test_batches_of_eight_tokens_follow_prices(run_plan):
     steps = run_plan("--tokens", 8, "--optimize", 0, compression="on")["steps"]
     ratios = [step["load_ratio"] for step in steps]

@@ -34,6 +34,8 @@ The planner is `routing_study`, in which 6 ms a hop resembles saturated CPUs.
 | `bench`, 18 others, load average 251-497 | Not run | 2 of 68 | 1.22, optimizer 1.13 |
 | `bench`, the last 8, load average 83-154 | Not run | 0 of 32 | 1.19 |
 
+The table and the costs predate NW43, which limits the stretch.
+
 What remains:
 
 - The router stays up to 11% above the optimizer, so it can miss when that has 1.1-1.2.

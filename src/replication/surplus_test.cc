@@ -4,6 +4,7 @@
 #include "replication/holder_policy.h"
 #include "replication/test_store_cluster.h"
 #include "store/copy_store.h"
+#include "topology/copy_holders.h"
 
 namespace hulmesh {
 namespace {
@@ -85,6 +86,24 @@ TEST(SurplusTest, OnlyCopyOfARackStays) {
   policy.SetMembers(MachineSet::MakeFull(8), MachineSet(std::vector<MachineId>{6, 7}));
   holders = {0, 1, 2, 7};
   EXPECT_THAT(policy.ExtractSurplusHolders(0, holders), ElementsAre(1));
+}
+
+TEST(HolderPolicyTest, FirstHolderLeavesASecondInAnotherHostAndCrashDomain) {
+  ClusterConfig config = MakeTestConfig("mesh:8x1x1");
+  config.host_indexes = {0, 0, 0, 0, 0, 0, 1, 1};
+  HolderPolicy policy(config);
+  policy.SetMembers(MachineSet::MakeFull(8), {});
+  const MachineSet full_disks;
+  for (MachineId rank = 0; rank < 8; ++rank) {
+    const std::vector<MachineId> candidates = ListHolderCandidates(config, rank);
+    std::vector<MachineId> holders;
+    while (holders.size() < 2) {
+      holders.push_back(
+          policy.SelectHolder(holders, {}, candidates, {full_disks, {}}, false).value());
+    }
+    EXPECT_TRUE(policy.IsFullyReplicated(holders)) << rank;
+    EXPECT_FALSE(policy.LacksCrashDomain(holders)) << rank;
+  }
 }
 
 TEST(SurplusTest, OnlyCopyBeyondAnArticulationPointStays) {

@@ -36,7 +36,6 @@ from .workload import StepInputs, compute_expected_digests, generate_inputs, lis
 
 DEADLINE_SLACK_SECONDS = 5.0
 MAX_DETECTION_SECONDS = 3.0
-# A link at 10% that carries this part of the busiest link's bytes takes 2.5 times as long.
 MAX_DRAINED_BYTE_FRACTION = 0.12  # A link at 10% then needs 1.2 times as long as the busiest.
 
 CallKey = tuple[int, int]  # Client and sequence number.
