@@ -66,7 +66,7 @@ What remains:
 | A layer's first short step in `simulate`, 16 tokens on 4x4x4 | 5-8 ms | 56-59 ms |
 
 With late feedback, the first two steps of `reference` are held. In `plan --link-latency 10ms`, later ones send for 0.49 s, and for 0.75 s if they are held.
-Its step time on an idle host was not measured again after attempt 4. On an overloaded one, its load ratio is 0.99-1.03.
+Its step time on an idle host is in [the measurements](../measurements-0.4.0.md). On an overloaded one, its load ratio is 0.99-1.03.
 
 On an overloaded host, a stretched step took about twice as long. A held step sends nothing more while a silent fault keeps its prices away.
 Requests and waves each have one more field.
