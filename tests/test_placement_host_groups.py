@@ -205,6 +205,39 @@ def test_repair_gives_a_running_model_the_experts_that_it_lacks(run_hulmesh, has
         check_exchange(second)
 
 
+@pytest.mark.parametrize("command", ["drain", "repair", "refine"])
+def test_small_worker_of_another_model_does_not_block_a_change(run_hulmesh, command):
+    def load_at_most_two_experts(rank, experts):
+        if any(len(layer_experts) > 2 for layer_experts in experts):
+            raise MemoryError(f"experts={experts} exceed the memory of rank={rank}")
+
+    with (
+        start_cluster([0, 1, 2, 3, -1, -1, -1, 0]) as cluster,
+        connect_worker(cluster, [0], "v1") as first,
+        connect_worker(cluster, range(1, 7), "v1"),
+        connect_worker(cluster, [7], "v2", load_at_most_two_experts) as second,
+    ):
+        wait_until(lambda: not cluster.get_status()["absent_workers"])
+        check_exchange(first, token_count=4000)
+        rows, expert_ids, weights = make_batches(second, 10)[7]
+        batches = {7: (rows, np.zeros_like(expert_ids), weights)}
+        second.exchange(batches)
+        flags = ("--state-dir", cluster.state_dir)
+        if command == "drain":
+            run_hulmesh("drain", *flags, "--machines=2")
+        elif command == "refine":
+            run_hulmesh("place", *flags, "--slots=5", "--apply")
+        else:
+            kill_machine(cluster, 2)
+            process = run_hulmesh("place", *flags, "--exclude-dead", "--apply", check=False)
+            assert process.returncode == 1 and "exceed the memory of rank=7" in process.stderr
+        machines = set(range(7)) - (set() if command == "refine" else {2})
+        assert collect_experts(first, machines) == {0, 1, 2, 3}
+        assert collect_experts(first, [7]) == {0}
+        check_exchange(first)
+        assert_results_equal(second.exchange(batches), batches, expert_fn=run_scaling_expert)
+
+
 @pytest.mark.xfail(reason="PL44: the status misses experts that a model never had")
 def test_status_names_the_experts_that_a_running_model_lacks():
     with (

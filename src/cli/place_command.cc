@@ -106,11 +106,17 @@ class PlaceCommand {
     internal::ClusterRequests requests{StateDirectory(state_directory_)};
     internal::RequestLimits limits{internal::MakeDeadline(Timeout(timeout_seconds_))};
     PlacementRows rows;
+    bool has_incomplete_model = false;
+    bool completes_models = false;
     const auto compute_rows = [&](const PlacementState& state) {
+      has_incomplete_model = std::ranges::any_of(state.model_groups, [&](const HostGroup& group) {
+        return state.IsIncompleteModel(group);
+      });
       std::vector<int> slot_limits = state.ListTargetLimits(
           HasDemand() || UsesStatistics() ? state.FindHostsExcludedFromSearch()
                                           : state.basis.drained);
-      std::vector<HostGroup> host_groups = state.ListHostGroups(state.basis.drained);
+      std::vector<HostGroup> host_groups =
+          state.ListHostGroups(state.basis.drained, completes_models);
       // A search takes seconds, in which the rebalancer could change the placement again.
       const bool is_search = HasDemand() || (UsesStatistics() && !WasGiven("--max-moves"));
       if (is_search && !rows.empty() && slot_limits == slot_limits_ && host_groups == host_groups_)
@@ -134,7 +140,16 @@ class PlaceCommand {
       InstallPlacement(requests, ClusterConfig(snapshot_.config), limits, compute_rows);
     }
     fmt::print("The cluster uses the new placement.\n");
-    if (excludes_dead_ && !HasDemand() && !UsesStatistics()) RequireUsableHosts(rows);
+    if (excludes_dead_ && !HasDemand() && !UsesStatistics()) {
+      // In a change of its own, so that a failed load does not abandon the repair of other models.
+      if (has_incomplete_model && !WasGiven("--placement")) {
+        fmt::print("Loading the experts that a model with a running job lacks.\n");
+        std::fflush(stdout);
+        completes_models = true;
+        InstallPlacement(requests, ClusterConfig(snapshot_.config), limits, compute_rows);
+      }
+      RequireUsableHosts(rows);
+    }
     const MachineSet dead_hosts =
         MachineSet::MakeFull(snapshot_.config.GetMachineCount()) - snapshot_.status->members;
     if (!excludes_dead_ && WasGiven("--placement") && !dead_hosts.IsEmpty())

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "monitor/diagnosis.h"
 #include "placer/host_lists.h"
 #include "rebalancer/layer_planning.h"
 
@@ -117,15 +118,22 @@ MachineSet PlacementState::GetTwoCallRanks(const JobStatus& job) const {
   return needs_ranks ? job.world - job.lost_ranks : MachineSet();
 }
 
-std::vector<HostGroup> PlacementState::ListHostGroups(const MachineSet& drained) const {
+bool PlacementState::IsIncompleteModel(const HostGroup& group) const {
+  return group.needs_all_experts && !FindUnhostedExperts(config, group.machines).empty();
+}
+
+std::vector<HostGroup> PlacementState::ListHostGroups(const MachineSet& drained,
+                                                      bool completes_models) const {
   std::vector<HostGroup> groups;
   for (const JobStatus& job : status.jobs) {
     const MachineSet ranks = GetTwoCallRanks(job);
     if (!ranks.IsEmpty()) groups.push_back({job.world, ranks});
   }
   groups.insert(groups.end(), model_groups.begin(), model_groups.end());
-  for (HostGroup& group : groups)
+  for (HostGroup& group : groups) {
     group.serving_hosts = group.serving_hosts & (status.members - drained);
+    if (!completes_models && IsIncompleteModel(group)) group.needs_all_experts = false;
+  }
   return groups;
 }
 

@@ -25,8 +25,12 @@ struct PlacementState {
   // Returns the ranks that must keep a host of each of their experts, or none if `job` uses
   // workers.
   [[nodiscard]] MachineSet GetTwoCallRanks(const JobStatus& job) const;
+  // True if `group` is a model with a running job, and none of its machines has some expert.
+  [[nodiscard]] bool IsIncompleteModel(const HostGroup& group) const;
   // Returns the groups of the two-call jobs and the models. `drained` do not serve in them.
-  [[nodiscard]] std::vector<HostGroup> ListHostGroups(const MachineSet& drained) const;
+  // Only with `completes_models` does a model need experts that none of its machines has.
+  [[nodiscard]] std::vector<HostGroup> ListHostGroups(const MachineSet& drained,
+                                                      bool completes_models = false) const;
   // Returns `slot_limits`, with 0 for the machines that do not serve or are among `excluded_hosts`.
   [[nodiscard]] std::vector<int> ListTargetLimits(const MachineSet& excluded_hosts) const;
   // Returns the machines to which a search gives no expert: the drained ones, and those outside a
