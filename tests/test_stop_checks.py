@@ -65,7 +65,6 @@ def test_follower_is_not_safe_to_stop_beside_a_stalled_disk(create_hosts, tmp_pa
         hosts.run_step("d")
 
 
-@pytest.mark.xfail(reason="OP56: the status does not notice a follower's stalled disk")
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
 def test_status_names_a_follower_with_a_stalled_disk(create_hosts, tmp_path):
     hosts = create_hosts(d="z=0", a="etcd", b="etcd", c="etcd")
@@ -77,7 +76,9 @@ def test_status_names_a_follower_with_a_stalled_disk(create_hosts, tmp_path):
     with delay_syncs(int(pid_path.read_text().split()[0])):
         for _ in range(3):
             hosts.run_step("d")
-        assert not hosts.get_status("d")["etcd_members"][stalled]["is_healthy"]
+        members = hosts.get_status("d")["etcd_members"]
+        assert [member["member"] for member in members if not member["is_healthy"]] == [stalled]
+    hosts.wait_until_healthy()
 
 
 def test_host_that_connects_the_others_is_not_safe_to_stop(create_hosts, tmp_path):

@@ -17,13 +17,15 @@ A member counts as healthy if it knows a leader and completes a local read. OP51
 
 `down --if-safe`, `drain --host`, `rotate` and `move-etcd` always require that read of each remaining member, and then that one of them is the leader.
 For the last two, that check also decides after a transfer that has timed out, as one of two simultaneous transfers can.
+While all members look healthy, the status also makes that read of each follower. One that fails it twice, while the leader completes it in between, is unhealthy.
 
 ## Cost
 
-Such a refusal takes 5 s. The read detects a stalled disk only after etcd's next write. `status` still calls the member healthy, and a plain `down` of
-a follower's host gives no warning.
+Such a refusal takes 5 s. The read detects a stalled disk only after etcd's next write. A status takes two more reads, and 2 s longer
+while a follower is stalled.
 
 ## Test
 
-`test_follower_is_not_safe_to_stop_beside_a_stalled_disk` and `test_leader_that_connects_the_other_members_is_not_safe_to_stop` in
+`test_follower_is_not_safe_to_stop_beside_a_stalled_disk`, `test_status_names_a_follower_with_a_stalled_disk` and
+`test_leader_that_connects_the_other_members_is_not_safe_to_stop` in
 `tests/test_stop_checks.py`.

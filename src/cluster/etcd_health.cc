@@ -21,12 +21,16 @@ namespace {
 constexpr std::chrono::seconds kResponseTimeout{1};
 constexpr std::chrono::seconds kLeaderChangeTimeout{5};
 
-EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
-                                  const Deployment& deployment, int member) {
+void BlockSigpipe() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
+                                  const Deployment& deployment, int member) {
+  BlockSigpipe();
   EtcdMemberHealth health{.member = member};
   try {
     EtcdConnection connection(deployment.GetEtcdClientAddress(member),
@@ -43,19 +47,26 @@ EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
 }
 
 // A read that needs a quorum passes from the member to its leader and back, and waits until the
-// member has applied all committed entries. Returns an empty string if each of `members` completes
-// one, and one of them leads.
+// member has applied all committed entries.
+bool CompletesQuorumRead(const StateDirectory& state_directory, const Deployment& deployment,
+                         int member) {
+  EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
+                      state_directory.GetCredentialsDirectory(), kResponseTimeout);
+  try {
+    std::ignore = ReadDeploymentVersion(gateway);
+  } catch (const IoError&) {
+    return false;
+  }
+  return true;
+}
+
+// Returns an empty string if each of `members` completes a quorum read, and one of them leads.
 std::string DescribeQuorumFailure(const StateDirectory& state_directory,
                                   std::span<const int> members) {
   const Deployment deployment = LoadDeployment(state_directory);
   for (const int member : members) {
-    EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
-                        state_directory.GetCredentialsDirectory(), kResponseTimeout);
-    try {
-      std::ignore = ReadDeploymentVersion(gateway);
-    } catch (const IoError&) {
+    if (!CompletesQuorumRead(state_directory, deployment, member))
       return fmt::format("member {} is stalled or cannot reach the leader", member);
-    }
   }
   // After an election, the reads may have passed through a member that stops.
   const bool has_leader =
@@ -83,6 +94,25 @@ std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directo
   std::array<int, kEtcdMemberCount> members{};
   std::iota(members.begin(), members.end(), 0);
   return ReadEtcdHealth(state_directory, members);
+}
+
+std::vector<EtcdMemberHealth> MarkStalledEtcdMembers(const StateDirectory& state_directory,
+                                                     std::vector<EtcdMemberHealth> members) {
+  const auto leader = std::ranges::find_if(members, &EtcdMemberHealth::is_leader);
+  if (leader == members.end() || !std::ranges::all_of(members, &EtcdMemberHealth::IsHealthy))
+    return members;
+  BlockSigpipe();
+  const Deployment deployment = LoadDeployment(state_directory);
+  const auto completes_read = [&](const EtcdMemberHealth& health) {
+    return CompletesQuorumRead(state_directory, deployment, health.member);
+  };
+  for (EtcdMemberHealth& health : members) {
+    if (health.is_leader || completes_read(health)) continue;
+    // The follower is not at fault if the leader fails too, or has failed for a moment.
+    if (!completes_read(*leader)) break;
+    if (!completes_read(health)) health.error = "it is stalled or cannot reach the leader";
+  }
+  return members;
 }
 
 std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,

@@ -25,6 +25,11 @@ struct EtcdMemberHealth {
 // The same for all members.
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory);
 
+// If all `members` are healthy, gives an error to a follower that does not apply the leader's
+// entries, as with a stalled disk. That takes about 2 s. Blocks SIGPIPE in the calling thread.
+[[nodiscard]] std::vector<EtcdMemberHealth> MarkStalledEtcdMembers(
+    const StateDirectory& state_directory, std::vector<EtcdMemberHealth> members);
+
 // If one of `stopping_members` leads, and another member is healthy, makes that one the leader,
 // which spares the cluster an election. Returns the new leader. Throws IoError if etcd refuses.
 std::optional<int> TransferEtcdLeadership(const StateDirectory& state_directory,

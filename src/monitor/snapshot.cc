@@ -78,8 +78,9 @@ Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
   Snapshot snapshot{.config = LoadClusterConfig(state_directory),
                     .deployment = LoadDeployment(state_directory),
                     .free_disk_bytes = std::filesystem::space(state_directory.GetRoot()).available};
-  auto etcd_members =
-      std::async(std::launch::async, [&] { return ReadEtcdHealth(state_directory); });
+  auto etcd_members = std::async(std::launch::async, [&] {
+    return MarkStalledEtcdMembers(state_directory, ReadEtcdHealth(state_directory));
+  });
   const std::filesystem::path credentials = state_directory.GetCredentialsDirectory();
   snapshot.has_credentials = access(credentials.c_str(), X_OK) == 0 || errno != EACCES;
   try {
