@@ -1,7 +1,9 @@
 """`backward` gives exactly the requested gradients of the returned outputs, or raises."""
 
+import contextlib
 import threading
 import time
+from unittest import mock
 
 import pytest
 
@@ -490,11 +492,51 @@ def test_synchronize_raises_the_failure_of_a_dropped_step_after_a_backward_pass(
     run_thread_ranks(2, run_rank)
 
 
-@pytest.mark.xfail(strict=True, reason="a failed barrier step without an outcome (CN72)")
-def test_calls_stay_paired_if_one_rank_misses_the_failure_of_the_barrier_step(cluster):
-    def raise_error(ticket, timeout):
-        raise hulmesh.OutcomeUnknown("no machine has answered", ticket)
+def fail_outcome_queries(client, errors):
+    """The next queries for the outcome of a barrier step raise `errors`."""
 
+    def get_outcome(ticket, timeout):
+        if errors:
+            raise errors.pop()
+        return hulmesh.Client.get_outcome(client._placement_pin, ticket, timeout=timeout)
+
+    client._placement_pin.get_outcome = get_outcome
+
+
+def try_batch(client, rank, experts, label, method):
+    """Returns whether the call succeeds. Its `label` fails it if it pairs with another batch."""
+    batch = make_batch(rank)
+    try:
+        if method == "dispatch":
+            handle = client.dispatch({rank: batch}, label=label)
+            client.combine({rank: handle[rank].x}, handle)
+            return True
+        result = getattr(client, method)({rank: batch}, label=label)
+        output = (result.result() if method == "submit" else result)[rank].output
+    except (hulmesh.StepFailed, hulmesh.Unavailable, KeyboardInterrupt):
+        return False
+    assert_is_close(output, experts.run_layer(*batch))
+    return True
+
+
+@pytest.mark.parametrize(
+    "error",
+    [hulmesh.OutcomeUnknown("no machine has answered", (0, 0)), KeyboardInterrupt()],
+    ids=["no_outcome", "interrupt"],
+)
+@pytest.mark.parametrize(
+    ("method", "error_count", "synchronizes"),
+    [
+        ("exchange", 1, False),
+        ("submit", 1, False),
+        ("dispatch", 1, False),
+        ("exchange", 2, False),
+        ("exchange", 1, True),
+    ],
+)
+def test_calls_stay_paired_if_one_rank_misses_the_failure_of_the_barrier_step(
+    cluster, error, method, error_count, synchronizes
+):
     def run_rank(rank, comm):
         experts = Experts()
         with connect_worker(cluster, experts, [rank], world=range(2), timeout=20) as client:
@@ -503,12 +545,47 @@ def test_calls_stay_paired_if_one_rank_misses_the_failure_of_the_barrier_step(cl
             if rank == 1:
                 client.reject_step("no batch")
             else:
-                client._placement_pin.get_outcome = raise_error
-                with pytest.raises(hulmesh.StepFailed):
-                    client.exchange({})
-            assert_calls_are_paired(client, rank, experts)
+                fail_outcome_queries(client, [error] * error_count)
+                assert not try_batch(client, rank, experts, 0, "exchange")
+            if synchronizes:
+                with contextlib.suppress(hulmesh.StepFailed):
+                    client.synchronize()
+            return [try_batch(client, rank, experts, label, method) for label in range(1, 5)]
 
-    run_thread_ranks(2, run_rank)
+    failure_count = 0 if synchronizes else error_count
+    expected = [False] * failure_count + [True] * (4 - failure_count)
+    assert run_thread_ranks(2, run_rank) == [expected] * 2
+
+
+def test_interrupt_in_a_barrier_step_that_commits_fails_one_call(cluster):
+    def run_rank(rank, comm):
+        experts = Experts()
+        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+            comm.Barrier()
+            client.exchange({rank: make_batch(rank)})[rank].output.sum().backward()
+            if rank == 0:
+                fail_outcome_queries(client, [KeyboardInterrupt()])
+            return [try_batch(client, rank, experts, label, "exchange") for label in range(3)]
+
+    assert run_thread_ranks(2, run_rank) == [[False, True, True]] * 2
+
+
+def test_join_after_a_barrier_step_without_an_outcome_fails_no_further_call(cluster):
+    """The mock is a client that has missed steps, so neither of the call's steps has an index."""
+
+    def raise_join(*arguments):
+        raise hulmesh.StepFailed("this client has joined", None, hulmesh.FailureReason.JOIN)
+
+    with cluster.connect() as client:
+        native = client._native
+        client._native = mock.Mock(exchange=raise_join)
+        client._native.submit.return_value.get_ticket.return_value = (0, 0, 0)
+        client._placement_pin, client._needs_barrier = cluster.connect(), True
+        fail_outcome_queries(client, [hulmesh.OutcomeUnknown("no machine has answered", (0, 0))])
+        with pytest.raises(hulmesh.StepFailed, match="has joined"):
+            client.exchange({})
+        client._native = native
+        assert list(client.exchange({})) == [0, 1]
 
 
 def test_inputs_may_change_after_submit(cluster):

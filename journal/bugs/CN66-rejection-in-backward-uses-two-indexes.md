@@ -22,7 +22,7 @@ Requesting the barrier at the end of the whole pass was rejected: an exception a
 
 ## Cost
 
-One query of an outcome after each barrier step, which can exceed the call's timeout by 5 s. If the ranks disagree on the end of a pass and none rejects the step, one call fails with `MISMATCH` on all of them. CN72 remains.
+One query of an outcome after each barrier step, which can exceed the call's timeout by 5 s. If the ranks disagree on the end of a pass and none rejects the step, one call fails with `MISMATCH` on all of them. CN72 covers a rank that gets no outcome.
 
 ## Test
 

@@ -14,12 +14,12 @@ The call uses a second index only if the barrier step has committed. A rank with
 
 ## Fix
 
-None; the bug is open. A fix needs a step that waits for all ranks within one index, which is a change of the protocol.
+The client keeps such a barrier step, and its next call asks for the outcome again. If the step has failed, it is the step of that call, which uses no index. All ranks then have two failed calls on two indexes. A call that still gets no outcome is rejected and raises `Unavailable`, so no step commits while the rank may be ahead. `synchronize` and a `JOIN` align the ranks by themselves, so the client then forgets the step.
 
 ## Cost
 
-None.
+One more call fails, also if all ranks have missed the outcome. Its query can exceed a timeout below 5 s.
 
 ## Test
 
-`test_calls_stay_paired_if_one_rank_misses_the_failure_of_the_barrier_step` in `tests/test_python_torch_exchange_gradients.py`, an expected failure.
+`test_calls_stay_paired_if_one_rank_misses_the_failure_of_the_barrier_step`, `test_interrupt_in_a_barrier_step_that_commits_fails_one_call` and `test_join_after_a_barrier_step_without_an_outcome_fails_no_further_call` in `tests/test_python_torch_exchange_gradients.py`. As an expected failure, the first one required the next call to succeed, whose index the rank has already used. It now requires the exact sequence of failed and correct batches, the same on both ranks.

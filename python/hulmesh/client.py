@@ -19,7 +19,15 @@ from hulmesh import _native
 from hulmesh._arrays import Array, Rows, contains_tensor, convert_batch
 from hulmesh._devices import Device, copy_to_host, resolve_device
 from hulmesh._torch_support import is_recording_gradients, needs_gradient, run_eagerly
-from hulmesh.errors import Error, FailureReason, InvalidArgument, OutcomeUnknown, StepTicket
+from hulmesh.errors import (
+    Error,
+    FailureReason,
+    InvalidArgument,
+    OutcomeUnknown,
+    StepFailed,
+    StepTicket,
+    Unavailable,
+)
 from hulmesh.experts import BatchedExpertFunction, ExpertFunction, PlacementFunction, Worker
 from hulmesh.results import (
     OutputFormat,
@@ -104,6 +112,7 @@ class Client:
         self._trained_placement: list[list[int]] | None = None
         self._orders_updates = False  # Whether a backward pass sets `_needs_barrier`.
         self._needs_barrier = False
+        self._unresolved_barrier: _native.PendingStep | None = None  # See `_resolve_barrier_step`.
         self._backward_route: Any = None  # A weak reference to the latest with an open step.
         _open_clients.add(self)
         if worker.has_experts():
@@ -191,9 +200,15 @@ class Client:
         with the other ranks' next call after their `synchronize`.
         """
         output_format = OutputFormat(self.settings, self._worker.as_tensor)
-        return call_with_refusals(
-            lambda: self._native.synchronize(_convert_timeout(timeout)), output_format
-        )
+        try:
+            lost_ranks = call_with_refusals(
+                lambda: self._native.synchronize(_convert_timeout(timeout)), output_format
+            )
+        except StepFailed:
+            self._forget_barrier_step()
+            raise
+        self._forget_barrier_step()
+        return lost_ranks
 
     @run_eagerly
     def dispatch(
@@ -211,6 +226,8 @@ class Client:
         includes the hosts of the chosen experts.
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label, is_exchange=False)
+        if call.failed_barrier is not None:
+            call.failed_barrier.wait()  # Raises its error.
         native = self._native.dispatch(call.native_batches, call.options)
         has_gradient = needs_gradient(call.batches.values())
         as_tensor = has_gradient or self._returns_tensors(call)
@@ -384,7 +401,8 @@ class Client:
                     is_fp8, has_tokens = native[3] is not None, native[1] > 0
                 elif native[1] > 0 and is_fp8 != (native[3] is not None):
                     raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
-            if self._clear_barrier_request() and is_exchange:
+            seconds, failed_barrier = self._resolve_barrier_step(self._unresolved_barrier, seconds)
+            if self._clear_barrier_request() and is_exchange and failed_barrier is None:
                 seconds, failed_barrier = self._take_barrier_step(seconds)
         except BaseException as error:
             self.reject_step(str(error) or repr(error), timeout=seconds, label=checked_label)
@@ -419,15 +437,37 @@ class Client:
             return timeout, None  # The call itself rejects an invalid timeout.
         deadline = time.monotonic() + seconds
         step = self._native.submit([], (0, seconds, False, None, _BARRIER_LABEL), True)
+        self._unresolved_barrier = step
         step.wait_for(math.inf)  # The step ends within its timeout.
-        has_failed = False
         with contextlib.suppress(Error):  # Without an outcome, the call is submitted.
+            return self._resolve_barrier_step(step, max(deadline - time.monotonic(), 0))
+        return max(deadline - time.monotonic(), 0), None
+
+    def _resolve_barrier_step(
+        self, step: "_native.PendingStep | None", timeout: float | None
+    ) -> tuple[float | None, "_native.PendingStep | None"]:
+        """Returns the remaining `timeout`, and `step` if it failed. Raises without its outcome.
+
+        A call that lacks this outcome uses a second index. If `step` has failed, that index fails
+        the other ranks' next call, so `step` replaces the next call of this client.
+        """
+        seconds = self._timeout if timeout is None else timeout
+        if step is None or not seconds >= 0:
+            return timeout, None
+        deadline = time.monotonic() + seconds
+        try:
             # A query of this client would count as the report of the failure to the caller.
-            has_failed = not self._placement_pin.get_outcome(
-                StepTicket(*step.get_ticket(0)),
-                timeout=max(deadline - time.monotonic(), _MIN_OUTCOME_TIMEOUT),
-            ).is_committed
-        return max(deadline - time.monotonic(), 0), step if has_failed else None
+            outcome = (self._placement_pin or self).get_outcome(
+                StepTicket(*step.get_ticket(0)), timeout=max(seconds, _MIN_OUTCOME_TIMEOUT)
+            )
+        except OutcomeUnknown as error:  # Its ticket is not that of the call.
+            raise Unavailable(f"the step after the backward pass has no outcome: {error}") from None
+        self._forget_barrier_step()
+        return max(deadline - time.monotonic(), 0), None if outcome.is_committed else step
+
+    def _forget_barrier_step(self) -> None:
+        """`synchronize` and a join align the ranks' call indexes without the step's outcome."""
+        self._unresolved_barrier = None
 
     def _returns_tensors(self, call: _Call) -> bool:
         return (
@@ -440,12 +480,14 @@ class Client:
         may_train_experts = (
             self._worker.as_tensor and self._worker.has_experts() and is_recording_gradients()
         )
+        record_join = None if self._unresolved_barrier is None else self._forget_barrier_step
         if not may_train_experts and not needs_gradient(call.batches.values()):
-            return OutputFormat(self.settings, self._returns_tensors(call), None, call.devices)
+            as_tensor = self._returns_tensors(call)
+            return OutputFormat(self.settings, as_tensor, None, call.devices, record_join)
         from hulmesh._client_gradients import prepare_exchange
 
         record_gradient = prepare_exchange(self, call.batches, layer, is_fp8=bool(call.options[3]))
-        return OutputFormat(self.settings, True, record_gradient, call.devices)
+        return OutputFormat(self.settings, True, record_gradient, call.devices, record_join)
 
     def _prepare_training(self) -> None:
         """Fixes the placement until `close`. Raises Error if it has replicas, or has changed."""

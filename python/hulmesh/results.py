@@ -11,7 +11,7 @@ from hulmesh import _native
 from hulmesh._arrays import Array, Rows, convert_from_numpy, view_bf16_rows
 from hulmesh._devices import Device, copy_to_device
 from hulmesh._torch_support import run_eagerly
-from hulmesh.errors import FailureReason, RankLost, TokensRefused
+from hulmesh.errors import FailureReason, RankLost, StepFailed, TokensRefused
 
 _Result = TypeVar("_Result")
 
@@ -24,6 +24,7 @@ class OutputFormat(NamedTuple):
     # Makes the outputs of all ranks differentiable.
     record_gradient: Callable[[dict[int, "RankResult"]], None] | None = None
     devices: Mapping[int, Device] | None = None  # By rank; None if all results stay on the host.
+    record_join: Callable[[], None] | None = None  # Called if the call raises FailureReason.JOIN.
 
 
 class RankResult:
@@ -147,6 +148,10 @@ def call_with_refusals(
     """Returns the result of `call`, and converts the native result of its TokensRefused."""
     try:
         return call()
+    except StepFailed as failure:
+        if failure.reason == FailureReason.JOIN and output_format.record_join is not None:
+            output_format.record_join()
+        raise
     except TokensRefused as error:
         message, native = str(error), cast(_native.StepResult, error.result)
     raise TokensRefused(message, StepResult(native, output_format, early_outputs))
