@@ -110,6 +110,31 @@ def update_with_zero_gradients(model, delay):
     optimizer.step()
 
 
+@pytest.mark.parametrize("clears_gradients", [False, True])
+def test_evaluation_waits_for_the_copy_of_master_weights(clears_gradients, monkeypatch):
+    monkeypatch.setattr("hulmesh._updates._UNCERTAIN_UPDATE_TIMEOUT", math.inf)
+
+    def check_rank(rank, model, barrier):
+        pairs = [(each, each.detach().float()) for each in list_expert_parameters(model)]
+        optimizer = torch.optim.SGD([master for _, master in pairs], lr=3)
+        run_backward(model, rank)
+        for parameter, master in pairs:
+            master.grad = None if parameter.grad is None else parameter.grad.float()
+        if clears_gradients:
+            model.zero_grad()
+        optimizer.step()
+        barrier()
+        time.sleep(2 * rank)
+        for parameter, master in pairs:
+            parameter.data.copy_(master)
+        actual = compute_logits(model.eval())
+        barrier()
+        assert_logits_are_close(actual, compute_logits(model))
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+
+
 @pytest.mark.parametrize(
     "update_model",
     [

@@ -21,15 +21,29 @@ _MAX_POLL_SECONDS = 0.1  # A longer interval is a stall, which has delayed the u
 _UNCERTAIN_UPDATE_TIMEOUT = 5
 
 
-def list_parameter_ids(optimizer: Any) -> list[int]:
+def _list_optimized_tensors(optimizer: Any) -> list[torch.Tensor]:
     groups = getattr(optimizer, "param_groups", ())  # Absent during its construction.
-    return [id(each) for group in groups for each in group["params"]]
+    return [each for group in groups for each in group["params"]]
 
 
-def _find_optimized_ids() -> set[int]:
-    """PyTorch has no list of its optimizers, and no hook for their construction."""
+def list_parameter_ids(optimizer: Any) -> list[int]:
+    return [id(each) for each in _list_optimized_tensors(optimizer)]
+
+
+def _find_optimized_ids() -> dict[int, int]:
+    """Maps the id of each parameter of an optimizer to its element size. PyTorch has no list of its
+    optimizers, and no hook for their construction."""
     optimizers = (o for o in gc.get_objects() if issubclass(type(o), torch.optim.Optimizer))
-    return {each for optimizer in optimizers for each in list_parameter_ids(optimizer)}
+    parameters = (each for optimizer in optimizers for each in _list_optimized_tensors(optimizer))
+    return {id(each): each.element_size() for each in parameters}
+
+
+def _may_have_masters(parameters: list[Any], element_sizes: dict[int, int]) -> bool:
+    """Returns whether one of `parameters` has no optimizer, and is narrower than one that has."""
+    max_size = max(element_sizes.values(), default=0)
+    return any(
+        id(each) not in element_sizes and each.element_size() < max_size for each in parameters
+    )
 
 
 class PendingUpdate:
@@ -38,7 +52,8 @@ class PendingUpdate:
 
     Unless an optimizer has a parameter with a nonzero gradient, the caller may never update it, so
     the update counts as complete after _UNCERTAIN_UPDATE_TIMEOUT. An optimizer's step shows that
-    the parameters of no optimizer stay unchanged.
+    the parameters of no optimizer stay unchanged, unless an optimizer has wider ones. Those may be
+    master weights, which the caller copies after the step, and after it has cleared the gradients.
     """
 
     def __init__(self, list_parameters: Callable[[], list[Any]], timeout: float) -> None:
@@ -101,12 +116,19 @@ class PendingUpdate:
             torch.cuda.current_stream(device).synchronize()
         self._updated_ids = self._updated_ids.union(list_parameter_ids(optimizer))
 
-    def _is_pending(self, find_optimized_ids: Callable[[], set[int]], is_overdue: bool) -> bool:
+    def _is_pending(
+        self, find_optimized_ids: Callable[[], dict[int, int]], is_overdue: bool
+    ) -> bool:
         updated_ids = self._updated_ids
-        for parameter in self._list_parameters():
+        parameters = [
+            each
+            for each in self._list_parameters()
+            if each.requires_grad and id(each) not in updated_ids
+        ]
+        if parameters and not is_overdue and _may_have_masters(parameters, find_optimized_ids()):
+            return True
+        for parameter in parameters:
             gradient = parameter.grad
-            if not parameter.requires_grad or id(parameter) in updated_ids:
-                continue
             if gradient is None and self._has_gradients:
                 continue
             is_nonzero = gradient is not None and bool(gradient.any())
