@@ -18,7 +18,11 @@ None; the bug is open, and `torch.no_grad()` avoids it. CN55's fix stays, since 
 
 ## Failed attempts
 
-Reserving one slot for all experts did not shorten the wait. Three designs were rejected. A trace that starts at `submit` delays the expert calls of earlier steps. One that `done` awaits delays the report of a failed step. One that gives up at the timeout makes the outputs of frozen experts require gradients.
+Reserving one slot for all experts did not shorten the wait. Three designs were rejected. A trace that starts at `submit` delays the expert calls of earlier steps. One that `done` awaits delays the report of a failed step. One that gives up at the timeout makes the outputs of frozen experts require gradients, as a prototype confirmed.
+
+A trace without a slot passes this bug's test, but exceeds `expert_concurrency`: `test_calls_for_gradients_respect_expert_concurrency` fails.
+
+No order of the calls avoids all of these. Only a call of the function shows whether the output requires gradients. A step that uses only other workers' experts can finish while a call that began before its `submit` has the only slot. Its result must then wait, exceed the limit, or guess.
 
 ## Cost
 
