@@ -75,7 +75,9 @@ struct EntryApplier {
     registry.results.AdvanceServingTime(registry.serving_milliseconds, registry.decided_step_count,
                                         registry.jobs);
   }
-  void operator()(const ResultRetentionUpdated& entry) const { registry.results.ApplyEntry(entry); }
+  void operator()(const ResultRetentionUpdated& entry) const {
+    registry.results.ApplyEntry(entry, registry.members);
+  }
   void operator()(const CommitDelayed& /*entry*/) const {}
   void operator()(const RetentionAdvanced& entry) const {
     registry.retention.ApplyEntry(

@@ -67,7 +67,7 @@ bool ResultRetention::WasMemberSince(MachineId machine, StepId step) const {
          (machine < removal_step_counts_.size() && step < removal_step_counts_[machine]);
 }
 
-void ResultRetention::ApplyEntry(const ResultRetentionUpdated& entry) {
+void ResultRetention::ApplyEntry(const ResultRetentionUpdated& entry, const MachineSet& members) {
   ++update_count_;
   limits_ = entry.limits;
   // Lower limits apply at once, since a full disk permits no further commit.
@@ -75,7 +75,7 @@ void ResultRetention::ApplyEntry(const ResultRetentionUpdated& entry) {
   UpdateFirstRecentStep();
   for (StepWindow& window : job_windows_) window.LimitStepCount(limits_.live_job_step_count);
   if (entry.released_steps.IsEmpty()) return;
-  ForgetOldReleases();
+  ForgetOldReleases(members);
   released_steps_.Merge(entry.released_steps);
 }
 
@@ -85,16 +85,23 @@ void ResultRetention::UpdateFirstRecentStep() {
   }
 }
 
-// A recent step whose release was forgotten would count as lost.
-void ResultRetention::ForgetOldReleases() {
+// A recent step whose release was forgotten would count as lost, and an unexpired one would
+// return with the copy of an absent machine.
+void ResultRetention::ForgetOldReleases(const MachineSet& members) {
   const std::vector<RangeSet::Range>& ranges = released_steps_.GetRanges();
   if (ranges.size() <= kMaxReleasedRangeCount || update_count_ % kForgettingInterval != 0) return;
+  StepId absent_copy_end = 0;
+  for (int machine = 0; machine < std::ssize(removal_step_counts_); ++machine) {
+    if (!members.Contains(machine))
+      absent_copy_end = std::max(absent_copy_end, removal_step_counts_[machine]);
+  }
   RangeSet kept_steps;
   for (std::size_t index = 0; index < ranges.size(); ++index) {
     const RangeSet::Range& range = ranges[index];
     const auto overlaps = [&](const StepWindow& window) { return window.Overlaps(range); };
-    if (index + kMaxReleasedRangeCount >= ranges.size() || overlaps(cluster_window_) ||
-        std::ranges::any_of(job_windows_, overlaps)) {
+    if (index + kMaxReleasedRangeCount >= ranges.size() ||
+        (range.begin < absent_copy_end && range.end > first_unexpired_step_) ||
+        overlaps(cluster_window_) || std::ranges::any_of(job_windows_, overlaps)) {
       kept_steps.InsertRange(range);
     } else {
       forgotten_release_end = std::max(forgotten_release_end, range.end);

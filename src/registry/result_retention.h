@@ -61,7 +61,7 @@ class ResultRetention {
   // Returns whether `machine`, which is not a member now, was one when `step` was decided or later.
   [[nodiscard]] bool WasMemberSince(MachineId machine, StepId step) const;
 
-  void ApplyEntry(const ResultRetentionUpdated& entry);
+  void ApplyEntry(const ResultRetentionUpdated& entry, const MachineSet& members);
   void AddOutcome(const Outcome& outcome, const JobTable& jobs);
   // Called after each entry that can attach or take a job's client.
   void HandleClientsChanged(const JobTable& jobs);
@@ -95,7 +95,7 @@ class ResultRetention {
   };
 
   void UpdateFirstRecentStep();
-  void ForgetOldReleases();
+  void ForgetOldReleases(const MachineSet& members);
   void ExpireAbsentJobs(const JobTable& jobs);
 
   RetentionLimits limits_;

@@ -241,6 +241,26 @@ TEST(RetentionTest, ReleasedStepsStayExpiredAfterManyDisjointReleases) {
   EXPECT_EQ(cluster.GetCounts(), ResultCounts({0, 0, 1}));
 }
 
+TEST(RetentionTest, ReleaseReachesAMachineThatWasAbsentForManyDisjointReleases) {
+  TestStoreCluster cluster;
+  const JobId job = cluster.CreateJob();
+  const StepId step = cluster.CommitStep(job, {0}, false);
+  CommitSteps(cluster, job, 3);
+  cluster.Run();
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  cluster.Release(0, step);
+  for (int index = 0; index < 1100; ++index) {
+    cluster.Decide(cluster.GetNextCall(job), {});
+    cluster.Release(0, cluster.Decide(cluster.GetNextCall(job), {}));
+  }
+  EXPECT_EQ(cluster.GetFetchStatus(0, step, 0), FetchStatus::kExpired);
+  cluster.Start(1);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.GetFetchStatus(1, step, 0), FetchStatus::kExpired);
+  EXPECT_EQ(cluster.GetCounts(), ResultCounts());
+}
+
 TEST(RetentionTest, ReceivedResultStaysExpiredAfterManyUnclaimedSteps) {
   TestStoreCluster cluster;
   const JobId job = cluster.CreateJob();
