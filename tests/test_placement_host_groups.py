@@ -288,7 +288,44 @@ def test_undrain_keeps_the_minimum_of_live_replicas(run_hulmesh):
         assert collect_experts(client, range(2, 8)) == {0, 1, 2, 3}
 
 
-def test_replica_of_another_model_does_not_make_a_host_safe_to_stop(create_hosts, tmp_path):
+def test_status_names_the_experts_of_a_running_model_without_workers():
+    with (
+        start_cluster() as cluster,
+        connect_worker(cluster, range(4, 8), "v2"),
+        cluster.connect([0], model_id="v1") as client,
+    ):
+        with connect_worker(cluster, range(4), "v1"):
+            wait_until(lambda: not cluster.get_status()["absent_workers"])
+            check_exchange(client)
+            assert cluster.get_status()["unhosted_experts"] == []
+        wait_until(lambda: cluster.get_status()["unhosted_experts"] == [0, 1, 2, 3])
+        client.close()
+        wait_until(lambda: cluster.get_status()["unhosted_experts"] == [])
+
+
+@pytest.mark.parametrize("can_load", [True, False])
+def test_repair_places_the_expert_of_a_dead_worker_on_a_live_machine(run_hulmesh, can_load):
+    load_fn = (lambda rank, experts: None) if can_load else None
+    with (
+        start_cluster([0, 1, 2, -1, -1, -1, -1, 3]) as cluster,
+        connect_worker(cluster, range(7), "v1", load_fn) as client,
+    ):
+        with connect_worker(cluster, [7], "v1"):
+            wait_until(lambda: not cluster.get_status()["absent_workers"])
+        wait_until(lambda: cluster.get_status()["unhosted_experts"] == [3])
+        flags = ("--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        process = run_hulmesh("place", *flags, check=can_load)
+        assert collect_experts(client, [7]) == {3}
+        if can_load:
+            check_exchange(client)
+        else:
+            assert process.returncode == 1 and "no worker can take experts 3;" in process.stderr
+
+
+@pytest.mark.parametrize("has_jobs", [True, False])
+def test_replica_of_another_model_does_not_make_a_host_safe_to_stop(
+    create_hosts, tmp_path, has_jobs
+):
     placement_path = tmp_path / "placement.json"
     placement_path.write_text(json.dumps({"physical_to_logical_map": [[*range(8)] * 4]}))
     options = {"c": "z=2 etcd", "a": "z=0", "b": "z=1", "d": "z=3"}
@@ -298,7 +335,7 @@ def test_replica_of_another_model_does_not_make_a_host_safe_to_stop(create_hosts
         hulmesh.connect(tmp_path / "a", [0], expert_fn=run_scaling_expert, model_id="v1") as first,
         hulmesh.connect(tmp_path / "b", [1], expert_fn=run_scaling_expert, model_id="v2") as second,
     ):
-        for client in (first, second):
+        for client in (first, second) if has_jobs else ():
             client.exchange(make_batches(client, 5))
         wait_until(lambda: hosts.get_status()["absent_workers"] == [2, 3])
         hosts.assert_refused("b", "lose their last host", "down", "--if-safe")

@@ -76,9 +76,10 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .required_hosts = registry.placements.GetRequiredHosts(),
                        .cluster_id = state.cluster_id};
   for (const ModelHosts& model : ListRequiredModels(registry)) {
-    if (model.has_running_job && model.has_all_experts)
+    if (model.has_all_experts)
       status.model_hosts.push_back(model.group.serving_hosts & status.available_workers);
   }
+  if (HasJobWithoutWorkers(registry)) status.model_hosts.emplace_back();
   AddLoads(state, telemetry, status);
   host.AddStatus(status);
   // The counts include the copies on the suspected machines.

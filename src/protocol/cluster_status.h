@@ -148,7 +148,8 @@ struct ClusterStatus {
   // Since the latest read for which etcd had a quorum. Each query makes the root repeat the read.
   // Empty unless the status is from a root that has not resigned.
   std::optional<double> etcd_answer_age_seconds;
-  // If the workers have several models: the available ones of each that runs with all experts.
+  // If the workers have several models: the available ones of each required model with all experts,
+  // and an empty set if a running job's model has none left.
   std::vector<MachineSet> model_hosts;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,

@@ -63,6 +63,16 @@ std::vector<ModelHosts> ListRequiredModels(const Registry& registry) {
   return models;
 }
 
+bool HasJobWithoutWorkers(const Registry& registry) {
+  if (registry.workers.GetAttachedMachines().IsEmpty()) return false;
+  const std::map<std::string_view, HostGroup> groups = GroupHostsByModel(registry.workers);
+  return std::ranges::any_of(registry.jobs.GetJobs(), [&](const Job& job) {
+    if (!job.start || !job.HasLiveClient() || registry.jobs.HasDispatched(job.id)) return false;
+    const auto group = groups.find(job.start->model_id);
+    return group != groups.end() && group->second.serving_hosts.IsEmpty();
+  });
+}
+
 MachineSet FindAttachedHosts(const Registry& registry) {
   MachineSet hosts;
   for (const ModelHosts& model : ListRequiredModels(registry))
