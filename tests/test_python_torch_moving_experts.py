@@ -208,57 +208,7 @@ def test_process_that_a_missed_placement_does_not_affect_accepts_the_previous_on
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
 
-@pytest.mark.parametrize("changed_ranks", [[], [0], [0, 1]], ids=["none", "owner", "all"])
-def test_owner_raises_for_a_missed_replica_of_a_changed_expert(checkpoint, changed_ranks):
-    def try_evaluation(model):
-        """Returns the logits or the error, or None while workers reconnect."""
-        try:
-            return [compute_logits(model)]
-        except hulmesh.Error as error:
-            return [error] if "added replicas" in str(error) else None
-
-    def check_rank(rank, model, barrier):
-        if rank in changed_ranks:
-            for parameter in list_expert_parameters(model):
-                parameter.data.neg_()
-        barrier()
-        expected = compute_logits(model)
-        barrier()
-        if rank == 0:
-            apply_placement_without_machines(cluster, [*range(8), *range(4), *[-1] * 8])
-        if rank == 0 and changed_ranks:
-            for _ in range(2):
-                assert isinstance(wait_until(lambda: try_evaluation(model))[0], hulmesh.Error)
-            model.expert_parallelism.client.apply_placement([row])
-        barrier()
-        assert_logits_are_close(wait_until(lambda: try_evaluation(model))[0], expected)
-
-    row, models = [*range(8), *[-1] * 12], [create_model() for _ in range(3)]
-    with start_model_cluster(5, row) as cluster:
-        run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
-
-
-def test_experts_may_be_overwritten_after_an_approved_replica(checkpoint):
-    def check_rank(rank, model, barrier):
-        barrier()
-        if rank == 0:
-            model.expert_parallelism.client.apply_placement([[*range(8), *range(8)]])
-        barrier()
-        for parameter in list_expert_parameters(model):
-            parameter.data.neg_()
-        barrier()
-        assert_logits_are_close(compute_logits(model), expected)
-
-    reference = create_model()
-    for layer in reference.model.layers:
-        for parameter in layer.mlp.experts.parameters():
-            parameter.data.neg_()
-    expected = compute_logits(reference)
-    with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
-
-
-@pytest.mark.xfail(reason="only the owner knows that it has changed its experts (CN65)")
+@pytest.mark.xfail(reason="an absent process does not learn of its experts' new replicas (CN65)")
 def test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint(checkpoint):
     def check_rank(rank, model, barrier):
         if rank == 0:

@@ -14,20 +14,21 @@ The cluster does not wait for the approval of an absent worker, and no process k
 
 ## Fix
 
-Partial. Each forward pass compares the placement with the latest one that its process has checked. If another process has gained a changed expert without this one's approval, the pass raises. As in CN54, all processes then accept the previous placement, which the owner used to reject.
+None; the bug is open. The owner could poll the placement, but the other processes would serve the old weights until it has returned.
 
-## What remains
+## Failed attempts
 
-The other processes still get the replicas' outputs without an error.
+Each forward pass compared the placement with the latest one that its process had checked, and raised if another process had gained a changed expert without its approval.
+Independent testing showed that the owner then raised for good if all processes overwrote their experts alike after the change, so the attempt was undone.
+It had also left the other processes without an error.
 
-- While the owner is absent, no fix keeps repairs working. A write through `.data` calls no hook and may directly precede the outage, so the others see the same events as with an unchanged owner. Refusing its experts would also refuse the repair of every dead machine.
-- After its return a fix is possible, but was not built. A replica's process would have to read the status in each expert call while a peer is absent, since polling leaves an interval of wrong outputs. Without that cost, the cluster must ask a returning worker for its approval, which changes the protocol.
-- A worker does not see the whole placement that it approves, so an approval covers the next change that the process sees. If the approved one was abandoned, or no forward pass ran under it, the owner misses the replicas too.
+- While the owner is absent, no fix keeps repairs working. A write through `.data` calls no hook and may directly precede the outage, so the others see the same events as with an unchanged owner.
+- After its return a fix is possible, but was not built: the cluster would have to ask a returning worker for its approval, which changes the protocol.
 
 ## Cost
 
-With a checkpoint, one placement request for each forward pass: 0.2 to 0.5 ms on two machines of one host.
+None.
 
 ## Test
 
-`test_owner_raises_for_a_missed_replica_of_a_changed_expert` and `test_experts_may_be_overwritten_after_an_approved_replica` in `tests/test_python_torch_moving_experts.py`. `test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint` is an expected failure.
+`test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint` in `tests/test_python_torch_moving_experts.py`, an expected failure.

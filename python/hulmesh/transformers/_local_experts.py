@@ -124,11 +124,6 @@ class LocalExperts:
             lost_keys = self._assigned_keys - self._outdated_keys - set(self._list_keys(experts))
             self._reject_changed_experts(sorted(lost_keys))
 
-    def has_changed_expert(self, experts: list[list[int]]) -> bool:
-        """Returns whether this process holds one of `experts`, and has changed it."""
-        with self._lock:
-            return any(map(self._is_changed, self.weights.keys() & self._list_keys(experts)))
-
     def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
         """Keeps a changed expert, since this process may have its only copy."""
         with self._lock:

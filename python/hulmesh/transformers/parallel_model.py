@@ -120,11 +120,8 @@ def _get_cluster_flags(modules: list[Any]) -> dict[str, int]:
 def _read_rank_experts(client: Client, rank: int, timeout: float = 0) -> list[list[int]]:
     """Returns one list for each row of the placement. Outlasts an outage of `timeout` seconds."""
     rows = call_with_retries(client.get_placement, timeout)
-    return _list_rank_experts(rows, client.settings.machine_count, rank)
-
-
-def _list_rank_experts(rows: list[list[int]], machine_count: int, rank: int) -> list[list[int]]:
-    slots = (np.reshape(row, (machine_count, -1))[rank] for row in rows)
+    shape = (client.settings.machine_count, -1)
+    slots = (np.reshape(row, shape)[rank] for row in rows)
     return [row[row >= 0].tolist() for row in slots]
 
 
@@ -152,10 +149,6 @@ class ExpertParallelism:
         self._merged_adapters = set(getattr(model, "peft_config", ()))
         self._update = PendingUpdate(self._list_training_parameters, timeout / 2)
         self._unassigned_marker: Client | None = None
-        # The latest placement in which no other process has loaded a changed expert of this one.
-        self._checked_placement: list[list[int]] = []
-        self._has_approved_successor = False  # Of `_checked_placement`.
-        self._placement_lock = threading.RLock()  # Guards both, and the marker's creation.
         self._cleanup = contextlib.ExitStack()
         self._process_id = os.getpid()
         self._is_connected = False
@@ -224,15 +217,14 @@ class ExpertParallelism:
 
     def _load_experts(self, state_dir: Path, rank: int) -> None:
         self._state_dir, self._rank = state_dir, rank
-        # The worker's functions can run before `self.client` is set.
-        self._observer = self._cleanup.enter_context(connect(state_dir, timeout=self._timeout))
-        self._check_settings(self._observer.settings)
-        experts = _read_rank_experts(self._observer, rank, min(self._timeout, _MAX_FIRST_OUTAGE))
+        with connect(state_dir, timeout=self._timeout) as observer:
+            self._check_settings(observer.settings)
+            experts = _read_rank_experts(observer, rank, min(self._timeout, _MAX_FIRST_OUTAGE))
         self._experts.preload_experts(experts)
 
     def _connect(self, size: int, model_id: str, is_default_id: bool) -> None:
         state_dir, rank, experts = self._state_dir, self._rank, self._experts
-        self._model_id, self._size = model_id, size
+        self._model_id = model_id
         self._cleanup.callback(self._close_unassigned_marker)
         self._peers = PeerProcesses(state_dir, rank, size, model_id, self._timeout)
         if is_default_id:
@@ -252,15 +244,10 @@ class ExpertParallelism:
                 **options,
             )
         )
-        self._cleanup.callback(self._observer.close)  # Ends the requests of `placement_fn` first.
         # The placement may have changed while the experts were read.
         if not experts.is_source_kept:
             experts.load_experts(rank, _read_rank_experts(self.client, rank, self._timeout))
             experts.source = ModelWeights([])
-        else:
-            with self._placement_lock:
-                if not self._has_approved_successor:
-                    self._checked_placement = self._read_placement()
         experts.drop_unassigned_experts()
         self._group_client = self._cleanup.enter_context(
             connect_with_retries(
@@ -284,8 +271,7 @@ class ExpertParallelism:
         """A worker sees only its own `experts`, so any placement may add replicas of them."""
         self._experts.check_lost_experts(experts)
         if self._unassigned_marker is not None:
-            is_restored = self._experts.is_restored(_read_rank_experts(self.client, rank))
-            if is_restored and not self._has_outdated_replicas():
+            if self._experts.is_restored(_read_rank_experts(self.client, rank)):
                 self._close_unassigned_marker()
                 self._experts.check_movable()
             return
@@ -295,50 +281,11 @@ class ExpertParallelism:
             # The previous placement must remain applicable.
             if not self._peers.has_unassigned_changes():
                 raise
-        else:
-            with self._placement_lock:
-                self._checked_placement = self._read_placement()
-                self._has_approved_successor = True
-
-    def _read_placement(self) -> list[list[int]]:
-        return call_with_retries(self._observer.get_placement, self._timeout)
-
-    def _has_outdated_replicas(self) -> bool:
-        """Returns whether another process has loaded an expert that this one has changed. The
-        cluster installs a placement without the approval of a process whose machine is absent."""
-        with self._placement_lock:
-            placement = self._read_placement()
-            if placement == self._checked_placement:
-                return False
-            if not self._has_approved_successor and self._experts.has_changed_expert(
-                self._list_added_experts(placement)
-            ):
-                return True
-            self._checked_placement, self._has_approved_successor = placement, False
-            return False
-
-    def _list_added_experts(self, placement: list[list[int]]) -> list[list[int]]:
-        """Returns each layer's experts that other processes gain since `_checked_placement`."""
-        added: list[list[int]] = [[] for _ in self._modules]
-        for rank in set(range(self._size)) - {self._rank}:
-            old, new = (
-                _list_rank_experts(rows, self.client.settings.machine_count, rank)
-                for rows in (self._checked_placement, placement)
-            )
-            for layer, experts in enumerate(added):
-                experts.extend(set(new[layer % len(new)]) - set(old[layer % len(old)]))
-        return added
 
     def _drop_experts(self, rank: int, experts: list[list[int]]) -> None:
         self._experts.drop_experts(rank, experts)
-        if self._experts.has_unassigned_changes():
-            self._connect_unassigned_marker()
-
-    def _connect_unassigned_marker(self) -> None:
-        with self._placement_lock:
-            if self._unassigned_marker is None:
-                model_id = get_unassigned_model_id(self._model_id)
-                self._unassigned_marker = self._connect_marker(model_id)
+        if self._experts.has_unassigned_changes() and self._unassigned_marker is None:
+            self._unassigned_marker = self._connect_marker(get_unassigned_model_id(self._model_id))
 
     def _close_unassigned_marker(self) -> None:
         marker, self._unassigned_marker = self._unassigned_marker, None
@@ -457,12 +404,6 @@ class ExpertParallelism:
         if self._has_group_steps:
             self._has_group_steps = False
             self._group_client.synchronize()
-        if self._experts.is_source_kept and self._has_outdated_replicas():
-            self._connect_unassigned_marker()  # The others then accept the previous placement.
-            raise Error(
-                "the placement has added replicas of experts that this process has changed, and "
-                "they have the checkpoint's weights. Apply the previous placement"
-            )
 
 
 def parallelize(
