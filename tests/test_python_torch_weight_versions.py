@@ -3,6 +3,7 @@
 import math
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -108,6 +109,32 @@ def update_with_zero_gradients(model, delay):
     optimizer.zero_grad(set_to_none=False)
     delay()
     optimizer.step()
+
+
+def test_search_for_optimizers_does_not_break_an_unfinished_tuple():
+    from hulmesh._updates import _find_optimized_ids
+
+    is_searching, is_tuple_finished = threading.Event(), threading.Event()
+
+    class BlockingGroups(list):
+        def __iter__(self):
+            is_searching.set()
+            is_tuple_finished.wait(60)
+            return super().__iter__()
+
+    def generate_search():
+        yield pool.submit(_find_optimized_ids)
+        assert is_searching.wait(60)
+
+    parameter = torch.nn.UninitializedParameter()
+    optimizer = torch.optim.AdamW([parameter])
+    optimizer.param_groups = BlockingGroups(optimizer.param_groups)
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            (search,) = tuple(generate_search())
+        finally:
+            is_tuple_finished.set()
+    assert search.result()[id(parameter)] == 4
 
 
 @pytest.mark.parametrize("clears_gradients", [False, True])

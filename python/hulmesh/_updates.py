@@ -33,9 +33,13 @@ def list_parameter_ids(optimizer: Any) -> list[int]:
 def _find_optimized_ids() -> dict[int, int]:
     """Maps the id of each parameter of an optimizer to its element size. PyTorch has no list of its
     optimizers, and no hook for their construction."""
-    optimizers = (o for o in gc.get_objects() if issubclass(type(o), torch.optim.Optimizer))
+    classes = [torch.optim.Optimizer]
+    for each_class in classes:
+        classes += each_class.__subclasses__()
+    # `gc.get_objects` would also reference the unfinished tuples of other threads, which then raise.
+    optimizers = (o for o in gc.get_referrers(*classes) if type(o) in classes)
     parameters = (each for optimizer in optimizers for each in _list_optimized_tensors(optimizer))
-    return {id(each): each.element_size() for each in parameters}
+    return {id(each): each.dtype.itemsize for each in parameters}
 
 
 def _may_have_masters(parameters: list[Any], element_sizes: dict[int, int]) -> bool:
