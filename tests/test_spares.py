@@ -236,9 +236,7 @@ def test_settings_change_although_all_machines_have_new_directories(create_hosts
     hosts.run_step("d")
 
 
-def test_host_with_all_machines_does_not_restore_the_first_retention(create_hosts, tmp_path):
-    hosts = create_hosts(d="z=0", a="etcd", b="etcd", c="etcd")
-    run_in_parallel(lambda name: hosts.start(name, "--retain-steps=1000"), hosts.options)
+def wait_for_settings_record(hosts):
     request = {"key": "AA==", "range_end": "AA=="}  # All keys.
     wait_until(
         lambda: any(
@@ -246,6 +244,12 @@ def test_host_with_all_machines_does_not_restore_the_first_retention(create_host
             for entry in hosts.post_to_etcd(0, "kv/range", request).get("kvs", [])
         )
     )
+
+
+def test_host_with_all_machines_does_not_restore_the_first_retention(create_hosts, tmp_path):
+    hosts = create_hosts(d="z=0", a="etcd", b="etcd", c="etcd")
+    run_in_parallel(lambda name: hosts.start(name, "--retain-steps=1000"), hosts.options)
+    wait_for_settings_record(hosts)
     hosts.stop_all()
     shutil.rmtree(tmp_path / "d")
     hosts.start("d", "--no-wait")
@@ -257,6 +261,41 @@ def test_host_with_all_machines_does_not_restore_the_first_retention(create_host
     with hulmesh.connect(tmp_path / "d") as client:
         for step, batches in results:
             assert_results_equal({0: client.fetch(step, 0)}, batches)
+
+
+def test_outdated_settings_file_does_not_lower_the_retention(create_hosts, tmp_path):
+    # Host d has half of the machines, and so a quorum.
+    hosts = create_hosts("--replicas=2", d="z=0", e="z=1", a="etcd", b="etcd", c="etcd")
+    flags = ["--retain-steps=1000", "--retain-unclaimed=never", "--copies=3"]
+    run_in_parallel(lambda name: hosts.start(name, *flags * (name in "de")), hosts.options)
+    wait_for_settings_record(hosts)
+    results = [hosts.run_step("e") for _ in range(20)]
+    stop_in_current_epoch(hosts)
+    shutil.rmtree(tmp_path / "d")
+    hosts.start("d", "--prepare-only")
+    start_etcd_members(hosts)
+    hosts.run("d", "up", "--settings", tmp_path / "a/cluster.json", "--no-wait")
+    warning = "differ in copy_count, retained_step_count, unclaimed_retention;"
+    wait_until(lambda: warning in (tmp_path / "d/cluster.log").read_text())
+    hosts.run("d", "down")
+    hosts.run("d", "up", "--settings", tmp_path / "e/cluster.json", "--no-wait")
+    hosts.run("e", "up")
+    with hulmesh.connect(tmp_path / "e") as client:
+        for step, batches in results:
+            assert_results_equal({1: client.fetch(step, 1)}, batches)
+
+
+def test_flag_lowers_the_retention_of_a_new_directory(create_hosts, tmp_path):
+    hosts = create_hosts(d="z=0", a="etcd", b="etcd", c="etcd")
+    run_in_parallel(hosts.start, hosts.options)
+    wait_for_settings_record(hosts)
+    hosts.stop_all()
+    shutil.rmtree(tmp_path / "d")
+    hosts.start("d", "--retain-steps=2", "--prepare-only")
+    run_in_parallel(lambda name: hosts.run(name, "up", "--retain-steps=2"), "abc")
+    hosts.run("d", "up", "--settings", tmp_path / "a/cluster.json", "--retain-steps=2")
+    hosts.run_step("d")
+    assert json.loads((tmp_path / "d/cluster.json").read_text())["retained_step_count"] == 2
 
 
 def test_corrupt_record_of_its_address_does_not_replace_a_host(create_hosts):

@@ -64,6 +64,11 @@ int RunUp(const UpArguments& arguments) {
                         .credentials_directory = arguments.credentials_directory,
                         .has_settings_file = !arguments.settings_file.empty(),
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
+  for (const auto& [flag, key] :
+       {std::pair("--copies", "copy_count"), std::pair("--retain-steps", "retained_step_count"),
+        std::pair("--retain-unclaimed", "unclaimed_retention")}) {
+    if (arguments.cluster_flags.WasGiven(flag)) options.retention_flag_keys.emplace_back(key);
+  }
   if (arguments.skips_wait) options.last_stage = LaunchStage::kSpawned;
   if (arguments.only_prepares) options.last_stage = LaunchStage::kPrepared;
   if (!hosts.empty()) {

@@ -125,9 +125,15 @@ void RecordExplicitSettings(const StateDirectory& state_directory, const LaunchO
                             const std::vector<std::string>& changed_keys) {
   if (options.deployment) return;
   UpdateDeployment(state_directory, [&](Deployment& deployment) {
-    if (options.has_settings_file) deployment.ConfirmSettings();
     if (!deployment.has_unchecked_settings) return;
-    deployment.explicit_setting_keys.insert(changed_keys.begin(), changed_keys.end());
+    std::set<std::string>& keys = deployment.explicit_setting_keys;
+    if (options.has_settings_file) {
+      deployment.has_copied_settings = true;
+      for (const std::string& key : changed_keys) keys.erase(key);
+    } else {
+      keys.insert(changed_keys.begin(), changed_keys.end());
+    }
+    keys.insert(options.retention_flag_keys.begin(), options.retention_flag_keys.end());
   });
 }
 

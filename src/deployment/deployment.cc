@@ -18,8 +18,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Deployment, host_ips, local_host
                                                 etcd_host_indexes, base_port, host_names, link_ips,
                                                 client_group, dns_names, host_generations,
                                                 etcd_generation, has_unpublished_address,
-                                                has_unchecked_settings, explicit_setting_keys,
-                                                successor_ip, etcd_cluster_id)
+                                                has_unchecked_settings, has_copied_settings,
+                                                explicit_setting_keys, successor_ip,
+                                                etcd_cluster_id)
 
 std::string Deployment::GetDnsName(int host_index) const {
   const auto found = dns_names.find(host_index);

@@ -47,6 +47,8 @@ struct Deployment {
   // etcd's record. Its nodes write the log only while that record is absent or equal, and never
   // replace it.
   bool has_unchecked_settings = false;
+  // They come from `up --settings`, so they may differ from the record unless they retain less.
+  bool has_copied_settings = false;
   std::set<std::string>
       explicit_setting_keys;    // The operator has changed these, so they may differ.
   std::string successor_ip;     // Set once a spare has replaced this host.
@@ -56,6 +58,7 @@ struct Deployment {
 
   void ConfirmSettings() {
     has_unchecked_settings = false;
+    has_copied_settings = false;
     explicit_setting_keys.clear();
   }
 

@@ -202,7 +202,7 @@ ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
   const std::vector<std::string> keys = ListChangedSettings(config, cluster_config);
   Require(keys.empty(),
           "the cluster was started with other cluster flags, which differ in {}; give a spare "
-          "--settings with another host's cluster.json",
+          "--settings with the cluster.json of a host with machines",
           fmt::join(keys, ", "));
   return config;
 }

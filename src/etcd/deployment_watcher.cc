@@ -96,13 +96,16 @@ void DeploymentWatcher::LogWarningOnce(const std::string& message) {
 bool DeploymentWatcher::TryCheckSettings() {
   try {
     EtcdGateway gateway(ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory());
-    std::vector<std::string> keys =
-        ListChangedSettings(config_, ReadClusterSettings(config_, deployment_, gateway));
+    const ClusterConfig recorded = ReadClusterSettings(config_, deployment_, gateway);
+    std::vector<std::string> keys = deployment_.has_copied_settings
+                                        ? ListLoweredRetentionSettings(config_, recorded)
+                                        : ListChangedSettings(config_, recorded);
     std::erase_if(keys,
                   [&](const auto& key) { return deployment_.explicit_setting_keys.contains(key); });
     Require(keys.empty(),
             "the cluster's settings differ in {}; run `hulmesh down`, and `hulmesh up` with "
-            "only --state-dir and --settings with another host's cluster.json",
+            "only --state-dir and --settings with the cluster.json of another host with machines. "
+            "To lower --retain-steps, --retain-unclaimed or --copies, add that flag",
             fmt::join(keys, ", "));
     return true;
   } catch (const IoError&) {

@@ -92,4 +92,19 @@ std::vector<std::string> ListChangedSettings(const ClusterConfig& first,
   return {keys.begin(), keys.end()};
 }
 
+std::vector<std::string> ListLoweredRetentionSettings(const ClusterConfig& config,
+                                                      const ClusterConfig& recorded) {
+  std::vector<std::string> keys;
+  if (config.copy_count < recorded.copy_count) keys.emplace_back("copy_count");
+  if (config.GetRetainedStepCount(true) < recorded.GetRetainedStepCount(true) ||
+      config.GetRetainedStepCount(false) < recorded.GetRetainedStepCount(false)) {
+    keys.emplace_back("retained_step_count");
+  }
+  if (config.unclaimed_retention.value_or(Duration::max()) <
+      recorded.unclaimed_retention.value_or(Duration::max())) {
+    keys.emplace_back("unclaimed_retention");
+  }
+  return keys;
+}
+
 }  // namespace hulmesh

@@ -21,4 +21,8 @@ ClusterConfig ReadClusterSettings(const ClusterConfig& config, const Deployment&
 [[nodiscard]] std::vector<std::string> ListChangedSettings(const ClusterConfig& first,
                                                            const ClusterConfig& second);
 
+// Returns the keys with which `config` keeps fewer results, or fewer copies, than `recorded`.
+[[nodiscard]] std::vector<std::string> ListLoweredRetentionSettings(const ClusterConfig& config,
+                                                                    const ClusterConfig& recorded);
+
 }  // namespace hulmesh
