@@ -174,6 +174,35 @@ def test_uses_settings_and_faults_of_running_cluster(run_hulmesh, run_report, st
     assert all(step["token_count"] == 70 and step["refused_count"] for step in report["steps"])
 
 
+def test_report_has_the_state_of_a_running_cluster(
+    run_hulmesh, run_report, start_cluster, tmp_path
+):
+    directory = start_cluster("--torus=2x2x2", "--experts=8", "--top-k=2", "--allow-faults")
+    row = [7, 6, 5, 4, 3, 2, 1, 0]
+    path = tmp_path / "placement.json"
+    path.write_text(json.dumps({"physical_to_logical_map": [row]}))
+    run_hulmesh("place", "--state-dir", directory, "--placement", path, "--apply")
+    flags = ("--state-dir", directory, "--tokens=10", "--steps=1")
+    report = run_report("bench", *flags)
+    assert report["config"]["placement"] == [row]
+    assert "existing_faults" not in report["config"]
+    experts = report["sample_tree"]["experts"]
+    assert [row[each["machine"]] for each in experts] == [each["expert"] for each in experts] != []
+    run_hulmesh("fault", "--state-dir", directory, "kill", "--machine=3")
+    assert run_report("bench", *flags)["config"]["existing_faults"] == ["kind=kill,machine=3"]
+
+
+def test_report_identifies_the_values_of_its_counts(run_report, tmp_path):
+    path = tmp_path / "counts.json"
+    configs = []
+    for count in (1, 1, 100):
+        path.write_text(json.dumps([count] + [1] * 7))
+        flags = ("--torus=2x2x2", "--top-k=2", "--tokens=10", "--steps=1", "--counts", path)
+        configs.append(run_report("plan", *flags)["config"])
+    assert configs[0] == configs[1]
+    assert [key for key in configs[0] if configs[0][key] != configs[2][key]] == ["counts_digest"]
+
+
 def test_rejects_fault_on_cluster_that_does_not_allow_it(run_hulmesh, start_cluster):
     flags = ("--state-dir", start_cluster("--torus", "2x1x1"))
     process = run_hulmesh("bench", *flags, "--fault", "step=0,kind=kill,machine=1", check=False)

@@ -3,6 +3,7 @@
 #include <ctime>
 #include <deque>
 #include <numeric>
+#include <set>
 
 #include "base/check.h"
 #include "base/parallel.h"
@@ -128,6 +129,7 @@ class BenchRun {
       }
       CheckBatch();
       ExchangeMeasurements();
+      if (step == 0) ReportInitialState();
       ReportBatch();
       step += step_count_;
     }
@@ -200,6 +202,7 @@ class BenchRun {
     const StepResult result = client_.Exchange({}, {.timeout = GetStepTimeout()});
     empty_step_ = result.step;
     if (reporting_host_) return;
+    if (!result.lost_ranks.empty()) report_.SetConfigFields({{"lost_ranks", result.lost_ranks}});
     MachineSet machines = MachineSet::MakeFull(config_.GetMachineCount());
     for (const int rank : result.lost_ranks) machines.Erase(rank);
     reporting_host_ = GetHostIndex(config_, SelectReportingMachine(scenario_, machines));
@@ -371,6 +374,13 @@ class BenchRun {
       report_.AddStep(std::move(records[index]), interval.traffic, interval.view);
       options_.on_step_checked(report_.GetSteps().back());
     }
+  }
+
+  void ReportInitialState() {
+    report_.SetPlacement(placements_.front()->GetRows());
+    std::set<std::string> faults;
+    for (const Fault& fault : batch_.existing_faults) faults.insert(FormatFault(fault));
+    if (!faults.empty()) report_.SetConfigFields({{"existing_faults", faults}});
   }
 
   void ReportBatch() {

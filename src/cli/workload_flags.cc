@@ -7,6 +7,8 @@
 #include <cstdio>
 
 #include "base/check.h"
+#include "base/hash.h"
+#include "base/serialization.h"
 #include "base/text.h"
 #include "cli/output_files.h"
 #include "placer/counts_file.h"
@@ -155,6 +157,8 @@ Scenario WorkloadFlags::CompleteScenario(ClusterConfig config, ExpertCounts coun
             scenario.config.expert_count);
     const int token_count = spec_.token_count.value_or(WorkloadDefaults{}.token_count);
     scenario.spec = {.name = "counts", .token_count = token_count, .seed = spec_.seed};
+    scenario.counts_digest =
+        fmt::format("{:016x}", HashBytes(Encode(nlohmann::json(counts).dump())));
     scenario.workload = std::make_shared<CountsWorkload>(std::move(counts), token_count, spec_.seed,
                                                          scenario.config);
   } else if (trace_path_.empty()) {

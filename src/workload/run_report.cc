@@ -151,8 +151,15 @@ std::string FormatItems(const Json& summary, std::string_view title,
 
 RunReport::RunReport(const Scenario& scenario, std::string source)
     : scenario_(scenario),
+      config_(scenario.config),
       source_(std::move(source)),
       planner_sample_(SamplePlanner(scenario.config, scenario.workload->GenerateStep(0))) {}
+
+void RunReport::SetPlacement(PlacementRows rows) {
+  if (rows == PadPlacementRows(config_.placement, config_.GetMachineCount())) return;
+  config_.placement = std::move(rows);
+  planner_sample_ = SamplePlanner(config_, scenario_.workload->GenerateStep(0));
+}
 
 void RunReport::AddStep(StepRecord record, const LinkTraffic& traffic, const NetworkView& view) {
   OptimizeStep(record);
@@ -211,8 +218,9 @@ Json RunReport::MakeConfigJson() const {
   } else {
     json["trace"] = scenario_.trace_path;
   }
+  if (!scenario_.counts_digest.empty()) json["counts_digest"] = scenario_.counts_digest;
   json.update(config_fields_);
-  json.update(ConvertConfigToJson(scenario_.config));
+  json.update(ConvertConfigToJson(config_));
   return json;
 }
 

@@ -27,6 +27,8 @@ class RunReport {
   void AddPass(double seconds) { pass_seconds_.push_back(seconds); }
   // Adds the command's own settings to `config`.
   void SetConfigFields(const nlohmann::ordered_json& fields) { config_fields_.update(fields); }
+  // Replaces the scenario's placement in `config` and `sample_tree`.
+  void SetPlacement(PlacementRows rows);
   // Adds or replaces fields of the summary.
   void SetSummaryFields(const nlohmann::ordered_json& fields) { summary_fields_.update(fields); }
 
@@ -51,6 +53,7 @@ class RunReport {
   [[nodiscard]] nlohmann::ordered_json MakeLinkDetailsJson() const;
 
   const Scenario& scenario_;
+  ClusterConfig config_;  // That of `scenario_`, with the placement at the start of the run.
   std::string source_;
   PlannerSample planner_sample_;
   std::vector<StepRecord> steps_;

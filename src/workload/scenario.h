@@ -16,6 +16,7 @@ struct Scenario {
   // The name is "trace" if `trace_path` is set. The seed also selects token values and weights.
   WorkloadSpec spec;
   std::string trace_path;
+  std::string counts_digest;  // Of the values of --counts, or empty.
   std::shared_ptr<const Workload> workload;
   std::uint64_t step_count = 0;
   std::vector<ScheduledFault> faults;  // Ordered by step and moment.
