@@ -80,8 +80,9 @@ def test_status_counts_the_results_that_were_lost_before_a_recovery(create_hosts
     assert hosts.get_status()["lost_result_count"] == 1
 
 
-def test_removed_member_is_reported_with_its_remedy(create_hosts, tmp_path):
-    hosts = create_hosts()
+@pytest.mark.parametrize("last_host_options", ["z=2 etcd", "etcd"])
+def test_removed_member_is_reported_with_its_remedy(create_hosts, tmp_path, last_host_options):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c=last_host_options)
     hosts.start_all()
     result = hosts.run_step()
     hosts.stop_all()

@@ -271,6 +271,9 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
     const bool waits = options.last_stage == LaunchStage::kServing;
     if (!waits || missing.machines.empty())
       WaitForNewEtcdMembers(state_directory, new_members, waits);
+    // A removed member exits when it reaches a peer, which WaitUntilServing then reports.
+    if (waits && new_members.empty() && deployment.GetLocalMachines(config).empty())
+      WaitForNewEtcdMembers(state_directory, missing.etcd_members, false);
   }
   if (options.last_stage >= LaunchStage::kSpawned) {
     // etcd may need them for its quorum until their successors have joined.

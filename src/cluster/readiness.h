@@ -13,7 +13,7 @@ struct Readiness {
   bool has_miswired_cable = false;
 };
 
-// Waits a few seconds for this host's new etcd members to join, if another member runs or
+// Waits a few seconds for this host's newly started etcd members to join, if another member runs or
 // `expects_other_hosts`. Until they have joined, the cluster cannot lose another member.
 void WaitForNewEtcdMembers(const StateDirectory& state_directory, std::span<const int> members,
                            bool expects_other_hosts);
