@@ -298,17 +298,36 @@ def test_flag_lowers_the_retention_of_a_new_directory(create_hosts, tmp_path):
     assert json.loads((tmp_path / "d/cluster.json").read_text())["retained_step_count"] == 2
 
 
+def replace_first_address(hosts, old_suffix, new_suffix):
+    entries = hosts.post_to_etcd(0, "kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]
+    (entry,) = (each for each in entries if b"first_addresses" in base64.b64decode(each["key"]))
+    value = base64.b64decode(entry["value"]).replace(old_suffix, new_suffix)
+    hosts.post_to_etcd(
+        0, "kv/put", {"key": entry["key"], "value": base64.b64encode(value).decode()}
+    )
+
+
 def test_corrupt_record_of_its_address_does_not_replace_a_host(create_hosts):
     hosts = create_hosts(**FOUR_HOSTS)
     hosts.start_all()
     wait_until(lambda: [3, 1] in hosts.read_deployment("d")["host_generations"])
     hosts.run("d", "down")
-    entries = hosts.post_to_etcd(0, "kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]
-    (entry,) = (each for each in entries if b"first_addresses" in base64.b64decode(each["key"]))
-    value = base64.b64decode(entry["value"]).replace(b'.4"', b'.5"')
-    hosts.post_to_etcd(
-        0, "kv/put", {"key": entry["key"], "value": base64.b64encode(value).decode()}
-    )
+    replace_first_address(hosts, b'.4"', b'.5"')
     hosts.run("d", "up")
     hosts.run_step("d")
     assert hosts.read_deployment("d")["successor_ip"] == ""
+
+
+def test_host_file_repairs_a_corrupt_address_of_another_host(create_hosts):
+    hosts = create_hosts(**FOUR_HOSTS, e="z=4")
+    hosts.start_all()
+    wait_until(
+        lambda: all([4, 1] in hosts.read_deployment(name)["host_generations"] for name in "abcde")
+    )
+    hosts.run("d", "down", "--remove")
+    replace_first_address(hosts, b'.5"', b'.7"')
+    hosts.start("d", "--prepare-only")
+    replace_first_address(hosts, b'.7"', b'.5"')
+    hosts.start("d", "--no-wait")
+    wait_until(lambda: hosts.read_deployment("d")["host_ips"][4] == hosts.addresses["e"])
+    hosts.wait_until_healthy()

@@ -85,6 +85,14 @@ void ApplyHostFile(const StateDirectory& state_directory, const Deployment& requ
   if (deployment.host_names.empty()) deployment.host_names = requested.host_names;
   deployment.has_unpublished_address |= has_new_ip;
   deployment.SetAddress(host, requested.GetLocalIp(), requested.GetDnsName(host));
+  // An address that the file contradicts may come from a corrupt etcd member. With a lower
+  // generation, the next read applies that record again.
+  for (auto& [other_host, generation] : deployment.host_generations) {
+    if (other_host != host && generation > 0 && deployment.GetDnsName(other_host).empty() &&
+        requested.host_ips.at(other_host) != deployment.host_ips.at(other_host)) {
+      --generation;
+    }
+  }
 }
 
 Deployment UpdateExistingDeployment(const StateDirectory& state_directory,
