@@ -139,3 +139,28 @@ def test_recovered_member_keeps_its_data_beside_a_second_cluster(
     wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_leader"])
     hosts.start_all()
     hosts.assert_stored(*result)
+
+
+@pytest.mark.xfail(reason="OP62: the directory takes the id of the first quorum", strict=False)
+def test_upgraded_host_without_a_member_rejoins_after_a_second_cluster(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2", a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
+    hosts.start_all()
+    result = hosts.run_step("d")
+    hosts.stop_all()
+    deployment = hosts.read_deployment("d")
+    del deployment["etcd_cluster_id"]  # As in version 0.3.0.
+    (tmp_path / "d/deployment.json").write_text(json.dumps(deployment))
+    for name in "bc":
+        shutil.rmtree(tmp_path / name)
+        hosts.start(name, "--no-wait")
+    wait_until(lambda: hosts.read_deployment("b")["etcd_cluster_id"])
+    hosts.run("d", "up", "--timeout=2", check=False)
+    hosts.run("d", "down")
+    run_in_parallel(lambda name: hosts.run(name, "down", "--remove"), "bc")
+    hosts.run("a", "recover", "--accept-loss")
+    hosts.run("a", "up", "--no-wait")
+    wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_leader"])
+    for name in "dbc":
+        hosts.start(name, "--no-wait")
+    wait_until(lambda: hosts.get_status().get("member_count") == 4)
+    hosts.assert_stored(*result)

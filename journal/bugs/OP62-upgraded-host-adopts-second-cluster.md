@@ -1,0 +1,23 @@
+# OP62: an upgraded host without an etcd member takes the id of a second cluster
+
+## Found by
+
+Independent testing of the fix of OP50.
+
+## Symptom
+
+Two members lost their disks at the stop for the upgrade, and created a second cluster. After its removal and `recover`, `up` on a host with intact data
+failed with "etcd holds another cluster".
+
+## Cause
+
+A directory of version 0.3.0 has no id. Without a member's log, it saves that of the first quorum that answers, although its nodes refuse that cluster.
+
+## Fix
+
+Open, and not attempted. The id could be saved only once a node has served, but each reader of the records would then run without the check of the id
+until then. Deleting `etcd_cluster_id` from that host's `deployment.json` lets it rejoin.
+
+## Test
+
+`test_upgraded_host_without_a_member_rejoins_after_a_second_cluster` in `tests/test_etcd_recovery.py` is an expected failure.
