@@ -247,7 +247,8 @@ def test_backward_through_random_experts_raises(cluster, generator):
 
 
 @pytest.mark.parametrize(
-    ("scale", "generator"), [(0.0, None), (2**-8, None), (2**-8, torch.Generator())]
+    ("scale", "generator"),
+    [(0.0, None), (2**-8, None), (0.0, torch.Generator()), (2**-8, torch.Generator())],
 )
 @pytest.mark.parametrize("is_compiled", [False, True])
 def test_backward_through_dropout_of_a_small_adapter_raises(cluster, scale, generator, is_compiled):
@@ -266,6 +267,44 @@ def test_backward_through_dropout_of_a_small_adapter_raises(cluster, scale, gene
         with pytest.raises(hulmesh.Error, match="is random"):
             output.sum().backward()
     assert adapter.grad is None
+
+
+def test_backward_through_dropout_with_a_forked_generator_raises(cluster):
+    def run_expert(layer, expert, rows):
+        with torch.random.fork_rng(devices=[]):
+            torch.set_rng_state(states.pop())
+            dropped = torch.nn.functional.dropout(rows, 0.5)
+            states.append(torch.get_rng_state())
+        return (rows + dropped * adapter).bfloat16()
+
+    adapter, states = torch.zeros(HIDDEN_SIZE, requires_grad=True), [torch.get_rng_state()]
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch()})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
+    assert adapter.grad is None
+
+
+def test_random_numbers_with_a_constant_seed_do_not_fail_backward(cluster):
+    def run_expert(layer, expert, rows):
+        return Experts()(layer, expert, rows)
+
+    batch = make_batch(requires_grad=True)
+    with connect_worker(cluster, run_expert) as client:
+        client.exchange({0: batch})[0].output.sum().backward()
+    assert_is_close(batch[0].grad, compute_plain_gradients()[0])
+
+
+def test_expert_function_stays_compiled_after_backward(cluster):
+    def run_expert(layer, expert, rows):
+        return rows * (2 if torch.compiler.is_compiling() else 1)
+
+    torch.compiler.reset()
+    function = torch.compile(run_expert, backend="aot_eager", dynamic=True)
+    with connect_worker(cluster, function) as client:
+        output = client.exchange({0: make_batch(requires_grad=True)})[0].output
+        output.sum().backward()
+        assert torch.equal(client.exchange({0: make_batch()})[0].output, output)
 
 
 def test_random_numbers_of_another_thread_do_not_fail_backward(cluster):

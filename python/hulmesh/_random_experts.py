@@ -13,13 +13,25 @@ _MAX_RELATIVE_DIFFERENCE = 2**-7
 class _RandomOperationDetector(TorchDispatchMode):
     """Sees the operations of the current thread only, with any generator."""
 
-    has_random_operation = False
+    def __init__(self, device: Any) -> None:
+        super().__init__()
+        self._device = device
+        self.generator_states: list[torch.Tensor] = []  # Before each random operation.
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        """Keeps a compiled function compiled under this mode."""
+        return True
 
     def __torch_dispatch__(
         self, function: Any, types: Any, arguments: Any = (), options: Any = None
     ) -> Any:
-        self.has_random_operation |= torch.Tag.nondeterministic_seeded in function.tags
-        return function(*arguments, **(options or {}))
+        options = options or {}
+        if torch.Tag.nondeterministic_seeded in function.tags:
+            values = (*arguments, *options.values())
+            states = [each.get_state() for each in values if isinstance(each, torch.Generator)]
+            self.generator_states += states or _read_generator_states(self._device)
+        return function(*arguments, **options)
 
 
 def _read_generator_states(device: Any) -> list[torch.Tensor]:
@@ -42,12 +54,15 @@ def is_random(
     if (first - second).norm() > _MAX_RELATIVE_DIFFERENCE * first.norm():
         return True
     has_new_state = not all(map(torch.equal, states, _read_generator_states(device)))
-    if not has_new_state and torch.equal(first, second):
-        return False
-    # Other threads use the default generators too, and the order of additions may vary.
-    try:
-        with _RandomOperationDetector() as detector:
+
+    def record_generator_states() -> list[bytes]:
+        with _RandomOperationDetector(device) as detector:
             compute_outputs()
-    except RuntimeError:  # A function that is compiled with `fullgraph` rejects the mode.
+        return [each.numpy().tobytes() for each in detector.generator_states]
+
+    # Other threads use the default generators too, and the function may have its own.
+    try:
+        used_states = record_generator_states()
+        return bool(used_states) and used_states != record_generator_states()
+    except RuntimeError:  # Higher-order operators and `fullgraph` functions may reject the mode.
         return has_new_state
-    return detector.has_random_operation
