@@ -346,6 +346,17 @@ def test_state_for_the_original_experts_is_rejected_before_anything_loads(cluste
         assert_logits_are_close(compute_logits(model), compute_logits(create_model()))
 
 
+@pytest.mark.parametrize("is_training", [False, True])
+def test_functional_call_with_the_original_experts_raises(cluster, is_training):
+    model, tokens = parallelize_rank(create_model(), cluster, 0, 1), torch.tensor([[1, 2, 3]])
+    with model.expert_parallelism:
+        state = {"model.layers.1.mlp.experts.down_proj": torch.zeros(8, 64, 32)}
+        with pytest.raises(hulmesh.InvalidArgument, match=r"experts\.down_proj was assigned"):
+            torch.func.functional_call(model.train(is_training), state, tokens)
+        output = torch.func.functional_call(model.eval(), model.state_dict(), tokens)
+        assert_logits_are_close(output.logits, create_model()(tokens).logits)
+
+
 def test_adapter_on_the_experts_is_rejected_unless_it_was_merged(cluster):
     """PEFT lists its adapters in `peft_config`, and only warns about a target that is absent."""
     model, expected = create_model(), compute_logits(create_model())

@@ -116,6 +116,16 @@ def check_state_dict(module: Any, state_dict: Mapping[str, Any], prefix: str, *_
             )
 
 
+def check_original_parameters(name: str, module: Any) -> None:
+    """Raises if a removed parameter of the experts `module` is set, as by `functional_call`."""
+    for parameter_name in module.expert_shapes:
+        if getattr(module, parameter_name, None) is not None:
+            raise InvalidArgument(
+                f"{name}.{parameter_name} was assigned or passed to functional_call, but the "
+                "experts are spread over the processes; set it before parallelize"
+            )
+
+
 def check_adapters(model: Any, name: str, module: Any, merged_adapters: Iterable[str]) -> None:
     """Raises if a PEFT adapter of `model` targets a parameter of the experts `module`."""
     for adapter, config in getattr(model, "peft_config", {}).items():

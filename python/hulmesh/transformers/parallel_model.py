@@ -42,7 +42,11 @@ from hulmesh.transformers._weights import (
     remove_expert_weights,
     restore_expert_weights,
 )
-from hulmesh.transformers._wrappers import check_adapters, check_state_dict
+from hulmesh.transformers._wrappers import (
+    check_adapters,
+    check_original_parameters,
+    check_state_dict,
+)
 
 _IMPLEMENTATION_NAME = "hulmesh"
 _FINALIZER_PRIORITY = -100  # After multiprocessing has flushed its queues.
@@ -381,6 +385,7 @@ class ExpertParallelism:
         self._experts.check_placement()
         name, module = self._module_names[layer], self._modules[layer]
         check_adapters(self.model, name, module, self._merged_adapters)
+        check_original_parameters(name, module)
 
     def _list_training_parameters(self) -> list[torch.nn.Parameter]:
         is_training = any(module.training for module in self._modules)
