@@ -227,6 +227,18 @@ def test_second_derivative_raises(cluster):
             torch.autograd.grad(gradient.square().sum(), x)
 
 
+@pytest.mark.parametrize("index", [0, 2], ids=["x", "topk_weights"])
+@pytest.mark.parametrize("stride", [1, 2])
+def test_forward_mode_differentiation_raises(cluster, index, stride):
+    forward_ad, batch = torch.autograd.forward_ad, [each[::stride] for each in make_batch()]
+    with connect_worker(cluster, Experts()) as client, torch.no_grad(), forward_ad.dual_level():
+        batch[index] = forward_ad.make_dual(batch[index], torch.ones_like(batch[index]))
+        with pytest.raises(hulmesh.InvalidArgument, match="forward-mode differentiation"):
+            client.exchange({0: batch})
+        batch[index] = batch[index].detach()
+        assert_is_close(client.exchange({0: batch})[0].output, Experts().run_layer(*batch))
+
+
 def test_hook_of_an_expert_applies_once(cluster):
     experts = Experts()
     experts.weights.register_hook(lambda gradient: 3 * gradient)

@@ -357,6 +357,17 @@ def test_functional_call_with_the_original_experts_raises(cluster, is_training):
         assert_logits_are_close(output.logits, create_model()(tokens).logits)
 
 
+def test_tangent_of_an_expert_parameter_raises(cluster):
+    model, forward_ad = parallelize_rank(create_model(), cluster, 0, 1), torch.autograd.forward_ad
+    name = "model.layers.1.mlp.experts.local_experts.0.down_proj"
+    with model.expert_parallelism, torch.no_grad(), forward_ad.dual_level():
+        parameter = model.get_parameter(name)
+        state = {name: forward_ad.make_dual(parameter, torch.ones_like(parameter))}
+        with pytest.raises(hulmesh.InvalidArgument, match="forward-mode differentiation"):
+            torch.func.functional_call(model, state, torch.tensor([[1, 2, 3]]))
+        assert_logits_are_close(compute_logits(model), compute_logits(create_model()))
+
+
 def test_adapter_on_the_experts_is_rejected_unless_it_was_merged(cluster):
     """PEFT lists its adapters in `peft_config`, and only warns about a target that is absent."""
     model, expected = create_model(), compute_logits(create_model())

@@ -33,6 +33,14 @@ def contains_tensor(rows: Rows) -> bool:
     return is_tensor(rows[0] if isinstance(rows, (tuple, list)) else rows)
 
 
+def reject_tangent(tensor: Array) -> None:
+    if sys.modules["torch"].autograd.forward_ad.unpack_dual(tensor).tangent is not None:
+        raise InvalidArgument(
+            f"the tensor of shape {list(tensor.shape)} has a tangent, but forward-mode "
+            "differentiation is not supported; use backward, or detach the tensor"
+        )
+
+
 def convert_to_numpy(value: Array, name: str) -> NDArray[Any]:
     """Returns `value` without a copy. BF16 becomes uint16 bits and FP8 e4m3fn uint8 bits."""
     if is_tensor(value):
@@ -40,6 +48,7 @@ def convert_to_numpy(value: Array, name: str) -> NDArray[Any]:
 
         if not value.is_cpu:
             raise InvalidArgument(f"{name} is on device {value.device}; expected cpu")
+        reject_tangent(value)
         tensor = value.detach()
         if tensor.dtype == torch.bfloat16:
             return tensor.view(torch.int16).numpy().view(np.uint16)
@@ -101,6 +110,7 @@ def _borrow_tensor(tensor: Array, dtype: Any, shape: tuple[int, int]) -> Any:
         and tensor.is_cpu
         and tensor.is_contiguous()
     ):
+        reject_tangent(tensor)
         return tensor, tensor.data_ptr(), tensor.nbytes
     return None
 

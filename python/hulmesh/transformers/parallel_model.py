@@ -14,6 +14,7 @@ import numpy as np
 import torch
 from transformers.integrations.moe import ALL_EXPERTS_FUNCTIONS
 
+from hulmesh._arrays import reject_tangent
 from hulmesh._client_gradients import run_experts
 from hulmesh._cluster_directory import ClusterDirectory, start_shared_cluster
 from hulmesh._devices import resolve_device
@@ -386,6 +387,9 @@ class ExpertParallelism:
         name, module = self._module_names[layer], self._modules[layer]
         check_adapters(self.model, name, module, self._merged_adapters)
         check_original_parameters(name, module)
+        for expert in list(module.local_experts.values()):
+            for parameter in expert._parameters.values():
+                reject_tangent(parameter)
 
     def _list_training_parameters(self) -> list[torch.nn.Parameter]:
         is_training = any(module.training for module in self._modules)
