@@ -87,7 +87,10 @@ def test_ranks_that_restart_after_a_join_pair_the_same_layers():
         assert run_buffers(cluster, 3, check_rank) == [[3, 6, 9, 12, 15, 18]] * 3
 
 
-def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh):
+@pytest.mark.parametrize(
+    "has_timeout", [False, pytest.param(True, marks=pytest.mark.xfail(reason="CN78", strict=True))]
+)
+def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh, has_timeout):
     from hulmesh import deep_ep
 
     def run_shaped_layer(buffer, layer):
@@ -96,7 +99,7 @@ def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh):
         return buffer.combine(rows * layer, handle)[0][0, 0].item()
 
     def run_rank(rank, comm):
-        buffer = deep_ep.Buffer(None, comm=comm, timeout=30)
+        buffer = deep_ep.Buffer(None, comm=comm, timeout=10 if has_timeout else 30)
         assert [run_shaped_layer(buffer, layer) for layer in (1, 2)] == [2, 4]
         state_dir = buffer._steps._clusters._path / f"3-3-{HIDDEN_SIZE}"
         comm.Barrier()
@@ -105,6 +108,9 @@ def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh):
         comm.Barrier()
         if rank != 2:  # Their counts get ahead by an odd number.
             assert run_shaped_layer(buffer, 1) == 2
+        if rank != 2 and has_timeout:  # On the other cluster, which does not lose rank 2.
+            with pytest.raises(hulmesh.StepFailed, match=r"ranks \[2\] have not submitted"):
+                run_shaped_layer(buffer, 2)
         comm.Barrier()
         if rank == 2:
             run_hulmesh("up", "--state-dir", state_dir)
@@ -118,13 +124,15 @@ def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh):
             wait_until(has_joining_rank)
         comm.Barrier()
         sums, join_count = [], 0
-        while len(sums) < 4:
-            try:
-                sums.append(run_shaped_layer(buffer, len(sums) + 1))
-            except hulmesh.StepFailed as failure:
-                assert failure.reason == hulmesh.FailureReason.JOIN and join_count < 5
-                sums, join_count = [], join_count + 1
-        buffer.destroy()
+        try:
+            while len(sums) < 4:
+                try:
+                    sums.append(run_shaped_layer(buffer, len(sums) + 1))
+                except hulmesh.StepFailed as failure:
+                    assert failure.reason == hulmesh.FailureReason.JOIN and join_count < 5
+                    sums, join_count = [], join_count + 1
+        finally:
+            buffer.destroy()
         return sums
 
     assert run_thread_ranks(3, run_rank) == [[2, 4, 6, 8]] * 3
