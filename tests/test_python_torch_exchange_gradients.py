@@ -651,6 +651,23 @@ def test_inputs_may_change_after_submit(cluster):
         assert_is_close(actual.grad, expected)
 
 
+@pytest.mark.parametrize("method", ["exchange", "submit"])
+def test_failure_to_clone_the_inputs_fails_the_step_of_the_peer(cluster, method):
+    with (
+        connect_worker(cluster, Experts(), [0], world=range(2)) as client,
+        connect_worker(cluster, Experts(), [1], world=range(2)) as peer,
+    ):
+        with (
+            mock.patch("hulmesh._client_gradients._clone_inputs", side_effect=MemoryError),
+            pytest.raises(MemoryError),
+        ):
+            getattr(client, method)({0: make_batch(requires_grad=True)})
+        step = client.submit({})
+        with pytest.raises(hulmesh.StepFailed, match="MemoryError"):
+            peer.exchange({})
+        assert peer.exchange({}).step == step.result().step
+
+
 def make_spread_batch():
     """Each token has an expert on each rank."""
     x = torch.ones(3, HIDDEN_SIZE, dtype=torch.bfloat16, requires_grad=True)

@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, Self, TypeAlias
 
 import numpy as np
@@ -40,6 +40,7 @@ from hulmesh.results import (
 from hulmesh.steps import DispatchHandle, PendingStep, convert_seconds
 
 Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
+_Recorder: TypeAlias = Callable[[dict[int, RankResult]], None]
 
 _MAX_SLOT_COUNT = 8192
 _BARRIER_LABEL = 2**64 - 2**56  # Below those of the backward steps.
@@ -52,6 +53,7 @@ class _Call(NamedTuple):
     native_batches: list["_native.Batch"]
     options: "_native.StepOptions"
     failed_barrier: "_native.PendingStep | None"  # If set, it is the step of the call.
+    record_gradient: _Recorder | None  # As in OutputFormat.
 
 
 def _convert_integer(value: Any, name: str, minimum: int = -(2**31), limit: int = 2**31) -> int:
@@ -163,7 +165,7 @@ class Client:
         other clients.
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label)
-        output_format = self._make_exchange_format(call, layer)
+        output_format = self._make_exchange_format(call)
         if call.failed_barrier is not None:
             return wait_for_result(call.failed_barrier.wait, output_format)
         return wait_for_result(
@@ -190,7 +192,7 @@ class Client:
         native = call.failed_barrier or self._native.submit(
             call.native_batches, call.options, bool(copy)
         )
-        return PendingStep(native, self._make_exchange_format(call, layer))
+        return PendingStep(native, self._make_exchange_format(call))
 
     @run_eagerly
     def synchronize(self, *, timeout: float | None = None) -> list[int]:
@@ -376,7 +378,7 @@ class Client:
         copy: bool = False,
     ) -> _Call:
         """An exception uses up the call's number, so that the group stays in step."""
-        seconds, checked_label, failed_barrier = None, 0, None
+        seconds, checked_label, failed_barrier, record_gradient = None, 0, None, None
         try:
             seconds = _convert_timeout(timeout)
             checked_label = _convert_unsigned(label, "label")
@@ -401,6 +403,8 @@ class Client:
                     is_fp8, has_tokens = native[3] is not None, native[1] > 0
                 elif native[1] > 0 and is_fp8 != (native[3] is not None):
                     raise InvalidArgument("some ranks have FP8 pairs and others BF16 rows")
+            if is_exchange:
+                record_gradient = self._prepare_gradient(host_batches, layer, bool(is_fp8))
             seconds, failed_barrier = self._resolve_barrier_step(self._unresolved_barrier, seconds)
             if self._clear_barrier_request() and is_exchange and failed_barrier is None:
                 seconds, failed_barrier = self._take_barrier_step(seconds)
@@ -410,10 +414,10 @@ class Client:
         options = (layer, seconds, bool(allow_refused), is_fp8, checked_label)
         device = next(filter(None, devices.values()), self._worker.device)
         if device is None:
-            return _Call(batches, None, converted, options, failed_barrier)
+            return _Call(batches, None, converted, options, failed_barrier, record_gradient)
         # An omitted rank gets its results where the others do.
         devices = dict.fromkeys(self.ranks, device) | devices
-        return _Call(host_batches, devices, converted, options, failed_barrier)
+        return _Call(host_batches, devices, converted, options, failed_barrier, record_gradient)
 
     def _clear_barrier_request(self) -> bool:
         """Returns whether this is the first call after a backward pass. A dispatch waits for all
@@ -476,18 +480,22 @@ class Client:
             or any(contains_tensor(each[0]) for each in call.batches.values())
         )
 
-    def _make_exchange_format(self, call: _Call, layer: int) -> OutputFormat:
+    def _prepare_gradient(self, batches: Batches, layer: int, is_fp8: bool) -> _Recorder | None:
         may_train_experts = (
             self._worker.as_tensor and self._worker.has_experts() and is_recording_gradients()
         )
-        record_join = None if self._unresolved_barrier is None else self._forget_barrier_step
-        if not may_train_experts and not needs_gradient(call.batches.values()):
-            as_tensor = self._returns_tensors(call)
-            return OutputFormat(self.settings, as_tensor, None, call.devices, record_join)
+        if not self.ranks or not (may_train_experts or needs_gradient(batches.values())):
+            return None
         from hulmesh._client_gradients import prepare_exchange
 
-        record_gradient = prepare_exchange(self, call.batches, layer, is_fp8=bool(call.options[3]))
-        return OutputFormat(self.settings, True, record_gradient, call.devices, record_join)
+        return prepare_exchange(self, batches, layer, is_fp8)
+
+    def _make_exchange_format(self, call: _Call) -> OutputFormat:
+        as_tensor = call.record_gradient is not None or self._returns_tensors(call)
+        record_join = None if self._unresolved_barrier is None else self._forget_barrier_step
+        return OutputFormat(
+            self.settings, as_tensor, call.record_gradient, call.devices, record_join
+        )
 
     def _prepare_training(self) -> None:
         """Fixes the placement until `close`. Raises Error if it has replicas, or has changed."""
