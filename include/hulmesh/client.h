@@ -138,7 +138,8 @@ class DispatchHandle {
   DispatchHandle& operator=(DispatchHandle&& other) noexcept;
   ~DispatchHandle();  // Calls Discard.
 
-  // Returns whether GetReceived would return or throw at once, after at most `timeout`.
+  // Returns whether GetReceived would return or throw at once, after at most `timeout`. An
+  // exception from `check_interrupt` cancels the step, as in Client::Dispatch.
   [[nodiscard]] bool WaitFor(Timeout timeout) const;
   // One entry per rank of the client, ascending. It has no rows for a lost rank. After
   // Client::SubmitDispatch it waits, and throws as Client::Dispatch does.

@@ -130,7 +130,7 @@ DispatchHandle::~DispatchHandle() {
 
 bool DispatchHandle::WaitFor(Timeout timeout) const {
   const TimePoint deadline = MakeDeadline(timeout);
-  return !IsOpen() || core_->WaitForStep(*step_, &ClientCall::is_dispatched, deadline);
+  return !IsOpen() || core_->WaitOrCancelStep(step_, &ClientCall::is_dispatched, deadline);
 }
 
 std::shared_ptr<const std::vector<ReceivedTokens>> DispatchHandle::ShareReceived() const {

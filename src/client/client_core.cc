@@ -237,10 +237,11 @@ bool ClientCore::WaitForStep(const ClientStep& step, bool ClientCall::*flag, Tim
       handle_interrupt);
 }
 
-void ClientCore::FinishStep(const StepPointer& step, bool ClientCall::*flag) {
+bool ClientCore::WaitOrCancelStep(const StepPointer& step, bool ClientCall::*flag,
+                                  TimePoint deadline) {
   RequireOwnProcess();
   try {
-    WaitForStep(*step, flag, TimePoint::max(), [&] { RecordWaitTimeout(step); });
+    return WaitForStep(*step, flag, deadline, [&] { RecordWaitTimeout(step); });
   } catch (const abi::__forced_unwind&) {
     throw;
   } catch (...) {
@@ -250,6 +251,10 @@ void ClientCore::FinishStep(const StepPointer& step, bool ClientCall::*flag) {
     });
     throw;
   }
+}
+
+void ClientCore::FinishStep(const StepPointer& step, bool ClientCall::*flag) {
+  WaitOrCancelStep(step, flag, TimePoint::max());
   const auto error = GetDriver().Inspect([&](const ClientSession&) { return step->error; });
   if (!error) return;
   GetDriver().Update([&](ClientSession& session, Time) {

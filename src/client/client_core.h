@@ -31,6 +31,8 @@ class ClientCore {
   // Returns whether `flag` of `step` is set by `deadline`.
   bool WaitForStep(const ClientStep& step, bool ClientCall::*flag, TimePoint deadline,
                    const std::function<void()>& handle_interrupt = {});
+  // Like WaitForStep, but cancels `step` on an interrupt.
+  bool WaitOrCancelStep(const StepPointer& step, bool ClientCall::*flag, TimePoint deadline);
   // Waits without a deadline, cancels the step on an interrupt, and throws its error.
   void FinishStep(const StepPointer& step, bool ClientCall::*flag);
   // Finishes `step` up to its outputs or its acknowledgement, and throws for refusals.

@@ -290,6 +290,20 @@ TEST_F(ClientTest, CancelsStepOnInterruptAndLeavesCallerMemoryAlone) {
   EXPECT_THROW(step.Wait(), OutcomeUnknown);
 }
 
+TEST_F(ClientTest, CancelsStepOnInterruptInTheWaitOfADispatchHandle) {
+  std::atomic<bool> is_interrupted = false;
+  Connect({.check_interrupt = [&] {
+    Require<std::range_error>(!is_interrupted.exchange(false), "stop");
+  }});
+  const DispatchHandle handle = client_->SubmitDispatch(MakeBatches());
+  EXPECT_FALSE(handle.WaitFor(Timeout(0.01)));
+  is_interrupted = true;
+  EXPECT_THROW(std::ignore = handle.WaitFor(Timeout(30)), std::range_error);
+  ASSERT_TRUE(handle.WaitFor(Timeout(0)));
+  EXPECT_THAT(nodes_[1]->Receive<Cancel>().reason, HasSubstr("interrupted"));
+  EXPECT_THROW(std::ignore = handle.ShareReceived(), OutcomeUnknown);
+}
+
 TEST_F(ClientTest, ClosesConnectionOnMalformedRowAndNamesItAtTimeout) {
   Connect();
   PendingStep step = client_->Submit(MakeBatches(), {.timeout = Timeout(1)});
