@@ -1,6 +1,8 @@
 """No call waits for good behind a dispatch that is open, dropped or cancelled."""
 
 import contextlib
+import itertools
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -46,16 +48,58 @@ def test_peer_that_is_paused_before_its_combine_is_lost_behind_a_dropped_handle(
         pytest.fail("the job has not resumed")
 
 
-def test_synchronize_that_has_timed_out_fails_no_step_of_a_slow_peer(cluster, options):
+def poll_synchronize(client):
+    with pytest.raises(hulmesh.OutcomeUnknown):
+        client.synchronize(timeout=0)
+
+
+def assert_slow_peer_commits(cluster, options, wait_behind_dropped_handle):
     with cluster.connect([0], **options) as client, cluster.connect([1], **options) as peer:
         with ThreadPoolExecutor(1) as pool:
             peer_dispatch = pool.submit(peer.dispatch, make_batches(peer, 20), allow_refused=True)
             client.dispatch(make_batches(client, 20), timeout=4).cancel()
-        with pytest.raises(hulmesh.OutcomeUnknown):
-            client.synchronize(timeout=0)
+        wait_behind_dropped_handle(client)
         time.sleep(5)
         assert combine_slot_terms(peer, peer_dispatch.result()).lost_ranks == []
         assert client.synchronize() == []
+
+
+def test_synchronize_that_has_timed_out_fails_no_step_of_a_slow_peer(cluster, options):
+    assert_slow_peer_commits(cluster, options, poll_synchronize)
+
+
+def test_interrupted_synchronize_fails_no_step_of_a_slow_peer(cluster, options):
+    signal_counts = itertools.count()
+
+    def interrupt_native_wait(number, frame):
+        if frame.f_code.co_name == "<lambda>" and next(signal_counts) == 2:
+            raise KeyboardInterrupt
+
+    def interrupt_synchronize(client):
+        previous_handler = signal.signal(signal.SIGALRM, interrupt_native_wait)
+        try:
+            signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+            with pytest.raises(KeyboardInterrupt):
+                client.synchronize(timeout=5)
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            signal.signal(signal.SIGALRM, previous_handler)
+
+    assert_slow_peer_commits(cluster, options, interrupt_synchronize)
+
+
+@pytest.mark.xfail(
+    raises=hulmesh.StepFailed,
+    strict=False,
+    reason="JB65: the time between two polls counts as a wait",
+)
+def test_repeated_polls_fail_no_step_of_a_slow_peer(cluster, options):
+    def poll_twice(client):
+        poll_synchronize(client)
+        time.sleep(4)
+        poll_synchronize(client)
+
+    assert_slow_peer_commits(cluster, options, poll_twice)
 
 
 def test_close_with_a_dropped_handle_fails_no_step(cluster, options):

@@ -15,7 +15,7 @@ Only a combine gives a dispatched step a timeout, and nodes expire only the job'
 ## Fix
 
 When a later call is about to time out behind a discarded dispatch, the client sends a `Combine` with a short timeout for it. A wait in
-`synchronize` does so after the longer of its own timeout and that of the dispatch, so polling fails no step.
+`synchronize` does so after the longer of its own timeout and that of the dispatch, so polling fails no step before the latter has passed (JB65).
 
 ## Cost
 

@@ -339,7 +339,9 @@ std::vector<int> ClientCore::Synchronize(std::optional<Timeout> timeout) {
   DiscardEarlierSteps(UINT64_MAX);
   std::uint64_t last_serial = 0;
   StepPointer last_step;
+  Time start_time{};
   driver_->Update([&](ClientSession& session, Time now) {
+    start_time = now;
     if (!session.GetCalls().empty())
       last_step = std::static_pointer_cast<ClientStep>(session.GetCalls().back());
     last_serial = session.BeginSynchronize(deadline.time_since_epoch() - now, now);
@@ -350,6 +352,8 @@ std::vector<int> ClientCore::Synchronize(std::optional<Timeout> timeout) {
   WaitInterruptibly(
       deadline, [&](TimePoint end) { return driver_->WaitUntil(end, is_finished); },
       [&] {
+        driver_->Update(
+            [&](ClientSession& session, Time) { session.CancelSynchronize(start_time); });
         if (last_step) RecordWaitTimeout(last_step);
       });
   std::exception_ptr error;

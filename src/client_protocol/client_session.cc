@@ -607,6 +607,10 @@ std::uint64_t ClientSession::BeginSynchronize(Duration timeout, Time now) {
   return last_serial;
 }
 
+void ClientSession::CancelSynchronize(Time start_time) {
+  if (synchronize_wait_.start_time == start_time) synchronize_wait_ = {};
+}
+
 bool ClientSession::HasOnlyExpiredCalls() const {
   // A rejection or a cancellation must fail a step for the peers.
   return (numbering_.IsSkipping() || numbering_.IsJoining()) &&

@@ -78,6 +78,8 @@ class ClientSession {
   };
   // Starts a Synchronize that waits for `timeout`, and returns the serial of its last call.
   [[nodiscard]] std::uint64_t BeginSynchronize(Duration timeout, Time now);
+  // An interrupt has ended the Synchronize that began at `start_time`.
+  void CancelSynchronize(Time start_time);
   // True once the calls up to `last_serial` are retired, or all calls have timed out before the job
   // started.
   [[nodiscard]] bool CanSynchronize(std::uint64_t last_serial) const;
