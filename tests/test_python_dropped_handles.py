@@ -5,6 +5,7 @@ import itertools
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
@@ -28,6 +29,10 @@ def dispatch_on_all(clients):
                 lambda each: each.dispatch(make_batches(each, 20), allow_refused=True), clients
             )
         )
+
+
+def take_empty_step(client):
+    return client.combine({}, client.dispatch({})).step
 
 
 def hold_dispatch(client):
@@ -100,6 +105,26 @@ def test_repeated_polls_fail_no_step_of_a_slow_peer(cluster, options):
         poll_synchronize(client)
 
     assert_slow_peer_commits(cluster, options, poll_twice)
+
+
+@pytest.mark.parametrize("method", ["_move_to_devices", "_submit_combine"])
+def test_interrupt_that_drops_a_handle_fails_the_next_step(cluster, options, method):
+    with cluster.connect([0], **options) as client, ClientProcess(cluster, [1], **options) as peer:
+        peer.start_call(take_empty_step)
+        with (
+            mock.patch.object(hulmesh.DispatchHandle, method, side_effect=KeyboardInterrupt),
+            pytest.raises(KeyboardInterrupt),
+        ):
+            take_empty_step(client)
+        client.synchronize()
+        peer.wait_for_call()
+        peer.start_call(take_empty_step)
+        with pytest.raises(hulmesh.StepFailed, match="rank 0 has not resolved"):
+            take_empty_step(client)
+        with pytest.raises(hulmesh.StepFailed, match="rank 0 has not resolved"):
+            peer.wait_for_call()
+        peer.start_call(take_empty_step)
+        assert take_empty_step(client) == peer.wait_for_call()
 
 
 def test_close_with_a_dropped_handle_fails_no_step(cluster, options):

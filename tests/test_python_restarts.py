@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -313,6 +314,51 @@ def test_call_after_an_interrupt_just_before_the_end_of_a_wait_fails(clients, wa
         signal.setitimer(signal.ITIMER_REAL, 0)
         for number, handler in previous_handlers.items():
             signal.signal(number, handler)
+    client.synchronize()
+    assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+    assert_step_commits(client, peer)
+
+
+@contextlib.contextmanager
+def interrupt_constructor(result_type):
+    with (
+        mock.patch.object(result_type, "__init__", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        yield
+
+
+@pytest.mark.parametrize("wait", ["result", "get_outputs"])
+def test_interrupt_in_the_conversion_of_a_result_fails_the_next_step_unless_resolved(clients, wait):
+    client, peer = clients
+    for resolve_step in (
+        None,
+        hulmesh.PendingStep.result,
+        hulmesh.PendingStep.get_outputs,
+        client.get_outcome,
+    ):
+        step = client.submit(make_batches(client, 3))
+        number = peer.exchange({}).step
+        with interrupt_constructor(hulmesh.StepResult):
+            getattr(step, wait)()
+        client.synchronize()
+        if resolve_step:
+            resolve_step(step)
+        else:
+            assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+        assert_step_commits(client, peer)
+        assert step.result().step == number
+
+
+@pytest.mark.parametrize(
+    ("method", "result_type"), [("exchange", hulmesh.StepResult), ("submit", hulmesh.PendingStep)]
+)
+def test_interrupt_after_the_native_call_fails_the_next_step(clients, method, result_type):
+    client, peer = clients
+    peer_step = peer.submit({})
+    with interrupt_constructor(result_type):
+        getattr(client, method)({})
+    peer_step.result()
     client.synchronize()
     assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
     assert_step_commits(client, peer)

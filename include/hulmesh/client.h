@@ -108,6 +108,8 @@ class PendingStep {
   // For a wrapper that turns their timeout into OutcomeUnknown. With peers, further calls then fail
   // until GetOutputs, Wait or Client::GetOutcome has returned for this step.
   void RecordWaitTimeout();
+  // The same for a wrapper that is interrupted in its own code, even after Wait has returned.
+  void RecordInterrupt();
   // Returns the rows as soon as all have arrived, usually before the acknowledgement. They are
   // exact and final, and Wait returns the same memory; but they are not yet durable, and the step
   // may still fail. Throws as Wait does. Can be called repeatedly.
@@ -192,6 +194,8 @@ class Client {
                                    const StepOptions& options = {});
   // Fails the group's next step with `reason`, for a caller that cannot produce its batches.
   void RejectStep(const std::string& reason, const StepOptions& options = {});
+  // PendingStep::RecordInterrupt for this client's latest step.
+  void RecordInterrupt();
   // Waits until all earlier steps are decided, and returns the ranks of the group that any step
   // since the previous Synchronize has lost. Throws OutcomeUnknown at the timeout. Otherwise throws
   // the first exception of these steps that no call has reported, and a StepFailed before any

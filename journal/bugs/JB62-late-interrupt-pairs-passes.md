@@ -21,8 +21,8 @@ step has completed. Early outputs resolve only the queries that preceded them.
 
 ## Cost
 
-On Python's main thread, such a wait acquires the GIL once more. The client cannot see an interrupt that arrives after that check, just as
-it cannot see one in the caller's own code.
+On Python's main thread, such a wait acquires the GIL once more. The native client cannot see an interrupt that arrives after that check;
+the Python package records it (JB66). No handler covers the first and last instructions of a call, so an interrupt there is like one in the caller's own code.
 
 ## Test
 

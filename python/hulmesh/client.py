@@ -37,7 +37,7 @@ from hulmesh.results import (
     call_with_refusals,
     wait_for_result,
 )
-from hulmesh.steps import DispatchHandle, PendingStep, convert_seconds
+from hulmesh.steps import DispatchHandle, PendingStep, convert_seconds, is_interrupt
 
 Batches: TypeAlias = Mapping[int, tuple[Rows, Array, Array]]
 _Recorder: TypeAlias = Callable[[dict[int, RankResult]], None]
@@ -165,12 +165,16 @@ class Client:
         other clients.
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label)
-        output_format = self._make_exchange_format(call)
-        if call.failed_barrier is not None:
-            return wait_for_result(call.failed_barrier.wait, output_format)
-        return wait_for_result(
-            lambda: self._native.exchange(call.native_batches, call.options), output_format
-        )
+        try:
+            output_format = self._make_exchange_format(call)
+            if call.failed_barrier is not None:
+                return wait_for_result(call.failed_barrier.wait, output_format)
+            return wait_for_result(
+                lambda: self._native.exchange(call.native_batches, call.options), output_format
+            )
+        except BaseException as error:
+            self._record_interrupt(error)
+            raise
 
     @run_eagerly
     def submit(
@@ -189,10 +193,14 @@ class Client:
         call after a backward pass waits until all ranks have made it.
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label, copy=copy)
-        native = call.failed_barrier or self._native.submit(
-            call.native_batches, call.options, bool(copy)
-        )
-        return PendingStep(native, self._make_exchange_format(call))
+        try:
+            native = call.failed_barrier or self._native.submit(
+                call.native_batches, call.options, bool(copy)
+            )
+            return PendingStep(native, self._make_exchange_format(call))
+        except BaseException as error:
+            self._record_interrupt(error)
+            raise
 
     @run_eagerly
     def synchronize(self, *, timeout: float | None = None) -> list[int]:
@@ -208,6 +216,9 @@ class Client:
             )
         except StepFailed:
             self._forget_barrier_step()
+            raise
+        except BaseException as error:
+            self._record_interrupt(error)
             raise
         self._forget_barrier_step()
         return lost_ranks
@@ -228,20 +239,26 @@ class Client:
         includes the hosts of the chosen experts.
         """
         call = self._convert_call(batches, layer, allow_refused, timeout, label, is_exchange=False)
-        if call.failed_barrier is not None:
-            call.failed_barrier.wait()  # Raises its error.
-        native = self._native.dispatch(call.native_batches, call.options)
-        has_gradient = needs_gradient(call.batches.values())
-        as_tensor = has_gradient or self._returns_tensors(call)
-        handle = DispatchHandle(native, OutputFormat(self.settings, as_tensor, None, call.devices))
-        if as_tensor and is_recording_gradients():
-            from hulmesh._client_gradients import TwoCallRecorder
-
-            handle._recorder = TwoCallRecorder(
-                self, call.batches, layer, handle._received, has_gradient
+        try:
+            if call.failed_barrier is not None:
+                call.failed_barrier.wait()  # Raises its error.
+            native = self._native.dispatch(call.native_batches, call.options)
+            has_gradient = needs_gradient(call.batches.values())
+            as_tensor = has_gradient or self._returns_tensors(call)
+            handle = DispatchHandle(
+                native, OutputFormat(self.settings, as_tensor, None, call.devices)
             )
-        handle._move_to_devices()
-        return handle
+            if as_tensor and is_recording_gradients():
+                from hulmesh._client_gradients import TwoCallRecorder
+
+                handle._recorder = TwoCallRecorder(
+                    self, call.batches, layer, handle._received, has_gradient
+                )
+            handle._move_to_devices()
+            return handle
+        except BaseException as error:
+            self._record_interrupt(error)
+            raise
 
     @run_eagerly
     def combine(
@@ -265,7 +282,11 @@ class Client:
         if not isinstance(terms, Mapping):
             raise InvalidArgument(f"terms of type {type(terms).__name__} must map ranks to rows")
         terms = {_convert_integer(rank, "rank"): rows for rank, rows in terms.items()}
-        return handle._submit_combine(self._native, terms, _convert_timeout(timeout))
+        try:
+            return handle._submit_combine(self._native, terms, _convert_timeout(timeout))
+        except BaseException as error:
+            self._record_interrupt(error)
+            raise
 
     def reject_step(self, reason: str, *, timeout: float | None = None, label: int = 0) -> None:
         """Fails the group's next step with `reason`, for a caller that cannot make its batches."""
@@ -366,6 +387,11 @@ class Client:
         _native.release_unused_inputs()
         if self._placement_pin is not None:
             self._placement_pin.close()
+
+    def _record_interrupt(self, error: BaseException) -> None:
+        """The peers know nothing of an interrupt, so it fails the next step."""
+        if is_interrupt(error):
+            self._native.record_interrupt()
 
     def _convert_call(
         self,

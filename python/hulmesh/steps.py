@@ -1,5 +1,6 @@
 """Steps that have been started and have not returned their result."""
 
+import contextlib
 import copy
 import threading
 from collections.abc import Iterator, Mapping
@@ -25,6 +26,11 @@ def convert_seconds(timeout: Any) -> float:
         raise InvalidArgument(f"timeout={timeout!r} is not a number of seconds") from None
 
 
+def is_interrupt(error: BaseException) -> bool:
+    """An Exception can be control flow: checkpointing raises one to end its recomputation."""
+    return not isinstance(error, Exception)
+
+
 def _return_or_raise(outcome: Any) -> StepResult:
     if isinstance(outcome, Error):
         # The stored exception would form a reference cycle with its traceback.
@@ -41,6 +47,7 @@ class PendingStep:
         self._lock = threading.Lock()
         self._early_outputs: StepResult | None = None
         self._outcome: StepResult | Error | None = None
+        self._is_interrupted = False
 
     @property
     def ticket(self) -> StepTicket:
@@ -54,6 +61,18 @@ class PendingStep:
         self._native.record_wait_timeout()
         return OutcomeUnknown(message, self._get_ticket(0))
 
+    def _record_interrupt(self, error: BaseException) -> None:
+        if is_interrupt(error):
+            self._is_interrupted = True
+            self._native.record_interrupt()
+
+    def _resolve_interrupt(self) -> None:
+        """A repeated wait may return a cached result, which the native client would not notice."""
+        if self._is_interrupted and self._native.wait_for(0):
+            self._is_interrupted = False
+            with contextlib.suppress(Error):
+                self._native.get_outputs()
+
     def done(self) -> bool:
         """Returns whether `result` would return or raise at once."""
         return self._outcome is not None or self._native.wait_for(0)
@@ -65,18 +84,25 @@ class PendingStep:
         They are exact and final, but not stored until the step is acknowledged. It may still fail,
         which `result`, `Client.synchronize`, `Client.close` or a later step then raises.
         """
-        if self._outcome is not None:
-            return _return_or_raise(self._outcome)
-        if timeout is not None and not self._native.wait_for_outputs(convert_seconds(timeout)):
-            raise self._record_wait_timeout(f"the call has no outputs after {timeout=}")
         try:
-            outputs = wait_for_result(self._native.get_outputs, self._format, self._early_outputs)
-        except TokensRefused as refusal:
-            self._early_outputs = refusal.result
+            self._resolve_interrupt()
+            if self._outcome is not None:
+                return _return_or_raise(self._outcome)
+            if timeout is not None and not self._native.wait_for_outputs(convert_seconds(timeout)):
+                raise self._record_wait_timeout(f"the call has no outputs after {timeout=}")
+            try:
+                outputs = wait_for_result(
+                    self._native.get_outputs, self._format, self._early_outputs
+                )
+            except TokensRefused as refusal:
+                self._early_outputs = refusal.result
+                raise
+            self._early_outputs = outputs
+            _native.release_unused_inputs()
+            return outputs
+        except BaseException as error:
+            self._record_interrupt(error)
             raise
-        self._early_outputs = outputs
-        _native.release_unused_inputs()
-        return outputs
 
     @run_eagerly
     def result(self, timeout: float | None = None) -> StepResult:
@@ -86,22 +112,27 @@ class PendingStep:
         flight, so that this call can be repeated. With peers, a step that is submitted before that
         fails, since the rank may have restarted alone; poll with `done` instead.
         """
-        if (
-            self._outcome is None
-            and timeout is not None
-            and not self._native.wait_for(convert_seconds(timeout))
-        ):
-            raise self._record_wait_timeout(f"the call is still in flight after {timeout=}")
-        with self._lock:
-            if self._outcome is None:
-                try:
-                    self._outcome = wait_for_result(
-                        self._native.wait, self._format, self._early_outputs
-                    )
-                except Error as error:
-                    self._outcome = copy.copy(error)  # Without the traceback.
-        _native.release_unused_inputs()
-        return _return_or_raise(self._outcome)
+        try:
+            self._resolve_interrupt()
+            if (
+                self._outcome is None
+                and timeout is not None
+                and not self._native.wait_for(convert_seconds(timeout))
+            ):
+                raise self._record_wait_timeout(f"the call is still in flight after {timeout=}")
+            with self._lock:
+                if self._outcome is None:
+                    try:
+                        self._outcome = wait_for_result(
+                            self._native.wait, self._format, self._early_outputs
+                        )
+                    except Error as error:
+                        self._outcome = copy.copy(error)  # Without the traceback.
+            _native.release_unused_inputs()
+            return _return_or_raise(self._outcome)
+        except BaseException as error:
+            self._record_interrupt(error)
+            raise
 
     def cancel(self) -> None:
         """Stops the step, which may fail it. Unless it has completed, its outcome is unknown.

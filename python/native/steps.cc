@@ -221,6 +221,9 @@ void BindPendingStep(py::module_& module) {
           "record_wait_timeout", [](Pending& pending) { pending.step.RecordWaitTimeout(); },
           ReleaseGil())
       .def(
+          "record_interrupt", [](Pending& pending) { pending.step.RecordInterrupt(); },
+          ReleaseGil())
+      .def(
           "wait_for_outputs",
           [](Pending& pending, double seconds) {
             return pending.step.WaitForOutputs(Timeout(seconds));
@@ -246,6 +249,7 @@ void BindSteps(py::module_& module, ClientClass& client_class) {
       .def("submit", Submit)
       .def("dispatch", Dispatch)
       .def("submit_combine", SubmitCombine)
+      .def("record_interrupt", &Client::RecordInterrupt, ReleaseGil())
       .def(
           "reject_step",
           [](Client& client, const std::string& reason, const OptionsTuple& options) {

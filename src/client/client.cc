@@ -103,6 +103,12 @@ bool PendingStep::WaitForOutputs(Timeout timeout) const {
 
 void PendingStep::RecordWaitTimeout() { core_->RecordWaitTimeout(step_); }
 
+void PendingStep::RecordInterrupt() {
+  core_->RequireOwnProcess();
+  core_->GetDriver().Update(
+      [&](ClientSession& session, Time) { session.RecordWaitTimeout(step_); });
+}
+
 StepResult PendingStep::GetOutputs() { return core_->TakeResult(step_, /*is_early=*/true); }
 
 StepResult PendingStep::Wait() { return core_->TakeResult(step_, /*is_early=*/false); }
@@ -206,6 +212,12 @@ PendingStep Client::Submit(std::span<const TokenBatch> batches, const StepOption
 
 void Client::RejectStep(const std::string& reason, const StepOptions& options) {
   core_->RejectStep(reason, options);
+}
+
+void Client::RecordInterrupt() {
+  core_->RequireOwnProcess();
+  if (GetRanks().empty()) return;
+  core_->GetDriver().Update([](ClientSession& session, Time) { session.RecordInterrupt(); });
 }
 
 std::vector<int> Client::Synchronize(std::optional<Timeout> timeout) {

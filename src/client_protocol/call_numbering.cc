@@ -24,6 +24,7 @@ void CallNumbering::BeginCall(ClientCall& call) const {
   KeepLatest(call.unresolved_call_, last_awaited_call_);
   KeepLatest(call.unresolved_call_, timed_out_call_);
   if (queried_id_ > delivered_id_) call.queried_id_ = queried_id_;
+  call.queried_id_ = std::max(call.queried_id_, interrupted_id_);
 }
 
 void CallNumbering::AssignId(ClientCall& call) {
@@ -84,11 +85,16 @@ void CallNumbering::RecordUnansweredQuery(const CallId& call) {
   if (call.job == job_ && call.index < next_index_) queried_id_ = std::max(queried_id_, call);
 }
 
+void CallNumbering::RecordInterrupt() {
+  if (next_index_ > 0) interrupted_id_ = {job_, next_index_ - 1};
+}
+
 void CallNumbering::RecordResultDelivery(const ClientCall& call, bool is_early) {
   const CallId id = call.id.value_or(CallId{});
   // Early outputs tell no outcome, so they resolve only the queries that preceded them.
   if (!is_early) delivered_id_ = std::max(delivered_id_, id);
   if (queried_id_ <= id) queried_id_ = {};
+  if (interrupted_id_ <= id) interrupted_id_ = {};
   if (timed_out_call_ && timed_out_call_->serial <= call.serial) timed_out_call_.reset();
   if (call.is_complete) RecordWaitEnd(call.serial);
 }
@@ -100,6 +106,7 @@ void CallNumbering::RecordWaitEnd(std::uint64_t serial) {
 
 void CallNumbering::RecordOutcomeDelivery(const CallId& call) {
   delivered_id_ = std::max(delivered_id_, call);
+  if (interrupted_id_ <= call) interrupted_id_ = {};
   resolved_ids_.insert(call);
   if (resolved_ids_.size() > kMaxOpenCallCount) resolved_ids_.erase(resolved_ids_.begin());
   if (IsUpTo(unknown_call_.get(), call)) unknown_call_.reset();

@@ -30,6 +30,8 @@ class CallNumbering {
   void RecordWaitTimeout(const CallPointer& call);
   // The same for a query of the outcome of a retired call.
   void RecordUnansweredQuery(const CallId& call);
+  // The same for the latest call, which is retired, even if its result counts as delivered.
+  void RecordInterrupt();
   // The caller has got the early outputs or the acknowledgement of `call`.
   void RecordResultDelivery(const ClientCall& call, bool is_early);
   // The caller has learned of the outcomes up to that of the call `serial`, by waiting for them.
@@ -77,6 +79,7 @@ class CallNumbering {
   // The same for RecordWaitTimeout. A Synchronize leaves it, since one also precedes a restart.
   std::shared_ptr<const ClientCall> timed_out_call_;
   CallId queried_id_;              // The highest argument of RecordUnansweredQuery.
+  CallId interrupted_id_;          // Set by RecordInterrupt, until that call is resolved.
   CallId delivered_id_;            // Of the latest call whose outcome the caller has got.
   std::set<CallId> resolved_ids_;  // The highest arguments of RecordOutcomeDelivery.
   CallPointer cancelled_call_;

@@ -550,6 +550,11 @@ void ClientSession::RecordOutcomeDelivery(const Outcome& outcome) {
   }
 }
 
+void ClientSession::RecordInterrupt() {
+  if (calls_.GetCalls().empty()) return numbering_.RecordInterrupt();
+  numbering_.RecordWaitTimeout(calls_.GetCalls().back());
+}
+
 void ClientSession::RecordUnansweredQuery(const StepTicket& ticket) {
   if (const CallPointer call = FindCall(ticket)) return numbering_.RecordWaitTimeout(call);
   if (ticket.client != 0 && ticket.client != options_.client.id) return;
