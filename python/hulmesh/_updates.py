@@ -36,7 +36,7 @@ def _find_optimized_ids() -> dict[int, int]:
     classes = [torch.optim.Optimizer]
     for each_class in classes:
         classes += each_class.__subclasses__()
-    # `gc.get_objects` would also reference the unfinished tuples of other threads, which then raise.
+    # `gc.get_objects` would also reference other threads' unfinished tuples, which then raise.
     optimizers = (o for o in gc.get_referrers(*classes) if type(o) in classes)
     parameters = (each for optimizer in optimizers for each in _list_optimized_tensors(optimizer))
     return {id(each): each.dtype.itemsize for each in parameters}
