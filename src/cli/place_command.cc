@@ -1,4 +1,4 @@
-#include <fmt/format.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -149,7 +149,6 @@ class PlaceCommand {
         InstallPlacement(requests, ClusterConfig(snapshot_.config), limits, compute_rows);
       }
       RequireUsableHosts(rows);
-      RequireComputedExperts(rows);
     }
     const MachineSet dead_hosts =
         MachineSet::MakeFull(snapshot_.config.GetMachineCount()) - snapshot_.status->members;
@@ -182,13 +181,6 @@ class PlaceCommand {
 
   [[nodiscard]] MachineSet GetUsableMachines() const {
     return snapshot_.status->members - snapshot_.status->drained;
-  }
-  // Returns the usable machines with a worker or a two-call rank, or all if none has a worker.
-  [[nodiscard]] MachineSet GetComputingMachines() const {
-    MachineSet machines = snapshot_.status->available_workers & GetUsableMachines();
-    if (machines.IsEmpty()) return GetUsableMachines();
-    for (const JobStatus& job : snapshot_.status->jobs) machines = machines | job.two_call_ranks;
-    return machines & GetUsableMachines();
   }
   [[nodiscard]] bool WasGiven(const char* name) const { return command_.count(name) > 0; }
   [[nodiscard]] bool HasDemand() const {
@@ -280,10 +272,8 @@ class PlaceCommand {
     if (config.layer_count == 1 && latest_counts.size() == counts.size()) {
       std::ranges::transform(latest_counts, counts.begin(), [](double count) { return count + 1; });
     }
-    // A live machine keeps its experts for the return of its worker.
-    const MachineSet hosts = GetComputingMachines();
-    config.placement = RepairPlacement(config, hosts, {counts}, slot_limits_,
-                                       GetUsableMachines() - hosts, host_groups_);
+    config.placement =
+        RepairPlacement(config, GetUsableMachines(), {counts}, slot_limits_, {}, host_groups_);
     // A group without room must not prevent the repair of the others.
     if (!FindUnhostedExperts(config, GetUsableMachines()).empty())
       RequireUsableHosts(config.placement);
@@ -296,14 +286,6 @@ class PlaceCommand {
     const MachineSet hosts = config.MakePlacement().GetAllHosts() - GetUsableMachines();
     Require<Error>(hosts.IsEmpty(), "no machine can take the experts of machines {}; {}",
                    hosts.ToString(), kNoTargetReason);
-  }
-
-  void RequireComputedExperts(const PlacementRows& rows) const {
-    ClusterConfig config = snapshot_.config;
-    config.placement = rows;
-    const std::vector<int> experts = FindUnhostedExperts(config, GetComputingMachines());
-    Require<Error>(experts.empty(), "no worker can take experts {}; {}", fmt::join(experts, ", "),
-                   kNoTargetReason);
   }
 
   const CLI::App& command_;

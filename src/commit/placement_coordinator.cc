@@ -151,7 +151,10 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
     return;
   }
   lost_host_time_ = std::min(lost_host_time_, now);
-  if (is_computed) deadline = std::min(deadline, lost_host_time_ + kComputedRequestTimeout);
+  // The rebalancer's request dies with its root, and no repair begins until the change has ended.
+  const bool may_be_rebalancing = request == requests_.end() && config_.rebalance_slot_count > 0;
+  if (is_computed || may_be_rebalancing)
+    deadline = std::min(deadline, lost_host_time_ + kComputedRequestTimeout);
   if (request == requests_.end())
     deadline = std::min(deadline, lost_host_time_ + kUnknownRequestTimeout);
   if (now >= deadline) entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});

@@ -122,6 +122,19 @@ TEST_F(PlacementChangeTest, AbandonsComputedChangeIfTheNewHostsWorkerDiesDuringI
   EXPECT_THAT(WaitForReply(), HasSubstr("expert 0 of layer 0 would be only on machines [3]"));
 }
 
+TEST_F(PlacementChangeTest, NewRootAbandonsTheRebalancersChangeIfTheNewHostsWorkerDies) {
+  config.rebalance_slot_count = 4;
+  const ApplyPlacementRequest request{++last_id, 30000, {{0, 1, 3, 2}}, PlacementBasis{}};
+  LoseWorkerDuringLoad([&] {
+    machines[0]->control.ForwardToRoot(1, EncodeClientMessage(request));
+    RunFor(1s);
+    StopMachine(0);
+  });
+  const PlacementResult* result = GetTable().FindResult(request.request_id);
+  ASSERT_NE(result, nullptr);
+  EXPECT_THAT(result->error, HasSubstr("expert 2 of layer 0 would be only on machines [3]"));
+}
+
 TEST_F(PlacementChangeTest, AbandonsComputedChangeThatTakesTheLastReplicaOfOneModel) {
   const PlacementRows both_models{{0, 1, 2, 3, 0, 1, 2, 3}};
   SendRequest(both_models);
