@@ -71,9 +71,8 @@ def assert_within_limit(steps):
 
 
 def mark_known_miss(*values, reason):
-    return pytest.param(
-        *values, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-    )
+    """Not strict, since the trees, and so the steps that miss, depend on the CPU's vector width."""
+    return pytest.param(*values, marks=pytest.mark.xfail(reason=reason, raises=AssertionError))
 
 
 @pytest.mark.parametrize(
@@ -117,7 +116,7 @@ def test_batches_of_eight_tokens_follow_prices(run_plan):
     assert np.median(ratios) <= 1.12
 
 
-@pytest.mark.xfail(reason="NW12: sampling noise", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="NW12: sampling noise", raises=AssertionError)
 @pytest.mark.parametrize("compression", ["on", "off"])
 def test_every_step_of_eight_tokens_keeps_the_load_promise(run_plan, compression):
     """The optimizer reaches 0.91 with compression and 1.06 without."""

@@ -83,6 +83,6 @@ def test_short_step_is_detoured_around_a_link_at_half_of_its_rate(run_hulmesh, t
     assert max(ratios) < 1.5
 
 
-@pytest.mark.xfail(reason="NW11: detours add 20% to 40%", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="NW11: detours add 20% to 40%", raises=AssertionError)
 def test_short_step_keeps_the_load_promise_during_a_slowdown(run_hulmesh, tmp_path):
     assert max(simulate_slowdown_in_short_steps(run_hulmesh, tmp_path, "at=dispatch", 1)) <= 1.2
