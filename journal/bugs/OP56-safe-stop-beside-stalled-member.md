@@ -17,7 +17,8 @@ A member counts as healthy if it knows a leader and completes a local read. OP51
 
 `down --if-safe`, `drain --host`, `rotate` and `move-etcd` always require that read of each remaining member, and then that one of them is the leader.
 For the last two, that check also decides after a transfer that has timed out, as one of two simultaneous transfers can.
-While all members look healthy, the status also makes that read of each follower. One that fails it twice, while the leader completes it in between, is unhealthy.
+While all members look healthy, the status also makes that read of each follower. One that fails it twice, while the leader completes it within 0.4 s after each, is unhealthy.
+With the same timeout for both, a leader with syncs of 600 ms made 5 of 18 polls blame a follower.
 
 ## Cost
 

@@ -19,6 +19,7 @@ namespace hulmesh {
 namespace {
 
 constexpr std::chrono::seconds kResponseTimeout{1};
+constexpr std::chrono::milliseconds kFastResponseTimeout{400};
 constexpr std::chrono::seconds kLeaderChangeTimeout{5};
 
 void BlockSigpipe() {
@@ -49,9 +50,9 @@ EtcdMemberHealth ReadMemberHealth(const StateDirectory& state_directory,
 // A read that needs a quorum passes from the member to its leader and back, and waits until the
 // member has applied all committed entries.
 bool CompletesQuorumRead(const StateDirectory& state_directory, const Deployment& deployment,
-                         int member) {
+                         int member, std::chrono::milliseconds timeout = kResponseTimeout) {
   EtcdGateway gateway({deployment.GetEtcdClientAddress(member)},
-                      state_directory.GetCredentialsDirectory(), kResponseTimeout);
+                      state_directory.GetCredentialsDirectory(), timeout);
   try {
     std::ignore = ReadDeploymentVersion(gateway);
   } catch (const IoError&) {
@@ -103,14 +104,14 @@ std::vector<EtcdMemberHealth> MarkStalledEtcdMembers(const StateDirectory& state
     return members;
   BlockSigpipe();
   const Deployment deployment = LoadDeployment(state_directory);
-  const auto completes_read = [&](const EtcdMemberHealth& health) {
-    return CompletesQuorumRead(state_directory, deployment, health.member);
+  // A follower is not at fault if the leader is slow too.
+  const auto fails_alone = [&](const EtcdMemberHealth& health) {
+    return !CompletesQuorumRead(state_directory, deployment, health.member) &&
+           CompletesQuorumRead(state_directory, deployment, leader->member, kFastResponseTimeout);
   };
   for (EtcdMemberHealth& health : members) {
-    if (health.is_leader || completes_read(health)) continue;
-    // The follower is not at fault if the leader fails too, or has failed for a moment.
-    if (!completes_read(*leader)) break;
-    if (!completes_read(health)) health.error = "it is stalled or cannot reach the leader";
+    if (health.is_leader || !fails_alone(health)) continue;
+    if (fails_alone(health)) health.error = "it is stalled or cannot reach the leader";
   }
   return members;
 }
