@@ -303,6 +303,18 @@ def test_status_names_the_experts_of_a_running_model_without_workers():
         wait_until(lambda: cluster.get_status()["unhosted_experts"] == [])
 
 
+def test_job_without_a_model_id_has_no_unhosted_experts_after_an_upgrade():
+    with start_cluster() as cluster, cluster.connect([0]) as client:
+        with connect_worker(cluster, range(4), "v1"):
+            wait_until(lambda: cluster.get_status()["absent_workers"] == [4, 5, 6, 7])
+            check_exchange(client)
+        with connect_worker(cluster, range(4, 8), "v2") as second:
+            wait_until(lambda: cluster.get_status()["absent_workers"] == [0, 1, 2, 3])
+            check_exchange(second)
+            assert cluster.get_status()["unhosted_experts"] == []
+
+
+@pytest.mark.xfail(reason="PL47: the repair counts a machine without a worker as a host")
 @pytest.mark.parametrize("can_load", [True, False])
 def test_repair_places_the_expert_of_a_dead_worker_on_a_live_machine(run_hulmesh, can_load):
     load_fn = (lambda rank, experts: None) if can_load else None

@@ -10,7 +10,8 @@ A rank received a step and then left 1,500 steps unclaimed. While another machin
 
 ## Cause
 
-The cluster remembers 1,024 ranges of a rank's receipts. Without the receipt, it cannot tell this step from an unclaimed one whose only copy is on the absent machine.
+The cluster remembers 1,024 ranges of a rank's receipts. Without the receipt, it cannot always tell this step from an unclaimed one whose only copy is on the absent machine,
+as after a change of the rank's tracker.
 
 ## Fix
 

@@ -69,7 +69,11 @@ bool HasJobWithoutWorkers(const Registry& registry) {
   return std::ranges::any_of(registry.jobs.GetJobs(), [&](const Job& job) {
     if (!job.start || !job.HasLiveClient() || registry.jobs.HasDispatched(job.id)) return false;
     const auto group = groups.find(job.start->model_id);
-    return group != groups.end() && group->second.serving_hosts.IsEmpty();
+    // A job that names no model starts again with the attached one.
+    return group != groups.end() && group->second.serving_hosts.IsEmpty() &&
+           std::ranges::any_of(job.clients, [](const JobClient& client) {
+             return !client.description.model_id.empty();
+           });
   });
 }
 

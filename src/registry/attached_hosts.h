@@ -21,7 +21,7 @@ struct ModelHosts {
 // Returns the models without an attached worker whose machines have a replica of every expert.
 [[nodiscard]] std::vector<HostGroup> ListDetachedModels(const Registry& registry);
 
-// True if a running job needs the workers of a model, and only other models have attached ones.
+// True if a running job names a model, and only other models have attached workers.
 [[nodiscard]] bool HasJobWithoutWorkers(const Registry& registry);
 
 // Returns the machines with an attached worker of a required model, or of any model if none is
