@@ -364,6 +364,21 @@ def test_interrupt_after_the_native_call_fails_the_next_step(clients, method, re
     assert_step_commits(client, peer)
 
 
+@pytest.mark.xfail(reason="JB66: only an interrupt in the conversion marks the step")
+def test_memory_error_after_the_native_call_fails_the_next_step(clients, monkeypatch):
+    def raise_memory_error(*arguments):
+        raise MemoryError
+
+    client, peer = clients
+    peer_step = peer.submit({})
+    with monkeypatch.context() as patch, pytest.raises(MemoryError):
+        patch.setattr(hulmesh.StepResult, "__init__", raise_memory_error)
+        client.exchange({})
+    peer_step.result()
+    client.synchronize()
+    assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+
+
 @pytest.mark.parametrize("resolving_wait", [None, "result", "get_outputs"])
 def test_early_outputs_do_not_resolve_a_later_timeout_of_a_query(clients, resolving_wait):
     client, peer = clients

@@ -318,7 +318,8 @@ def test_corrupt_record_of_its_address_does_not_replace_a_host(create_hosts):
     assert hosts.read_deployment("d")["successor_ip"] == ""
 
 
-def test_host_file_repairs_a_corrupt_address_of_another_host(create_hosts):
+def prepare_host_beside_corrupt_address(create_hosts):
+    """Host d gets a new directory while etcd has a wrong address of host e."""
     hosts = create_hosts(**FOUR_HOSTS, e="z=4")
     hosts.start_all()
     wait_until(
@@ -328,6 +329,17 @@ def test_host_file_repairs_a_corrupt_address_of_another_host(create_hosts):
     replace_first_address(hosts, b'.5"', b'.7"')
     hosts.start("d", "--prepare-only")
     replace_first_address(hosts, b'.7"', b'.5"')
+    return hosts
+
+
+@pytest.mark.xfail(reason="OP61: the records of addresses have no checksum")
+def test_new_directory_does_not_take_a_corrupt_address_of_another_host(create_hosts):
+    hosts = prepare_host_beside_corrupt_address(create_hosts)
+    assert hosts.read_deployment("d")["host_ips"][4] == hosts.addresses["e"]
+
+
+def test_host_file_repairs_a_corrupt_address_of_another_host(create_hosts):
+    hosts = prepare_host_beside_corrupt_address(create_hosts)
     hosts.start("d", "--no-wait")
     wait_until(lambda: hosts.read_deployment("d")["host_ips"][4] == hosts.addresses["e"])
     hosts.wait_until_healthy()

@@ -25,3 +25,4 @@ The records still have no checksum: the new directory takes the wrong address, a
 ## Test
 
 `test_host_file_repairs_a_corrupt_address_of_another_host` in `tests/test_spares.py`.
+`test_new_directory_does_not_take_a_corrupt_address_of_another_host` is an expected failure.
