@@ -303,11 +303,17 @@ def test_status_names_the_experts_of_a_running_model_without_workers():
         wait_until(lambda: cluster.get_status()["unhosted_experts"] == [])
 
 
-def test_job_without_a_model_id_has_no_unhosted_experts_after_an_upgrade():
-    with start_cluster() as cluster, cluster.connect([0]) as client:
-        with connect_worker(cluster, range(4), "v1"):
+@pytest.mark.parametrize("peer_model_id", ["", "v1"])
+def test_job_without_a_model_id_has_no_unhosted_experts_after_an_upgrade(peer_model_id):
+    with start_cluster() as cluster, cluster.connect([0], world=[0, 1]) as client:
+        with (
+            connect_worker(cluster, range(4), "v1"),
+            cluster.connect([1], world=[0, 1], model_id=peer_model_id) as peer,
+        ):
             wait_until(lambda: cluster.get_status()["absent_workers"] == [4, 5, 6, 7])
+            peer_step = peer.submit({})
             check_exchange(client)
+            peer_step.result()
         with connect_worker(cluster, range(4, 8), "v2") as second:
             wait_until(lambda: cluster.get_status()["absent_workers"] == [0, 1, 2, 3])
             check_exchange(second)

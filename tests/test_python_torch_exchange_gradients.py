@@ -5,6 +5,7 @@ import threading
 import time
 from unittest import mock
 
+import numpy as np
 import pytest
 
 import hulmesh
@@ -295,6 +296,33 @@ def test_backward_through_dropout_with_a_forked_generator_raises(cluster):
         with pytest.raises(hulmesh.Error, match="is random"):
             output.sum().backward()
     assert adapter.grad is None
+
+
+@pytest.mark.xfail(reason="CN80: only PyTorch's random operations are seen")
+def test_backward_through_numpy_dropout_of_a_new_adapter_raises(cluster):
+    def run_expert(layer, expert, rows):
+        mask = torch.from_numpy(generator.random(rows.shape) < 0.5)
+        return (rows + rows * mask * adapter).bfloat16()
+
+    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch()})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
+
+
+@pytest.mark.xfail(reason="CN81: another thread's random numbers count for a seeded operation")
+def test_unused_generator_of_an_operation_does_not_fail_backward(cluster):
+    def run_expert(layer, expert, rows):
+        thread = threading.Thread(target=torch.rand, args=[1])
+        thread.start()
+        thread.join()
+        return torch.nn.functional.rrelu(experts(layer, expert, rows), lower=1, upper=1)
+
+    experts, batch = Experts(), make_batch(requires_grad=True)
+    with connect_worker(cluster, run_expert) as client:
+        client.exchange({0: batch})[0].output.sum().backward()
+    assert_is_close(batch[0].grad, compute_plain_gradients()[0])
 
 
 def test_random_numbers_with_a_constant_seed_do_not_fail_backward(cluster):

@@ -20,7 +20,7 @@ The search lists only the referrers of the optimizer classes, and takes the size
 
 ## Cost
 
-None measured.
+The search visits each element of each container. With 10⁸ tokens in Python lists it takes 1.4 s instead of 0.06 s, and with 10⁷ it takes 0.17 s.
 
 ## Test
 

@@ -15,12 +15,13 @@ It saved the address with the record's generation, and ignored later reads of th
 
 ## Fix
 
-If a host file contradicts the saved address of another host, `up` applies etcd's record again. An outdated file still reverts nothing. Applying equal
+If a host file contradicts the saved address of another host, `up` applies etcd's record again. An outdated file does not restore its own address. Applying equal
 generations at each read would spread a corrupt address to the healthy hosts.
 
 ## Cost
 
 The records still have no checksum: the new directory takes the wrong address, and keeps it until an `up` with the host file after the member's repair.
+With an outdated host file, a healthy host can also take a corrupt address of a spare. The same repair applies.
 
 ## Test
 

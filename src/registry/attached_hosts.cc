@@ -72,7 +72,7 @@ bool HasJobWithoutWorkers(const Registry& registry) {
     // A job that names no model starts again with the attached one.
     return group != groups.end() && group->second.serving_hosts.IsEmpty() &&
            std::ranges::any_of(job.clients, [](const JobClient& client) {
-             return !client.description.model_id.empty();
+             return !client.has_left && !client.description.model_id.empty();
            });
   });
 }
