@@ -199,10 +199,10 @@ def test_job_of_a_client_that_is_paused_while_its_machine_restarts_keeps_its_res
         with cluster.connect([0], world=[0]) as other_client:
             for _ in range(10):
                 other_client.exchange({})
-            wait_until(lambda: get_lost_ranks() == [3])
+            assert wait_until(lambda: get_lost_ranks() == [3])
             client.resume()
             # A call that is sent before the client notices its closed connection is abandoned.
-            wait_until(lambda: get_lost_ranks() == [])
+            assert wait_until(lambda: get_lost_ranks() == [])
             assert client.call(run_step_with_ticket)[0] == job
             assert (other_client.fetch(step, 3).output == output).all()
 
