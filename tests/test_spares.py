@@ -298,6 +298,69 @@ def test_flag_lowers_the_retention_of_a_new_directory(create_hosts, tmp_path):
     assert json.loads((tmp_path / "d/cluster.json").read_text())["retained_step_count"] == 2
 
 
+def start_host_with_all_machines(create_hosts, *flags):
+    """Only host d gets `flags`, so the cluster.json of the other hosts is outdated."""
+    hosts = create_hosts(
+        "--fsync=false", "--replicas=2", d="z=0-1", a="etcd", b="etcd", c="etcd", torus="1x1x2"
+    )
+    run_in_parallel(lambda name: hosts.start(name, *flags * (name == "d")), hosts.options)
+    wait_for_settings_record(hosts)
+    wait_until(lambda: not hosts.read_deployment("d")["has_unchecked_settings"])
+    return hosts
+
+
+def test_outdated_settings_file_does_not_disable_fsync(create_hosts, tmp_path):
+    hosts = start_host_with_all_machines(create_hosts, "--fsync=true", "--expert-mode=client")
+    hosts.run("d", "down", "--remove")
+    hosts.start("d", "--prepare-only")
+    command = ["up", "--settings", tmp_path / "a/cluster.json"]
+    hosts.run("d", *command, "--no-wait")
+    warning = "settings differ in expert_mode, fsync;"
+    wait_until(lambda: warning in (tmp_path / "d/cluster.log").read_text())
+    hosts.assert_refused("d", "does not serve", "up", "--timeout=2")
+    hosts.run("d", "down")
+    hosts.run("d", *command, "--no-fsync", "--expert-mode=builtin")
+    hosts.run_step("d")
+
+
+def test_flags_confirm_each_setting_of_a_file(create_hosts, tmp_path):
+    hosts = start_host_with_all_machines(create_hosts, "--fsync=true")
+    flags = [
+        *("--dispatch-dtype=fp8", "--link-rate=1Gbit", "--link-emulation=off", "--window=7"),
+        *("--expert-row-time=1us", "--rebalance-slots=16", "--policy=static_tree", "--copies=1"),
+        *("--retain-steps=2", "--retain-unclaimed=9m", "--no-fsync", "--compression=off"),
+        "--allow-faults=false",
+    ]
+    hosts.stop_all()
+    run_in_parallel(lambda name: hosts.run(name, "up", *flags), "abc")
+    hosts.run("d", "up", "--settings", tmp_path / "a/cluster.json", *flags)
+    assert hosts.get_status("d")["member_count"] == 2
+
+
+def test_repeated_command_of_a_spare_does_not_lower_the_retention(create_hosts, tmp_path):
+    hosts = start_host_with_all_machines(create_hosts, "--retain-steps=1000")
+    results = [hosts.run_step("d") for _ in range(20)]
+    hosts.run("d", "down")
+    process = hosts.start("d", f"--settings={tmp_path}/a/cluster.json", check=False)
+    assert process.returncode == 1 and "would change retained_step_count of" in process.stderr
+    hosts.run("d", "up")
+    hosts.run_step("d")
+    with hulmesh.connect(tmp_path / "d") as client:
+        for step, batches in results:
+            assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+
+
+def test_first_command_cancels_the_exemption_of_a_flag(create_hosts, tmp_path):
+    hosts = start_host_with_all_machines(create_hosts, "--fsync=true")
+    hosts.stop_all()
+    shutil.rmtree(tmp_path / "d")
+    hosts.start("d", "--prepare-only")
+    hosts.run("d", "up", "--fsync", "--prepare-only")
+    hosts.start("d", "--no-wait")
+    run_in_parallel(lambda name: hosts.run(name, "up"), "abc")
+    wait_until(lambda: "settings differ in fsync;" in (tmp_path / "d/cluster.log").read_text())
+
+
 def replace_first_address(hosts, old_suffix, new_suffix):
     entries = hosts.post_to_etcd(0, "kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]
     (entry,) = (each for each in entries if b"first_addresses" in base64.b64decode(each["key"]))

@@ -20,7 +20,7 @@ or `--copies`. Such a value needs its flag, in a command without a host file.
 
 ## Cost
 
-A deliberate decrease on a host with a new disk needs the flag beside `--settings`. An outdated file can still restore other settings.
+A deliberate decrease on a host with a new disk needs the flag beside `--settings`. OP63 extends the rule to the other settings, and OP64 to existing directories.
 
 ## Test
 

@@ -141,6 +141,32 @@ std::vector<std::string> ClusterFlags::ListGivenFlags() const {
   return names;
 }
 
+std::vector<std::string> ClusterFlags::ListGivenSettingKeys() const {
+  constexpr auto kKeysByFlag = std::to_array<std::pair<const char*, const char*>>({
+      {"--dispatch-dtype", "dispatch_dtype"},
+      {"--link-rate", "link_bytes_per_second"},
+      {"--link-latency", "link_latency"},
+      {"--expert-row-time", "expert_row_time"},
+      {"--link-emulation", "emulates_links"},
+      {"--min-replicas", "min_replica_count"},
+      {"--rebalance-slots", "rebalance_slot_count"},
+      {"--policy", "policy"},
+      {"--expert-mode", "expert_mode"},
+      {"--allow-faults", "allow_faults"},
+      {"--window", "window"},
+      {"--copies", "copy_count"},
+      {"--retain-steps", "retained_step_count"},
+      {"--retain-unclaimed", "unclaimed_retention"},
+      {"--fsync", "fsync"},
+      {"--compression", "compression"},
+  });
+  std::vector<std::string> keys;
+  for (const auto& [flag, key] : kKeysByFlag) {
+    if (WasGiven(flag)) keys.emplace_back(key);
+  }
+  return keys;
+}
+
 ClusterConfig ClusterFlags::MakeConfig() const {
   return OverrideConfig(
       {.topology = MakeTorus(ParseShape(kDefaultTorus)), .dispatch_dtype = default_dtype_});

@@ -20,6 +20,8 @@ class ClusterFlags {
   // `name` is an option such as "--torus".
   [[nodiscard]] bool WasGiven(std::string_view name) const;
   [[nodiscard]] std::vector<std::string> ListGivenFlags() const;
+  // Returns the keys of cluster.json that the given flags set, except those of fixed settings.
+  [[nodiscard]] std::vector<std::string> ListGivenSettingKeys() const;
 
   // Returns the validated configuration of the flags and their defaults.
   [[nodiscard]] ClusterConfig MakeConfig() const;

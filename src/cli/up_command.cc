@@ -63,12 +63,8 @@ int RunUp(const UpArguments& arguments) {
   LaunchOptions options{.client_group = arguments.client_group,
                         .credentials_directory = arguments.credentials_directory,
                         .has_settings_file = !arguments.settings_file.empty(),
+                        .flag_setting_keys = arguments.cluster_flags.ListGivenSettingKeys(),
                         .timeout = std::chrono::seconds(arguments.timeout_seconds)};
-  for (const auto& [flag, key] :
-       {std::pair("--copies", "copy_count"), std::pair("--retain-steps", "retained_step_count"),
-        std::pair("--retain-unclaimed", "unclaimed_retention")}) {
-    if (arguments.cluster_flags.WasGiven(flag)) options.retention_flag_keys.emplace_back(key);
-  }
   if (arguments.skips_wait) options.last_stage = LaunchStage::kSpawned;
   if (arguments.only_prepares) options.last_stage = LaunchStage::kPrepared;
   if (!hosts.empty()) {

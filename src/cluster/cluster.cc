@@ -127,21 +127,36 @@ std::vector<std::string> CheckSettingChanges(const StateDirectory& state_directo
   return keys;
 }
 
+// A spare's first command may be repeated after a change of the settings. For a directory with
+// unchecked settings, the nodes make this comparison with etcd's record.
+void ValidateSettingsFile(const StateDirectory& state_directory, const ClusterConfig& config,
+                          const Deployment& deployment, const LaunchOptions& options) {
+  if (deployment.has_unchecked_settings || deployment.GetLocalMachines(config).empty()) return;
+  std::vector<std::string> keys =
+      ListSettingsRequiringFlags(config, LoadClusterConfig(state_directory));
+  for (const std::string& key : options.flag_setting_keys) std::erase(keys, key);
+  if (options.deployment) std::erase(keys, "rack_indexes");  // The host file sets them.
+  Require(keys.empty(),
+          "--settings would change {} of the cluster in {}; omit it to keep the current values, "
+          "or add their flags",
+          fmt::join(keys, ", "), state_directory.GetRoot().native());
+}
+
 // Exempts what the operator has set since the first command from the check of a new directory. A
 // command with a host file may be a repetition of that one, with its outdated flags.
 void RecordExplicitSettings(const StateDirectory& state_directory, const LaunchOptions& options,
                             const std::vector<std::string>& changed_keys) {
-  if (options.deployment) return;
   UpdateDeployment(state_directory, [&](Deployment& deployment) {
     if (!deployment.has_unchecked_settings) return;
     std::set<std::string>& keys = deployment.explicit_setting_keys;
+    for (const std::string& key : changed_keys) keys.erase(key);
+    if (options.deployment) return;
     if (options.has_settings_file) {
       deployment.has_copied_settings = true;
-      for (const std::string& key : changed_keys) keys.erase(key);
     } else {
       keys.insert(changed_keys.begin(), changed_keys.end());
     }
-    keys.insert(options.retention_flag_keys.begin(), options.retention_flag_keys.end());
+    keys.insert(options.flag_setting_keys.begin(), options.flag_setting_keys.end());
   });
 }
 
@@ -228,6 +243,8 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
       RepairCredentials(state_directory, options.credentials_directory);
     }
     changed_keys = CheckSettingChanges(state_directory, config, was_stopped);
+    if (options.has_settings_file)
+      ValidateSettingsFile(state_directory, config, deployment, options);
     deployment = UpdateExistingDeployment(state_directory, config, options, was_stopped);
     retained_members = RemoveMovedEtcdMembers(state_directory, deployment);
   }

@@ -28,7 +28,7 @@ struct LaunchOptions {
   // Credentials to copy into a new state directory. Required with several hosts.
   std::filesystem::path credentials_directory;
   bool has_settings_file = false;  // The requested settings are a copy of another host's.
-  std::vector<std::string> retention_flag_keys;  // Of the retention settings given as flags.
+  std::vector<std::string> flag_setting_keys;  // Of the settings given as flags.
   LaunchStage last_stage = LaunchStage::kServing;
   Duration timeout = std::chrono::seconds(120);
 };

@@ -47,7 +47,7 @@ struct Deployment {
   // etcd's record. Its nodes write the log only while that record is absent or equal, and never
   // replace it.
   bool has_unchecked_settings = false;
-  // They come from `up --settings`, so they may differ from the record unless they retain less.
+  // They come from `up --settings`, so they may protect results better than the record.
   bool has_copied_settings = false;
   std::set<std::string>
       explicit_setting_keys;    // The operator has changed these, so they may differ.

@@ -98,14 +98,14 @@ bool DeploymentWatcher::TryCheckSettings() {
     EtcdGateway gateway(ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory());
     const ClusterConfig recorded = ReadClusterSettings(config_, deployment_, gateway);
     std::vector<std::string> keys = deployment_.has_copied_settings
-                                        ? ListLoweredRetentionSettings(config_, recorded)
+                                        ? ListSettingsRequiringFlags(config_, recorded)
                                         : ListChangedSettings(config_, recorded);
     std::erase_if(keys,
                   [&](const auto& key) { return deployment_.explicit_setting_keys.contains(key); });
     Require(keys.empty(),
             "the cluster's settings differ in {}; run `hulmesh down`, and `hulmesh up` with "
             "only --state-dir and --settings with the cluster.json of another host with machines. "
-            "To lower --retain-steps, --retain-unclaimed or --copies, add that flag",
+            "To change a setting, add its flag; racks can change once this host has served",
             fmt::join(keys, ", "));
     return true;
   } catch (const IoError&) {

@@ -92,19 +92,22 @@ std::vector<std::string> ListChangedSettings(const ClusterConfig& first,
   return {keys.begin(), keys.end()};
 }
 
-std::vector<std::string> ListLoweredRetentionSettings(const ClusterConfig& config,
-                                                      const ClusterConfig& recorded) {
-  std::vector<std::string> keys;
-  if (config.copy_count < recorded.copy_count) keys.emplace_back("copy_count");
-  if (config.GetRetainedStepCount(true) < recorded.GetRetainedStepCount(true) ||
-      config.GetRetainedStepCount(false) < recorded.GetRetainedStepCount(false)) {
-    keys.emplace_back("retained_step_count");
+std::vector<std::string> ListSettingsRequiringFlags(const ClusterConfig& config,
+                                                    const ClusterConfig& current) {
+  ClusterConfig accepted = current;
+  accepted.static_link_prices = config.static_link_prices;  // They follow from the policy.
+  accepted.copy_count = std::max(config.copy_count, current.copy_count);
+  accepted.fsync = config.fsync || current.fsync;
+  if (config.GetRetainedStepCount(true) >= current.GetRetainedStepCount(true) &&
+      config.GetRetainedStepCount(false) >= current.GetRetainedStepCount(false)) {
+    accepted.retained_step_count = config.retained_step_count;
   }
-  if (config.unclaimed_retention.value_or(Duration::max()) <
-      recorded.unclaimed_retention.value_or(Duration::max())) {
-    keys.emplace_back("unclaimed_retention");
+  if (config.unclaimed_retention.value_or(Duration::max()) >=
+      current.unclaimed_retention.value_or(Duration::max())) {
+    accepted.unclaimed_retention = config.unclaimed_retention;
   }
-  return keys;
+  if (current.rack_indexes.empty()) accepted.rack_indexes = config.rack_indexes;
+  return ListChangedSettings(config, accepted);
 }
 
 }  // namespace hulmesh

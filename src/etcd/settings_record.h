@@ -21,8 +21,9 @@ ClusterConfig ReadClusterSettings(const ClusterConfig& config, const Deployment&
 [[nodiscard]] std::vector<std::string> ListChangedSettings(const ClusterConfig& first,
                                                            const ClusterConfig& second);
 
-// Returns the keys with which `config` keeps fewer results, or fewer copies, than `recorded`.
-[[nodiscard]] std::vector<std::string> ListLoweredRetentionSettings(const ClusterConfig& config,
-                                                                    const ClusterConfig& recorded);
+// Returns the keys in which a settings file, which may be outdated, must not replace `current`:
+// all that differ, except those with which `config` protects results better.
+[[nodiscard]] std::vector<std::string> ListSettingsRequiringFlags(const ClusterConfig& config,
+                                                                  const ClusterConfig& current);
 
 }  // namespace hulmesh
