@@ -108,12 +108,15 @@ def test_repeated_polls_fail_no_step_of_a_slow_peer(cluster, options):
 
 
 @pytest.mark.parametrize("method", ["_move_to_devices", "_submit_combine"])
-def test_interrupt_that_drops_a_handle_fails_the_next_step(cluster, options, method):
+@pytest.mark.parametrize("exception_type", [KeyboardInterrupt, MemoryError])
+def test_interrupt_that_drops_a_handle_fails_the_next_step(
+    cluster, options, method, exception_type
+):
     with cluster.connect([0], **options) as client, ClientProcess(cluster, [1], **options) as peer:
         peer.start_call(take_empty_step)
         with (
-            mock.patch.object(hulmesh.DispatchHandle, method, side_effect=KeyboardInterrupt),
-            pytest.raises(KeyboardInterrupt),
+            mock.patch.object(hulmesh.DispatchHandle, method, side_effect=exception_type),
+            pytest.raises(exception_type),
         ):
             take_empty_step(client)
         client.synchronize()

@@ -319,17 +319,23 @@ def test_call_after_an_interrupt_just_before_the_end_of_a_wait_fails(clients, wa
     assert_step_commits(client, peer)
 
 
-@contextlib.contextmanager
-def interrupt_constructor(result_type):
-    with (
-        mock.patch.object(result_type, "__init__", side_effect=KeyboardInterrupt),
-        pytest.raises(KeyboardInterrupt),
-    ):
-        yield
+@pytest.fixture(params=[KeyboardInterrupt, MemoryError, RuntimeError])
+def interrupt_constructor(request):
+    @contextlib.contextmanager
+    def inject_exception(result_type):
+        with (
+            mock.patch.object(result_type, "__init__", side_effect=request.param),
+            pytest.raises(request.param),
+        ):
+            yield
+
+    return inject_exception
 
 
 @pytest.mark.parametrize("wait", ["result", "get_outputs"])
-def test_interrupt_in_the_conversion_of_a_result_fails_the_next_step_unless_resolved(clients, wait):
+def test_interrupt_in_the_conversion_of_a_result_fails_the_next_step_unless_resolved(
+    clients, wait, interrupt_constructor
+):
     client, peer = clients
     for resolve_step in (
         None,
@@ -353,7 +359,9 @@ def test_interrupt_in_the_conversion_of_a_result_fails_the_next_step_unless_reso
 @pytest.mark.parametrize(
     ("method", "result_type"), [("exchange", hulmesh.StepResult), ("submit", hulmesh.PendingStep)]
 )
-def test_interrupt_after_the_native_call_fails_the_next_step(clients, method, result_type):
+def test_interrupt_after_the_native_call_fails_the_next_step(
+    clients, method, result_type, interrupt_constructor
+):
     client, peer = clients
     peer_step = peer.submit({})
     with interrupt_constructor(result_type):
@@ -364,7 +372,6 @@ def test_interrupt_after_the_native_call_fails_the_next_step(clients, method, re
     assert_step_commits(client, peer)
 
 
-@pytest.mark.xfail(reason="JB66: only an interrupt in the conversion marks the step")
 def test_memory_error_after_the_native_call_fails_the_next_step(clients, monkeypatch):
     def raise_memory_error(*arguments):
         raise MemoryError
@@ -377,6 +384,19 @@ def test_memory_error_after_the_native_call_fails_the_next_step(clients, monkeyp
     peer_step.result()
     client.synchronize()
     assert_step_fails(clients, FailureReason.REJECTED, "rank 0 has not resolved")
+
+
+def test_rejection_after_an_interrupt_fails_only_one_step(clients, interrupt_constructor):
+    client, peer = clients
+    peer_step = peer.submit({})
+    with interrupt_constructor(hulmesh.StepResult):
+        client.exchange({})
+    peer_step.result()
+    client.reject_step("out of memory")
+    with pytest.raises(hulmesh.StepFailed) as failure:
+        peer.exchange({})
+    assert failure.value.reason == FailureReason.REJECTED
+    assert_step_commits(client, peer)
 
 
 @pytest.mark.parametrize("resolving_wait", [None, "result", "get_outputs"])

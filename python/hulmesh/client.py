@@ -281,8 +281,8 @@ class Client:
             raise InvalidArgument(f"handle={handle!r} was not returned by dispatch")
         if not isinstance(terms, Mapping):
             raise InvalidArgument(f"terms of type {type(terms).__name__} must map ranks to rows")
-        terms = {_convert_integer(rank, "rank"): rows for rank, rows in terms.items()}
         try:
+            terms = {_convert_integer(rank, "rank"): rows for rank, rows in terms.items()}
             return handle._submit_combine(self._native, terms, _convert_timeout(timeout))
         except BaseException as error:
             self._record_interrupt(error)

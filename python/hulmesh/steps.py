@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import sys
 import threading
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
@@ -27,8 +28,11 @@ def convert_seconds(timeout: Any) -> float:
 
 
 def is_interrupt(error: BaseException) -> bool:
-    """An Exception can be control flow: checkpointing raises one to end its recomputation."""
-    return not isinstance(error, Exception)
+    """Returns whether `error` ends a call on this rank without a report of the step's outcome."""
+    # Activation checkpointing ends its recomputation with this exception, and the pass continues.
+    checkpoint_module = sys.modules.get("torch.utils.checkpoint")
+    stop_type = getattr(checkpoint_module, "_StopRecomputationError", Error)
+    return not isinstance(error, (Error, stop_type))
 
 
 def _return_or_raise(outcome: Any) -> StepResult:
