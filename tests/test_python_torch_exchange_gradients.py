@@ -241,11 +241,12 @@ def test_forward_mode_differentiation_raises(cluster, index, stride):
 
 
 def test_hook_of_an_expert_applies_once(cluster):
-    experts = Experts()
-    experts.weights.register_hook(lambda gradient: 3 * gradient)
+    experts, hook = Experts(), mock.Mock(side_effect=lambda gradient: 3 * gradient)
+    experts.weights.register_hook(hook)
     with connect_worker(cluster, experts) as client:
         client.exchange({0: make_batch()})[0].output.sum().backward()
     assert_is_close(experts.weights.grad, 3 * compute_plain_gradients()[1])
+    assert hook.call_count == 1
 
 
 @pytest.mark.parametrize("generator", [None, torch.Generator()])
@@ -298,7 +299,6 @@ def test_backward_through_dropout_with_a_forked_generator_raises(cluster):
     assert adapter.grad is None
 
 
-@pytest.mark.xfail(reason="CN80: only PyTorch's random operations are seen")
 def test_backward_through_numpy_dropout_of_a_new_adapter_raises(cluster):
     def run_expert(layer, expert, rows):
         mask = torch.from_numpy(generator.random(rows.shape) < 0.5)
@@ -311,18 +311,110 @@ def test_backward_through_numpy_dropout_of_a_new_adapter_raises(cluster):
             output.sum().backward()
 
 
-@pytest.mark.xfail(reason="CN81: another thread's random numbers count for a seeded operation")
-def test_unused_generator_of_an_operation_does_not_fail_backward(cluster):
+class MaskedProduct(torch.autograd.Function):
+    @staticmethod
+    def forward(context, adapter, mask):
+        context.mask = mask
+        return adapter * torch.from_numpy(mask)
+
+    @staticmethod
+    def backward(context, gradient):
+        return (gradient * torch.from_numpy(context.mask)).sum(0), None
+
+
+@pytest.mark.parametrize("kind", ["shared_buffer", "custom_function", "scalar", "compiled"])
+def test_backward_through_a_random_gradient_raises(cluster, kind):
+    def run_expert(layer, expert, rows):
+        mask = generator.random(out=buffer[: len(rows)])
+        if kind == "custom_function":
+            return (rows + MaskedProduct.apply(adapter, mask.copy())).bfloat16()
+        factor = generator.random() if kind == "scalar" else torch.from_numpy(mask)
+        return add_adapter(rows, factor)
+
+    def add_adapter(rows, factor):
+        return (rows + rows * adapter * factor).bfloat16()
+
+    if kind == "compiled":
+        add_adapter = torch.compile(add_adapter, backend="aot_eager", dynamic=True, fullgraph=True)
+    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
+    buffer = np.empty((20, HIDDEN_SIZE))
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch()})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
+    assert adapter.grad is None
+
+
+def test_unused_saved_values_change_no_gradient(cluster):
+    class BiasWithWorkspace(torch.autograd.Function):
+        """Saves undefined values, and accumulates the gradient of a bias of 0 by itself."""
+
+        @staticmethod
+        def forward(context, rows):
+            context.save_for_backward(torch.from_numpy(generator.random(4)))
+            return rows.clone()
+
+        @staticmethod
+        def backward(context, gradient):
+            bias_gradient.add_(gradient.float().sum(0))
+            return gradient
+
+    def run_expert(layer, expert, rows):
+        return BiasWithWorkspace.apply(experts(layer, expert, rows))
+
+    experts, generator, batch = Experts(), np.random.default_rng(0), make_batch()
+    bias_gradient = torch.zeros(HIDDEN_SIZE)
+    with connect_worker(cluster, run_expert) as client:
+        client.exchange({0: batch})[0].output.sum().backward()
+    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+    assert_is_close(bias_gradient, batch[2].sum().expand(HIDDEN_SIZE))
+
+
+def run_in_branch(function, rows):
+    return torch.cond(torch.tensor(True), function, torch.neg, [rows])
+
+
+def attend_to_own_row(rows):
+    heads = rows[:, None, None]
+    return torch.nn.functional.scaled_dot_product_attention(heads, heads, heads)[:, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "identity",
+    [
+        pytest.param(lambda rows: torch.nn.functional.rrelu(rows, 1, 1), id="rrelu"),
+        pytest.param(attend_to_own_row, id="attention"),
+        pytest.param(lambda rows: run_in_branch(torch.clone, rows), id="cond"),
+    ],
+)
+def test_unused_generator_of_an_operation_does_not_fail_backward(cluster, identity):
     def run_expert(layer, expert, rows):
         thread = threading.Thread(target=torch.rand, args=[1])
         thread.start()
         thread.join()
-        return torch.nn.functional.rrelu(experts(layer, expert, rows), lower=1, upper=1)
+        return identity(experts(layer, expert, rows))
 
+    torch.compiler.reset()
     experts, batch = Experts(), make_batch(requires_grad=True)
     with connect_worker(cluster, run_expert) as client:
         client.exchange({0: batch})[0].output.sum().backward()
     assert_is_close(batch[0].grad, compute_plain_gradients()[0])
+
+
+@pytest.mark.parametrize("kind", ["attention", "cond"])
+def test_backward_through_rare_dropout_in_an_operation_raises(cluster, kind):
+    """No two calls differ, so only the operation's arguments show the dropout."""
+
+    def run_expert(layer, expert, rows):
+        if kind == "cond":
+            return run_in_branch(lambda rows: torch.nn.functional.dropout(rows, 1e-9), rows)
+        return torch.nn.functional.scaled_dot_product_attention(rows, rows, rows, dropout_p=1e-9)
+
+    torch.compiler.reset()
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch(requires_grad=True)})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
 
 
 def test_random_numbers_with_a_constant_seed_do_not_fail_backward(cluster):

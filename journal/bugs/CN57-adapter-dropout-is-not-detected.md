@@ -18,7 +18,7 @@ If the outputs differ in any bit, or a default generator has advanced, a third c
 
 ## Cost
 
-One more call, only in those cases. Randomness from outside PyTorch is still detected by the tolerance alone.
+One more call, only in those cases. For randomness from outside PyTorch, see CN80.
 
 ## Test
 

@@ -18,7 +18,7 @@ The detector always runs. It records the generator's state before each random op
 
 ## Cost
 
-One more call of the expert function in each backward pass of `exchange`, and two if it has a random operation. A function that rejects the dispatch mode is judged by its outputs and the default generators alone. Not run on a GPU.
+One more call of the expert function in each backward pass of `exchange`, and two if it has a random operation. A function that rejects the dispatch mode is judged by its outputs and gradients (CN80). Not run on a GPU.
 The first backward pass imports `torch._dynamo`, which takes 1 to 2 s.
 
 ## Test

@@ -1,4 +1,4 @@
-# CN80: dropout from outside PyTorch gives a new adapter a wrong gradient (open)
+# CN80: dropout from outside PyTorch gives a new adapter a wrong gradient
 
 ## Found by
 
@@ -10,12 +10,24 @@ With a mask from NumPy and a zero-initialized adapter, the backward pass of `exc
 
 ## Cause
 
-The outputs of two calls are equal, and the detector sees only PyTorch's random operations.
+The outputs of two calls are equal, and the detector saw only PyTorch's random operations.
 
 ## Fix
 
-Not attempted. Comparing the gradients of two calls would detect it, at the cost of a second backward pass through the experts.
+The backward pass compares the autograd graphs of two more calls: their operations, and checksums of the values that they save.
+If these differ, it compares the gradients of two further calls, for each parameter and the rows, and raises if one differs by more than 2^-7, or 2^-4 if the outputs differ too.
+
+Either comparison alone would harm deterministic functions. Their graphs can differ, as in the running statistics of a batch normalization.
+And a backward pass calls hooks and custom backward functions, which may accumulate gradients by themselves; so the comparison also scales its output gradients by 2^-64.
+
+## Cost
+
+Two more calls of the expert function in each backward pass of `exchange`. If their graphs differ, two more calls and two backward passes, which the user's hooks see. Not run on a GPU.
+
+No comparison of calls sees a random choice that is the same in all of them, so a rare one from outside PyTorch raises only in some backward passes.
+The gradients cannot be compared behind a reentrant checkpoint inside the function, nor in float16 together with a hook or a custom or compiled backward function.
 
 ## Test
 
-`test_backward_through_numpy_dropout_of_a_new_adapter_raises`, an expected failure.
+`test_backward_through_numpy_dropout_of_a_new_adapter_raises`, `test_backward_through_a_random_gradient_raises` and `test_unused_saved_values_change_no_gradient`
+in `tests/test_python_torch_exchange_gradients.py`.

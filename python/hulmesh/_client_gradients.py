@@ -214,12 +214,15 @@ def run_experts(
 def _run_deterministic_experts(
     function: "BatchedExpertFunction", layer: int, received: ReceivedTokens, device: Any
 ) -> torch.Tensor:
-    """Raises if the outputs are random, since they then differ from those of the forward pass."""
+    """Raises if `function` is random, since this call then differs from the forward pass."""
+    weights = received.topk_weights.detach()
+
+    def compute_terms(rows: torch.Tensor) -> torch.Tensor:
+        tokens = dataclasses.replace(received, x=rows, topk_weights=weights)
+        return run_experts(function, layer, tokens)
+
     terms = run_experts(function, layer, received)
-    without_graph = dataclasses.replace(received, x=received.x.detach())
-    if len(terms) > 0 and is_random(
-        lambda: run_experts(function, layer, without_graph), terms, device
-    ):
+    if len(terms) > 0 and is_random(compute_terms, received.x.detach(), terms, device):
         raise Error(
             f"the expert function of layer {layer} is random, as with dropout, but the backward "
             "pass of exchange repeats it; use dispatch and combine"

@@ -8,21 +8,10 @@ import numpy as np
 import torch
 
 from hulmesh._arrays import Rows, count_scales
+from hulmesh._autograd_graphs import list_leaves, list_nodes
 
 if TYPE_CHECKING:
     from hulmesh.client import Client
-
-
-def _list_leaves(output: torch.Tensor) -> list[torch.Tensor]:
-    """Returns the leaves of the autograd graph, which has those of compiled code too."""
-    nodes = [torch.autograd.graph.get_gradient_edge(output).node]
-    seen_nodes = {None, *nodes}
-    for node in nodes:
-        for next_node, _ in node.next_functions:
-            if next_node is not None and next_node not in seen_nodes:
-                seen_nodes.add(next_node)
-                nodes.append(next_node)
-    return [node.variable for node in nodes if hasattr(node, "variable")]
 
 
 def _make_zero_rows(row_count: int, hidden_size: int, is_fp8: bool) -> Rows:
@@ -47,7 +36,7 @@ def _trace_experts(client: "Client", layer: int, is_fp8: bool) -> list[torch.Ten
         with worker.reserve_call(client._timeout):
             output = worker.call_function(layer, argument, rows)
         if getattr(output, "requires_grad", False):
-            found.update({id(each): each for each in _list_leaves(output)})
+            found.update({id(each): each for each in list_leaves(list_nodes(output))})
     return list(found.values())
 
 
