@@ -19,8 +19,8 @@ link unless the members need it. A failure of a machine does not count against i
 
 ## Failed attempts
 
-A hold-down in the connector was rejected unbuilt: it would keep a machine out after its outage. So was keeping expert requests across epochs, which
-risks counting a term twice.
+A hold-down in the connector was rejected unbuilt: it would keep a machine out after its outage. So was keeping expert requests across epochs, for
+the risk of counting a term twice; NW42 later needed it.
 
 ## Cost
 

@@ -17,11 +17,14 @@ Exchange::~Exchange() { context_->transport.SetStepRecordHandler(nullptr); }
 
 void Exchange::EndEpoch() {
   context_->is_serving = false;
+  expert_host_->EndEpoch();
   for (const auto& [call, step] : steps_) {
     step->EndEpoch();
     ActivateSource(call, *step);
   }
 }
+
+void Exchange::BeginEpoch(const MachineSet& sources) { expert_host_->BeginEpoch(sources); }
 
 void Exchange::SetAvoidedHosts(const MachineSet& hosts, const MachineSet& busy_hosts) {
   context_->avoided_hosts = hosts;

@@ -31,8 +31,11 @@ class Exchange final : private StepRecordHandler {
            Transport& transport, ResultWriter& store, ExchangeHost& host, const Time& now);
   ~Exchange() override;
 
-  // Voids all trees and partial sums. Finished tokens stand. Precedes Transport::BeginEpoch.
+  // Voids all trees and partial sums. Finished tokens stand, and expert calls continue. Precedes
+  // Transport::BeginEpoch.
   void EndEpoch();
+  // Follows EndEpoch before any token. Stops the expert work for all machines but `sources`.
+  void BeginEpoch(const MachineSet& sources);
   // Sets the machines whose worker seems unavailable. It affects only the choice among replicas,
   // and which experts a refusal names: not those of `busy_hosts`, which may still serve.
   void SetAvoidedHosts(const MachineSet& hosts, const MachineSet& busy_hosts = {});

@@ -69,18 +69,27 @@ void ExpertHost::HandleRegistryChanged() {
 
 ExpertHost::Request* ExpertHost::FindRequest(std::uint64_t request_id) {
   const std::uint64_t index = request_id - first_request_id_;  // Wraps for an earlier id.
-  return index < requests_.size() && requests_[index].relay != nullptr ? &requests_[index]
-                                                                       : nullptr;
+  return index < requests_.size() && requests_[index].slots != 0 ? &requests_[index] : nullptr;
 }
 
 void ExpertHost::HandleReply(ConnectionId connection, const ExpertReply& reply) {
   Request* request = FindRequest(reply.request_id);
   if (!worker_ || worker_->connection != connection || request == nullptr) return;
-  ValidateExpertReply(context_.config, reply, request->slots);
+  ValidateExpertReply(context_.config, reply, request->slots, /*allows_sum=*/false);
   context_.compute_meter.RecordRows(std::popcount(request->slots), Duration(reply.row_nanoseconds),
                                     context_.now);
-  ApplyExpertReply(reply, *std::exchange(request->relay, nullptr), request->handle, request->slots);
+  AnswerRequest(*request, reply);
   DiscardClosedRequests();
+}
+
+void ExpertHost::AnswerRequest(Request& request, const ExpertReply& reply) {
+  const Request answered = std::exchange(request, {});
+  if (answered.relay != nullptr)
+    return ApplyExpertReply(reply, *answered.relay, answered.handle, answered.slots);
+  answered.kept_entry->second.request.SetReply(reply.failed_slots, reply.terms);
+  const bool lacks_memory =
+      MemoryReservation(context_.memory).UseBytes(reply.terms.size(), "kept terms").has_value();
+  if (reply.failed_slots != 0 || lacks_memory) kept_entries_.erase(answered.kept_entry);
 }
 
 void ExpertHost::HandleExpertsLoaded(ConnectionId connection, const ExpertsLoaded& reply) {
@@ -139,10 +148,16 @@ bool ExpertHost::IsLastPreparedHost() const {
 }
 
 void ExpertHost::RunExperts(const ExpertWork& work) {
-  if (context_.config.expert_mode == ExpertMode::kBuiltin) {
-    RunBuiltinExperts(work);
-    return;
-  }
+  const bool is_builtin = context_.config.expert_mode == ExpertMode::kBuiltin;
+  if (!is_builtin && RejectUnavailableWork(work)) return;
+  thread_local std::vector<SlotAssignment> buffer;
+  const ExpertWork new_work =
+      kept_entries_.empty() ? work : SelectSlots(work, ~AttachToKeptRequests(work), buffer);
+  if (new_work.slots.empty()) return;
+  return is_builtin ? RunBuiltinExperts(new_work) : SendRequest(new_work);
+}
+
+bool ExpertHost::RejectUnavailableWork(const ExpertWork& work) {
   const StepTag& tag = work.relay->GetTag();
   const SlotMask slots = GetSlotMask(work.slots);
   const std::optional<UnavailableReason> reason = FindUnavailableReason(tag);
@@ -151,17 +166,37 @@ void ExpertHost::RunExperts(const ExpertWork& work) {
   if (reason || !worker_) {
     work.relay->AddUnavailableSlots(work.handle, slots, slots,
                                     reason.value_or(UnavailableReason::kNoWorker));
-    return;
+    return true;
   }
   if (const SlotMask unconfirmed_slots = FindUnconfirmedSlots(*worker_, work)) {
     work.relay->AddUnavailableSlots(work.handle, slots, unconfirmed_slots,
                                     SelectUnconfirmedReason(*worker_, tag));
-    return;
+    return true;
   }
-  context_.host.SendToClient(worker_->connection,
+  return false;
+}
+
+SlotMask ExpertHost::AttachToKeptRequests(const ExpertWork& work) {
+  const StepTag& tag = work.relay->GetTag();
+  SlotMask slots = 0;
+  auto [entry, end] = kept_entries_.equal_range({tag.GetCall(), work.source, work.token_index});
+  for (; entry != end; ++entry) {
+    if (entry->second.tag == tag) slots |= entry->second.request.AddAttempt(work);
+  }
+  return slots;
+}
+
+void ExpertHost::OpenRequest(const ExpertWork& work) {
+  requests_.push_back(
+      {work.relay, work.handle, GetSlotMask(work.slots), work.source, work.token_index});
+}
+
+void ExpertHost::SendRequest(const ExpertWork& work) {
+  context_.host.SendToClient(worker_.value().connection,
                              EncodeExpertRequest(first_request_id_ + requests_.size(), work));
-  requests_.push_back({work.relay, work.handle, slots});
-  batcher_.AddRequest(work.source, tag.GetCall(), work.slots, work.row.size(), context_.now);
+  OpenRequest(work);
+  batcher_.AddRequest(work.source, work.relay->GetTag().GetCall(), work.slots, work.row.size(),
+                      context_.now);
 }
 
 Delivery ExpertHost::SelectConfirmedSlots(ClientId client, const ExpertWork& work) {
@@ -215,7 +250,7 @@ void ExpertHost::RunBuiltinExperts(const ExpertWork& work) {
   delayed_terms_.push_back({start_time + std::ssize(work.slots) * config.expert_row_time,
                             first_request_id_ + requests_.size(),
                             {terms.data(), term}});
-  requests_.push_back({work.relay, work.handle, GetSlotMask(work.slots)});
+  OpenRequest(work);
 }
 
 void ExpertHost::ReleaseDelayedTerms() {
@@ -225,8 +260,7 @@ void ExpertHost::ReleaseDelayedTerms() {
     if (request == nullptr) continue;
     context_.compute_meter.RecordRows(std::popcount(request->slots),
                                       context_.config.expert_row_time, context_.now);
-    std::exchange(request->relay, nullptr)
-        ->AddTerms(request->handle, request->slots, delayed_terms_.front().terms);
+    AnswerRequest(*request, {.terms = delayed_terms_.front().terms});
     DiscardClosedRequests();
   }
 }
@@ -251,14 +285,51 @@ std::optional<UnavailableReason> ExpertHost::FindUnavailableReason(const StepTag
 }
 
 bool ExpertHost::HasOpenRequests(const Relay& relay) const {
-  return std::ranges::find(requests_, &relay, &Request::relay) != requests_.end();
+  return std::ranges::find(requests_, &relay, &Request::relay) != requests_.end() ||
+         std::ranges::any_of(kept_entries_, [&](const auto& entry) {
+           return entry.second.request.IsAwaitedBy(relay);
+         });
+}
+
+void ExpertHost::EndEpoch() {
+  for (auto& [key, entry] : kept_entries_) entry.request.ClearAttempts();
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    Request& request = requests_[index];
+    if (request.relay == nullptr) continue;
+    const StepTag& tag = std::exchange(request.relay, nullptr)->GetTag();
+    request.kept_entry = kept_entries_.insert(
+        {{tag.GetCall(), request.source, request.token_index},
+         {tag, first_request_id_ + index, {request.slots, context_.config.GetResultRowBytes()}}});
+  }
+}
+
+void ExpertHost::BeginEpoch(const MachineSet& sources) {
+  for (auto entry = kept_entries_.begin(); entry != kept_entries_.end();) {
+    entry = sources.Contains(std::get<MachineId>(entry->first)) ? std::next(entry)
+                                                                : CancelKeptRequest(entry);
+  }
+}
+
+void ExpertHost::CancelKeptRequests(const CallId& call) {
+  auto entry = kept_entries_.lower_bound({call, 0, 0});
+  while (entry != kept_entries_.end() && std::get<CallId>(entry->first) == call)
+    entry = CancelKeptRequest(entry);
+}
+
+ExpertHost::KeptEntries::iterator ExpertHost::CancelKeptRequest(KeptEntries::iterator entry) {
+  if (Request* request = FindRequest(entry->second.request_id)) {
+    *request = {};
+    cancelled_ids_.Insert(entry->second.request_id);
+    DiscardClosedRequests();
+  }
+  return kept_entries_.erase(entry);
 }
 
 void ExpertHost::CancelRequests(const Relay& relay) {
   if (relay.GetOpenTokenCount() == 0) return;
   for (std::size_t index = 0; index < requests_.size(); ++index) {
     if (requests_[index].relay != &relay) continue;
-    requests_[index].relay = nullptr;
+    requests_[index] = {};
     cancelled_ids_.Insert(first_request_id_ + index);
   }
   DiscardClosedRequests();
@@ -306,16 +377,14 @@ void ExpertHost::Poll() {
 
 void ExpertHost::FailOpenRequests() {
   for (Request& request : requests_) {
-    if (request.relay == nullptr) continue;
-    std::exchange(request.relay, nullptr)
-        ->AddUnavailableSlots(request.handle, request.slots, request.slots,
-                              UnavailableReason::kFailed);
+    if (request.slots != 0) AnswerRequest(request, {.failed_slots = request.slots});
   }
+  kept_entries_.clear();
   DiscardClosedRequests();
 }
 
 void ExpertHost::DiscardClosedRequests() {
-  for (; !requests_.empty() && requests_.front().relay == nullptr; ++first_request_id_) {
+  for (; !requests_.empty() && requests_.front().slots == 0; ++first_request_id_) {
     requests_.pop_front();
   }
 }

@@ -2,23 +2,27 @@
 
 #include <deque>
 #include <map>
+#include <tuple>
 
 #include "exchange/call_state.h"
 #include "exchange/exchange_context.h"
 #include "exchange/expert_batcher.h"
 #include "exchange/expert_loader.h"
-#include "exchange/relay.h"
+#include "exchange/kept_request.h"
 
 namespace hulmesh {
 
 // Runs this machine's experts for one-call steps: the built-in ones, or those of the worker. It
 // answers each slot exactly once, and with a term only if the worker holds the expert and is one
-// that the token's job has accepted.
+// that the token's job has accepted. A request that is open at the end of an epoch is kept until
+// its step is decided, and answers its token in the later epochs.
 class ExpertHost {
  public:
   explicit ExpertHost(ExchangeContext& context) : context_(context) {}
 
   // These have the contracts of the Exchange methods.
+  void EndEpoch();
+  void BeginEpoch(const MachineSet& sources);
   void SetWorker(ConnectionId connection);
   void SetWorkerPaused(bool is_paused);
   void HandleConnectionClosed(ConnectionId connection);
@@ -38,6 +42,8 @@ class ExpertHost {
   [[nodiscard]] bool HasOpenRequests(const Relay& relay) const;
   // Forgets the requests of a relay that is about to be destroyed, and stops their work.
   void CancelRequests(const Relay& relay);
+  // The same for the kept requests of a call whose relays are destroyed.
+  void CancelKeptRequests(const CallId& call);
   void Poll();
   [[nodiscard]] Time GetNextDeadline() const;
 
@@ -53,10 +59,22 @@ class ExpertHost {
     Time attach_time{};
     int awaited_reply_count = 0;  // Of the type ExpertCallsEnded.
   };
+  struct KeptEntry {
+    StepTag tag;
+    std::uint64_t request_id = 0;
+    KeptRequest request;
+  };
+  // By call, source and token index. A rank gets another client only at a start of its job, so
+  // these and the tag identify the token's row and slots.
+  using KeptEntries = std::multimap<std::tuple<CallId, MachineId, std::uint32_t>, KeptEntry>;
+  // An open one has either `relay` or `kept_entry`.
   struct Request {
-    Relay* relay = nullptr;  // Null once it is answered or cancelled.
+    Relay* relay = nullptr;
     std::uint32_t handle = 0;
-    SlotMask slots = 0;
+    SlotMask slots = 0;  // 0 once it is answered or cancelled.
+    MachineId source = 0;
+    std::uint32_t token_index = 0;
+    KeptEntries::iterator kept_entry;
   };
 
   // Of built-in experts with ClusterConfig::expert_row_time.
@@ -70,7 +88,16 @@ class ExpertHost {
   void DetachWorker();
   // Returns the attached or detached worker of `connection`, or nullptr.
   [[nodiscard]] Worker* FindWorker(ConnectionId connection);
+  // Answers all slots of `work` as unavailable and returns true, unless the worker may serve them.
+  [[nodiscard]] bool RejectUnavailableWork(const ExpertWork& work);
+  // Returns the slots of `work` that kept requests answer.
+  [[nodiscard]] SlotMask AttachToKeptRequests(const ExpertWork& work);
+  void SendRequest(const ExpertWork& work);
   void RunBuiltinExperts(const ExpertWork& work);
+  void OpenRequest(const ExpertWork& work);
+  void AnswerRequest(Request& request, const ExpertReply& reply);
+  // Returns the next entry.
+  KeptEntries::iterator CancelKeptRequest(KeptEntries::iterator entry);
   void ReleaseDelayedTerms();
   void StopCancelledWork();
   // Returns nullptr unless the request is open.
@@ -101,6 +128,7 @@ class ExpertHost {
   // Request ids are consecutive. A closed request stays until all earlier ones are closed.
   std::deque<Request> requests_;
   std::uint64_t first_request_id_ = 1;
+  KeptEntries kept_entries_;
   RangeSet cancelled_ids_;  // Since the previous Poll.
   ExpertBatcher batcher_;
   std::deque<DelayedTerms> delayed_terms_;

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
+using testing::SizeIs;
 using Result = TestMachine::Result;
 
 class ExpertHostTest : public testing::Test, public ExchangeCluster {
@@ -16,7 +17,100 @@ class ExpertHostTest : public testing::Test, public ExchangeCluster {
   void ExpectResult(const Result& result) {
     EXPECT_THAT(machines[0].results[0], ElementsAre(Pair(0, result)));
   }
+  void RunNextEpoch() {
+    BeginEpoch();
+    RunUntilIdle();
+  }
+  void ExpectCancelledRequest(MachineId host) {
+    RunUntilIdle();
+    ASSERT_THAT(machines[host].cancellations, SizeIs(1));
+    EXPECT_TRUE(machines[host].cancellations[0].request_ids.Contains(
+        machines[host].requests.at(0).message.request_id));
+  }
 };
+
+TEST_F(ExpertHostTest, RunsEachSlotOnceAlthoughTheRepliesArriveInDifferentEpochs) {
+  StartWorkers({1, 3});
+  StartCall(0, MakeSubmit({0, 1}));
+  for (const MachineId host : {1, 3}) {
+    RunNextEpoch();
+    RunNextEpoch();
+    ASSERT_THAT(machines[host].requests, SizeIs(1));
+    AnswerRequests({host});
+  }
+  ExpectResult({0, 31});
+}
+
+TEST_F(ExpertHostTest, KeptReplyGivesNoTermForASlotThatHasMovedToAnotherHost) {
+  StartWorkers({1, 2, 3});
+  PrepareReplica();
+  ConfirmLoad(1);
+  ApplyEntry(PlacementSwitched{});
+  StartCall(0, MakeSubmit({0, 1}));
+  ASSERT_THAT(machines[1].requests.at(0).message.slots, SizeIs(2));
+  ApplyEntry(PlacementRetired{});
+  ApplyEntry(PlacementStaged{1, 16, false, {{0, 2, {0, -1, 0, -1, 1, -1, 1}}}});
+  ApplyEntry(PlacementPrepared{2});
+  ApplyEntry(PlacementSwitched{});
+  RunNextEpoch();
+  ASSERT_THAT(machines[1].requests, SizeIs(1));
+  AnswerRequests({1, 3});
+  ExpectResult({0, 31});
+}
+
+TEST_F(ExpertHostTest, TokenReturnsToTheReplicaThatKeepsItsRequest) {
+  StartWorkers({1, 2});
+  GetExchange(0).SetAvoidedHosts(MakeRanges(1).ToSet());
+  StartCall(0, MakeSubmit({0, -1}));
+  GetExchange(0).SetAvoidedHosts({});
+  RunNextEpoch();
+  AnswerRequests({1, 2});
+  ExpectResult({0, 2});
+}
+
+TEST_F(ExpertHostTest, KeptReplyEndsWithItsWorker) {
+  StartWorkers({1, 3}, "v1");
+  ApplyEntry(JobStarted{kJob, "v1"});
+  StartCall(0, MakeSubmit({0, 1}));
+  RunNextEpoch();
+  AnswerRequests({1});
+  StartWorkers({1}, "v1");
+  RunNextEpoch();
+  EXPECT_THAT(machines[1].requests, SizeIs(1));
+  AnswerRequests({1, 3});
+  ExpectResult({0, 31});
+}
+
+TEST_F(ExpertHostTest, KeptRequestAnswersNoTokenOfALaterStartOfTheJob) {
+  StartWorkers({1});
+  StartCall(0, MakeSubmit({0, -1}));
+  GetExchange(0).DropSource({kJob, 0});
+  RunNextEpoch();
+  ApplyEntry(JobStarted{kJob});
+  Submit submit = MakeSubmit({0, -1});
+  submit.weights[0] = 5;
+  StartCall(0, submit);
+  AnswerRequests({1});
+  ExpectResult({0, 5});
+}
+
+TEST_F(ExpertHostTest, CancelsKeptRequestOfAnEvictedSource) {
+  StartWorkers({1});
+  StartCall(0, MakeSubmit({0, -1}));
+  BeginEpoch();
+  GetExchange(1).BeginEpoch(MakeRanges(1).ToSet());
+  ExpectCancelledRequest(1);
+}
+
+TEST_F(ExpertHostTest, NamesKeptRequestAsOpenAndCancelsItAtTheOutcome) {
+  StartWorkers({1});
+  StartCall(0, MakeSubmit({0, -1}));
+  RunNextEpoch();
+  EXPECT_TRUE(GetExchange(1).DescribeWait({kJob, 0}).has_open_requests);
+  EXPECT_THAT(machines[1].cancellations, IsEmpty());
+  ApplyEntry(CallDecided{{.call = {kJob, 0}, .failure = Failure{FailureCode::kRejected}}});
+  ExpectCancelledRequest(1);
+}
 
 TEST_F(ExpertHostTest, ReplyToLoadFromBeforeReattachmentConfirmsOnlyItsOwnExperts) {
   AttachWorker(1);

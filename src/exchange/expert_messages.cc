@@ -21,16 +21,18 @@ ByteView EncodeExpertRequest(std::uint64_t request_id, const ExpertWork& work) {
   return message;
 }
 
-void ValidateExpertReply(const ClusterConfig& config, const ExpertReply& reply, SlotMask slots) {
+void ValidateExpertReply(const ClusterConfig& config, const ExpertReply& reply, SlotMask slots,
+                         bool allows_sum) {
   Require<CorruptData>((reply.failed_slots & ~slots) == 0,
                        "expert reply has failed_slots={:#x}, but its request has slots={:#x}",
                        reply.failed_slots, slots);
   const std::size_t row_bytes = config.GetResultRowBytes();
   const std::size_t size = reply.terms.size();
   const int slot_count = std::popcount(slots);
-  Require<CorruptData>(
-      reply.failed_slots != 0 || size == row_bytes || size == slot_count * row_bytes,
-      "expert reply has {} bytes; expected 1 or {} rows of {} bytes", size, slot_count, row_bytes);
+  Require<CorruptData>(reply.failed_slots != 0 || (allows_sum && size == row_bytes) ||
+                           size == slot_count * row_bytes,
+                       "expert reply has {} bytes; expected {}{} rows of {} bytes", size,
+                       allows_sum ? "1 or " : "", slot_count, row_bytes);
 }
 
 void ApplyExpertReply(const ExpertReply& reply, Relay& relay, std::uint32_t handle,

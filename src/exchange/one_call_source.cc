@@ -1,5 +1,7 @@
 #include "exchange/one_call_source.h"
 
+#include "exchange/route_codec.h"
+
 namespace hulmesh {
 namespace {
 
@@ -57,12 +59,35 @@ void OneCallSource::EndEpoch() {
   waiting_count_ = 0;
 }
 
-void OneCallSource::ConstrainRound(std::span<const std::uint32_t> /*token_indexes*/,
+void OneCallSource::ConstrainRound(std::span<const std::uint32_t> token_indexes,
                                    BatchRequest& request) {
   const ExchangeContext& context = GetContext();
   request.avoided_hosts = context.avoided_hosts;
   pinned_hosts_ = context.balancer.PinSlots(request, context.registry.members, GetTag().index);
+  if (!slot_hosts_.empty()) {
+    PinEarlierHosts(token_indexes, request);
+  } else if (context.config.expert_mode == ExpertMode::kClient ||
+             context.config.expert_row_time > Duration{}) {
+    slot_hosts_.assign(std::size_t{GetTokenCount()} * context.config.top_k, kNoMachine);
+  }
   request.pinned_hosts = pinned_hosts_;
+}
+
+void OneCallSource::PinEarlierHosts(std::span<const std::uint32_t> token_indexes,
+                                    const BatchRequest& request) {
+  const ExchangeContext& context = GetContext();
+  const std::size_t top_k = context.config.top_k;
+  const MachineSet usable_hosts = context.registry.members - context.avoided_hosts -
+                                  context.registry.epochs.GetLatestRecord().drained;
+  for (std::size_t index = 0; index < request.expert_ids.size(); ++index) {
+    const MachineId host = slot_hosts_[token_indexes[index / top_k] * top_k + index % top_k];
+    if (!usable_hosts.Contains(host)) continue;
+    const std::span<const MachineId> hosts =
+        request.placement->GetHosts(request.layer, request.expert_ids[index]);
+    if (hosts.size() < 2 || !std::ranges::binary_search(hosts, host)) continue;
+    pinned_hosts_.resize(request.expert_ids.size(), kNoMachine);
+    pinned_hosts_[index] = host;
+  }
 }
 
 bool OneCallSource::IsWindowOpen() const {
@@ -84,6 +109,11 @@ void OneCallSource::HandleRoutedToken(std::uint32_t token_index, TokenRoute& rou
     FinishToken(token_index, route.refused_slots | FindUnservedSlots(token_index), {},
                 route.backup_paths);
     return;
+  }
+  if (!slot_hosts_.empty()) {
+    const ExchangeContext& context = GetContext();
+    FindSlotHosts(context.config.topology, context.machine, route.nodes,
+                  &slot_hosts_[std::size_t{token_index} * context.config.top_k]);
   }
   ++attempt_count_;
   SendToken(attempts_.Insert({token_index, std::move(route.backup_paths)}), token_index,

@@ -38,12 +38,17 @@ class OneCallSource final : public Source {
   void HandleRoutedToken(std::uint32_t token_index, TokenRoute& route) override;
   void RetryToken(std::uint32_t token_index) override;
 
+  // Pins each slot to its host of the previous round, which keeps its request, if it can still
+  // serve.
+  void PinEarlierHosts(std::span<const std::uint32_t> token_indexes, const BatchRequest& request);
   // True if the host may serve the slots later in this call.
   [[nodiscard]] bool IsTemporary(const UnavailableSlots& answer) const;
   // Returns the slots whose hosts are all dead or seem to have no worker.
   [[nodiscard]] SlotMask FindUnservedSlots(std::uint32_t token_index) const;
   void FailForWorker(const UnavailableSlots& answer);
 
+  // [token_count, top_k]: the latest host, or kNoMachine. Empty if the experts answer at once.
+  std::vector<MachineId> slot_hosts_;
   std::vector<MachineId> pinned_hosts_;  // Of the round.
   Slab<Attempt> attempts_;               // Indexed by handle.
   std::size_t attempt_count_ = 0;

@@ -153,7 +153,7 @@ TEST_F(OneCallSourceTest, SendsOnlyUnfinishedTokensInNewEpochAndSealsAgain) {
   BeginEpoch();
   RunUntilIdle();
   EXPECT_THAT(machines[1].requests, IsEmpty());
-  EXPECT_THAT(machines[3].requests, SizeIs(2));
+  EXPECT_THAT(machines[3].requests, SizeIs(1));
   AnswerRequests({3});
   BeginEpoch();
   RunUntilIdle();

@@ -21,6 +21,11 @@ void AddLinkLoads(const Relay& relay, std::array<LinkLoad, kPortCount>& links) {
 Step::Step(ExchangeContext& context, ExpertHost& expert_host, const CallId& call)
     : context_(context), expert_host_(expert_host), call_(call) {}
 
+Step::~Step() {
+  CloseRelays();
+  expert_host_.CancelKeptRequests(call_);
+}
+
 void Step::OpenSource(ConnectionId connection, ClientId client, Submit submit) {
   Require<CorruptData>(source_ == nullptr || source_->IsDropped(),
                        "rank={} has already submitted index={} of job={}", context_.machine,

@@ -16,7 +16,7 @@ class Step final : private RelayListener {
   Step(ExchangeContext& context, ExpertHost& expert_host, const CallId& call);
   Step(const Step&) = delete;
   Step& operator=(const Step&) = delete;
-  ~Step() override { CloseRelays(); }
+  ~Step() override;
 
   // These have the contracts of the Exchange methods.
   void OpenSource(ConnectionId connection, ClientId client, Submit submit);

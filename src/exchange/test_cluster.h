@@ -48,8 +48,9 @@ class TestMachine final : public ExchangeHost, public ResultWriter {
         loads.push_back(Decode<LoadExperts>(message->body));
       } else if (message->type == Sealed::kType) {
         seals.push_back(Decode<Sealed>(message->body));
-      } else if (message->type != ExpertBatchEnd::kType &&
-                 message->type != RequestsCancelled::kType) {
+      } else if (message->type == RequestsCancelled::kType) {
+        cancellations.push_back(Decode<RequestsCancelled>(message->body));
+      } else if (message->type != ExpertBatchEnd::kType) {
         EXPECT_EQ(message->type, DispatchComplete::kType);
         ++dispatch_complete_count;
       }
@@ -79,6 +80,7 @@ class TestMachine final : public ExchangeHost, public ResultWriter {
   std::deque<Request> requests;  // Their rows are invalid.
   std::map<CallIndex, std::map<std::uint32_t, Result>> results;
   std::vector<LoadExperts> loads;
+  std::vector<RequestsCancelled> cancellations;
   std::vector<Sealed> seals;
   int dispatch_complete_count = 0;
   std::unique_ptr<Router> router;

@@ -1,19 +1,12 @@
 #include "exchange/two_call_host.h"
 
 #include "exchange/expert_messages.h"
-#include "protocol/term_selection.h"
 
 namespace hulmesh {
 namespace {
 
-// The result is valid while `buffer` is unchanged.
-ExpertWork SelectSlots(ExpertWork work, SlotMask slots, std::vector<SlotAssignment>& buffer) {
-  buffer.clear();
-  std::ranges::copy_if(work.slots, std::back_inserter(buffer),
-                       [&](const SlotAssignment& slot) { return (slots >> slot.slot) & 1U; });
-  work.slots = buffer;
-  return work;
-}
+// Does nothing if it is answered.
+void FailRequest(KeptRequest& request) { request.SetReply(request.GetSlots(), {}); }
 
 void FailSlots(Relay& relay, std::uint32_t handle, SlotMask slots,
                UnavailableReason reason = UnavailableReason::kFailed) {
@@ -31,7 +24,7 @@ TwoCallHost::TwoCallHost(ExchangeContext& context, ExpertHost& expert_host, cons
 }
 
 bool TwoCallHost::HasOpenRequests() const {
-  return state_ == State::kCombining && !std::ranges::all_of(requests_, &Request::is_answered);
+  return state_ == State::kCombining && !std::ranges::all_of(requests_, &Request::IsAnswered);
 }
 
 void TwoCallHost::SetCaller(ConnectionId connection) {
@@ -91,11 +84,7 @@ Delivery TwoCallHost::AddToken(const ExpertWork& work) {
   SlotMask known_slots = 0;
   for (std::uint32_t index = first_index; index != kNoRequest;
        index = requests_[index].next_index) {
-    Request& request = requests_[index];
-    if ((request.slots & slots) == 0) continue;
-    known_slots |= request.slots & slots;
-    request.attempts.push_back({work.relay, work.handle, request.slots & slots});
-    ForwardReply(request);
+    known_slots |= requests_[index].AddAttempt(work);
   }
   if (slots == known_slots) return {slots};
 
@@ -137,9 +126,9 @@ std::uint64_t TwoCallHost::GetReplyBytes(SlotMask slots) const {
 
 void TwoCallHost::AddRequest(const ExpertWork& work, std::uint32_t& first_index) {
   const std::uint32_t index = requests_.size();
-  const SlotMask slots = GetSlotMask(work.slots);
-  requests_.push_back(
-      {slots, std::exchange(first_index, index), {{work.relay, work.handle, slots}}});
+  requests_.push_back({{GetSlotMask(work.slots), context_.config.GetResultRowBytes()},
+                       std::exchange(first_index, index)});
+  requests_.back().AddAttempt(work);
   const ByteView message =
       EncodeExpertRequest(kRequestIdFlag | (std::uint64_t{number_} << 32U) | index, work);
   if (state_ == State::kDispatching) {
@@ -155,14 +144,11 @@ void TwoCallHost::HandleReply(ConnectionId connection, const ExpertReply& reply)
   const auto index = static_cast<std::uint32_t>(reply.request_id);
   if (connection != connection_ || index >= requests_.size()) return;
   Request& request = requests_[index];
-  if (request.is_answered) return;
-  ValidateExpertReply(context_.config, reply, request.slots);
+  if (request.IsAnswered()) return;
+  ValidateExpertReply(context_.config, reply, request.GetSlots(), /*allows_sum=*/true);
   RecordComputeTime();
-  memory_.ReturnBytes(GetReplyBytes(request.slots));
-  request.is_answered = true;
-  request.failed_slots = reply.failed_slots;
-  request.terms.assign(reply.terms.begin(), reply.terms.end());
-  ForwardReply(request);
+  memory_.ReturnBytes(GetReplyBytes(request.GetSlots()));
+  request.SetReply(reply.failed_slots, reply.terms);
 }
 
 // The caller answers all requests in one call.
@@ -170,41 +156,19 @@ void TwoCallHost::RecordComputeTime() {
   const std::optional<Time> start_time = std::exchange(compute_start_time_, std::nullopt);
   if (!start_time) return;
   int row_count = 0;
-  for (const Request& request : requests_) row_count += std::popcount(request.slots);
+  for (const Request& request : requests_) row_count += std::popcount(request.GetSlots());
   context_.compute_meter.RecordRows(row_count, (context_.now - *start_time) / row_count,
                                     context_.now);
 }
 
 void TwoCallHost::EndEpoch() {
-  for (Request& request : requests_) request.attempts.clear();
+  for (Request& request : requests_) request.ClearAttempts();
 }
 
 void TwoCallHost::FailOpenRequests() {
   held_messages_.clear();
   memory_.ReturnAllBytes();
   for (Request& request : requests_) FailRequest(request);
-}
-
-void TwoCallHost::FailRequest(Request& request) const {
-  if (std::exchange(request.is_answered, true)) return;
-  request.failed_slots = request.slots;
-  ForwardReply(request);
-}
-
-void TwoCallHost::ForwardReply(Request& request) const {
-  if (!request.is_answered) return;
-  for (const auto [relay, handle, slots] : std::exchange(request.attempts, {})) {
-    if (slots == request.slots) {
-      ApplyExpertReply({.failed_slots = request.failed_slots, .terms = request.terms}, *relay,
-                       handle, slots);
-    } else if (request.failed_slots != 0) {
-      FailSlots(*relay, handle, slots);
-    } else {
-      relay->AddTerms(
-          handle, slots,
-          SelectTerms(request.terms, context_.config.GetResultRowBytes(), request.slots, slots));
-    }
-  }
 }
 
 void TwoCallHost::ForgetTokens() {

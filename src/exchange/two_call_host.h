@@ -47,22 +47,8 @@ class TwoCallHost {
 
   enum class State : std::uint8_t { kAwaitingCaller, kDispatching, kCombining, kWithoutCaller };
 
-  // A relay's entry that waits for some slots of a request. A route can reach a machine on several
-  // branches, and each sending of a token has its own route.
-  struct Attempt {
-    Relay* relay = nullptr;
-    std::uint32_t handle = 0;
-    SlotMask slots = 0;
-  };
-  // Some slots of one token.
-  struct Request {
-    SlotMask slots = 0;
+  struct Request : KeptRequest {
     std::uint32_t next_index = kNoRequest;  // Of a request for other slots of the token.
-    // Those that wait for the reply. They take different routes, so any may be the source's latest.
-    std::vector<Attempt> attempts;
-    bool is_answered = false;
-    SlotMask failed_slots = 0;
-    Bytes terms;
   };
 
   // Returns what becomes of slots for which there is no request yet.
@@ -73,10 +59,6 @@ class TwoCallHost {
   void SendHeldRequests();
   void RecordComputeTime();
   void FailOpenRequests();
-  // Does nothing if it is answered.
-  void FailRequest(Request& request) const;
-  // Passes the reply to the attempts that wait for it, if it exists.
-  void ForwardReply(Request& request) const;
   // Later tokens get new requests.
   void ForgetTokens();
   // False if the tokens of this start are stale, or if no caller will come for them.

@@ -8,7 +8,7 @@
 namespace hulmesh {
 
 // Holds down the links of one machine that keep failing, since each of their epochs restarts the
-// expert calls and transfers in flight. The root omits a held-down link from its epochs, unless the
+// transfers in flight. The root omits a held-down link from its epochs, unless the
 // members need it to stay connected.
 class LinkDamper {
  public:

@@ -77,6 +77,7 @@ void ControlAdapter::HandleEpochEnd() {
 void ControlAdapter::HandleEpochBegin() {
   const ClusterState& state = node_.state;
   node_.demand_collector.HandleEpochBegin();
+  node_.exchange.BeginEpoch(state.is_member ? state.view.members : MachineSet());
   if (!state.is_member) return node_.store->LeaveEpoch();
   node_.router->BeginEpoch(state.view, {state.parent_port, state.child_ports});
   node_.exchange.SetAvoidedHosts(state.absent_workers, state.busy_workers);

@@ -366,7 +366,7 @@ struct ExpertReply {
   std::uint64_t request_id = 0;
   SlotMask failed_slots = 0;  // Those whose expert raised, or whose handle was discarded.
   // BF16 rows, already weighted, whose sum stands for all slots of the request: one per slot, or
-  // one for all. Empty if `failed_slots` is nonzero.
+  // in a two-call step one for all. Empty if `failed_slots` is nonzero.
   ByteView terms;
   std::uint32_t row_nanoseconds = 0;  // In the expert function, per row of the request's batch.
   HULMESH_FIELDS(request_id, failed_slots, row_nanoseconds, terms)

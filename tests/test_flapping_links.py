@@ -1,10 +1,8 @@
-"""The open bugs of links and membership. Each test asserts the right behavior."""
+"""Links that keep failing only delay a step."""
 
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
 
 from python_support import assert_results_equal, make_batch, run_scaling_expert, start_small_cluster
 
@@ -14,7 +12,6 @@ def run_long_expert(layer, expert, rows):
     return run_scaling_expert(layer, expert, rows)
 
 
-@pytest.mark.xfail(reason="NW42: each failure of a needed link starts an epoch", strict=False)
 def test_long_expert_call_finishes_while_all_links_of_another_machine_keep_failing():
     flags = {"experts": 5, "top_k": 1, "expert_mode": "client", "allow_faults": True}
     with (
