@@ -1,5 +1,6 @@
 """A member or its data is removed only on current evidence from etcd."""
 
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -76,3 +77,24 @@ def test_start_without_a_quorum_ends_when_its_host_is_stopped(create_hosts, tmp_
         wait_until(lambda: hosts.get_status()["running_process_count"] == 1)
         hosts.run("a", "down")
         assert start.result().returncode == 1
+
+
+def test_old_host_without_machines_starts_before_etcd_has_a_quorum(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", b="z=1", c="etcd", d="etcd")
+    hosts.start_all()
+    hosts.run("d", "down")
+    hosts.run("b", "move-etcd", "--member=2")
+    for _ in range(2):  # Member 1 logs the commit index of the move only with a later entry.
+        hosts.post_to_etcd(1, "kv/put", {"key": "a2V5", "value": "a2V5"})
+    hosts.stop_all()
+    hosts.run("c", "up")
+
+    def is_peer_port_open():
+        with socket.socket() as probe:
+            return probe.connect_ex((hosts.addresses["c"], 12003)) == 0
+
+    wait_until(is_peer_port_open)
+    hosts.run("d", "up")
+    assert (tmp_path / "d/etcd/2/data/member").exists()  # Its removal needs a quorum.
+    run_in_parallel(lambda name: hosts.run(name, "up"), "ab")
+    hosts.run_step()

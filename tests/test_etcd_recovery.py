@@ -141,7 +141,6 @@ def test_recovered_member_keeps_its_data_beside_a_second_cluster(
     hosts.assert_stored(*result)
 
 
-@pytest.mark.xfail(reason="OP62: the directory takes the id of the first quorum", strict=False)
 def test_upgraded_host_without_a_member_rejoins_after_a_second_cluster(create_hosts, tmp_path):
     hosts = create_hosts("--replicas=2", a="z=0 etcd", b="z=1 etcd", c="z=2 etcd", d="z=3")
     hosts.start_all()
@@ -164,3 +163,5 @@ def test_upgraded_host_without_a_member_rejoins_after_a_second_cluster(create_ho
         hosts.start(name, "--no-wait")
     wait_until(lambda: hosts.get_status().get("member_count") == 4)
     hosts.assert_stored(*result)
+    expected_id = hosts.read_deployment("a")["etcd_cluster_id"]
+    wait_until(lambda: hosts.read_deployment("d")["etcd_cluster_id"] == expected_id)

@@ -361,13 +361,28 @@ def test_first_command_cancels_the_exemption_of_a_flag(create_hosts, tmp_path):
     wait_until(lambda: "settings differ in fsync;" in (tmp_path / "d/cluster.log").read_text())
 
 
+FIRST_ADDRESSES_KEY = base64.b64encode(b"hulmesh/deployment/first_addresses").decode()
+
+
+def read_first_addresses(hosts):
+    (entry,) = hosts.post_to_etcd(0, "kv/range", {"key": FIRST_ADDRESSES_KEY})["kvs"]
+    return base64.b64decode(entry["value"])
+
+
+def write_first_addresses(hosts, value):
+    request = {"key": FIRST_ADDRESSES_KEY, "value": base64.b64encode(value).decode()}
+    hosts.post_to_etcd(0, "kv/put", request)
+
+
 def replace_first_address(hosts, old_suffix, new_suffix):
-    entries = hosts.post_to_etcd(0, "kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]
-    (entry,) = (each for each in entries if b"first_addresses" in base64.b64decode(each["key"]))
-    value = base64.b64decode(entry["value"]).replace(old_suffix, new_suffix)
-    hosts.post_to_etcd(
-        0, "kv/put", {"key": entry["key"], "value": base64.b64encode(value).decode()}
-    )
+    write_first_addresses(hosts, read_first_addresses(hosts).replace(old_suffix, new_suffix))
+
+
+def remove_address_checksum(hosts):
+    """Leaves the record as version 0.3.0 writes it."""
+    record = json.loads(read_first_addresses(hosts))
+    record.pop("checksum", None)
+    write_first_addresses(hosts, json.dumps(record).encode())
 
 
 def test_corrupt_record_of_its_address_does_not_replace_a_host(create_hosts):
@@ -381,28 +396,92 @@ def test_corrupt_record_of_its_address_does_not_replace_a_host(create_hosts):
     assert hosts.read_deployment("d")["successor_ip"] == ""
 
 
-def prepare_host_beside_corrupt_address(create_hosts):
-    """Host d gets a new directory while etcd has a wrong address of host e."""
+def start_five_hosts(create_hosts):
     hosts = create_hosts(**FOUR_HOSTS, e="z=4")
     hosts.start_all()
     wait_until(
         lambda: all([4, 1] in hosts.read_deployment(name)["host_generations"] for name in "abcde")
     )
+    wait_until(lambda: all(hosts.read_deployment(name)["etcd_cluster_id"] for name in "abcde"))
+    return hosts
+
+
+def prepare_host_beside_corrupt_address(hosts):
+    """Host d gets a new directory while etcd has a wrong address of host e."""
     hosts.run("d", "down", "--remove")
     replace_first_address(hosts, b'.5"', b'.7"')
     hosts.start("d", "--prepare-only")
     replace_first_address(hosts, b'.7"', b'.5"')
-    return hosts
 
 
-@pytest.mark.xfail(reason="OP61: the records of addresses have no checksum")
 def test_new_directory_does_not_take_a_corrupt_address_of_another_host(create_hosts):
-    hosts = prepare_host_beside_corrupt_address(create_hosts)
+    hosts = start_five_hosts(create_hosts)
+    prepare_host_beside_corrupt_address(hosts)
     assert hosts.read_deployment("d")["host_ips"][4] == hosts.addresses["e"]
 
 
+def test_new_directory_reads_past_a_corrupt_member(create_hosts, tmp_path):
+    hosts = start_five_hosts(create_hosts)
+    hosts.stop_all()
+    hosts.start_all("--retain-steps=300")
+    database_path = tmp_path / "a/etcd/0/data/member/snap/db"
+    wait_until(lambda: b'step_count":300' in database_path.read_bytes())
+    hosts.run("d", "down", "--remove")
+    hosts.run("a", "down")
+    content = database_path.read_bytes().replace(b'step_count":300', b'step_count":100')
+    address = hosts.addresses["e"].encode()
+    database_path.write_bytes(content.replace(address + b'"', address[:-1] + b'7"'))
+    hosts.run("a", "up", "--no-wait")
+    wait_until(lambda: hosts.get_status()["etcd_members"][0]["is_healthy"])
+    hosts.run("a", "fault", "restart", "--machine=0")  # Its first read now goes to member 0.
+    warning = "first_addresses is corrupt; stop the member"
+    wait_until(lambda: warning in (tmp_path / "a/cluster.log").read_text())
+    hosts.start("d", "--prepare-only")
+    assert hosts.read_deployment("d")["host_ips"][4] == hosts.addresses["e"]
+    assert json.loads((tmp_path / "d/cluster.json").read_text())["retained_step_count"] == 300
+
+
+def test_upgrade_adds_the_checksum_only_to_a_correct_record(create_hosts, tmp_path):
+    hosts = start_five_hosts(create_hosts)
+    expected = read_first_addresses(hosts)
+    hosts.run("d", "down")
+    remove_address_checksum(hosts)
+    deployment = hosts.read_deployment("d")
+    del deployment["etcd_cluster_id"]  # As in version 0.3.0.
+    (tmp_path / "d/deployment.json").write_text(json.dumps(deployment))
+
+    def synchronize_record():
+        hosts.run("d", "up", "--prepare-only")
+        return read_first_addresses(hosts)
+
+    replace_first_address(hosts, b'.5"', b'.7"')
+    assert b"checksum" not in synchronize_record()
+    replace_first_address(hosts, b'.7"', b'.5"')
+    wait_until(lambda: synchronize_record() == expected)
+
+
 def test_host_file_repairs_a_corrupt_address_of_another_host(create_hosts):
-    hosts = prepare_host_beside_corrupt_address(create_hosts)
-    hosts.start("d", "--no-wait")
-    wait_until(lambda: hosts.read_deployment("d")["host_ips"][4] == hosts.addresses["e"])
+    hosts = start_five_hosts(create_hosts)
+    remove_address_checksum(hosts)
+    prepare_host_beside_corrupt_address(hosts)
+    assert hosts.read_deployment("d")["host_ips"][4] != hosts.addresses["e"]
+
+    def is_address_repaired():
+        hosts.start("d", "--no-wait")
+        return hosts.read_deployment("d")["host_ips"][4] == hosts.addresses["e"]
+
+    wait_until(is_address_repaired)
     hosts.wait_until_healthy()
+
+
+@pytest.mark.parametrize("has_checksum", [False, True])
+def test_outdated_host_file_does_not_spread_a_corrupt_address(create_hosts, has_checksum):
+    hosts = start_five_hosts(create_hosts)
+    expected = hosts.read_deployment("d")
+    if not has_checksum:
+        remove_address_checksum(hosts)
+    replace_first_address(hosts, b'.5"', b'.7"')
+    hosts.change_address("e")
+    hosts.start("d", "--no-wait")
+    for key in ("host_ips", "host_generations"):
+        assert hosts.read_deployment("d")[key] == expected[key]

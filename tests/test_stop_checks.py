@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -37,9 +38,9 @@ def test_stalled_member_does_not_make_the_last_one_safe_to_stop(create_hosts):
 
 
 @contextlib.contextmanager
-def delay_syncs(pid):
+def delay_syncs(pid, delay="300s"):
     """Blocks each `fdatasync` of the process, as a stalled disk does."""
-    flags = ["--trace=fdatasync", "--inject=fdatasync:delay_enter=300s", "--output=/dev/null"]
+    flags = ["--trace=fdatasync", f"--inject=fdatasync:delay_enter={delay}", "--output=/dev/null"]
     command = ["strace", "--follow-forks", f"--attach={pid}", *flags]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
         try:
@@ -78,6 +79,27 @@ def test_status_names_a_follower_with_a_stalled_disk(create_hosts, tmp_path):
             hosts.run_step("d")
         members = hosts.get_status("d")["etcd_members"]
         assert [member["member"] for member in members if not member["is_healthy"]] == [stalled]
+    hosts.wait_until_healthy()
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_status_names_a_leader_with_a_slow_disk(create_hosts, tmp_path):
+    hosts = create_hosts(d="z=0", a="etcd", b="etcd", c="etcd")
+    run_in_parallel(hosts.start, hosts.options)
+
+    def is_slow_leader_named():
+        """A delay can cause an election, so each attempt finds the leader again."""
+        members = hosts.get_status("d")["etcd_members"]
+        leader = next((member["member"] for member in members if member["is_leader"]), 0)
+        pid = int((tmp_path / "abc"[leader] / f"etcd/{leader}/pid").read_text().split()[0])
+        request = {"key": "a2V5", "value": "a2V5"}
+        with delay_syncs(pid, "600ms"), ThreadPoolExecutor(8) as executor:
+            for _ in range(32):
+                executor.submit(hosts.post_to_etcd, leader, "kv/put", request)
+            errors = [hosts.get_status("d")["etcd_members"][leader]["error"] for _ in range(2)]
+        return any("s for a sync" in (error or "") for error in errors)
+
+    wait_until(is_slow_leader_named)
     hosts.wait_until_healthy()
 
 

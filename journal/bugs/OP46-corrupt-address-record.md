@@ -19,7 +19,7 @@ saved.
 
 ## Cost
 
-None. The status does not name that member, and other flipped bits in these records are still not detected.
+None. OP61 detects the other flipped bits in these records.
 
 ## Test
 

@@ -24,8 +24,7 @@ With the same timeout for both, a leader with syncs of 600 ms made 5 of 18 polls
 
 Such a refusal takes 5 s. The read detects a stalled disk only after etcd's next write. A status takes two more reads, and 2 s longer
 while a follower is stalled.
-Beside a leader whose syncs take 300 ms more, the status does not name a stalled follower; with 600 ms more it takes 2.6 s, and named the leader in 0 of 24 polls,
-against 4 of 12 before.
+Beside a leader whose syncs take 300 ms more, the status does not name a stalled follower. It also stopped naming a slow leader (OP67).
 
 ## Test
 

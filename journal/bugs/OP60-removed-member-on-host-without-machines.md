@@ -19,7 +19,7 @@ If another member runs, `up` waits until the host's member is healthy or has exi
 ## Cost
 
 Up to 5 s for that `up`. A member that starts before all others, or exits later than that, is not reported.
-A host that was down while its member moved fails its `up` until etcd has a quorum, because the old member exits and nothing tells it of the move.
+The wait caused OP66.
 
 ## Test
 

@@ -11,19 +11,22 @@ and a restart with the correct host file.
 
 ## Cause
 
-It saved the address with the record's generation, and ignored later reads of that generation.
+The records had no checksum. It saved the address with the record's generation, and ignored later reads of that generation.
 
 ## Fix
 
-If a host file contradicts the saved address of another host, `up` applies etcd's record again. An outdated file does not restore its own address. Applying equal
-generations at each read would spread a corrupt address to the healthy hosts.
+The records of addresses, members and settings have a checksum, in a field that version 0.3.0 ignores. After a mismatch, the reader asks the next member,
+and a node logs the corrupt one. If no member has an intact copy, a host that has applied the records before writes its own values, and a new directory
+uses its host file. An upgraded directory adds the checksums if the records agree with its own addresses.
+
+The first fix only let `up` with the host file repair the address, and caused OP65. It remains for records without a checksum.
 
 ## Cost
 
-The records still have no checksum: the new directory takes the wrong address, and keeps it until an `up` with the host file after the member's repair.
-With an outdated host file, a healthy host can also take a corrupt address of a spare. The same repair applies.
+A read beside a corrupt member is made twice. The status does not name that member. A record of version 0.3.0 that is corrupt at the upgrade may stay
+without a checksum. A record of the settings that no member has intact counts as absent until the next root writes it.
 
 ## Test
 
-`test_host_file_repairs_a_corrupt_address_of_another_host` in `tests/test_spares.py`.
-`test_new_directory_does_not_take_a_corrupt_address_of_another_host` is an expected failure.
+`test_new_directory_does_not_take_a_corrupt_address_of_another_host`, `test_new_directory_reads_past_a_corrupt_member`,
+`test_upgrade_adds_the_checksum_only_to_a_correct_record` and `test_host_file_repairs_a_corrupt_address_of_another_host` in `tests/test_spares.py`.

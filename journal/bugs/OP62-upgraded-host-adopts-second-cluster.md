@@ -15,9 +15,13 @@ A directory of version 0.3.0 has no id. Without a member's log, it saves that of
 
 ## Fix
 
-Open, and not attempted. The id could be saved only once a node has served, but each reader of the records would then run without the check of the id
-until then. Deleting `etcd_cluster_id` from that host's `deployment.json` lets it rejoin.
+An existing directory with machines, but without a member or an id, saves the id only once a node has served. That shows that etcd holds the cluster
+of its data.
+
+## Cost
+
+Until then, the host exchanges addresses with any cluster that has its credentials, as under version 0.3.0.
 
 ## Test
 
-`test_upgraded_host_without_a_member_rejoins_after_a_second_cluster` in `tests/test_etcd_recovery.py` is an expected failure.
+`test_upgraded_host_without_a_member_rejoins_after_a_second_cluster` in `tests/test_etcd_recovery.py`.

@@ -85,13 +85,27 @@ void ApplyHostFile(const StateDirectory& state_directory, const Deployment& requ
   if (deployment.host_names.empty()) deployment.host_names = requested.host_names;
   deployment.has_unpublished_address |= has_new_ip;
   deployment.SetAddress(host, requested.GetLocalIp(), requested.GetDnsName(host));
-  // An address that the file contradicts may come from a corrupt etcd member. With a lower
-  // generation, the next read applies that record again.
-  for (auto& [other_host, generation] : deployment.host_generations) {
-    if (other_host != host && generation > 0 && deployment.GetDnsName(other_host).empty() &&
-        requested.host_ips.at(other_host) != deployment.host_ips.at(other_host)) {
+}
+
+// A saved address may come from a corrupt record of an earlier release, which has no checksum. So
+// this also applies a record of the saved generation again, if the host file confirms its address.
+void AnnounceHostWithHostFile(const StateDirectory& state_directory, const ClusterConfig& config,
+                              const Deployment& requested, Deployment& deployment) {
+  const Deployment saved = deployment;
+  std::vector<int> contradicted_hosts;
+  for (auto& [host, generation] : deployment.host_generations) {
+    if (host != saved.local_host_index && generation > 0 && saved.GetDnsName(host).empty() &&
+        requested.host_ips.at(host) != saved.host_ips.at(host)) {
+      contradicted_hosts.push_back(host);
       --generation;
     }
+  }
+  AnnounceHost(state_directory, config, ListEtcdAddresses(requested), deployment);
+  for (const int host : contradicted_hosts) {
+    if (deployment.host_generations[host] > saved.host_generations.at(host)) continue;
+    deployment.host_generations[host] = saved.host_generations.at(host);
+    if (deployment.host_ips[host] != requested.host_ips[host])
+      deployment.SetAddress(host, saved.host_ips[host], "");
   }
 }
 
@@ -107,8 +121,11 @@ Deployment UpdateExistingDeployment(const StateDirectory& state_directory,
       ApplyHostFile(state_directory, *options.deployment, is_stopped, deployment);
     if (is_stopped) ResolveHostAddresses(deployment);
     ValidateCredentials(state_directory.GetCredentialsDirectory(), deployment.ListEtcdIps());
-    AnnounceHost(state_directory, config,
-                 ListEtcdAddresses(options.deployment.value_or(deployment)), deployment);
+    if (options.deployment) {
+      AnnounceHostWithHostFile(state_directory, config, *options.deployment, deployment);
+    } else {
+      AnnounceHost(state_directory, config, {}, deployment);
+    }
   });
 }
 

@@ -61,6 +61,31 @@ bool CompletesQuorumRead(const StateDirectory& state_directory, const Deployment
   return true;
 }
 
+// Returns the mean duration of the syncs of the member's log that end within kResponseTimeout, or 0
+// if there are none or the member does not answer.
+std::chrono::duration<double> MeasureSyncDuration(const StateDirectory& state_directory,
+                                                  const Deployment& deployment, int member) {
+  const auto parse_metric = [](const std::string& metrics, std::string_view suffix) {
+    const std::string name = fmt::format("\netcd_disk_wal_fsync_duration_seconds_{} ", suffix);
+    const std::size_t offset = metrics.find(name);
+    return offset == std::string::npos ? 0 : std::strtod(&metrics[offset + name.size()], nullptr);
+  };
+  try {
+    EtcdConnection connection(deployment.GetEtcdClientAddress(member),
+                              state_directory.GetCredentialsDirectory(), kResponseTimeout);
+    const std::string first_sample = connection.ReadResponseBody("/metrics");
+    std::this_thread::sleep_for(kResponseTimeout);
+    const std::string second_sample = connection.ReadResponseBody("/metrics");
+    const auto compute_increase = [&](std::string_view suffix) {
+      return parse_metric(second_sample, suffix) - parse_metric(first_sample, suffix);
+    };
+    return std::chrono::duration<double>(compute_increase("sum") /
+                                         std::max(1.0, compute_increase("count")));
+  } catch (const IoError&) {
+    return {};
+  }
+}
+
 // Returns an empty string if each of `members` completes a quorum read, and one of them leads.
 std::string DescribeQuorumFailure(const StateDirectory& state_directory,
                                   std::span<const int> members) {
@@ -104,6 +129,14 @@ std::vector<EtcdMemberHealth> MarkStalledEtcdMembers(const StateDirectory& state
     return members;
   BlockSigpipe();
   const Deployment deployment = LoadDeployment(state_directory);
+  // Slow followers or a slow network delay this read too, so only the leader's syncs are evidence.
+  if (!CompletesQuorumRead(state_directory, deployment, leader->member, kFastResponseTimeout)) {
+    const auto duration = MeasureSyncDuration(state_directory, deployment, leader->member);
+    if (duration >= kFastResponseTimeout) {
+      leader->error = fmt::format("its disk takes {:.1f} s for a sync", duration.count());
+      return members;
+    }
+  }
   // A follower is not at fault if the leader is slow too.
   const auto fails_alone = [&](const EtcdMemberHealth& health) {
     return !CompletesQuorumRead(state_directory, deployment, health.member) &&

@@ -26,7 +26,8 @@ struct EtcdMemberHealth {
 [[nodiscard]] std::vector<EtcdMemberHealth> ReadEtcdHealth(const StateDirectory& state_directory);
 
 // If all `members` are healthy, gives an error to a follower that does not apply the leader's
-// entries, as with a stalled disk. That takes about 2 s. Blocks SIGPIPE in the calling thread.
+// entries, as with a stalled disk, or to a leader with a slow disk. That takes about 2 s. Blocks
+// SIGPIPE in the calling thread.
 [[nodiscard]] std::vector<EtcdMemberHealth> MarkStalledEtcdMembers(
     const StateDirectory& state_directory, std::vector<EtcdMemberHealth> members);
 

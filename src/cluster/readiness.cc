@@ -15,6 +15,7 @@
 #include "deployment/deployment.h"
 #include "etcd/deployment_records.h"
 #include "etcd/etcd_log_header.h"
+#include "etcd/etcd_membership.h"
 #include "etcd/port_probe.h"
 #include "io/clock.h"
 #include "io/files.h"
@@ -80,6 +81,22 @@ bool IsRemovedMember(const StateDirectory& state_directory, int member) {
   }
 }
 
+// Returns whether a peer lists `member` on another host. That needs no quorum, and may be outdated.
+bool IsListedOnOtherHost(const StateDirectory& state_directory, Deployment deployment, int member) {
+  if (!std::filesystem::exists(GetMemberIdentityPath(state_directory, member))) return false;
+  for (const auto& [peer, entries] : ReadPeerMemberLists(state_directory, deployment, member)) {
+    const std::optional<EtcdMemberEntry> entry = FindEtcdMember(entries, member);
+    for (int host = 0; entry && host < std::ssize(deployment.host_ips); ++host) {
+      deployment.etcd_host_indexes[member] = host;
+      if (host != deployment.local_host_index &&
+          entry->peer_url == MakePeerUrl(state_directory, deployment, member)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 std::string DescribeEtcdExit(const StateDirectory& state_directory, int member) {
   if (IsRemovedMember(state_directory, member)) {
     return fmt::format(
@@ -112,7 +129,13 @@ void RequireLiveEtcdMembers(const StateDirectory& state_directory, const Cluster
            HasEtcdData(state_directory, member) && has_live_node()) {
       std::this_thread::sleep_for(200ms);
     }
-    if (!LoadDeployment(state_directory).IsLocalEtcdMember(member)) continue;
+    const Deployment deployment = LoadDeployment(state_directory);
+    if (!deployment.IsLocalEtcdMember(member)) continue;
+    // A member without data is moving here, and the peers still list its old host.
+    if (deployment.GetLocalMachines(config).empty() && HasEtcdData(state_directory, member) &&
+        IsListedOnOtherHost(state_directory, deployment, member)) {
+      continue;
+    }
     throw Error(fmt::format("etcd member {} exited: {}", member,
                             DescribeEtcdExit(state_directory, member)));
   }

@@ -9,6 +9,7 @@
 #include "etcd/etcd_membership.h"
 #include "etcd/port_probe.h"
 #include "etcd/settings_record.h"
+#include "etcd/value_checksum.h"
 #include "io/clock.h"
 
 namespace hulmesh {
@@ -54,15 +55,15 @@ std::uint64_t MakeNextGeneration(std::uint64_t generation) {
 class DeploymentRecords {
  public:
   // Throws InvalidArgument if `deployment` has had the records of another etcd cluster.
-  DeploymentRecords(EtcdGateway& gateway, Deployment& deployment)
+  DeploymentRecords(EtcdGateway& gateway, const Deployment& deployment)
       : gateway_(gateway),
-        entries_(gateway.ReadKeys(kPrefix)),
+        entries_(gateway.ReadRecords(kPrefix)),
         first_addresses_(Get<FirstAddressesRecord>(kFirstAddressesKey)) {
-    if (deployment.etcd_cluster_id.empty()) deployment.etcd_cluster_id = gateway.GetClusterId();
-    Require(deployment.etcd_cluster_id == gateway.GetClusterId(),
-            "etcd holds another cluster than this state directory. If two etcd members have lost "
-            "their data, keep this directory, remove their new ones, and see `hulmesh recover`; if "
-            "the directory's cluster was removed, delete it with `hulmesh down --remove`");
+    Require(
+        deployment.etcd_cluster_id.empty() || deployment.etcd_cluster_id == gateway.GetClusterId(),
+        "etcd holds another cluster than this state directory. If two etcd members have lost "
+        "their data, keep this directory, remove their new ones, and see `hulmesh recover`; if "
+        "the directory's cluster was removed, delete it with `hulmesh down --remove`");
   }
 
   template <typename Record>
@@ -79,13 +80,14 @@ class DeploymentRecords {
   }
   // Returns false if the record has changed since the read.
   bool Replace(const std::string& key, const json& record) {
-    return gateway_.WriteKeys({{key, record.dump()}, {kVersionKey, ""}},
+    return gateway_.WriteKeys({{key, EncodeJsonRecord(key, record)}, {kVersionKey, ""}},
                               {{key, entries_[key].revision}});
   }
   // Replaces the record of `host`, and fences its previous address in the same transaction.
   void ReplaceHostRecord(int host, const HostRecord& record) {
     const std::string key = MakeHostKey(host);
-    std::map<std::string, std::string> values{{key, json(record).dump()}, {kVersionKey, ""}};
+    std::map<std::string, std::string> values{{key, EncodeJsonRecord(key, record)},
+                                              {kVersionKey, ""}};
     if (const std::string ip = GetHostRecord(host).ip; !ip.empty() && ip != record.ip) {
       values[MakeFenceKey(host, ip)] = "";
     }
@@ -93,6 +95,16 @@ class DeploymentRecords {
   }
   [[nodiscard]] bool IsFirstAddress(int host, const std::string& ip) const {
     return host < std::ssize(first_addresses_.ips) && first_addresses_.ips[host] == ip;
+  }
+  [[nodiscard]] bool IsCorrupt(const std::string& key) const {
+    return entries_.contains(key) && entries_.at(key).is_corrupt;
+  }
+  // Rewrites the records of releases before 0.4.0.
+  void AddMissingChecksums() {
+    for (const auto& [key, entry] : entries_) {
+      if (VerifyJsonRecord(key, entry.value) == RecordIntegrity::kUnverified)
+        Replace(key, json::parse(entry.value));
+    }
   }
 
  private:
@@ -146,6 +158,64 @@ void PublishFirstAddresses(DeploymentRecords& records, const Deployment& deploym
   records.Replace(kFirstAddressesKey, record);
 }
 
+// Replaces the records that no member has intact with this host's values. Like any stale record,
+// they are superseded by a host with a later generation. Returns whether there were any.
+bool RepairCorruptRecords(DeploymentRecords& records, Deployment& deployment) {
+  bool has_corrupt_record = false;
+  const auto needs_repair = [&](const std::string& key) {
+    if (!records.IsCorrupt(key)) return false;
+    Require<IoError>(deployment.host_generations[deployment.local_host_index] != 0,
+                     "etcd's value of key={} is corrupt; `hulmesh up` on another host repairs it",
+                     key);
+    has_corrupt_record = true;
+    return true;
+  };
+  if (needs_repair(kFirstAddressesKey)) PublishFirstAddresses(records, deployment);
+  if (needs_repair(kMembersKey)) {
+    records.Replace(kMembersKey,
+                    EtcdHostsRecord{deployment.etcd_generation, deployment.etcd_host_indexes});
+  }
+  for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
+    if (!needs_repair(MakeHostKey(host))) continue;
+    records.Replace(MakeHostKey(host),
+                    HostRecord{deployment.host_generations[host], deployment.host_ips[host],
+                               deployment.GetDnsName(host)});
+  }
+  return has_corrupt_record;
+}
+
+bool MatchesRecords(DeploymentRecords& records, const Deployment& deployment) {
+  for (int host = 0; host < std::ssize(deployment.host_ips); ++host) {
+    const HostRecord record = records.GetHostRecord(host);
+    if (record.dns_name != deployment.GetDnsName(host) ||
+        (record.dns_name.empty() && record.ip != deployment.host_ips[host])) {
+      return false;
+    }
+  }
+  const auto record = records.Get<EtcdHostsRecord>(kMembersKey);
+  return record.generation == 0 || record.host_indexes == deployment.etcd_host_indexes;
+}
+
+// For a directory without the id of its etcd: a new one, or one of an earlier release. The latter
+// must not take the id of another cluster, so that comes from a member's log if there is one. With
+// machines but no member, DeploymentWatcher saves it once a node has served.
+void AdoptEtcdCluster(const StateDirectory& state_directory, const ClusterConfig& config,
+                      EtcdGateway& gateway, Deployment& deployment) {
+  std::ignore = ReadDeploymentVersion(gateway);  // The id also says that a quorum has answered.
+  if (const std::vector<int> members = ListLocalMembersWithData(state_directory, deployment);
+      !members.empty()) {
+    deployment.etcd_cluster_id =
+        ReadEtcdLogHeader(GetEtcdWalPath(state_directory, members.front())).cluster_id;
+  } else if (!deployment.GetLocalEtcdMembers().empty() ||
+             deployment.GetLocalMachines(config).empty()) {
+    deployment.etcd_cluster_id = gateway.GetClusterId();
+  }
+  DeploymentRecords records(gateway, deployment);
+  // A new directory may have taken its addresses from these records, so it cannot confirm them.
+  if (!deployment.has_unchecked_settings && MatchesRecords(records, deployment))
+    records.AddMissingChecksums();
+}
+
 // Returns false if the records must be read again.
 bool PublishAddress(const ClusterConfig& config, EtcdGateway& gateway, DeploymentRecords& records,
                     bool has_member_data, Deployment& deployment) {
@@ -194,7 +264,9 @@ std::string MakeFenceKey(int host_index, const std::string& ip) {
 ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
                            Deployment& deployment) {
   DeploymentRecords records(gateway, deployment);
+  deployment.etcd_cluster_id = gateway.GetClusterId();
   ClusterConfig cluster_config = ReadClusterSettings(config, deployment, gateway);
+  RepairCorruptRecords(records, deployment);  // For a new directory, this only throws.
   ApplyRecords(records, deployment);
   const HostRecord record = records.GetHostRecord(deployment.local_host_index);
   if (record.generation == 0 || record.ip == deployment.GetLocalIp()) return cluster_config;
@@ -209,15 +281,11 @@ ClusterConfig CheckNewHost(const ClusterConfig& config, EtcdGateway& gateway,
 
 void SynchronizeDeployment(const StateDirectory& state_directory, const ClusterConfig& config,
                            EtcdGateway& gateway, Deployment& deployment) {
-  if (const std::vector<int> members = ListLocalMembersWithData(state_directory, deployment);
-      deployment.etcd_cluster_id.empty() && !members.empty()) {
-    // A directory of an earlier release has no id, and must not take that of another cluster.
-    std::ignore = ReadDeploymentVersion(gateway);  // The id also says that a quorum has answered.
-    deployment.etcd_cluster_id =
-        ReadEtcdLogHeader(GetEtcdWalPath(state_directory, members.front())).cluster_id;
-  }
+  if (deployment.etcd_cluster_id.empty())
+    AdoptEtcdCluster(state_directory, config, gateway, deployment);
   while (deployment.successor_ip.empty()) {
     DeploymentRecords records(gateway, deployment);
+    if (RepairCorruptRecords(records, deployment)) continue;
     if (!records.HasFirstAddresses()) {
       PublishFirstAddresses(records, deployment);
       continue;

@@ -54,6 +54,7 @@ void DeploymentWatcher::RequestSettingsPublication() {
 }
 
 void DeploymentWatcher::ConfirmSettings() {
+  has_served_ = true;
   has_unchecked_settings_ = false;
   const std::lock_guard lock(mutex_);
   sleeper_.notify_one();
@@ -177,6 +178,12 @@ void DeploymentWatcher::PollEtcd() {
     });
     return;
   }
+  if (has_served_ && deployment_.etcd_cluster_id.empty()) {
+    UpdateDeployment(state_directory_, [&](Deployment& deployment) {
+      if (deployment.etcd_cluster_id.empty() && deployment.GetLocalEtcdMembers().empty())
+        deployment.etcd_cluster_id = gateway_->GetClusterId();
+    });
+  }
   // They change with this host's DNS name, and when a rotation brings the authority's key.
   std::vector<std::string> peer_urls;
   for (const int member : ListLocalMembersWithData(state_directory_, deployment_)) {
@@ -189,6 +196,7 @@ void DeploymentWatcher::PollEtcd() {
   UpdateDeployment(state_directory_, [&](const Deployment& deployment) {
     if (deployment.successor_ip.empty()) UpdatePeerUrls(state_directory_, deployment, *gateway_);
   });
+  if (!gateway_->GetCorruptionWarning().empty()) LogWarningOnce(gateway_->GetCorruptionWarning());
   version_ = version;
   peer_urls_ = peer_urls;
 }

@@ -24,13 +24,14 @@ class DeploymentWatcher {
   // Makes this node's settings those against which new hosts are checked. Only the first call has
   // an effect.
   void RequestSettingsPublication();
-  // See Deployment::has_unchecked_settings.
-  [[nodiscard]] bool HasUncheckedSettings() const { return has_unchecked_settings_; }
+  // Returns whether ConfirmSettings has been called.
+  [[nodiscard]] bool HasServed() const { return has_served_; }
   // Returns whether the node may write the log. RequestSettingsPublication starts the checks.
   [[nodiscard]] bool AreSettingsAccepted() const {
     return !has_unchecked_settings_ || has_matching_settings_;
   }
-  // Call it once the node serves, which shows that it has the settings of the root.
+  // Call it once the node serves, which shows that it has the settings of the root, and that
+  // etcd holds the cluster of its data.
   void ConfirmSettings();
 
  private:
@@ -60,6 +61,7 @@ class DeploymentWatcher {
   std::mutex mutex_;
   std::condition_variable_any sleeper_;
   std::atomic<bool> has_settings_request_ = false;
+  std::atomic<bool> has_served_ = false;
   std::atomic<bool> has_unchecked_settings_;
   std::atomic<bool> has_matching_settings_ = false;  // As of the latest round of the thread.
   std::optional<Deployment> change_;

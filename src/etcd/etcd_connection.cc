@@ -27,11 +27,15 @@ std::string DescribeFailure(httplib::Error error) {
   }
 }
 
-nlohmann::json ParseResponse(const TcpAddress& address, const httplib::Result& result) {
+void RequireSuccess(const TcpAddress& address, const httplib::Result& result) {
   Require<IoError>(static_cast<bool>(result), "etcd at {}: {}", address.ToString(),
                    DescribeFailure(result.error()));
   Require<IoError>(result->status == 200, "etcd at {} returned status {}: {:.200}",
                    address.ToString(), result->status, result->body);
+}
+
+nlohmann::json ParseResponse(const TcpAddress& address, const httplib::Result& result) {
+  RequireSuccess(address, result);
   return nlohmann::json::parse(result->body);
 }
 
@@ -79,6 +83,12 @@ nlohmann::json EtcdConnection::Post(const std::string& path, const std::string& 
 
 nlohmann::json EtcdConnection::Get(const std::string& path) {
   return ParseResponse(address_, client_->Get(path));
+}
+
+std::string EtcdConnection::ReadResponseBody(const std::string& path) {
+  const httplib::Result result = client_->Get(path);
+  RequireSuccess(address_, result);
+  return result->body;
 }
 
 std::string EtcdConnection::ReadResponseHeader(const std::string& path, const std::string& name) {

@@ -33,6 +33,8 @@ class EtcdConnection {
   // After an exception, normally IoError, the effect of the request is unknown.
   nlohmann::json Post(const std::string& path, const std::string& body);
   nlohmann::json Get(const std::string& path);
+  // Returns the body of the response to a GET request.
+  std::string ReadResponseBody(const std::string& path);
   // Returns the header `name` of the response to a GET request.
   std::string ReadResponseHeader(const std::string& path, const std::string& name);
 

@@ -47,6 +47,11 @@ EtcdGateway::EtcdGateway(std::vector<TcpAddress> addresses,
       credentials_directory_(std::move(credentials_directory)),
       timeout_(timeout) {}
 
+void EtcdGateway::SelectNextAddress() {
+  connection_.reset();
+  std::rotate(addresses_.begin(), addresses_.begin() + 1, addresses_.end());
+}
+
 json EtcdGateway::Post(const std::string& path, const json& body) {
   std::string first_error;
   for (std::size_t count = 0; count < addresses_.size(); ++count) {
@@ -59,8 +64,7 @@ json EtcdGateway::Post(const std::string& path, const json& body) {
     } catch (const IoError& error) {
       if (count == 0) first_error = error.what();
     }
-    connection_.reset();
-    std::rotate(addresses_.begin(), addresses_.begin() + 1, addresses_.end());
+    SelectNextAddress();
   }
   throw IoError(fmt::format("no etcd member has completed the request; {}", first_error));
 }
@@ -77,6 +81,24 @@ std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadKeys(const std::strin
         DecodeBase64(entry.value("value", "")), entry.at("mod_revision")};
   }
   return entries;
+}
+
+std::map<std::string, EtcdGateway::Entry> EtcdGateway::ReadRecords(const std::string& prefix) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    std::map<std::string, Entry> entries = ReadKeys(prefix);
+    bool is_intact = true;
+    for (auto& [key, entry] : entries) {
+      if (VerifyJsonRecord(key, entry.value) != RecordIntegrity::kCorrupt) continue;
+      entry.value.clear();
+      entry.is_corrupt = true;
+      is_intact = false;
+      corruption_warning_ = fmt::format(
+          "etcd at {}: its value of key={} is corrupt; stop the member and delete its etcd/N/data",
+          addresses_[0].ToString(), key);
+    }
+    if (is_intact || attempt_count == kEtcdMemberCount) return entries;
+    SelectNextAddress();
+  }
 }
 
 bool EtcdGateway::WriteKeys(const std::map<std::string, std::string>& values,

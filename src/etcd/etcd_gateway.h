@@ -18,6 +18,7 @@ class EtcdGateway {
   struct Entry {
     std::string value;
     std::string revision = "0";  // Of the key's latest change, in decimal; 0 if it is absent.
+    bool is_corrupt = false;     // Then `value` is empty.
   };
   struct Condition {
     std::string key;
@@ -32,6 +33,11 @@ class EtcdGateway {
   nlohmann::json Post(const std::string& path, const nlohmann::json& body);
   // Returns the keys that start with `prefix`, which is not empty.
   [[nodiscard]] std::map<std::string, Entry> ReadKeys(const std::string& prefix);
+  // The same for values of EncodeJsonRecord. If one is corrupt, it asks the next member. If all
+  // that answer have a corrupt one, it returns the last answer, with Entry::is_corrupt set.
+  [[nodiscard]] std::map<std::string, Entry> ReadRecords(const std::string& prefix);
+  // Returns a message about the latest corrupt record that was read, or an empty string.
+  [[nodiscard]] const std::string& GetCorruptionWarning() const { return corruption_warning_; }
   // Writes `values` and deletes `deleted_keys`, or does nothing. Returns false if the condition's
   // key has another revision.
   bool WriteKeys(const std::map<std::string, std::string>& values,
@@ -41,11 +47,14 @@ class EtcdGateway {
   [[nodiscard]] const std::string& GetClusterId() const { return cluster_id_; }
 
  private:
+  void SelectNextAddress();
+
   std::vector<TcpAddress> addresses_;  // The first is that of `connection_`.
   std::filesystem::path credentials_directory_;
   std::chrono::milliseconds timeout_;
   std::unique_ptr<EtcdConnection> connection_;
   std::string cluster_id_;
+  std::string corruption_warning_;
 };
 
 // Throws CorruptData if the member's own head of the decision log is corrupt. Such a member applies

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "base/serialization.h"
+#include "etcd/value_checksum.h"
 
 namespace hulmesh {
 namespace {
@@ -59,12 +60,13 @@ std::string DescribeMismatch(const SettingsRecord& cluster, const SettingsRecord
 
 void PublishSettings(const ClusterConfig& config, const Deployment& deployment,
                      EtcdGateway& gateway) {
-  gateway.WriteKeys({{kSettingsKey, json(MakeRecord(config, deployment)).dump()}});
+  gateway.WriteKeys(
+      {{kSettingsKey, EncodeJsonRecord(kSettingsKey, MakeRecord(config, deployment))}});
 }
 
 ClusterConfig ReadClusterSettings(const ClusterConfig& config, const Deployment& deployment,
                                   EtcdGateway& gateway) {
-  const std::string value = gateway.ReadKeys(kSettingsKey)[kSettingsKey].value;
+  const std::string value = gateway.ReadRecords(kSettingsKey)[kSettingsKey].value;
   if (value.empty()) return config;
   const auto record = json::parse(value).get<SettingsRecord>();
   const std::string mismatch = DescribeMismatch(record, MakeRecord(config, deployment), deployment);

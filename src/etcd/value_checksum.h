@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+#include <string>
 #include <string_view>
 
 #include "base/serialization.h"
@@ -14,5 +16,11 @@ namespace hulmesh {
 // Returns whether `value` had one. Throws CorruptData if only the hash or only the constant is
 // right.
 bool RemoveChecksum(std::string_view key, Bytes& value);
+
+// A JSON record has its checksum as a field, which earlier releases ignore and do not write.
+enum class RecordIntegrity : std::uint8_t { kVerified, kUnverified, kCorrupt };
+[[nodiscard]] std::string EncodeJsonRecord(std::string_view key, nlohmann::json record);
+// An empty `value` has no content to verify, and is kVerified.
+[[nodiscard]] RecordIntegrity VerifyJsonRecord(std::string_view key, const std::string& value);
 
 }  // namespace hulmesh

@@ -130,7 +130,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
 
  private:
   void FollowDeployment() {
-    if (watcher_.HasUncheckedSettings() && node_.GetStatus().is_serving) watcher_.ConfirmSettings();
+    if (!watcher_.HasServed() && node_.GetStatus().is_serving) watcher_.ConfirmSettings();
     const std::optional<Deployment> deployment = watcher_.TakeChange();
     if (!deployment) return;
     RequireUnreplacedHost(*deployment);
