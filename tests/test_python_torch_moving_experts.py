@@ -1,5 +1,6 @@
 """A placement change never changes the weights that a parallelized model serves or trains."""
 
+import concurrent.futures
 import contextlib
 import shutil
 
@@ -7,7 +8,7 @@ import pytest
 
 import hulmesh
 from python_support import wait_for_member_count, wait_until
-from torch_support import torch
+from torch_support import run_thread_ranks, torch
 from transformers_support import (
     assert_logits_are_close,
     compute_logits,
@@ -208,29 +209,181 @@ def test_process_that_a_missed_placement_does_not_affect_accepts_the_previous_on
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
 
-@pytest.mark.xfail(reason="an absent process does not learn of its experts' new replicas (CN65)")
-def test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint(checkpoint):
-    def check_rank(rank, model, barrier):
-        if rank == 0:
-            for parameter in list_expert_parameters(model):
-                parameter.data.neg_()
-        barrier()
-        expected = compute_logits(model)
-        barrier()
-        if rank == 0:
-            cluster.inject_fault("kill", machine=0)
-            wait_for_member_count(cluster, 3)
-            with hulmesh.connect(cluster.state_dir) as operator:
-                operator.apply_placement([[*range(4), *[-1] * 4, *range(8), *[-1] * 16]])
-            cluster.inject_fault("restart", machine=0)
-            wait_until(lambda: 0 not in cluster.get_status()["dead_machines"])
-            wait_until(lambda: 0 not in cluster.get_status()["absent_workers"])
-        barrier()
-        with contextlib.suppress(hulmesh.Error):
-            assert_logits_are_close(compute_logits(model), expected)
+OWNER_ROW = [*range(4), *[-1] * 4, *range(4, 8), *[-1] * 20]
+REPLICA_ROW = [*range(4), *[-1] * 4, *range(8), *[-1] * 16]
+MOVED_ROW = [*[-1] * 8, *range(8), *[-1] * 16]
 
-    with start_model_cluster(4, [*range(8), *[-1] * 8]) as cluster:
-        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+@pytest.fixture
+def model_job(checkpoint):
+    """Yields a cluster of 4 machines, an operator's client, and the models of ranks 0 and 1."""
+    models = [create_model(), create_model()]
+    with (
+        start_model_cluster(4, OWNER_ROW) as cluster,
+        hulmesh.connect(cluster.state_dir) as operator,
+        contextlib.ExitStack() as cleanup,
+    ):
+        run_thread_ranks(
+            2, lambda rank, _: parallelize_rank(models[rank], cluster, rank, checkpoint=checkpoint)
+        )
+        for model in models:
+            cleanup.callback(model.expert_parallelism.close, wait=False)
+        yield cluster, operator, models
+
+
+def negate_experts(model, rows=slice(None)):
+    for parameter in list_expert_parameters(model):
+        parameter.data[rows].neg_()
+
+
+def compute_negated_logits(experts=slice(4), rows=slice(None)):
+    model = create_model()
+    for name, parameter in model.named_parameters():
+        if ".experts." in name:
+            parameter.data[experts, rows].neg_()
+    return compute_logits(model)
+
+
+@contextlib.contextmanager
+def stop_machines(cluster, machines):
+    for machine in machines:
+        cluster.inject_fault("kill", machine=machine)
+    wait_for_member_count(cluster, 4 - len(machines))
+    yield
+    for machine in machines:
+        cluster.inject_fault("restart", machine=machine)
+    wait_for_member_count(cluster, 4)
+    wait_until(lambda: not set(machines) & set(cluster.get_status()["absent_workers"]))
+
+
+def try_logits(model):
+    """Returns the logits or the error."""
+    try:
+        return compute_logits(model)
+    except hulmesh.Error as error:
+        return error
+
+
+def assert_first_logits_are_close(model, expected):
+    (logits,) = wait_until(lambda: [each for each in [try_logits(model)] if torch.is_tensor(each)])
+    assert_logits_are_close(logits, expected)
+
+
+def wait_for_placement_error(model):
+    wait_until(lambda: "Apply the previous placement" in str(try_logits(model)))
+
+
+@pytest.mark.parametrize("row", [REPLICA_ROW, MOVED_ROW], ids=["replica", "move"])
+@pytest.mark.parametrize("write", ["data", "inner_rows"])
+def test_overwritten_expert_of_an_absent_process_gets_no_replica(model_job, row, write):
+    cluster, operator, models = model_job
+    rows = slice(None) if write == "data" else slice(1, -1)
+    for parameter in list_expert_parameters(models[0]):
+        (parameter.data if write == "data" else parameter.detach())[rows].neg_()
+    expected = compute_negated_logits(rows=rows)
+    assert_logits_are_close(compute_logits(models[1]), expected)
+    with stop_machines(cluster, [0]), pytest.raises(hulmesh.Error, match="rank=0 differs from the"):
+        operator.apply_placement([row])
+    for model in models:
+        assert_first_logits_are_close(model, expected)
+
+
+@pytest.mark.parametrize(
+    ("row", "rows"),
+    [(REPLICA_ROW, slice(None)), (REPLICA_ROW, slice(1, -1)), (MOVED_ROW, slice(None))],
+    ids=["replica", "inner_rows", "move"],
+)
+def test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint(
+    model_job, row, rows
+):
+    cluster, operator, models = model_job
+    negate_experts(models[0], rows)
+    with stop_machines(cluster, [0]):
+        operator.apply_placement([row])
+    assert isinstance(try_logits(models[0]), hulmesh.Error)
+    for model in models:
+        wait_for_placement_error(model)
+    operator.apply_placement([OWNER_ROW])
+    for model in models:
+        assert_first_logits_are_close(model, compute_negated_logits(rows=rows))
+    with pytest.raises(hulmesh.Error, match="differs from the checkpoint"):
+        operator.apply_placement([row])
+
+
+@pytest.mark.xfail(reason="no process knows of a write that an absent one has never used (CN65)")
+def test_unused_write_of_an_absent_process_is_not_replaced_by_the_checkpoint(model_job):
+    cluster, operator, models = model_job
+    with stop_machines(cluster, [0]), contextlib.suppress(hulmesh.Error):
+        negate_experts(models[0])
+        operator.apply_placement([REPLICA_ROW])
+        assert_logits_are_close(compute_logits(models[1]), compute_negated_logits())
+
+
+@pytest.mark.parametrize("is_during_outage", [False, True])
+def test_all_processes_may_overwrite_their_experts_after_a_missed_placement(
+    model_job, is_during_outage
+):
+    cluster, operator, models = model_job
+    with stop_machines(cluster, [0]):
+        operator.apply_placement([REPLICA_ROW])
+        assert_logits_are_close(compute_logits(models[1]), compute_logits(create_model()))
+        for model in models if is_during_outage else ():
+            negate_experts(model)
+    for model in () if is_during_outage else models:
+        negate_experts(model)
+    for model in models:
+        assert_first_logits_are_close(model, compute_negated_logits(slice(8)))
+
+
+def test_previous_placement_removes_a_replica_that_both_processes_have_missed(model_job):
+    cluster, operator, models = model_job
+    for model in models:
+        negate_experts(model)
+    cluster.inject_fault("kill", machine=0)
+    wait_for_member_count(cluster, 3)
+    cluster.inject_fault("kill", machine=1)
+    wait_for_member_count(cluster, 2)
+    operator.apply_placement([REPLICA_ROW])
+    for machine in range(2):
+        cluster.inject_fault("restart", machine=machine)
+    for model in models:
+        wait_for_placement_error(model)
+    operator.apply_placement([OWNER_ROW])
+    for model in models:
+        assert_first_logits_are_close(model, compute_negated_logits(slice(8)))
+
+
+def test_experts_move_after_their_write_is_reverted(model_job):
+    _, operator, models = model_job
+    negate_experts(models[0])
+    assert_logits_are_close(compute_logits(models[1]), compute_negated_logits())
+    negate_experts(models[0])
+    operator.apply_placement([MOVED_ROW])
+    assert_logits_are_close(compute_logits(models[0]), compute_logits(create_model()))
+
+
+@pytest.mark.parametrize("restarted_rank", [0, 1])
+def test_restart_discards_the_write_of_a_dead_process(model_job, checkpoint, restarted_rank):
+    cluster, operator, models = model_job
+    row = [*range(8), *range(4, 8), *[-1] * 20]
+    negate_experts(models[1])
+    compute_logits(models[0])
+    models[1].expert_parallelism.close(wait=False)
+    with pytest.raises(hulmesh.Error, match="rank=1 differs from the checkpoint"):
+        operator.apply_placement([row])
+    assert isinstance(try_logits(models[0]), hulmesh.TokensRefused)
+    models[restarted_rank].expert_parallelism.close(wait=False)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        wait_until(lambda: restarted_rank in cluster.get_status()["absent_workers"])
+        future = executor.submit(
+            parallelize_rank, create_model(), cluster, restarted_rank, checkpoint=checkpoint
+        )
+        wait_until(lambda: restarted_rank not in cluster.get_status()["absent_workers"])
+        operator.apply_placement([row])
+        model = future.result()
+    logits = try_logits(model)
+    model.expert_parallelism.close(wait=False)
+    assert_logits_are_close(logits, compute_logits(create_model()))
 
 
 def test_backward_of_a_client_raises_after_a_placement_that_its_pin_missed():

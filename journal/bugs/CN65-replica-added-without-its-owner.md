@@ -6,29 +6,37 @@ Review of CN54's fix.
 
 ## Symptom
 
-A process has overwritten its experts, and its machine is down while a placement adds replicas of them. The replicas serve the checkpoint's weights, also after its return, with no error.
+A process had overwritten its experts, and its machine was down while a placement added replicas of them. The replicas served the checkpoint's weights, also after its return, with no error.
 
 ## Cause
 
-The cluster does not wait for the approval of an absent worker, and no process knows of another's changes. The owner's own experts stay the same, so it gets no callback.
+The cluster does not wait for the approval of an absent worker, and no process knew of another's changes. The owner's own experts stayed the same, so it got no callback.
 
 ## Fix
 
-None; the bug is open. The owner could poll the placement, but the other processes would serve the old weights until it has returned.
+The log has each worker's [weight state](../../src/commit/README.md#modified-weights).
+
+- Before an expert call, a process compares the expert's version counters and its first and last rows. It declares a change before it computes with it.
+  The root then abandons a placement that gives that rank's experts to another process, whether the owner is present, paused or dead.
+- For any other change, a returning worker gets the hosts of its experts. If a changed expert has a host that it has not approved, it declares
+  the model inconsistent, and all processes raise until the previous placement is applied. Its own pass waits for that check.
+
+One part is open. A write that the owner has not declared gives the others the checkpoint's weights until the owner has returned: one that no step has used
+yet, or one through `.data` that changes only inner rows. For the first, no fix keeps repairs working: the write may happen during the outage, so the others
+see the same events as with an unchanged owner. The second would need a checksum of the whole expert in every call.
 
 ## Failed attempts
 
 Each forward pass compared the placement with the latest one that its process had checked, and raised if another process had gained a changed expert without its approval.
 Independent testing showed that the owner then raised for good if all processes overwrote their experts alike after the change, so the attempt was undone.
-It had also left the other processes without an error.
-
-- While the owner is absent, no fix keeps repairs working. A write through `.data` calls no hook and may directly precede the outage, so the others see the same events as with an unchanged owner.
-- After its return a fix is possible, but was not built: the cluster would have to ask a returning worker for its approval, which changes the protocol.
+The check now runs at the return, and accepts a replica in a process that has changed its own experts since it loaded it.
 
 ## Cost
 
-None.
+A field in the client protocol, and a trailing field in the snapshot. Each expert call of a model with a checkpoint reads two rows of each parameter until the first change.
+The tokens of a dead process that had changed an expert stay refused until it, or the whole model, is restarted.
 
 ## Test
 
-`test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint` in `tests/test_python_torch_moving_experts.py`, an expected failure.
+`test_overwritten_expert_of_an_absent_process_gets_no_replica`, `test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint` and the tests after them in
+`tests/test_python_torch_moving_experts.py`. `test_unused_write_of_an_absent_process_is_not_replaced_by_the_checkpoint` is an expected failure.

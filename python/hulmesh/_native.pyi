@@ -51,6 +51,13 @@ class DispatchHandle:
     ]: ...
     def discard(self) -> None: ...
 
+class ReplicaStatus:
+    experts: list[list[int]]
+    hosts: list[list[list[int]]]
+    prepared_hosts: list[list[list[int]]]
+    modified_ranks: list[int]
+    inconsistent_ranks: list[int]
+
 class ClientOptions:
     ranks: list[int]
     world: list[int]
@@ -62,7 +69,12 @@ class ClientOptions:
     def set_timeout(self, seconds: float, /) -> None: ...
     def set_expert_callbacks(self, single: ExpertCallback, grouped: ExpertCallback, /) -> None: ...
     def set_weight_callbacks(
-        self, prepare: WeightCallback, load: WeightCallback, drop: WeightCallback, /
+        self,
+        prepare: WeightCallback,
+        load: WeightCallback,
+        drop: WeightCallback,
+        check_replicas: Callable[[int, ReplicaStatus], None] | None,
+        /,
     ) -> None: ...
 
 class Client:

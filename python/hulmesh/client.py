@@ -28,7 +28,13 @@ from hulmesh.errors import (
     StepTicket,
     Unavailable,
 )
-from hulmesh.experts import BatchedExpertFunction, ExpertFunction, PlacementFunction, Worker
+from hulmesh.experts import (
+    BatchedExpertFunction,
+    ExpertFunction,
+    PlacementFunction,
+    ReplicaFunction,
+    Worker,
+)
 from hulmesh.results import (
     OutputFormat,
     RankResult,
@@ -601,6 +607,7 @@ def connect(
     tensors: bool = False,
     device: object = None,
     timeout: float = 60,
+    _replica_fn: ReplicaFunction | None = None,
 ) -> Client:
     """Connects to the cluster of `state_dir`.
 
@@ -655,7 +662,7 @@ def connect(
     worker = Worker(
         expert_fn,
         batched_expert_fn,
-        [placement_fn, load_fn, drop_fn],
+        [placement_fn, load_fn, drop_fn, _replica_fn],
         tensors or device is not None,
         resolve_device(device),
         options.expert_concurrency,

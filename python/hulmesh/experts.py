@@ -18,6 +18,7 @@ ExpertFunction: TypeAlias = Callable[[int, int, Rows], Array]
 BatchedExpertFunction: TypeAlias = Callable[[int, list[int], list[int], Rows], Array]
 # Takes a rank and lists of experts.
 PlacementFunction: TypeAlias = Callable[[int, list[list[int]]], object]
+ReplicaFunction: TypeAlias = Callable[[int, _native.ReplicaStatus], None]
 
 _DROP_FUNCTION_INDEX = 2
 
@@ -30,7 +31,7 @@ class Worker:
 
     expert_fn: ExpertFunction | None
     batched_expert_fn: BatchedExpertFunction | None
-    weight_functions: list[PlacementFunction | None]  # To prepare, load and drop.
+    weight_functions: list[Callable[..., object] | None]  # Prepare, load, drop, check replicas.
     as_tensor: bool
     device: Device  # Of the rows that the expert function gets.
     concurrency: int
@@ -52,7 +53,7 @@ class Worker:
             None if self.expert_fn is None else self._run_experts,
             None if self.batched_expert_fn is None else self._run_experts,
         )
-        options.set_weight_callbacks(*map(self._make_weight_callback, range(3)))
+        options.set_weight_callbacks(*map(self._make_weight_callback, range(4)))
 
     def clear(self) -> None:
         self.expert_fn = self.batched_expert_fn = None
@@ -108,8 +109,8 @@ class Worker:
 
         return torch.cuda.stream(self._stream)
 
-    def _make_weight_callback(self, index: int) -> PlacementFunction | None:
-        def call_function(rank: int, experts: list[list[int]]) -> None:
+    def _make_weight_callback(self, index: int) -> Callable[[int, Any], None] | None:
+        def call_function(rank: int, argument: Any) -> None:
             function = self.weight_functions[index]
             assert function is not None
             lock: Any = (
@@ -117,7 +118,7 @@ class Worker:
             )
             try:
                 with lock, self._use_stream():
-                    function(rank, experts)
+                    function(rank, argument)
             except Exception:
                 _logger.exception("rank %d failed to change its experts", rank)
                 raise

@@ -92,12 +92,13 @@ std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callb
   };
 }
 
-WeightCallback WrapWeightCallback(const WeightCallback& callback) {
+template <typename Callback>
+Callback WrapWeightCallback(const Callback& callback) {
   if (!callback) return {};
-  return [callback](int rank, const PlacementMap& experts) {
+  return [callback](const auto&... arguments) {
     const RunningCallback running;
     AdoptThread();
-    callback(rank, experts);
+    callback(arguments...);
   };
 }
 
@@ -123,6 +124,12 @@ std::shared_ptr<Client> Connect(const std::string& state_directory, ClientOption
 }  // namespace
 
 void BindConnect(py::module_& module) {
+  py::class_<ReplicaStatus>(module, "ReplicaStatus")
+      .def_readonly("experts", &ReplicaStatus::experts)
+      .def_readonly("hosts", &ReplicaStatus::hosts)
+      .def_readonly("prepared_hosts", &ReplicaStatus::prepared_hosts)
+      .def_readonly("modified_ranks", &ReplicaStatus::modified_ranks)
+      .def_readonly("inconsistent_ranks", &ReplicaStatus::inconsistent_ranks);
   py::class_<ClientOptions>(module, "ClientOptions")
       .def(py::init())
       .def_readwrite("ranks", &ClientOptions::ranks)
@@ -139,12 +146,14 @@ void BindConnect(py::module_& module) {
              options.expert_function = WrapExpertCallback<ExpertBatch>(single);
              options.grouped_expert_function = WrapExpertCallback<GroupedExpertBatch>(grouped);
            })
-      .def("set_weight_callbacks", [](ClientOptions& options, const WeightCallback& prepare,
-                                      const WeightCallback& load, const WeightCallback& drop) {
-        options.placement_callback = WrapWeightCallback(prepare);
-        options.load_experts = WrapWeightCallback(load);
-        options.drop_experts = WrapWeightCallback(drop);
-      });
+      .def("set_weight_callbacks",
+           [](ClientOptions& options, const WeightCallback& prepare, const WeightCallback& load,
+              const WeightCallback& drop, const ReplicaCallback& check_replicas) {
+             options.placement_callback = WrapWeightCallback(prepare);
+             options.load_experts = WrapWeightCallback(load);
+             options.drop_experts = WrapWeightCallback(drop);
+             options.replica_callback = WrapWeightCallback(check_replicas);
+           });
   module.def("connect", Connect);
   module.def("stop_callbacks", RunningCallback::StopAll);
   pthread_atfork(nullptr, nullptr, RunningCallback::HandleFork);

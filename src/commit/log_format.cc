@@ -17,7 +17,8 @@ auto TieTrailingFields(Snapshot& snapshot) {
   return std::tie(snapshot.step_times,  // The last one in format version 2.
                   registry.results.job_absences, registry.results.forgotten_release_end,
                   registry.jobs.abandoned_calls, registry.retention.member_pins,
-                  registry.jobs.two_call_jobs, registry.results.skipped_steps);
+                  registry.jobs.two_call_jobs, registry.results.skipped_steps,
+                  registry.workers.weight_states);
 }
 
 }  // namespace

@@ -28,6 +28,22 @@ std::string DescribeFixedPlacement(const ClientDescription& client) {
                      client.process);
 }
 
+// Returns the machines that gain one of `owner`'s current experts in the prepared placement.
+MachineSet FindNewReplicaHosts(const PlacementTable& table, MachineId owner, int machine_count) {
+  const Placement& current = *table.GetCurrent().placement;
+  const Placement& prepared = *table.FindPrepared()->placement;
+  const PlacementRows rows = ListHostedExperts({{&current, &prepared}}, owner, machine_count);
+  MachineSet new_hosts;
+  for (int layer = 0; layer < std::ssize(rows); ++layer) {
+    for (const ExpertId expert : rows[layer]) {
+      const MachineSet hosts(current.GetHosts(layer, expert));
+      if (hosts.Contains(owner))
+        new_hosts = new_hosts | (MachineSet(prepared.GetHosts(layer, expert)) - hosts);
+    }
+  }
+  return new_hosts;
+}
+
 }  // namespace
 
 void PlacementCoordinator::AddRequest(const Requester& requester, ApplyPlacementRequest request,
@@ -142,6 +158,10 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
                                              std::vector<LogEntry>& entries) {
   const PlacementTable& table = registry_.placements;
   const std::uint64_t request_id = table.GetPreparation().request_id;
+  if (std::string error = RejectOutdatedReplicas(); !error.empty()) {
+    entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});
+    return;
+  }
   const auto request = std::ranges::find(
       requests_, request_id, [](const Request& each) { return each.message.request_id; });
   const bool is_computed = request != requests_.end() && request->message.basis.has_value();
@@ -158,6 +178,30 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
   if (request == requests_.end())
     deadline = std::min(deadline, lost_host_time_ + kUnknownRequestTimeout);
   if (now >= deadline) entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});
+}
+
+std::string PlacementCoordinator::RejectOutdatedReplicas() {
+  const WorkerTable& workers = registry_.workers;
+  for (std::size_t owner = 0; owner < workers.weight_states.size(); ++owner) {
+    const std::string& model_id = workers.GetWorker(owner).client.model_id;
+    // An inconsistent model serves nothing, and needs its previous placement.
+    if (workers.weight_states[owner] != WeightState::kModified ||
+        !workers.FindMachinesInState(model_id, WeightState::kInconsistent).IsEmpty())
+      continue;
+    MachineSet hosts;
+    for (const MachineId host :
+         FindNewReplicaHosts(registry_.placements, owner, config_.GetMachineCount()).ToVector()) {
+      const WorkerRecord& worker = workers.GetWorker(host);
+      if (worker.is_attached && worker.client.model_id == model_id) hosts.Insert(host);
+    }
+    if (hosts.IsEmpty()) continue;
+    RecordFailedHosts(MachineRanges(hosts));
+    return fmt::format(
+        "an expert of rank={} differs from the checkpoint, so ranks {} cannot load that rank's "
+        "experts; restart its process, or all processes of its model, to discard the change",
+        owner, hosts.ToString());
+  }
+  return {};
 }
 
 std::string PlacementCoordinator::DescribeLostService(bool is_computed) const {

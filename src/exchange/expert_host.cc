@@ -65,6 +65,7 @@ void ExpertHost::HandleRegistryChanged() {
                                       context_.config.GetMachineCount())) {
     worker_->drop_request_id = first_request_id_ + requests_.size();
   }
+  worker_->loader.FollowReplicas(context_.registry, context_.machine);
 }
 
 ExpertHost::Request* ExpertHost::FindRequest(std::uint64_t request_id) {

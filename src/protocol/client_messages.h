@@ -372,6 +372,15 @@ struct ExpertReply {
   HULMESH_FIELDS(request_id, failed_slots, row_nanoseconds, terms)
 };
 
+// The wire format of ReplicaStatus, for the entries of LoadExperts::experts.
+struct ReplicaReport {
+  std::vector<HostLists> hosts;
+  std::vector<HostLists> prepared_hosts;
+  std::vector<MachineId> modified_ranks;
+  std::vector<MachineId> inconsistent_ranks;
+  HULMESH_FIELDS(hosts, prepared_hosts, modified_ranks, inconsistent_ranks)
+};
+
 // Names all experts that the worker must hold from now on; it may drop any other. Sent whenever the
 // worker attaches and whenever they change, and answered with ExpertsLoaded. The node sends
 // requests only for experts that the worker has confirmed and that no later LoadExperts has
@@ -386,7 +395,10 @@ struct LoadExperts {
   // Those of them that only the prepared or the retiring placement has. If their load fails,
   // another request follows without them.
   std::vector<std::vector<ExpertId>> transient_experts;
-  HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts, transient_experts)
+  // Empty unless the worker has a placement callback and a model id. A change causes a request.
+  ReplicaReport replicas;
+  HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts, transient_experts,
+                 replicas)
 };
 
 struct ExpertsLoaded {

@@ -42,8 +42,12 @@ struct EntryApplier {
     job.ApplyEntry(entry);
     registry.jobs.abandoned_calls.UpdateReplacements(job);
     registry.results.HandleClientsChanged(registry.jobs);
-    if (!entry.client.serves_experts) return;
-    registry.workers.AttachWorker(entry.client, entry.connected_ranks.ToSet(), registry.position);
+    const MachineSet machines = entry.connected_ranks.ToSet();
+    if (entry.client.serves_experts) {
+      registry.workers.AttachWorker(entry.client, machines, registry.position);
+    } else {
+      registry.workers.UpdateWeightStates(entry.client, machines);
+    }
   }
   void operator()(const RanksLost& entry) const {
     Job& job = registry.jobs.GetJob(entry.job);

@@ -1,5 +1,8 @@
 #include "registry/worker_table.h"
 
+#include <algorithm>
+#include <string_view>
+
 namespace hulmesh {
 
 const WorkerRecord& WorkerTable::GetWorker(MachineId machine) const {
@@ -23,12 +26,46 @@ MachineSet WorkerTable::GetAssignedMachines() const {
   return machines;
 }
 
+MachineSet WorkerTable::FindMachinesInState(const std::string& model_id, WeightState state) const {
+  MachineSet machines;
+  for (std::size_t machine = 0; machine < weight_states.size(); ++machine) {
+    if (weight_states[machine] == state && GetWorker(machine).client.model_id == model_id)
+      machines.Insert(machine);
+  }
+  return machines;
+}
+
+void WorkerTable::UpdateWeightStates(const ClientDescription& client, const MachineSet& machines) {
+  for (const MachineId machine : machines.ToVector()) {
+    const ClientDescription& worker = GetWorker(machine).client;
+    if (worker.process != client.process || !client.model_id.starts_with(worker.model_id)) continue;
+    const auto* suffix = std::ranges::find(
+        kWeightStateSuffixes, std::string_view(client.model_id).substr(worker.model_id.size()));
+    if (suffix == kWeightStateSuffixes.end()) continue;
+    if (machine >= weight_states.size()) weight_states.resize(machine + 1);
+    weight_states[machine] = static_cast<WeightState>(suffix - kWeightStateSuffixes.begin());
+  }
+}
+
+void WorkerTable::ResetWeightStates(const ClientDescription& new_worker, MachineId machine) {
+  if (weight_states.empty()) return;
+  const bool is_model_running = std::ranges::any_of(workers_, [&](const WorkerRecord& worker) {
+    return worker.is_attached && worker.client.model_id == new_worker.model_id;
+  });
+  for (std::size_t index = 0; index < weight_states.size(); ++index) {
+    if (index == machine ||
+        (!is_model_running && GetWorker(index).client.model_id == new_worker.model_id))
+      weight_states[index] = WeightState::kOriginal;
+  }
+}
+
 void WorkerTable::AttachWorker(const ClientDescription& client, const MachineSet& machines,
                                LogPosition position) {
   for (const MachineId machine : machines.ToVector()) {
     if (machine >= workers_.size()) workers_.resize(machine + 1);
     WorkerRecord& worker = workers_[machine];
     if (worker.client.id != client.id) {
+      ResetWeightStates(client, machine);
       const bool has_same_model =
           !client.model_id.empty() && client.model_id == worker.client.model_id;
       if (worker.client.id != 0 && !has_same_model) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "protocol/job_entries.h"
@@ -20,6 +21,18 @@ struct WorkerRecord {
                  detach_position)
 };
 
+// What a worker has declared about its weights. A client declares it for the worker of its process
+// and ranks by attaching with the worker's model id and an entry of kWeightStateSuffixes.
+enum class WeightState : std::uint8_t {
+  kOriginal,
+  kModified,      // Another worker of the model would load other weights.
+  kInconsistent,  // A placement has been installed despite that.
+};
+
+// By WeightState. python/hulmesh/transformers/_replica_guard.py has the same strings.
+inline constexpr std::array kWeightStateSuffixes{" with original experts", " with modified experts",
+                                                 " with outdated or unassigned experts"};
+
 // The owners of all machines' experts, as a function of the log.
 class WorkerTable {
  public:
@@ -27,12 +40,23 @@ class WorkerTable {
   [[nodiscard]] MachineSet GetAttachedMachines() const;
   // Returns the machines that have, or have had, a worker.
   [[nodiscard]] MachineSet GetAssignedMachines() const;
+  // Returns the machines whose latest worker has `model_id` and `state`, which is not kOriginal.
+  [[nodiscard]] MachineSet FindMachinesInState(const std::string& model_id,
+                                               WeightState state) const;
 
   void AttachWorker(const ClientDescription& client, const MachineSet& machines,
                     LogPosition position);
   void DetachWorkers(const MachineSet& machines, LogPosition position);
+  // Does nothing unless `client` declares a WeightState.
+  void UpdateWeightStates(const ClientDescription& client, const MachineSet& machines);
+
+  // Per machine; grows on demand. A state outlasts its worker, until that is replaced or the model
+  // starts anew. A trailing field of the snapshot.
+  std::vector<WeightState> weight_states;
 
  private:
+  void ResetWeightStates(const ClientDescription& new_worker, MachineId machine);
+
   std::vector<WorkerRecord> workers_;  // Per machine; grows on demand.
 
  public:

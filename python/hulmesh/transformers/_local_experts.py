@@ -14,6 +14,15 @@ from hulmesh.transformers._weights import WeightSource
 from hulmesh.transformers._wrappers import ExpertParameters
 
 ExpertKey: TypeAlias = tuple[int, int]  # The MoE layer and the expert.
+# The version counter, and the first and last row, of each of an expert's parameters. A write
+# through `.data` or by a fused optimizer changes no counter.
+_Sample: TypeAlias = tuple[list[int], bytes]
+
+
+def _read_sample(weights: dict[str, Any]) -> _Sample:
+    versions = [0 if each.is_inference() else each._version for each in weights.values()]
+    rows = [each.detach()[:: max(each.shape[0] - 1, 1)].cpu() for each in weights.values()]
+    return versions, b"".join(each.float().numpy().tobytes() for each in rows)
 
 
 def _compute_checksum(weights: dict[str, Any]) -> bytes:
@@ -51,11 +60,11 @@ class LocalExperts:
         self._source_dtype = model.dtype
         self._lock = threading.RLock()
         self._checksums: dict[ExpertKey, bytes] = {}
+        self._samples: dict[ExpertKey, _Sample] = {}  # From when the expert was unchanged.
         self._assigned_keys: set[ExpertKey] = set()
         # Changed experts that the placement has taken away, and those that it has added since.
         self._kept_keys: set[ExpertKey] = set()
         self._outdated_keys: set[ExpertKey] = set()
-        self._lost_keys: set[ExpertKey] = set()  # All that have been in `_kept_keys`.
         self._dropped_parameters: list[weakref.ref[torch.Tensor]] = []
 
     def list_parameters(self) -> list[torch.nn.Parameter]:
@@ -70,7 +79,7 @@ class LocalExperts:
 
     def preload_experts(self, experts: list[list[int]]) -> None:
         """Reads `experts` before the cluster assigns them; see `drop_unassigned_experts`."""
-        self._read_experts(self._list_keys(experts))
+        self._read_experts(self.list_keys(experts))
 
     def drop_unassigned_experts(self) -> None:
         with self._lock:
@@ -88,7 +97,7 @@ class LocalExperts:
 
     def load_experts(self, rank: int, experts: list[list[int]]) -> None:
         with self._lock:
-            keys = self._list_keys(experts)
+            keys = self.list_keys(experts)
             new_keys = [key for key in keys if key not in self.weights]
             # A process that keeps experts serves nothing, and a failed load would block the
             # placement that returns them.
@@ -103,14 +112,30 @@ class LocalExperts:
     def has_unassigned_changes(self) -> bool:
         return bool(self._kept_keys)
 
-    def is_restored(self, experts: list[list[int]]) -> bool:
-        """Returns whether `experts` has all changed experts that a placement has taken away."""
-        return self._lost_keys <= set(self._list_keys(experts))
+    def has_change(self, keys: Iterable[ExpertKey]) -> bool:
+        """Returns whether one of `keys` is held, and differs from the checkpoint."""
+        with self._lock:
+            return any(self._is_changed(key) for key in keys if key in self.weights)
 
-    def check_movable(self) -> None:
-        """Raises if an expert that another process loads would differ from this process's."""
+    def has_sampled_change(self, keys: Iterable[ExpertKey]) -> bool:
+        """Like `has_change`, but reads only the experts whose `_Sample` differs, and does not wait
+        for a load."""
+        for key in keys:
+            sample, weights = self._samples.get(key), self.weights.get(key)
+            if sample is None or weights is None or sample == (new_sample := _read_sample(weights)):
+                continue
+            if self._is_changed(key):
+                return True
+            self._samples[key] = new_sample
+        return False
+
+    def check_unchanged(self) -> None:
         with self._lock:
             self._reject_changed_experts(self.weights)
+
+    def check_trainable_names(self) -> None:
+        """Raises if a moved expert would not keep its `requires_grad`."""
+        with self._lock:
             for layer, module in enumerate(self._modules):
                 if len(set(map(_find_trainable_names, module.local_experts.values()))) > 1:
                     raise Error(
@@ -121,17 +146,16 @@ class LocalExperts:
     def check_lost_experts(self, experts: list[list[int]]) -> None:
         """Raises if a placement with `experts` takes a changed expert from this process."""
         with self._lock:
-            lost_keys = self._assigned_keys - self._outdated_keys - set(self._list_keys(experts))
+            lost_keys = self._assigned_keys - self._outdated_keys - set(self.list_keys(experts))
             self._reject_changed_experts(sorted(lost_keys))
 
     def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
         """Keeps a changed expert, since this process may have its only copy."""
         with self._lock:
-            for key in self.weights.keys() & self._list_keys(experts):
+            for key in self.weights.keys() & self.list_keys(experts):
                 self._assigned_keys.discard(key)
                 if key not in self._outdated_keys and self._is_changed(key):
                     self._kept_keys.add(key)
-                    self._lost_keys.add(key)
                 else:
                     self._remove_expert(key)
 
@@ -155,7 +179,7 @@ class LocalExperts:
                     "parameters are still referenced; delete the optimizer and create a new one"
                 )
 
-    def _list_keys(self, experts: list[list[int]]) -> list[ExpertKey]:
+    def list_keys(self, experts: list[list[int]]) -> list[ExpertKey]:
         layers = range(len(self._modules))
         keys = ((layer, int(each)) for layer in layers for each in experts[layer % len(experts)])
         return list(dict.fromkeys(keys))
@@ -165,7 +189,8 @@ class LocalExperts:
             raise Error(f"{_format_key(key)} differs from the checkpoint, so experts cannot move")
 
     def _is_changed(self, key: ExpertKey) -> bool:
-        weights = self.weights[key]
+        # Another thread may be in `model.to`.
+        weights = {name: each.detach() for name, each in self.weights[key].items()}
         if _compute_checksum(weights) == self._checksums[key]:
             return False
         try:  # A conversion to a narrower dtype changes the checksum too.
@@ -193,6 +218,7 @@ class LocalExperts:
                 parameters[name] = torch.nn.Parameter(tensor, name in module.trainable_names)
             if self.is_source_kept:
                 self._checksums[layer, expert] = _compute_checksum(weights)
+                self._samples[layer, expert] = _read_sample(parameters._parameters)
             module.local_experts[str(expert)] = parameters
             self.weights[layer, expert] = parameters._parameters
 
@@ -204,6 +230,7 @@ class LocalExperts:
         self._dropped_parameters += [weakref.ref(each) for each in parameters if each.requires_grad]
         del module.local_experts[str(key[1])]
         self._checksums.pop(key, None)
+        self._samples.pop(key, None)
         self._outdated_keys.discard(key)
 
     def _forget_freed_parameters(self) -> None:

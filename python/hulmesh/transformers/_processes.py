@@ -43,10 +43,6 @@ def get_trained_model_id(model_id: str) -> str:
     return f"{model_id} after training"
 
 
-def get_unassigned_model_id(model_id: str) -> str:
-    return f"{model_id} with unassigned experts"
-
-
 def connect_with_retries(
     state_dir: Path, ranks: list[int], timeout: float, **options: Any
 ) -> Client:
@@ -90,10 +86,6 @@ class PeerProcesses:
                     f"{self._model_id!r}, and this one has the initial ones; restart all of them"
                 )
             time.sleep(_RETURN_POLL_SECONDS)
-
-    def has_unassigned_changes(self) -> bool:
-        """Returns whether a placement has taken changed experts from a connected process."""
-        return bool(self._find_connected_ranks(get_unassigned_model_id(self._model_id)))
 
     def wait_for_workers(self) -> None:
         """Returns when each expert of the current placement has a worker."""

@@ -31,8 +31,8 @@ from hulmesh.transformers._processes import (
     call_with_retries,
     connect_with_retries,
     get_trained_model_id,
-    get_unassigned_model_id,
 )
+from hulmesh.transformers._replica_guard import ReplicaGuard
 from hulmesh.transformers._weights import (
     CheckpointWeights,
     ModelWeights,
@@ -153,7 +153,6 @@ class ExpertParallelism:
         self._timeout = timeout
         self._merged_adapters = set(getattr(model, "peft_config", ()))
         self._update = PendingUpdate(self._list_training_parameters, timeout / 2)
-        self._unassigned_marker: Client | None = None
         self._cleanup = contextlib.ExitStack()
         self._process_id = os.getpid()
         self._is_connected = False
@@ -229,8 +228,14 @@ class ExpertParallelism:
 
     def _connect(self, size: int, model_id: str, is_default_id: bool) -> None:
         state_dir, rank, experts = self._state_dir, self._rank, self._experts
-        self._model_id = model_id
-        self._cleanup.callback(self._close_unassigned_marker)
+        self._guard = guard = ReplicaGuard(
+            experts,
+            rank,
+            size,
+            lambda suffix: self._connect_marker(model_id + suffix),
+            self._timeout,
+        )
+        self._cleanup.callback(guard.close)
         self._peers = PeerProcesses(state_dir, rank, size, model_id, self._timeout)
         if is_default_id:
             self._trained_model_id = get_trained_model_id(model_id)
@@ -242,13 +247,15 @@ class ExpertParallelism:
                 state_dir,
                 [rank],
                 batched_expert_fn=self._serve_experts,
-                placement_fn=self._approve_placement if experts.is_source_kept else None,
+                placement_fn=guard.approve_placement if experts.is_source_kept else None,
                 load_fn=experts.load_experts if experts.is_source_kept else None,
-                drop_fn=self._drop_experts if experts.is_source_kept else None,
+                drop_fn=guard.drop_experts if experts.is_source_kept else None,
+                _replica_fn=guard.update_replicas if experts.is_source_kept else None,
                 fixed_placement=not experts.is_source_kept,
                 **options,
             )
         )
+        self._cleanup.callback(guard.close)  # Also before the worker, which waits for its calls.
         # The placement may have changed while the experts were read.
         if not experts.is_source_kept:
             experts.load_experts(rank, _read_rank_experts(self.client, rank, self._timeout))
@@ -271,31 +278,6 @@ class ExpertParallelism:
                 None, self._close_child_process, exitpriority=_FINALIZER_PRIORITY
             )
             self._cleanup.callback(finalizer.cancel)
-
-    def _approve_placement(self, rank: int, experts: list[list[int]]) -> None:
-        """A worker sees only its own `experts`, so any placement may add replicas of them."""
-        self._experts.check_lost_experts(experts)
-        if self._unassigned_marker is not None:
-            if self._experts.is_restored(_read_rank_experts(self.client, rank)):
-                self._close_unassigned_marker()
-                self._experts.check_movable()
-            return
-        try:
-            self._experts.check_movable()
-        except Error:
-            # The previous placement must remain applicable.
-            if not self._peers.has_unassigned_changes():
-                raise
-
-    def _drop_experts(self, rank: int, experts: list[list[int]]) -> None:
-        self._experts.drop_experts(rank, experts)
-        if self._experts.has_unassigned_changes() and self._unassigned_marker is None:
-            self._unassigned_marker = self._connect_marker(get_unassigned_model_id(self._model_id))
-
-    def _close_unassigned_marker(self) -> None:
-        marker, self._unassigned_marker = self._unassigned_marker, None
-        if marker is not None:
-            marker.close(wait=False)
 
     def _connect_marker(self, model_id: str) -> Client:
         """Returns an idle client, whose `model_id` the status shows to the other processes."""
@@ -325,6 +307,8 @@ class ExpertParallelism:
         self, layer: int, experts: list[int], row_counts: list[int], rows: torch.Tensor
     ) -> torch.Tensor:
         self._experts.check_placement()
+        self._guard.check_consistency()
+        self._guard.declare_changes([(layer, expert) for expert in experts])
         weights = [self._experts.weights[layer, expert] for expert in experts]
         if not torch.is_grad_enabled():
             weights = _snapshot_weights(weights)
@@ -384,6 +368,7 @@ class ExpertParallelism:
 
     def _check_layer(self, layer: int) -> None:
         self._experts.check_placement()
+        self._guard.check_consistency()
         name, module = self._module_names[layer], self._modules[layer]
         check_adapters(self.model, name, module, self._merged_adapters)
         check_original_parameters(name, module)
@@ -413,6 +398,7 @@ class ExpertParallelism:
         if self._has_group_steps:
             self._has_group_steps = False
             self._group_client.synchronize()
+        self._guard.wait_for_check()
 
 
 def parallelize(

@@ -1,0 +1,208 @@
+"""Prevents other processes from serving the checkpoint's weights of a modified expert."""
+
+import enum
+import threading
+from collections.abc import Callable
+
+from hulmesh._native import ReplicaStatus
+from hulmesh.client import Client
+from hulmesh.errors import Error
+from hulmesh.transformers._local_experts import ExpertKey, LocalExperts
+from hulmesh.transformers._processes import call_with_retries
+
+
+class _WeightState(enum.Enum):
+    """The values are kWeightStateSuffixes of src/registry/worker_table.h."""
+
+    ORIGINAL = " with original experts"
+    MODIFIED = " with modified experts"
+    INCONSISTENT = " with outdated or unassigned experts"
+
+
+class ReplicaGuard:
+    """Declares the state of one process's experts to the cluster, and checks the placements that
+    were installed without its approval.
+
+    `connect_marker(suffix)` connects an idle client whose model id has that suffix. The worker's
+    callbacks `update_replicas`, `approve_placement` and `drop_experts` never overlap.
+    """
+
+    def __init__(
+        self,
+        experts: LocalExperts,
+        rank: int,
+        size: int,
+        connect_marker: Callable[[str], Client],
+        timeout: float,
+    ) -> None:
+        self._experts = experts
+        self._rank = rank
+        self._world = set(range(size))
+        self._connect_marker = connect_marker
+        self._timeout = timeout
+        # The hosts of this rank's experts: in use, in the latest consistent placement, in the
+        # prepared one, and in that one once this process has approved it.
+        self._hosts: dict[ExpertKey, set[int]] = {}
+        self._accepted_hosts: dict[ExpertKey, set[int]] = {}
+        self._prepared_hosts: dict[ExpertKey, set[int]] = {}
+        self._approved_hosts: dict[ExpertKey, set[int]] = {}
+        self._has_status = False
+        self._modified_peers: set[int] = set()
+        self._inconsistent_peers: set[int] = set()
+        # Assigned without this process's approval, while a process had modified experts.
+        self._unverified_keys: set[ExpertKey] = set()
+        self._is_modified = False
+        self._is_inconsistent = False
+        self._is_checked = threading.Event()  # Clear while `_is_inconsistent` may be outdated.
+        self._is_checked.set()
+        self._declaration_lock = threading.Lock()
+        self._declared_state: _WeightState | None = _WeightState.ORIGINAL  # None if unknown.
+        self._marker: Client | None = None  # Shows an inconsistent state in the status.
+        self._is_closed = False
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._is_checked.set()
+        with self._declaration_lock:
+            self._close_marker()
+
+    def check_consistency(self) -> None:
+        """Raises while a process may have the checkpoint's weights of a modified expert."""
+        if ranks := [self._rank] if self._is_inconsistent else sorted(self._inconsistent_peers):
+            raise Error(
+                f"the placement has changed without the approval of ranks {ranks} although experts "
+                "differ from the checkpoint; get_expert_parameters() still has them. Apply the "
+                "previous placement"
+            )
+
+    def wait_for_check(self) -> None:
+        """A step can overtake the check of a placement that this process has missed."""
+        if not self._is_checked.wait(min(self._timeout, threading.TIMEOUT_MAX)):
+            raise Error(f"the check of the placement has not ended in timeout={self._timeout}")
+        self.check_consistency()
+
+    def declare_changes(self, keys: list[ExpertKey]) -> None:
+        """Must precede each use of `keys`, so that no output is ahead of the declared state."""
+        if not self._is_modified and self._experts.has_sampled_change(keys):
+            self._is_modified = True
+        if self._is_modified:
+            self._declare_state()
+
+    def update_replicas(self, rank: int, status: ReplicaStatus) -> None:
+        self._is_checked.clear()
+        awaits_decision = False
+        try:
+            self._read_status(status)
+            has_change = self._experts.has_sampled_change(list(self._experts.weights))
+            if not has_change and not self._list_replicated_keys():
+                self._is_checked.set()
+            # A process that was paused gets a prepared placement that is already in use.
+            awaits_decision = (
+                has_change and not self._is_modified and any(self._prepared_hosts.values())
+            )
+            self._is_modified |= has_change
+            held_keys = self._experts.weights.keys()
+            missed_keys = self._hosts.keys() - self._accepted_hosts.keys() - held_keys
+            if missed_keys or self._inconsistent_peers:
+                self._is_modified = self._experts.has_change(held_keys)
+            if self._is_modified or self._modified_peers:
+                self._unverified_keys |= missed_keys
+            self._update_consistency()
+        finally:
+            if not awaits_decision:
+                self._is_checked.set()
+
+    def approve_placement(self, rank: int, experts: list[list[int]]) -> None:
+        self._is_modified = self._experts.has_change(self._experts.weights)
+        self._declare_state()
+        if self._is_inconsistent or self._inconsistent_peers:
+            # The previous placement must remain applicable.
+            self._experts.check_lost_experts(experts)
+        elif self._is_modified:
+            self._experts.check_unchanged()
+        else:
+            self._experts.check_trainable_names()
+        if not self._is_modified:
+            self._approved_hosts = self._prepared_hosts
+        self._is_checked.set()
+
+    def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
+        self._experts.drop_experts(rank, experts)
+        self._update_consistency()
+
+    def _read_status(self, status: ReplicaStatus) -> None:
+        hosts = self._index_hosts(status.experts, status.hosts)
+        self._hosts = {key: ranks for key, ranks in hosts.items() if self._rank in ranks}
+        self._prepared_hosts = self._index_hosts(status.experts, status.prepared_hosts)
+        if not self._has_status:
+            self._has_status, self._accepted_hosts = True, dict(self._hosts)
+        for key in self._hosts.keys() & self._approved_hosts.keys():
+            approved_ranks = self._hosts[key] & self._approved_hosts[key]
+            self._accepted_hosts[key] = self._accepted_hosts.get(key, set()) | approved_ranks
+        if self._approved_hosts != self._prepared_hosts:
+            self._approved_hosts = {}
+        peers = self._world - {self._rank}
+        self._modified_peers = peers.intersection(status.modified_ranks)
+        self._inconsistent_peers = peers.intersection(status.inconsistent_ranks)
+        recorded_state = _WeightState.ORIGINAL
+        if self._rank in status.modified_ranks:
+            recorded_state = _WeightState.MODIFIED
+        elif self._rank in status.inconsistent_ranks:
+            recorded_state = _WeightState.INCONSISTENT
+        with self._declaration_lock:
+            if recorded_state != self._declared_state:
+                self._declared_state = None
+
+    def _index_hosts(
+        self, experts: list[list[int]], hosts: list[list[list[int]]]
+    ) -> dict[ExpertKey, set[int]]:
+        rows = [dict(zip(*pair, strict=True)) for pair in zip(experts, hosts, strict=True)]
+        return {
+            (layer, expert): self._world.intersection(rows[layer % len(rows)][expert])
+            for layer, expert in self._experts.list_keys(experts)
+        }
+
+    def _list_replicated_keys(self) -> list[ExpertKey]:
+        """Returns the experts with an unapproved replica in a process that has modified nothing. A
+        modified process has overwritten its replica after the load, or has it as unverified."""
+        exempt_ranks = {self._rank} | self._modified_peers | self._inconsistent_peers
+        return [
+            key
+            for key, ranks in self._hosts.items()
+            if ranks - exempt_ranks - self._accepted_hosts.get(key, set())
+        ]
+
+    def _update_consistency(self) -> None:
+        lost_keys = self._accepted_hosts.keys() - self._hosts.keys()
+        self._unverified_keys &= self._hosts.keys()
+        has_conflict = self._experts.has_unassigned_changes() or self._experts.has_change(
+            [*lost_keys, *self._list_replicated_keys()]
+        )
+        self._is_modified |= has_conflict
+        self._is_inconsistent = has_conflict or bool(self._unverified_keys)
+        if not self._is_inconsistent and not self._inconsistent_peers:
+            self._accepted_hosts = dict(self._hosts)
+        self._declare_state()
+
+    def _declare_state(self) -> None:
+        """Returns once the cluster has recorded the state."""
+        with self._declaration_lock:
+            state = _WeightState.MODIFIED if self._is_modified else _WeightState.ORIGINAL
+            if self._is_inconsistent:
+                state = _WeightState.INCONSISTENT
+            if state == self._declared_state:
+                return
+            self._declared_state = None
+            self._close_marker()
+            self._marker = call_with_retries(
+                lambda: None if self._is_closed else self._connect_marker(state.value),
+                self._timeout,
+            )
+            self._declared_state = state
+            if state != _WeightState.INCONSISTENT:
+                self._close_marker()
+
+    def _close_marker(self) -> None:
+        marker, self._marker = self._marker, None
+        if marker is not None:
+            marker.close(wait=False)
