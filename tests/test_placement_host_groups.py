@@ -238,7 +238,6 @@ def test_small_worker_of_another_model_does_not_block_a_change(run_hulmesh, comm
         assert_results_equal(second.exchange(batches), batches, expert_fn=run_scaling_expert)
 
 
-@pytest.mark.xfail(reason="PL44: the status misses experts that a model never had")
 def test_status_names_the_experts_that_a_running_model_lacks():
     with (
         start_cluster([0, -1, -1, -1, 0, 1, 2, 3]) as cluster,
@@ -246,8 +245,13 @@ def test_status_names_the_experts_that_a_running_model_lacks():
         connect_worker(cluster, range(4, 8), "v2"),
     ):
         wait_until(lambda: not cluster.get_status()["absent_workers"])
+        rows, expert_ids, weights = make_batches(first, 10)[0]
+        first.exchange({0: (rows, np.zeros_like(expert_ids), weights)})
+        assert cluster.get_status()["unhosted_experts"] == []
         assert not is_served(first)
         assert cluster.get_status()["unhosted_experts"] == [1, 2, 3]
+        first.apply_placement([TWO_REPLICAS])
+        assert cluster.get_status()["unhosted_experts"] == []
 
 
 @pytest.mark.parametrize("command", ["drain", "place"])
@@ -320,7 +324,6 @@ def test_job_without_a_model_id_has_no_unhosted_experts_after_an_upgrade(peer_mo
             assert cluster.get_status()["unhosted_experts"] == []
 
 
-@pytest.mark.xfail(reason="PL47: the repair counts a machine without a worker as a host")
 @pytest.mark.parametrize("can_load", [True, False])
 def test_repair_places_the_expert_of_a_dead_worker_on_a_live_machine(run_hulmesh, can_load):
     load_fn = (lambda rank, experts: None) if can_load else None
@@ -338,6 +341,79 @@ def test_repair_places_the_expert_of_a_dead_worker_on_a_live_machine(run_hulmesh
             check_exchange(client)
         else:
             assert process.returncode == 1 and "no worker can take experts 3;" in process.stderr
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("fault", ["machine", "worker"])
+def test_failed_load_for_a_dead_worker_does_not_prevent_the_repair_of_another_model(
+    run_hulmesh, is_running, fault
+):
+    def load_own_expert(rank, experts):
+        if set(experts[0]) != {rank}:
+            raise MemoryError(f"experts={experts} exceed the memory of rank={rank}")
+
+    with (
+        start_cluster() as cluster,
+        connect_worker(cluster, range(3), "v1", load_own_expert) as first,
+        connect_worker(cluster, range(4, 7), "v2") as second,
+        connect_worker(cluster, [7], "v2") as last_worker,
+    ):
+        with connect_worker(cluster, [3], "v1"):
+            wait_until(lambda: not cluster.get_status()["absent_workers"])
+            for client in (first, second) if is_running else ():
+                check_exchange(client)
+        last_worker.close()
+        wait_until(lambda: cluster.get_status()["absent_workers"] == [3, 7])
+        if fault == "machine":
+            kill_machine(cluster, 7)
+        flags = ("--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        process = run_hulmesh("place", *flags, check=False)
+        assert process.returncode == 1 and "exceed the memory" in process.stderr
+        assert collect_experts(second, range(3)) == {0, 1, 2}
+        check_exchange(second)
+
+
+def test_repair_leaves_the_experts_of_a_two_call_job_before_its_first_step(run_hulmesh):
+    with (
+        start_cluster([0, 1, 2, 3, 0, -1, -1, -1]) as cluster,
+        cluster.connect(range(4)) as client,
+        connect_worker(cluster, [4], "v1"),
+    ):
+        placement = client.get_placement()
+        run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        assert client.get_placement() == placement
+
+
+def test_repair_places_the_expert_of_a_dead_two_call_rank_on_its_peers(run_hulmesh):
+    with (
+        start_cluster([0, 1, 2, 3, -1, -1, -1, -1]) as cluster,
+        cluster.connect(range(3), world=range(4)) as client,
+    ):
+        with cluster.connect([3], world=range(4)) as peer:
+            run_in_parallel(
+                lambda each: combine_slot_terms(each, each.dispatch(make_batches(each, 5))),
+                [client, peer],
+            )
+        wait_until(lambda: any(job["lost_ranks"] == [3] for job in cluster.get_status()["jobs"]))
+        run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        assert collect_experts(client, range(4, 8)) == set()
+        batches = make_batches(client, 40)
+        result = combine_slot_terms(client, client.dispatch(batches))
+        assert_results_equal(result, batches, expert_fn=run_scaling_expert)
+
+
+def test_replica_on_a_two_call_rank_does_not_count_for_the_workers(run_hulmesh):
+    with (
+        start_cluster() as cluster,
+        cluster.connect(range(4)) as client,
+        connect_worker(cluster, range(4, 7), "v1") as worker,
+        connect_worker(cluster, [7], "v1"),
+    ):
+        combine_slot_terms(client, client.dispatch(make_batches(client, 5)))
+        kill_machine(cluster, 7)
+        run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        assert collect_experts(worker, range(4, 7)) == {0, 1, 2, 3}
+        check_exchange(worker)
 
 
 @pytest.mark.parametrize("has_jobs", [True, False])

@@ -386,6 +386,18 @@ def test_restart_discards_the_write_of_a_dead_process(model_job, checkpoint, res
     assert_logits_are_close(logits, compute_logits(create_model()))
 
 
+def test_model_starts_although_another_model_has_unhosted_experts():
+    options = {"expert_fn": lambda layer, expert, rows: rows, "model_id": "other"}
+    row = [*range(8), *range(4), *[-1] * 4, *range(4, 8), *[-1] * 4]
+    with start_model_cluster(3, row) as cluster, cluster.connect([1], **options):
+        cluster.connect([2], **options).close()
+        wait_until(lambda: 2 in cluster.get_status()["absent_workers"])
+        model = parallelize_rank(create_model(), cluster, 0, 1)
+        with model.expert_parallelism:
+            assert cluster.get_status()["unhosted_experts"] == [4, 5, 6, 7]
+            assert_logits_are_close(compute_logits(model), compute_logits(create_model()))
+
+
 def test_backward_of_a_client_raises_after_a_placement_that_its_pin_missed():
     def run_step(client):
         x = torch.ones(1, 64, dtype=torch.bfloat16, requires_grad=True)

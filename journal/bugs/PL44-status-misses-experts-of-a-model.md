@@ -10,12 +10,16 @@ The model's steps failed with `MODEL_MISMATCH`, and `status` listed no problem.
 
 ## Cause
 
-Not examined.
+The status had the hosts only of the models whose machines have all experts.
 
 ## Fix
 
-Open, and not attempted. The rebalancer and `place --exclude-dead --apply` repair that state (PL43).
+It also has those of a model with a running job whose latest failure is `MODEL_MISMATCH`. A smaller model whose tokens pick only its own experts raises no alarm.
+
+## Cost
+
+None measured.
 
 ## Test
 
-`test_status_names_the_experts_that_a_running_model_lacks` in `tests/test_placement_host_groups.py` is an expected failure.
+`test_status_names_the_experts_that_a_running_model_lacks` in `tests/test_placement_host_groups.py`.

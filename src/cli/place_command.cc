@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -106,17 +106,11 @@ class PlaceCommand {
     internal::ClusterRequests requests{StateDirectory(state_directory_)};
     internal::RequestLimits limits{internal::MakeDeadline(Timeout(timeout_seconds_))};
     PlacementRows rows;
-    bool has_incomplete_model = false;
-    bool completes_models = false;
     const auto compute_rows = [&](const PlacementState& state) {
-      has_incomplete_model = std::ranges::any_of(state.model_groups, [&](const HostGroup& group) {
-        return state.IsIncompleteModel(group);
-      });
       std::vector<int> slot_limits = state.ListTargetLimits(
           HasDemand() || UsesStatistics() ? state.FindHostsExcludedFromSearch()
                                           : state.basis.drained);
-      std::vector<HostGroup> host_groups =
-          state.ListHostGroups(state.basis.drained, completes_models);
+      std::vector<HostGroup> host_groups = state.ListHostGroups(state.basis.drained);
       // A search takes seconds, in which the rebalancer could change the placement again.
       const bool is_search = HasDemand() || (UsesStatistics() && !WasGiven("--max-moves"));
       if (is_search && !rows.empty() && slot_limits == slot_limits_ && host_groups == host_groups_)
@@ -124,6 +118,9 @@ class PlaceCommand {
       slot_limits_ = std::move(slot_limits);
       host_groups_ = std::move(host_groups);
       model_groups_ = state.model_groups;
+      worker_group_ = {state.assigned_machines, state.assigned_machines &
+                                                    state.status.available_workers &
+                                                    (state.status.members - state.basis.drained)};
       serving_hosts_ = state.serving_hosts;
       snapshot_.config = state.config;
       snapshot_.status = state.status;
@@ -141,13 +138,8 @@ class PlaceCommand {
     }
     fmt::print("The cluster uses the new placement.\n");
     if (excludes_dead_ && !HasDemand() && !UsesStatistics()) {
-      // In a change of its own, so that a failed load does not abandon the repair of other models.
-      if (has_incomplete_model && !WasGiven("--placement")) {
-        fmt::print("Loading the experts that a model with a running job lacks.\n");
-        std::fflush(stdout);
-        completes_models = true;
-        InstallPlacement(requests, ClusterConfig(snapshot_.config), limits, compute_rows);
-      }
+      const std::vector<std::string> errors = RepairDegradedGroups(requests, limits);
+      Require<Error>(errors.empty(), "{}", fmt::join(errors, "\n"));
       RequireUsableHosts(rows);
     }
     const MachineSet dead_hosts =
@@ -157,14 +149,73 @@ class PlaceCommand {
                  dead_hosts.ToString());
   }
 
+  // Uses one change for each group, so that a failed load does not abandon the repair of another.
+  // Returns the errors.
+  [[nodiscard]] std::vector<std::string> RepairDegradedGroups(
+      internal::ClusterRequests& requests, const internal::RequestLimits& limits) const {
+    std::vector<std::string> errors;
+    for (const HostGroup& group :
+         QueryPlacementState(requests, snapshot_.config, limits).ListDegradedGroups()) {
+      try {
+        RepairGroup(requests, limits, group);
+      } catch (const OutcomeUnknown&) {
+        throw;
+      } catch (const Error& error) {
+        errors.emplace_back(error.what());
+      }
+    }
+    return errors;
+  }
+
+  void RepairGroup(internal::ClusterRequests& requests, const internal::RequestLimits& limits,
+                   const HostGroup& group) const {
+    ClusterConfig config;
+    bool is_changed = false;
+    InstallPlacement(requests, snapshot_.config, limits, [&](const PlacementState& state) {
+      std::vector<HostGroup> groups = state.ListHostGroups(state.basis.drained);
+      for (HostGroup& each : groups) each.needs_all_experts = false;
+      groups.push_back(group);
+      config = state.config;
+      const MachineSet machines = MachineSet::MakeFull(config.GetMachineCount());
+      const MachineSet hosts =
+          state.status.members - state.basis.drained - (group.machines - group.serving_hosts);
+      // A live machine keeps its experts for the return of its worker.
+      PlacementRows rows =
+          RepairPlacement(config, hosts, {EstimateExpertCounts()},
+                          state.ListTargetLimits(machines - (group.serving_hosts & hosts)),
+                          machines - hosts, groups);
+      const Placement placement(rows, config.GetMachineCount(), config.expert_count,
+                                config.layer_count);
+      if (CountMovedSlots(config.MakePlacement(), placement, config.layer_count) > 0) {
+        fmt::print("Loading the experts that machines {} lack.\n", group.serving_hosts.ToString());
+        std::fflush(stdout);
+        config.placement = std::move(rows);
+        is_changed = true;
+      }
+      return config.placement;
+    });
+    if (is_changed) WriteOutput(config.placement);
+    // RequireUsableHosts reports the experts that remain on dead machines.
+    const MachineSet absent_hosts = (group.machines & GetUsableMachines()) - group.serving_hosts;
+    std::vector<int> experts;
+    std::ranges::set_difference(FindUnhostedExperts(config, group.machines - absent_hosts),
+                                FindUnhostedExperts(config, group.machines),
+                                std::back_inserter(experts));
+    Require<Error>(experts.empty(), "no worker can take experts {}; {}", fmt::join(experts, ", "),
+                   kNoTargetReason);
+  }
+
+  void WriteOutput(const PlacementRows& rows) const {
+    if (output_path_.empty()) return;
+    WritePlacementFile(output_path_, rows);
+    fmt::print("Wrote {} ({} x {} slots).\n", output_path_.string(), rows.size(), rows[0].size());
+  }
+
   [[nodiscard]] PlacementRows ComputeRows() {
     PlacementRows rows = HasDemand()        ? SearchRows()
                          : UsesStatistics() ? RefineRows()
                                             : AdaptExistingRows();
-    if (!output_path_.empty()) {
-      WritePlacementFile(output_path_, rows);
-      fmt::print("Wrote {} ({} x {} slots).\n", output_path_.string(), rows.size(), rows[0].size());
-    }
+    WriteOutput(rows);
     return rows;
   }
 
@@ -256,6 +307,17 @@ class PlaceCommand {
     return slot_count;
   }
 
+  [[nodiscard]] std::vector<double> EstimateExpertCounts() const {
+    const ClusterConfig& config = snapshot_.config;
+    // The cluster reports the counts of the latest step, which say nothing about other layers.
+    std::vector<double> counts(config.expert_count, 1);
+    const std::vector<std::uint32_t>& latest_counts = snapshot_.status->expert_counts;
+    if (config.layer_count == 1 && latest_counts.size() == counts.size()) {
+      std::ranges::transform(latest_counts, counts.begin(), [](double count) { return count + 1; });
+    }
+    return counts;
+  }
+
   [[nodiscard]] PlacementRows AdaptExistingRows() const {
     ClusterConfig config = snapshot_.config;
     if (WasGiven("--placement")) {
@@ -266,14 +328,14 @@ class PlaceCommand {
       if (WasGiven("--placement")) RequireRedundantPlacement(config);
       return config.placement;
     }
-    // The cluster reports the counts of the latest step, which say nothing about other layers.
-    std::vector<double> counts(config.expert_count, 1);
-    const std::vector<std::uint32_t>& latest_counts = snapshot_.status->expert_counts;
-    if (config.layer_count == 1 && latest_counts.size() == counts.size()) {
-      std::ranges::transform(latest_counts, counts.begin(), [](double count) { return count + 1; });
-    }
-    config.placement =
-        RepairPlacement(config, GetUsableMachines(), {counts}, slot_limits_, {}, host_groups_);
+    std::vector<HostGroup> groups = host_groups_;
+    // RepairDegradedGroups replaces the experts of absent workers.
+    for (HostGroup& group : groups) group.needs_all_experts &= WasGiven("--placement");
+    // A replica on a machine that has never had a worker serves only two-call jobs.
+    if (model_groups_.empty() && !worker_group_.serving_hosts.IsEmpty())
+      groups.push_back(worker_group_);
+    config.placement = RepairPlacement(config, GetUsableMachines(), {EstimateExpertCounts()},
+                                       slot_limits_, {}, groups);
     // A group without room must not prevent the repair of the others.
     if (!FindUnhostedExperts(config, GetUsableMachines()).empty())
       RequireUsableHosts(config.placement);
@@ -306,6 +368,7 @@ class PlaceCommand {
   std::vector<int> slot_limits_;
   std::vector<HostGroup> host_groups_;
   std::vector<HostGroup> model_groups_;
+  HostGroup worker_group_;
 };
 
 CommandRunner DefinePlaceCommand(CLI::App& command) {

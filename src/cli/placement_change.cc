@@ -122,8 +122,7 @@ bool PlacementState::IsIncompleteModel(const HostGroup& group) const {
   return group.needs_all_experts && !FindUnhostedExperts(config, group.machines).empty();
 }
 
-std::vector<HostGroup> PlacementState::ListHostGroups(const MachineSet& drained,
-                                                      bool completes_models) const {
+std::vector<HostGroup> PlacementState::ListHostGroups(const MachineSet& drained) const {
   std::vector<HostGroup> groups;
   for (const JobStatus& job : status.jobs) {
     const MachineSet ranks = GetTwoCallRanks(job);
@@ -132,8 +131,28 @@ std::vector<HostGroup> PlacementState::ListHostGroups(const MachineSet& drained,
   groups.insert(groups.end(), model_groups.begin(), model_groups.end());
   for (HostGroup& group : groups) {
     group.serving_hosts = group.serving_hosts & (status.members - drained);
-    if (!completes_models && IsIncompleteModel(group)) group.needs_all_experts = false;
+    if (IsIncompleteModel(group)) group.needs_all_experts = false;
   }
+  return groups;
+}
+
+std::vector<HostGroup> PlacementState::ListDegradedGroups() const {
+  const MachineSet usable_machines = status.members - basis.drained;
+  std::vector<HostGroup> groups = model_groups;
+  MachineSet worker_machines = usable_machines;
+  for (const JobStatus& job : status.jobs) {
+    if (!job.two_call_ranks.IsEmpty()) groups.push_back({job.world, job.two_call_ranks});
+    // A job's first call may be a dispatch, whose ranks need no worker.
+    if (!job.two_call_ranks.IsEmpty() || (job.next_index == 0 && job.lost_ranks != job.world))
+      worker_machines = worker_machines - (job.world - assigned_machines);
+  }
+  if (model_groups.empty()) groups.push_back({worker_machines, status.available_workers});
+  for (HostGroup& group : groups) group.serving_hosts = group.serving_hosts & usable_machines;
+  std::erase_if(groups, [&](const HostGroup& group) {
+    return group.serving_hosts.IsEmpty() ||
+           ((group.machines & usable_machines).IsSubsetOf(group.serving_hosts) &&
+            !IsIncompleteModel(group));
+  });
   return groups;
 }
 
@@ -171,7 +190,8 @@ PlacementState QueryPlacementState(internal::ClusterRequests& requests, ClusterC
           std::move(reply.basis),
           std::move(serving_hosts),
           std::move(reply.slot_limits),
-          std::move(reply.model_groups)};
+          std::move(reply.model_groups),
+          std::move(reply.assigned_machines)};
 }
 
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,

@@ -21,6 +21,7 @@ struct PlacementState {
   MachineSet serving_hosts;             // Drained ones included.
   std::vector<int> slot_limits;         // As in PlacementReply.
   std::vector<HostGroup> model_groups;  // As in PlacementReply.
+  MachineSet assigned_machines;         // As in PlacementReply.
 
   // Returns the ranks that must keep a host of each of their experts, or none if `job` uses
   // workers.
@@ -28,9 +29,11 @@ struct PlacementState {
   // True if `group` is a model with a running job, and none of its machines has some expert.
   [[nodiscard]] bool IsIncompleteModel(const HostGroup& group) const;
   // Returns the groups of the two-call jobs and the models. `drained` do not serve in them.
-  // Only with `completes_models` does a model need experts that none of its machines has.
-  [[nodiscard]] std::vector<HostGroup> ListHostGroups(const MachineSet& drained,
-                                                      bool completes_models = false) const;
+  // No model needs the experts that none of its machines has.
+  [[nodiscard]] std::vector<HostGroup> ListHostGroups(const MachineSet& drained) const;
+  // Returns the groups with a serving host that can lack experts although no machine is dead: an
+  // incomplete model, and each group with an undrained member whose worker or rank is absent.
+  [[nodiscard]] std::vector<HostGroup> ListDegradedGroups() const;
   // Returns `slot_limits`, with 0 for the machines that do not serve or are among `excluded_hosts`.
   [[nodiscard]] std::vector<int> ListTargetLimits(const MachineSet& excluded_hosts) const;
   // Returns the machines to which a search gives no expert: the drained ones, and those outside a

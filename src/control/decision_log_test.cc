@@ -322,7 +322,10 @@ TEST(LogFormatTest, SnapshotHasTheTrailingFieldsOfItsRelease) {
   snapshot.registry.results.job_absences = {{3, 9000}};
   snapshot.registry.jobs.abandoned_calls.AddJobEnd({.id = 4}, 0, 0);
   snapshot.registry.jobs.ApplyEntry(JobDispatched{5});
+  snapshot.registry.workers.weight_states = {WeightState::kModified};
   const Bytes encoded = EncodeSnapshot(snapshot);
+  EXPECT_THAT(DecodeSnapshot(encoded).registry.workers.weight_states,
+              testing::ElementsAre(WeightState::kModified));
   EXPECT_TRUE(DecodeSnapshot(encoded).registry.jobs.HasDispatched(5));
   EXPECT_TRUE(DecodeSnapshot(encoded).registry.jobs.abandoned_calls.HasJobEndedBefore({4, 0}));
   EXPECT_EQ(DecodeSnapshot(encoded).registry.results.job_absences.at(0).begin_milliseconds, 9000);

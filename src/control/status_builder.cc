@@ -76,7 +76,8 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .required_hosts = registry.placements.GetRequiredHosts(),
                        .cluster_id = state.cluster_id};
   for (const ModelHosts& model : ListRequiredModels(registry)) {
-    if (model.has_all_experts)
+    // A model with fewer experts than the cluster lacks none unless a token picks one.
+    if (model.has_all_experts || model.has_mismatched_job)
       status.model_hosts.push_back(model.group.serving_hosts & status.available_workers);
   }
   if (HasJobWithoutWorkers(registry)) status.model_hosts.emplace_back();

@@ -126,7 +126,8 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
                                                      : table.GetCurrent().placement->GetRows(),
                                      {table.GetCurrent().version, state_.record.drained},
                                      ListSlotLimits(state_),
-                                     ListModelGroups(state_)});
+                                     ListModelGroups(state_),
+                                     state_.registry.workers.GetAssignedMachines()});
     }
     default:
       throw CorruptData(fmt::format("client message has type={}", static_cast<int>(message.type)));

@@ -532,7 +532,8 @@ struct PlacementReply {
   // that cannot take other experts than those that it has.
   std::vector<int> slot_limits;
   std::vector<HostGroup> model_groups;  // Empty if all workers have one model.
-  HULMESH_FIELDS(request_id, rows, basis, slot_limits, model_groups)
+  MachineSet assigned_machines;         // Those that have, or have had, a worker.
+  HULMESH_FIELDS(request_id, rows, basis, slot_limits, model_groups, assigned_machines)
 };
 
 // Answered with a RequestReply once the placement is in use, or is certain not to be installed.

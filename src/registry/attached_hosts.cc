@@ -16,12 +16,6 @@ bool HostsAllExperts(const Placement& placement, const MachineSet& machines) {
   return true;
 }
 
-bool HasRunningJob(const JobTable& jobs, std::string_view model_id) {
-  return std::ranges::any_of(jobs.GetJobs(), [&](const Job& job) {
-    return job.start && job.start->model_id == model_id && job.HasLiveClient();
-  });
-}
-
 // Groups the machines by the model of their latest worker.
 std::map<std::string_view, HostGroup> GroupHostsByModel(const WorkerTable& workers) {
   std::map<std::string_view, HostGroup> groups;
@@ -54,8 +48,13 @@ std::vector<ModelHosts> ListRequiredModels(const Registry& registry) {
   const MachineSet& drained = registry.epochs.GetLatestRecord().drained;
   std::vector<ModelHosts> models;
   for (const auto& [model_id, group] : groups) {
-    const ModelHosts model{group, HasRunningJob(registry.jobs, model_id),
-                           HostsAllExperts(placement, group.machines)};
+    ModelHosts model{.group = group, .has_all_experts = HostsAllExperts(placement, group.machines)};
+    for (const Job& job : registry.jobs.GetJobs()) {
+      if (!job.start || job.start->model_id != model_id || !job.HasLiveClient()) continue;
+      model.has_running_job = true;
+      model.has_mismatched_job |=
+          job.failure && job.failure->failure.code == FailureCode::kModelMismatch;
+    }
     if (model.has_running_job ||
         (model.has_all_experts && !group.serving_hosts.IsSubsetOf(drained)))
       models.push_back(model);

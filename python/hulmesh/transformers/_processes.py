@@ -7,6 +7,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
+import numpy as np
+
 from hulmesh._cluster_directory import run_program
 from hulmesh.client import Client, connect
 from hulmesh.errors import (
@@ -91,6 +93,10 @@ class PeerProcesses:
         """Returns when each expert of the current placement has a worker."""
         self._connect_deadline = time.monotonic() + self._timeout
         while (status := self._wait_for_status(self._connect_deadline))["unhosted_experts"]:
+            # The status also lists the experts that other models lack.
+            has_other_model = any(job["model_id"] != self._model_id for job in status["jobs"])
+            if has_other_model and self._hosts_all_experts(status):
+                return
             if time.monotonic() > self._connect_deadline:
                 absent_machines = sorted({*status["absent_workers"], *status["dead_machines"]})
                 raise Unavailable(f"the processes of ranks {absent_machines} have not connected")
@@ -121,6 +127,21 @@ class PeerProcesses:
                 pass
             if not self._wait_for_live_rank(unfinished_ranks):
                 return
+
+    def _hosts_all_experts(self, status: dict[str, Any]) -> bool:
+        """Returns whether each expert has an available worker on one of the job's ranks."""
+        ranks = set(self._world) - {*status["absent_workers"], *status["dead_machines"]}
+        with (
+            contextlib.suppress(Unavailable),
+            connect(self._state_dir, timeout=self._timeout) as observer,
+        ):
+            shape = (observer.settings.machine_count, -1)
+            experts = np.arange(observer.settings.expert_count)
+            return all(
+                np.isin(experts, np.reshape(row, shape)[sorted(ranks & set(range(shape[0])))]).all()
+                for row in observer.get_placement()
+            )
+        return False
 
     def _find_connected_ranks(self, model_id: str) -> set[int]:
         return {
