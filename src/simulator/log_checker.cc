@@ -20,6 +20,8 @@ void LogChecker::CheckEntry(const LogEntry& entry) {
   } else if (const auto* attachment = std::get_if<ClientAttached>(&entry)) {
     if (attachment->is_joining) ++unannounced_join_counts_[attachment->job];
     RecordAttachment(*attachment);
+  } else if (const auto* rejection = std::get_if<CallRejected>(&entry)) {
+    RecordRejection(*rejection);
   } else if (std::holds_alternative<PlacementPrepared>(entry)) {
     preparation_time_ = history_.GetTime();
     preparation_epoch_ = registry.epoch;
@@ -42,6 +44,20 @@ void LogChecker::RecordAttachment(const ClientAttached& entry) {
         registry.jobs.FindJob(entry.job)->FindRank(rank)->status == RankStatus::kLost;
     previous = {client, connected_time, registry.epoch,
                 is_lost && has_fault ? history_.GetTime() : previous.return_time};
+  }
+}
+
+void LogChecker::RecordRejection(const CallRejected& entry) {
+  const auto is_origin = [&](const JobFailure& earlier) {
+    return earlier.index < entry.call.index && earlier.failure == entry.failure;
+  };
+  const auto is_dispatch = [](const SimulatedCallPointer& call) {
+    return call->description.is_two_call;
+  };
+  if (std::ranges::any_of(history_.GetRegistry().jobs.FindJob(entry.call.job)->rejections,
+                          is_origin) &&
+      std::ranges::any_of(history_.GetCalls(entry.call), is_dispatch)) {
+    inherited_failures_.emplace(entry.call, entry.failure);
   }
 }
 
@@ -101,6 +117,8 @@ void LogChecker::CheckDecision(const CallDecided& entry) {
   failed_jobs_.insert(job->id);
   const FailureCode code = outcome.failure->code;
   bool is_explained = IsFailureExplained(outcome, code);
+  const auto inherited = inherited_failures_.find(outcome.call);
+  is_explained |= inherited != inherited_failures_.end() && inherited->second == *outcome.failure;
   if (job->NeedsStepFailed()) {
     const FailureCode previous_code = job->failure.value().failure.code;
     Require<Error>(

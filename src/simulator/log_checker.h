@@ -31,6 +31,7 @@ class LogChecker {
   };
 
   void RecordAttachment(const ClientAttached& entry);
+  void RecordRejection(const CallRejected& entry);
   // Returns whether the rank returned from a fault after each of `peers` had dispatched `call`.
   [[nodiscard]] bool HasMissedBarrier(const CallId& call, MachineId rank,
                                       const MachineSet& peers) const;
@@ -47,6 +48,8 @@ class LogChecker {
   std::map<std::pair<JobId, MachineId>, LatestCommit> latest_commits_;
   std::map<std::pair<JobId, MachineId>, Attachment> attachments_;
   std::map<JobId, int> unannounced_join_counts_;
+  // Dispatches that were rejected with the failure of an earlier, undecided call.
+  std::map<CallId, Failure> inherited_failures_;
   std::set<JobId> failed_jobs_;
   Time preparation_time_{};
   Epoch preparation_epoch_ = 0;

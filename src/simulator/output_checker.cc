@@ -135,21 +135,33 @@ void OutputChecker::CheckRows(const SimulatedCall& call, std::size_t rank_index,
       ++counts_.verified_count;
       continue;
     }
-    SlotMask refusable_slots = 0;
-    for (const PlacementPeriod& period : history_.GetPlacements()) {
-      if (period.retire_time < call.start_time) continue;
-      refusable_slots |= FindRefusableSlots(token, *period.placement);
-    }
+    CheckRefusal(token, refused_slots);
     ++counts_.refused_count;
-    if ((refused_slots & ~refusable_slots) == 0) continue;
-    const std::string violation = fmt::format("P3: needless refusal: {} refused_slots={:#b}",
-                                              token.Describe(), refused_slots);
-    const RecordedStep* step = history_.FindStep(call.id.value());
-    if (!call.description.is_two_call || (step != nullptr && step->outcome.IsCommitted())) {
-      throw Error(violation);
-    }
-    pending_violations_.emplace(call.id.value(), violation);
   }
+}
+
+void OutputChecker::CheckRefusal(const Token& token, SlotMask refused_slots) {
+  const SimulatedCall& call = token.call;
+  SlotMask refusable_slots = 0;
+  SlotMask stale_slots = 0;  // Under a placement that was retired while the source was evicted.
+  for (const PlacementPeriod& period : history_.GetPlacements()) {
+    if (period.retire_time >= call.start_time) {
+      refusable_slots |= FindRefusableSlots(token, *period.placement);
+    } else if (period.retire_epoch > call.first_epoch &&
+               !history_.GetEpochs()[period.retire_epoch - 1].GetMembers().Contains(token.rank)) {
+      stale_slots |= FindRefusableSlots(token, *period.placement);
+    }
+  }
+  if ((refused_slots & ~refusable_slots) == 0) return;
+  const std::string violation =
+      fmt::format("P3: needless refusal: {} refused_slots={:#b}", token.Describe(), refused_slots);
+  if ((refused_slots & ~(refusable_slots | stale_slots)) == 0)
+    return ForbidCommit(token, violation);
+  const RecordedStep* step = history_.FindStep(call.id.value());
+  if (!call.description.is_two_call || (step != nullptr && step->outcome.IsCommitted())) {
+    throw Error(violation);
+  }
+  pending_violations_.emplace(call.id.value(), violation);
 }
 
 void OutputChecker::CheckSum(const Token& token, std::span<const std::uint16_t> row) {
@@ -158,6 +170,10 @@ void OutputChecker::CheckSum(const Token& token, std::span<const std::uint16_t> 
   Token stale_token = token;
   stale_token.run = history_.FindRunWithMember(token.call.id.value(), token.rank);
   if (!FindSumViolation(stale_token, row).empty()) throw Error(violation);
+  ForbidCommit(token, violation);
+}
+
+void OutputChecker::ForbidCommit(const Token& token, const std::string& violation) {
   stale_run_violations_.try_emplace({&token.call, token.rank}, violation);
   if (const RecordedStep* step = history_.FindStep(token.call.id.value()))
     CheckOutcome(step->outcome);

@@ -39,6 +39,9 @@ class OutputChecker {
 
   void CheckAcknowledgement(const SimulatedCall& call);
   void CheckError(const SimulatedCall& call) const;
+  void CheckRefusal(const Token& token, SlotMask refused_slots);
+  // The token's row is right only as an early output of an evicted machine.
+  void ForbidCommit(const Token& token, const std::string& violation);
   void CheckSum(const Token& token, std::span<const std::uint16_t> row);
   // Returns why `row` is not the token's result, or an empty string.
   [[nodiscard]] std::string FindSumViolation(const Token& token,

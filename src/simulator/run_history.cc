@@ -25,7 +25,9 @@ void RunHistory::AddEntry(const LogEntry& entry) {
   if (std::holds_alternative<PlacementSwitched>(entry)) {
     placements_.push_back({registry_.placements.GetCurrent().placement});
   } else if (std::holds_alternative<PlacementRetired>(entry)) {
-    placements_.at(placements_.size() - 2).retire_time = GetTime();
+    PlacementPeriod& period = placements_.at(placements_.size() - 2);
+    period.retire_time = GetTime();
+    period.retire_epoch = registry_.epoch;
   }
 }
 

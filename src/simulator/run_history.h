@@ -31,6 +31,7 @@ struct JobRun {
 struct PlacementPeriod {
   std::shared_ptr<const Placement> placement;
   Time retire_time = kNever;
+  Epoch retire_epoch = 0;
 };
 
 struct RecordedStep {
