@@ -141,6 +141,16 @@ callers, or of a rule.
 
 Choosing the run by the time of the execution would have been simpler, but would let a machine commit such rows after it has rejoined.
 
+### Seeds from 93000000
+
+About 100,000 seeds on `1e49a0c` had 7 violations. Five had three causes in the product: [NW45](bugs/NW45-expired-outcome-pairs-passes.md), a wrong pairing,
+[NW46](bugs/NW46-joiner-waits-for-a-node-that-missed-its-job.md) and [NW47](bugs/NW47-resumed-client-is-lost-again.md). Two were the checker's.
+
+| Seed | Report | Cause | Now |
+|---|---|---|---|
+| 93062546 | Nothing explains a `MISMATCH` | A dispatch was in flight behind a rejected call, and so failed with that call's reason, as the manual says (JB19). The checker accepted that only if no other failure lay between the two. | A dispatch may be rejected with the failure of an earlier, undecided call, which needs its own cause. |
+| 93072758 | A needless refusal | A machine was cut off and evicted, and the others changed the placement. Its early outputs refused experts that had no live host in the only placement that it could know. | A refusal may be judged by a placement that was retired while its source was evicted. It then counts as a violation if the step commits with it. |
+
 ### Scripted scenarios
 
 A seed replays another run after any change of timing, so `fault_scenario_test.cc` scripts each schedule that once lost a result or gave a wrong one. A script waits for

@@ -126,6 +126,7 @@ bool CallNumbering::HandleAttachReply(const AttachReply& reply) {
   if (reply.status == AttachStatus::kJoining) {
     if (mode_ != Mode::kJoining) {
       is_join_unnoticed_ = true;
+      needs_join_ = false;
       join_failure_.reset();
     }
     mode_ = Mode::kJoining;

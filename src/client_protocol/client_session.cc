@@ -346,6 +346,8 @@ void ClientSession::HandleMessage(std::size_t connection, const ClientMessageVie
     case ClientMessageType::kOutcomeExpired:
       if (const auto* call = calls_.FindCall(Decode<OutcomeExpired>(message.body).call)) {
         (*call)->is_decided_ = true;
+        // The caller cannot learn whether its peers have restarted.
+        if (!(*call)->outcome && !(*call)->is_stale_) numbering_.SetNeedsJoin(true);
       }
       break;
     case ClientMessageType::kCallAbandoned:

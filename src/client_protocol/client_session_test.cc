@@ -891,6 +891,34 @@ TEST_F(ClientSessionTest, DemandsAJoinInTheJobThatFollowsItsOwn) {
   EXPECT_TRUE(TakeSent<Submit>(0).at(1).needs_join);
 }
 
+// The outcome of call 0 expires while the client's only node restarts.
+class ExpiredOutcomeTest : public ClientSessionTest {
+ protected:
+  ExpiredOutcomeTest() {
+    ConnectSession(1, 2);
+    session_->HandleConnectionClosed(0, "", now_);
+    const CallPointer call = AddCall();
+    Deliver(1, Welcome{kCluster});
+    Deliver(1, OutcomeExpired{{kJob, 0}});
+    EXPECT_THROW(ThrowError(call), RankLost);
+    RestartNode(0);
+  }
+};
+
+TEST_F(ExpiredOutcomeTest, NextCallDemandsAJoin) {
+  AnswerAttach(AttachStatus::kActive);
+  AddCall();
+  EXPECT_TRUE(TakeSent<Submit>(0).at(0).needs_join);
+}
+
+TEST_F(ExpiredOutcomeTest, JoinerDemandsNoSecondJoin) {
+  AnswerAttach(AttachStatus::kJoining);
+  Deliver(0, RankState{kJob, attach_number_, RankStatus::kActive, 5, 5, JoinFailure{kFirstStep}});
+  EXPECT_THROW(Synchronize(), StepFailed);
+  AddCall();
+  EXPECT_FALSE(TakeSent<Submit>(0).at(0).needs_join);
+}
+
 TEST_F(ClientSessionTest, SubmitsNoCallOfItsJobToARankOfTheNextOne) {
   ConnectSession(1, 2);
   Deliver(0, RankState{kJob + 1, attach_number_, RankStatus::kActive, 0});

@@ -157,15 +157,18 @@ bool RankAttachments::HandleAttachReply(const AttachReply& reply) {
   }
   if (reply.status != AttachStatus::kActive) join_number_ = attach_number_;
   for (std::size_t index = 0; index < ranks_.size(); ++index) {
-    const Rank& rank = ranks_[index];
+    Rank& rank = ranks_[index];
     if (rank.attach_number == 0) continue;
     // A joining client has lost its other ranks too, although their nodes may not know that yet.
     const bool is_covered = rank.attach_number == attach_number_;
+    if (is_covered) rank.job = reply.job;
     const RankState* state = FindState(index);
     if (reply.status == AttachStatus::kJobEnded ||
         (reply.status == AttachStatus::kJoining && !is_covered) ||
         (state != nullptr && state->status == RankStatus::kLost)) {
       if (!rank.is_evicted) Detach(index);
+    } else {
+      DetachIfJobHasEnded(index);
     }
     changed_ranks_.push_back(index);
   }
@@ -174,6 +177,10 @@ bool RankAttachments::HandleAttachReply(const AttachReply& reply) {
 
 void RankAttachments::HandleRankState(std::size_t rank_index, RankState state) {
   Rank& rank = ranks_[rank_index];
+  if (state.attach_number == 0) {
+    rank.first_open_job = state.job;
+    return DetachIfJobHasEnded(rank_index);
+  }
   rank.log_state = std::move(state);
   const RankState* confirmed = FindState(rank_index);
   if (rank.is_evicted && rank.attach_number < join_number_) return Detach(rank_index);
@@ -181,6 +188,14 @@ void RankAttachments::HandleRankState(std::size_t rank_index, RankState state) {
   rank.begin_index = confirmed->begin_index;
   changed_ranks_.push_back(rank_index);
   if (confirmed->status == RankStatus::kLost) Detach(rank_index);
+}
+
+void RankAttachments::DetachIfJobHasEnded(std::size_t rank_index) {
+  const Rank& rank = ranks_[rank_index];
+  if (rank.attach_number != 0 && rank.attach_number <= GetAnsweredNumber() &&
+      rank.job < rank.first_open_job) {
+    Detach(rank_index);
+  }
 }
 
 void RankAttachments::Detach(std::size_t rank_index) {

@@ -78,11 +78,15 @@ class RankAttachments {
     CallIndex begin_index = 0;
     bool is_evicted = false;
     std::optional<RankState> log_state;
+    JobId job = 0;             // Of the reply to that request.
+    JobId first_open_job = 0;  // According to its node, the group's earlier jobs take no calls.
   };
 
   void Connect(std::size_t rank_index);
   void Close(std::size_t rank_index);
   void Evict(std::size_t rank_index);
+  // A node that catches up with the log can skip all states of an attachment.
+  void DetachIfJobHasEnded(std::size_t rank_index);
   void RepeatAttach(Time now);
   void UpdateIsConnected(Time now);
   [[nodiscard]] Time GetWelcomeDeadline() const;

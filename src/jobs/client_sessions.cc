@@ -135,6 +135,17 @@ void ClientSessions::HandleEpochEnd() {
   is_changed_ = true;
 }
 
+void ClientSessions::HandleRegistryChanged() {
+  is_changed_ = true;
+  // The attachment of a resumed client through another node can overtake its next heartbeat.
+  for (const auto& [connection, session] : sessions_) {
+    if (session.is_silent && session.rank_state &&
+        MakeRankState(session).value().attach_number != session.rank_state->attach_number) {
+      RecordActivity(connection);
+    }
+  }
+}
+
 void ClientSessions::Poll(Duration scheduling_allowance) {
   deadline_ = kNever;
   DetectSilence(scheduling_allowance);
@@ -197,9 +208,17 @@ void ClientSessions::UpdateSession(ConnectionId connection, Session& session) {
     outbox_.to_root.emplace_back(AttachRequest{connection, *session.attach});
   }
   const std::optional<RankState> rank_state = MakeRankState(session);
-  if (!rank_state || rank_state == session.rank_state) return;
-  session.rank_state = rank_state;
-  clients_.SendMessage(connection, *rank_state);
+  if (rank_state && std::exchange(session.rank_state, rank_state) != rank_state)
+    clients_.SendMessage(connection, *rank_state);
+  if (session.hello.group != kNoGroup && (!rank_state || rank_state->status == RankStatus::kLost))
+    SendFirstOpenJob(connection, session);
+}
+
+void ClientSessions::SendFirstOpenJob(ConnectionId connection, Session& session) {
+  const Job* job = state_.registry.jobs.FindCurrentJob(session.hello.group);
+  const JobId first_job = job == nullptr ? state_.registry.jobs.GetNextJobId() : job->id;
+  if (std::exchange(session.first_open_job, first_job) != first_job)
+    clients_.SendMessage(connection, RankState{first_job});
 }
 
 std::optional<RankState> ClientSessions::MakeRankState(const Session& session) const {

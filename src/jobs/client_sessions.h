@@ -42,7 +42,7 @@ class ClientSessions {
   }
 
   void HandleEpochEnd();
-  void HandleRegistryChanged() { is_changed_ = true; }
+  void HandleRegistryChanged();
   // `scheduling_allowance` extends the time after which a silent client counts as paused.
   void Poll(Duration scheduling_allowance);
   [[nodiscard]] Time GetNextDeadline() const { return is_changed_ ? now_ : deadline_; }
@@ -59,6 +59,7 @@ class ClientSessions {
     std::optional<Attach> attach;  // Until the root answers.
     bool is_attach_sent = false;
     std::optional<RankState> rank_state;  // The latest that was sent.
+    JobId first_open_job = 1;  // The latest that was sent in a RankState without an attachment.
   };
 
   void CloseSession(ConnectionId connection);
@@ -67,6 +68,7 @@ class ClientSessions {
   [[nodiscard]] ConnectionId FindConnection(ClientId client) const;
   void DetectSilence(Duration scheduling_allowance);
   void UpdateSession(ConnectionId connection, Session& session);
+  void SendFirstOpenJob(ConnectionId connection, Session& session);
   [[nodiscard]] std::optional<RankState> MakeRankState(const Session& session) const;
   [[nodiscard]] std::optional<RankDetachment> FindDetachment(const Job& job) const;
   // Both return the clients whose loss the log does not have yet.

@@ -146,7 +146,8 @@ struct JoinFailure {
 
 // What the log says about this connection's rank; sent whenever it changes. The client submits on a
 // connection once the rank is active there with the `attach_number` that covered that connection.
-// A client that is replaced gets a FatalError instead.
+// A client that is replaced gets a FatalError instead. With `attach_number` 0, it says only that no
+// job of the group before `job` takes calls.
 struct RankState {
   static constexpr auto kType = ClientMessageType::kRankState;
   JobId job = 0;  // Changes if a new job takes over a joiner that has made no call.

@@ -113,6 +113,24 @@ class FaultScenarioTest : public testing::TestWithParam<int> {
     GetCluster().on_protocol_point = nullptr;
   }
 
+  template <typename Entry>
+  void RunUntilEntry() {
+    bool is_recorded = false;
+    run_->checker.on_entry = [&](const LogEntry& entry) {
+      is_recorded |= std::holds_alternative<Entry>(entry);
+    };
+    EXPECT_TRUE(scheduler_.RunUntil([&] { return is_recorded; }, 60s));
+    run_->checker.on_entry = nullptr;
+  }
+
+  // Applies to both directions of the machine's links.
+  void SetLinkFractions(MachineId machine, double fraction) {
+    for (const LinkId link : {MakeLinkId(machine, 0), MakeLinkId(machine, 1)}) {
+      GetCluster().GetNetwork().SetFraction(link, fraction);
+      GetCluster().GetNetwork().SetFraction(setup_.config.topology.GetReverseLink(link), fraction);
+    }
+  }
+
   void RunSteps(StepId step_count) {
     const StepId end_step = GetSteps().size() + step_count;
     run_->AwaitCondition("no steps are decided", [&] { return GetSteps().size() >= end_step; });
@@ -458,6 +476,47 @@ TEST_P(FaultScenarioTest, ResolvesArchivedOutcomeOnMachineWithoutAPathToEtcd) {
   });
   scheduler_.RunUntil([&] { return outcome.has_value(); }, 10s);
   EXPECT_EQ(outcome, expected);
+}
+
+TEST_P(FaultScenarioTest, AttachesJoinerAgainWhoseNodeHasMissedItsJob) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  AddJob(setup, {{kRank, 6}, {0}}, {.max_think_time = 100ms});
+  StartRun(std::move(setup));
+  GetClient(kOtherSlot).SetPaused(true);
+  GetClient(kRankSlot).Kill();
+  scheduler_.RunFor(50ms);
+  run_->launcher.StartProcess(kRankSlot);
+  RunUntilEntry<ClientAttached>();
+  SetLinkFractions(kRank, 0);
+  scheduler_.RunFor(10ms);
+  GetClient(kRankSlot).BreakConnection(1);
+  RunUntilEntry<RanksLost>();
+  GetClient(kOtherSlot).Kill();
+  AwaitEviction(kRank);
+  run_->launcher.StartProcess(kOtherSlot);
+  RunSteps(2);
+  SetLinkFractions(kRank, 1);
+  CheckRecovery();
+}
+
+TEST_P(FaultScenarioTest, LosesNoRankOfAResumedClientAgain) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  AddJob(setup, {{kRank, 5, 6}, {0}}, {.max_think_time = 100ms});
+  StartRun(std::move(setup));
+  RunUntilCommit();
+  GetClient(kOtherSlot).SetPaused(true);
+  RunUntilPoint(ProtocolPoint::kSubmitted, kRank);
+  GetClient(kRankSlot).SetPaused(true);
+  scheduler_.RunFor(5s);
+  int loss_count = 0;
+  run_->checker.on_entry = [&](const LogEntry& entry) {
+    loss_count += std::holds_alternative<RanksLost>(entry) ? 1 : 0;
+  };
+  GetClient(kRankSlot).SetPaused(false);
+  scheduler_.RunFor(500ms);
+  run_->checker.on_entry = nullptr;
+  EXPECT_EQ(loss_count, 0);
+  CheckRecovery();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));
