@@ -416,6 +416,19 @@ def test_replica_on_a_two_call_rank_does_not_count_for_the_workers(run_hulmesh):
         check_exchange(worker)
 
 
+def test_drain_respects_the_slot_count_of_a_worker_that_approves_placements(run_hulmesh):
+    callbacks = dict.fromkeys(["load_fn", "placement_fn"], lambda rank, experts: None)
+    callbacks["expert_fn"] = run_scaling_expert
+    with (
+        start_cluster([0, -1, 1, -1, 2, 3, *[-1] * 10]) as cluster,
+        cluster.connect([0, 1], expert_slot_count=1, **callbacks) as client,
+        cluster.connect([2], expert_slot_count=3, **callbacks),
+    ):
+        wait_until(lambda: not cluster.get_status()["absent_workers"])
+        run_hulmesh("drain", "--state-dir", cluster.state_dir, "--machines=0")
+        assert collect_experts(client, [2]) == {0, 2, 3}
+
+
 @pytest.mark.parametrize("has_jobs", [True, False])
 def test_replica_of_another_model_does_not_make_a_host_safe_to_stop(
     create_hosts, tmp_path, has_jobs

@@ -386,6 +386,79 @@ def test_restart_discards_the_write_of_a_dead_process(model_job, checkpoint, res
     assert_logits_are_close(logits, compute_logits(create_model()))
 
 
+@pytest.mark.parametrize("is_modified", [False, True])
+def test_rebalancer_replaces_only_unmodified_experts_of_a_dead_process(
+    checkpoint, run_hulmesh, is_modified
+):
+    def check_rank(rank, model, barrier):
+        if rank == 1:
+            if is_modified:
+                negate_experts(model)
+            compute_logits(model)
+        barrier()
+        if rank == 1:
+            model.expert_parallelism.close(wait=False)
+        barrier()
+        if rank == 0 and is_modified:
+            wait_until(lambda: has_abandoned_repair(model))
+        elif rank == 0:
+            assert_first_logits_are_close(model, expected)
+
+    def has_abandoned_repair(model):
+        assert isinstance(try_logits(model), hulmesh.TokensRefused)
+        events = run_hulmesh("events", "--state-dir", cluster.state_dir).stdout
+        return "rank=1 differs from the checkpoint" in events
+
+    expected = compute_logits(create_model())
+    with start_model_cluster(rebalance_slots=8) as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_order_of_the_parameters_depends_only_on_the_placement(checkpoint):
+    def check_rank(rank, model, barrier):
+        open_iterator = model.model.layers[0].mlp.experts.parameters()
+        next(open_iterator)
+        swap_experts(rank, model, barrier)
+        assert len(list(open_iterator)) == 7
+        keys = list(model.expert_parallelism.get_expert_parameters())
+        assert keys == sorted(keys)
+        parameters = [each for name, each in model.named_parameters() if ".experts." in name]
+        assert list(map(id, parameters)) == list(map(id, list_expert_parameters(model)))
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+@pytest.mark.parametrize("is_initially_trainable", [False, True])
+def test_first_expert_of_a_process_is_frozen_like_its_layer(checkpoint, is_initially_trainable):
+    def check_rank(rank, model, barrier):
+        model.model.layers[0].requires_grad_(not is_initially_trainable)
+        model.model.layers[1].mlp.gate.requires_grad_(not is_initially_trainable)
+        swap_experts(rank, model, barrier)
+        for (layer, _), weights in model.expert_parallelism.get_expert_parameters().items():
+            expected = is_initially_trainable != (layer == 0)
+            assert {each.requires_grad for each in weights.values()} == {expected}
+
+    models = [create_model().requires_grad_(is_initially_trainable) for _ in range(2)]
+    with start_model_cluster(2, [*range(8), *[-1] * 8]) as cluster:
+        run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
+
+
+def test_experts_of_a_frozen_layer_stay_trainable_through_a_drain(checkpoint):
+    def check_rank(rank, model, barrier):
+        for name, parameter in model.named_parameters():
+            parameter.requires_grad_(".experts." in name)
+        barrier()
+        if rank == 1:
+            model.expert_parallelism.client.apply_placement([[*range(8), *[-1] * 8]])
+            wait_until(lambda: not list_local_experts(model))
+        swap_experts(rank, model, barrier)
+        assert {each.requires_grad for each in list_expert_parameters(model)} == {True}
+
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
 def test_model_starts_although_another_model_has_unhosted_experts():
     options = {"expert_fn": lambda layer, expert, rows: rows, "model_id": "other"}
     row = [*range(8), *range(4), *[-1] * 4, *range(4, 8), *[-1] * 4]

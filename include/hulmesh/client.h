@@ -61,8 +61,8 @@ struct ClientOptions {
   // An interrupted constructor still waits for a running `load_experts`. A caller that cannot
   // clears this, and calls Client::WaitForFirstLoads.
   bool waits_for_first_loads = true;
-  // For the Transformers connector; needs `model_id`, `load_experts` and `placement_callback`. It
-  // runs before these callbacks, and whenever its argument changes. If it throws, the load fails.
+  // For the Transformers connector; needs `model_id` and `load_experts`. It runs before the
+  // rank's other callbacks, and whenever its argument changes. If it throws, the load fails.
   ReplicaCallback replica_callback;
 };
 

@@ -114,7 +114,7 @@ ClientDescription DescribeClient(const ClusterSettings& settings, const ClientOp
           .model_id = options.model_id,
           .serves_experts = serves_experts,
           .has_fixed_placement = options.has_fixed_placement,
-          .expert_slot_count = options.placement_callback
+          .expert_slot_count = options.placement_callback && !has_slots
                                    ? kCallbackSlotCount
                                    : static_cast<std::uint16_t>(options.expert_slot_count)};
 }

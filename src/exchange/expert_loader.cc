@@ -86,7 +86,7 @@ bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId m
 void ExpertLoader::FollowReplicas(const Registry& registry, MachineId machine) {
   const WorkerTable& workers = registry.workers;
   const ClientDescription& client = workers.GetWorker(machine).client;
-  if (client.expert_slot_count != kCallbackSlotCount || client.model_id.empty()) return;
+  if (!client.LoadsOnRequest() || client.model_id.empty()) return;
   const auto update_field = [&](auto& field, auto value) {
     if (field != value) RepeatRequest();
     field = std::move(value);

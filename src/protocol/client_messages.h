@@ -396,7 +396,7 @@ struct LoadExperts {
   // Those of them that only the prepared or the retiring placement has. If their load fails,
   // another request follows without them.
   std::vector<std::vector<ExpertId>> transient_experts;
-  // Empty unless the worker has a placement callback and a model id. A change causes a request.
+  // Empty unless the worker loads on request and has a model id. A change causes a request.
   ReplicaReport replicas;
   HULMESH_FIELDS(request_id, is_initial_placement, experts, prepared_experts, transient_experts,
                  replicas)

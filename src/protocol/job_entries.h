@@ -9,7 +9,7 @@
 // change needs a new format version.
 namespace hulmesh {
 
-// ClientDescription::expert_slot_count of a worker with a placement callback.
+// ClientDescription::expert_slot_count of a worker with a placement callback and no load callback.
 inline constexpr std::uint16_t kCallbackSlotCount = UINT16_MAX;
 
 // What a client says about itself.

@@ -2,6 +2,7 @@
 
 import gc
 import hashlib
+import re
 import threading
 import weakref
 from collections.abc import Iterable
@@ -10,7 +11,7 @@ from typing import Any, TypeAlias
 import torch
 
 from hulmesh.errors import Error, InvalidArgument
-from hulmesh.transformers._weights import WeightSource
+from hulmesh.transformers._weights import WeightSource, find_experts_modules
 from hulmesh.transformers._wrappers import ExpertParameters
 
 ExpertKey: TypeAlias = tuple[int, int]  # The MoE layer and the expert.
@@ -36,6 +37,20 @@ def _compute_checksum(weights: dict[str, Any]) -> bytes:
 
 def _find_trainable_names(parameters: ExpertParameters) -> frozenset[str]:
     return frozenset(name for name, each in parameters.items() if each.requires_grad)
+
+
+def _replace_experts(module: Any, experts: dict[str, ExpertParameters]) -> None:
+    """Sorts `experts`, since an optimizer's state is saved by index. Uses a new dictionary, since
+    another thread may be iterating over the parameters."""
+    module.local_experts._modules = dict(sorted(experts.items(), key=lambda item: int(item[0])))
+
+
+def _list_dense_parameters(model: Any, name: str) -> list[tuple[dict[str, Any], str]]:
+    """Returns the dictionary and key of each parameter of the decoder layer that contains the
+    experts module `name`, which must be empty."""
+    match = re.match(r"(.*\.\d+)\.", name)
+    layer = model.get_submodule(match[1]) if match else model
+    return [(each._parameters, key) for each in layer.modules() for key in each._parameters]
 
 
 def _format_key(key: ExpertKey) -> str:
@@ -66,6 +81,11 @@ class LocalExperts:
         self._kept_keys: set[ExpertKey] = set()
         self._outdated_keys: set[ExpertKey] = set()
         self._dropped_parameters: list[weakref.ref[torch.Tensor]] = []
+        self._dense_parameters = [
+            _list_dense_parameters(model, name) for name in find_experts_modules(model)
+        ]
+        # By layer, as of the latest update of its `trainable_names`.
+        self._dense_flags = [self._read_dense_flags(layer) for layer in range(len(modules))]
 
     def list_parameters(self) -> list[torch.nn.Parameter]:
         return [each for weights in list(self.weights.values()) for each in weights.values()]
@@ -210,25 +230,29 @@ class LocalExperts:
             }
             for key in keys
         }
+        added_weights: dict[ExpertKey, dict[str, Any]] = {}
         for (layer, expert), weights in tensors.items():
             module = self._modules[layer]
-            self._update_trainable_names(module)
+            self._update_trainable_names(layer)
             parameters = ExpertParameters()
             for name, tensor in weights.items():
                 parameters[name] = torch.nn.Parameter(tensor, name in module.trainable_names)
             if self.is_source_kept:
                 self._checksums[layer, expert] = _compute_checksum(weights)
                 self._samples[layer, expert] = _read_sample(parameters._parameters)
-            module.local_experts[str(expert)] = parameters
-            self.weights[layer, expert] = parameters._parameters
+            _replace_experts(module, {**module.local_experts, str(expert): parameters})
+            added_weights[layer, expert] = parameters._parameters
+        self.weights = dict(sorted((self.weights | added_weights).items()))
 
     def _remove_expert(self, key: ExpertKey) -> None:
         module = self._modules[key[0]]
-        self._update_trainable_names(module)
+        self._update_trainable_names(key[0])
         self._forget_freed_parameters()
         parameters = self.weights.pop(key).values()
         self._dropped_parameters += [weakref.ref(each) for each in parameters if each.requires_grad]
-        del module.local_experts[str(key[1])]
+        experts = dict(module.local_experts)
+        del experts[str(key[1])]
+        _replace_experts(module, experts)
         self._checksums.pop(key, None)
         self._samples.pop(key, None)
         self._outdated_keys.discard(key)
@@ -236,8 +260,17 @@ class LocalExperts:
     def _forget_freed_parameters(self) -> None:
         self._dropped_parameters = [each for each in self._dropped_parameters if each() is not None]
 
-    @staticmethod
-    def _update_trainable_names(module: Any) -> None:
-        """A new expert is frozen as the caller has frozen the others of its layer."""
+    def _read_dense_flags(self, layer: int) -> set[bool]:
+        """Returns the values of `requires_grad` among the other original parameters of `layer`."""
+        parameters = (each.get(name) for each, name in self._dense_parameters[layer])
+        return {each.requires_grad for each in parameters if each is not None}
+
+    def _update_trainable_names(self, layer: int) -> None:
+        """A new expert is frozen as the caller has frozen the others of its layer or, while there
+        were none, the whole decoder layer."""
+        module, flags = self._modules[layer], self._read_dense_flags(layer)
         if held := list(module.local_experts.values()):
             module.trainable_names = set().union(*map(_find_trainable_names, held))
+        elif len(flags) == 1 and flags != self._dense_flags[layer]:
+            module.trainable_names = set(module.expert_shapes if True in flags else ())
+        self._dense_flags[layer] = flags

@@ -1,0 +1,25 @@
+# PL52: the rebalancer never moves the experts of a parallelized model
+
+## Found by
+
+Independent testing of the clients.
+
+## Symptom
+
+After the death of a process, its tokens stayed refused despite `--rebalance-slots`; version 0.3.0 repaired them. `drain` also ignored the `expert_slot_count` of a worker with both `load_fn` and `placement_fn`.
+
+## Cause
+
+Since PL17, any worker with a placement callback described itself as one that does not load on request. Since CN2, `parallelize` passes both callbacks.
+
+## Fix
+
+Only a worker without a load callback describes itself so. That also makes the other's drops wait for its open dispatch handles again.
+
+## Cost
+
+None measured.
+
+## Test
+
+`test_drain_respects_the_slot_count_of_a_worker_that_approves_placements`, and `test_rebalancer_replaces_only_unmodified_experts_of_a_dead_process` in `tests/test_python_torch_moving_experts.py`.
