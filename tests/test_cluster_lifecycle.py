@@ -6,6 +6,7 @@ import contextlib
 import json
 import os
 import resource
+import select
 import shutil
 import signal
 import socket
@@ -14,6 +15,7 @@ import stat
 import subprocess
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -480,3 +482,27 @@ def test_roofline_reports_a_positive_rate(run_hulmesh):
     write_bytes, gigabytes_per_second, _ = process.stdout.splitlines()[1].split()
     assert write_bytes == "65536"
     assert float(gigabytes_per_second) > 0
+
+
+def test_up_refuses_a_running_node_of_another_version(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd")
+    hosts.start("a")
+    (socket_path,) = (tmp_path / "a/machines/0").glob("admin*")
+    socket_path.unlink()
+    with (
+        socket.socket(socket.AF_UNIX) as listener,
+        ThreadPoolExecutor() as executor,
+    ):
+        with contextlib.chdir(socket_path.parent):  # The full path may be too long.
+            listener.bind(socket_path.name)
+        listener.listen()
+        command = executor.submit(
+            hosts.assert_refused, "a", "another version", "up", "--timeout=10"
+        )
+        while not command.done():
+            if not select.select([listener], [], [], 0.1)[0]:
+                continue
+            with listener.accept()[0] as connection:
+                request_id = connection.recv(4096)[:8]
+                connection.send(request_id + bytes(100))
+        command.result()

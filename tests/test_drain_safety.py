@@ -1,7 +1,14 @@
 """`hulmesh drain` exits with 0 only if its machines can stop."""
 
+import contextlib
+import os
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
+
+import hulmesh
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
@@ -52,3 +59,67 @@ def test_drain_waits_for_an_open_dispatch_across_an_epoch(run_hulmesh):
             combine_slot_terms(client, handle), batches, expert_fn=run_scaling_expert
         )
         drain.result()
+
+
+@pytest.mark.parametrize(
+    ("torus", "drained", "killed", "cause"),
+    [("2x2x1", "2,3", 1, "--copies=2 need 2"), ("6x1x1", "2", 4, "connected only through")],
+)
+def test_crash_during_the_drain_makes_it_unsafe(run_hulmesh, torus, drained, killed, cause):
+    with (
+        start_small_cluster(torus, expert_mode="client", allow_faults=True) as cluster,
+        cluster.connect(expert_fn=run_scaling_expert, load_fn=lambda *_: None) as client,
+        ThreadPoolExecutor() as executor,
+    ):
+        handle = client.dispatch(make_batches(client, 8))  # The drain waits for its end.
+        command = ("drain", "--state-dir", cluster.state_dir, "--machines", drained)
+        drain = executor.submit(run_hulmesh, *command, check=False)
+        wait_until(lambda: cluster.get_status()["placement_version"])
+        cluster.inject_fault("kill", machine=killed)
+        wait_for_member_count(cluster, client.settings.machine_count - 1)
+        with contextlib.suppress(hulmesh.Error):
+            combine_slot_terms(client, handle)
+        process = drain.result()
+        assert process.returncode == 1 and cause in process.stderr, process
+        cluster.inject_fault("restart", machine=killed)
+        wait_until(lambda: run_hulmesh(*command, check=False).returncode == 0)
+        client.close(wait=False)
+
+
+def test_dead_machine_with_an_old_unclaimed_result_is_not_safe_to_stop(run_hulmesh):
+    with start_small_cluster(copies=1, replicas=2, allow_faults=True) as cluster:
+        # The client of rank 7 stops before its step can complete.
+        program = f"""
+import hulmesh, os, signal
+from python_support import make_batches
+client = hulmesh.connect({str(cluster.state_dir)!r}, [7], world=[0, 7])
+client.exchange(make_batches(client, 8))
+pending = client.submit(make_batches(client, 8))
+pending.get_outputs()
+os.kill(os.getpid(), signal.SIGSTOP)
+"""
+        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        with subprocess.Popen([sys.executable, "-c", program], env=environment) as peer:
+            try:
+                with cluster.connect([0], world=[0, 7]) as client:
+                    client.exchange(make_batches(client, 8))
+                    os.waitpid(peer.pid, os.WUNTRACED)
+                    step = client.exchange(make_batches(client, 8)).step
+            finally:
+                peer.kill()
+        with cluster.connect([0]) as client:
+            for _ in range(20):
+                client.exchange(make_batches(client, 8))
+        cluster.inject_fault("kill", machine=7)
+        wait_for_member_count(cluster, 7)
+        command = ("drain", "--state-dir", cluster.state_dir, "--machines", 7)
+        process = run_hulmesh(*command, "--timeout=30", check=False)
+        assert process.returncode == 1 and "unclaimed results" in process.stderr, process
+
+        cluster.inject_fault("restart", machine=7)
+        wait_for_member_count(cluster, 8)
+        run_hulmesh(*command)
+        cluster.inject_fault("kill", machine=7)
+        wait_for_member_count(cluster, 7)
+        with cluster.connect([]) as client:
+            assert len(client.fetch(step, 7).output) == 8

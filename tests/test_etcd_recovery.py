@@ -66,6 +66,19 @@ def test_killed_recovery_can_be_repeated(create_hosts, hulmesh_path, tmp_path):
     assert int(re.search(r"next step is (\d+)", output)[1]) >= FIRST_RECOVERED_STEP
 
 
+def test_status_does_not_count_the_skipped_step_numbers(create_hosts, tmp_path):
+    hosts = create_hosts()
+    hosts.start_all()
+    hosts.stop_all()
+    for path in ("b/etcd/1/data", "c/etcd/2/data"):
+        shutil.rmtree(tmp_path / path)
+    hosts.run("a", "recover", "--accept-loss")
+    hosts.start_all()
+    step, _ = hosts.run_step()
+    status = hosts.get_status()
+    assert (status["decided_step_count"], status["skipped_step_count"]) == (1, step)
+
+
 def test_status_counts_the_results_that_were_lost_before_a_recovery(create_hosts, tmp_path):
     hosts = create_hosts("--copies=1")
     hosts.start_all()

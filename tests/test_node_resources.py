@@ -59,6 +59,28 @@ assert (client.fetch(results[-8].step, 5).output == results[-8][5].output).all()
     run_in_namespace(hulmesh_path, SHARED_DISK_PRELUDE + script, step_bytes * 19 // 2 * 16 // 15)
 
 
+def test_status_reports_a_disk_without_space_for_results(hulmesh_path):
+    script = """
+import json, os, subprocess, sys
+
+program, directory = sys.argv[1:]
+def run_program(*arguments):
+    return subprocess.check_output([program, *arguments, "--state-dir", directory])
+
+def list_problems():
+    return [problem["kind"] for problem in json.loads(run_program("status", "--json"))["problems"]]
+
+os.mkdir(directory)
+subprocess.run(["mount", "-ttmpfs", "-osize=3g,mode=700", "tmpfs", directory], check=True)
+run_program("up", "--torus=2x2x1", "--experts=8")
+assert "low_disk" not in list_problems()
+# Over 1 GB stays free, but the headroom and the growth of the etcd members take all but 58 MiB.
+subprocess.run(["mount", "-oremount,size=1700m", directory], check=True)
+assert "low_disk" in list_problems()
+"""
+    run_in_namespace(hulmesh_path, script)
+
+
 def test_machines_on_one_disk_leave_its_headroom(hulmesh_path):
     script = """
 for token_count in (500, 700, 900, 1100):

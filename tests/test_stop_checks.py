@@ -117,6 +117,13 @@ def test_host_that_connects_the_others_is_not_safe_to_stop(create_hosts, tmp_pat
     hosts.run_step()
 
 
+def test_second_to_last_machine_is_not_safe_to_stop(create_hosts):
+    hosts = create_hosts("--replicas=2", a="z=0 etcd", b="z=1 etcd", c="etcd")
+    hosts.start_all()
+    hosts.assert_refused("b", "one member remains, so with --copies=2", "down", "--if-safe")
+    hosts.run_step()
+
+
 def test_last_host_of_experts_is_not_safe_to_stop_before_workers_connect(create_hosts):
     hosts = create_hosts("--expert-mode=client", **FOUR_HOSTS)
     run_in_parallel(hosts.start, "abcd")

@@ -16,8 +16,7 @@ itself.
 
 ## Fix
 
-With `--remove`, the command refuses while any machine of the host is not a member. `drain` still calls a dead machine safe to stop if no result
-counts as lost: stopping it deletes nothing.
+With `--remove`, the command refuses while any machine of the host is not a member. OP69 covers `drain`.
 
 ## Cost
 

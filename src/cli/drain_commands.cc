@@ -9,6 +9,7 @@
 #include "monitor/diagnosis.h"
 #include "monitor/stop_effects.h"
 #include "placer/placement_repair.h"
+#include "replication/holder_policy.h"
 #include "topology/text_parsing.h"
 
 namespace hulmesh {
@@ -52,9 +53,7 @@ class Drainer {
       InstallPlacement(requests_, snapshot_.config, limits_,
                        [&](PlacementState& state) { return ComputeDrainedRows(state); });
     } catch (const OutcomeUnknown& error) {
-      throw Error(fmt::format(
-          "machines {} are drained, but not safe to stop; repeat the command, or run undrain: {}",
-          machines_.ToString(), error.what()));
+      ThrowUnfinishedDrain(error);
     } catch (const Error& error) {
       const internal::RequestLimits limits{internal::MakeDeadline(kStatusTimeout)};
       // Another command may have moved the experts, and already reported the machines as safe.
@@ -66,14 +65,15 @@ class Drainer {
                                 error.what()));
       }
     }
-    if (host_index_) {
-      const std::vector<EtcdMemberHealth> health = ReadEtcdHealth(state_directory_);
-      const std::vector<int> members = snapshot_.deployment.GetEtcdMembers(*host_index_);
-      TransferEtcdLeadership(state_directory_, health, members);
-      RequireEtcdQuorumWithout(state_directory_, health, members);
+    try {
+      WaitUntilSafeToStop();
+      if (host_index_) {
+        PrepareEtcdStop(*host_index_);
+        WaitUntilSafeToStop();  // The status may be seconds old by now.
+      }
+    } catch (const Error& error) {
+      ThrowUnfinishedDrain(error);
     }
-    WaitUntil("the root, the open steps and the copies of all results have left the machines",
-              [&] { return IsSafeToStop(); });
     for (const JobStatus& job : status_.jobs) {
       if (const MachineSet ranks = (job.world - job.lost_ranks) & machines_; !ranks.IsEmpty()) {
         fmt::print("Job {} will lose its ranks {}.\n", job.job, ranks.ToString());
@@ -137,6 +137,35 @@ class Drainer {
                    (status_.drained | machines_).ToString());
     Require<Error>(!host_index_ || !HoldsEtcdQuorum(snapshot_, *host_index_),
                    "etcd would lose its quorum without --host {}", options_.host.value_or(""));
+  }
+
+  [[noreturn]] void ThrowUnfinishedDrain(const Error& cause) const {
+    throw Error(fmt::format(
+        "machines {} are drained, but not safe to stop; repeat the command, or run undrain: {}",
+        machines_.ToString(), cause.what()));
+  }
+
+  void WaitUntilSafeToStop() {
+    WaitUntil("the root, the open steps and the copies of all results have left the machines",
+              [&] { return IsSafeToStop(); });
+    // Others may have failed during the wait. With too few in service, no copy needs a repair.
+    CheckRemainingMachines();
+    // No count has the older unclaimed results whose copies are all on absent machines.
+    const MachineSet absent =
+        MachineSet::MakeFull(snapshot_.config.GetMachineCount()) - status_.members;
+    Require<Error>(machines_.IsSubsetOf(status_.members) ||
+                       !HolderPolicy(snapshot_.config).IsFullyReplicated(absent.ToVector()),
+                   "the absent machines {} may have all --copies={} of unclaimed results; start "
+                   "them first, or keep their data",
+                   absent.ToString(), snapshot_.config.copy_count);
+  }
+
+  void PrepareEtcdStop(int host_index) {
+    snapshot_.etcd_members = ReadEtcdHealth(state_directory_);
+    CheckRemainingMachines();
+    const std::vector<int> members = snapshot_.deployment.GetEtcdMembers(host_index);
+    TransferEtcdLeadership(state_directory_, snapshot_.etcd_members, members);
+    RequireEtcdQuorumWithout(state_directory_, snapshot_.etcd_members, members);
   }
 
   [[nodiscard]] bool IsSafeToStop() const {
@@ -244,7 +273,7 @@ class Drainer {
   const StateDirectory state_directory_;
   const internal::RequestLimits limits_;
   internal::ClusterRequests requests_;
-  const Snapshot snapshot_;
+  Snapshot snapshot_;
   ClusterStatus status_;
   MachineSet machines_;
   std::optional<int> host_index_;

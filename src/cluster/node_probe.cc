@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "base/check.h"
 #include "cluster/process.h"
 #include "io/clock.h"
 #include "io/memory_usage.h"
@@ -19,7 +20,11 @@ constexpr Duration kPauseCheckInterval = std::chrono::milliseconds(10);
 std::optional<NodeReport> ReceiveReport(FileDescriptor& connection, std::uint64_t request_id) {
   NodeReport report;
   ssize_t size = 0;
-  while ((size = recv(connection.Get(), &report, sizeof(report), 0)) == sizeof(report)) {
+  while ((size = recv(connection.Get(), &report, sizeof(report), 0)) > 0) {
+    Require<Error>(report.protocol_version == kProtocolVersion,
+                   "a node of this host runs another version of hulmesh; stop all processes first, "
+                   "through their service manager if they have one");
+    if (size != sizeof(report)) break;
     if (report.request_id == request_id) return report;
   }
   if (size >= 0 || errno != EAGAIN) connection.Close();

@@ -75,6 +75,8 @@ ClusterStatus BuildStatus(const ClusterState& state, const LogReplica& replica,
                        .recent_steps = ListRecentSteps(replica.GetRecentOutcomes(), commit_times),
                        .required_hosts = registry.placements.GetRequiredHosts(),
                        .cluster_id = state.cluster_id};
+  for (const RangeSet::Range& range : registry.results.skipped_steps.GetRanges())
+    status.skipped_step_count += range.end - range.begin;
   for (const ModelHosts& model : ListRequiredModels(registry)) {
     // A model with fewer experts than the cluster lacks none unless a token picks one.
     if (model.has_all_experts || model.has_mismatched_job)

@@ -87,8 +87,11 @@ std::string DescribeAbandonedPlacement(const json& document) {
 
 std::string DescribeLowDisk(const json& document) {
   const double bytes = document["free_disk_bytes"];
-  return bytes < kLowDiskBytes ? fmt::format("this host's disk has {:.0f} MB free", bytes / 1e6)
-                               : "";
+  if (bytes < kLowDiskBytes) return fmt::format("this host's disk has {:.0f} MB free", bytes / 1e6);
+  const json& result_bytes = document["free_result_bytes"];
+  if (result_bytes.is_null() || result_bytes >= kLowDiskBytes) return "";
+  return fmt::format("this host's disk has {:.0f} MB free for results",
+                     result_bytes.get<double>() / 1e6);
 }
 
 struct Rule {

@@ -11,6 +11,7 @@
 #include "cluster/process.h"
 #include "deployment/credentials.h"
 #include "io/clock.h"
+#include "runtime/disk_budget.h"
 
 namespace hulmesh {
 namespace {
@@ -78,6 +79,10 @@ Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
   Snapshot snapshot{.config = LoadClusterConfig(state_directory),
                     .deployment = LoadDeployment(state_directory),
                     .free_disk_bytes = std::filesystem::space(state_directory.GetRoot()).available};
+  DiskBudget budget(state_directory.GetRoot(), state_directory.GetEtcdRoot());
+  budget.MeasureEtcdMembers();
+  snapshot.free_result_bytes =
+      std::max<std::int64_t>(0, budget.QueryFreeBytes(AllocationPurpose::kResults));
   auto etcd_members = std::async(std::launch::async, [&] {
     return MarkStalledEtcdMembers(state_directory, ReadEtcdHealth(state_directory));
   });

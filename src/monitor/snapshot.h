@@ -17,8 +17,9 @@ namespace hulmesh {
 struct Snapshot {
   ClusterConfig config;  // With the placement in use.
   Deployment deployment;
-  std::uint64_t free_disk_bytes = 0;  // For the state directory of this host.
-  bool has_credentials = false;       // Members of --client-group do not, and cannot ask etcd.
+  std::uint64_t free_disk_bytes = 0;    // For the state directory of this host.
+  std::uint64_t free_result_bytes = 0;  // The part of them that results may take.
+  bool has_credentials = false;         // Members of --client-group do not, and cannot ask etcd.
   std::vector<EtcdMemberHealth> etcd_members;
   bool has_running_etcd_member = false;  // On this host; it may be paused.
   std::string credentials_error;         // Says why this host cannot use its credentials now.

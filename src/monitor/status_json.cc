@@ -204,7 +204,8 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"is_loading_placement", status.is_loading_placement},
       {"placement_changes", DescribePlacementChanges(status.placement_changes)},
       {"layers", DescribeLayers(status.layers)},
-      {"decided_step_count", status.decided_step_count},
+      {"decided_step_count", status.decided_step_count - status.skipped_step_count},
+      {"skipped_step_count", status.skipped_step_count},
       {"pending_step_count", status.pending_step_count},
       {"failed_step_count", status.failed_step_count},
       {"token_count", status.token_count},
@@ -225,19 +226,23 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
 
 json ConvertSnapshotToJson(const Snapshot& snapshot, bool includes_details) {
   const ClusterConfig& config = snapshot.config;
-  json document = {{"topology", config.topology.GetName()},
-                   {"shape", config.topology.GetShape()},
-                   {"machine_count", config.GetMachineCount()},
-                   {"policy", FormatPolicy(config.policy)},
-                   {"link_rate", FormatLinkRate(config.link_bytes_per_second)},
-                   {"expert_mode", FormatExpertMode(config.expert_mode)},
-                   {"copy_count", config.copy_count},
-                   {"min_replica_count", config.min_replica_count},
-                   {"rebalance_slot_count", config.rebalance_slot_count},
-                   {"layer_count", config.layer_count},
-                   {"running_process_count", snapshot.running_process_count},
-                   {"free_disk_bytes", snapshot.free_disk_bytes},
-                   {"etcd_members", DescribeEtcdMembers(snapshot)}};
+  json document = {
+      {"topology", config.topology.GetName()},
+      {"shape", config.topology.GetShape()},
+      {"machine_count", config.GetMachineCount()},
+      {"policy", FormatPolicy(config.policy)},
+      {"link_rate", FormatLinkRate(config.link_bytes_per_second)},
+      {"expert_mode", FormatExpertMode(config.expert_mode)},
+      {"copy_count", config.copy_count},
+      {"min_replica_count", config.min_replica_count},
+      {"rebalance_slot_count", config.rebalance_slot_count},
+      {"layer_count", config.layer_count},
+      {"running_process_count", snapshot.running_process_count},
+      {"free_disk_bytes", snapshot.free_disk_bytes},
+      {"free_result_bytes", snapshot.deployment.GetLocalMachines(snapshot.config).empty()
+                                ? json()
+                                : json(snapshot.free_result_bytes)},
+      {"etcd_members", DescribeEtcdMembers(snapshot)}};
   if (!snapshot.credentials_error.empty()) {
     document["credentials_error"] = snapshot.credentials_error;
   }

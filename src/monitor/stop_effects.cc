@@ -54,6 +54,10 @@ MachineSet AppendEffectsOnMembers(const Snapshot& snapshot, const ClusterStatus&
   }
   if (2 * remaining.GetCount() < status.members.GetCount()) {
     effects.emplace_back("fewer than half of the members remain, so no step commits");
+  } else if (remaining.GetCount() == 1 && remaining != status.members &&
+             snapshot.config.copy_count > 1) {
+    effects.push_back(fmt::format("one member remains, so with --copies={} no step commits",
+                                  snapshot.config.copy_count));
   }
   const std::set<int> experts = FindLastHostedExperts(snapshot.config, status, remaining);
   if (!experts.empty()) {

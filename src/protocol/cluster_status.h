@@ -151,12 +151,14 @@ struct ClusterStatus {
   // If the workers have several models: the available ones of each required model with all experts,
   // and an empty set if a running job's model has none left.
   std::vector<MachineSet> model_hosts;
+  std::uint64_t skipped_step_count =
+      0;  // The part of `decided_step_count` that recoveries skipped.
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_disks, jobs, failed_step_count, token_count, refused_token_count, step_times,
                  recent_steps, links, expert_counts, layers, placement_changes,
                  is_loading_placement, required_hosts, cluster_id, etcd_answer_age_seconds,
-                 model_hosts)
+                 model_hosts, skipped_step_count)
 };
 
 }  // namespace hulmesh

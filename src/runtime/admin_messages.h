@@ -6,6 +6,7 @@
 #include "io/state_directory.h"
 #include "link/port_report.h"
 #include "node/node.h"
+#include "protocol/wire_sizes.h"
 
 // The protocol of a node's admin socket. Both ends are the same program on the same host, so the
 // messages are plain structs. The reply to an AdminRequest is one NodeReport, unless its command or
@@ -43,6 +44,8 @@ struct RemoteReplyHeader {
 
 struct NodeReport {
   std::uint64_t request_id = 0;
+  // An upgrade may have left the node running. Before version 0.4.0, the report lacks this field.
+  std::uint64_t protocol_version = kProtocolVersion;
   std::uint64_t incarnation = 0;  // Changes with a restart, which resets the counters.
   NodeStatus status;
   std::array<PortReport, kPortCount> ports;

@@ -450,7 +450,11 @@ class HistoryChecker:
         """Returns an upper bound on the steps acknowledged after the fetched one, until then."""
         if self._header.has_external_faults:  # The steps of other hosts are not in the record.
             statuses = [item for item in self._history.get_events(Status) if item.time > fetch.end]
-            counts = (status.document.get("decided_step_count") for status in statuses)
+            counts = (
+                item.document.get("decided_step_count", 0)
+                + item.document.get("skipped_step_count", 0)
+                for item in statuses
+            )
             return next(filter(None, counts), 0) - 1 - fetch.step
         statuses_by_step = {
             step: outcomes[0].status

@@ -47,7 +47,7 @@ function recordHistory(status) {
     // Only the root that has recorded a step knows how long etcd took.
     if (step.step_seconds >= (stepsByNumber.get(step.step)?.step_seconds ?? 0)) stepsByNumber.set(step.step, step);
   }
-  const latestStep = status.decided_step_count - 1;
+  const latestStep = status.decided_step_count + status.skipped_step_count - 1;
   if (status.estimated_ideal_seconds !== null) {
     idealSecondsByStep.set(latestStep, status.estimated_ideal_seconds);
   }
