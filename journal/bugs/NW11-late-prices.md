@@ -36,6 +36,10 @@ The planner is `routing_study`, in which 6 ms a hop resembles saturated CPUs.
 
 The table and the costs predate NW43, which limits the stretch.
 
+On an idle host with 32 cores, `bench` ran 4 steps of each of the unused seeds 8400-8447, alternating between the commits after 16 seeds. The optimizer reaches 1.2
+in 188 of those steps. 615ae9a missed in 13, with up to 1.71. 1e49a0c missed in 2, both with 1.203 (seed 8429, step 0; seed 8430, step 2).
+The mean step went from 0.80 s to 0.89 s.
+
 What remains:
 
 - The router stays up to 11% above the optimizer, so it can miss when that has 1.1-1.2.

@@ -19,8 +19,8 @@ if any can be. The middle of an odd line holds no copies, since either half may 
 
 ## Cost
 
-On such graphs, backups travel farther, and gather on the machines next to an articulation point. The groups are those of the whole graph, not of what
-earlier failures have left.
+On such graphs, backups travel farther, and gather on the machines next to an articulation point.
+The groups were those of the whole graph until ST35.
 
 ## Test
 

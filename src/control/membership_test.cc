@@ -345,11 +345,13 @@ TEST(MembershipTieTest, PreferredOneOfThreeEqualBranchesContinues) {
     ASSERT_TRUE(cluster.RunUntilSettled());
     cluster.StopMachine(3);
     cluster.RunFor(30s);
-    const MachineId leaf = FindPreferredPart(topology).ToVector().at(0);
+    const MachineSet members = MachineSet::MakeFull(4);
+    const MachineId leaf = FindPreferredPart(topology, members).ToVector().at(0);
     EXPECT_TRUE(cluster.machines[leaf]->state.IsServing()) << rotation;
     EXPECT_THAT(cluster.machines[leaf]->state.view.members.ToVector(), ElementsAre(leaf));
-    EXPECT_EQ(std::ranges::count(FindCrashDomains(topology), leaf), 1);
-    EXPECT_EQ(std::ranges::count(FindCrashDomains(topology), 3), 3);
+    const std::vector<MachineId> domains = FindCrashDomains(topology, members);
+    EXPECT_EQ(std::ranges::count(domains, leaf), 1);
+    EXPECT_EQ(std::ranges::count(domains, 3), 3);
   }
 }
 

@@ -297,6 +297,26 @@ TEST(BackupTest, FullDisksAreSkippedEvenOnTheSource) {
   EXPECT_EQ(cluster.GetFetchStatus(0, step, 0), FetchStatus::kOk);
 }
 
+TEST(BackupTest, StepFailsIfTheOnlyOtherRackIsFull) {
+  ClusterConfig config = MakeTestConfig();
+  config.host_indexes = {0, 1, 2, 3};
+  config.rack_indexes = {0, 0, 0, 1};
+  TestStoreCluster cluster(config);
+  cluster.machines[3].disk.SetCapacity(0);
+  const JobId job = cluster.CreateJob();
+  const CallId call = cluster.GetNextCall(job);
+  cluster.StoreResults(call, 0, 10000);
+  cluster.Run();
+  const Failure failure = cluster.GetState(call, 0).failure.value();
+  EXPECT_EQ(failure.code, FailureCode::kNoCapacity);
+  EXPECT_THAT(failure.message, HasSubstr("machine 3 has only"));
+  cluster.Decide(call, {});
+  cluster.drained_machines.Insert(3);
+  cluster.BeginEpoch();
+  const StepId step = cluster.CommitStep(job, {0}, true, 10000);
+  EXPECT_EQ(cluster.GetFetchStatus(2, step, 0), FetchStatus::kOk);
+}
+
 TEST(BackupTest, StepThatFitsNoDisksFailsWithBothNumbersAndDropsNothing) {
   TestStoreCluster cluster;
   const JobId job = cluster.CreateJob();
@@ -391,7 +411,7 @@ TEST(BackupTest, KnownSlowDiskTakesACopyWhenTheOthersAreFull) {
 }
 
 TEST(BackupTest, RepairAvoidsAKnownSlowDisk) {
-  TestStoreCluster cluster;
+  TestStoreCluster cluster(MakeCompleteGraphConfig());
   DetectSlowDisk(cluster);
   cluster.Kill(0);
   cluster.BeginEpoch();

@@ -20,12 +20,15 @@ constexpr int kMaxFullDiskCount = 8;
 HolderPolicy::HolderPolicy(const ClusterConfig& config)
     : config_(config),
       configured_counts_(CountDomains(MachineSet::MakeFull(config.GetMachineCount()).ToVector())),
-      crash_domains_(FindCrashDomains(config.topology)) {}
+      has_articulation_point_(
+          !FindCrashDomains(config.topology, MachineSet::MakeFull(config.GetMachineCount()))
+               .empty()) {}
 
 void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drained) {
   excluded_ = (members - drained).GetCount() >= config_.copy_count ? drained : MachineSet();
   members_ = members - excluded_;
   required_counts_ = CountDomains(members_.ToVector());
+  crash_domains_ = FindCrashDomains(config_.topology, members);
   has_several_crash_domains_ = CountCrashDomains(members_.ToVector()) > 1;
 }
 
@@ -53,6 +56,9 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
                                                     std::span<const MachineId> all_candidates,
                                                     const DiskConditions& disks,
                                                     bool accepts_slow_disk) const {
+  // A crash domain that exists only while machines are absent waits for a fast disk.
+  const bool prefers_crash_domain = accepts_slow_disk && has_articulation_point_;
+  if (IsSufficient(holders)) accepts_slow_disk = prefers_crash_domain;
   if (!crash_domains_.empty() && config_.copy_count > 1) {
     std::set<MachineId> domains{kNoMachine};
     for (const MachineId holder : RemoveExcluded(holders)) domains.insert(crash_domains_[holder]);
@@ -68,11 +74,11 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
     };
     if (holders.empty()) {
       if (const auto holder = SelectByDisks(holders, first_candidates, all_candidates, disks,
-                                            accepts_slow_disk, has_partner))
+                                            prefers_crash_domain, has_partner))
         return holder;
     }
     if (const auto holder = SelectByDisks(holders, first_candidates, all_candidates, disks,
-                                          accepts_slow_disk, is_in_new_domain)) {
+                                          prefers_crash_domain, is_in_new_domain)) {
       return holder;
     }
   }

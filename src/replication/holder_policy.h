@@ -70,7 +70,8 @@ class HolderPolicy {
 
   const ClusterConfig& config_;
   const DomainCounts configured_counts_;
-  const std::vector<MachineId> crash_domains_;  // As of FindCrashDomains.
+  const bool has_articulation_point_;     // In the graph of all machines.
+  std::vector<MachineId> crash_domains_;  // As of FindCrashDomains, with the drained members.
   MachineSet members_;
   MachineSet excluded_;
   DomainCounts required_counts_{};

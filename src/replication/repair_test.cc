@@ -25,7 +25,7 @@ TEST(RepairTest, ResultsSurviveSuccessiveDiskLosses) {
 }
 
 TEST(RepairTest, ResultCountsAsUnderReplicatedUntilItsNewCopyIsSynced) {
-  TestStoreCluster cluster;
+  TestStoreCluster cluster(MakeCompleteGraphConfig());
   cluster.CommitStep(cluster.CreateJob(), {0});
   cluster.Run();
   cluster.Kill(1);
@@ -191,8 +191,45 @@ TEST(RepairTest, PartOfALineThatContinuesAfterACrashHasEveryResult) {
   }
 }
 
-TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHaveDisplaced) {
+TEST(RepairTest, CrashAfterAnotherMachineHasLeftCutsOffNoResult) {
+  TestStoreCluster cluster(MakeTestConfig("mesh:3x3x1"));
+  const JobId job = cluster.CreateJob();
+  const StepId repaired_step = cluster.CommitStep(job, {0});
+  cluster.Kill(1);
+  cluster.BeginEpoch();
+  cluster.Run();
+  ASSERT_EQ(cluster.GetCounts(), ResultCounts());
+  const StepId new_step = cluster.CommitStep(job, {0});
+  // Machine 3 is the only neighbor that machine 0 has left.
+  for (const MachineId id : {0, 3}) cluster.Kill(id);
+  cluster.BeginEpoch();
+  for (const StepId step : {repaired_step, new_step}) {
+    EXPECT_EQ(cluster.GetFetchStatus(8, step, 0), FetchStatus::kOk) << step;
+  }
+}
+
+TEST(RepairTest, CrashDomainOfABrokenRingWaitsForAFastDisk) {
   TestStoreCluster cluster;
+  cluster.machines[1].disk.SetStalled(true);
+  const CallId call = cluster.GetNextCall(cluster.CreateJob());
+  cluster.StoreResults(call, 0, 3000);
+  cluster.Run(std::chrono::seconds(10));
+  ASSERT_TRUE(cluster.GetState(call, 0).is_confirmed);
+  const StepId step = cluster.Decide(call, {0});
+  cluster.Kill(0);
+  cluster.BeginEpoch();
+  cluster.Run(std::chrono::seconds(10));
+  EXPECT_EQ(cluster.GetCounts().value().under_replicated_count, 1U);
+  cluster.machines[1].disk.SetStalled(false);
+  cluster.Run(std::chrono::minutes(5));
+  EXPECT_EQ(cluster.GetCounts().value().under_replicated_count, 0U);
+  for (const MachineId id : {2, 3}) cluster.Kill(id);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.GetFetchStatus(1, step, 0), FetchStatus::kOk);
+}
+
+TEST(RepairTest, RecoveryOfTheLogCountsLostResultsButNotThoseThatSkippedStepsHaveDisplaced) {
+  TestStoreCluster cluster(MakeCompleteGraphConfig());
   const JobId job = cluster.CreateJob();
   for (int step = 0; step < 3; ++step) cluster.CommitStep(job, {0, 2});
   ResultRetention recovered_retention = cluster.registry.results;

@@ -62,7 +62,7 @@ TEST(SurplusTest, CopyStaysIfTheOthersAreCorrupt) {
 }
 
 TEST(SurplusTest, CopyStaysUntilTheOthersAreSynced) {
-  TestStoreCluster cluster;
+  TestStoreCluster cluster(MakeCompleteGraphConfig());
   cluster.CommitStep(cluster.CreateJob(), {0});
   RestartAfterRepair(cluster, 1);
   cluster.machines[1].disk.SetSyncDelay(std::chrono::seconds(5));

@@ -27,6 +27,20 @@ inline ClusterConfig MakeTestConfig(std::string_view topology = "2x2x1") {
   return config;
 }
 
+// The default graph with its diagonals, so that a machine's absence leaves no articulation point.
+inline ClusterConfig MakeCompleteGraphConfig() {
+  ClusterConfig config = MakeTestConfig();
+  std::vector<Endpoint> endpoints(config.topology.GetLinkIdCount());
+  for (LinkId link = 0; link < endpoints.size(); ++link)
+    endpoints[link] = config.topology.GetEndpoint(link);
+  constexpr Port kDiagonalPort = 4;
+  for (MachineId id = 0; id < 4; ++id) {
+    endpoints[MakeLinkId(3 - id, kDiagonalPort)] = {id, kDiagonalPort};
+  }
+  config.topology = Topology("complete", {}, endpoints);
+  return config;
+}
+
 // Token 3 is refused.
 inline Bytes MakeTestRow(const CallId& call, MachineId rank, std::uint32_t token_index) {
   Bytes row(token_index == 3 ? 0 : 2 * kTestHiddenSize);

@@ -19,7 +19,7 @@ struct SearchTree {
   std::vector<MachineId> order;  // Each parent precedes its children.
 };
 
-SearchTree SearchDepthFirst(const Topology& topology, MachineId root) {
+SearchTree SearchDepthFirst(const Topology& topology, const MachineSet& members, MachineId root) {
   SearchTree tree{std::vector<SearchTree::Vertex>(topology.GetMachineCount()), {root}};
   tree.vertices[root].index = 0;
   for (MachineId machine = root; machine != kNoMachine;) {
@@ -34,7 +34,7 @@ SearchTree SearchDepthFirst(const Topology& topology, MachineId root) {
     }
     const MachineId neighbor =
         topology.GetEndpoint(MakeLinkId(machine, vertex.next_port++)).machine;
-    if (neighbor == kNoMachine) continue;
+    if (neighbor == kNoMachine || !members.Contains(neighbor)) continue;
     if (tree.vertices[neighbor].index >= 0) {
       vertex.lowest_index = std::min(vertex.lowest_index, tree.vertices[neighbor].index);
       continue;
@@ -47,12 +47,13 @@ SearchTree SearchDepthFirst(const Topology& topology, MachineId root) {
   return tree;
 }
 
-// Returns a machine that stays in the largest part after any other one's crash.
-MachineId FindCenter(const Topology& topology) {
-  const SearchTree tree = SearchDepthFirst(topology, 0);
-  return *std::find_if(tree.order.rbegin(), tree.order.rend(), [&](MachineId machine) {
-    return 2 * tree.vertices[machine].subtree_size > topology.GetMachineCount();
+// The root is a member that stays in the largest part after any other one's crash.
+SearchTree SearchFromCenter(const Topology& topology, const MachineSet& members) {
+  const SearchTree tree = SearchDepthFirst(topology, members, members.ToVector().front());
+  const auto center = std::find_if(tree.order.rbegin(), tree.order.rend(), [&](MachineId machine) {
+    return tree.vertices[machine].subtree_size > std::ssize(tree.order) / 2;
   });
+  return SearchDepthFirst(topology, members, *center);
 }
 
 // Each child of the root leads one of the parts that the root's crash leaves. Returns those that
@@ -72,26 +73,26 @@ std::vector<MachineId> ListLargestParts(const SearchTree& tree) {
 
 }  // namespace
 
-MachineSet FindPreferredPart(const Topology& topology) {
-  if (topology.GetMachineCount() < 3) return {};
-  const SearchTree tree = SearchDepthFirst(topology, FindCenter(topology));
+MachineSet FindPreferredPart(const Topology& topology, const MachineSet& members) {
+  if (members.GetCount() < 3) return {};
+  const SearchTree tree = SearchFromCenter(topology, members);
   const std::vector<MachineId> largest_parts = ListLargestParts(tree);
   if (largest_parts.size() < 3) return {};
   const SearchTree::Vertex& vertex = tree.vertices[largest_parts.front()];
   return MachineSet(std::span(tree.order).subspan(vertex.index, vertex.subtree_size));
 }
 
-std::vector<MachineId> FindCrashDomains(const Topology& topology) {
-  if (topology.GetMachineCount() < 3) return {};
-  const MachineId center = FindCenter(topology);
-  const SearchTree tree = SearchDepthFirst(topology, center);
+std::vector<MachineId> FindCrashDomains(const Topology& topology, const MachineSet& members) {
+  if (members.GetCount() < 3) return {};
+  const SearchTree tree = SearchFromCenter(topology, members);
+  const MachineId center = tree.order.front();
   std::vector<MachineId> largest_parts = ListLargestParts(tree);
   // Either of two largest parts may continue, so each needs a copy. Of more, the preferred one
   // does.
   const bool has_tie = largest_parts.size() == 2;
   if (!has_tie) largest_parts.resize(1);
 
-  std::vector<MachineId> domains(tree.vertices.size());
+  std::vector<MachineId> domains(tree.vertices.size(), kNoMachine);
   std::vector<bool> shares_domain(tree.vertices.size());  // With all of its subtree.
   domains[center] = has_tie ? kNoMachine : center;
   bool has_articulation_point =

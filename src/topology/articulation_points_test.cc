@@ -46,11 +46,22 @@ std::set<MachineId> FindComponent(const Topology& topology, MachineId start, Mac
   return component;
 }
 
+std::vector<MachineId> FindAllCrashDomains(const char* name) {
+  const Topology topology = MakeTopology(name);
+  return FindCrashDomains(topology, MachineSet::MakeFull(topology.GetMachineCount()));
+}
+
+TEST(CrashDomainsTest, RingWithoutOneMachineIsALine) {
+  const MachineSet members(std::vector<MachineId>{0, 2, 3, 4});
+  EXPECT_THAT(FindCrashDomains(MakeTopology("5x1x1"), members),
+              ElementsAre(4, kNoMachine, 3, 3, 4));
+}
+
 TEST(CrashDomainsTest, LineHasItsHalvesAndATorusNone) {
-  EXPECT_THAT(FindCrashDomains(MakeTopology("mesh:4x1x1")), ElementsAre(1, 1, 2, 2));
-  EXPECT_THAT(FindCrashDomains(MakeTopology("mesh:5x1x1")), ElementsAre(1, 1, kNoMachine, 3, 3));
+  EXPECT_THAT(FindAllCrashDomains("mesh:4x1x1"), ElementsAre(1, 1, 2, 2));
+  EXPECT_THAT(FindAllCrashDomains("mesh:5x1x1"), ElementsAre(1, 1, kNoMachine, 3, 3));
   for (const char* name : {"1x1x1", "2x1x1", "7x1x1", "4x4x4", "mesh:3x2x1"}) {
-    EXPECT_THAT(FindCrashDomains(MakeTopology(name)), testing::IsEmpty()) << name;
+    EXPECT_THAT(FindAllCrashDomains(name), testing::IsEmpty()) << name;
   }
 }
 
@@ -59,13 +70,14 @@ TEST(CrashDomainsTest, PartThatContinuesHasOneOfAnyTwoDomains) {
   for (int round = 0; round < 500; ++round) {
     const int machine_count = 3 + round % 12;
     const Topology topology = MakeSparseGraph(machine_count, random);
-    const std::vector<MachineId> domains = FindCrashDomains(topology);
+    const MachineSet members = MachineSet::MakeFull(machine_count);
+    const std::vector<MachineId> domains = FindCrashDomains(topology, members);
     for (int crashed = 0; crashed < machine_count; ++crashed) {
       for (int start = 0; start < machine_count; ++start) {
         const std::set<MachineId> component = FindComponent(topology, start, crashed);
         const bool is_preferred =
             !component.empty() &&
-            std::ranges::equal(component, FindPreferredPart(topology).ToVector());
+            std::ranges::equal(component, FindPreferredPart(topology, members).ToVector());
         if (2 * std::ssize(component) + 1 < machine_count && !is_preferred) continue;
         std::set<MachineId> removed_domains;
         for (int machine = 0; machine < machine_count; ++machine) {

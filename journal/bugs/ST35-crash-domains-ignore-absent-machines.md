@@ -1,0 +1,34 @@
+# ST35: one crash cuts off all copies after another machine has left
+
+## Found by
+
+Independent testing of the core.
+
+## Symptom
+
+Machine 1 of `mesh:3x3x1` was drained and stopped. The status showed no under-replicated result, yet the crash of machine 3 made the results of rank 0
+unreachable until it returned.
+
+## Cause
+
+The crash domains of ST27 were computed once, for the configured graph. An absent machine can make another one an articulation point.
+
+## Fix
+
+They are computed for the members of each epoch, as is the part that has priority in a takeover. The repair of ST31 then moves the copies.
+
+## Failed attempts
+
+With priority over a fast disk, as on a line, a repair that only added a crash domain blocked a node whose disk was stalled.
+
+## Cost
+
+A machine's absence from a ring or a small mesh makes repairs move more results, and backups travel farther meanwhile. While the only other crash domain
+has a slow or full disk, results count as under-replicated, and `drain` waits. Each node searches the graph twice in each epoch.
+Links that are down still count as links, since an epoch does not record them: a cut and a crash together can cut off both copies.
+
+## Test
+
+`RepairTest.CrashAfterAnotherMachineHasLeftCutsOffNoResult` and `RepairTest.CrashDomainOfABrokenRingWaitsForAFastDisk`.
+Five tests of repairs expect the nearest machine as the target, which on a ring of four without one machine is now wrong. They run on the complete graph of
+four machines, with their assertions unchanged.
