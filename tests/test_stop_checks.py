@@ -233,10 +233,10 @@ def test_host_that_connects_an_unfinished_drain_is_not_safe_to_stop(create_hosts
     options = {"a": "z=0 etcd", "b": "z=1", "c": "z=2", "d": "z=3", "e": "z=4-5"}
     hosts = create_hosts(write_placement(tmp_path, 6, host=0), torus="1x1x6", **options)
     hosts.start_all()
-    hosts.run("b", "down")
-    wait_until(lambda: hosts.get_status().get("member_count") == 5)
+    hosts.run("a", "drain", "--host=b")
     with hulmesh.connect(tmp_path / "c", [2]) as client:
         step = client.exchange(make_batches(client, 30_000)).step  # The copies are on c and d.
+    hosts.run("a", "undrain", "--host=b")
     hosts.stop_all()
     # At this rate, a new copy takes minutes.
     run_in_parallel(lambda name: hosts.run(name, "up", "--link-rate=100kbit"), "acde")

@@ -31,4 +31,5 @@ Links that are down still count as links, since an epoch does not record them: a
 
 `RepairTest.CrashAfterAnotherMachineHasLeftCutsOffNoResult` and `RepairTest.CrashDomainOfABrokenRingWaitsForAFastDisk`.
 Five tests of repairs expect the nearest machine as the target, which on a ring of four without one machine is now wrong. They run on the complete graph of
-four machines, with their assertions unchanged.
+four machines, with their assertions unchanged. `test_host_that_connects_an_unfinished_drain_is_not_safe_to_stop` got its two adjacent copies
+from this bug, and now gets them from a drain.
