@@ -294,6 +294,16 @@ def test_ranks_that_disagree_on_the_label_fail_the_step(cluster):
             assert pickle.loads(pickle.dumps(failure.value)).minimum_label == 7
 
 
+def test_rejection_and_its_consequence_have_the_labels_of_their_own_calls(cluster):
+    with cluster.connect([0], world=[0, 1]) as first, cluster.connect([1], world=[0, 1]) as second:
+        steps = [first.submit({}, label=label) for label in (9, 8)]
+        second.reject_step("no batch", label=7)
+        for step, label in zip(steps, (7, 8), strict=True):
+            with pytest.raises(hulmesh.StepFailed, match="no batch") as failure:
+                step.result()
+            assert failure.value.minimum_label == label
+
+
 def test_padding_rows_are_zeros_and_are_not_stored():
     with start_small_cluster("2x2x1", hidden=4096) as cluster, cluster.connect([0]) as client:
         x, ids, weights = make_batch(client.settings, 4000)

@@ -223,7 +223,8 @@ class StepFailed : public Error {
   // Returns kNoStep if the step gets its number only after an earlier dispatch is combined.
   [[nodiscard]] std::uint64_t GetStep() const { return step_; }
   [[nodiscard]] FailureKind GetKind() const { return kind_; }
-  // For kMismatch: the lowest StepOptions::label among the calls that were compared.
+  // For kMismatch: the lowest StepOptions::label among the calls that were compared. For kTimeout
+  // and kRejected: that of one of the step's calls, or 0 if unknown.
   [[nodiscard]] std::uint64_t GetMinimumLabel() const { return minimum_label_; }
 
  private:

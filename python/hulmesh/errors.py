@@ -49,7 +49,8 @@ class StepFailed(Error):
     """The step has failed for `reason`: no rank has a result. Later calls may succeed.
 
     `step` is None if the step has no number yet. For FailureReason.MISMATCH, `minimum_label` is the
-    lowest label of the calls that were compared.
+    lowest label of the calls that were compared. For TIMEOUT and REJECTED, it is the label of one
+    of the step's calls, or 0 if that is unknown.
     """
 
     def __init__(

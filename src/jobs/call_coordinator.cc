@@ -125,7 +125,9 @@ void CallCoordinator::HandleMessage(MachineId /*sender*/, const FailureRequest& 
 }
 
 void CallCoordinator::HandleMessage(MachineId /*sender*/, const UnnoticedCall& request) {
-  if (FindCall(request.call, request.version) == nullptr) return;
+  PendingCall* call = FindCall(request.call, request.version);
+  if (call == nullptr) return;
+  call->unnoticed_label = request.label;
   const Job& job = *proposal_.GetState().jobs.FindJob(request.call.job);
   CallIndex& end_index = GetReports(job).unnoticed_end_index;
   end_index =
@@ -376,6 +378,12 @@ bool CallCoordinator::ProposeEarlyRejection(const Job& job) {
 
 bool CallCoordinator::ProposeFailure(const Job& job, std::uint16_t layer, Failure failure,
                                      bool is_consequence) {
+  if (failure.code != FailureCode::kMismatch) {
+    if (is_consequence)
+      failure.minimum_label = GetReports(job).calls[job.next_index].unnoticed_label;
+    // With the code that it gets below, only a mismatch has a label.
+    if (job.NeedsStepFailed()) failure.minimum_label = 0;
+  }
   // It replaces the job's latest failure, which a late caller may not have seen.
   if (job.NeedsStepFailed() && failure.code != FailureCode::kJoin) {
     failure.code = job.failure.value().failure.code;

@@ -43,6 +43,7 @@ class CallCoordinator {
   };
   struct PendingCall {
     std::uint16_t layer = 0;
+    std::uint64_t unnoticed_label = 0;  // Of its latest UnnoticedCall.
     std::optional<CallReport> submitted;
     Time submission_time{};
     std::optional<CallReport> finished;

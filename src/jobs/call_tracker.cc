@@ -292,8 +292,9 @@ void CallTracker::UpdateJob(const Job& job, JobCalls& job_calls) {
     }
     follows_open_dispatch |= call.shape.is_two_call;
   }
-  if (unnoticed_index)
-    outbox_.to_root.emplace_back(UnnoticedCall{{job.id, *unnoticed_index}, job.version});
+  if (!unnoticed_index) return;
+  outbox_.to_root.emplace_back(UnnoticedCall{
+      {job.id, *unnoticed_index}, job.version, job_calls.calls.at(*unnoticed_index).shape.label});
 }
 
 bool CallTracker::MayBeOutOfStep(const Job& job, const OpenCall& call) {
@@ -338,6 +339,8 @@ bool CallTracker::UpdateFailure(const Job& job, const CallId& id, OpenCall& call
   }
   if (!call.failure && !call.sent.has_report[static_cast<std::size_t>(ReportKind::kFinished)]) {
     std::optional<Failure> failure = exchange_.GetSourceState(id).failure;
+    if (failure && failure->code == FailureCode::kRejected)
+      failure->minimum_label = call.shape.label;
     if (!failure) failure = FindJobFailure(job, id, call);
     if (failure) FailCall(id, call, std::move(*failure));
   }

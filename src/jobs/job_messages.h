@@ -78,7 +78,8 @@ struct FailureRequest {
 struct UnnoticedCall {
   CallId call;
   std::uint32_t version = 0;
-  HULMESH_FIELDS(call, version)
+  std::uint64_t label = 0;
+  HULMESH_FIELDS(call, version, label)
 };
 
 // A node reports a job's next call as slow at multiples of this age.

@@ -30,11 +30,12 @@ Failure DiagnoseWait(const MachineSet& call_ranks, const MachineSet& members,
       {ranks_by_phase[CallPhase::kRunning], "tokens of ranks {} are still on the links"},
       {late_holders, "machines {} have not stored their copies"},
   }};
+  const std::uint64_t label = shape ? shape->label : 0;
   for (const auto& [machines, format] : causes) {
     if (machines.IsEmpty()) continue;
-    return {FailureCode::kTimeout, fmt::format(fmt::runtime(format), machines.ToString())};
+    return {FailureCode::kTimeout, fmt::format(fmt::runtime(format), machines.ToString()), label};
   }
-  return {FailureCode::kTimeout, "the finished step is not recorded yet"};
+  return {FailureCode::kTimeout, "the finished step is not recorded yet", label};
 }
 
 }  // namespace hulmesh

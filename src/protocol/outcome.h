@@ -37,7 +37,9 @@ enum class FailureCode : std::uint8_t {
 struct Failure {
   FailureCode code = FailureCode::kRejected;
   std::string message;
-  std::uint64_t minimum_label = 0;  // For kMismatch: the lowest Submit::label that the root saw.
+  // For kMismatch: the lowest Submit::label that the root saw. For kTimeout and kRejected: that of
+  // one of the step's calls, or 0 if unknown.
+  std::uint64_t minimum_label = 0;
   HULMESH_FIELDS(code, message, minimum_label)
   bool operator==(const Failure&) const = default;
 };
