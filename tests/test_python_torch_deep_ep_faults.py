@@ -87,16 +87,32 @@ def test_ranks_that_restart_after_a_join_pair_the_same_layers():
         assert run_buffers(cluster, 3, check_rank) == [[3, 6, 9, 12, 15, 18]] * 3
 
 
-@pytest.mark.parametrize(
-    "has_timeout", [False, pytest.param(True, marks=pytest.mark.xfail(reason="CN78", strict=True))]
-)
+def dispatch_shaped_rows(buffer, layer):
+    """Sends a row to ranks 0 and 1, with a `top_k` of 3 in odd layers and of 2 in even ones."""
+    return dispatch_rows(buffer, make_rows(1), torch.tensor([[0, 1, -1][: 2 + layer % 2]]))
+
+
+def run_shaped_layer(buffer, layer):
+    rows, _, handle = dispatch_shaped_rows(buffer, layer)
+    return buffer.combine(rows * layer, handle)[0][0, 0].item()
+
+
+def kill_third_machine(state_dir):
+    os.kill(int((state_dir / "machines/2/pid").read_text().split()[0]), signal.SIGKILL)
+
+
+def restart_until_joining(run_hulmesh, state_dir):
+    def has_joining_rank():
+        status = json.loads(run_hulmesh("status", "--state-dir", state_dir, "--json").stdout)
+        return status["jobs"][0]["joining_ranks"]
+
+    run_hulmesh("up", "--state-dir", state_dir)
+    wait_until(has_joining_rank)
+
+
+@pytest.mark.parametrize("has_timeout", [False, True])
 def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh, has_timeout):
     from hulmesh import deep_ep
-
-    def run_shaped_layer(buffer, layer):
-        ids = torch.tensor([[0, 1, -1][: 2 + layer % 2]])
-        rows, _, handle = dispatch_rows(buffer, make_rows(1), ids)
-        return buffer.combine(rows * layer, handle)[0][0, 0].item()
 
     def run_rank(rank, comm):
         buffer = deep_ep.Buffer(None, comm=comm, timeout=10 if has_timeout else 30)
@@ -104,7 +120,7 @@ def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh, has_timeout):
         state_dir = buffer._steps._clusters._path / f"3-3-{HIDDEN_SIZE}"
         comm.Barrier()
         if rank == 2:
-            os.kill(int((state_dir / "machines/2/pid").read_text().split()[0]), signal.SIGKILL)
+            kill_third_machine(state_dir)
         comm.Barrier()
         if rank != 2:  # Their counts get ahead by an odd number.
             assert run_shaped_layer(buffer, 1) == 2
@@ -113,15 +129,7 @@ def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh, has_timeout):
                 run_shaped_layer(buffer, 2)
         comm.Barrier()
         if rank == 2:
-            run_hulmesh("up", "--state-dir", state_dir)
-
-            def has_joining_rank():
-                status = json.loads(
-                    run_hulmesh("status", "--state-dir", state_dir, "--json").stdout
-                )
-                return status["jobs"][0]["joining_ranks"]
-
-            wait_until(has_joining_rank)
+            restart_until_joining(run_hulmesh, state_dir)
         comm.Barrier()
         sums, join_count = [], 0
         try:
@@ -136,6 +144,58 @@ def test_ranks_select_the_same_clusters_after_a_join(run_hulmesh, has_timeout):
         return sums
 
     assert run_thread_ranks(3, run_rank) == [[2, 4, 6, 8]] * 3
+
+
+def test_handles_and_a_dead_machine_on_another_cluster_outlast_a_join(run_hulmesh):
+    from hulmesh import deep_ep
+
+    def run_rank(rank, comm):
+        buffer = deep_ep.Buffer(None, comm=comm, timeout=60)
+        assert [run_shaped_layer(buffer, layer) for layer in (1, 2)] == [2, 4]
+        rows, _, handle = dispatch_shaped_rows(buffer, 3)
+        path = buffer._steps._clusters._path
+        comm.Barrier()
+        for top_k in (2, 3) if rank == 2 else ():
+            kill_third_machine(path / f"3-{top_k}-{HIDDEN_SIZE}")
+        comm.Barrier()
+        if rank != 2:
+            assert run_shaped_layer(buffer, 1) == 2
+        comm.Barrier()
+        if rank == 2:
+            restart_until_joining(run_hulmesh, path / f"3-3-{HIDDEN_SIZE}")
+        comm.Barrier()
+        with pytest.raises(hulmesh.StepFailed) as failure:
+            run_shaped_layer(buffer, 1)
+        assert failure.value.reason == hulmesh.FailureReason.JOIN
+        assert torch.equal(buffer.combine(rows * 3, handle)[0], make_rows(6))
+        if rank == 2:
+            with pytest.raises(hulmesh.RankLost, match="machine 2"):
+                run_shaped_layer(buffer, 2)
+        else:
+            assert run_shaped_layer(buffer, 2) == 4
+        assert run_shaped_layer(buffer, 5) == 10
+        buffer.destroy()
+
+    run_thread_ranks(3, run_rank)
+
+
+def test_skipped_combine_that_times_out_on_one_of_two_clusters_shifts_no_layer():
+    from hulmesh import deep_ep
+
+    def run_rank(rank, comm):
+        buffer = deep_ep.Buffer(None, comm=comm, timeout=15)
+        assert run_shaped_layer(buffer, 2) == 4
+        rows, _, handle = dispatch_shaped_rows(buffer, 1)
+        buffer.combine(rows, handle)
+        if rank == 0:
+            with pytest.raises(hulmesh.StepFailed, match=r"ranks \[1\] have not submitted"):
+                buffer.combine(rows, handle)
+        comm.Barrier()
+        sums = [run_shaped_layer(buffer, layer) for layer in range(2, 6)]
+        buffer.destroy()
+        return sums
+
+    assert run_thread_ranks(2, run_rank) == [[4, 6, 8, 10]] * 2
 
 
 def test_argument_error_before_the_step_shifts_no_layer():

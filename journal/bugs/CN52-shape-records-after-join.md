@@ -14,7 +14,7 @@ The shared records of shapes were indexed by each rank's own count of dispatches
 
 ## Fix
 
-The count restarts at a join, in a new set of records. A marker file, written after the first dispatch that returns, tells a new join from a further failure of the same one.
+The count restarts at a join, in a new set of records. A marker file gives all ranks the index of that set (CN78).
 
 ## Cost
 

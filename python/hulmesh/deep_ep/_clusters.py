@@ -2,6 +2,8 @@
 
 import contextlib
 import fcntl
+import functools
+import json
 import os
 import secrets
 import struct
@@ -9,10 +11,10 @@ import time
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from hulmesh._cluster_directory import start_shared_cluster
+from hulmesh._cluster_directory import run_program, start_shared_cluster
 from hulmesh._rank_group import RankGroup
 from hulmesh.client import Client, connect
-from hulmesh.errors import Error, InvalidArgument
+from hulmesh.errors import Error, FailureReason, InvalidArgument, RankLost, StepFailed
 
 
 class Shape(NamedTuple):
@@ -28,7 +30,6 @@ class Shape(NamedTuple):
 _RECORD = struct.Struct("<QI?qqq")
 _RECORD_COUNT = 1 << 16
 _NO_SHAPE = Shape(0, 0, 0)
-_GROUP_NAME = "deep_ep"
 _POLL_SECONDS = 0.0005
 _CONNECT_POLL_SECONDS = 0.01
 _FILE_LOCK = struct.Struct("hhqqi4x")  # struct flock: type, whence, start, length and process.
@@ -77,10 +78,13 @@ class RunningCluster:
     def select_client(self, number: int, shape: Shape | None, has_tokens: bool) -> Client:
         return self._client
 
-    def restart_numbers(self) -> None:
-        pass
+    def renew_client(self, client: Client) -> Client:
+        return client
 
-    def confirm_restart(self) -> None:
+    def restart_numbers(self) -> bool:
+        return False
+
+    def check_restart(self) -> None:
         pass
 
 
@@ -89,6 +93,9 @@ class AutomaticClusters:
 
     A dispatch must take its step on the same cluster on all ranks, also if their shapes differ.
     The first rank to arrive records the shape in a file, so that the others need not be alive.
+
+    A join aligns the ranks' calls in the job of one cluster only. So the first rank that gets it
+    marks a restart in the shared directory, and all ranks continue in new jobs on all clusters.
     """
 
     def __init__(self, ranks: RankGroup, timeout: float) -> None:
@@ -97,7 +104,7 @@ class AutomaticClusters:
         self._clients: dict[Shape, Client] = {}
         self._previous_shape = _NO_SHAPE
         self._restart_index = 0
-        self._is_restart_confirmed = True
+        self._connections = contextlib.ExitStack()  # Of `_clients`.
         with contextlib.ExitStack() as cleanup:
             self._path = cleanup.enter_context(ranks.share_directory())
             self._records = os.open(self._path / "shapes", os.O_RDWR | os.O_CREAT, 0o600)
@@ -105,6 +112,7 @@ class AutomaticClusters:
             # The lock shows that this rank is alive. Unlike flock's, no forked child inherits it.
             fcntl.lockf(self._records, fcntl.LOCK_EX, 1, ranks.rank)
             ranks.gather_objects(None)
+            cleanup.push(self._connections)
             self._cleanup = cleanup.pop_all()
 
     def close(self) -> None:
@@ -115,6 +123,7 @@ class AutomaticClusters:
 
         `shape` is None for an invalid call. Raises on all ranks if no cluster can have the shape.
         """
+        self.check_restart()
         # A rank without tokens adopts the shape of the others.
         is_waiting = shape is None or not (has_tokens or shape == self._previous_shape)
         proposal = shape or self._previous_shape
@@ -122,47 +131,83 @@ class AutomaticClusters:
         decision = self._update_record(number, proposal, is_waiting, is_first_visit=True)
         while decision is None:
             time.sleep(_POLL_SECONDS)
+            self.check_restart()
             decision = self._update_record(number, proposal, time.monotonic() < deadline, False)
-        if decision not in self._clients:
-            state_dir = self._start_cluster(decision)
-            client = _connect_rank(state_dir, self._ranks, _GROUP_NAME, self._timeout)
-            self._clients[decision] = self._cleanup.enter_context(client)
-            self._wait_for_ranks(state_dir)
+        client = self._open_client(decision)
         self._previous_shape = decision
-        return self._clients[decision]
+        return client
 
-    def restart_numbers(self) -> None:
-        """After a join, the next dispatch has the number 1, in the first unused set of records.
+    def renew_client(self, client: Client) -> Client:
+        """Returns `client`, or its successor on the same cluster if a restart has closed it."""
+        self.check_restart()
+        settings = client.settings
+        return self._open_client(Shape(settings.expert_count, settings.top_k, settings.hidden_size))
 
-        Ranks see different numbers of failures for one join, so they cannot count restarts.
+    def restart_numbers(self) -> bool:
+        """For a join that the caller gets. Returns whether it has closed the clients.
+
+        The next dispatch has the number 1, in the records and jobs of the latest restart.
         """
-        self._is_restart_confirmed = False
-        self._restart_index = max(self._restart_index, 1)
-        while self._get_restart_marker().exists():
+        self._get_next_restart_marker().touch()
+        while self._get_next_restart_marker().exists():
             self._restart_index += 1
+        while self._clients:
+            self._clients.popitem()[1].close(wait=False)
+        self._connections.close()
+        return True
 
-    def confirm_restart(self) -> None:
-        """For a dispatch that has returned, which shows that all ranks have restarted."""
-        if not self._is_restart_confirmed:
-            self._get_restart_marker().touch()
-            self._is_restart_confirmed = True
+    def check_restart(self) -> None:
+        """Raises StepFailed with the reason JOIN if another rank has left this rank's jobs."""
+        if self._get_next_restart_marker().exists():
+            raise StepFailed(
+                f"a rank has joined the buffer of rank {self._ranks.rank}; all ranks must continue "
+                "from a common point",
+                None,
+                FailureReason.JOIN,
+            )
 
-    def _get_restart_marker(self) -> Path:
-        return self._path / f"restart-{self._restart_index}"
+    def _get_next_restart_marker(self) -> Path:
+        return self._path / f"restart-{self._restart_index + 1}"
+
+    def _get_connection_marker(self, state_dir: Path, rank: int) -> Path:
+        return state_dir.with_suffix(f".connected-{self._restart_index}-{rank}")
+
+    def _get_group_name(self) -> str:
+        return f"deep_ep {self._restart_index}"
+
+    def _open_client(self, shape: Shape) -> Client:
+        """Connects to the cluster of `shape`, unless this rank has since the latest restart."""
+        if shape not in self._clients:
+            state_dir = self._start_cluster(shape)
+            if self._restart_index > 0:
+                self._check_machine(state_dir)
+            client = _connect_rank(state_dir, self._ranks, self._get_group_name(), self._timeout)
+            self._clients[shape] = self._connections.enter_context(client)
+            self._wait_for_ranks(state_dir)
+        return self._clients[shape]
+
+    def _check_machine(self, state_dir: Path) -> None:
+        """Raises if this rank's machine is dead, since a wait would block the other clusters."""
+        rank = self._ranks.rank
+        try:
+            status = json.loads(run_program("status", state_dir=state_dir, json=True))
+        except Error:
+            return  # `connect` waits for the cluster to serve.
+        if rank in status["dead_machines"]:
+            self._get_connection_marker(state_dir, rank).touch()
+            raise RankLost(f"machine {rank} of the cluster in {state_dir} is dead")
 
     def _wait_for_ranks(self, state_dir: Path) -> None:
         """Returns when each rank has connected or is lost.
 
         A step waits for a rank that has never connected, so a survivor connects as each dead one.
         """
-
-        def get_marker(rank: int) -> Path:
-            return state_dir.with_suffix(f".connected-{rank}")
-
+        get_marker = functools.partial(self._get_connection_marker, state_dir)
         get_marker(self._ranks.rank).touch()
         deadline = time.monotonic() + self._timeout / 2
         for rank in range(self._ranks.size):
             while not get_marker(rank).exists() and time.monotonic() < deadline:
+                self.check_restart()
                 if self._is_alive(rank):
                     time.sleep(_CONNECT_POLL_SECONDS)
                     continue
@@ -171,7 +216,7 @@ class AutomaticClusters:
                     if not get_marker(rank).exists():
                         world = range(self._ranks.size)
                         options: dict[str, Any] = {
-                            "group_name": _GROUP_NAME,
+                            "group_name": self._get_group_name(),
                             "timeout": self._timeout / 2,
                         }
                         with contextlib.suppress(Error):  # The step then loses the rank.

@@ -3,8 +3,9 @@
 A dispatch opens a step, and the first combine of its route completes it. Any other combine first
 dispatches placeholder rows, since sums return only along the trees of a dispatch. A rank that omits
 such a combine takes one step less than the others, so each step has a label, and labels ascend. If
-they differ, the call with the smallest raises and the others are repeated in the next step. After a
-join all callers restart at a common point, and so do the labels.
+they differ, the call with the smallest raises and the others are repeated in the next step, also if
+they come after its timeout. After a join all callers restart at a common point, and so do the
+labels.
 """
 
 import contextlib
@@ -144,12 +145,14 @@ class BufferSteps:
             has_tokens = len(values) > 0 or route.topk_idx.numel() > 0
             client = self._clusters.select_client(self._dispatch_count, shape, has_tokens)
             batches = self._make_batches(route, client, x, topk_weights, has_tokens)
+        except StepFailed as failure:
+            self._handle_failure(client, failure)
+            raise
         except Exception as error:
             self._reject_dispatch(client, error)
             raise
         route.client = client
         received = self._open_step(route, batches, self._label | route.number)
-        self._clusters.confirm_restart()
         if route.row_keys is None:
             route.number = self._dispatch_count % _MAX_ROUTE_NUMBER + 1
             keys = make_row_keys(received)
@@ -173,8 +176,9 @@ class BufferSteps:
                 )
             rows = arrange_rows(rows, route.row_keys, keys)
         try:
-            pending = route.client.submit_combine({rank: rows}, step)
-            output = pending.get_outputs()[rank].output
+            with self._detect_restart():
+                pending = route.client.submit_combine({rank: rows}, step)
+                output = pending.get_outputs()[rank].output
         except StepFailed as failure:
             self._handle_failure(route.client, failure)
             raise
@@ -188,20 +192,49 @@ class BufferSteps:
         self, route: Route, topk_weights: torch.Tensor | None
     ) -> ReceivedTokens:
         """Opens a step for a combine, with the smallest rows."""
+        label = self._make_label(route)
+        self._renew_client(route)
         token_count, hidden_size = len(route.topk_idx), route.client.settings.hidden_size
         x = _make_zero_rows(token_count, hidden_size, is_fp8=True)
         batches = self._make_batches(route, route.client, x, topk_weights, token_count > 0)
-        return self._open_step(route, batches, self._make_label(route))
+        return self._open_step(route, batches, label)
 
     def reject_step(self, route: Route, reason: str) -> None:
         self._discard_steps(self._step_count)
-        route.client.reject_step(reason, label=self._make_label(route))
+        label = self._make_label(route)
+        if self._clusters is not None:
+            with contextlib.suppress(Error):  # The next call raises a join.
+                self._clusters.renew_client(route.client).reject_step(reason, label=label)
 
     def take_empty_step(self, route: Route) -> list[int]:
         """Waits for the acknowledgement of all steps, and returns the lost ranks."""
         self._discard_steps(self._step_count)
         label = self._make_label(route)
+        self._renew_client(route)
         return self._take_labeled_step(route.client, route.client.exchange, {}, label).lost_ranks
+
+    def _renew_client(self, route: Route) -> None:
+        if self._clusters is None:
+            return
+        try:
+            route.client = self._clusters.renew_client(route.client)
+        except StepFailed as failure:
+            self._handle_failure(route.client, failure)
+            raise
+
+    @contextlib.contextmanager
+    def _detect_restart(self) -> Iterator[None]:
+        """A step loses the ranks that have restarted, so the join replaces its result or error."""
+        try:
+            yield
+        except Error:
+            self._check_restart()
+            raise
+        self._check_restart()
+
+    def _check_restart(self) -> None:
+        if self._clusters is not None:
+            self._clusters.check_restart()
 
     def _record_combine(self, route: Route, pending: PendingStep) -> None:
         latest = self._returned_combines.get(route.client)
@@ -266,15 +299,15 @@ class BufferSteps:
     ) -> _Result:
         while True:
             try:
-                return call(batches, label=label)
+                with self._detect_restart():
+                    return call(batches, label=label)
             except StepFailed as failure:
-                if failure.reason != FailureReason.MISMATCH:
-                    self._handle_failure(client, failure)
-                    raise
-                if failure.minimum_label < label:
+                if self._is_skipped_step(client, failure, label):
                     self._discard_steps(self._step_count)
                     continue
                 self._handle_failure(client, failure)
+                if failure.reason != FailureReason.MISMATCH:
+                    raise
                 raise StepFailed(
                     f"{failure}; another rank has skipped or reordered this call and does not "
                     "raise, so continue with the next call and do not restart",
@@ -284,14 +317,28 @@ class BufferSteps:
                 self._discard_steps(self._step_count)
                 raise
 
-    def _handle_failure(self, client: Client, failure: StepFailed) -> None:
+    def _is_skipped_step(self, client: Client, failure: StepFailed, label: int) -> bool:
+        """Returns whether `failure` is that of a call before `label` that this rank has omitted."""
+        if failure.reason != FailureReason.TIMEOUT or not 0 < failure.minimum_label < label:
+            return failure.reason == FailureReason.MISMATCH and failure.minimum_label < label
+        # The timeout may also be the only report on a combine that has returned.
+        try:
+            if client in self._returned_combines:
+                self._returned_combines[client][1].result()
+        except Error as error:
+            return isinstance(error, TokensRefused)
+        return True
+
+    def _handle_failure(self, client: Client | None, failure: StepFailed) -> None:
         """For a failure that the caller gets."""
         # A job resumes after a failure only when its earlier steps have ended.
         self._discard_steps(self._step_count)
-        self._returned_combines.pop(client, None)
+        if client is not None:
+            self._returned_combines.pop(client, None)
         if failure.reason == FailureReason.JOIN and self._clusters is not None:
             self._dispatch_count = self._label = 0
-            self._clusters.restart_numbers()
+            if self._clusters.restart_numbers():
+                self._returned_combines.clear()
 
     def _discard_steps(self, last_index: int) -> None:
         """Refuses the rows of open steps. A rank that combines one of them gets TokensRefused."""
