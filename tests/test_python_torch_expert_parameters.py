@@ -7,9 +7,11 @@ import pytest
 import hulmesh
 from torch_support import spawn_ranks, torch
 from transformers_support import (
+    assert_expert_gradients_are_plain,
     assert_logits_are_close,
     compute_logits,
     create_model,
+    get_plain_experts,
     list_expert_parameters,
     make_prompt,
     parallelize_rank,
@@ -17,18 +19,6 @@ from transformers_support import (
     run_model_ranks,
     start_model_cluster,
 )
-
-
-def get_plain_experts(plain, layer):
-    return plain.model.layers[layer].mlp.experts
-
-
-def assert_expert_gradients_are_plain(model, plain, names=("gate_up_proj", "down_proj")):
-    for (layer, expert), weights in model.expert_parallelism.get_expert_parameters().items():
-        for name in names:
-            expected = getattr(get_plain_experts(plain, layer), name).grad[expert].float()
-            actual = 0 if weights[name].grad is None else weights[name].grad
-            assert (expected - actual).norm() <= 2**-5 * expected.norm()
 
 
 class LossModule(torch.nn.Module):
@@ -151,20 +141,7 @@ def test_experts_alone_train_although_a_rank_receives_no_row():
         run_model_ranks(cluster, check_rank, models)
 
 
-@pytest.mark.parametrize(
-    "has_input_gradient",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                reason="a process skips the backward pass (CN58)",
-                raises=(RuntimeError, hulmesh.Error),
-                strict=True,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_input_gradient", [True, False])
 @pytest.mark.parametrize("trains_head", [False, True])
 def test_selected_expert_trains_although_a_process_has_no_trainable_one(
     trains_head, has_input_gradient
@@ -241,33 +218,6 @@ def test_process_that_is_late_for_two_passes_sees_both_failures():
                 run_backward(model, rank)
         if rank == 0:
             barrier()
-        run_backward(model, rank)
-        assert_expert_gradients_are_plain(model, plain)
-
-    plain = create_model()
-    for rank in range(2):
-        run_backward(plain, rank)
-    with start_model_cluster() as cluster:
-        run_model_ranks(cluster, check_rank, timeout=15)
-
-
-@pytest.mark.xfail(
-    reason="a process stays one call behind (CN63)", raises=hulmesh.StepFailed, strict=True
-)
-def test_training_resumes_after_one_process_raises_and_all_retry_after_a_barrier():
-    def raise_error(module, arguments):
-        raise MemoryError
-
-    def check_rank(rank, model, barrier):
-        hook = model.model.layers[1].register_forward_pre_hook(raise_error)
-        if rank == 0:
-            hook.remove()
-        for _ in range(2):
-            barrier()
-            with pytest.raises((MemoryError, hulmesh.StepFailed)):
-                run_backward(model, rank)
-            hook.remove()
-        barrier()
         run_backward(model, rank)
         assert_expert_gradients_are_plain(model, plain)
 

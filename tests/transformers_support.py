@@ -82,6 +82,18 @@ def list_expert_parameters(model):
     return [parameter for weights in experts.values() for parameter in weights.values()]
 
 
+def get_plain_experts(plain, layer):
+    return plain.model.layers[layer].mlp.experts
+
+
+def assert_expert_gradients_are_plain(model, plain, names=("gate_up_proj", "down_proj")):
+    for (layer, expert), weights in model.expert_parallelism.get_expert_parameters().items():
+        for name in names:
+            expected = getattr(get_plain_experts(plain, layer), name).grad[expert].float()
+            actual = 0 if weights[name].grad is None else weights[name].grad
+            assert (expected - actual).norm() <= 2**-5 * expected.norm()
+
+
 def start_model_cluster(machine_count=2, row=range(EXPERT_COUNT), **flags):
     flags |= {"experts": EXPERT_COUNT, "top_k": 2, "layers": 3, "expert_mode": "client"}
     return start_small_cluster(f"{machine_count}x1x1", placement=[row], allow_faults=True, **flags)

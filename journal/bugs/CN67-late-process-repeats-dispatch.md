@@ -18,7 +18,7 @@ That fix is undone.
 
 ## Cost
 
-CN63 is open again.
+None; CN63 has another fix.
 
 ## Test
 

@@ -22,7 +22,7 @@ Asking in each layer of each training pass was rejected: it doubles the forward 
 
 ## Cost
 
-CN58 is open again.
+None; CN58 has another fix.
 
 ## Test
 

@@ -28,7 +28,7 @@ _Recorder: TypeAlias = Callable[[dict[int, RankResult]], None]
 
 # Keeps a rank's backward steps from pairing with the forward steps of another. Those of a combined
 # dispatch subtract 1 plus its call index, so they do not pair with another route's either.
-_BACKWARD_LABEL = 2**64 - 1
+_BACKWARD_LABEL = 2**64 - 3  # A parallelized model uses the two above it.
 
 
 def _list_inputs(client: "Client", batches: "Batches") -> list[list[Any]]:

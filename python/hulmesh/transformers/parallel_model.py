@@ -25,6 +25,7 @@ from hulmesh._updates import PendingUpdate
 from hulmesh.client import Client, connect, is_failure
 from hulmesh.errors import Error, InvalidArgument
 from hulmesh.steps import PendingStep
+from hulmesh.transformers._group_dispatch import GroupDispatcher
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._processes import (
     PeerProcesses,
@@ -267,6 +268,7 @@ class ExpertParallelism:
             )
         )
         self._group_client._orders_updates = False  # Each dispatch waits for all processes.
+        self._dispatcher = GroupDispatcher(self._group_client, rank)
         self._peers.wait_for_workers()
         if is_default_id:  # The machines of such processes may have returned meanwhile.
             self._peers.reject_trained_processes()
@@ -329,6 +331,8 @@ class ExpertParallelism:
         self._is_trained |= is_training and torch.is_grad_enabled()
         if self.lockstep or (is_training and self._is_trained):
             output = self._run_group_layer(layer, batch, trains_experts and is_training)
+            if output.requires_grad:
+                output.register_hook(self._dispatcher.record_backward)
             if trains_experts and output.requires_grad:
                 output.register_hook(self._record_backward)
             return output.to(x.dtype)
@@ -353,17 +357,23 @@ class ExpertParallelism:
 
     def _run_group_layer(self, layer: int, batch: Any, is_optimized: bool) -> torch.Tensor:
         self._has_group_steps = True
+        is_first_layer = not any(self.lockstep or each.training for each in self._modules[:layer])
+        can_record = torch.is_grad_enabled() and self._needs_recording(layer)
         try:
             self._check_layer(layer)
             if is_optimized:
                 self._experts.check_dropped_parameters()
         except Error as error:
-            self._group_client.reject_step(f"rank {self._rank}: {error}")
+            self._dispatcher.reject_batch(str(error), layer, is_first_layer)
             raise
         # The dispatch waits for all processes, so one that evaluates must not wait for this one.
         with self._update.suspend_waits():
-            handle = self._group_client.dispatch({self._rank: batch}, layer)
-        terms = {self._rank: run_experts(self._run_experts, layer, handle[self._rank])}
+            handle = self._dispatcher.dispatch_batch(batch, layer, is_first_layer, can_record)
+        try:
+            terms = {self._rank: run_experts(self._run_experts, layer, handle[self._rank])}
+        except BaseException:
+            handle.cancel()  # The traceback would keep the step open.
+            raise
         return self._wait_for_output(layer, self._group_client.submit_combine(terms, handle))
 
     def _check_layer(self, layer: int) -> None:
@@ -390,6 +400,17 @@ class ExpertParallelism:
         if layer == len(self._modules) - 1:
             step.done()  # Ends the delay of the commit, which then overlaps with the model's head.
         return step.get_outputs()[self._rank].output
+
+    @run_eagerly
+    def _begin_pass(self, *hook_arguments: object) -> None:
+        is_trained = self._is_trained or torch.is_grad_enabled()
+        self._dispatcher.begin_pass(
+            self.lockstep or (is_trained and any(module.training for module in self._modules))
+        )
+
+    @run_eagerly
+    def _end_pass(self, *hook_arguments: object) -> None:
+        self._dispatcher.end_pass()
 
     @run_eagerly
     def _synchronize(self, *hook_arguments: object) -> None:
@@ -483,6 +504,9 @@ def parallelize(
     for layer, module in enumerate(modules.values()):
         module.run_on_cluster = functools.partial(parallelism._run_layer, layer)
     model.set_experts_implementation(_IMPLEMENTATION_NAME)
+    # PEFT calls `model.forward`, which runs no hook of `model` itself.
+    model.base_model.register_forward_pre_hook(parallelism._begin_pass)
+    model.base_model.register_forward_hook(parallelism._end_pass)
     model.register_forward_hook(parallelism._synchronize)
     model.expert_parallelism = parallelism
     return model

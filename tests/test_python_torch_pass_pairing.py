@@ -1,0 +1,189 @@
+"""The training passes of a parallelized model stay paired if its processes' steps differ."""
+
+import contextlib
+
+import pytest
+
+import hulmesh
+from python_support import wait_until
+from torch_support import torch
+from transformers_support import (
+    assert_expert_gradients_are_plain,
+    compute_logits,
+    create_model,
+    get_plain_experts,
+    make_prompt,
+    run_backward,
+    run_model_ranks,
+    start_model_cluster,
+)
+
+
+def raise_memory_error(*arguments):
+    raise MemoryError
+
+
+def raise_in_backward(module, arguments, output):
+    output.register_hook(raise_memory_error)
+
+
+def inject_error(model, location):
+    """Returns the handle of a hook that raises MemoryError."""
+    layers = model.model.layers
+    if location == "backward":
+        return layers[1].register_forward_hook(raise_in_backward)
+    modules = {
+        "first_layer": layers[0],
+        "second_layer": layers[1],
+        "experts": layers[1].mlp.experts.act_fn,
+        "head": model.lm_head,
+    }
+    return modules[location].register_forward_pre_hook(raise_memory_error)
+
+
+def create_plain_gradients():
+    plain = create_model()
+    for rank in range(2):
+        run_backward(plain, rank)
+    return plain
+
+
+@pytest.mark.parametrize(
+    ("location", "has_barrier"),
+    [
+        *((each, True) for each in ("first_layer", "second_layer", "experts", "head")),
+        *((each, False) for each in ("second_layer", "head", "backward")),
+    ],
+)
+def test_exception_of_one_process_fails_one_pass_on_all(location, has_barrier):
+    def check_rank(rank, model, barrier):
+        barrier()
+        with (
+            inject_error(model, location) if rank == 1 else contextlib.nullcontext(),
+            pytest.raises(MemoryError if rank == 1 else hulmesh.Error) as error,
+        ):
+            run_backward(model, rank + 2)
+        if has_barrier:
+            barrier()
+        model.zero_grad()
+        run_backward(model, rank)
+        del error  # Its traceback has referenced the failed pass until here.
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain = create_plain_gradients()
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, timeout=15)
+
+
+def test_exception_between_the_two_passes_of_an_iteration_shifts_no_iteration():
+    def run_iteration(model, rank, has_error=False):
+        with torch.no_grad():
+            model(make_prompt(rank))
+        if has_error:
+            raise MemoryError
+        model.zero_grad()
+        run_backward(model, rank)
+
+    def check_rank(rank, model, barrier):
+        with pytest.raises(MemoryError if rank == 1 else hulmesh.StepFailed):
+            run_iteration(model, rank + 2, has_error=rank == 1)
+        with pytest.raises(hulmesh.StepFailed):
+            run_iteration(model, rank + 4)
+        run_iteration(model, rank)
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain = create_plain_gradients()
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank, lockstep=True)
+
+
+def test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all():
+    def check_rank(rank, model, barrier):
+        def choose_experts(module, arguments):
+            ids = torch.tensor([0, 1] if rank == 0 else [6, 7])
+            return arguments[0], ids.expand_as(arguments[1]), arguments[2]
+
+        def wait_for_failure(*arguments):
+            wait_until(lambda: cluster.get_status()["failed_step_count"] >= 2)
+
+        experts = get_plain_experts(model, 0)
+        barrier()
+        with contextlib.ExitStack() as hooks, pytest.raises(hulmesh.StepFailed):
+            hooks.enter_context(experts.register_forward_pre_hook(choose_experts))
+            if rank == 2:
+                hooks.enter_context(experts.act_fn.register_forward_pre_hook(wait_for_failure))
+            run_backward(model, rank + 3)
+        barrier()
+        run_backward(model, rank)
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain = create_plain_gradients()
+    run_backward(plain, 2)
+    with start_model_cluster(3, [*range(8), -1]) as cluster:
+        run_model_ranks(cluster, check_rank, [create_model() for _ in range(3)], timeout=15)
+
+
+def select_expert(model, rank):
+    """Returns the only trainable parameter of all processes, which rank 1 has, or None."""
+    model.requires_grad_(False)
+    experts = model.expert_parallelism.get_expert_parameters()
+    return experts[0, 6]["down_proj"].requires_grad_(True) if rank == 1 else None
+
+
+def assert_selected_gradient_is_plain(parameter, plain, pass_count=1):
+    expected = pass_count * get_plain_experts(plain, 0).down_proj.grad[6].float()
+    assert parameter is None or (parameter.grad - expected).norm() < 2**-5 * expected.norm()
+
+
+@pytest.mark.parametrize("has_checkpoints", [False, True])
+def test_selected_expert_costs_one_failed_step_in_all_passes(has_checkpoints):
+    def check_rank(rank, model, barrier):
+        if has_checkpoints:
+            model.gradient_checkpointing_enable({"use_reentrant": False})
+            model.disable_input_require_grads()
+        parameter = select_expert(model, rank)
+        for _ in range(3):
+            run_backward(model, rank)
+        assert_selected_gradient_is_plain(parameter, plain, 3)
+
+    plain = create_plain_gradients()
+    with start_model_cluster() as cluster:
+        run_model_ranks(cluster, check_rank)
+        assert cluster.get_status()["failed_step_count"] == 1
+
+
+def test_selected_expert_trains_in_the_first_pass_after_a_join():
+    def check_rank(rank, model, barrier):
+        parameter = select_expert(model, rank)
+        barrier()
+        if rank == 2:
+            cluster.inject_fault("kill", machine=2)
+        else:
+            compute_logits(model, rank)
+        barrier()
+        if rank == 2:
+            cluster.inject_fault("restart", machine=2)
+            wait_until(lambda: any(job["joining_ranks"] for job in cluster.get_status()["jobs"]))
+        barrier()
+        with pytest.raises(hulmesh.StepFailed) as failure:
+            run_backward(model, rank)
+        assert failure.value.reason == hulmesh.FailureReason.JOIN
+        barrier()
+        run_backward(model, rank)
+        assert_selected_gradient_is_plain(parameter, plain)
+
+    plain = create_plain_gradients()
+    with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
+        run_model_ranks(cluster, check_rank, [create_model() for _ in range(3)], lockstep=True)
+
+
+def test_head_trains_with_replicas_after_a_pass_that_only_one_process_has_recorded():
+    def check_rank(rank, model, barrier):
+        with torch.set_grad_enabled(rank == 0):
+            model(make_prompt(rank))
+        model.requires_grad_(False).lm_head.requires_grad_(True)
+        run_backward(model, rank)
+        assert model.lm_head.weight.grad.any()
+
+    with start_model_cluster(row=[*range(8)] * 2) as cluster:
+        run_model_ranks(cluster, check_rank, lockstep=True)
