@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import hulmesh
-from python_support import start_small_cluster
+from python_support import start_small_cluster, wait_until
 from torch_support import run_thread_ranks, torch
 
 EXPERT_COUNT, HIDDEN_SIZE = 4, 32
@@ -165,6 +165,28 @@ def test_result_of_a_finished_step_does_not_wait_for_a_later_one(cluster, has_gr
         step.result(timeout=0)
         is_read.set()
     assert was_read == [True]
+
+
+def test_result_of_a_finished_step_does_not_wait_for_queued_expert_calls(cluster):
+    def run_expert(layer, expert, rows):
+        if is_finished.is_set():
+            call_kinds.append("step" if rows.any() else "trace")
+            if len(call_kinds) == 1:
+                wait_until(lambda: client._worker._call_slots._cond._waiters)
+        return rows
+
+    is_finished = threading.Event()
+    with connect_worker(cluster, run_expert) as client:
+        for _ in range(10):
+            is_finished.clear()
+            call_kinds, step = [], client.submit({0: make_batch()})
+            wait_until(step.done)
+            is_finished.set()
+            client.submit({0: make_batch()})
+            wait_until(call_kinds.copy)
+            step.result()
+            client.synchronize()
+            assert call_kinds[: EXPERT_COUNT + 2] == ["step", *["trace"] * EXPERT_COUNT, "step"]
 
 
 def test_expert_function_that_uses_numpy_is_not_recorded(cluster):

@@ -30,13 +30,15 @@ def _trace_experts(client: "Client", layer: int, is_fp8: bool) -> list[torch.Ten
     groups = [np.unique(row[row >= 0]).tolist() for row in slots[client.ranks] if row.max() >= 0]
     if worker.expert_fn is not None:
         groups = [[expert] for group in groups for expert in group]
-    for experts in groups:
-        rows = _make_zero_rows(len(experts), settings.hidden_size, is_fp8)
-        argument = experts[0] if worker.expert_fn is not None else (experts, [1] * len(experts))
-        with worker.reserve_call(client._timeout):
+    if not groups:
+        return []
+    with worker.reserve_call(client._timeout):
+        for experts in groups:
+            rows = _make_zero_rows(len(experts), settings.hidden_size, is_fp8)
+            argument = experts[0] if worker.expert_fn is not None else (experts, [1] * len(experts))
             output = worker.call_function(layer, argument, rows)
-        if getattr(output, "requires_grad", False):
-            found.update({id(each): each for each in list_leaves(list_nodes(output))})
+            if getattr(output, "requires_grad", False):
+                found.update({id(each): each for each in list_leaves(list_nodes(output))})
     return list(found.values())
 
 

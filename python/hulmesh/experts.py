@@ -2,7 +2,9 @@
 
 import contextlib
 import logging
+import math
 import threading
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, TypeAlias
@@ -39,6 +41,7 @@ class Worker:
     def __post_init__(self) -> None:
         self.drop_lock = threading.Lock()  # Held by `drop_fn`, and by calls outside of steps.
         self._call_slots = threading.Semaphore(self.concurrency)
+        self._waiter_lock = threading.Lock()  # Held by the thread that gets the next free slot.
         self._stream = None
         if self.device is not None:
             import torch
@@ -68,8 +71,8 @@ class Worker:
 
     @contextlib.contextmanager
     def reserve_call(self, timeout: float) -> Iterator[None]:
-        """Applies `concurrency` to a call that the native client does not make."""
-        if not self._call_slots.acquire(timeout=min(timeout, threading.TIMEOUT_MAX)):
+        """Applies `concurrency`, also to the calls that the native client does not make."""
+        if not self._acquire_slot(min(timeout, threading.TIMEOUT_MAX)):
             raise Unavailable(f"other calls of the expert function have not ended in {timeout=}")
         try:
             with self._use_stream():
@@ -100,6 +103,16 @@ class Worker:
             return torch.cat([torch.as_tensor(each, device="cpu") for each in outputs])
 
         return run_experts
+
+    def _acquire_slot(self, timeout: float) -> bool:
+        """With a semaphore alone, a thread can release a slot and take it before a waiting one."""
+        start_time = time.monotonic()
+        if not self._waiter_lock.acquire(timeout=timeout):
+            return False
+        try:
+            return self._call_slots.acquire(timeout=timeout - (time.monotonic() - start_time))
+        finally:
+            self._waiter_lock.release()
 
     def _use_stream(self) -> contextlib.AbstractContextManager[Any]:
         """A new thread has the default stream, which is unordered with the caller's."""
@@ -143,7 +156,7 @@ class Worker:
             if not self.as_tensor:
                 output = self.call_function(layer, experts, rows)
             else:
-                with self._call_slots, self._use_stream():
+                with self.reserve_call(math.inf):
                     output = self.call_function(layer, experts, rows)
             name = "the output of the expert function"
             return borrow_bf16_rows(output, name, row_count, hidden_size)
