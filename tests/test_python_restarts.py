@@ -475,3 +475,28 @@ def test_timeout_of_a_joiner_fails_no_step_of_an_idle_peer(cluster, clients):
         with pytest.raises(hulmesh.OutcomeUnknown):
             joiner.exchange({}, timeout=1)
         assert cluster.get_status()["decided_step_count"] == step_count
+
+
+@pytest.mark.parametrize("has_resumed", [False, True])
+def test_lost_step_is_not_raised_after_the_job_has_resumed_from_a_failure(
+    cluster, clients, has_resumed
+):
+    client, peer = clients
+    client.submit({}).get_outputs()
+    cluster.inject_fault("kill", machine=0)
+    wait_for_member_count(cluster, 3)
+    for _ in range(2):
+        assert peer.exchange({}).lost_ranks == [0]
+    cluster.inject_fault("restart", machine=0)
+    for each in (peer, client):
+        with pytest.raises(hulmesh.StepFailed) as failure:
+            while True:
+                with contextlib.suppress(hulmesh.RankLost):
+                    assert each.exchange({}).lost_ranks == [0]
+        assert failure.value.reason == FailureReason.JOIN
+    if has_resumed:
+        assert_step_commits(client, peer)
+    else:
+        with pytest.raises(hulmesh.RankLost):
+            client.synchronize()
+    assert client.synchronize() == [0]

@@ -202,6 +202,9 @@ void SessionDriver::ForgetStep(const ClientStep& step) {
 }
 
 SessionDriver::Report SessionDriver::TakeReport() {
+  // A RankLost for such a step would make this client alone repeat a pass that has committed.
+  std::erase_if(lost_steps_,
+                [&](const auto& entry) { return session_.HasResumedWithPeers(entry.first); });
   if (!lost_steps_.empty()) return {.lost_step = std::exchange(lost_steps_, {}).begin()->second};
   if (!refused_steps_.empty())
     return {.refused_step = std::exchange(refused_steps_, {}).begin()->second};

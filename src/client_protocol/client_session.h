@@ -91,6 +91,10 @@ class ClientSession {
   [[nodiscard]] SynchronizeResult Synchronize(std::uint64_t last_serial);
   // Returns the error that Close must throw, or null.
   [[nodiscard]] std::exception_ptr FindUnreportedFailure() const;
+  // Returns whether the caller and its peers have resumed from a failure since the call `serial`.
+  [[nodiscard]] bool HasResumedWithPeers(std::uint64_t serial) const {
+    return has_peers_ && serial <= errors_.GetResumedSerial();
+  }
 
   // Cancels all calls and sends Leave. The session no longer connects.
   void Leave();

@@ -25,6 +25,7 @@ void UnreportedErrors::AddError(const CallPointer& call) {
 
 void UnreportedErrors::RecordCommit(const ClientCall& call) {
   committed_serial_ = std::max(committed_serial_, call.serial);
+  if (call.serial > informed_serial_) resumed_serial_ = informed_serial_;
 }
 
 void UnreportedErrors::RecordDelivery(const ClientCall& call) {

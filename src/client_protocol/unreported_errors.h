@@ -26,6 +26,9 @@ class UnreportedErrors {
 
   // Returns whether the caller knows of the suspension in which `call` has failed.
   [[nodiscard]] bool IsFailureReported(const ClientCall& call) const;
+  // Returns the serial of the latest call that precedes a failure which the caller knows, and from
+  // which the job has resumed; or 0.
+  [[nodiscard]] std::uint64_t GetResumedSerial() const { return resumed_serial_; }
   // Returns the call whose error Synchronize or, with `is_closing`, Close must throw, or null. A
   // failed step comes before any other error. Close ignores dispatches that were never combined.
   [[nodiscard]] CallPointer FindCall(bool is_closing) const;
@@ -50,6 +53,7 @@ class UnreportedErrors {
   std::uint64_t last_serial_ = 0;
   std::uint64_t committed_serial_ = 0;
   std::uint64_t informed_serial_ = 0;  // `last_serial_` when the caller last learned of a failure.
+  std::uint64_t resumed_serial_ = 0;   // `informed_serial_` when a later call last committed.
   std::uint64_t rejected_serial_ = 0;  // Of the caller's latest invalid call or RejectStep.
 };
 
