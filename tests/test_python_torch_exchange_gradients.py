@@ -763,6 +763,25 @@ def test_interrupt_in_a_barrier_step_that_commits_fails_one_call(cluster):
     assert run_thread_ranks(2, run_rank) == [[False, True, True]] * 2
 
 
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_expired_outcome_of_a_barrier_step_fails_no_further_call(cluster, is_committed):
+    def run_rank(rank, comm):
+        experts = Experts()
+        with connect_worker(cluster, experts, [rank], world=range(2)) as client:
+            comm.Barrier()
+            client.exchange({rank: make_batch(rank)})[rank].output.sum().backward()
+            if rank == 0:
+                expired = hulmesh.ResultExpired("the history has no outcome")
+                fail_outcome_queries(client, [expired] * 3 + [KeyboardInterrupt()])
+            if rank == 0 or is_committed:
+                assert not try_batch(client, rank, experts, 0, "exchange")
+            else:
+                client.reject_step("no batch")
+            return [try_batch(client, rank, experts, label, "exchange") for label in range(1, 4)]
+
+    assert run_thread_ranks(2, run_rank) == [[is_committed, True, True]] * 2
+
+
 def test_join_after_a_barrier_step_without_an_outcome_fails_no_further_call(cluster):
     """The mock is a client that has missed steps, so neither of the call's steps has an index."""
 

@@ -113,6 +113,8 @@ class PendingStep {
   void RecordWaitTimeout();
   // The same for a wrapper that is interrupted in its own code, even after Wait has returned.
   void RecordInterrupt();
+  // Returns nullopt until the outcome has reached this client. Does not count as its report.
+  [[nodiscard]] std::optional<bool> IsCommitted() const;
   // Returns the rows as soon as all have arrived, usually before the acknowledgement. They are
   // exact and final, and Wait returns the same memory; but they are not yet durable, and the step
   // may still fail. Throws as Wait does. Can be called repeatedly.

@@ -24,6 +24,7 @@ from hulmesh.errors import (
     FailureReason,
     InvalidArgument,
     OutcomeUnknown,
+    ResultExpired,
     StepFailed,
     StepTicket,
     Unavailable,
@@ -496,10 +497,15 @@ class Client:
             outcome = (self._placement_pin or self).get_outcome(
                 StepTicket(*step.get_ticket(0)), timeout=max(seconds, _MIN_OUTCOME_TIMEOUT)
             )
+            is_committed = outcome.is_committed
+        except ResultExpired:
+            if (known_state := step.is_committed()) is None:
+                raise
+            is_committed = known_state
         except OutcomeUnknown as error:  # Its ticket is not that of the call.
             raise Unavailable(f"the step after the backward pass has no outcome: {error}") from None
         self._forget_barrier_step()
-        return max(deadline - time.monotonic(), 0), None if outcome.is_committed else step
+        return max(deadline - time.monotonic(), 0), None if is_committed else step
 
     def _forget_barrier_step(self) -> None:
         """`synchronize` and a join align the ranks' call indexes without the step's outcome."""

@@ -109,6 +109,13 @@ void PendingStep::RecordInterrupt() {
       [&](ClientSession& session, Time) { session.RecordWaitTimeout(step_); });
 }
 
+std::optional<bool> PendingStep::IsCommitted() const {
+  core_->RequireOwnProcess();
+  return core_->GetDriver().Inspect([&](const ClientSession&) {
+    return step_->outcome ? std::optional(step_->outcome->IsCommitted()) : std::nullopt;
+  });
+}
+
 StepResult PendingStep::GetOutputs() { return core_->TakeResult(step_, /*is_early=*/true); }
 
 StepResult PendingStep::Wait() { return core_->TakeResult(step_, /*is_early=*/false); }
