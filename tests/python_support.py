@@ -113,11 +113,11 @@ def assert_refuses_only(rank_result, batch, experts, expert_fn=reference.run_bui
     np.testing.assert_array_equal(rank_result.output[~refused], expected[~refused])
 
 
-def run_script(script, *arguments, **options):
+def run_script(script, *arguments, timeout=50, **options):
     package_parent = str(Path(hulmesh.__file__).parent.parent)
     prelude = f"import sys; sys.path.insert(0, {package_parent!r}); import hulmesh, os, signal\n"
     command = [sys.executable, "-c", prelude + script, *map(str, arguments)]
-    return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=50, **options)
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=timeout, **options)
 
 
 def connect_slot_worker(cluster, rank, worker):

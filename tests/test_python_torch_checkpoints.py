@@ -1,4 +1,4 @@
-"""`parallelize(directory)` reads the tensors that `from_pretrained` does."""
+"""`parallelize(directory)` reads the tensors that `from_pretrained` does, and saving loses none."""
 
 import pytest
 
@@ -9,6 +9,9 @@ from transformers_support import (
     assert_logits_are_close,
     compute_logits,
     create_model,
+    run_backward,
+    run_model_ranks,
+    start_model_cluster,
     transformers,
 )
 
@@ -70,3 +73,39 @@ def test_tensor_under_two_names_is_rejected(tmp_path):
     (tmp_path / "other.safetensors").replace(tmp_path / "model.safetensors")
     with pytest.raises(hulmesh.InvalidArgument, match="twice"):
         parallelize(create_model("mixtral"), checkpoint=tmp_path)
+
+
+def test_save_pretrained_raises_where_it_would_lose_experts(tmp_path):
+    def check_rank(rank, model, barrier):
+        run_backward(model, rank)
+        return model.requires_grad_(False)
+
+    source_directory, output_directory = tmp_path / "source", tmp_path / "output"
+    create_model().save_pretrained(source_directory)
+    expected = (source_directory / "model.safetensors").read_bytes()
+    with start_model_cluster() as cluster:
+        model, _ = run_model_ranks(cluster, check_rank, checkpoint=source_directory)
+    for state in (None, model.state_dict()):
+        with pytest.raises(hulmesh.InvalidArgument, match="other processes' trainable experts"):
+            model.save_pretrained(output_directory, state_dict=state)
+    state = {key: each for key, each in state.items() if "local_experts" not in key}
+    with pytest.raises(hulmesh.InvalidArgument, match="has the checkpoint"):
+        model.save_pretrained(source_directory, state_dict=state)
+    assert (source_directory / "model.safetensors").read_bytes() == expected
+    assert not output_directory.exists()
+    model.save_pretrained(output_directory, state_dict=state)
+    assert (output_directory / "model.safetensors").exists()
+
+
+def test_state_of_another_rank_loads_only_with_frozen_experts(tmp_path):
+    with start_model_cluster() as cluster:
+        first, second = run_model_ranks(cluster, lambda rank, model, barrier: model)
+    state = first.state_dict() | {"lm_head.weight": torch.zeros(100, 64)}
+    with pytest.raises(hulmesh.InvalidArgument, match=r"but not .*local_experts\.4\."):
+        second.load_state_dict(state, strict=False)
+    assert second.lm_head.weight.any()
+    second.load_state_dict(first.state_dict() | second.state_dict(), strict=False)
+    second.requires_grad_(False).load_state_dict(state, strict=False)
+    assert not second.lm_head.weight.any()
+    second.save_pretrained(tmp_path)
+    assert (tmp_path / "model.safetensors").exists()

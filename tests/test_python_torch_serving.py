@@ -4,11 +4,12 @@ import contextlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 import hulmesh
-from python_support import wait_for_member_count, wait_until
+from python_support import run_script, wait_for_member_count, wait_until
 from transformers_support import (
     assert_logits_are_close,
     compute_logits,
@@ -210,3 +211,29 @@ def test_process_that_only_serves_is_no_stuck_step():
             assert [job["awaited_ranks"] for job in jobs] == [[1]]
             step.cancel()
         assert start_closing(model)() and wait_for_server()
+
+
+EXITING_SCRIPT = """
+sys.path.insert(0, sys.argv[1])
+import contextlib, hulmesh.transformers, transformers_support
+model = transformers_support.create_model()
+parallelism = hulmesh.transformers.parallelize(model).expert_parallelism
+close_model = parallelism.close
+parallelism.close = lambda wait: (print(wait), close_model(wait))
+"""
+
+
+@pytest.mark.parametrize(
+    ("statement", "keeps_serving"),
+    [
+        ("sys.exit('the input is missing')", False),
+        ("sys.exit(0)", True),
+        ("with contextlib.suppress(SystemExit): sys.exit(1)", True),
+        pytest.param(
+            "raise SystemExit(1)", False, marks=pytest.mark.xfail(strict=True, reason="CN84")
+        ),
+    ],
+)
+def test_process_serves_at_its_exit_unless_it_has_an_error_code(statement, keeps_serving):
+    process = run_script(EXITING_SCRIPT + statement, Path(__file__).parent, timeout=200)
+    assert (process.stdout, process.returncode) == (f"{keeps_serving}\n", int(not keeps_serving))

@@ -13,6 +13,7 @@ from transformers_support import (
     assert_logits_are_close,
     compute_logits,
     create_model,
+    get_plain_experts,
     list_expert_parameters,
     make_prompt,
     parallelize_rank,
@@ -274,6 +275,30 @@ def test_evaluation_without_a_barrier_waits_for_a_late_manual_update():
     is_evaluated = threading.Event()
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, timeout=120)
+
+
+@pytest.mark.parametrize(
+    "has_barrier", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="CN83"))]
+)
+def test_evaluation_uses_the_restored_experts_of_all_processes(has_barrier):
+    def check_rank(rank, model, barrier):
+        if rank == 1 and not has_barrier:
+            barrier()
+        for (layer, expert), weights in model.expert_parallelism.get_expert_parameters().items():
+            weights["down_proj"].data.copy_(get_plain_experts(saved, layer).down_proj[expert])
+        if has_barrier:
+            barrier()
+        logits = compute_logits(model)
+        if rank == 0 and not has_barrier:
+            barrier()
+        return logits
+
+    saved = create_model().requires_grad_(False)
+    for layer in range(3):
+        get_plain_experts(saved, layer).down_proj.neg_()
+    with start_model_cluster() as cluster:
+        for logits in run_model_ranks(cluster, check_rank, model_id="restored"):
+            assert_logits_are_close(logits, compute_logits(saved))
 
 
 def test_evaluation_between_micro_batches_does_not_block_frozen_layers_in_evaluation_mode():

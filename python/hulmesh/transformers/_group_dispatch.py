@@ -61,6 +61,10 @@ class GroupDispatcher:
         if self._pass_count > 0:
             self._passes_per_backward, self._pass_count = self._pass_count, 0
 
+    def has_recorded_for_peers(self) -> bool:
+        """Returns whether the processes have differed in their need for a layer's gradients."""
+        return bool(self._recorded_layers)
+
     def reject_batch(self, reason: str, layer: int, is_first_layer: bool) -> None:
         self._is_first_step_due = self._has_raised_join = False
         label = _make_label(layer, is_first_layer)

@@ -5,10 +5,13 @@ shards of one tensor. The model no longer has the experts' original parameters, 
 them would be ignored.
 """
 
+import functools
+import inspect
 import sys
 import traceback
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
 from typing import Any, NoReturn
 
 import torch
@@ -114,6 +117,52 @@ def check_state_dict(module: Any, state_dict: Mapping[str, Any], prefix: str, *_
                 f"{key} cannot be loaded, since the experts are spread over the processes; load "
                 "it, and merge an adapter, before parallelize"
             )
+    for name, experts_module in find_experts_modules(module).items():
+        _check_expert_keys(experts_module, state_dict, prefix + (name and f"{name}."))
+
+
+def _check_expert_keys(module: Any, state_dict: Mapping[str, Any], prefix: str) -> None:
+    """Raises if `state_dict` has another process's experts in place of trainable local ones."""
+    parameters = dict(module.local_experts.named_parameters(f"{prefix}local_experts"))
+    keys = {key for key in state_dict if key.startswith(f"{prefix}local_experts.")}
+    other_keys = keys - parameters.keys()
+    missing_keys = {key for key, each in parameters.items() if each.requires_grad} - keys
+    if other_keys and missing_keys:
+        raise InvalidArgument(
+            f"the state has {min(other_keys)}, but not {min(missing_keys)} of this process; load "
+            "the state that this rank has saved with the same placement"
+        )
+
+
+def guard_saving(
+    model: Any, source_directories: Iterable[Path], omits_trained_experts: Callable[[], bool]
+) -> None:
+    """Makes `model.save_pretrained`, which writes no other process's experts, raise if that would
+    lose them."""
+    save_model = model.save_pretrained
+    protected_paths = {each.resolve() for each in source_directories if each.is_dir()}
+
+    @functools.wraps(save_model)
+    def check_and_save_model(*arguments: Any, **options: Any) -> Any:
+        if getattr(model, "_hf_peft_config_loaded", False):  # It writes only the adapter.
+            return save_model(*arguments, **options)
+        values = inspect.signature(save_model).bind(*arguments, **options).arguments
+        directory, state_dict = values["save_directory"], values.get("state_dict")
+        if Path(directory).resolve() in protected_paths:
+            raise InvalidArgument(
+                f"save_directory={directory} has the checkpoint of this parallelized model, whose "
+                "experts save_pretrained would delete"
+            )
+        has_experts = state_dict is None or any(".local_experts." in key for key in state_dict)
+        if has_experts and omits_trained_experts():
+            raise InvalidArgument(
+                "save_pretrained would omit the other processes' trainable experts. Pass a "
+                "state_dict without 'local_experts', or give Trainer save_strategy='no', and save "
+                "get_expert_parameters() in each process"
+            )
+        return save_model(*arguments, **options)
+
+    model.save_pretrained = check_and_save_model
 
 
 def check_original_parameters(name: str, module: Any) -> None:

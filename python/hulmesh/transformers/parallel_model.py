@@ -5,7 +5,6 @@ import contextlib
 import functools
 import multiprocessing.util
 import os
-import sys
 import threading
 from pathlib import Path
 from typing import Any, Self
@@ -25,6 +24,7 @@ from hulmesh._updates import PendingUpdate
 from hulmesh.client import Client, connect, is_failure
 from hulmesh.errors import Error, InvalidArgument
 from hulmesh.steps import PendingStep
+from hulmesh.transformers._exit_status import is_interpreter_failing, is_process_failing
 from hulmesh.transformers._group_dispatch import GroupDispatcher
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._processes import (
@@ -48,6 +48,7 @@ from hulmesh.transformers._wrappers import (
     check_adapters,
     check_original_parameters,
     check_state_dict,
+    guard_saving,
 )
 
 _IMPLEMENTATION_NAME = "hulmesh"
@@ -136,12 +137,6 @@ def _destroy_process_group() -> None:
         torch.distributed.destroy_process_group()
 
 
-def _is_process_failing() -> bool:
-    """At the exit of the interpreter, or of a process of multiprocessing."""
-    # An uncaught exception sets `last_value` only in the first case.
-    return hasattr(sys, "last_value") or is_failure(sys.exc_info()[1])
-
-
 class ExpertParallelism:
     """The connection of one process of a parallelized `model`. See `parallelize`."""
 
@@ -158,6 +153,7 @@ class ExpertParallelism:
         self._process_id = os.getpid()
         self._is_connected = False
         self._is_trained = False
+        self._has_trained_experts = False
         self._has_group_steps = False  # Since the end of the previous forward pass.
         self._trained_model_id: str | None = None  # Until the first backward pass.
 
@@ -186,11 +182,11 @@ class ExpertParallelism:
         return dict(self._experts.weights)
 
     def _close_at_exit(self) -> None:
-        self.close(wait=not _is_process_failing())
+        self.close(wait=not is_interpreter_failing())
 
     def _close_child_process(self) -> None:
         """A forked process of multiprocessing runs no handler of `atexit`."""
-        is_failing = _is_process_failing()
+        is_failing = is_process_failing()
         if not is_failing:
             # Joins the threads, which may still use the model. The process does so next anyway.
             threading._shutdown()  # type: ignore[attr-defined]
@@ -390,7 +386,15 @@ class ExpertParallelism:
         is_training = any(module.training for module in self._modules)
         return self._experts.list_parameters() if is_training else []
 
+    def _may_have_trained_experts(self) -> bool:
+        return (
+            self._has_trained_experts
+            or self._experts.is_trainable()
+            or self._dispatcher.has_recorded_for_peers()
+        )
+
     def _record_backward(self, gradient: torch.Tensor) -> None:
+        self._has_trained_experts = True
         self._update.record_backward(has_gradients=torch.autograd._is_checkpoint_valid())
         if self._trained_model_id is not None:
             self._cleanup.callback(self._connect_marker(self._trained_model_id).close, wait=False)
@@ -503,6 +507,11 @@ def parallelize(
         module.register_load_state_dict_pre_hook(check_state_dict)
     for layer, module in enumerate(modules.values()):
         module.run_on_cluster = functools.partial(parallelism._run_layer, layer)
+    guard_saving(
+        model,
+        [Path(each) for each in (checkpoint, model.name_or_path) if each],
+        lambda: size > 1 and parallelism._may_have_trained_experts(),
+    )
     model.set_experts_implementation(_IMPLEMENTATION_NAME)
     # PEFT calls `model.forward`, which runs no hook of `model` itself.
     model.base_model.register_forward_pre_hook(parallelism._begin_pass)

@@ -1,0 +1,29 @@
+# CN82: `save_pretrained` and `Trainer` lose the other processes' trained experts
+
+## Found by
+
+Independent testing of the connectors.
+
+## Symptom
+
+`Trainer` saved only the experts of rank 0, and a resumed run had the original ones on the other ranks, with no error. Saving to the model's own directory destroyed the only whole checkpoint.
+
+## Cause
+
+The manual said that `save_pretrained` writes no whole checkpoint, but nothing raised, and `Trainer` calls it by itself. It loads with `strict=False`, which ignored the missing experts.
+
+## Fix
+
+`save_pretrained` raises for the source directory, and if it would write one process's part of trainable or trained experts. `load_state_dict` raises if a layer has other experts in place of the process's trainable ones. The manual shows how to save and restore, and that `Trainer` must not clip gradients.
+
+## Failed attempts
+
+Gathering the experts was not built: `Trainer` saves on rank 0 alone, so no collective is possible.
+
+## Cost
+
+A program that trains experts must pass `save_pretrained` a `state_dict` without them, and `Trainer` needs `save_strategy="no"`. If only other processes have trainable experts, the save may succeed; their load then raises.
+
+## Test
+
+`test_save_pretrained_raises_where_it_would_lose_experts` and `test_state_of_another_rank_loads_only_with_frozen_experts` in `tests/test_python_torch_checkpoints.py`.

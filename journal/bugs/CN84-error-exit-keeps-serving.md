@@ -1,0 +1,29 @@
+# CN84: `sys.exit` with an error code hangs the job of a parallelized model
+
+## Found by
+
+Independent testing of the connectors.
+
+## Symptom
+
+One process called `sys.exit("message")` and another waited in a barrier. The first served its experts in its exit handler, so `torchrun` saw no failure.
+
+## Cause
+
+Python discards a `SystemExit` before it runs the handlers of `atexit`, so the exit counted as successful.
+
+## Fix
+
+Importing `hulmesh.transformers` wraps `sys.exit`. The exit is a failure if the main thread's latest call had an error code, and the program has not returned normally since.
+
+## What remains
+
+`raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was looked up before that import bypass the wrapper. They need a `with model.expert_parallelism` block. Only a trace function would see them, which slows all Python code and displaces debuggers.
+
+## Cost
+
+`sys.exit` is a Python function.
+
+## Test
+
+`test_process_serves_at_its_exit_unless_it_has_an_error_code` in `tests/test_python_torch_serving.py`, an expected failure with `raise SystemExit(1)`.
