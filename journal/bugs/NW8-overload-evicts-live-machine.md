@@ -1,6 +1,6 @@
 # NW8: oversubscribed CPUs evict a live machine
 
-Fixed within a host. Open between hosts.
+Fixed within a host, and between hosts where a real-time priority is permitted. The rest cannot be fixed.
 
 ## Found by
 
@@ -25,15 +25,25 @@ for at most 30 s without a frame. A paused process is not runnable. One that was
 
 Two alternatives were not built. A timeout from the neighbor's earlier lateness misses a sudden overload. The state of the event loop's thread would hide a cut link of a busy neighbor.
 
-## What remains
+A neighbor on another host cannot read that state. A machine that was alone on its host stayed a member beside 32 or 128 busy loops on its CPU, and at nice 19 beside 32,
+but was evicted at nice 19 beside 128 (one run each). A node with links to other hosts now has a thread at `SCHED_FIFO`, which no ordinary process can delay. It sends
+the heartbeats that the heartbeat thread owes. Giving that thread itself the priority was rejected unbuilt: its lateness lengthens the timeouts for the host's clients.
 
-A neighbor on another host or in another PID namespace cannot read that state. Neither can it see a virtual CPU that the hypervisor withholds. There, a sudden stall longer than
-the detection time looks like a pause or a power loss, and evicts the machine until it ends. A longer timeout would give up the promised detection time.
+## What cannot be fixed
+
+A host may deny the priority, or run none of Hulmesh's threads, as when a hypervisor or a cgroup's quota withholds its CPUs.
+
+Take two runs that are equal until time t. In the first, the host's Hulmesh processes are paused at t. In the second, none of their threads gets a CPU from t until
+t + 1 s. In neither does any code of Hulmesh run there in that second, and the kernel answers packets alike for a stopped and a runnable process. So the other
+hosts receive the same packets, and decide the same. The promised detection time makes them evict the machine of the first run at t + 0.3 s, and so also that of the second.
+A further process as a witness would need a CPU too, and earlier lateness says nothing about a sudden stall. The eviction ends with the stall, and changes no result.
 
 ## Cost
 
 A few reads of `/proc` for each expired timeout. On an overloaded host, a cut link can be detected some timeouts later.
+The real-time thread wakes ten times a second, and delays a node's exit by up to 0.1 s.
 
 ## Test
 
-`test_machine_without_a_cpu_is_not_evicted_on_one_host`. `test_machine_without_a_cpu_is_not_evicted_by_other_hosts` is expected to fail.
+`test_machine_without_a_cpu_is_not_evicted_on_one_host` and `test_machine_with_real_time_priority_is_not_evicted_by_other_hosts`.
+`test_machine_without_a_cpu_is_not_evicted_by_other_hosts` also takes that priority away, and is expected to fail.

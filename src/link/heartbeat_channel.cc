@@ -56,6 +56,10 @@ HeartbeatChannel::HeartbeatChannel(const PortAddresses& addresses, Handler handl
     sockets_.push_back(BindUdpSocket(link->local, AddressCheck::kNone));
   }
   thread_ = std::jthread([this](const std::stop_token& stop_token) { SendHeartbeats(stop_token); });
+  if (std::ranges::none_of(addresses, [](const auto& link) { return link && link->uses_tcp; }))
+    return;
+  real_time_thread_ = std::jthread(
+      [this](const std::stop_token& stop_token) { SendOverdueHeartbeats(stop_token); });
 }
 
 void HeartbeatChannel::SetRemoteAddresses(const PortAddresses& addresses) {
@@ -172,6 +176,20 @@ void HeartbeatChannel::SendHeartbeats(const std::stop_token& stop_token) {
     ArmTimer(next_due_time);
     std::uint64_t expiration_count = 0;
     std::ignore = read(timer_.Get(), &expiration_count, sizeof(expiration_count));
+  }
+}
+
+void HeartbeatChannel::SendOverdueHeartbeats(const std::stop_token& stop_token) const {
+  const sched_param parameters{.sched_priority = 1};
+  if (sched_setscheduler(0, SCHED_FIFO, &parameters) != 0) {
+    spdlog::debug("SCHED_FIFO is not permitted; heartbeats to other hosts can wait for a CPU");
+    return;
+  }
+  for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kIdleInterval)) {
+    if (ReadClock() < wake_time_.load() + kActiveInterval) continue;
+    for (Port port = 0; port < kPortCount; ++port) {
+      if (GetDueTime(port) == Time{}) SendHeartbeat(port, {});
+    }
   }
 }
 

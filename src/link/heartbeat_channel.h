@@ -27,7 +27,9 @@ struct LinkHeartbeat {
 //
 // A second thread sends heartbeats. They keep a link alive while its connection is silent although
 // both machines run: TCP waits for a retransmission timer, or the event loop waits for a CPU or a
-// disk. Measurements: journal/false-suspicions.md.
+// disk. Measurements: journal/false-suspicions.md. Its own lateness lengthens the node's timeouts,
+// so it has a normal priority. Other hosts cannot see that it waits for a CPU, so a third thread
+// with a real-time priority, where that is permitted, then sends their heartbeats.
 //
 // The event loop sends wake-ups. They end a neighbor's batching delay, so that control messages do
 // not wait at each hop. Measurements: journal/event-loop.md.
@@ -81,6 +83,7 @@ class HeartbeatChannel {
   // Called by both threads. Neither passes a time after that of the next due heartbeat.
   void ArmTimer(Time due_time);
   void SendHeartbeats(const std::stop_token& stop_token);
+  void SendOverdueHeartbeats(const std::stop_token& stop_token) const;
 
   const Handler handler_;
   std::vector<FileDescriptor> sockets_;
@@ -92,7 +95,9 @@ class HeartbeatChannel {
   std::atomic<Time> active_end_{};
   std::atomic<Time> wake_time_;
   std::atomic<Duration> latest_delay_{};
-  std::jthread thread_;  // Last, because it uses the other members.
+  // Last, because they use the other members.
+  std::jthread thread_;
+  std::jthread real_time_thread_;
 };
 
 // Returns whether the heartbeat thread of the process `pid` has woken up and not yet slept again,
