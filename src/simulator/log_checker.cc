@@ -63,18 +63,24 @@ void LogChecker::RecordRejection(const CallRejected& entry) {
 
 bool LogChecker::HasMissedBarrier(const CallId& call, MachineId rank,
                                   const MachineSet& peers) const {
-  const auto attachment = attachments_.find({call.job, rank});
-  if (attachment == attachments_.end()) return false;
+  const auto get_return_time = [&](MachineId machine) {
+    const auto attachment = attachments_.find({call.job, machine});
+    return attachment == attachments_.end() ? Time{} : attachment->second.return_time;
+  };
   bool has_other_client = false;
+  Time last_dispatch_time{};        // Of the peers that dispatched before the rank's return.
+  Time first_return_time = kNever;  // Of the others.
   for (const MachineId peer : peers.ToVector()) {
     const SimulatedCallPointer peer_call = history_.FindRankCall(call, peer);
-    if (!peer_call || !peer_call->description.is_two_call ||
-        peer_call->start_time >= attachment->second.return_time) {
-      return false;
+    if (!peer_call || !peer_call->description.is_two_call) return false;
+    if (peer_call->start_time < get_return_time(rank)) {
+      last_dispatch_time = std::max(last_dispatch_time, peer_call->start_time);
+      has_other_client |= !peer_call->client->FindRankIndex(rank);
+    } else {
+      first_return_time = std::min(first_return_time, get_return_time(peer));
     }
-    has_other_client |= !peer_call->client->FindRankIndex(rank);
   }
-  return has_other_client;
+  return has_other_client && last_dispatch_time < first_return_time;
 }
 
 void LogChecker::CheckSwitch() const {

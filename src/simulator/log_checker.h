@@ -32,7 +32,8 @@ class LogChecker {
 
   void RecordAttachment(const ClientAttached& entry);
   void RecordRejection(const CallRejected& entry);
-  // Returns whether the rank returned from a fault after each of `peers` had dispatched `call`.
+  // Returns whether the rank returned from a fault after each of `peers` had dispatched `call`,
+  // apart from those that also returned after these dispatches.
   [[nodiscard]] bool HasMissedBarrier(const CallId& call, MachineId rank,
                                       const MachineSet& peers) const;
   void CheckDecision(const CallDecided& entry);

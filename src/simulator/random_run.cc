@@ -101,6 +101,15 @@ class RandomRun {
       return call->client->IsAlive();
     };
     if (std::ranges::none_of(history_.GetCalls(decision->outcome.call), has_caller)) return;
+    // The cleanup of a superseded job concerns no caller once its calls have ended.
+    const CallId id = decision->outcome.call;
+    if (failure.code == FailureCode::kAbandoned &&
+        history_.GetRegistry().jobs.FindJob(id.job)->is_superseded &&
+        std::ranges::all_of(history_.GetCalls(id), [&](const SimulatedCallPointer& call) {
+          return call->is_retired || !has_caller(call);
+        })) {
+      return;
+    }
     // A job notices another worker only when one of its tokens reaches that machine.
     const bool is_late_effect =
         failure.code == FailureCode::kOwnerChange || failure.code == FailureCode::kModelMismatch;
