@@ -167,7 +167,7 @@ void SimulatedCaller::MakeCall() {
   (options_.is_two_call ? handles_ : open_calls_).push_back(call);
   if (!scheduler_.DrawBool(fault_probability_ / 2)) return;
   client_.StartTimer(scheduler_.DrawLogUniform(10us, 20ms), [this, call] {
-    if (call->is_complete || unresolved_call_) return;
+    if (call->is_complete || unresolved_call_ || fault_probability_ == 0) return;
     if (std::ranges::count(open_calls_, call) > 0 && scheduler_.DrawBool(kWaitTimeoutProbability))
       return HandleWaitTimeout(call);
     // Such a caller goes on, and gets the exception when it waits for the call.
