@@ -12,6 +12,7 @@ import hulmesh
 from python_support import (
     assert_results_equal,
     combine_slot_terms,
+    list_hosted_experts,
     make_batches,
     run_scaling_expert,
     start_small_cluster,
@@ -123,3 +124,57 @@ os.kill(os.getpid(), signal.SIGSTOP)
         wait_for_member_count(cluster, 7)
         with cluster.connect([]) as client:
             assert len(client.fetch(step, 7).output) == 8
+
+
+def list_expert_sets(client):
+    return [set(list_hosted_experts(client, machine).tolist()) for machine in range(8)]
+
+
+def test_undrain_keeps_a_placement_from_between_two_drains(run_hulmesh):
+    with (
+        start_small_cluster(experts=8, placement=list(range(8))) as cluster,
+        cluster.connect([]) as client,
+    ):
+
+        def run_command(command, machine):
+            run_hulmesh(command, "--state-dir", cluster.state_dir, "--machines", machine)
+
+        run_command("drain", 7)
+        client.apply_placement([[6, -1, 5, 7, 4, -1, 3, -1, 2, -1, 1, -1, 0, -1, -1, -1]])
+        expected = list_expert_sets(client)
+        run_command("drain", 0)
+        run_command("undrain", 0)
+        assert list_expert_sets(client) == expected
+        run_command("undrain", 7)
+        assert list_expert_sets(client) == [*expected[:7], {7}]
+
+
+@pytest.mark.parametrize("undrain_order", [(7, 0), (0, 7)])
+def test_overlapping_drains_restore_the_displaced_replicas(run_hulmesh, undrain_order):
+    with (
+        start_small_cluster(experts=6, placement=[0, 1, 2, 3, 4, 1, 2, 5]) as cluster,
+        cluster.connect([]) as client,
+    ):
+        expected = client.get_placement()
+        for command, machines in (("drain", (7, 0)), ("undrain", undrain_order)):
+            for machine in machines:
+                run_hulmesh(command, "--state-dir", cluster.state_dir, "--machines", machine)
+        assert client.get_placement() == expected
+
+
+def test_undrain_gives_no_expert_to_an_undrained_worker_without_a_callback(run_hulmesh):
+    flags = {"experts": 8, "placement": list(range(8)), "expert_mode": "client"}
+    with start_small_cluster(**flags) as cluster, cluster.connect([]) as client:
+        arguments = ("--state-dir", cluster.state_dir, "--machines")
+        run_hulmesh("drain", *arguments, 7)
+        client.apply_placement([[6, -1, 5, 7, 4, -1, 3, -1, 2, -1, 1, -1, 0, -1, -1, -1]])
+        with (
+            cluster.connect([0], expert_fn=run_scaling_expert),
+            cluster.connect(
+                range(1, 8), expert_fn=run_scaling_expert, placement_fn=lambda *_: None
+            ),
+        ):
+            wait_until(lambda: not cluster.get_status()["absent_workers"])
+            process = run_hulmesh("undrain", *arguments, "0-7", check=False)
+            assert "ranks [0] cannot load" in process.stderr
+            assert list_expert_sets(client)[0] == {6}

@@ -254,7 +254,7 @@ class Drainer {
         restored_rows = std::move(repaired_rows);
     }
     // A worker without a callback gets back the experts that it had.
-    for (const MachineId machine : machines_.ToVector()) {
+    for (const MachineId machine : (machines_ & state.basis.drained).ToVector()) {
       if (state.slot_limits[machine] == 0) state.slot_limits[machine] = kUnlimitedSlotCount;
     }
     return restored_rows;

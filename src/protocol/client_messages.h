@@ -510,7 +510,7 @@ struct StatusReply {
 struct PlacementRequest {
   static constexpr auto kType = ClientMessageType::kPlacementRequest;
   std::uint64_t request_id = 0;
-  bool is_before_drain = false;  // Instead, the latest one under which no machine was drained.
+  bool is_before_drain = false;  // Instead, PlacementTable::GetRowsBeforeDrain.
   HULMESH_FIELDS(request_id, is_before_drain)
 };
 

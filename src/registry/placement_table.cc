@@ -75,12 +75,72 @@ const PlacementRows& PlacementTable::GetRowsBeforeDrain() const {
   return stored.version == 0 ? config_->placement : stored.rows;
 }
 
-void PlacementTable::SetDraining(bool is_any_machine_drained) {
-  if (!is_any_machine_drained) {
+void PlacementTable::SetDraining(const MachineSet& drained, const WorkerTable& workers) {
+  if (drained.IsEmpty()) {
     before_drain_.reset();
   } else if (!before_drain_) {
     before_drain_ = stored_current_;
+  } else if (!drained_machines.IsEmpty() && !drained.IsSubsetOf(drained_machines)) {
+    const auto original = BuildPlacement(*before_drain_).placement;
+    if (HasUnrelatedChange(*original, workers)) UpdateRowsBeforeDrain(*original);
   }
+  drained_machines = drained;
+}
+
+// A drain gives its machines' experts to workers that can load them, where each may displace one
+// redundant replica.
+bool PlacementTable::HasUnrelatedChange(const Placement& original,
+                                        const WorkerTable& workers) const {
+  const int machine_count = config_->GetMachineCount();
+  const Placement* const current = current_.placement.get();
+  const std::size_t row_count = std::max(original.GetRows().size(), current->GetRows().size());
+  std::vector<HostLists> drained_hosts(row_count);
+  for (std::size_t row = 0; row < row_count; ++row)
+    drained_hosts[row] = original.ListLiveHosts(static_cast<int>(row), drained_machines);
+  const MachineSet assigned_machines = workers.GetAssignedMachines();
+  for (const MachineId machine :
+       (MachineSet::MakeFull(machine_count) - drained_machines).ToVector()) {
+    const PlacementRows old_rows = ListHostedExperts(std::array{&original}, machine, machine_count);
+    const PlacementRows new_rows = ListHostedExperts(std::array{current}, machine, machine_count);
+    const bool can_load = !assigned_machines.Contains(machine) ||
+                          workers.GetWorker(machine).client.expert_slot_count != 0;
+    for (std::size_t row = 0; row < row_count; ++row) {
+      const std::vector<ExpertId>& old_experts = old_rows[row % old_rows.size()];
+      const std::vector<ExpertId>& new_experts = new_rows[row % new_rows.size()];
+      const auto is_explained = [&](ExpertId expert) {
+        return std::ranges::binary_search(old_experts, expert) ||
+               (can_load && !drained_hosts[row][expert].empty());
+      };
+      if (new_experts.size() < old_experts.size() ||
+          !std::ranges::all_of(new_experts, is_explained))
+        return true;
+    }
+  }
+  return false;
+}
+
+void PlacementTable::UpdateRowsBeforeDrain(const Placement& original) {
+  const int machine_count = config_->GetMachineCount();
+  std::vector<PlacementRows> hosted_rows(machine_count);
+  std::size_t row_count = 1;
+  std::size_t slot_count = 1;
+  for (int machine = 0; machine < machine_count; ++machine) {
+    std::vector<const Placement*> placements{current_.placement.get()};
+    if (drained_machines.Contains(machine)) placements.push_back(&original);
+    hosted_rows[machine] = ListHostedExperts(placements, machine, machine_count);
+    row_count = std::max(row_count, hosted_rows[machine].size());
+    for (const auto& experts : hosted_rows[machine])
+      slot_count = std::max(slot_count, experts.size());
+  }
+  PlacementRows rows(row_count);
+  for (std::size_t row = 0; row < row_count; ++row) {
+    for (const PlacementRows& machine_rows : hosted_rows) {
+      const std::vector<ExpertId>& experts = machine_rows[row % machine_rows.size()];
+      rows[row].insert(rows[row].end(), experts.begin(), experts.end());
+      rows[row].insert(rows[row].end(), slot_count - experts.size(), kNoExpert);
+    }
+  }
+  before_drain_ = {stored_current_.version, std::move(rows)};
 }
 
 void PlacementTable::ApplyEntry(const PlacementStaged& entry, LogPosition /*position*/) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/log_entries.h"
+#include "registry/worker_table.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh {
@@ -44,7 +45,9 @@ class PlacementTable {
   // Returns the position of the latest entry that changed any of the values above.
   [[nodiscard]] LogPosition GetChangePosition() const { return change_position_; }
 
-  // Returns the latest placement under which no machine was drained.
+  // Returns the latest placement under which no machine was drained. If a further drain has
+  // followed an unrelated change, it is the placement of that time, with the experts of the earlier
+  // drains.
   [[nodiscard]] const PlacementRows& GetRowsBeforeDrain() const;
   // Requires a prepared placement.
   [[nodiscard]] const PlacementPrepared& GetPreparation() const { return preparation_; }
@@ -53,13 +56,17 @@ class PlacementTable {
   // The latest requests that have ended, oldest first.
   [[nodiscard]] const std::vector<PlacementResult>& GetResults() const { return results_; }
 
-  void SetDraining(bool is_any_machine_drained);
+  void SetDraining(const MachineSet& drained, const WorkerTable& workers);
   void ApplyEntry(const PlacementStaged& entry, LogPosition position);
   void ApplyEntry(const PlacementPrepared& entry, LogPosition position);
   void ApplyEntry(const PlacementSwitched& entry, LogPosition position);
   void ApplyEntry(const PlacementAbandoned& entry, LogPosition position);
   void ApplyEntry(const PlacementRetired& entry, LogPosition position);
   void ApplyEntry(const FormatUpgraded& entry, LogPosition position);
+
+  // A trailing field of the snapshot, which is not part of this class's encoding. A snapshot of
+  // version 0.3.0 leaves it empty.
+  MachineSet drained_machines;
 
  private:
   enum class Phase : std::uint8_t { kStable, kPrepared, kRetiring };
@@ -70,6 +77,10 @@ class PlacementTable {
   };
 
   [[nodiscard]] VersionedPlacement BuildPlacement(const StoredPlacement& stored) const;
+  // Returns whether the current placement differs from `original` by more than the drains explain.
+  [[nodiscard]] bool HasUnrelatedChange(const Placement& original,
+                                        const WorkerTable& workers) const;
+  void UpdateRowsBeforeDrain(const Placement& original);
   void EndChange(LogPosition position);
   void AppendResult(PlacementResult result);
 

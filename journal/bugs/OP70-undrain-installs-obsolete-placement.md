@@ -1,0 +1,29 @@
+# OP70: beside another drained machine, `undrain` installs an obsolete placement
+
+## Found by
+
+Independent testing of the operator's tools.
+
+## Symptom
+
+Machine 7 stayed drained while a new placement was installed. A later `drain` and `undrain` of machine 0 restored the placement from before the first drain.
+Machine 0's worker, which had no callback, got an expert that it did not have, and 103 of 700 tokens were wrong.
+
+## Cause
+
+The log kept one placement, from the first drain, and `undrain` took it for what each of its machines had, even one that was not drained.
+
+## Fix
+
+At a further drain, the saved placement is replaced unless the earlier drains explain all differences. The new one is the current placement, plus the experts
+of the machines that are already drained. Only a drained machine's worker gets experts without a callback. Replacing it at each drain would keep the
+temporary replicas of overlapping drains for good.
+
+## Cost
+
+The snapshot has the drained machines as a trailing field. A change that only gives the drained machines' experts to workers that can load them is still reverted.
+
+## Test
+
+`test_undrain_keeps_a_placement_from_between_two_drains` and `test_undrain_gives_no_expert_to_an_undrained_worker_without_a_callback` in
+`tests/test_drain_safety.py`.
