@@ -30,11 +30,15 @@ UNIT_DIRECTORY = Path(__file__).resolve().parent.parent / "deploy" / "systemd"
 
 
 def list_processes(directory):
-    """Returns the pids of the live processes that have `directory` in their command line."""
+    """Returns the pids of the live processes that have `directory` in their command line,
+    except the watchdog child of each live etcd member. An orphaned one counts."""
     pids = []
     for path in Path("/proc").glob("[0-9]*/cmdline"):
         with contextlib.suppress(OSError):
-            if bytes(directory) in path.read_bytes():
+            if bytes(directory) not in path.read_bytes():
+                continue
+            parent_pid = (path.parent / "stat").read_text().rpartition(")")[2].split()[1]
+            if Path(f"/proc/{parent_pid}/comm").read_text() != "etcd\n":
                 pids.append(int(path.parent.name))
     return pids
 

@@ -177,4 +177,20 @@ def test_upgraded_host_without_a_member_rejoins_after_a_second_cluster(create_ho
     wait_until(lambda: hosts.get_status().get("member_count") == 4)
     hosts.assert_stored(*result)
     expected_id = hosts.read_deployment("a")["etcd_cluster_id"]
-    wait_until(lambda: hosts.read_deployment("d")["etcd_cluster_id"] == expected_id)
+    wait_until(lambda: hosts.read_deployment("d").get("etcd_cluster_id") == expected_id)
+
+
+def test_member_whose_data_is_deleted_exits_and_rejoins(create_hosts, tmp_path):
+    hosts = create_hosts("--replicas=2")
+    hosts.start_all()
+    result = hosts.run_step()
+    # etcd itself notices a missing directory after up to 30 s, but not missing files.
+    for path in list((tmp_path / "a/etcd/0/data").rglob("*")):
+        if path.is_file():
+            path.unlink()
+    wait_until(lambda: not hosts.get_status()["etcd_members"][0]["is_healthy"])
+    hosts.assert_refused("b", "etcd loses its quorum", "down", "--if-safe", "--remove")
+    hosts.run("a", "up")
+    hosts.wait_until_healthy()
+    assert list((tmp_path / "a/etcd/0/data").rglob("*.wal"))
+    hosts.assert_stored(*result)

@@ -361,6 +361,24 @@ def test_first_command_cancels_the_exemption_of_a_flag(create_hosts, tmp_path):
     wait_until(lambda: "settings differ in fsync;" in (tmp_path / "d/cluster.log").read_text())
 
 
+def test_restored_directory_does_not_lower_the_retention(create_hosts, tmp_path):
+    hosts = start_host_with_all_machines(create_hosts)
+    hosts.run("d", "down")
+    backup = {path: path.read_bytes() for path in (tmp_path / "d").glob("*.json")}
+    hosts.run("d", "up", "--retain-steps=1000")
+    results = [hosts.run_step("d") for _ in range(20)]
+    hosts.run("d", "down")
+    for path, content in backup.items():
+        path.write_bytes(content)
+    hosts.run("d", "up", "--no-wait")
+    wait_until(lambda: "differ in retained_step_count;" in (tmp_path / "d/cluster.log").read_text())
+    hosts.run("d", "down")
+    hosts.run("d", "up", "--retain-steps=1000")
+    with hulmesh.connect(tmp_path / "d") as client:
+        for step, batches in results:
+            assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+
+
 FIRST_ADDRESSES_KEY = base64.b64encode(b"hulmesh/deployment/first_addresses").decode()
 
 

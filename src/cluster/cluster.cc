@@ -159,21 +159,22 @@ void ValidateSettingsFile(const StateDirectory& state_directory, const ClusterCo
           fmt::join(keys, ", "), state_directory.GetRoot().native());
 }
 
-// Exempts what the operator has set since the first command from the check of a new directory. A
-// command with a host file may be a repetition of that one, with its outdated flags.
-void RecordExplicitSettings(const StateDirectory& state_directory, const LaunchOptions& options,
+// Exempts what the operator has set from the comparison with etcd's record. A command with a host
+// file may be a repetition of the first one, with its outdated flags.
+void RecordExplicitSettings(const StateDirectory& state_directory, const ClusterConfig& config,
+                            const LaunchOptions& options,
                             const std::vector<std::string>& changed_keys) {
   UpdateDeployment(state_directory, [&](Deployment& deployment) {
-    if (!deployment.has_unchecked_settings) return;
+    if (deployment.host_ips.size() == 1 || deployment.GetLocalMachines(config).empty()) return;
     std::set<std::string>& keys = deployment.explicit_setting_keys;
-    for (const std::string& key : changed_keys) keys.erase(key);
-    if (options.deployment) return;
-    if (options.has_settings_file) {
-      deployment.has_copied_settings = true;
+    if (deployment.has_unchecked_settings && (options.deployment || options.has_settings_file)) {
+      for (const std::string& key : changed_keys) keys.erase(key);
+      deployment.has_copied_settings |= !options.deployment;
     } else {
       keys.insert(changed_keys.begin(), changed_keys.end());
     }
-    keys.insert(options.flag_setting_keys.begin(), options.flag_setting_keys.end());
+    if (!options.deployment)
+      keys.insert(options.flag_setting_keys.begin(), options.flag_setting_keys.end());
   });
 }
 
@@ -275,7 +276,7 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
                        fmt::format("changed settings: {}", fmt::join(changed_keys, ", ")));
   }
 
-  if (!is_new) RecordExplicitSettings(state_directory, options, changed_keys);
+  if (!is_new) RecordExplicitSettings(state_directory, config, options, changed_keys);
 
   std::optional<ClusterGuard> guard;
   if (is_new || (was_stopped && !has_other_hosts)) {

@@ -1,5 +1,6 @@
 #include "cluster/etcd_member.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -31,6 +32,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReplacementTimeout = 120s;
 constexpr Duration kPeerListTimeout = 30s;
+constexpr Duration kDataPollInterval = 100ms;
 // Marks a member that has never run from this directory.
 constexpr const char* kNewMemberFileName = "is_new";
 // In the data directory, the token of a member that creates a cluster, until its log has records.
@@ -256,17 +258,36 @@ FirstStart WaitForFirstStart(const StateDirectory& state_directory, int member) 
   }
 }
 
-// On a host without nodes, a child of the member follows the changes of hosts in their place.
+// etcd goes on voting with deleted files, and would count as healthy although it stores nothing.
+void WaitUntilDataIsDeleted(const StateDirectory& state_directory, int member) {
+  // The descriptor follows a rename of the whole state directory, which deletes nothing.
+  const FileDescriptor root(open(state_directory.GetRoot().c_str(), O_PATH | O_CLOEXEC));
+  const StateDirectory opened_directory(fmt::format("/proc/self/fd/{}", root.Get()));
+  for (bool had_data = false;; std::this_thread::sleep_for(kDataPollInterval)) {
+    try {
+      const bool has_data = HasEtcdData(opened_directory, member);
+      if (std::exchange(had_data, has_data) && !has_data) return;
+    } catch (const IoError&) {
+      // That is no evidence of a deletion, and etcd exits by itself if its disk fails.
+    }
+  }
+}
+
+// A child of the member ends it if its data is deleted. On a host without nodes, it also follows
+// the changes of hosts in their place.
 void ForkDeploymentWatcher(const StateDirectory& state_directory, int member) {
   const Deployment deployment = LoadDeployment(state_directory);
-  if (deployment.host_ips.size() == 1) return;
   const ClusterConfig config = LoadClusterConfig(state_directory);
-  if (!deployment.GetLocalMachines(config).empty()) return;
   const pid_t parent = getpid();
   if (CheckSystemCall(fork(), "start a process") != 0) return;
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(1);
-  const DeploymentWatcher watcher(state_directory, config, deployment, kMaxMachineCount + member);
-  while (true) pause();
+  std::optional<DeploymentWatcher> watcher;
+  if (deployment.GetLocalMachines(config).empty())
+    watcher.emplace(state_directory, config, deployment, kMaxMachineCount + member);
+  WaitUntilDataIsDeleted(state_directory, member);
+  // The first process of a container ignores SIGKILL from within.
+  kill(parent, parent == 1 ? SIGTERM : SIGKILL);
+  _exit(1);
 }
 
 // No member can have joined a recovered one before its first start, so any that runs is an old one,

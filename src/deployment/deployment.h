@@ -44,13 +44,12 @@ struct Deployment {
   std::uint64_t etcd_generation = 0;
   bool has_unpublished_address = false;  // This host is new, or its address has changed.
   // No node of this new directory has served yet, so it may have outdated settings, even from
-  // etcd's record. Its nodes write the log only while that record is absent or equal, and never
-  // replace it.
+  // etcd's record. Its nodes write the log only while that record is absent or equal.
   bool has_unchecked_settings = false;
   // They come from `up --settings`, so they may protect results better than the record.
   bool has_copied_settings = false;
   std::set<std::string>
-      explicit_setting_keys;    // The operator has changed these, so they may differ.
+      explicit_setting_keys;    // Set by flags since a node last served, so they may differ.
   std::string successor_ip;     // Set once a spare has replaced this host.
   std::string etcd_cluster_id;  // Of the etcd that has those records. Empty until it has answered.
 

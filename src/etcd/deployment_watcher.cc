@@ -34,7 +34,7 @@ DeploymentWatcher::DeploymentWatcher(const StateDirectory& state_directory,
       config_(config),
       machine_(machine),
       deployment_(deployment),
-      has_unchecked_settings_(deployment.has_unchecked_settings) {
+      has_served_(deployment.host_ips.size() == 1) {
   RequireUnreplacedHost(deployment);
   if (deployment.host_ips.size() == 1) return;
   thread_ = std::jthread([this](const std::stop_token& token) { WatchDeployment(token); });
@@ -55,7 +55,6 @@ void DeploymentWatcher::RequestSettingsPublication() {
 
 void DeploymentWatcher::ConfirmSettings() {
   has_served_ = true;
-  has_unchecked_settings_ = false;
   const std::lock_guard lock(mutex_);
   sleeper_.notify_one();
 }
@@ -63,20 +62,18 @@ void DeploymentWatcher::ConfirmSettings() {
 void DeploymentWatcher::WatchDeployment(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const bool had_settings_request = has_settings_request_;
-    const bool had_unchecked_settings = has_unchecked_settings_;
+    const bool had_served = has_served_;
     try {
       ReloadFile();
       const bool polls = ClaimPoll();
-      if (has_unchecked_settings_ && (polls || had_settings_request)) {
+      if (!had_served && (had_settings_request || (polls && deployment_.has_unchecked_settings))) {
         // Only a node that repeats the check in each round may rely on it.
         has_matching_settings_ = TryCheckSettings() && had_settings_request;
       }
-      if (had_settings_request && !has_published_settings_ && !has_unchecked_settings_) {
+      if (had_settings_request && !has_published_settings_ && had_served) {
         TryPublishSettings();
       }
-      if (!has_unchecked_settings_ && deployment_.has_unchecked_settings) {
-        UpdateDeployment(state_directory_, &Deployment::ConfirmSettings);
-      }
+      if (had_served) SaveSettingsConfirmation();
       if (polls) PollEtcd();
       ReloadFile();
     } catch (const std::exception& error) {
@@ -84,8 +81,7 @@ void DeploymentWatcher::WatchDeployment(const std::stop_token& stop_token) {
     }
     std::unique_lock lock(mutex_);
     sleeper_.wait_for(lock, stop_token, kFileInterval, [&] {
-      return has_settings_request_ != had_settings_request ||
-             has_unchecked_settings_ != had_unchecked_settings;
+      return has_settings_request_ != had_settings_request || has_served_ != had_served;
     });
   }
 }
@@ -94,13 +90,27 @@ void DeploymentWatcher::LogWarningOnce(const std::string& message) {
   if (std::exchange(latest_error_, message) != message) spdlog::warn("{}", message);
 }
 
+EtcdGateway DeploymentWatcher::ConnectToEtcd() const {
+  return {ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory(),
+          EtcdConnection::kTransferTimeout};
+}
+
+ClusterConfig DeploymentWatcher::ReadRecordedSettings(EtcdGateway& gateway) const {
+  Deployment deployment = deployment_;
+  // Only a new host's name is checked. That of another may be an address that has changed since.
+  if (!deployment.has_unchecked_settings) deployment.host_names.clear();
+  return ReadClusterSettings(config_, deployment, gateway);
+}
+
 bool DeploymentWatcher::TryCheckSettings() {
   try {
-    EtcdGateway gateway(ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory());
-    const ClusterConfig recorded = ReadClusterSettings(config_, deployment_, gateway);
-    std::vector<std::string> keys = deployment_.has_copied_settings
-                                        ? ListSettingsRequiringFlags(config_, recorded)
-                                        : ListChangedSettings(config_, recorded);
+    EtcdGateway gateway = ConnectToEtcd();
+    const ClusterConfig recorded = ReadRecordedSettings(gateway);
+    // An existing directory may come from a backup, so it counts as a copied file.
+    std::vector<std::string> keys =
+        deployment_.has_copied_settings || !deployment_.has_unchecked_settings
+            ? ListSettingsRequiringFlags(config_, recorded)
+            : ListChangedSettings(config_, recorded);
     std::erase_if(keys,
                   [&](const auto& key) { return deployment_.explicit_setting_keys.contains(key); });
     Require(keys.empty(),
@@ -108,6 +118,12 @@ bool DeploymentWatcher::TryCheckSettings() {
             "only --state-dir and --settings with the cluster.json of another host with machines. "
             "To change a setting, add its flag; racks can change once this host has served",
             fmt::join(keys, ", "));
+    // A record that lagged behind a served change would reject all hosts at the next start.
+    if (!has_published_settings_ && has_settings_request_ &&
+        !ListChangedSettings(config_, recorded).empty()) {
+      PublishSettings(config_, deployment_, gateway);
+      has_published_settings_ = true;
+    }
     return true;
   } catch (const IoError&) {
     // The status reports an etcd that is down.
@@ -119,12 +135,25 @@ bool DeploymentWatcher::TryCheckSettings() {
 
 void DeploymentWatcher::TryPublishSettings() {
   try {
-    EtcdGateway gateway(ListEtcdAddresses(deployment_), state_directory_.GetCredentialsDirectory());
+    EtcdGateway gateway = ConnectToEtcd();
     PublishSettings(config_, deployment_, gateway);
     has_published_settings_ = true;
   } catch (const IoError&) {
     // The status reports an etcd that is down.
   }
+}
+
+void DeploymentWatcher::SaveSettingsConfirmation() {
+  if (!deployment_.has_unchecked_settings && deployment_.explicit_setting_keys.empty()) return;
+  bool had_explicit_settings = false;  // Only one node of the host sees them.
+  UpdateDeployment(state_directory_, [&](Deployment& deployment) {
+    had_explicit_settings = !deployment.explicit_setting_keys.empty();
+    deployment.ConfirmSettings();
+  });
+  if (!had_explicit_settings) return;
+  // This host may have recorded its previous settings, and then lost the election.
+  EtcdGateway gateway = ConnectToEtcd();
+  if (!ListChangedSettings(config_, ReadRecordedSettings(gateway)).empty()) TryPublishSettings();
 }
 
 void DeploymentWatcher::ReloadFile() {
@@ -136,7 +165,6 @@ void DeploymentWatcher::ReloadFile() {
   if (deployment == deployment_) return;
   if (ListEtcdAddresses(deployment) != ListEtcdAddresses(deployment_)) gateway_.reset();
   deployment_ = deployment;
-  if (!deployment.has_unchecked_settings) has_unchecked_settings_ = false;
   const std::lock_guard lock(mutex_);
   change_ = deployment;
   has_change_ = true;

@@ -27,9 +27,7 @@ class DeploymentWatcher {
   // Returns whether ConfirmSettings has been called.
   [[nodiscard]] bool HasServed() const { return has_served_; }
   // Returns whether the node may write the log. RequestSettingsPublication starts the checks.
-  [[nodiscard]] bool AreSettingsAccepted() const {
-    return !has_unchecked_settings_ || has_matching_settings_;
-  }
+  [[nodiscard]] bool AreSettingsAccepted() const { return has_served_ || has_matching_settings_; }
   // Call it once the node serves, which shows that it has the settings of the root, and that
   // etcd holds the cluster of its data.
   void ConfirmSettings();
@@ -37,9 +35,13 @@ class DeploymentWatcher {
  private:
   void WatchDeployment(const std::stop_token& stop_token);
   void LogWarningOnce(const std::string& message);
-  // Returns whether etcd has answered, with no record of the settings or with an equal one.
+  // Returns whether etcd has answered, with no record of the settings or with one that this host's
+  // may replace. A different one is replaced.
   bool TryCheckSettings();
   void TryPublishSettings();
+  void SaveSettingsConfirmation();
+  [[nodiscard]] EtcdGateway ConnectToEtcd() const;
+  [[nodiscard]] ClusterConfig ReadRecordedSettings(EtcdGateway& gateway) const;
   void ReloadFile();
   // Returns whether this node polls for its host now.
   [[nodiscard]] bool ClaimPoll();
@@ -61,8 +63,7 @@ class DeploymentWatcher {
   std::mutex mutex_;
   std::condition_variable_any sleeper_;
   std::atomic<bool> has_settings_request_ = false;
-  std::atomic<bool> has_served_ = false;
-  std::atomic<bool> has_unchecked_settings_;
+  std::atomic<bool> has_served_;                     // On a single host, nothing waits for that.
   std::atomic<bool> has_matching_settings_ = false;  // As of the latest round of the thread.
   std::optional<Deployment> change_;
   std::atomic<bool> has_change_ = false;
