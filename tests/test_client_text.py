@@ -5,7 +5,7 @@ import json
 import pytest
 
 import hulmesh
-from python_support import make_batches
+from python_support import make_batches, wait_until
 
 CLUSTER_FLAGS = ("--torus=2x1x1", "--experts=2", "--top-k=1", "--hidden=8")
 # The prefixes put the limit of 1,024 bytes at each byte of a three-byte character.
@@ -31,6 +31,7 @@ def test_control_characters_of_a_rejection_are_escaped(start_cluster, run_hulmes
     state_directory = start_cluster(*CLUSTER_FLAGS)
     reason = "invalid batch\x1b[2J\nepoch 9"
     assert reason in reject_step(state_directory, reason).failure_reason
+    wait_until(lambda: "invalid batch" in (state_directory / "cluster.log").read_text())
     texts = [(state_directory / "cluster.log").read_text()]
     for command in ("events", "steps"):
         texts.append(run_hulmesh(command, "--state-dir", state_directory).stdout)

@@ -284,7 +284,9 @@ def test_only_holders_of_the_credentials_are_admitted(run_up, state_directory):
     with socket.create_connection(get_address(state_directory, ETCD_PORT_COUNT), 30) as link:
         link.sendall(bytes(48))
         assert link.recv(1) == b""
-    assert "rejected a link: the peer is not a Hulmesh node" in read_log(state_directory)
+    wait_until(
+        lambda: "rejected a link: the peer is not a Hulmesh node" in read_log(state_directory)
+    )
 
     for port_offset in (0, 1):  # The client port and the peer port.
         assert b"200 OK" in request_etcd_version(state_directory, port_offset)

@@ -71,4 +71,4 @@ def test_old_outcome_comes_from_a_member_with_an_intact_archive(create_hosts, tm
     restart_node(hosts)
     with hulmesh.connect(tmp_path / "a") as client:
         assert client.get_outcome(steps[0].ticket).step == 0
-    assert "is corrupt" in (tmp_path / "a/cluster.log").read_text()
+    wait_until(lambda: "is corrupt" in (tmp_path / "a/cluster.log").read_text())

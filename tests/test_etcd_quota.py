@@ -8,7 +8,7 @@ import pytest
 from history_checker.etcd_gateway import post_to_etcd
 
 import hulmesh
-from python_support import assert_results_equal, make_batches, start_small_cluster
+from python_support import assert_results_equal, make_batches, start_small_cluster, wait_until
 
 
 @pytest.fixture
@@ -38,8 +38,11 @@ def test_steps_continue_after_etcd_exceeds_its_space_quota(quota_path):
         result = client.exchange(batches)
         assert result.step == before.step + 1
         assert_results_equal(result, batches)
-        assert (
-            "etcd has exceeded its space quota" in (cluster.state_dir / "cluster.log").read_text()
+        wait_until(
+            lambda: (
+                "etcd has exceeded its space quota"
+                in (cluster.state_dir / "cluster.log").read_text()
+            )
         )
 
 

@@ -3,13 +3,16 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/basic_file_sink.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/text.h"
+#include "runtime/background_log_sink.h"
 
 namespace hulmesh {
 namespace {
+
+constexpr std::size_t kMaxUnwrittenLogBytes = 1 << 20;
 
 // Messages contain clients' text, which must not start a line or reach a terminal unescaped.
 class EscapedMessageFlag final : public spdlog::custom_flag_formatter {
@@ -33,7 +36,8 @@ std::unique_ptr<spdlog::formatter> CreateFormatter() {
 }  // namespace
 
 void StartLogging(const std::string& source) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(source));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      source, std::make_shared<BackgroundLogSink>(STDERR_FILENO, kMaxUnwrittenLogBytes)));
   spdlog::set_formatter(CreateFormatter());
   spdlog::cfg::load_env_levels();
 }

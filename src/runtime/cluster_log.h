@@ -8,7 +8,7 @@
 namespace hulmesh {
 
 // Sends spdlog's default logger to stderr, with `source` in each line. The environment variable
-// SPDLOG_LEVEL selects the level.
+// SPDLOG_LEVEL selects the level. No call of the logger waits for a write.
 void StartLogging(const std::string& source);
 
 // Appends an event of the launcher to the cluster's log.
