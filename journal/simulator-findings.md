@@ -144,14 +144,17 @@ Choosing the run by the time of the execution would have been simpler, but would
 ### Seeds from 93000000
 
 About 100,000 seeds on `1e49a0c` had 7 violations. Five had three causes in the product: [NW45](bugs/NW45-expired-outcome-pairs-passes.md), a wrong pairing,
-[NW46](bugs/NW46-joiner-waits-for-a-node-that-missed-its-job.md) and [NW47](bugs/NW47-resumed-client-is-lost-again.md). Two were the checker's, as were the last two below, from a campaign with those fixes.
+[NW46](bugs/NW46-joiner-waits-for-a-node-that-missed-its-job.md) and [NW47](bugs/NW47-resumed-client-is-lost-again.md). Two were the checker's, the first two below.
+A campaign with those fixes found another wrong pairing, [NW48](bugs/NW48-lost-rejection-pairs-passes.md), and the other errors of the simulator.
 
 | Seed | Report | Cause | Now |
 |---|---|---|---|
 | 93062546 | Nothing explains a `MISMATCH` | A dispatch was in flight behind a rejected call, and so failed with that call's reason, as the manual says (JB19). The checker accepted that only if no other failure lay between the two. | A dispatch may be rejected with the failure of an earlier, undecided call, which needs its own cause. |
 | 93072758 | A needless refusal | A machine was cut off and evicted, and the others changed the placement. Its early outputs refused experts that had no live host in the only placement that it could know. | A refusal may be judged by a placement that was retired while its source was evicted. It then counts as a violation if the step commits with it. |
 | 93331169 | A step fails after all faults | A superseded job's last call was abandoned 1 s after its node's restart. Its only live caller had got `RankLost`, and was in the next job. | Such a record is accepted if all of its calls have ended. |
-| 93353673 | A commit omits a live rank | Three ranks returned after their peer had passed the barrier alone. One needed no expert of that peer and so committed, and the checker took its dispatch for the barrier. | A rank that itself returned after the others' dispatches does not count as a peer. |
+| 93353673 | A commit omits a live rank | Three ranks returned after their peer had passed the barrier alone. One needed no expert of that peer and so committed, and the checker took its dispatch for the barrier. | A rank that itself returned after the others' dispatches does not count as a peer. The run then reports a needless refusal: the token's hosts were lost in that way, and its other replica was past the barrier. The manual permits that; this rule is unchanged. |
+| 93381877 | A step fails after all faults | A caller's fault came from a timer, 2 ms after the end of the faults. | The timer does nothing then. |
+| 93394423 | No progress | A caller synchronized alone between its peer's overlapping dispatches. The manual lets them wait until a timeout, and the run had none. | Without timeouts, such a caller resolves the outcome first. |
 
 ### Scripted scenarios
 

@@ -23,6 +23,7 @@ void CallNumbering::BeginCall(ClientCall& call) const {
   call.unresolved_call_ = unknown_call_;
   KeepLatest(call.unresolved_call_, last_awaited_call_);
   KeepLatest(call.unresolved_call_, timed_out_call_);
+  KeepLatest(call.unresolved_call_, rejected_call_);
   if (queried_id_ > delivered_id_) call.queried_id_ = queried_id_;
   call.queried_id_ = std::max(call.queried_id_, interrupted_id_);
 }
@@ -47,6 +48,7 @@ void CallNumbering::RecordErrorDelivery(const CallPointer& call) {
     return;
   }
   KeepLatest(error_call_, call);
+  if (!call->description.rejection.empty()) KeepLatest(rejected_call_, call);
   if (IsUnresolved(*call)) KeepLatest(unknown_call_, call);
   if (timed_out_call_ == call) timed_out_call_.reset();
   if (!call->failed_step_) return;

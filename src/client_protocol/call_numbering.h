@@ -73,6 +73,8 @@ class CallNumbering {
   std::shared_ptr<const ClientCall> error_call_;
   std::shared_ptr<const ClientCall> failed_call_;
   std::shared_ptr<const ClientCall> unknown_call_;  // The latest unresolved OutcomeUnknown.
+  // The latest rejection. Its step commits if the client's ranks are lost before the root has it.
+  std::shared_ptr<const ClientCall> rejected_call_;
   // The arguments of RecordSynchronizeTimeout, until the caller knows more.
   std::shared_ptr<const ClientCall> first_awaited_call_;
   std::shared_ptr<const ClientCall> last_awaited_call_;

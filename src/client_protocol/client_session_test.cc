@@ -891,6 +891,13 @@ TEST_F(ClientSessionTest, DemandsAJoinInTheJobThatFollowsItsOwn) {
   EXPECT_TRUE(TakeSent<Submit>(0).at(1).needs_join);
 }
 
+TEST_F(ClientSessionTest, NextCallNamesARejectionAsUnresolved) {
+  ConnectSession(1, 2);
+  AddCall({.rejection = "bad rows"});
+  AddCall();
+  EXPECT_THAT(TakeUnresolvedEndIndexes(), ElementsAre(0, 1));
+}
+
 // The outcome of call 0 expires while the client's only node restarts.
 class ExpiredOutcomeTest : public ClientSessionTest {
  protected:

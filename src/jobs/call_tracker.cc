@@ -315,8 +315,9 @@ std::optional<Failure> CallTracker::FindJobFailure(const Job& job, const CallId&
       std::max(call.unresolved_end_index, call.error_end_index) <= job.next_index) {
     return Failure{
         FailureCode::kRejected,
-        fmt::format("rank {} has not resolved the OutcomeUnknown of call {} with get_outcome; that "
-                    "call has committed, so the rank may have restarted alone",
+        fmt::format("rank {} has not resolved the OutcomeUnknown of call {} with get_outcome, or "
+                    "was lost while it rejected that call; the call has committed, so the rank may "
+                    "have restarted alone",
                     machine_, call.unresolved_end_index - 1)};
   }
   // The dispatch would wait for a rank that awaits the outcome of the rejected call instead.

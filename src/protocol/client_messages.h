@@ -197,8 +197,9 @@ struct Submit {
   std::vector<float> weights;        // [token_count, top_k]
   // Nobody waits for the outcome yet, so the node may delay it to share a commit with later calls.
   bool allows_delay = false;
-  // One more than the call whose OutcomeUnknown the caller had not resolved, or 0. The caller may
-  // have restarted alone, so this call fails unless the job has started again after that one.
+  // One more than the latest call that the caller had rejected, or whose OutcomeUnknown it had not
+  // resolved, or 0. The caller may have restarted alone, so this call fails unless the job has
+  // started again after that one.
   CallIndex unresolved_end_index = 0;
   // The call fails with kJoin, since the peers have not seen the caller's earlier attempts.
   bool needs_join = false;

@@ -519,6 +519,26 @@ TEST_P(FaultScenarioTest, LosesNoRankOfAResumedClientAgain) {
   CheckRecovery();
 }
 
+// One node of the client is paused, and its other one restarts.
+TEST_P(FaultScenarioTest, PairsNoCallAfterARejectionThatReachedNoNode) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  const CallerKind kind = GetParam() % 2 == 0 ? CallerKind::kSynchronize : CallerKind::kRestart;
+  AddJob(setup, {{1, kRank}, {0}}, {.kind = kind, .pass_length = 6});
+  StartRun(std::move(setup));
+  RunUntilCommit();
+  GetCluster().SetPaused(kRank, true);
+  run_->launcher.FindProcess(kRankSlot)->rejects_next_call = true;
+  GetClient(kRankSlot).SetPaused(true);
+  scheduler_.RunFor(10ms);
+  GetCluster().SetPaused(1, true);
+  GetClient(kRankSlot).SetPaused(false);
+  RunUntilPoint(ProtocolPoint::kSubmitted, kRank);
+  GetCluster().KillMachine(1);
+  GetCluster().StartMachine(1);
+  RunSteps(4);
+  CheckRecovery();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));
 
 }  // namespace

@@ -42,7 +42,7 @@ JobLauncher::Process& JobLauncher::StartProcess(std::size_t slot, bool has_other
   if (setup.group) {
     process.caller = std::make_unique<SimulatedCaller>(
         scheduler_, *process.client, setup.caller, fault_probability_,
-        std::bind_front(&JobLauncher::DrawCall, this, std::cref(process)));
+        std::bind_front(&JobLauncher::DrawCall, this, std::ref(process)));
   }
   return process;
 }
@@ -240,7 +240,7 @@ void JobLauncher::CheckFatalError(const Process& process) const {
   }
 }
 
-SimulatedCallPointer JobLauncher::DrawCall(const Process& process, std::uint64_t position) {
+SimulatedCallPointer JobLauncher::DrawCall(Process& process, std::uint64_t position) {
   const ClusterConfig& config = setup_.config;
   const std::vector<MachineId>& ranks = process.client->GetOptions().ranks;
   const auto call = std::make_shared<SimulatedCall>();
@@ -249,7 +249,8 @@ SimulatedCallPointer JobLauncher::DrawCall(const Process& process, std::uint64_t
                        .timeout = DrawTimeout()};
   call->first_epoch = checker_.history.GetOldestEpoch(ranks);
   call->rank_data.resize(ranks.size());
-  if (scheduler_.DrawBool(fault_probability_ / 2)) {
+  if (std::exchange(process.rejects_next_call, false) ||
+      scheduler_.DrawBool(fault_probability_ / 2)) {
     call->description.rejection = "the call has an invalid argument";
     return call;
   }

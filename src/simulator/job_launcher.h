@@ -17,6 +17,7 @@ class JobLauncher {
   struct Process {
     std::size_t slot = 0;
     Time start_time{};
+    bool rejects_next_call = false;
     bool is_competitor = false;
     bool has_expired_call = false;  // It cannot know whether its peers restart, and exits.
     std::unique_ptr<SimulatedClient> client;
@@ -59,7 +60,7 @@ class JobLauncher {
   void HandlePoll(Process& process);
   void HandleCallChanged(Process& process, const SimulatedCallPointer& call);
   void CheckFatalError(const Process& process) const;
-  [[nodiscard]] SimulatedCallPointer DrawCall(const Process& process, std::uint64_t position);
+  [[nodiscard]] SimulatedCallPointer DrawCall(Process& process, std::uint64_t position);
   [[nodiscard]] RankInput DrawInput(MachineId rank);
   [[nodiscard]] Duration DrawTimeout();
 

@@ -226,6 +226,16 @@ bool LogChecker::LacksHolders(const Outcome& outcome) const {
                                    std::ssize(hosts) < std::min(config.copy_count, 2));
 }
 
+bool LogChecker::FollowsCommittedRejection(const CallId& call, const JobRun& run) const {
+  for (CallIndex index = run.first_index; index < call.index; ++index) {
+    if (!history_.FindStep({call.job, index})->outcome.IsCommitted()) return false;
+    for (const SimulatedCallPointer& earlier_call : history_.GetCalls({call.job, index})) {
+      if (!earlier_call->description.rejection.empty()) return true;
+    }
+  }
+  return false;
+}
+
 bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
   const std::span<const SimulatedCallPointer> calls = history_.GetCalls(outcome.call);
   const Registry& registry = history_.GetRegistry();
@@ -233,6 +243,7 @@ bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {
   const Job& job = *registry.jobs.FindJob(outcome.call.job);
   switch (cause) {
     case FailureCode::kRejected:
+      if (run != nullptr && FollowsCommittedRejection(outcome.call, *run)) return true;
       return std::ranges::any_of(calls, [](const SimulatedCallPointer& call) {
         return !call->description.rejection.empty() || call->error ||
                call->follows_unresolved_outcome;

@@ -32,6 +32,8 @@ class LogChecker {
 
   void RecordAttachment(const ClientAttached& entry);
   void RecordRejection(const CallRejected& entry);
+  // True if an earlier step of `run` has committed without a rank that had rejected it.
+  [[nodiscard]] bool FollowsCommittedRejection(const CallId& call, const JobRun& run) const;
   // Returns whether the rank returned from a fault after each of `peers` had dispatched `call`,
   // apart from those that also returned after these dispatches.
   [[nodiscard]] bool HasMissedBarrier(const CallId& call, MachineId rank,

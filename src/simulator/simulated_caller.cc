@@ -212,6 +212,10 @@ void SimulatedCaller::HandleError(const SimulatedCallPointer& call) {
       client_.DiscardCall(*handle);
     }
     unresolved_call_ = call;
+    // A lone Synchronize between the peers' overlapping dispatches waits for their timeout.
+    if (options_.kind == CallerKind::kSynchronize && options_.overlaps_dispatches &&
+        max_timeout_ > 1h)
+      return;
     if (!has_faults || !scheduler_.DrawBool(kUnresolvedRestartProbability)) return;
     scheduler_.Trace("FAULT {} restarts without the outcome", client_.GetName());
     unresolved_call_ = nullptr;
