@@ -379,6 +379,28 @@ def test_restored_directory_does_not_lower_the_retention(create_hosts, tmp_path)
             assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
 
 
+def test_outdated_file_in_a_restored_directory_does_not_lower_the_retention(create_hosts, tmp_path):
+    hosts = start_host_with_all_machines(create_hosts, "--retain-steps=4")
+    hosts.run("d", "down")
+    backup = {path: path.read_bytes() for path in (tmp_path / "d").glob("*.json")}
+    hosts.run("d", "up", "--retain-steps=10")
+    hosts.run("d", "down")
+    outdated_path = shutil.copy(tmp_path / "d/cluster.json", tmp_path / "outdated.json")
+    hosts.run("d", "up", "--retain-steps=1000")
+    current_path = shutil.copy(tmp_path / "d/cluster.json", tmp_path / "current.json")
+    results = [hosts.run_step("d") for _ in range(20)]
+    hosts.run("d", "down")
+    for path, content in backup.items():
+        path.write_bytes(content)
+    hosts.assert_refused("d", "does not serve", "up", "--settings", outdated_path, "--timeout=5")
+    wait_until(lambda: "differ in retained_step_count;" in (tmp_path / "d/cluster.log").read_text())
+    hosts.run("d", "down")
+    hosts.run("d", "up", "--settings", current_path)
+    with hulmesh.connect(tmp_path / "d") as client:
+        for step, batches in results:
+            assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+
+
 FIRST_ADDRESSES_KEY = base64.b64encode(b"hulmesh/deployment/first_addresses").decode()
 
 

@@ -9,6 +9,7 @@
 #include "cluster/cluster_guard.h"
 #include "cluster/cluster_processes.h"
 #include "cluster/etcd_changes.h"
+#include "cluster/etcd_health.h"
 #include "cluster/etcd_member.h"
 #include "cluster/fault_injection.h"
 #include "cluster/host_addresses.h"
@@ -171,7 +172,17 @@ void RecordExplicitSettings(const StateDirectory& state_directory, const Cluster
       for (const std::string& key : changed_keys) keys.erase(key);
       deployment.has_copied_settings |= !options.deployment;
     } else {
-      keys.insert(changed_keys.begin(), changed_keys.end());
+      for (const std::string& key : changed_keys) {
+        // A file may be newer than a restored directory, and still older than the record.
+        const bool is_from_file = options.has_settings_file &&
+                                  std::ranges::count(options.flag_setting_keys, key) == 0 &&
+                                  !(options.deployment && key == "rack_indexes");
+        if (is_from_file) {
+          keys.erase(key);
+        } else {
+          keys.insert(key);
+        }
+      }
     }
     if (!options.deployment)
       keys.insert(options.flag_setting_keys.begin(), options.flag_setting_keys.end());
@@ -213,6 +224,19 @@ void PrepareMachines(const StateDirectory& state_directory, std::span<const Mach
     CreatePrivateDirectory(state_directory.GetMachineDirectory(machine));
   }
   SyncDirectoryAndAncestors(state_directory.GetMachinesRoot());
+}
+
+// Their watchdogs may not have seen the deletion yet, and would end them after this command.
+void KillEtcdMembersWithoutData(const StateDirectory& state_directory,
+                                const Deployment& deployment) {
+  for (const int member : deployment.GetLocalEtcdMembers()) {
+    const fs::path pid_path = state_directory.GetEtcdPidPath(member);
+    if (!FindProcess(pid_path) || HasEtcdData(state_directory, member)) continue;
+    // A joining member creates its log before it answers.
+    const bool has_answered =
+        !ReadEtcdHealth(state_directory, std::array{member}).front().member_id.empty();
+    if (has_answered && !HasEtcdData(state_directory, member)) KillProcesses(std::array{pid_path});
+  }
 }
 
 // A new member queries its peers, and waits 1 s for each that listens but is still starting. So the
@@ -265,6 +289,7 @@ LaunchResult StartCluster(const StateDirectory& state_directory,
       ValidateSettingsFile(state_directory, config, deployment, options);
     deployment = UpdateExistingDeployment(state_directory, config, options, was_stopped);
     retained_members = RemoveMovedEtcdMembers(state_directory, deployment);
+    KillEtcdMembersWithoutData(state_directory, deployment);
   }
   const ProcessList missing =
       ListMissingProcesses(state_directory, ListLocalProcesses(config, deployment));

@@ -265,9 +265,11 @@ void WaitUntilDataIsDeleted(const StateDirectory& state_directory, int member) {
   const StateDirectory opened_directory(fmt::format("/proc/self/fd/{}", root.Get()));
   for (bool had_data = false;; std::this_thread::sleep_for(kDataPollInterval)) {
     try {
-      const bool has_data = HasEtcdData(opened_directory, member);
+      const bool has_data =
+          HasEtcdData(opened_directory, member) &&
+          std::filesystem::exists(GetEtcdContentPath(opened_directory, member) / "snap/db");
       if (std::exchange(had_data, has_data) && !has_data) return;
-    } catch (const IoError&) {
+    } catch (const std::exception&) {
       // That is no evidence of a deletion, and etcd exits by itself if its disk fails.
     }
   }
@@ -285,6 +287,11 @@ void ForkDeploymentWatcher(const StateDirectory& state_directory, int member) {
   if (deployment.GetLocalMachines(config).empty())
     watcher.emplace(state_directory, config, deployment, kMaxMachineCount + member);
   WaitUntilDataIsDeleted(state_directory, member);
+  const std::string message = fmt::format(
+      "etcd member {} stops, because its log or database was deleted; delete the rest of {} and "
+      "run `hulmesh up`\n",
+      member, GetEtcdDataPath(state_directory, member).native());
+  std::ignore = std::fputs(message.c_str(), stderr);  // fmt::print would throw on a full disk.
   // The first process of a container ignores SIGKILL from within.
   kill(parent, parent == 1 ? SIGTERM : SIGKILL);
   _exit(1);
