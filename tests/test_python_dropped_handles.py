@@ -11,7 +11,7 @@ import pytest
 
 import hulmesh
 from client_process import ClientProcess
-from python_support import combine_slot_terms, define_cluster_fixture, make_batches
+from python_support import combine_slot_terms, define_cluster_fixture, make_batches, wait_until
 
 cluster = define_cluster_fixture("module", torus="2x1x1", expert_mode="client")
 WORLD = [0, 1]
@@ -51,6 +51,26 @@ def test_peer_that_is_paused_before_its_combine_is_lost_behind_a_dropped_handle(
                 assert combine_slot_terms(client, client.dispatch({}, timeout=3)).lost_ranks == [1]
                 return
         pytest.fail("the job has not resumed")
+
+
+@pytest.mark.parametrize("poll_timeout", [0, 1.5])
+def test_polls_fail_the_step_of_a_paused_peer(cluster, options, poll_timeout):
+    def try_synchronize():
+        with contextlib.suppress(hulmesh.OutcomeUnknown):
+            client.synchronize(timeout=poll_timeout)
+            return True
+        return False
+
+    with cluster.connect([0], **options) as client, ClientProcess(cluster, [1], **options) as peer:
+        peer.start_call(take_empty_step)
+        assert take_empty_step(client) == peer.wait_for_call()
+        peer.start_call(hold_dispatch)
+        client.dispatch(make_batches(client, 20), timeout=4).cancel()
+        peer.wait_for_call()
+        peer.pause()
+        with pytest.raises(hulmesh.StepFailed, match=r"ranks \[1\] have not called combine"):
+            wait_until(try_synchronize)
+        assert client.combine({}, client.dispatch({})).lost_ranks == [1]
 
 
 def poll_synchronize(client):
@@ -93,11 +113,6 @@ def test_interrupted_synchronize_fails_no_step_of_a_slow_peer(cluster, options):
     assert_slow_peer_commits(cluster, options, interrupt_synchronize)
 
 
-@pytest.mark.xfail(
-    raises=hulmesh.StepFailed,
-    strict=False,
-    reason="JB65: the time between two polls counts as a wait",
-)
 def test_repeated_polls_fail_no_step_of_a_slow_peer(cluster, options):
     def poll_twice(client):
         poll_synchronize(client)

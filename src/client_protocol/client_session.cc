@@ -12,6 +12,8 @@ using Availability = RankAttachments::Availability;
 constexpr milliseconds kStallPeriod{1000};
 // After this long with only some ranks' DispatchComplete, it checks that the others are members.
 constexpr milliseconds kPartialDispatchPeriod{200};
+// While its caller polls behind a discarded dispatch, it has the root look for paused peers.
+constexpr milliseconds kPauseCheckInterval{1000};
 
 }  // namespace
 
@@ -291,27 +293,41 @@ Time ClientSession::ExpireBlockingDispatch(Time now) {
   if (dispatch == nullptr) return kNever;
   Time deadline = kNever;
   Time cluster_deadline = kNever;
-  // Synchronize fails no step by a short timeout, so the dispatch has at least its own.
-  const SynchronizeWait& wait = synchronize_wait_;
-  const Duration own_timeout = dispatch->description.timeout;
-  const Time own_cluster_deadline = wait.first_start_time + GetRootTimeout(own_timeout);
-  const Time end_time = wait.start_time + wait.timeout;
-  if (wait.last_serial >= dispatch->serial && own_cluster_deadline <= end_time) {
-    deadline = std::max(wait.first_start_time + own_timeout, end_time);
-    cluster_deadline =
-        std::max(own_cluster_deadline, wait.start_time + GetRootTimeout(wait.timeout));
+  Time check_time = kNever;
+  if (const SynchronizeWait& wait = synchronize_wait_; wait.last_serial >= dispatch->serial) {
+    // Synchronize fails no step by a short timeout, so the dispatch has at least its own.
+    const Duration own_timeout = dispatch->description.timeout;
+    const Time own_cluster_deadline = wait.first_start_time + GetRootTimeout(own_timeout);
+    const Time end_time = wait.start_time + wait.timeout;
+    if (has_peers_ && wait.timeout < GetRootTimeout(own_timeout)) {
+      check_time = CheckPausedPeers(*dispatch, own_cluster_deadline, end_time, now);
+    } else if (own_cluster_deadline <= end_time) {
+      deadline = std::max(wait.first_start_time + own_timeout, end_time);
+      cluster_deadline =
+          std::max(own_cluster_deadline, wait.start_time + GetRootTimeout(wait.timeout));
+    }
   }
   for (const CallPointer& call : calls_.GetCalls()) {
     if (call->deadline_ >= deadline) continue;
     deadline = call->deadline_;
     cluster_deadline = call->cluster_deadline_;
   }
-  if (now < cluster_deadline) return cluster_deadline;
+  if (now < cluster_deadline) return std::min(cluster_deadline, check_time);
   // The rest is for the root, which records this failure and then that of the waiting call.
   dispatch->cluster_deadline_ = now + (deadline - now) / 4;
   dispatch->has_node_timeout_ = true;
   SendCombine(*dispatch, now);
   return kNever;
+}
+
+Time ClientSession::CheckPausedPeers(const ClientCall& dispatch, Time start_time, Time end_time,
+                                     Time now) {
+  Time check_time = std::max(start_time, next_pause_check_time_);
+  if (check_time <= std::min(now, end_time)) {
+    check_time = next_pause_check_time_ = now + kPauseCheckInterval;
+    SendToCallRanks(dispatch, Combine{dispatch.id.value().index, kPollCombineTimeout});
+  }
+  return check_time <= end_time ? check_time : kNever;
 }
 
 void ClientSession::HandleMessage(std::size_t connection, const ClientMessageView& message,
@@ -511,8 +527,11 @@ void ClientSession::CombineCall(ClientCall& call, Duration timeout, Time now) {
 }
 
 void ClientSession::SendCombine(const ClientCall& call, Time now) {
-  const Bytes message =
-      EncodeClientMessage(Combine{call.id.value().index, CallQueue::GetClusterTimeout(call, now)});
+  SendToCallRanks(call, Combine{call.id.value().index, CallQueue::GetClusterTimeout(call, now)});
+}
+
+void ClientSession::SendToCallRanks(const ClientCall& call, const Combine& combine) {
+  const Bytes message = EncodeClientMessage(combine);
   for (std::size_t index = 0; index < call.ranks.size(); ++index) {
     if (call.ranks[index].state == CallRank::State::kSent) host_.SendMessage(index, message);
   }

@@ -123,6 +123,11 @@ class ClientSession {
   // Returns the oldest undecided call if it is a discarded dispatch without a timeout, or nullptr.
   [[nodiscard]] ClientCall* FindBlockingDispatch() const;
   void SendCombine(const ClientCall& call, Time now);
+  void SendToCallRanks(const ClientCall& call, const Combine& combine);
+  // Between the two times, lets the root fail `dispatch` if a peer is paused. Returns the time of
+  // the next check.
+  [[nodiscard]] Time CheckPausedPeers(const ClientCall& dispatch, Time start_time, Time end_time,
+                                      Time now);
   // Lets the root fail such a dispatch when a later call is about to time out behind it.
   [[nodiscard]] Time ExpireBlockingDispatch(Time now);
   // Returns the error of `call`; if its step has failed, as a StepFailed.
@@ -165,6 +170,7 @@ class ClientSession {
   Time next_poll_time_{};
   Time activity_time_{};  // Of the latest input on a rank's connection.
   Time status_request_time_{};
+  Time next_pause_check_time_{};
 };
 
 }  // namespace hulmesh

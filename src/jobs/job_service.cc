@@ -1,12 +1,14 @@
 #include "jobs/job_service.h"
 
 #include "protocol/control_messages.h"
+#include "protocol/limits.h"
 
 namespace hulmesh {
 namespace {
 
 // A longer batch is split, so that each part fits a record and delays no other control message.
 constexpr std::size_t kMaxBatchBytes = 32 << 10;
+constexpr std::chrono::microseconds kPollInquiryTimeout = std::chrono::seconds(1);
 
 // Passes the encoded batches to `send`, and clears `messages`.
 template <typename Send>
@@ -37,6 +39,16 @@ JobService::JobService(const ClusterState& state, const LogLimits& limits, Trans
       notifier_(state.registry.jobs, outcomes, clients, outbox_),
       aggregator_(state.registry.jobs, state.subtree, outbox_),
       serving_clock_(limits, state.config.unclaimed_retention) {}
+
+void JobService::HandleCombine(const CallTracker::Caller& caller, const Combine& combine) {
+  if (combine.timeout_milliseconds != kPollCombineTimeout)
+    return calls_.HandleMessage(caller, combine);
+  // The client repeats a poll, so the request may be lost.
+  const Job* job = state_.registry.jobs.FindJob(caller.job);
+  if (job == nullptr || job->next_index != combine.index || !state_.IsServing()) return;
+  outbox_.to_root.emplace_back(InquiryRequest{
+      {job->id, combine.index}, job->version, InquiryReason::kPolled, kPollInquiryTimeout.count()});
+}
 
 void JobService::HandleOutcomeQuery(ConnectionId connection, const OutcomeQuery& query) {
   notifier_.AddWaiter(connection, query);

@@ -27,6 +27,7 @@ class JobService {
 
   [[nodiscard]] ClientSessions& GetSessions() { return sessions_; }
   [[nodiscard]] CallTracker& GetCalls() { return calls_; }
+  void HandleCombine(const CallTracker::Caller& caller, const Combine& combine);
   void HandleOutcomeQuery(ConnectionId connection, const OutcomeQuery& query);
   void HandleConnectionClosed(ConnectionId connection);
 

@@ -437,6 +437,21 @@ TEST_F(RootRoleTest, LetsAnEvictedClientEnterTheNextJobUnlessItsRankHasAnOwner) 
   EXPECT_EQ(SendAttach(MakeReturn(11, 1, job, 1)).status, AttachStatus::kRejected);
 }
 
+TEST_F(RootRoleTest, FailsAPolledCallOnlyIfAClientIsPaused) {
+  const JobId job = StartJob();
+  const std::uint32_t version = GetJob(job).version;
+  for (const bool is_paused : {false, true}) {
+    root_->HandleMessage(0, InquiryRequest{{job, 1}, version, InquiryReason::kPolled, 1000});
+    for (MachineId machine = 0; machine < kMachineCount; ++machine) {
+      CallProgress progress{{job, 1}, version, CallPhase::kNotCombined};
+      progress.is_client_paused = is_paused && machine == 1;
+      root_->HandleMessage(machine, progress);
+    }
+    ASSERT_EQ(RecordEntries().size(), is_paused ? 1 : 0);
+  }
+  EXPECT_EQ(GetJob(job).failure.value().failure.code, FailureCode::kTimeout);
+}
+
 TEST_F(RootRoleTest, AbandonsAQueriedCallOfALiveClientOnlyAfterTwoRoundsOfAllRanks) {
   const JobId job = StartJob();
   const std::uint32_t version = GetJob(job).version;

@@ -86,7 +86,7 @@ void ClientGateway::HandleMessage(ConnectionId connection, const ClientMessageVi
     case TokenRows::kType:
       return calls.HandleMessage(caller, Decode<TokenRows>(body));
     case Combine::kType:
-      return calls.HandleMessage(caller, Decode<Combine>(body));
+      return jobs_.HandleCombine(caller, Decode<Combine>(body));
     case Cancel::kType:
       return calls.HandleMessage(caller, Decode<Cancel>(body));
     case AwaitOutcomes::kType:

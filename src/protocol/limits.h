@@ -36,6 +36,9 @@ static_assert(kClientSilenceTimeout > 4 * kClientHeartbeatInterval);
 // The Skip::next_index of a joining client, whose timeout takes effect only if all of its peers are
 // paused.
 inline constexpr CallIndex kJoinerSkipIndex = 0;
+// The Combine::timeout_milliseconds of a client that has discarded the call and polls for its
+// outcome. The call gets no timeout, and fails only if one of its clients is paused now.
+inline constexpr std::uint32_t kPollCombineTimeout = 0;
 
 // A restarted node waits this long for the clients of its earlier process.
 inline constexpr Duration kReconnectTimeout = std::chrono::seconds(1);
