@@ -1,5 +1,7 @@
 """`parallelize(directory)` reads the tensors that `from_pretrained` does, and saving loses none."""
 
+from types import SimpleNamespace
+
 import pytest
 
 import hulmesh
@@ -75,6 +77,11 @@ def test_tensor_under_two_names_is_rejected(tmp_path):
         parallelize(create_model("mixtral"), checkpoint=tmp_path)
 
 
+def call_as_trainer(function, *arguments, **options):
+    """Trainer itself needs the package accelerate."""
+    return eval("function(*arguments, **options)", {"__name__": "transformers.trainer"}, locals())
+
+
 def test_save_pretrained_raises_where_it_would_lose_experts(tmp_path):
     def check_rank(rank, model, barrier):
         run_backward(model, rank)
@@ -87,25 +94,37 @@ def test_save_pretrained_raises_where_it_would_lose_experts(tmp_path):
         model, _ = run_model_ranks(cluster, check_rank, checkpoint=source_directory)
     for state in (None, model.state_dict()):
         with pytest.raises(hulmesh.InvalidArgument, match="other processes' trainable experts"):
-            model.save_pretrained(output_directory, state_dict=state)
+            call_as_trainer(model.save_pretrained, output_directory, state_dict=state)
     state = {key: each for key, each in state.items() if "local_experts" not in key}
     with pytest.raises(hulmesh.InvalidArgument, match="has the checkpoint"):
         model.save_pretrained(source_directory, state_dict=state)
     assert (source_directory / "model.safetensors").read_bytes() == expected
     assert not output_directory.exists()
-    model.save_pretrained(output_directory, state_dict=state)
+    model.save_pretrained(output_directory)
     assert (output_directory / "model.safetensors").exists()
 
 
-def test_state_of_another_rank_loads_only_with_frozen_experts(tmp_path):
+def test_trainer_loads_the_state_of_another_rank_only_with_frozen_experts(tmp_path):
     with start_model_cluster() as cluster:
         first, second = run_model_ranks(cluster, lambda rank, model, barrier: model)
     state = first.state_dict() | {"lm_head.weight": torch.zeros(100, 64)}
     with pytest.raises(hulmesh.InvalidArgument, match=r"but not .*local_experts\.4\."):
-        second.load_state_dict(state, strict=False)
+        call_as_trainer(second.load_state_dict, state, strict=False)
     assert second.lm_head.weight.any()
-    second.load_state_dict(first.state_dict() | second.state_dict(), strict=False)
-    second.requires_grad_(False).load_state_dict(state, strict=False)
+    assert second.load_state_dict(first.state_dict(), strict=False).missing_keys
+    call_as_trainer(second.requires_grad_(False).load_state_dict, state, strict=False)
     assert not second.lm_head.weight.any()
-    second.save_pretrained(tmp_path)
+    call_as_trainer(second.save_pretrained, tmp_path)
     assert (tmp_path / "model.safetensors").exists()
+
+
+def test_directory_with_an_adapter_on_the_experts_is_rejected(tmp_path, monkeypatch):
+    """With PEFT, `from_pretrained` loads the adapter, and only warns about an absent target."""
+    from hulmesh.transformers import parallelize
+
+    model = create_model()
+    model.save_pretrained(tmp_path)
+    adapters = {"default": SimpleNamespace(target_parameters=["mlp.experts.down_proj"])}
+    monkeypatch.setattr(type(model), "peft_config", adapters, raising=False)
+    with pytest.raises(hulmesh.InvalidArgument, match="adapter 'default' targets"):
+        parallelize(tmp_path)

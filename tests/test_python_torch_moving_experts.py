@@ -444,6 +444,47 @@ def test_first_expert_of_a_process_is_frozen_like_its_layer(checkpoint, is_initi
         run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
 
 
+@pytest.mark.xfail(strict=True, reason="the experts are sorted by id (CN87)")
+def test_parameters_have_the_slot_order_of_the_release(checkpoint):
+    def check_rank(rank, model, barrier):
+        names = model.model.layers[0].mlp.experts.local_experts
+        assert list(map(int, names)) == row[4 * rank : 4 * rank + 4]
+
+    row = [5, 0, 7, 2, 4, 1, 6, 3]
+    with start_model_cluster(row=row) as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_training_raises_if_a_first_expert_is_frozen_and_nothing_else_is_trainable(checkpoint):
+    def check_rank(rank, model, barrier):
+        def select_experts():
+            for name, parameter in model.named_parameters():
+                parameter.requires_grad_(".experts." in name)
+
+        select_experts()
+        swap_experts(rank, model, barrier)
+        with pytest.raises(hulmesh.Error, match="set requires_grad after the last move"):
+            run_backward(model, rank)
+        select_experts()
+        run_backward(model, rank)
+        assert any(each.grad is not None for each in list_expert_parameters(model))
+
+    with start_model_cluster(2, [*range(8), *[-1] * 8]) as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+@pytest.mark.xfail(strict=True, reason="a process without experts infers requires_grad (CN86)")
+def test_first_expert_of_a_process_is_frozen_if_only_the_routers_train(checkpoint):
+    def check_rank(rank, model, barrier):
+        for name, parameter in model.named_parameters():
+            parameter.requires_grad_(".gate." in name)
+        swap_experts(rank, model, barrier)
+        assert not any(each.requires_grad for each in list_expert_parameters(model))
+
+    with start_model_cluster(2, [*range(8), *[-1] * 8]) as cluster:
+        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
 def test_experts_of_a_frozen_layer_stay_trainable_through_a_drain(checkpoint):
     def check_rank(rank, model, barrier):
         for name, parameter in model.named_parameters():

@@ -51,7 +51,8 @@ def create_plain_gradients():
 @pytest.mark.parametrize(
     ("location", "has_barrier"),
     [
-        *((each, True) for each in ("first_layer", "second_layer", "experts", "head")),
+        pytest.param("first_layer", True, marks=pytest.mark.xfail(strict=True, reason="CN63")),
+        *((each, True) for each in ("second_layer", "experts", "head")),
         *((each, False) for each in ("second_layer", "head", "backward")),
     ],
 )

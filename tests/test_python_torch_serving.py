@@ -227,8 +227,9 @@ parallelism.close = lambda wait: (print(wait), close_model(wait))
     ("statement", "keeps_serving"),
     [
         ("sys.exit('the input is missing')", False),
+        ("(lambda: sys.exit(1))()", False),
         ("sys.exit(0)", True),
-        ("with contextlib.suppress(SystemExit): sys.exit(1)", True),
+        ("with contextlib.suppress(SystemExit): sys.exit(1)\nraise SystemExit(0)", True),
         pytest.param(
             "raise SystemExit(1)", False, marks=pytest.mark.xfail(strict=True, reason="CN84")
         ),

@@ -1,4 +1,4 @@
-# CN63: training never resumes if the processes wait for each other between retries
+# CN63: training never resumes if the processes wait for each other between retries (partly open)
 
 ## Found by
 
@@ -14,13 +14,21 @@ That process had made one call fewer. Its next pass failed at once with the step
 
 ## Fix
 
-The first dispatch of a pass has a label of its own, and a `TIMEOUT` or `REJECTED` failure now carries the label of one of its step's calls, as a `MISMATCH` did. A first dispatch that fails with a label from within a pass has met the others' previous pass, and is repeated. A late process meets only first dispatches, so it sees every failure. A pass that raises before its first step is counted by a hook, and excuses one timeout.
+The first dispatch of a pass has a label of its own, and a `TIMEOUT` or `REJECTED` failure now carries the label of one of its step's calls, as a `MISMATCH` did. A first dispatch that fails with a label from within a pass has met the others' previous pass, and is repeated. A late process meets only first dispatches, so it sees every failure.
 
 With several forward passes for each backward pass, two processes that are one pass apart would alternately repeat and raise for good. So a `MISMATCH` is raised if the process has run some, but fewer, passes than before its previous backward pass.
 
 An exception in the experts' forward pass cancels the dispatch at once.
 
+## What remains
+
+A process that misses the first step of a pass still stays one call behind, since its calls are those of a late process. That follows an exception before the first MoE layer, or one after the last if a further forward pass precedes the backward pass.
+
+With `lockstep`, evaluation passes count as passes of the next iteration. An exception after the last MoE layer in the iteration after that one, without a collective, still fails two passes on that process and one on the others.
+
 ## Failed attempts
+
+Excusing one timeout for each pass that had raised before its first step shifted the iterations if that process retried at once while another was late. Excusing only a timeout that names the process would shift them if all had raised and one was late.
 
 Repeating a dispatch that had failed early with `TIMEOUT` twice in a row shifted the iterations of a process that was merely late (CN67).
 
@@ -29,8 +37,6 @@ Rejecting a step after each exception was not built. If a process raises in the 
 ## Cost
 
 The nodes' message `UnnoticedCall` has one more field. With a collective between the attempts, the others wait for one `timeout`. An exception in the experts' backward pass fails the next pass too, on all processes.
-
-A process that omits a whole call of the model still stays one call behind: its calls are those of a process that is late.
 
 ## Test
 

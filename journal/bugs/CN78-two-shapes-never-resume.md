@@ -26,7 +26,7 @@ Calling `synchronize` on all clients after a join was not built: it does nothing
 
 ## Cost
 
-On clusters that the buffer starts, a layer checks for the marker three times, and a join costs a status query and a connection for each shape. A rank that restarts over `timeout` later than the others joins again.
+On clusters that the buffer starts, a layer checks for the marker three times, and a join costs a status query and a connection for each shape. A rank that restarts over `timeout` later than the others joins again. The new jobs wait for a paused rank that the old ones had lost, for up to 1.5 times `timeout` and one failed step each.
 
 ## Test
 

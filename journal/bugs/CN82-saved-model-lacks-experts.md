@@ -14,16 +14,18 @@ The manual said that `save_pretrained` writes no whole checkpoint, but nothing r
 
 ## Fix
 
-`save_pretrained` raises for the source directory, and if it would write one process's part of trainable or trained experts. `load_state_dict` raises if a layer has other experts in place of the process's trainable ones. The manual shows how to save and restore, and that `Trainer` must not clip gradients.
+`save_pretrained` raises for the source directory, and if `Trainer` would write one process's part of trainable or trained experts. `load_state_dict` raises if `Trainer` loads other experts in place of the process's trainable ones. The manual shows how to save and restore, and that `Trainer` must not clip gradients.
 
 ## Failed attempts
 
 Gathering the experts was not built: `Trainer` saves on rank 0 alone, so no collective is possible.
 
+Raising for every caller broke programs of version 0.3.0 that save and load the experts themselves.
+
 ## Cost
 
-A program that trains experts must pass `save_pretrained` a `state_dict` without them, and `Trainer` needs `save_strategy="no"`. If only other processes have trainable experts, the save may succeed; their load then raises.
+To train experts, `Trainer` needs `save_strategy="no"`. If only other processes have trainable experts, the save may succeed; their load then raises.
 
 ## Test
 
-`test_save_pretrained_raises_where_it_would_lose_experts` and `test_state_of_another_rank_loads_only_with_frozen_experts` in `tests/test_python_torch_checkpoints.py`.
+`test_save_pretrained_raises_where_it_would_lose_experts` and `test_trainer_loads_the_state_of_another_rank_only_with_frozen_experts` in `tests/test_python_torch_checkpoints.py`.

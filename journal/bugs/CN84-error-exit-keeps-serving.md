@@ -14,11 +14,15 @@ Python discards a `SystemExit` before it runs the handlers of `atexit`, so the e
 
 ## Fix
 
-Importing `hulmesh.transformers` wraps `sys.exit`. The exit is a failure if the main thread's latest call had an error code, and the program has not returned normally since.
+Importing `hulmesh.transformers` wraps `sys.exit`. The exit is a failure if the main thread's latest call had an error code, and none of its callers has run another instruction since.
 
 ## What remains
 
-`raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was looked up before that import bypass the wrapper. They need a `with model.expert_parallelism` block. Only a trace function would see them, which slows all Python code and displaces debuggers.
+`raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was looked up before that import bypass the wrapper, and one inside a `try` block may count as caught. They need a `with model.expert_parallelism` block. Only a trace function would see them, which slows all Python code and displaces debuggers.
+
+## Failed attempts
+
+Testing only that the program had not returned took a caught error code, followed by `raise SystemExit(0)`, for a failure.
 
 ## Cost
 

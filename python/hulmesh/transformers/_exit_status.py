@@ -3,7 +3,6 @@
 Python gives a handler no access to the exit code, so this module wraps `sys.exit`.
 """
 
-import dis
 import functools
 import sys
 import threading
@@ -14,24 +13,22 @@ from typing import Any, NoReturn
 from hulmesh.client import is_failure
 
 _original_exit = sys.exit
-# The main thread's outermost frame, if its latest `sys.exit` had an error code.
-_failing_frame: FrameType | None = None
+# The callers of the main thread's latest `sys.exit`, if it had an error code, with the offsets of
+# their instructions.
+_failing_calls: list[tuple[FrameType, int]] = []
 
 
 @functools.wraps(_original_exit)
 def _record_exit(status: Any = None, /) -> NoReturn:
-    global _failing_frame
     if threading.current_thread() is threading.main_thread():
-        *_, (frame, _line_number) = traceback.walk_stack(sys._getframe())
-        _failing_frame = frame if is_failure(SystemExit(status)) else None
+        _failing_calls.clear()
+        if is_failure(SystemExit(status)):
+            _, *callers = traceback.walk_stack(sys._getframe())
+            _failing_calls.extend((frame, frame.f_lasti) for frame, _line_number in callers)
     _original_exit(status)
 
 
 sys.exit = _record_exit
-
-
-def _has_returned(frame: FrameType) -> bool:
-    return dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN")
 
 
 def is_process_failing() -> bool:
@@ -40,6 +37,8 @@ def is_process_failing() -> bool:
 
 
 def is_interpreter_failing() -> bool:
-    """In a handler of `atexit`. A program that has returned has caught its `SystemExit`."""
-    has_error_code = _failing_frame is not None and not _has_returned(_failing_frame)
+    """In a handler of `atexit`. A caller that has advanced may have caught the `SystemExit`."""
+    has_error_code = bool(_failing_calls) and all(
+        frame.f_lasti == offset for frame, offset in _failing_calls
+    )
     return has_error_code or is_process_failing()

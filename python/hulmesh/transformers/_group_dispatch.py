@@ -38,24 +38,21 @@ class GroupDispatcher:
     def __init__(self, client: Client, rank: int) -> None:
         self._client = client
         self._rank = rank
-        self._is_first_step_due = False
         self._is_pass_open = False
         self._pass_count = 0  # Of complete passes since the latest backward pass or exception.
         self._passes_per_backward = 1  # `_pass_count` at the latest backward pass.
         self._has_raised_join = False  # In the latest dispatch.
-        self._missed_pass_count = 0  # Of passes that have raised before their first step.
         self._mismatched_label: int | None = None  # Of a dispatch that only some have recorded.
         self._recorded_layers: set[int] = set()  # Those that any process has needed to record.
 
     def begin_pass(self, has_steps: bool) -> None:
-        self._missed_pass_count += self._is_first_step_due
         if self._is_pass_open:
             self._pass_count = 0
-        self._is_first_step_due = self._is_pass_open = has_steps
+        self._is_pass_open = has_steps
 
     def end_pass(self) -> None:
         self._pass_count += self._is_pass_open
-        self._is_first_step_due = self._is_pass_open = False
+        self._is_pass_open = False
 
     def record_backward(self, gradient: torch.Tensor) -> None:
         if self._pass_count > 0:
@@ -66,7 +63,7 @@ class GroupDispatcher:
         return bool(self._recorded_layers)
 
     def reject_batch(self, reason: str, layer: int, is_first_layer: bool) -> None:
-        self._is_first_step_due = self._has_raised_join = False
+        self._has_raised_join = False
         label = _make_label(layer, is_first_layer)
         self._client.reject_step(f"rank {self._rank}: {reason}", label=label)
 
@@ -77,7 +74,6 @@ class GroupDispatcher:
 
         Does not raise the failure of a pass that this process has left by an exception of its own.
         """
-        self._is_first_step_due = False
         label = _make_label(layer, is_first_layer)
         # A needless backward step would reject replicas, unless an earlier one has excluded them.
         if label == _FIRST_LABEL and self._client._trained_placement is None:
@@ -103,7 +99,7 @@ class GroupDispatcher:
                 causes.add(cause)
         if is_required:
             self._recorded_layers.add(layer)
-        self._missed_pass_count, self._mismatched_label = 0, None
+        self._mismatched_label = None
         return handle
 
     def _handle_failure(self, failure: StepFailed, label: int, follows_join: bool) -> bool:
@@ -114,7 +110,6 @@ class GroupDispatcher:
         if has_mixed_recording := is_mismatch and minimum_label == label:
             self._mismatched_label = label
         if reason == FailureReason.JOIN:
-            self._missed_pass_count = 0
             return has_mixed_recording and follows_join
         if has_mixed_recording:
             return True
@@ -122,7 +117,4 @@ class GroupDispatcher:
             pass_count, self._pass_count = self._pass_count, 0
             # Between the passes of one iteration, this process must restart as the others do.
             return not (is_mismatch and 0 < pass_count < self._passes_per_backward)
-        if reason == FailureReason.TIMEOUT and self._missed_pass_count > 0:
-            self._missed_pass_count -= 1
-            return True
         return False

@@ -81,6 +81,7 @@ class LocalExperts:
         self._kept_keys: set[ExpertKey] = set()
         self._outdated_keys: set[ExpertKey] = set()
         self._dropped_parameters: list[weakref.ref[torch.Tensor]] = []
+        self._has_inferred_freezing = False  # Of a layer's first expert, until a training pass.
         self._dense_parameters = [
             _list_dense_parameters(model, name) for name in find_experts_modules(model)
         ]
@@ -199,6 +200,15 @@ class LocalExperts:
                     "parameters are still referenced; delete the optimizer and create a new one"
                 )
 
+    def check_inferred_freezing(self) -> None:
+        """For a training pass. Raises once if the experts may be all that the caller trains."""
+        is_inferred, self._has_inferred_freezing = self._has_inferred_freezing, False
+        if is_inferred and not any(each.requires_grad for each in self._model.parameters()):
+            raise Error(
+                "this process got its first experts after their layer was frozen, and has no "
+                "trainable parameter; set requires_grad after the last move"
+            )
+
     def list_keys(self, experts: list[list[int]]) -> list[ExpertKey]:
         layers = range(len(self._modules))
         keys = ((layer, int(each)) for layer in layers for each in experts[layer % len(experts)])
@@ -273,4 +283,5 @@ class LocalExperts:
             module.trainable_names = set().union(*map(_find_trainable_names, held))
         elif len(flags) == 1 and flags != self._dense_flags[layer]:
             module.trainable_names = set(module.expert_shapes if True in flags else ())
+            self._has_inferred_freezing |= False in flags
         self._dense_flags[layer] = flags

@@ -121,13 +121,19 @@ def check_state_dict(module: Any, state_dict: Mapping[str, Any], prefix: str, *_
         _check_expert_keys(experts_module, state_dict, prefix + (name and f"{name}."))
 
 
+def _is_called_by_trainer() -> bool:
+    """Unlike other callers, Transformers' Trainer takes the state of rank 0 for the whole model."""
+    frames = traceback.walk_stack(sys._getframe())
+    return any(frame.f_globals.get("__name__") == "transformers.trainer" for frame, _ in frames)
+
+
 def _check_expert_keys(module: Any, state_dict: Mapping[str, Any], prefix: str) -> None:
-    """Raises if `state_dict` has another process's experts in place of trainable local ones."""
+    """Raises if Trainer loads another process's experts in place of trainable local ones."""
     parameters = dict(module.local_experts.named_parameters(f"{prefix}local_experts"))
     keys = {key for key in state_dict if key.startswith(f"{prefix}local_experts.")}
     other_keys = keys - parameters.keys()
     missing_keys = {key for key, each in parameters.items() if each.requires_grad} - keys
-    if other_keys and missing_keys:
+    if other_keys and missing_keys and _is_called_by_trainer():
         raise InvalidArgument(
             f"the state has {min(other_keys)}, but not {min(missing_keys)} of this process; load "
             "the state that this rank has saved with the same placement"
@@ -154,11 +160,10 @@ def guard_saving(
                 "experts save_pretrained would delete"
             )
         has_experts = state_dict is None or any(".local_experts." in key for key in state_dict)
-        if has_experts and omits_trained_experts():
+        if has_experts and omits_trained_experts() and _is_called_by_trainer():
             raise InvalidArgument(
-                "save_pretrained would omit the other processes' trainable experts. Pass a "
-                "state_dict without 'local_experts', or give Trainer save_strategy='no', and save "
-                "get_expert_parameters() in each process"
+                "Trainer would omit the other processes' trainable experts; give it "
+                "save_strategy='no', and save get_expert_parameters() in each process"
             )
         return save_model(*arguments, **options)
 

@@ -357,6 +357,8 @@ class ExpertParallelism:
         can_record = torch.is_grad_enabled() and self._needs_recording(layer)
         try:
             self._check_layer(layer)
+            if can_record and self._modules[layer].training:
+                self._experts.check_inferred_freezing()
             if is_optimized:
                 self._experts.check_dropped_parameters()
         except Error as error:
@@ -465,6 +467,9 @@ def parallelize(
     """
     if isinstance(model, str | os.PathLike):
         checkpoint, model = model, load_model_without_experts(model)
+        # Transformers loads the directory's adapter too, and does not merge it.
+        for name, module in find_experts_modules(model).items():
+            check_adapters(model, name, module, merged_adapters=())
     modules = find_experts_modules(model)
     if not modules or hasattr(model, "expert_parallelism"):
         raise InvalidArgument(
