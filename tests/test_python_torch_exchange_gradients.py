@@ -392,6 +392,28 @@ def test_unused_saved_values_change_no_gradient(cluster):
     assert_is_close(bias_gradient, batch[2].sum().expand(HIDDEN_SIZE))
 
 
+@pytest.mark.parametrize("kind", ["batch_norm", "unused_mask"])
+def test_comparison_of_gradients_calls_no_hook_of_a_parameter(cluster, kind):
+    def run_expert(layer, expert, rows):
+        if kind == "batch_norm":
+            term = norm(rows.float().repeat(2, 1)).sum()
+        else:
+            term = (rows * torch.from_numpy(generator.random(rows.shape))).sum()
+        return experts(layer, expert, rows) + 0 * term
+
+    experts, norm, generator = (
+        Experts(),
+        torch.nn.BatchNorm1d(HIDDEN_SIZE),
+        np.random.default_rng(0),
+    )
+    hook = mock.Mock(side_effect=lambda gradient: gradient + 1e-6 * torch.randn_like(gradient))
+    experts.weights.register_hook(hook)
+    with connect_worker(cluster, run_expert) as client:
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+    assert hook.call_count == 1
+
+
 def run_in_branch(function, rows):
     return torch.cond(torch.tensor(True), function, torch.neg, [rows])
 

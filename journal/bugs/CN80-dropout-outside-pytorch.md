@@ -17,15 +17,15 @@ The outputs of two calls are equal, and the detector saw only PyTorch's random o
 The backward pass compares the autograd graphs of two more calls: their operations, and checksums of the values that they save.
 If these differ, it compares the gradients of two further calls, for each parameter and the rows, and raises if one differs by more than 2^-7, or 2^-4 if the outputs differ too.
 
-Either comparison alone would harm deterministic functions. Their graphs can differ, as in the running statistics of a batch normalization.
+Either comparison alone would harm deterministic functions. Their graphs can differ, as in an uninitialized workspace.
 And a backward pass calls hooks and custom backward functions, which may accumulate gradients by themselves; so the comparison also scales its output gradients by 2^-64.
 
 ## Cost
 
-Two more calls of the expert function in each backward pass of `exchange`. If their graphs differ, two more calls and two backward passes, which the user's hooks see. Not run on a GPU.
+Two more calls of the expert function in each backward pass of `exchange`. If their graphs differ, two more calls and two backward passes, which hooks other than those of parameters see (JB69). Not run on a GPU.
 
 No comparison of calls sees a random choice that is the same in all of them, so a rare one from outside PyTorch raises only in some backward passes.
-The gradients cannot be compared behind a reentrant checkpoint inside the function, nor in float16 together with a hook or a custom or compiled backward function.
+The gradients cannot be compared behind a reentrant checkpoint inside the function, nor in float16 together with a custom or compiled backward function.
 
 ## Test
 

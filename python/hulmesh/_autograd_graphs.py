@@ -29,7 +29,9 @@ def list_leaves(nodes: Iterable[Any]) -> list[torch.Tensor]:
 
 @functools.lru_cache
 def _list_saved_attributes(node_type: type) -> list[str]:
-    return [name for name in dir(node_type) if name.startswith(("_saved_", "saved_tensors"))]
+    """Omits the running statistics of a normalization, which each call updates."""
+    names = [name for name in dir(node_type) if name.startswith(("_saved_", "saved_tensors"))]
+    return [name for name in names if not name.startswith("_saved_running_")]
 
 
 def _make_fingerprint(value: Any) -> object:

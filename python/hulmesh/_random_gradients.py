@@ -1,7 +1,8 @@
 """Detects an expert function whose gradient is random, whatever generates its random numbers."""
 
 import contextlib
-from collections.abc import Callable
+import functools
+from collections.abc import Callable, Iterator
 from typing import Any, TypeAlias
 
 import torch
@@ -26,8 +27,29 @@ def _select_probe_scale(nodes: list[Any]) -> float:
     )
     has_custom_backward = any(
         isinstance(node, torch.autograd.function.BackwardCFunction) for node in nodes
-    ) or any(each._backward_hooks for each in list_leaves(nodes))
+    )
     return 1 if has_float16 and not has_custom_backward else _PROBE_SCALE
+
+
+@contextlib.contextmanager
+def _skip_hooks(outputs: torch.Tensor, leaves: list[torch.Tensor]) -> Iterator[None]:
+    """Skips the hooks of `leaves` in a backward pass of `outputs`, but not in another thread's."""
+    task_ids: set[int] = set()
+    outputs.register_hook(lambda gradient: task_ids.add(torch._C._current_graph_task_id()))
+
+    def call_hook(hook: Any, gradient: torch.Tensor) -> Any:
+        return None if torch._C._current_graph_task_id() in task_ids else hook(gradient)
+
+    tables = [each._backward_hooks for each in leaves if each._backward_hooks]
+    entries = [(table, key, hook) for table in tables for key, hook in table.items()]
+    try:
+        for table, key, hook in entries:
+            table[key] = functools.partial(call_hook, hook)
+        yield
+    finally:
+        for table, key, hook in entries:
+            if key in table:
+                table[key] = hook
 
 
 def _compute_probe_gradients(
@@ -37,14 +59,15 @@ def _compute_probe_gradients(
     scale = _select_probe_scale(nodes)
     generator = torch.Generator().manual_seed(0)
     probe = torch.randn(outputs.shape, generator=generator, dtype=torch.float32, device="cpu")
-    gradients = torch.autograd.grad(
-        outputs,
-        inputs,
-        (probe * scale).to(outputs),
-        # The function may use a tensor that has a graph. Compiled code can reject this option.
-        retain_graph=any(each.next_functions for each in earlier_nodes.intersection(nodes)),
-        materialize_grads=True,
-    )
+    with _skip_hooks(outputs, inputs):
+        gradients = torch.autograd.grad(
+            outputs,
+            inputs,
+            (probe * scale).to(outputs),
+            # The function may use a tensor that has a graph. Compiled code can reject this.
+            retain_graph=any(each.next_functions for each in earlier_nodes.intersection(nodes)),
+            materialize_grads=True,
+        )
     return [each.detach() / scale for each in gradients]
 
 
