@@ -162,11 +162,12 @@ def test_overlapping_drains_restore_the_displaced_replicas(run_hulmesh, undrain_
         assert client.get_placement() == expected
 
 
-def test_undrain_gives_no_expert_to_an_undrained_worker_without_a_callback(run_hulmesh):
+@pytest.mark.parametrize("drained_machine", [7, 0])
+def test_undrain_gives_no_other_expert_to_a_worker_without_a_callback(run_hulmesh, drained_machine):
     flags = {"experts": 8, "placement": list(range(8)), "expert_mode": "client"}
     with start_small_cluster(**flags) as cluster, cluster.connect([]) as client:
         arguments = ("--state-dir", cluster.state_dir, "--machines")
-        run_hulmesh("drain", *arguments, 7)
+        run_hulmesh("drain", *arguments, drained_machine)
         client.apply_placement([[6, -1, 5, 7, 4, -1, 3, -1, 2, -1, 1, -1, 0, -1, -1, -1]])
         with (
             cluster.connect([0], expert_fn=run_scaling_expert),
@@ -178,3 +179,14 @@ def test_undrain_gives_no_expert_to_an_undrained_worker_without_a_callback(run_h
             process = run_hulmesh("undrain", *arguments, "0-7", check=False)
             assert "ranks [0] cannot load" in process.stderr
             assert list_expert_sets(client)[0] == {6}
+
+
+@pytest.mark.xfail(reason="OP79: nothing records that a drain has finished", strict=True)
+def test_drain_can_be_repeated_after_the_machines_have_stopped(run_hulmesh):
+    with start_small_cluster(allow_faults=True) as cluster:
+        command = ("drain", "--state-dir", cluster.state_dir, "--machines", "6-7")
+        run_hulmesh(*command)
+        for machine in (6, 7):
+            cluster.inject_fault("kill", machine=machine)
+        wait_for_member_count(cluster, 6)
+        assert run_hulmesh(*command, check=False).returncode == 0

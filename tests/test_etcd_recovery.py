@@ -79,6 +79,26 @@ def test_status_does_not_count_the_skipped_step_numbers(create_hosts, tmp_path):
     assert (status["decided_step_count"], status["skipped_step_count"]) == (1, step)
 
 
+def test_hosts_start_although_the_survivor_missed_a_change_of_settings(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="etcd")
+    hosts.start_all()
+    request = {"key": "aHVsbWVzaC9zZXR0aW5ncw=="}  # "hulmesh/settings"
+    wait_until(lambda: "kvs" in hosts.post_to_etcd(2, "kv/range", request))
+    hosts.run_step()  # Its commit makes the record durable on the survivor.
+    hosts.stop_all()
+    run_in_parallel(lambda name: hosts.run(name, "up", "--link-rate=1Gbit"), "ab")
+    wait_until(
+        lambda: not any(hosts.read_deployment(name)["explicit_setting_keys"] for name in "ab")
+    )
+    hosts.stop_all()
+    for path in ("a/etcd/0/data", "b/etcd/1/data"):
+        shutil.rmtree(tmp_path / path)
+    hosts.run("c", "recover", "--accept-loss")
+    run_in_parallel(lambda name: hosts.run(name, "up", "--timeout=60"), "abc")
+    hosts.run_step()
+    assert hosts.get_status()["link_rate"] == "1Gbit"
+
+
 def test_status_counts_the_results_that_were_lost_before_a_recovery(create_hosts, tmp_path):
     hosts = create_hosts("--copies=1")
     hosts.start_all()

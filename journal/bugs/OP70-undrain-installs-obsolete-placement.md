@@ -25,5 +25,5 @@ The snapshot has the drained machines as a trailing field. A change that only gi
 
 ## Test
 
-`test_undrain_keeps_a_placement_from_between_two_drains` and `test_undrain_gives_no_expert_to_an_undrained_worker_without_a_callback` in
+`test_undrain_keeps_a_placement_from_between_two_drains` and `test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in
 `tests/test_drain_safety.py`.

@@ -243,6 +243,25 @@ class Drainer {
     return rows;
   }
 
+  // Returns the machines that now have an expert that they lack in `rows`.
+  [[nodiscard]] static MachineSet ListHostsWithOtherExperts(const PlacementState& state,
+                                                            const PlacementRows& rows) {
+    const ClusterConfig& config = state.config;
+    const Placement current = config.MakePlacement();
+    const Placement original(rows, config.GetMachineCount(), config.expert_count,
+                             config.layer_count);
+    const MachineSet& drained = state.basis.drained;
+    MachineSet machines;
+    for (int layer = 0; layer < config.layer_count; ++layer) {
+      const HostLists current_hosts = current.ListLiveHosts(layer, drained);
+      const HostLists original_hosts = original.ListLiveHosts(layer, drained);
+      for (int expert = 0; expert < config.expert_count; ++expert)
+        machines =
+            machines | (MachineSet(current_hosts[expert]) - MachineSet(original_hosts[expert]));
+    }
+    return machines;
+  }
+
   [[nodiscard]] PlacementRows ComputeRestoredRows(const PlacementRows& rows,
                                                   PlacementState& state) const {
     const MachineSet drained = state.basis.drained - machines_;
@@ -253,8 +272,10 @@ class Drainer {
       if (!(lost_hosts & drained).IsEmpty() || HasAdditionalReplica(repaired_rows, rows))
         restored_rows = std::move(repaired_rows);
     }
-    // A worker without a callback gets back the experts that it had.
-    for (const MachineId machine : (machines_ & state.basis.drained).ToVector()) {
+    // A worker without a callback gets back the experts that it had. If a placement has given its
+    // drained machine others, it may have been started for those.
+    for (const MachineId machine :
+         ((machines_ & state.basis.drained) - ListHostsWithOtherExperts(state, rows)).ToVector()) {
       if (state.slot_limits[machine] == 0) state.slot_limits[machine] = kUnlimitedSlotCount;
     }
     return restored_rows;

@@ -113,6 +113,10 @@ bool DeploymentWatcher::TryCheckSettings() {
             : ListChangedSettings(config_, recorded);
     std::erase_if(keys,
                   [&](const auto& key) { return deployment_.explicit_setting_keys.contains(key); });
+    if (!keys.empty() && !deployment_.has_unchecked_settings &&
+        !gateway.ReadKeys(kRecoveredSettingsKey).empty()) {
+      keys.clear();
+    }
     Require(keys.empty(),
             "the cluster's settings differ in {}; run `hulmesh down`, and `hulmesh up` with "
             "only --state-dir and --settings with the cluster.json of another host with machines. "

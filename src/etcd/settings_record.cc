@@ -61,7 +61,8 @@ std::string DescribeMismatch(const SettingsRecord& cluster, const SettingsRecord
 void PublishSettings(const ClusterConfig& config, const Deployment& deployment,
                      EtcdGateway& gateway) {
   gateway.WriteKeys(
-      {{kSettingsKey, EncodeJsonRecord(kSettingsKey, MakeRecord(config, deployment))}});
+      {{kSettingsKey, EncodeJsonRecord(kSettingsKey, MakeRecord(config, deployment))}}, {},
+      {kRecoveredSettingsKey});
 }
 
 ClusterConfig ReadClusterSettings(const ClusterConfig& config, const Deployment& deployment,

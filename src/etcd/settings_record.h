@@ -8,6 +8,9 @@
 // if etcd does not answer.
 namespace hulmesh {
 
+// Exists from a recovery of etcd, which may revert the record, until the next PublishSettings.
+inline constexpr const char* kRecoveredSettingsKey = "recovered_settings";
+
 // Only the root calls this, since its settings are those of all members.
 void PublishSettings(const ClusterConfig& config, const Deployment& deployment,
                      EtcdGateway& gateway);
