@@ -145,7 +145,8 @@ Choosing the run by the time of the execution would have been simpler, but would
 
 About 100,000 seeds on `1e49a0c` had 7 violations. Five had three causes in the product: [NW45](bugs/NW45-expired-outcome-pairs-passes.md), a wrong pairing,
 [NW46](bugs/NW46-joiner-waits-for-a-node-that-missed-its-job.md) and [NW47](bugs/NW47-resumed-client-is-lost-again.md). Two were the checker's, the first two below.
-A campaign with those fixes found another wrong pairing, [NW48](bugs/NW48-lost-rejection-pairs-passes.md), and the other errors of the simulator.
+A campaign with those fixes found another wrong pairing, [NW48](bugs/NW48-lost-rejection-pairs-passes.md), a hang, [NW49](bugs/NW49-unattached-client-blocks-its-job.md),
+and the other errors of the simulator.
 
 | Seed | Report | Cause | Now |
 |---|---|---|---|
@@ -155,6 +156,8 @@ A campaign with those fixes found another wrong pairing, [NW48](bugs/NW48-lost-r
 | 93353673 | A commit omits a live rank | Three ranks returned after their peer had passed the barrier alone. One needed no expert of that peer and so committed, and the checker took its dispatch for the barrier. | A rank that itself returned after the others' dispatches does not count as a peer. The run then reports a needless refusal: the token's hosts were lost in that way, and its other replica was past the barrier. The manual permits that; this rule is unchanged. |
 | 93381877 | A step fails after all faults | A caller's fault came from a timer, 2 ms after the end of the faults. | The timer does nothing then. |
 | 93394423 | No progress | A caller synchronized alone between its peer's overlapping dispatches. The manual lets them wait until a timeout, and the run had none. | Without timeouts, such a caller resolves the outcome first. |
+| 93500780 | A commit omits a live rank | A paused client resumed 9 ms after a step had timed out, and was lost as the manual says. | Unchanged |
+| 93482027 | Nothing explains `ABANDONED`: "rank 0 has already run this call" | The product's. A joiner's attachment was recorded before its predecessor's departure, which names the calls that the node has used. The job started at one of them, and the store's guard failed that step. No result was wrong. | Not fixed |
 
 ### Scripted scenarios
 

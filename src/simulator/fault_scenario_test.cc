@@ -459,6 +459,27 @@ TEST_P(FaultScenarioTest, DecidesCallOfLostRankWhoseNodeHasRestarted) {
   CheckRecovery();
 }
 
+TEST_P(FaultScenarioTest, DecidesCallOfLostRankWhoseClientReconnectsWithoutAttaching) {
+  RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+  setup.has_unbounded_timeouts = true;
+  AddJob(setup, {{kRank}, {0}, {1}}, {.max_think_time = 100ms});
+  StartRun(std::move(setup));
+  RunUntilCommit();
+  GetClient(2).SetPaused(true);
+  RunUntilPoint(ProtocolPoint::kSubmitted, kRank);
+  scheduler_.RunFor(200ms);
+  GetClient(kRankSlot).BreakConnection(0);
+  RunUntilEntry<RanksLost>();
+  GetCluster().KillMachine(kRank);
+  GetCluster().StartMachine(kRank);
+  scheduler_.RunUntil([&] { return GetClient(kRankSlot).GetConnectedTime(0) != kNever; }, 1s);
+  GetClient(kRankSlot).SetPaused(true);
+  RestartMachines();
+  GetClient(2).SetPaused(false);
+  RunSteps(2);
+  CheckRecovery();
+}
+
 TEST_P(FaultScenarioTest, ResolvesArchivedOutcomeOnMachineWithoutAPathToEtcd) {
   RandomSetup setup = MakeStorageSetup();
   setup.options.log_limits = kSmallLogLimits;
