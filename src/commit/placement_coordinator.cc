@@ -188,11 +188,13 @@ std::string PlacementCoordinator::RejectOutdatedReplicas() {
     if (workers.weight_states[owner] != WeightState::kModified ||
         !workers.FindMachinesInState(model_id, WeightState::kInconsistent).IsEmpty())
       continue;
+    // An absent receiver may restart and load the checkpoint while the change remains in force.
+    // Without any attached process, a restart discards the change instead.
+    if (!workers.IsModelRunning(model_id)) continue;
     MachineSet hosts;
     for (const MachineId host :
          FindNewReplicaHosts(registry_.placements, owner, config_.GetMachineCount()).ToVector()) {
-      const WorkerRecord& worker = workers.GetWorker(host);
-      if (worker.is_attached && worker.client.model_id == model_id) hosts.Insert(host);
+      if (workers.GetWorker(host).client.model_id == model_id) hosts.Insert(host);
     }
     if (hosts.IsEmpty()) continue;
     RecordFailedHosts(MachineRanges(hosts));

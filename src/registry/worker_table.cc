@@ -26,6 +26,12 @@ MachineSet WorkerTable::GetAssignedMachines() const {
   return machines;
 }
 
+bool WorkerTable::IsModelRunning(const std::string& model_id) const {
+  return std::ranges::any_of(workers_, [&](const WorkerRecord& worker) {
+    return worker.is_attached && worker.client.model_id == model_id;
+  });
+}
+
 MachineSet WorkerTable::FindMachinesInState(const std::string& model_id, WeightState state) const {
   MachineSet machines;
   for (std::size_t machine = 0; machine < weight_states.size(); ++machine) {
@@ -49,9 +55,7 @@ void WorkerTable::UpdateWeightStates(const ClientDescription& client, const Mach
 
 void WorkerTable::ResetWeightStates(const ClientDescription& new_worker, MachineId machine) {
   if (weight_states.empty()) return;
-  const bool is_model_running = std::ranges::any_of(workers_, [&](const WorkerRecord& worker) {
-    return worker.is_attached && worker.client.model_id == new_worker.model_id;
-  });
+  const bool is_model_running = IsModelRunning(new_worker.model_id);
   for (std::size_t index = 0; index < weight_states.size(); ++index) {
     if (index == machine ||
         (!is_model_running && GetWorker(index).client.model_id == new_worker.model_id))

@@ -40,6 +40,8 @@ class WorkerTable {
   [[nodiscard]] MachineSet GetAttachedMachines() const;
   // Returns the machines that have, or have had, a worker.
   [[nodiscard]] MachineSet GetAssignedMachines() const;
+  // Returns whether an attached worker has `model_id`.
+  [[nodiscard]] bool IsModelRunning(const std::string& model_id) const;
   // Returns the machines whose latest worker has `model_id` and `state`, which is not kOriginal.
   [[nodiscard]] MachineSet FindMachinesInState(const std::string& model_id,
                                                WeightState state) const;
