@@ -162,6 +162,24 @@ def test_overlapping_drains_restore_the_displaced_replicas(run_hulmesh, undrain_
         assert client.get_placement() == expected
 
 
+def test_undrain_removes_the_replica_for_a_machine_that_has_returned(run_hulmesh):
+    with (
+        start_small_cluster(experts=8, allow_faults=True) as cluster,
+        cluster.connect([]) as client,
+    ):
+        expected = client.get_placement()
+        arguments = ("--state-dir", cluster.state_dir, "--machines")
+        cluster.inject_fault("kill", machine=3)
+        wait_for_member_count(cluster, 7)
+        run_hulmesh("drain", *arguments, 7)
+        cluster.inject_fault("restart", machine=3)
+        wait_for_member_count(cluster, 8)
+        wait_until(lambda: not cluster.get_status()["down_links"])
+        for command, machine in (("drain", 0), ("undrain", 7), ("undrain", 0)):
+            run_hulmesh(command, *arguments, machine)
+        assert client.get_placement() == expected
+
+
 @pytest.mark.parametrize("drained_machine", [7, 0])
 def test_undrain_gives_no_other_expert_to_a_worker_without_a_callback(run_hulmesh, drained_machine):
     flags = {"experts": 8, "placement": list(range(8)), "expert_mode": "client"}

@@ -75,7 +75,8 @@ const PlacementRows& PlacementTable::GetRowsBeforeDrain() const {
   return stored.version == 0 ? config_->placement : stored.rows;
 }
 
-void PlacementTable::SetDraining(const MachineSet& drained, const WorkerTable& workers) {
+void PlacementTable::SetDraining(const MachineSet& drained, const MachineSet& members,
+                                 const WorkerTable& workers) {
   if (drained.IsEmpty()) {
     before_drain_.reset();
   } else if (!before_drain_) {
@@ -85,10 +86,17 @@ void PlacementTable::SetDraining(const MachineSet& drained, const WorkerTable& w
     if (HasUnrelatedChange(*original, workers)) UpdateRowsBeforeDrain(*original);
   }
   drained_machines = drained;
+  if (drained.IsEmpty()) {
+    interrupted_hosts = {};
+    return;
+  }
+  interrupted_hosts = interrupted_hosts |
+                      (MachineSet::MakeFull(config_->GetMachineCount()) - members - drained) |
+                      (workers.GetAssignedMachines() - workers.GetAttachedMachines() - drained);
 }
 
-// A drain gives its machines' experts to workers that can load them, where each may displace one
-// redundant replica.
+// A drain gives the experts of its machines, and of absent ones, to workers that can load them,
+// where each may displace one redundant replica.
 bool PlacementTable::HasUnrelatedChange(const Placement& original,
                                         const WorkerTable& workers) const {
   const int machine_count = config_->GetMachineCount();
@@ -96,7 +104,8 @@ bool PlacementTable::HasUnrelatedChange(const Placement& original,
   const std::size_t row_count = std::max(original.GetRows().size(), current->GetRows().size());
   std::vector<HostLists> drained_hosts(row_count);
   for (std::size_t row = 0; row < row_count; ++row)
-    drained_hosts[row] = original.ListLiveHosts(static_cast<int>(row), drained_machines);
+    drained_hosts[row] =
+        original.ListLiveHosts(static_cast<int>(row), drained_machines | interrupted_hosts);
   const MachineSet assigned_machines = workers.GetAssignedMachines();
   for (const MachineId machine :
        (MachineSet::MakeFull(machine_count) - drained_machines).ToVector()) {

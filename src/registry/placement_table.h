@@ -56,7 +56,8 @@ class PlacementTable {
   // The latest requests that have ended, oldest first.
   [[nodiscard]] const std::vector<PlacementResult>& GetResults() const { return results_; }
 
-  void SetDraining(const MachineSet& drained, const WorkerTable& workers);
+  void SetDraining(const MachineSet& drained, const MachineSet& members,
+                   const WorkerTable& workers);
   void ApplyEntry(const PlacementStaged& entry, LogPosition position);
   void ApplyEntry(const PlacementPrepared& entry, LogPosition position);
   void ApplyEntry(const PlacementSwitched& entry, LogPosition position);
@@ -64,9 +65,10 @@ class PlacementTable {
   void ApplyEntry(const PlacementRetired& entry, LogPosition position);
   void ApplyEntry(const FormatUpgraded& entry, LogPosition position);
 
-  // A trailing field of the snapshot, which is not part of this class's encoding. A snapshot of
-  // version 0.3.0 leaves it empty.
+  // Trailing fields of the snapshot, which are not part of this class's encoding. A snapshot of
+  // version 0.3.0 leaves them empty.
   MachineSet drained_machines;
+  MachineSet interrupted_hosts;  // They or their workers were absent in an epoch with a drain.
 
  private:
   enum class Phase : std::uint8_t { kStable, kPrepared, kRetiring };

@@ -11,7 +11,7 @@ struct EntryApplier {
     registry.cluster_id = record.cluster_id;
     registry.epoch = record.epoch;
     registry.epochs.AppendEpoch(record);
-    registry.placements.SetDraining(record.drained, registry.workers);
+    registry.placements.SetDraining(record.drained, registry.members, registry.workers);
     registry.retention.PinOutcomes(previous_members - registry.members,
                                    registry.decided_step_count);
     registry.jobs.EvictRanks(registry.members);
