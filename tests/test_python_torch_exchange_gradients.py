@@ -333,6 +333,24 @@ def test_backward_through_numpy_dropout_of_a_new_adapter_raises(cluster):
             output.sum().backward()
 
 
+@pytest.mark.xfail(
+    reason="CN80: a reentrant checkpoint hides the mask", raises=pytest.fail.Exception, strict=True
+)
+def test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises(cluster):
+    def add_adapter(rows, weights):
+        return rows + rows * torch.from_numpy(generator.random(rows.shape) < 0.5) * weights
+
+    def run_expert(layer, expert, rows):
+        return checkpoint(add_adapter, rows, adapter, use_reentrant=True).bfloat16()
+
+    checkpoint = pytest.importorskip("torch.utils.checkpoint").checkpoint
+    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch()})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
+
+
 class MaskedProduct(torch.autograd.Function):
     @staticmethod
     def forward(context, adapter, mask):

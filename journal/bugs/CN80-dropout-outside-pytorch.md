@@ -30,4 +30,4 @@ The gradients cannot be compared behind a reentrant checkpoint inside the functi
 ## Test
 
 `test_backward_through_numpy_dropout_of_a_new_adapter_raises`, `test_backward_through_a_random_gradient_raises` and `test_unused_saved_values_change_no_gradient`
-in `tests/test_python_torch_exchange_gradients.py`.
+in `tests/test_python_torch_exchange_gradients.py`. `test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises` is an expected failure.
