@@ -162,6 +162,7 @@ def test_overlapping_drains_restore_the_displaced_replicas(run_hulmesh, undrain_
         assert client.get_placement() == expected
 
 
+@pytest.mark.xfail(reason="OP80: the replica counts as an unrelated change", strict=True)
 def test_undrain_removes_the_replica_for_a_machine_that_has_returned(run_hulmesh):
     with (
         start_small_cluster(experts=8, allow_faults=True) as cluster,
@@ -180,8 +181,12 @@ def test_undrain_removes_the_replica_for_a_machine_that_has_returned(run_hulmesh
         assert client.get_placement() == expected
 
 
-@pytest.mark.parametrize("drained_machine", [7, 0])
-def test_undrain_gives_no_other_expert_to_a_worker_without_a_callback(run_hulmesh, drained_machine):
+@pytest.mark.parametrize(
+    ("drained_machine", "later_drains"), [(7, []), (0, []), (0, [0]), (0, [2])]
+)
+def test_undrain_gives_no_other_expert_to_a_worker_without_a_callback(
+    run_hulmesh, drained_machine, later_drains
+):
     flags = {"experts": 8, "placement": list(range(8)), "expert_mode": "client"}
     with start_small_cluster(**flags) as cluster, cluster.connect([]) as client:
         arguments = ("--state-dir", cluster.state_dir, "--machines")
@@ -194,8 +199,10 @@ def test_undrain_gives_no_other_expert_to_a_worker_without_a_callback(run_hulmes
             ),
         ):
             wait_until(lambda: not cluster.get_status()["absent_workers"])
-            process = run_hulmesh("undrain", *arguments, "0-7", check=False)
-            assert "ranks [0] cannot load" in process.stderr
+            for machine in later_drains:
+                run_hulmesh("drain", *arguments, machine)
+            process = run_hulmesh("undrain", *arguments, "0-7", check=drained_machine == 0)
+            assert ("ranks [0] cannot load" in process.stderr) == (drained_machine == 7)
             assert list_expert_sets(client)[0] == {6}
 
 

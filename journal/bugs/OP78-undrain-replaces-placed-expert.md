@@ -14,12 +14,17 @@ A placement gave a drained machine expert 7, and a worker without a callback sta
 
 ## Fix
 
-It assumes that only if the machine has no other experts now. Otherwise it refuses, and `--keep-placement` applies.
+The switch to such a placement makes it the one that `undrain` restores, with the experts of the other drained machines added. If a drained machine
+still has experts that the saved placement lacks, `undrain` makes no assumption about its worker, and refuses.
+
+## Failed attempts
+
+That refusal alone. A further `drain` removed the new expert first, and the tokens were wrong again.
 
 ## Cost
 
-None.
+After such a placement, `undrain` no longer returns to the one from before the drain.
 
 ## Test
 
-`test_undrain_gives_no_other_expert_to_a_worker_without_a_callback[0]` in `tests/test_drain_safety.py`.
+`test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in `tests/test_drain_safety.py`.

@@ -14,12 +14,13 @@ A drain also gives the experts of absent machines another host, which OP70 took 
 
 ## Fix
 
-The log keeps the machines that were absent, or whose workers were, in an epoch with a drain. A drain explains further replicas of their experts too.
+Open. It is a regression of OP70, whose wrong answer was worse.
 
-## Cost
+## Failed attempts
 
-One more trailing field of the snapshot.
+The log kept the machines that were absent, or whose workers were, in any epoch with a drain, and took further replicas of their experts for a drain's.
+After a restart that was every machine, so `undrain` reverted an operator's placement again. Recording them only in the epoch that adds a drain was not tried.
 
 ## Test
 
-`test_undrain_removes_the_replica_for_a_machine_that_has_returned` in `tests/test_drain_safety.py`.
+`test_undrain_removes_the_replica_for_a_machine_that_has_returned` in `tests/test_drain_safety.py` is an expected failure.

@@ -75,28 +75,43 @@ const PlacementRows& PlacementTable::GetRowsBeforeDrain() const {
   return stored.version == 0 ? config_->placement : stored.rows;
 }
 
-void PlacementTable::SetDraining(const MachineSet& drained, const MachineSet& members,
-                                 const WorkerTable& workers) {
+void PlacementTable::SetDraining(const MachineSet& drained, const WorkerTable& workers) {
   if (drained.IsEmpty()) {
     before_drain_.reset();
   } else if (!before_drain_) {
     before_drain_ = stored_current_;
   } else if (!drained_machines.IsEmpty() && !drained.IsSubsetOf(drained_machines)) {
     const auto original = BuildPlacement(*before_drain_).placement;
-    if (HasUnrelatedChange(*original, workers)) UpdateRowsBeforeDrain(*original);
+    if (HasUnrelatedChange(*original, workers)) UpdateRowsBeforeDrain(*original, drained_machines);
   }
   drained_machines = drained;
-  if (drained.IsEmpty()) {
-    interrupted_hosts = {};
-    return;
-  }
-  interrupted_hosts = interrupted_hosts |
-                      (MachineSet::MakeFull(config_->GetMachineCount()) - members - drained) |
-                      (workers.GetAssignedMachines() - workers.GetAttachedMachines() - drained);
 }
 
-// A drain gives the experts of its machines, and of absent ones, to workers that can load them,
-// where each may displace one redundant replica.
+void PlacementTable::AdoptExpertsOfDrainedMachines(const WorkerTable& workers) {
+  const MachineSet hosts = current_.placement->GetAllHosts() & drained_machines;
+  if (!before_drain_ || hosts.IsEmpty() || config_->expert_mode == ExpertMode::kBuiltin) return;
+  const auto original = BuildPlacement(*before_drain_).placement;
+  MachineSet reassigned_machines;
+  for (int layer = 0; layer < config_->layer_count; ++layer) {
+    const HostLists new_hosts = current_.placement->ListLiveHosts(layer, hosts);
+    const HostLists old_hosts = original->ListLiveHosts(layer, drained_machines);
+    for (int expert = 0; expert < config_->expert_count; ++expert) {
+      for (const MachineId machine : new_hosts[expert]) {
+        // `undrain` can give a worker that loads experts those of the machines that stay drained.
+        const bool is_temporary = !old_hosts[expert].empty() &&
+                                  workers.GetAttachedMachines().Contains(machine) &&
+                                  workers.GetWorker(machine).client.expert_slot_count != 0;
+        if (!is_temporary && std::ranges::count(old_hosts[expert], machine) == 0)
+          reassigned_machines.Insert(machine);
+      }
+    }
+  }
+  if (!reassigned_machines.IsEmpty())
+    UpdateRowsBeforeDrain(*original, drained_machines - reassigned_machines);
+}
+
+// A drain gives its machines' experts to workers that can load them, where each may displace one
+// redundant replica.
 bool PlacementTable::HasUnrelatedChange(const Placement& original,
                                         const WorkerTable& workers) const {
   const int machine_count = config_->GetMachineCount();
@@ -104,8 +119,7 @@ bool PlacementTable::HasUnrelatedChange(const Placement& original,
   const std::size_t row_count = std::max(original.GetRows().size(), current->GetRows().size());
   std::vector<HostLists> drained_hosts(row_count);
   for (std::size_t row = 0; row < row_count; ++row)
-    drained_hosts[row] =
-        original.ListLiveHosts(static_cast<int>(row), drained_machines | interrupted_hosts);
+    drained_hosts[row] = original.ListLiveHosts(static_cast<int>(row), drained_machines);
   const MachineSet assigned_machines = workers.GetAssignedMachines();
   for (const MachineId machine :
        (MachineSet::MakeFull(machine_count) - drained_machines).ToVector()) {
@@ -128,14 +142,15 @@ bool PlacementTable::HasUnrelatedChange(const Placement& original,
   return false;
 }
 
-void PlacementTable::UpdateRowsBeforeDrain(const Placement& original) {
+void PlacementTable::UpdateRowsBeforeDrain(const Placement& original,
+                                           const MachineSet& restored_machines) {
   const int machine_count = config_->GetMachineCount();
   std::vector<PlacementRows> hosted_rows(machine_count);
   std::size_t row_count = 1;
   std::size_t slot_count = 1;
   for (int machine = 0; machine < machine_count; ++machine) {
     std::vector<const Placement*> placements{current_.placement.get()};
-    if (drained_machines.Contains(machine)) placements.push_back(&original);
+    if (restored_machines.Contains(machine)) placements.push_back(&original);
     hosted_rows[machine] = ListHostedExperts(placements, machine, machine_count);
     row_count = std::max(row_count, hosted_rows[machine].size());
     for (const auto& experts : hosted_rows[machine])

@@ -56,8 +56,10 @@ class PlacementTable {
   // The latest requests that have ended, oldest first.
   [[nodiscard]] const std::vector<PlacementResult>& GetResults() const { return results_; }
 
-  void SetDraining(const MachineSet& drained, const MachineSet& members,
-                   const WorkerTable& workers);
+  void SetDraining(const MachineSet& drained, const WorkerTable& workers);
+  // Follows a switch. A placement that assigns a drained machine other experts replaces the one
+  // from before the drain, since that machine's worker may now start with only those.
+  void AdoptExpertsOfDrainedMachines(const WorkerTable& workers);
   void ApplyEntry(const PlacementStaged& entry, LogPosition position);
   void ApplyEntry(const PlacementPrepared& entry, LogPosition position);
   void ApplyEntry(const PlacementSwitched& entry, LogPosition position);
@@ -65,10 +67,9 @@ class PlacementTable {
   void ApplyEntry(const PlacementRetired& entry, LogPosition position);
   void ApplyEntry(const FormatUpgraded& entry, LogPosition position);
 
-  // Trailing fields of the snapshot, which are not part of this class's encoding. A snapshot of
-  // version 0.3.0 leaves them empty.
+  // A trailing field of the snapshot, which is not part of this class's encoding. A snapshot of
+  // version 0.3.0 leaves it empty.
   MachineSet drained_machines;
-  MachineSet interrupted_hosts;  // They or their workers were absent in an epoch with a drain.
 
  private:
   enum class Phase : std::uint8_t { kStable, kPrepared, kRetiring };
@@ -82,7 +83,8 @@ class PlacementTable {
   // Returns whether the current placement differs from `original` by more than the drains explain.
   [[nodiscard]] bool HasUnrelatedChange(const Placement& original,
                                         const WorkerTable& workers) const;
-  void UpdateRowsBeforeDrain(const Placement& original);
+  // Saves the current placement, plus the experts that `restored_machines` have in `original`.
+  void UpdateRowsBeforeDrain(const Placement& original, const MachineSet& restored_machines);
   void EndChange(LogPosition position);
   void AppendResult(PlacementResult result);
 

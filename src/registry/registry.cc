@@ -11,7 +11,7 @@ struct EntryApplier {
     registry.cluster_id = record.cluster_id;
     registry.epoch = record.epoch;
     registry.epochs.AppendEpoch(record);
-    registry.placements.SetDraining(record.drained, registry.members, registry.workers);
+    registry.placements.SetDraining(record.drained, registry.workers);
     registry.retention.PinOutcomes(previous_members - registry.members,
                                    registry.decided_step_count);
     registry.jobs.EvictRanks(registry.members);
@@ -96,6 +96,10 @@ struct EntryApplier {
     registry.decided_step_count = entry.decided_step_count;
     registry.format1_step_count = entry.decided_step_count;
     registry.placements.ApplyEntry(entry, registry.position);
+  }
+  void operator()(const PlacementSwitched& entry) const {
+    registry.placements.ApplyEntry(entry, registry.position);
+    registry.placements.AdoptExpertsOfDrainedMachines(registry.workers);
   }
   template <typename PlacementEntry>
   void operator()(const PlacementEntry& entry) const {
