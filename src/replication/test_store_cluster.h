@@ -22,6 +22,8 @@ inline constexpr ClusterId kTestCluster = 0xC1;
 inline ClusterConfig MakeTestConfig(std::string_view topology = "2x2x1") {
   ClusterConfig config;
   config.topology = MakeTopology(topology);
+  config.expert_count = 1;
+  config.placement = {std::vector<ExpertId>(config.GetMachineCount())};
   config.hidden_size = kTestHiddenSize;
   config.retained_step_count = 3;
   return config;
@@ -128,6 +130,7 @@ class TestStoreCluster {
 
   explicit TestStoreCluster(ClusterConfig cluster_config = MakeTestConfig(), bool starts = true)
       : config(std::move(cluster_config)) {
+    registry.placements.BindConfig(config);
     for (int id = 0; id < config.GetMachineCount(); ++id) {
       machines.emplace_back(*this, static_cast<MachineId>(id));
     }
