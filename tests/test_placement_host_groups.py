@@ -250,6 +250,10 @@ def test_status_names_the_experts_that_a_running_model_lacks():
         assert cluster.get_status()["unhosted_experts"] == []
         assert not is_served(first)
         assert cluster.get_status()["unhosted_experts"] == [1, 2, 3]
+        first.exchange({0: (rows, np.zeros_like(expert_ids), weights)})
+        assert cluster.get_status()["unhosted_experts"] == []
+        assert not is_served(first)
+        assert cluster.get_status()["unhosted_experts"] == [1, 2, 3]
         first.apply_placement([TWO_REPLICAS])
         assert cluster.get_status()["unhosted_experts"] == []
 

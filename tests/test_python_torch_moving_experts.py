@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import shutil
+import threading
 
 import pytest
 
@@ -414,16 +415,24 @@ def test_rebalancer_replaces_only_unmodified_experts_of_a_dead_process(
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
 
+def assert_parameters_have_slot_order(model, slots):
+    """Both orders are those of version 0.3.0."""
+    keys = [(layer, expert) for layer in range(3) for expert in slots]
+    experts = model.expert_parallelism.get_expert_parameters()
+    assert list(experts) == keys
+    assert {tuple(each) for each in experts.values()} == {("gate_up_proj", "down_proj")}
+    assert [id(each) for name, each in model.named_parameters() if ".experts." in name] == [
+        id(experts[key][name]) for key in keys for name in ("down_proj", "gate_up_proj")
+    ]
+
+
 def test_order_of_the_parameters_depends_only_on_the_placement(checkpoint):
     def check_rank(rank, model, barrier):
         open_iterator = model.model.layers[0].mlp.experts.parameters()
         next(open_iterator)
         swap_experts(rank, model, barrier)
         assert len(list(open_iterator)) == 7
-        keys = list(model.expert_parallelism.get_expert_parameters())
-        assert keys == sorted(keys)
-        parameters = [each for name, each in model.named_parameters() if ".experts." in name]
-        assert list(map(id, parameters)) == list(map(id, list_expert_parameters(model)))
+        assert_parameters_have_slot_order(model, SWAPPED_ROW[4 * rank : 4 * rank + 4])
 
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
@@ -444,45 +453,116 @@ def test_first_expert_of_a_process_is_frozen_like_its_layer(checkpoint, is_initi
         run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
 
 
-@pytest.mark.xfail(strict=True, reason="the experts are sorted by id (CN87)")
 def test_parameters_have_the_slot_order_of_the_release(checkpoint):
     def check_rank(rank, model, barrier):
-        names = model.model.layers[0].mlp.experts.local_experts
-        assert list(map(int, names)) == row[4 * rank : 4 * rank + 4]
+        assert_parameters_have_slot_order(model, row[4 * rank : 4 * rank + 4])
 
     row = [5, 0, 7, 2, 4, 1, 6, 3]
     with start_model_cluster(row=row) as cluster:
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
 
 
-def test_training_raises_if_a_first_expert_is_frozen_and_nothing_else_is_trainable(checkpoint):
-    def check_rank(rank, model, barrier):
-        def select_experts():
-            for name, parameter in model.named_parameters():
-                parameter.requires_grad_(".experts." in name)
+@pytest.mark.parametrize(
+    "patterns", [[".experts."], [".gate."], [".experts.", "lm_head"], ["down_proj"]], ids=str
+)
+def test_first_expert_of_a_process_has_the_flags_of_the_other_processes(checkpoint, patterns):
+    def is_selected(name):
+        return any(pattern in name for pattern in patterns)
 
-        select_experts()
-        swap_experts(rank, model, barrier)
-        with pytest.raises(hulmesh.Error, match="set requires_grad after the last move"):
-            run_backward(model, rank)
-        select_experts()
-        run_backward(model, rank)
-        assert any(each.grad is not None for each in list_expert_parameters(model))
-
-    with start_model_cluster(2, [*range(8), *[-1] * 8]) as cluster:
-        run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
-
-
-@pytest.mark.xfail(strict=True, reason="a process without experts infers requires_grad (CN86)")
-def test_first_expert_of_a_process_is_frozen_if_only_the_routers_train(checkpoint):
     def check_rank(rank, model, barrier):
         for name, parameter in model.named_parameters():
-            parameter.requires_grad_(".gate." in name)
+            parameter.requires_grad_(is_selected(name))
         swap_experts(rank, model, barrier)
-        assert not any(each.requires_grad for each in list_expert_parameters(model))
+        for name, parameter in model.named_parameters():
+            assert parameter.requires_grad == is_selected(name), name
+        run_backward(model, rank)
+        has_gradient = any(each.grad is not None for each in list_expert_parameters(model))
+        assert has_gradient == (patterns != [".gate."])
 
     with start_model_cluster(2, [*range(8), *[-1] * 8]) as cluster:
         run_model_ranks(cluster, check_rank, checkpoint=checkpoint)
+
+
+def test_process_gets_no_first_expert_while_the_others_differ_in_their_flags(checkpoint):
+    def check_rank(rank, model, barrier):
+        model.requires_grad_(rank == 0)
+        row = [*range(8), 0, -1, -1, -1]
+        assert_swap_is_rejected(rank, model, barrier, "layer 0 differ in requires_grad", row)
+
+    models = [create_model() for _ in range(3)]
+    with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
+        run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
+
+
+@pytest.mark.xfail(strict=True, reason="flags are exchanged only during a preparation (CN86)")
+def test_first_expert_from_a_missed_placement_is_frozen_like_the_others(model_job):
+    cluster, operator, models = model_job
+    operator.apply_placement([MOVED_ROW])
+    wait_until(lambda: not any(".experts." in name for name in models[0].state_dict()))
+    for model in models:
+        model.requires_grad_(False)
+    with stop_machines(cluster, [0]):
+        operator.apply_placement([REPLICA_ROW])
+    assert {each.requires_grad for each in list_expert_parameters(models[0])} == {False}
+
+
+def negate_named_experts(model):
+    for name, parameter in model.named_parameters():
+        if ".experts." in name:
+            parameter.data.neg_()
+
+
+def insert_callback(monkeypatch, model, method_name, callback):
+    """Runs `callback` before the next call of a method of the model's LocalExperts."""
+    experts = model.expert_parallelism._experts
+    method = getattr(experts, method_name)
+
+    def call_method(*arguments):
+        monkeypatch.setattr(experts, method_name, method)
+        callback()
+        return method(*arguments)
+
+    monkeypatch.setattr(experts, method_name, call_method)
+
+
+def test_overwritten_replica_of_an_abandoned_placement_is_dropped(model_job, monkeypatch):
+    def overwrite_and_reject():
+        for model in models:
+            negate_named_experts(model)
+        raise hulmesh.Error("injected rejection")
+
+    _, operator, models = model_job
+    insert_callback(monkeypatch, models[1], "check_trainable_names", overwrite_and_reject)
+    with pytest.raises(hulmesh.Error, match="injected rejection"):
+        operator.apply_placement([REPLICA_ROW])
+    wait_until(lambda: list_local_experts(models[1]) == [4, 5, 6, 7])
+    for model in models:
+        assert_logits_are_close(compute_logits(model), compute_negated_logits(slice(8)))
+
+
+@pytest.mark.parametrize(
+    "overwrite_experts",
+    [
+        negate_experts,
+        pytest.param(
+            negate_named_experts,
+            marks=pytest.mark.xfail(reason="model.parameters() has retiring experts (PL55)"),
+        ),
+    ],
+)
+def test_all_processes_may_overwrite_their_experts_during_a_move(
+    model_job, monkeypatch, overwrite_experts
+):
+    _, operator, models = model_job
+    is_overwritten = threading.Event()
+    insert_callback(monkeypatch, models[0], "drop_experts", lambda: is_overwritten.wait(3))
+    operator.apply_placement([MOVED_ROW])
+    for model in models:
+        overwrite_experts(model)
+    is_overwritten.set()
+    wait_until(lambda: not models[0].expert_parallelism._experts._assigned_keys)
+    for model in models:
+        assert_logits_are_close(compute_logits(model), compute_negated_logits(slice(8)))
 
 
 def test_experts_of_a_frozen_layer_stay_trainable_through_a_drain(checkpoint):

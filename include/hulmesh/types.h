@@ -188,6 +188,9 @@ struct ReplicaStatus {
   std::vector<std::vector<Ranks>> prepared_hosts;
   Ranks modified_ranks;
   Ranks inconsistent_ranks;
+  // The rank's experts in slot order. `prepared_slots` has no row if no placement is prepared.
+  PlacementMap current_slots;
+  PlacementMap prepared_slots;
 };
 using ReplicaCallback = std::function<void(int rank, const ReplicaStatus& status)>;
 

@@ -21,7 +21,8 @@ The log has each worker's [weight state](../../src/commit/README.md#modified-wei
 - For any other change, a returning worker gets the hosts of its experts. If a changed expert has a host that it has not approved, it declares
   the model inconsistent, and all processes raise until the previous placement is applied. Its own pass waits for that check.
 
-One part is open. A write that the owner has not declared gives the others the checkpoint's weights until the owner has returned: one that no step has used
+One part is open, for a command or an explicit placement while the owner is detached from its machine (PL56 closes the other cases).
+A write that the owner has not declared gives the others the checkpoint's weights until the owner has returned: one that no step has used
 yet, or one through `.data` that changes only inner rows. For the first, no fix keeps repairs working: the write may happen during the outage, so the others
 see the same events as with an unchanged owner. The second would need a checksum of the whole expert in every call.
 

@@ -10,24 +10,25 @@ A process started on a drained machine, and the program froze all but the expert
 
 ## Cause
 
-A process without experts infers their `requires_grad` from the other parameters of the layer (PL54).
+A process without experts inferred their `requires_grad` from the other parameters of the layer (PL54).
 
 ## Fix
 
-If that has frozen experts, and the process has no trainable parameter at all, its next training pass raises on all processes.
+The inference is gone. While a placement is prepared, each process shows its experts' flags in the model id of an idle client. One that gets its first expert in a layer reads them from the status, and rejects the placement if they differ.
 
 ## What remains
 
-The inference is still wrong, with no error, if only some of the layer's other parameters train beside frozen experts, or if the experts train beside a parameter outside their layer. Set `requires_grad` after the last move.
+If the process misses the preparation, or no available process has an expert in that layer, the expert gets the flags that the process last knew. For one that never had an expert, those are the ones from `parallelize`, as in version 0.3.0.
 
 ## Failed attempts
 
-Empty placeholder parameters would record the caller's selection. They were not built, since FSDP would then reject each process without experts. Taking the flags from the expert's previous host is untried; the cluster does not record them.
+Raising in the next training pass if the inference had frozen everything: a repeated batch then trained only some experts. A lasting error could not be cleared, since setting a flag to its current value is invisible.
+Empty placeholder parameters would record the caller's selection. They were not built, since FSDP would then reject each process without experts.
 
 ## Cost
 
-One error for a program that trains only tensors outside the model after such a move.
+Each process connects one more client during each change of the placement.
 
 ## Test
 
-`test_training_raises_if_a_first_expert_is_frozen_and_nothing_else_is_trainable`, and `test_first_expert_of_a_process_is_frozen_if_only_the_routers_train`, an expected failure, in `tests/test_python_torch_moving_experts.py`.
+`test_first_expert_of_a_process_has_the_flags_of_the_other_processes` and the two tests after it, of which the last is an expected failure, in `tests/test_python_torch_moving_experts.py`.

@@ -1,4 +1,4 @@
-# CN87: an optimizer's state of version 0.3.0 does not match the parameters (open)
+# CN87: an optimizer's state of version 0.3.0 does not match the parameters
 
 ## Found by
 
@@ -14,12 +14,16 @@ PL53's fix sorted the experts by id, where version 0.3.0 had the order of the sl
 
 ## Fix
 
-None. To resume such a state, give the optimizer the parameters in that version's order.
+Both orders are those of version 0.3.0 again. `LoadExperts` has the rank's slots in the current and the prepared placement, so the experts have their final order before the switch.
+
+## Cost
+
+Two fields in the client protocol.
 
 ## Failed attempts
 
-Sorting by slot restored the moments. But a worker gets a prepared placement's experts by id, and could read the slots only after the switch. An optimizer that was created just after a move would thus have had PL53 again, so it was reverted.
+Sorting by slot without those fields restored the moments. But a worker got a prepared placement's experts by id, and could read the slots only after the switch. An optimizer that was created just after a move would thus have had PL53 again, so it was reverted.
 
 ## Test
 
-`test_parameters_have_the_slot_order_of_the_release` in `tests/test_python_torch_moving_experts.py`, an expected failure.
+`test_parameters_have_the_slot_order_of_the_release` in `tests/test_python_torch_moving_experts.py`.

@@ -14,7 +14,7 @@ The status had the hosts only of the models whose machines have all experts.
 
 ## Fix
 
-It also has those of a model with a running job whose latest failure is `MODEL_MISMATCH`. A smaller model whose tokens pick only its own experts raises no alarm.
+It also has those of a model with a running job whose latest step has failed with `MODEL_MISMATCH`. A smaller model whose tokens pick only its own experts raises no alarm.
 
 ## Cost
 

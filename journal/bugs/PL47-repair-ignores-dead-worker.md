@@ -25,7 +25,7 @@ a running model, as in PL45.
 
 ## Cost
 
-A field in the client protocol. The experts of a worker that is only paused, or still loading, get replicas too, so the open part of CN65 also applies to such a process.
+A field in the client protocol. The experts of a worker that is only paused, or still loading, get replicas too, unless it is a process of a parallelized model (PL56).
 
 ## Test
 

@@ -18,7 +18,7 @@ Only a worker without a load callback describes itself so. That also makes the o
 
 ## Cost
 
-None measured.
+It caused PL55 and PL56.
 
 ## Test
 

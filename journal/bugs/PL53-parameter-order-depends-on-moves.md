@@ -15,7 +15,7 @@ The parameters were in the order of their loads, and PyTorch matches an optimize
 
 ## Fix
 
-The experts are sorted by layer and id, and each change replaces the dictionary.
+The experts are sorted by layer and slot (sorting by id caused CN87), and each change replaces the dictionary.
 
 ## Cost
 

@@ -14,11 +14,11 @@ A new expert took `requires_grad` from the other experts of its layer (CN59). Wi
 
 ## Fix
 
-If all other original parameters of the decoder layer were frozen, or all unfrozen, while the process had no expert there, the new expert follows them.
+The process takes the flags of the other processes' experts. CN86 has the mechanism, its cost and its open part.
 
-## Cost
+## Failed attempts
 
-A process without experts cannot tell a frozen layer from one that is frozen except for its experts. The latter must now be set after the last move, as the manual says for selected experts.
+Inferring the flags from the layer's other parameters caused CN86.
 
 ## Test
 

@@ -56,6 +56,8 @@ class ReplicaStatus:
     experts: list[list[int]]
     hosts: list[list[list[int]]]
     prepared_hosts: list[list[list[int]]]
+    current_slots: list[list[int]]
+    prepared_slots: list[list[int]]
     modified_ranks: list[int]
     inconsistent_ranks: list[int]
 

@@ -129,7 +129,9 @@ void BindConnect(py::module_& module) {
       .def_readonly("hosts", &ReplicaStatus::hosts)
       .def_readonly("prepared_hosts", &ReplicaStatus::prepared_hosts)
       .def_readonly("modified_ranks", &ReplicaStatus::modified_ranks)
-      .def_readonly("inconsistent_ranks", &ReplicaStatus::inconsistent_ranks);
+      .def_readonly("inconsistent_ranks", &ReplicaStatus::inconsistent_ranks)
+      .def_readonly("current_slots", &ReplicaStatus::current_slots)
+      .def_readonly("prepared_slots", &ReplicaStatus::prepared_slots);
   py::class_<ClientOptions>(module, "ClientOptions")
       .def(py::init())
       .def_readwrite("ranks", &ClientOptions::ranks)

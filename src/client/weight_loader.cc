@@ -126,8 +126,9 @@ std::string WeightLoader::RunReplicaCallback(std::size_t rank_index, const LoadE
   const ReplicaReport& report = request.replicas;
   return calls_.Run(
       [&] {
-        replica_callback_(rank, {request.experts, report.hosts, report.prepared_hosts,
-                                 report.modified_ranks, report.inconsistent_ranks});
+        replica_callback_(
+            rank, {request.experts, report.hosts, report.prepared_hosts, report.modified_ranks,
+                   report.inconsistent_ranks, report.current_slots, report.prepared_slots});
       },
       [&] { return fmt::format("rank {} failed to check its replicas", rank); }, false);
 }

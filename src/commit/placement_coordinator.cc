@@ -4,6 +4,7 @@
 
 #include "commit/placement_staging.h"
 #include "registry/attached_hosts.h"
+#include "registry/replica_approval.h"
 
 namespace hulmesh {
 namespace {
@@ -26,22 +27,6 @@ const ClientDescription* FindFixedPlacementClient(const Registry& registry,
 std::string DescribeFixedPlacement(const ClientDescription& client) {
   return fmt::format("the placement cannot change while {} is connected: it assumes a fixed one",
                      client.process);
-}
-
-// Returns the machines that gain one of `owner`'s current experts in the prepared placement.
-MachineSet FindNewReplicaHosts(const PlacementTable& table, MachineId owner, int machine_count) {
-  const Placement& current = *table.GetCurrent().placement;
-  const Placement& prepared = *table.FindPrepared()->placement;
-  const PlacementRows rows = ListHostedExperts({{&current, &prepared}}, owner, machine_count);
-  MachineSet new_hosts;
-  for (int layer = 0; layer < std::ssize(rows); ++layer) {
-    for (const ExpertId expert : rows[layer]) {
-      const MachineSet hosts(current.GetHosts(layer, expert));
-      if (hosts.Contains(owner))
-        new_hosts = new_hosts | (MachineSet(prepared.GetHosts(layer, expert)) - hosts);
-    }
-  }
-  return new_hosts;
 }
 
 }  // namespace
@@ -158,21 +143,27 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
                                              std::vector<LogEntry>& entries) {
   const PlacementTable& table = registry_.placements;
   const std::uint64_t request_id = table.GetPreparation().request_id;
-  if (std::string error = RejectOutdatedReplicas(); !error.empty()) {
+  const auto request = std::ranges::find(
+      requests_, request_id, [](const Request& each) { return each.message.request_id; });
+  // The rebalancer's request dies with its root, and no repair begins until the change has ended.
+  const bool may_be_rebalancing = request == requests_.end() && config_.rebalance_slot_count > 0;
+  const bool is_automatic =
+      may_be_rebalancing || (request != requests_.end() && request->message.is_automatic);
+  const bool is_computed = request != requests_.end() && request->message.basis.has_value();
+  // An operator's command asserts the end of the processes on dead and drained machines.
+  MachineSet protected_hosts;
+  if (is_computed) protected_hosts = registry_.members - registry_.epochs.GetLatestRecord().drained;
+  if (is_automatic) protected_hosts = MachineSet::MakeFull(config_.GetMachineCount());
+  if (std::string error = RejectOutdatedReplicas(protected_hosts); !error.empty()) {
     entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});
     return;
   }
-  const auto request = std::ranges::find(
-      requests_, request_id, [](const Request& each) { return each.message.request_id; });
-  const bool is_computed = request != requests_.end() && request->message.basis.has_value();
   std::string error = DescribeLostService(is_computed);
   if (error.empty()) {
     entries.emplace_back(PlacementSwitched{});
     return;
   }
   lost_host_time_ = std::min(lost_host_time_, now);
-  // The rebalancer's request dies with its root, and no repair begins until the change has ended.
-  const bool may_be_rebalancing = request == requests_.end() && config_.rebalance_slot_count > 0;
   if (is_computed || may_be_rebalancing)
     deadline = std::min(deadline, lost_host_time_ + kComputedRequestTimeout);
   if (request == requests_.end())
@@ -180,24 +171,25 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
   if (now >= deadline) entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});
 }
 
-std::string PlacementCoordinator::RejectOutdatedReplicas() {
+std::string PlacementCoordinator::RejectOutdatedReplicas(const MachineSet& protected_hosts) {
   const WorkerTable& workers = registry_.workers;
+  const int machine_count = config_.GetMachineCount();
   for (std::size_t owner = 0; owner < workers.weight_states.size(); ++owner) {
-    const std::string& model_id = workers.GetWorker(owner).client.model_id;
-    // An inconsistent model serves nothing, and needs its previous placement.
-    if (workers.weight_states[owner] != WeightState::kModified ||
-        !workers.FindMachinesInState(model_id, WeightState::kInconsistent).IsEmpty())
+    const bool is_modified = workers.weight_states[owner] == WeightState::kModified;
+    if (!is_modified && (!protected_hosts.Contains(owner) || workers.GetWorker(owner).is_attached ||
+                         HasWorkerLeft(registry_, owner)))
       continue;
-    // An absent receiver may restart and load the checkpoint while the change remains in force.
-    // Without any attached process, a restart discards the change instead.
-    if (!workers.IsModelRunning(model_id)) continue;
-    MachineSet hosts;
-    for (const MachineId host :
-         FindNewReplicaHosts(registry_.placements, owner, config_.GetMachineCount()).ToVector()) {
-      if (workers.GetWorker(host).client.model_id == model_id) hosts.Insert(host);
-    }
+    const MachineSet hosts = FindCheckpointReceivers(registry_, owner, machine_count);
     if (hosts.IsEmpty()) continue;
     RecordFailedHosts(MachineRanges(hosts));
+    if (!is_modified) {
+      return fmt::format(
+          "the process of rank={} may return with modified experts, so ranks {} cannot load them; "
+          "if it has ended, run `hulmesh {}`",
+          owner, hosts.ToString(),
+          registry_.members.Contains(owner) ? fmt::format("drain --machines {}", owner)
+                                            : "place --exclude-dead --apply");
+    }
     return fmt::format(
         "an expert of rank={} differs from the checkpoint, so ranks {} cannot load that rank's "
         "experts; restart its process, or all processes of its model, to discard the change",

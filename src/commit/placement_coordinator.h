@@ -67,7 +67,8 @@ class PlacementCoordinator {
   void FinishPreparation(Time deadline, Time now, std::vector<LogEntry>& entries);
   // Returns an error if an attached worker would get a replica of an expert whose host has declared
   // WeightState::kModified. That host rejects the placement itself only if it is available.
-  [[nodiscard]] std::string RejectOutdatedReplicas();
+  // On `protected_hosts`, a detached worker that may return counts as modified.
+  [[nodiscard]] std::string RejectOutdatedReplicas(const MachineSet& protected_hosts);
   // Returns DescribeLostHost of the first model for which that is not empty.
   [[nodiscard]] std::string DescribeLostService(bool is_computed) const;
   // Returns an empty string if no served expert has only unserving hosts in the prepared placement,

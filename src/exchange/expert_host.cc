@@ -3,6 +3,7 @@
 #include "exchange/expert_messages.h"
 #include "numeric/builtin_expert.h"
 #include "protocol/limits.h"
+#include "registry/replica_approval.h"
 
 namespace hulmesh {
 namespace {
@@ -65,7 +66,8 @@ void ExpertHost::HandleRegistryChanged() {
                                       context_.config.GetMachineCount())) {
     worker_->drop_request_id = first_request_id_ + requests_.size();
   }
-  worker_->loader.FollowReplicas(context_.registry, context_.machine);
+  worker_->loader.FollowReplicas(context_.registry, context_.machine,
+                                 context_.config.GetMachineCount());
 }
 
 ExpertHost::Request* ExpertHost::FindRequest(std::uint64_t request_id) {
@@ -115,9 +117,13 @@ ExpertLoadState ExpertHost::GetLoadState() const {
   if (!worker_) return {!context_.registry.workers.GetWorker(context_.machine).is_attached};
   ExpertLoadState state = worker_->loader.GetState();
   if (IsWorkerAvailable() || context_.registry.placements.FindPrepared() == nullptr) return state;
+  // Only the worker knows of a write that no step has used.
+  const bool needs_approval = !FindCheckpointReceivers(context_.registry, context_.machine,
+                                                       context_.config.GetMachineCount())
+                                   .IsEmpty();
   if (IsLastPreparedHost()) {
     state.is_loaded = false;
-  } else if (!worker_->loader.GainsExperts()) {
+  } else if (!worker_->loader.GainsExperts() && !needs_approval) {
     return {};
   }
   if (!state.is_loaded && pause_time_ <= context_.now - kPausedLoadTimeout)

@@ -53,6 +53,19 @@ std::vector<HostLists> ListReplicaHosts(
   return rows;
 }
 
+// Returns the experts of `machine` in slot order, or no row if `placement` is null.
+PlacementRows ListSlotExperts(const VersionedPlacement* placement, MachineId machine,
+                              int machine_count) {
+  PlacementRows rows;
+  if (placement == nullptr) return rows;
+  for (const std::span<const ExpertId> row : placement->placement->GetRows()) {
+    const std::size_t slot_count = row.size() / machine_count;
+    const auto slots = row.subspan(machine * slot_count, slot_count);
+    std::erase(rows.emplace_back(slots.begin(), slots.end()), kNoExpert);
+  }
+  return rows;
+}
+
 }  // namespace
 
 bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId machine,
@@ -83,7 +96,7 @@ bool ExpertLoader::FollowPlacement(const PlacementTable& placements, MachineId m
   return drops_experts;
 }
 
-void ExpertLoader::FollowReplicas(const Registry& registry, MachineId machine) {
+void ExpertLoader::FollowReplicas(const Registry& registry, MachineId machine, int machine_count) {
   const WorkerTable& workers = registry.workers;
   const ClientDescription& client = workers.GetWorker(machine).client;
   if (!client.LoadsOnRequest() || client.model_id.empty()) return;
@@ -101,6 +114,10 @@ void ExpertLoader::FollowReplicas(const Registry& registry, MachineId machine) {
                ListReplicaHosts(required_experts_, {&table.GetCurrent(), table.FindRetiring()}));
   update_field(replicas_.prepared_hosts,
                ListReplicaHosts(required_experts_, {table.FindPrepared()}));
+  update_field(replicas_.current_slots,
+               ListSlotExperts(&table.GetCurrent(), machine, machine_count));
+  update_field(replicas_.prepared_slots,
+               ListSlotExperts(table.FindPrepared(), machine, machine_count));
 }
 
 void ExpertLoader::RepeatRequest() {

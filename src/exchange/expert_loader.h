@@ -15,7 +15,7 @@ class ExpertLoader {
   // Returns true if a confirmed expert is no longer required. It is unconfirmed from then on.
   bool FollowPlacement(const PlacementTable& placements, MachineId machine, int machine_count);
   // Updates LoadExperts::replicas. Must follow each FollowPlacement.
-  void FollowReplicas(const Registry& registry, MachineId machine);
+  void FollowReplicas(const Registry& registry, MachineId machine, int machine_count);
   // The worker has attached again. It still holds its confirmed experts.
   void RepeatRequest();
   [[nodiscard]] bool HasRequest() const { return needs_request_ && !requested_experts_; }

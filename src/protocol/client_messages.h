@@ -380,7 +380,10 @@ struct ReplicaReport {
   std::vector<HostLists> prepared_hosts;
   std::vector<MachineId> modified_ranks;
   std::vector<MachineId> inconsistent_ranks;
-  HULMESH_FIELDS(hosts, prepared_hosts, modified_ranks, inconsistent_ranks)
+  std::vector<std::vector<ExpertId>> current_slots;
+  std::vector<std::vector<ExpertId>> prepared_slots;
+  HULMESH_FIELDS(hosts, prepared_hosts, modified_ranks, inconsistent_ranks, current_slots,
+                 prepared_slots)
 };
 
 // Names all experts that the worker must hold from now on; it may drop any other. Sent whenever the
@@ -547,7 +550,8 @@ struct ApplyPlacementRequest {
   // Set if `rows` are computed from the cluster's state. The request then fails with
   // kOutdatedBasisError if that state has changed, and takes no expert's last serving host.
   std::optional<PlacementBasis> basis;
-  HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis)
+  bool is_automatic = false;  // The rebalancer's, which no operator has requested.
+  HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis, is_automatic)
 };
 
 inline constexpr const char* kOutdatedBasisError =

@@ -402,7 +402,8 @@ void Rebalancer::RequestNextChange(Time now) {
   host_.RequestPlacement(
       {*request_id_, kLoadTimeout.count(),
        MakePlacementRows(layers, state_.config.GetMachineCount()),
-       PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained}});
+       PlacementBasis{state_.registry.placements.GetCurrent().version, state_.record.drained},
+       /*is_automatic=*/true});
 }
 
 void Rebalancer::FinishChange(Time now) {

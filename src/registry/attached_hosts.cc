@@ -52,8 +52,9 @@ std::vector<ModelHosts> ListRequiredModels(const Registry& registry) {
     for (const Job& job : registry.jobs.GetJobs()) {
       if (!job.start || job.start->model_id != model_id || !job.HasLiveClient()) continue;
       model.has_running_job = true;
+      const bool has_recovered = job.is_running && job.next_index > job.start->index;
       model.has_mismatched_job |=
-          job.failure && job.failure->failure.code == FailureCode::kModelMismatch;
+          !has_recovered && job.failure && job.failure->failure.code == FailureCode::kModelMismatch;
     }
     if (model.has_running_job ||
         (model.has_all_experts && !group.serving_hosts.IsSubsetOf(drained)))

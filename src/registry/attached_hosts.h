@@ -11,7 +11,7 @@ struct ModelHosts {
   HostGroup group;  // Its serving hosts have an attached worker.
   bool has_running_job = false;
   bool has_all_experts = false;     // On the group's machines, dead ones included.
-  bool has_mismatched_job = false;  // A running job's latest failure is kModelMismatch.
+  bool has_mismatched_job = false;  // A job's latest step has failed with kModelMismatch.
 };
 
 // Returns the models that jobs depend on: those with an attached worker and a running job, and

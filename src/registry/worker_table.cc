@@ -26,6 +26,10 @@ MachineSet WorkerTable::GetAssignedMachines() const {
   return machines;
 }
 
+WeightState WorkerTable::GetWeightState(MachineId machine) const {
+  return machine < weight_states.size() ? weight_states[machine] : WeightState::kUndeclared;
+}
+
 bool WorkerTable::IsModelRunning(const std::string& model_id) const {
   return std::ranges::any_of(workers_, [&](const WorkerRecord& worker) {
     return worker.is_attached && worker.client.model_id == model_id;
@@ -48,7 +52,8 @@ void WorkerTable::UpdateWeightStates(const ClientDescription& client, const Mach
     const auto* suffix = std::ranges::find(
         kWeightStateSuffixes, std::string_view(client.model_id).substr(worker.model_id.size()));
     if (suffix == kWeightStateSuffixes.end()) continue;
-    if (machine >= weight_states.size()) weight_states.resize(machine + 1);
+    if (machine >= weight_states.size())
+      weight_states.resize(machine + 1, WeightState::kUndeclared);
     weight_states[machine] = static_cast<WeightState>(suffix - kWeightStateSuffixes.begin());
   }
 }
@@ -59,7 +64,7 @@ void WorkerTable::ResetWeightStates(const ClientDescription& new_worker, Machine
   for (std::size_t index = 0; index < weight_states.size(); ++index) {
     if (index == machine ||
         (!is_model_running && GetWorker(index).client.model_id == new_worker.model_id))
-      weight_states[index] = WeightState::kOriginal;
+      weight_states[index] = WeightState::kUndeclared;
   }
 }
 

@@ -27,6 +27,7 @@ enum class WeightState : std::uint8_t {
   kOriginal,
   kModified,      // Another worker of the model would load other weights.
   kInconsistent,  // A placement has been installed despite that.
+  kUndeclared,    // The worker is no process of a parallelized model.
 };
 
 // By WeightState. python/hulmesh/transformers/_replica_guard.py has the same strings.
@@ -40,9 +41,10 @@ class WorkerTable {
   [[nodiscard]] MachineSet GetAttachedMachines() const;
   // Returns the machines that have, or have had, a worker.
   [[nodiscard]] MachineSet GetAssignedMachines() const;
+  [[nodiscard]] WeightState GetWeightState(MachineId machine) const;
   // Returns whether an attached worker has `model_id`.
   [[nodiscard]] bool IsModelRunning(const std::string& model_id) const;
-  // Returns the machines whose latest worker has `model_id` and `state`, which is not kOriginal.
+  // Returns the machines whose latest worker has `model_id` and `state`, which is not kUndeclared.
   [[nodiscard]] MachineSet FindMachinesInState(const std::string& model_id,
                                                WeightState state) const;
 

@@ -2,7 +2,6 @@
 
 import gc
 import hashlib
-import re
 import threading
 import weakref
 from collections.abc import Iterable
@@ -11,7 +10,7 @@ from typing import Any, TypeAlias
 import torch
 
 from hulmesh.errors import Error, InvalidArgument
-from hulmesh.transformers._weights import WeightSource, find_experts_modules
+from hulmesh.transformers._weights import WeightSource
 from hulmesh.transformers._wrappers import ExpertParameters
 
 ExpertKey: TypeAlias = tuple[int, int]  # The MoE layer and the expert.
@@ -37,20 +36,6 @@ def _compute_checksum(weights: dict[str, Any]) -> bytes:
 
 def _find_trainable_names(parameters: ExpertParameters) -> frozenset[str]:
     return frozenset(name for name, each in parameters.items() if each.requires_grad)
-
-
-def _replace_experts(module: Any, experts: dict[str, ExpertParameters]) -> None:
-    """Sorts `experts`, since an optimizer's state is saved by index. Uses a new dictionary, since
-    another thread may be iterating over the parameters."""
-    module.local_experts._modules = dict(sorted(experts.items(), key=lambda item: int(item[0])))
-
-
-def _list_dense_parameters(model: Any, name: str) -> list[tuple[dict[str, Any], str]]:
-    """Returns the dictionary and key of each parameter of the decoder layer that contains the
-    experts module `name`, which must be empty."""
-    match = re.match(r"(.*\.\d+)\.", name)
-    layer = model.get_submodule(match[1]) if match else model
-    return [(each._parameters, key) for each in layer.modules() for key in each._parameters]
 
 
 def _format_key(key: ExpertKey) -> str:
@@ -81,12 +66,9 @@ class LocalExperts:
         self._kept_keys: set[ExpertKey] = set()
         self._outdated_keys: set[ExpertKey] = set()
         self._dropped_parameters: list[weakref.ref[torch.Tensor]] = []
-        self._has_inferred_freezing = False  # Of a layer's first expert, until a training pass.
-        self._dense_parameters = [
-            _list_dense_parameters(model, name) for name in find_experts_modules(model)
-        ]
-        # By layer, as of the latest update of its `trainable_names`.
-        self._dense_flags = [self._read_dense_flags(layer) for layer in range(len(modules))]
+        self._slot_indexes: dict[ExpertKey, int] = {}
+        # Those that an installed placement has assigned. The others were loaded for a prepared one.
+        self.installed_keys: set[ExpertKey] = set()
 
     def list_parameters(self) -> list[torch.nn.Parameter]:
         return [each for weights in list(self.weights.values()) for each in weights.values()]
@@ -100,7 +82,32 @@ class LocalExperts:
 
     def preload_experts(self, experts: list[list[int]]) -> None:
         """Reads `experts` before the cluster assigns them; see `drop_unassigned_experts`."""
+        self.set_slot_order(experts)
         self._read_experts(self.list_keys(experts))
+
+    def set_slot_order(self, experts: list[list[int]]) -> None:
+        """Orders the parameters like `experts`, since an optimizer's state is saved by index."""
+        with self._lock:
+            self._slot_indexes = {key: index for index, key in enumerate(self.list_keys(experts))}
+            for layer, module in enumerate(self._modules):
+                self._replace_experts(layer, dict(module.local_experts))
+            self._replace_weights(self.weights)
+
+    def read_trainable_masks(self) -> list[int | None]:
+        """Returns one bit for each parameter name of each layer, or None if it has no expert."""
+        masks: list[int | None] = []
+        with self._lock:
+            for layer, module in enumerate(self._modules):
+                self._update_trainable_names(layer)
+                flags = (name in module.trainable_names for name in module.expert_shapes)
+                mask = sum(flag << index for index, flag in enumerate(flags))
+                masks.append(mask if module.local_experts else None)
+        return masks
+
+    def set_trainable_mask(self, layer: int, mask: int) -> None:
+        """Sets the flags of the first expert of `layer`; see `read_trainable_masks`."""
+        names = enumerate(self._modules[layer].expert_shapes)
+        self._modules[layer].trainable_names = {name for index, name in names if mask >> index & 1}
 
     def drop_unassigned_experts(self) -> None:
         with self._lock:
@@ -129,6 +136,9 @@ class LocalExperts:
             self._assigned_keys.update(keys)
             self._outdated_keys.update(new_keys if is_outdated else ())
             self._kept_keys.difference_update(keys)
+
+    def get_assigned_keys(self) -> set[ExpertKey]:
+        return set(self._assigned_keys)
 
     def has_unassigned_changes(self) -> bool:
         return bool(self._kept_keys)
@@ -171,11 +181,13 @@ class LocalExperts:
             self._reject_changed_experts(sorted(lost_keys))
 
     def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
-        """Keeps a changed expert, since this process may have its only copy."""
+        """Keeps a changed expert, since this process may have its only copy, unless it was loaded
+        for a placement that has been abandoned."""
         with self._lock:
             for key in self.weights.keys() & self.list_keys(experts):
                 self._assigned_keys.discard(key)
-                if key not in self._outdated_keys and self._is_changed(key):
+                may_have_served = key in self.installed_keys and key not in self._outdated_keys
+                if may_have_served and self._is_changed(key):
                     self._kept_keys.add(key)
                 else:
                     self._remove_expert(key)
@@ -185,7 +197,8 @@ class LocalExperts:
         if self._kept_keys or self._outdated_keys:
             raise Error(
                 "the placement has changed although this process's experts differ from the "
-                "checkpoint; get_expert_parameters() still has them. Apply the previous placement"
+                "checkpoint; get_expert_parameters() still has them. Apply the previous placement, "
+                f"in which this process has (MoE layer, expert) {sorted(self._kept_keys)}"
             )
 
     def check_dropped_parameters(self) -> None:
@@ -199,15 +212,6 @@ class LocalExperts:
                     f"experts have moved, and {len(self._dropped_parameters)} of their old "
                     "parameters are still referenced; delete the optimizer and create a new one"
                 )
-
-    def check_inferred_freezing(self) -> None:
-        """For a training pass. Raises once if the experts may be all that the caller trains."""
-        is_inferred, self._has_inferred_freezing = self._has_inferred_freezing, False
-        if is_inferred and not any(each.requires_grad for each in self._model.parameters()):
-            raise Error(
-                "this process got its first experts after their layer was frozen, and has no "
-                "trainable parameter; set requires_grad after the last move"
-            )
 
     def list_keys(self, experts: list[list[int]]) -> list[ExpertKey]:
         layers = range(len(self._modules))
@@ -249,10 +253,21 @@ class LocalExperts:
                 parameters[name] = torch.nn.Parameter(tensor, name in module.trainable_names)
             if self.is_source_kept:
                 self._checksums[layer, expert] = _compute_checksum(weights)
-                self._samples[layer, expert] = _read_sample(parameters._parameters)
-            _replace_experts(module, {**module.local_experts, str(expert): parameters})
-            added_weights[layer, expert] = parameters._parameters
-        self.weights = dict(sorted((self.weights | added_weights).items()))
+                self._samples[layer, expert] = _read_sample(parameters.get_weights())
+            self._replace_experts(layer, {**module.local_experts, str(expert): parameters})
+            added_weights[layer, expert] = parameters.get_weights()
+        self._replace_weights(self.weights | added_weights)
+
+    def _get_sort_key(self, key: ExpertKey) -> tuple[int, int]:
+        return key[0], self._slot_indexes.get(key, len(self._slot_indexes))
+
+    def _replace_weights(self, weights: dict[ExpertKey, dict[str, Any]]) -> None:
+        self.weights = {key: weights[key] for key in sorted(weights, key=self._get_sort_key)}
+
+    def _replace_experts(self, layer: int, experts: dict[str, ExpertParameters]) -> None:
+        """Uses a new dictionary, since another thread may be iterating over the parameters."""
+        names = sorted(experts, key=lambda name: self._get_sort_key((layer, int(name))))
+        self._modules[layer].local_experts._modules = {name: experts[name] for name in names}
 
     def _remove_expert(self, key: ExpertKey) -> None:
         module = self._modules[key[0]]
@@ -262,7 +277,8 @@ class LocalExperts:
         self._dropped_parameters += [weakref.ref(each) for each in parameters if each.requires_grad]
         experts = dict(module.local_experts)
         del experts[str(key[1])]
-        _replace_experts(module, experts)
+        self._replace_experts(key[0], experts)
+        self.installed_keys.discard(key)
         self._checksums.pop(key, None)
         self._samples.pop(key, None)
         self._outdated_keys.discard(key)
@@ -270,18 +286,8 @@ class LocalExperts:
     def _forget_freed_parameters(self) -> None:
         self._dropped_parameters = [each for each in self._dropped_parameters if each() is not None]
 
-    def _read_dense_flags(self, layer: int) -> set[bool]:
-        """Returns the values of `requires_grad` among the other original parameters of `layer`."""
-        parameters = (each.get(name) for each, name in self._dense_parameters[layer])
-        return {each.requires_grad for each in parameters if each is not None}
-
     def _update_trainable_names(self, layer: int) -> None:
-        """A new expert is frozen as the caller has frozen the others of its layer or, while there
-        were none, the whole decoder layer."""
-        module, flags = self._modules[layer], self._read_dense_flags(layer)
+        """A new expert is frozen as the caller has frozen the others of its layer."""
+        module = self._modules[layer]
         if held := list(module.local_experts.values()):
             module.trainable_names = set().union(*map(_find_trainable_names, held))
-        elif len(flags) == 1 and flags != self._dense_flags[layer]:
-            module.trainable_names = set(module.expert_shapes if True in flags else ())
-            self._has_inferred_freezing |= False in flags
-        self._dense_flags[layer] = flags

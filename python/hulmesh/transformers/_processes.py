@@ -31,6 +31,8 @@ _MAX_CHECK_INTERVAL = 30  # Of the status, while the final step waits.
 _RECONNECT_TIMEOUT = 5
 # How long the processes of a finished job may take to disconnect.
 _DISCONNECT_TIMEOUT = 30
+# How long an available process may take to connect a marker for a prepared placement.
+_MARKER_TIMEOUT = 20
 # How long a process that has finished serves its experts to the others.
 _FINISH_TIMEOUT = 30 * 24 * 3600
 _FINISH_LABEL = 2**63  # The status reports no step with this label as stuck.
@@ -100,6 +102,31 @@ class PeerProcesses:
             if time.monotonic() > self._connect_deadline:
                 absent_machines = sorted({*status["absent_workers"], *status["dead_machines"]})
                 raise Unavailable(f"the processes of ranks {absent_machines} have not connected")
+            time.sleep(_WORKER_POLL_SECONDS)
+
+    def collect_marker_values(self, suffix: str) -> list[str]:
+        """Waits until each available process has a client whose model id continues with `suffix`,
+        and returns the remainders of those ids."""
+        prefix, deadline = self._model_id + suffix, time.monotonic() + _MARKER_TIMEOUT
+        while True:
+            status = self._wait_for_status(deadline)
+            ranks = self._ranks - {*status["absent_workers"], *status["dead_machines"]}
+            clients = [
+                (rank, job["model_id"])
+                for job in status["jobs"]
+                for rank in ranks.intersection(job["ranks"]) - set(job["lost_ranks"])
+            ]
+            values = {
+                rank: text[len(prefix) :] for rank, text in clients if text.startswith(prefix)
+            }
+            late_ranks = {rank for rank, text in clients if text == self._model_id} - values.keys()
+            if not late_ranks:
+                return list(values.values())
+            if time.monotonic() > deadline:
+                raise Error(
+                    f"the processes of ranks {sorted(late_ranks)} have not connected a client"
+                    f"{suffix}within {_MARKER_TIMEOUT} s"
+                )
             time.sleep(_WORKER_POLL_SECONDS)
 
     def wait_until_finished(self, client: Client) -> None:

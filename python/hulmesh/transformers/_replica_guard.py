@@ -3,11 +3,13 @@
 import enum
 import threading
 from collections.abc import Callable
+from typing import Any
 
 from hulmesh._native import ReplicaStatus
 from hulmesh.client import Client
 from hulmesh.errors import Error
 from hulmesh.transformers._local_experts import ExpertKey, LocalExperts
+from hulmesh.transformers._parameter_access import ParameterAccess
 from hulmesh.transformers._processes import call_with_retries
 
 
@@ -47,6 +49,9 @@ class ReplicaGuard:
         self._prepared_hosts: dict[ExpertKey, set[int]] = {}
         self._approved_hosts: dict[ExpertKey, set[int]] = {}
         self._has_status = False
+        self._access = ParameterAccess()
+        self._is_moving = False  # A prepared placement changes the set of this rank's experts.
+        self._retiring_keys: set[ExpertKey] = set()
         self._modified_peers: set[int] = set()
         self._inconsistent_peers: set[int] = set()
         # Assigned without this process's approval, while a process had modified experts.
@@ -56,15 +61,25 @@ class ReplicaGuard:
         self._is_checked = threading.Event()  # Clear while `_is_inconsistent` may be outdated.
         self._is_checked.set()
         self._declaration_lock = threading.Lock()
-        self._declared_state: _WeightState | None = _WeightState.ORIGINAL  # None if unknown.
+        self._declared_state: _WeightState | None = None  # None if unknown.
         self._marker: Client | None = None  # Shows an inconsistent state in the status.
         self._is_closed = False
 
     def close(self) -> None:
         self._is_closed = True
+        self._access.end_change()
         self._is_checked.set()
         with self._declaration_lock:
             self._close_marker()
+
+    def get_writable_weights(self) -> dict[ExpertKey, dict[str, Any]]:
+        """Waits for a move in progress. Omits the unchanged experts that only await their drop."""
+        with self._access.exclude_changes():
+            return {
+                key: weights
+                for key, weights in dict(self._experts.weights).items()
+                if key not in self._retiring_keys or self._experts.has_change([key])
+            }
 
     def check_consistency(self) -> None:
         """Raises while a process may have the checkpoint's weights of a modified expert."""
@@ -93,6 +108,7 @@ class ReplicaGuard:
         awaits_decision = False
         try:
             self._read_status(status)
+            self._read_slots(status)
             has_change = self._experts.has_sampled_change(list(self._experts.weights))
             if not has_change and not self._list_replicated_keys():
                 self._is_checked.set()
@@ -113,6 +129,8 @@ class ReplicaGuard:
                 self._is_checked.set()
 
     def approve_placement(self, rank: int, experts: list[list[int]]) -> None:
+        if self._is_moving and not self._is_modified:
+            self._access.delay_approval()
         self._is_modified = self._experts.has_change(self._experts.weights)
         self._declare_state()
         if self._is_inconsistent or self._inconsistent_peers:
@@ -128,7 +146,22 @@ class ReplicaGuard:
 
     def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
         self._experts.drop_experts(rank, experts)
+        if not self._is_moving:
+            self._access.end_change()
         self._update_consistency()
+
+    def _read_slots(self, status: ReplicaStatus) -> None:
+        next_slots = status.prepared_slots or status.current_slots
+        current_keys = set(self._experts.list_keys(status.current_slots))
+        next_keys = set(self._experts.list_keys(next_slots))
+        was_moving, self._is_moving = self._is_moving, next_keys != current_keys
+        if self._is_moving and not was_moving:
+            self._access.begin_change()
+        self._experts.installed_keys.update(self._hosts)
+        self._experts.set_slot_order(next_slots)
+        self._retiring_keys = self._experts.get_assigned_keys() - current_keys - next_keys
+        if not self._is_moving and not self._retiring_keys:
+            self._access.end_change()
 
     def _read_status(self, status: ReplicaStatus) -> None:
         hosts = self._index_hosts(status.experts, status.hosts)

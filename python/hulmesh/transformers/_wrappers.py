@@ -5,12 +5,13 @@ shards of one tensor. The model no longer has the experts' original parameters, 
 them would be ignored.
 """
 
+import collections
 import functools
 import inspect
 import sys
 import traceback
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -29,12 +30,24 @@ def _reject_sharding(name: str) -> NoReturn:
     )
 
 
+class _SortedParameters(collections.UserDict[str, Any]):
+    """Iterates alphabetically, as saved optimizer states expect. `data` has the insertion order."""
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(sorted(self.data))
+
+
 class ExpertParameters(torch.nn.ParameterDict):
     """The parameters of one expert. FSDP sets or deletes attributes to shard them."""
 
     def __init__(self) -> None:
         super().__init__()
+        self.__dict__["_parameters"] = _SortedParameters()
         _all_experts.add(self)
+
+    def get_weights(self) -> dict[str, Any]:
+        """Returns the dictionary that stores the parameters, in insertion order."""
+        return self.__dict__["_parameters"].data
 
     def __setattr__(self, name: str, value: Any) -> None:
         if is_sharded(value):

@@ -18,6 +18,7 @@ from hulmesh._client_gradients import run_experts
 from hulmesh._cluster_directory import ClusterDirectory, start_shared_cluster
 from hulmesh._devices import resolve_device
 from hulmesh._gradients import record_missing_gradient
+from hulmesh._native import ReplicaStatus
 from hulmesh._rank_group import RankGroup
 from hulmesh._torch_support import needs_gradient, run_eagerly
 from hulmesh._updates import PendingUpdate
@@ -34,6 +35,7 @@ from hulmesh.transformers._processes import (
     get_trained_model_id,
 )
 from hulmesh.transformers._replica_guard import ReplicaGuard
+from hulmesh.transformers._trainable_flags import TrainableFlagExchange
 from hulmesh.transformers._weights import (
     CheckpointWeights,
     ModelWeights,
@@ -178,8 +180,9 @@ class ExpertParallelism:
                     self._group_client.close(wait=False)
 
     def get_expert_parameters(self) -> dict[tuple[int, int], dict[str, torch.nn.Parameter]]:
-        """Returns the parameters of this process's experts, by MoE layer and expert."""
-        return dict(self._experts.weights)
+        """Returns the parameters of this process's experts, by MoE layer and expert, in slot order.
+        Waits up to 10 s for a move in progress."""
+        return self._guard.get_writable_weights()
 
     def _close_at_exit(self) -> None:
         self.close(wait=not is_interpreter_failing())
@@ -225,15 +228,19 @@ class ExpertParallelism:
 
     def _connect(self, size: int, model_id: str, is_default_id: bool) -> None:
         state_dir, rank, experts = self._state_dir, self._rank, self._experts
-        self._guard = guard = ReplicaGuard(
-            experts,
-            rank,
-            size,
-            lambda suffix: self._connect_marker(model_id + suffix),
-            self._timeout,
-        )
+
+        def connect_marker(suffix: str) -> Client:
+            return self._connect_marker(model_id + suffix)
+
+        def update_replicas(rank: int, status: ReplicaStatus) -> None:
+            guard.update_replicas(rank, status)
+            flag_exchange.exchange_flags(status, has_selection=self._is_connected)
+
+        self._guard = guard = ReplicaGuard(experts, rank, size, connect_marker, self._timeout)
         self._cleanup.callback(guard.close)
         self._peers = PeerProcesses(state_dir, rank, size, model_id, self._timeout)
+        flag_exchange = TrainableFlagExchange(experts, self._peers, connect_marker)
+        self._cleanup.callback(flag_exchange.close)
         if is_default_id:
             self._trained_model_id = get_trained_model_id(model_id)
             self._peers.reject_trained_processes()
@@ -247,7 +254,7 @@ class ExpertParallelism:
                 placement_fn=guard.approve_placement if experts.is_source_kept else None,
                 load_fn=experts.load_experts if experts.is_source_kept else None,
                 drop_fn=guard.drop_experts if experts.is_source_kept else None,
-                _replica_fn=guard.update_replicas if experts.is_source_kept else None,
+                _replica_fn=update_replicas if experts.is_source_kept else None,
                 fixed_placement=not experts.is_source_kept,
                 **options,
             )
@@ -357,8 +364,6 @@ class ExpertParallelism:
         can_record = torch.is_grad_enabled() and self._needs_recording(layer)
         try:
             self._check_layer(layer)
-            if can_record and self._modules[layer].training:
-                self._experts.check_inferred_freezing()
             if is_optimized:
                 self._experts.check_dropped_parameters()
         except Error as error:

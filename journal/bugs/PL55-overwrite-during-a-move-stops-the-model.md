@@ -1,0 +1,31 @@
+# PL55: overwriting the experts during a move stops the model (partly open)
+
+## Found by
+
+Independent testing of the fix of PL52.
+
+## Symptom
+
+Under the rebalancer, all processes overwrote the result of `get_expert_parameters()` alike. In a third of the runs, every later pass raised "Apply the previous placement".
+
+## Cause
+
+The write hit an expert that only the prepared or the retiring placement had. Its process kept it as possibly the only copy, and declared the model inconsistent.
+
+## Fix
+
+An expert of an abandoned placement is dropped even if it has changed, since it has never served. `get_expert_parameters()` waits for a move in progress, and omits the experts that then
+still await their drop. The process approves no move for 1 s afterwards, so the write rejects the next one.
+
+## What remains
+
+A write through `model.parameters()`, or through an older result, can still hit a retiring expert. The error now lists the experts that the process must get back.
+Dropping it would silently lose the write whenever the new host has not made the same one.
+
+## Cost
+
+The call can wait 10 s, and a move 1 s.
+
+## Test
+
+`test_overwritten_replica_of_an_abandoned_placement_is_dropped`, and `test_all_processes_may_overwrite_their_experts_during_a_move`, whose second case is an expected failure, in `tests/test_python_torch_moving_experts.py`.

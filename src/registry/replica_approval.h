@@ -1,0 +1,16 @@
+#pragma once
+
+#include "registry/registry.h"
+
+namespace hulmesh {
+
+// Returns the machines of `owner`'s model that would load one of its experts from the checkpoint
+// for the prepared placement. Returns none if `owner` has declared no WeightState, or if the model
+// is inconsistent or has no attached worker.
+[[nodiscard]] MachineSet FindCheckpointReceivers(const Registry& registry, MachineId owner,
+                                                 int machine_count);
+
+// Returns whether the log has recorded that the latest worker of `machine` closed its connection.
+[[nodiscard]] bool HasWorkerLeft(const Registry& registry, MachineId machine);
+
+}  // namespace hulmesh

@@ -1,0 +1,120 @@
+"""A repair leaves the experts of a process that may return with a write that no step has used."""
+
+import contextlib
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import hulmesh
+from python_support import wait_for_member_count, wait_until
+from transformers_support import (
+    assert_logits_are_close,
+    compute_logits,
+    create_model,
+    parallelize_rank,
+    start_model_cluster,
+)
+
+OWNER_PROGRAM = f"""
+import sys, types
+sys.path.insert(0, {str(Path(__file__).parent)!r})
+from transformers_support import list_expert_parameters, parallelize_rank
+model = parallelize_rank(sys.argv[1], types.SimpleNamespace(state_dir=sys.argv[2]), 1)
+for _ in sys.stdin:
+    for parameter in list_expert_parameters(model):
+        parameter.detach().neg_()
+    print("overwritten", flush=True)
+"""
+
+
+@contextlib.contextmanager
+def start_job(checkpoint, **flags):
+    """Yields the cluster, rank 0's model, and rank 1's process, which has negated its experts."""
+    create_model().save_pretrained(checkpoint)
+    with start_model_cluster(4, [*range(8), *[-1] * 8], **flags) as cluster:
+        command = [sys.executable, "-c", OWNER_PROGRAM, checkpoint, cluster.state_dir]
+        options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        with subprocess.Popen(command, **options) as owner, contextlib.ExitStack() as cleanup:
+            cleanup.callback(owner.kill)
+            model = parallelize_rank(checkpoint, cluster, 0, timeout=300)
+            cleanup.callback(model.expert_parallelism.close, wait=False)
+            print(file=owner.stdin, flush=True)
+            assert owner.stdout.readline() == "overwritten\n"
+            yield cluster, model, owner
+
+
+def assert_first_logits_match(model, negated_experts):
+    def try_logits():
+        with contextlib.suppress(hulmesh.Error):
+            return [compute_logits(model)]
+
+    reference = create_model()
+    for name, parameter in reference.named_parameters():
+        if ".experts." in name:
+            parameter.data[negated_experts].neg_()
+    assert_logits_are_close(wait_until(try_logits)[0], compute_logits(reference))
+
+
+@pytest.mark.parametrize("is_resumed", [True, False], ids=["resumed", "killed"])
+def test_command_does_not_replace_the_experts_of_a_paused_process(
+    tmp_path, run_hulmesh, is_resumed
+):
+    with start_job(tmp_path) as (cluster, model, owner):
+        command = ["place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply"]
+        owner.send_signal(signal.SIGSTOP)
+        wait_until(lambda: 1 in cluster.get_status()["absent_workers"])
+        repair = run_hulmesh(*command, check=False)
+        assert repair.returncode == 1 and "silent" in repair.stderr
+        with pytest.raises(hulmesh.TokensRefused):
+            compute_logits(model)
+        if is_resumed:
+            owner.send_signal(signal.SIGCONT)
+        else:
+            owner.kill()
+            owner.wait()
+            wait_until(lambda: run_hulmesh(*command, check=False).returncode == 0)
+        assert_first_logits_match(model, slice(4, 8) if is_resumed else slice(0))
+
+
+@pytest.mark.parametrize("is_restarted", [True, False], ids=["restarted", "excluded"])
+def test_rebalancer_does_not_replace_a_process_whose_machine_is_down(
+    tmp_path, run_hulmesh, is_restarted
+):
+    def has_abandoned_repair():
+        with pytest.raises(hulmesh.TokensRefused):
+            compute_logits(model)
+        return "rank=1 may return" in run_hulmesh("events", "--state-dir", cluster.state_dir).stdout
+
+    with start_job(tmp_path, rebalance_slots=16) as (cluster, model, owner):
+        cluster.inject_fault("kill", machine=1)
+        wait_for_member_count(cluster, 3)
+        wait_until(has_abandoned_repair)
+        if is_restarted:
+            cluster.inject_fault("restart", machine=1)
+        else:
+            owner.kill()
+            run_hulmesh("place", "--state-dir", cluster.state_dir, "--exclude-dead", "--apply")
+        assert_first_logits_match(model, slice(4, 8) if is_restarted else slice(0))
+
+
+@pytest.mark.parametrize("is_resumed", [True, False], ids=["resumed", "drained"])
+def test_command_does_not_replace_a_process_that_has_not_reconnected(
+    tmp_path, run_hulmesh, is_resumed
+):
+    with start_job(tmp_path) as (cluster, model, owner):
+        options = ["--state-dir", cluster.state_dir]
+        owner.send_signal(signal.SIGSTOP)
+        for fault, member_count in [("kill", 3), ("restart", 4)]:
+            cluster.inject_fault(fault, machine=1)
+            wait_for_member_count(cluster, member_count)
+        repair = run_hulmesh("place", *options, "--exclude-dead", "--apply", check=False)
+        assert repair.returncode == 1 and "drain --machines 1" in repair.stderr
+        if is_resumed:
+            owner.send_signal(signal.SIGCONT)
+        else:
+            owner.kill()
+            run_hulmesh("drain", *options, "--machines", 1)
+        assert_first_logits_match(model, slice(4, 8) if is_resumed else slice(0))
