@@ -11,25 +11,26 @@ unreachable until it returned.
 
 ## Cause
 
-The crash domains of ST27 were computed once, for the configured graph. An absent machine can make another one an articulation point.
+The crash domains of ST27 were computed once, for the configured graph. An absent machine or link can make a machine an articulation point.
 
 ## Fix
 
-They are computed for the members of each epoch, as is the part that has priority in a takeover. The repair of ST31 then moves the copies.
+They are computed for the members and live links of each epoch, as is the part that has priority in a takeover. The repair of ST31 then moves the copies.
 
 ## Failed attempts
 
 With priority over a fast disk, as on a line, a repair that only added a crash domain blocked a node whose disk was stalled.
 
+A search of the members alone, with all their links. A retest then made a result unreachable with a cut link and one crash.
+
 ## Cost
 
-A machine's absence from a ring or a small mesh makes repairs move more results, and backups travel farther meanwhile. While the only other crash domain
+A fault in a ring or a small mesh makes repairs move more results, and backups travel farther meanwhile. While the only other crash domain
 has a slow or full disk, results count as under-replicated, and `drain` waits. Each node searches the graph twice in each epoch.
-Links that are down still count as links, since an epoch does not record them: a cut and a crash together can cut off both copies.
 
 ## Test
 
-`RepairTest.CrashAfterAnotherMachineHasLeftCutsOffNoResult` and `RepairTest.CrashDomainOfABrokenRingWaitsForAFastDisk`.
+`RepairTest.CrashAfterAnotherMachineHasLeftCutsOffNoResult`, `RepairTest.CrashWhileALinkIsDownCutsOffNoResult` and `RepairTest.CrashDomainOfABrokenRingWaitsForAFastDisk`.
 Five tests of repairs expect the nearest machine as the target, which on a ring of four without one machine is now wrong. They run on the complete graph of
 four machines, with their assertions unchanged. `test_host_that_connects_an_unfinished_drain_is_not_safe_to_stop` got its two adjacent copies
 from this bug, and now gets them from a drain.

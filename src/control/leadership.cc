@@ -100,7 +100,9 @@ Time Leadership::GetTakeoverTime(const MachineSet& component) const {
   const int member_count = state_.view.members.GetCount();
   const int deficit = member_count - 2 * (component & state_.view.members).GetCount();
   // Among several equal parts, only the preferred one has a copy of every result.
-  const MachineSet preferred_part = FindPreferredPart(state_.config.topology, state_.view.members);
+  const MachineSet preferred_part =
+      FindPreferredPart(state_.config.topology, state_.view.members,
+                        [&](LinkId link) { return !state_.record.IsLive(link); });
   const bool loses_tie =
       component.GetCount() == preferred_part.GetCount() && component != preferred_part;
   return first_read_time_ + (loses_tie ? 2 : 1) * kBridgeTimeout +

@@ -29,7 +29,7 @@ TEST(MemoryUsageTest, AvailableMemoryRespectsDataLimit) {
   const std::uint64_t available_bytes = MeasureAvailableMemory() - mallinfo2().fordblks;
   ASSERT_EQ(setrlimit(RLIMIT_DATA, &original), 0);
   EXPECT_NEAR(available_bytes, kHeadroomBytes, kHeadroomBytes / 4.0);
-  EXPECT_GT(MeasureAvailableMemory(), available_bytes);
+  EXPECT_GT(MeasureAvailableMemory() - mallinfo2().fordblks, available_bytes);
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include <set>
 #include <tuple>
 
-#include "topology/articulation_points.h"
 #include "topology/copy_holders.h"
 
 namespace hulmesh {
@@ -24,11 +23,12 @@ HolderPolicy::HolderPolicy(const ClusterConfig& config)
           !FindCrashDomains(config.topology, MachineSet::MakeFull(config.GetMachineCount()))
                .empty()) {}
 
-void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drained) {
+void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drained,
+                              const LinkPredicate& is_down) {
   excluded_ = (members - drained).GetCount() >= config_.copy_count ? drained : MachineSet();
   members_ = members - excluded_;
   required_counts_ = CountDomains(members_.ToVector());
-  crash_domains_ = FindCrashDomains(config_.topology, members);
+  crash_domains_ = FindCrashDomains(config_.topology, members, is_down);
   has_several_crash_domains_ = CountCrashDomains(members_.ToVector()) > 1;
 }
 
@@ -56,7 +56,7 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
                                                     std::span<const MachineId> all_candidates,
                                                     const DiskConditions& disks,
                                                     bool accepts_slow_disk) const {
-  // A crash domain that exists only while machines are absent waits for a fast disk.
+  // A crash domain that exists only during a fault waits for a fast disk.
   const bool prefers_crash_domain = accepts_slow_disk && has_articulation_point_;
   if (IsSufficient(holders)) accepts_slow_disk = prefers_crash_domain;
   if (!crash_domains_.empty() && config_.copy_count > 1) {

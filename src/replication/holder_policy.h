@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/machine_set.h"
+#include "topology/articulation_points.h"
 #include "topology/cluster_config.h"
 
 namespace hulmesh {
@@ -23,7 +24,8 @@ class HolderPolicy {
   explicit HolderPolicy(const ClusterConfig& config);
 
   // Drained members hold no copies, unless too few others are left.
-  void SetMembers(const MachineSet& members, const MachineSet& drained);
+  void SetMembers(const MachineSet& members, const MachineSet& drained,
+                  const LinkPredicate& is_down = {});
   // Both compare with what the cluster is configured for, and with what its members allow.
   [[nodiscard]] bool IsFullyReplicated(std::span<const MachineId> holders) const;
   [[nodiscard]] bool IsSufficient(std::span<const MachineId> all_holders) const;

@@ -208,6 +208,17 @@ TEST(RepairTest, CrashAfterAnotherMachineHasLeftCutsOffNoResult) {
   }
 }
 
+TEST(RepairTest, CrashWhileALinkIsDownCutsOffNoResult) {
+  TestStoreCluster cluster(MakeTestConfig("mesh:3x3x1"));
+  cluster.machines[0].live_ports &= ~(1U << ParseDirection("+y"));
+  cluster.machines[3].live_ports &= ~(1U << ParseDirection("-y"));
+  cluster.BeginEpoch();
+  const StepId step = cluster.CommitStep(cluster.CreateJob(), {0});
+  for (const MachineId id : {0, 1}) cluster.Kill(id);
+  cluster.BeginEpoch();
+  EXPECT_EQ(cluster.GetFetchStatus(8, step, 0), FetchStatus::kOk);
+}
+
 TEST(RepairTest, CrashDomainOfABrokenRingWaitsForAFastDisk) {
   TestStoreCluster cluster;
   cluster.machines[1].disk.SetStalled(true);

@@ -233,7 +233,10 @@ class ReplicatedResultStore final : public ResultStore {
   }
 
   void UpdateHolderPolicy() {
-    policy_.SetMembers(peers_.GetMemberSet(), registry_.epochs.GetLatestRecord().drained);
+    const EpochRecord& record = registry_.epochs.GetLatestRecord();
+    policy_.SetMembers(peers_.GetMemberSet(), record.drained, [&](LinkId link) {
+      return record.epoch == peers_.GetEpoch() && !record.IsLive(link);
+    });
   }
 
   void OpenLog() {

@@ -112,6 +112,7 @@ class TestStoreCluster {
     std::vector<std::function<void()>> lookups;
     Bytes client_bytes;
     std::string warnings;
+    std::uint8_t live_ports = (1U << kPortCount) - 1;  // From the next epoch on.
     bool is_client_paused = false;
     bool has_path_to_etcd = true;
     bool is_lagging = false;  // It does not follow the log.
@@ -168,7 +169,7 @@ class TestStoreCluster {
     messages_.clear();
     EpochRecord record{registry.epoch + 1, kNoMachine, kTestCluster};
     for (MachineId id = 0; id < machines.size(); ++id) {
-      record.machines.push_back({machines[id].store ? 1U : 0U});
+      record.machines.push_back({machines[id].store ? 1U : 0U, machines[id].live_ports});
       if (machines[id].store) record.root = std::min(record.root, id);
     }
     record.drained = drained_machines;

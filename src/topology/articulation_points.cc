@@ -19,7 +19,8 @@ struct SearchTree {
   std::vector<MachineId> order;  // Each parent precedes its children.
 };
 
-SearchTree SearchDepthFirst(const Topology& topology, const MachineSet& members, MachineId root) {
+SearchTree SearchDepthFirst(const Topology& topology, const MachineSet& members,
+                            const LinkPredicate& is_down, MachineId root) {
   SearchTree tree{std::vector<SearchTree::Vertex>(topology.GetMachineCount()), {root}};
   tree.vertices[root].index = 0;
   for (MachineId machine = root; machine != kNoMachine;) {
@@ -32,9 +33,10 @@ SearchTree SearchDepthFirst(const Topology& topology, const MachineSet& members,
       parent.subtree_size += vertex.subtree_size;
       continue;
     }
-    const MachineId neighbor =
-        topology.GetEndpoint(MakeLinkId(machine, vertex.next_port++)).machine;
-    if (neighbor == kNoMachine || !members.Contains(neighbor)) continue;
+    const LinkId link = MakeLinkId(machine, vertex.next_port++);
+    const MachineId neighbor = topology.GetEndpoint(link).machine;
+    if (neighbor == kNoMachine || !members.Contains(neighbor) || (is_down && is_down(link)))
+      continue;
     if (tree.vertices[neighbor].index >= 0) {
       vertex.lowest_index = std::min(vertex.lowest_index, tree.vertices[neighbor].index);
       continue;
@@ -48,12 +50,13 @@ SearchTree SearchDepthFirst(const Topology& topology, const MachineSet& members,
 }
 
 // The root is a member that stays in the largest part after any other one's crash.
-SearchTree SearchFromCenter(const Topology& topology, const MachineSet& members) {
-  const SearchTree tree = SearchDepthFirst(topology, members, members.ToVector().front());
+SearchTree SearchFromCenter(const Topology& topology, const MachineSet& members,
+                            const LinkPredicate& is_down) {
+  const SearchTree tree = SearchDepthFirst(topology, members, is_down, members.ToVector().front());
   const auto center = std::find_if(tree.order.rbegin(), tree.order.rend(), [&](MachineId machine) {
     return tree.vertices[machine].subtree_size > std::ssize(tree.order) / 2;
   });
-  return SearchDepthFirst(topology, members, *center);
+  return SearchDepthFirst(topology, members, is_down, *center);
 }
 
 // Each child of the root leads one of the parts that the root's crash leaves. Returns those that
@@ -73,18 +76,20 @@ std::vector<MachineId> ListLargestParts(const SearchTree& tree) {
 
 }  // namespace
 
-MachineSet FindPreferredPart(const Topology& topology, const MachineSet& members) {
+MachineSet FindPreferredPart(const Topology& topology, const MachineSet& members,
+                             const LinkPredicate& is_down) {
   if (members.GetCount() < 3) return {};
-  const SearchTree tree = SearchFromCenter(topology, members);
+  const SearchTree tree = SearchFromCenter(topology, members, is_down);
   const std::vector<MachineId> largest_parts = ListLargestParts(tree);
   if (largest_parts.size() < 3) return {};
   const SearchTree::Vertex& vertex = tree.vertices[largest_parts.front()];
   return MachineSet(std::span(tree.order).subspan(vertex.index, vertex.subtree_size));
 }
 
-std::vector<MachineId> FindCrashDomains(const Topology& topology, const MachineSet& members) {
+std::vector<MachineId> FindCrashDomains(const Topology& topology, const MachineSet& members,
+                                        const LinkPredicate& is_down) {
   if (members.GetCount() < 3) return {};
-  const SearchTree tree = SearchFromCenter(topology, members);
+  const SearchTree tree = SearchFromCenter(topology, members, is_down);
   const MachineId center = tree.order.front();
   std::vector<MachineId> largest_parts = ListLargestParts(tree);
   // Either of two largest parts may continue, so each needs a copy. Of more, the preferred one
