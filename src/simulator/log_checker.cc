@@ -227,11 +227,16 @@ bool LogChecker::LacksHolders(const Outcome& outcome) const {
 }
 
 bool LogChecker::FollowsCommittedRejection(const CallId& call, const JobRun& run) const {
-  for (CallIndex index = run.first_index; index < call.index; ++index) {
-    if (!history_.FindStep({call.job, index})->outcome.IsCommitted()) return false;
+  MachineSet later_ranks;  // Of the steps after the rejected one.
+  for (CallIndex index = call.index; index-- > run.first_index;) {
+    const Outcome& outcome = history_.FindStep({call.job, index})->outcome;
+    if (!outcome.IsCommitted()) return false;
     for (const SimulatedCallPointer& earlier_call : history_.GetCalls({call.job, index})) {
-      if (!earlier_call->description.rejection.empty()) return true;
+      if (!earlier_call->description.rejection.empty() &&
+          (MachineSet(earlier_call->client->GetOptions().ranks) & later_ranks).IsEmpty())
+        return true;
     }
+    later_ranks = later_ranks | outcome.ranks.ToSet();
   }
   return false;
 }
