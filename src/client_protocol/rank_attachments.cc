@@ -89,6 +89,7 @@ void RankAttachments::HandleWelcome(std::size_t rank_index, const Welcome& welco
   }
   cluster_ = welcome.cluster;
   if (attach_number_ == 0) connect_position_ = std::max(connect_position_, welcome.position);
+  first_unused_call_ = std::max(first_unused_call_, welcome.first_unused_call);
   rank.state = State::kWelcomed;
   --awaited_welcome_count_;
   ++unattached_count_;
@@ -133,7 +134,8 @@ void RankAttachments::SendAttach(JobId job, CallIndex next_index, CallIndex used
               .owned_ranks = MachineRanges(MachineSet(options_.ranks)),
               .connected_ranks = MachineRanges(connected_ranks),
               .next_index = next_index,
-              .used_end_index = used_end_index};
+              .used_end_index = used_end_index,
+              .first_unused_call = first_unused_call_};
   host_.SendMessage(request_rank_index_, EncodeClientMessage(*request_));
   repeat_time_ = now + kAttachRepeatInterval;
 }

@@ -104,6 +104,7 @@ class RankAttachments {
 
   ClusterId cluster_ = 0;
   LogPosition connect_position_ = 0;
+  CallId first_unused_call_;
   std::uint32_t attach_number_ = 0;
   std::uint32_t join_number_ = 0;  // Of the latest request that has voided the earlier ones.
   std::optional<Attach> request_;

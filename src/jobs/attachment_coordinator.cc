@@ -57,6 +57,13 @@ bool CanEnterNextJob(const Registry& state, const Job* job, const Attach& attach
                              !HasOtherLaunch(*job, attach.client)));
 }
 
+// Returns the end of the calls that the client's nodes had got when they welcomed it. Their
+// RankDetachments have it too, but `attach` can overtake those.
+CallIndex GetFirstUnusedIndex(const Job& job, const Attach& attach) {
+  const CallId& call = attach.first_unused_call;
+  return call.job == job.id ? std::min(call.index, job.next_index + kMaxOpenCallCount) : 0;
+}
+
 // A returning client continues without a failure if its caller cannot be out of step.
 ClientAttached AdmitReturningClient(const Job& job, const Attach& attach, ClientAttached entry) {
   bool has_other_active_rank = false;
@@ -80,6 +87,8 @@ ClientAttached AdmitReturningClient(const Job& job, const Attach& attach, Client
   entry.is_joining = HasRank(job, attach.client.id, RankStatus::kJoining) ||
                      (has_peers && !has_other_active_rank && !has_missed_nothing);
   if (entry.is_joining) entry.next_index = std::max(attach.next_index, attach.used_end_index);
+  if (entry.is_joining || has_other_active_rank)
+    entry.next_index = std::max(entry.next_index, GetFirstUnusedIndex(job, attach));
   Require(entry.next_index <= job.next_index + kMaxOpenCallCount,
           "next_index={} is more than {} calls ahead of the job", entry.next_index,
           kMaxOpenCallCount);
@@ -259,6 +268,7 @@ ClientAttached AttachmentCoordinator::AdmitNewClient(const Attach& attach, Clien
   }
   // A rank that one launch has never connected is no late rank of it in the next launch.
   entry.is_joining = has_live_peer && (entry.is_joining || HasOtherLaunch(*job, attach.client));
+  if (entry.is_joining) entry.next_index = GetFirstUnusedIndex(*job, attach);
   entry.job = has_live_peer ? job->id : CreateJob(attach);
   return entry;
 }

@@ -202,7 +202,10 @@ void ClientSessions::UpdateSession(ConnectionId connection, Session& session) {
       return;
     }
     session.is_welcomed = true;
-    clients_.SendMessage(connection, Welcome{state_.cluster_id, state_.registry.position});
+    Welcome welcome{state_.cluster_id, state_.registry.position};
+    if (const Job* job = state_.registry.jobs.FindCurrentJob(session.hello.group))
+      welcome.first_unused_call = {job->id, calls_.GetUsedEndIndex(job->id)};
+    clients_.SendMessage(connection, welcome);
   }
   if (session.attach && !std::exchange(session.is_attach_sent, true)) {
     outbox_.to_root.emplace_back(AttachRequest{connection, *session.attach});

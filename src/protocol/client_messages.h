@@ -94,7 +94,9 @@ struct Welcome {
   static constexpr auto kType = ClientMessageType::kWelcome;
   ClusterId cluster = 0;
   LogPosition position = 0;
-  HULMESH_FIELDS(cluster, position)
+  // In the group's current job, no client has submitted this call or a later one to the node.
+  CallId first_unused_call;
+  HULMESH_FIELDS(cluster, position, first_unused_call)
 };
 
 // Asks the root, through any welcomed connection, to make `connected_ranks` part of the group's job
@@ -114,8 +116,9 @@ struct Attach {
   CallIndex next_index = 0;  // The first call that the client has sent to no node.
   // The first call that has no ticket. If the client joins, the job starts here or later.
   CallIndex used_end_index = 0;
+  CallId first_unused_call;  // The highest of all Welcomes.
   HULMESH_FIELDS(attach_number, client, connect_position, group, world, job, owned_ranks,
-                 connected_ranks, next_index, used_end_index)
+                 connected_ranks, next_index, used_end_index, first_unused_call)
 };
 
 enum class AttachStatus : std::uint8_t {

@@ -184,6 +184,41 @@ class FaultScenarioTest : public testing::TestWithParam<int> {
     run_->CheckShutdown();
   }
 
+  // Replaces a client of `kRank` and machine 6, whose pipelined calls only `kRank` remembers. That
+  // node's links stall, so the successor's Attach through machine 6 overtakes its RankDetachment.
+  void ReplacePipeliningClient() {
+    RandomSetup setup = MakeSetup(ExpertMode::kBuiltin);
+    AddJob(setup, {{kRank, 6}, {0}}, {.kind = CallerKind::kSynchronize, .pass_length = 64});
+    setup.processes[kRankSlot].caller.wait = CallerWait::kNothing;
+    setup.processes[kRankSlot].caller.max_open_call_count = 8;
+    setup.call_timeout = 30s;
+    StartRun(std::move(setup));
+    GetClient(kOtherSlot).SetPaused(true);
+    scheduler_.RunFor(200ms);
+    GetClient(kRankSlot).SetPaused(true);
+    GetCluster().KillMachine(6);
+    AwaitEviction(6);
+    RestartMachines();
+    for (const Port port : {0, 1})
+      GetCluster().GetNetwork().StallLink(MakeLinkId(kRank, port), 200ms);
+    GetClient(kRankSlot).Kill();
+    scheduler_.RunFor(1ms);
+    run_->launcher.StartProcess(kRankSlot);
+  }
+
+  void CheckRecoveryAfterJoin() {
+    std::set<FailureCode> codes;
+    run_->checker.on_entry = [&](const LogEntry& entry) {
+      const auto* decision = std::get_if<CallDecided>(&entry);
+      if (decision != nullptr && decision->outcome.failure)
+        codes.insert(decision->outcome.failure->code);
+    };
+    RunSteps(32);
+    run_->checker.on_entry = nullptr;
+    EXPECT_EQ(codes, std::set{FailureCode::kJoin});
+    CheckRecovery();
+  }
+
   void CheckRecoveryOfResult(StepId step) {
     RestartMachines();
     EXPECT_EQ(FetchResult(step), FetchStatus::kOk);
@@ -558,6 +593,26 @@ TEST_P(FaultScenarioTest, PairsNoCallAfterARejectionThatReachedNoNode) {
   GetCluster().StartMachine(1);
   RunSteps(4);
   CheckRecovery();
+}
+
+TEST_P(FaultScenarioTest, StartsJoinerAfterTheCallsOfItsPredecessor) {
+  ReplacePipeliningClient();
+  RunUntilEntry<ClientAttached>();
+  scheduler_.RunFor(5ms);
+  GetClient(kOtherSlot).SetPaused(false);
+  CheckRecoveryAfterJoin();
+}
+
+TEST_P(FaultScenarioTest, AttachesLateRankOfJoinerAfterTheCallsOfItsPredecessor) {
+  ReplacePipeliningClient();
+  GetCluster().SetPaused(kRank, true);
+  scheduler_.RunFor(1ms);
+  GetClient(kRankSlot).BreakConnection(0);
+  RunUntilEntry<ClientAttached>();
+  GetCluster().SetPaused(kRank, false);
+  scheduler_.RunFor(5ms);
+  GetClient(kOtherSlot).SetPaused(false);
+  CheckRecoveryAfterJoin();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));
