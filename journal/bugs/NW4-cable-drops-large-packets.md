@@ -14,12 +14,12 @@ The link was reset after 6 s, connected again at once, and was admitted on the e
 
 ## Fix
 
-The hold-down of NW3 takes it out after the second reset. A held-down link between hosts has heartbeats of 16 KiB, so it is reset again before the
+The hold-down of NW3 takes it out after the second reset. A held-down link between hosts has a heartbeat of 16 KiB every 2 s, so it is reset again before the
 hold-down ends.
 
 ## Cost
 
-The first step waits for two resets. 16 KiB a heartbeat on an unused link.
+The first step waits for two resets. 16 KiB every 2 s on an unused link.
 
 ## Test
 

@@ -16,7 +16,7 @@ through.
 ## Fix
 
 `ProgressChecker` reports a stall when the same bytes have waited for 5 s, under 1% of the nominal rate (1 Mbit/s on an unlimited link) was
-acknowledged, and the receiver's window was open. A stall holds the link down at once.
+acknowledged, and the receiver's window was open. A stall holds the link down at once. NW51 excludes a path that is slow but steady.
 
 ## Failed attempts
 

@@ -16,7 +16,8 @@ class ProgressChecker {
 
   [[nodiscard]] bool IsDue(Time now) const { return now >= next_time_; }
   // Takes the counters and the total of written bytes. Returns true if the same bytes have waited
-  // for seconds, although the receiver had room, while under 1% of the nominal rate got through.
+  // for seconds, although the receiver had room, while under 1% of the nominal rate got through,
+  // and in several of these seconds hardly a segment. A congested path is slow, but steady.
   [[nodiscard]] bool DetectStall(const TcpCounters& counters, std::uint64_t written_bytes,
                                  Time now);
 
@@ -25,10 +26,13 @@ class ProgressChecker {
     Time time{};
     TcpCounters counters;
     std::uint64_t written_bytes = 0;
+    Duration backoff_time{};  // The total of the check intervals that delivered hardly a segment.
   };
 
   double min_rate_;
   Time next_time_{};
+  Time previous_time_{};
+  std::uint64_t previous_acknowledged_bytes_ = 0;
   std::optional<Backlog> backlog_;
 };
 

@@ -34,5 +34,27 @@ TEST(ProgressCheckerTest, AcceptsIdleAndSlowLinksAndLateReceivers) {
   EXPECT_EQ(FindStallSecond(125e6, 0, 256'000, 1s), 0);
 }
 
+TEST(ProgressCheckerTest, AcceptsSteadyShareOfCongestedUplink) {
+  EXPECT_EQ(FindStallSecond(0, 30'000, 256'000), 0);
+  EXPECT_EQ(FindStallSecond(125e6, 8'000, 256'000), 0);
+}
+
+TEST(ProgressCheckerTest, DistinguishesOneBackoffFromRepeatedOnes) {
+  const auto detect_stall = [](std::initializer_list<std::uint64_t> kilobytes_per_second) {
+    ProgressChecker checker(0);
+    TcpCounters counters;
+    Time now{};
+    bool has_stalled = checker.DetectStall(counters, 256'000, now);
+    for (const std::uint64_t kilobytes : kilobytes_per_second) {
+      counters.acknowledged_bytes += 1000 * kilobytes;
+      now += 1s;
+      has_stalled |= checker.DetectStall(counters, 256'000, now);
+    }
+    return has_stalled;
+  };
+  EXPECT_FALSE(detect_stall({13, 1, 4, 13, 26, 33, 33}));  // Measured on a congested uplink.
+  EXPECT_TRUE(detect_stall({3, 16, 1, 12, 7, 4, 0}));      // Measured at 45% loss.
+}
+
 }  // namespace
 }  // namespace hulmesh

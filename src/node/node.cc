@@ -18,6 +18,9 @@ bool IsNeighborOnOtherHost(const ClusterState& state, Port port) {
   return !hosts.empty() && neighbor != kNoMachine && hosts[neighbor] != hosts[state.machine];
 }
 
+// More frequent probes of held-down links would fill a slow uplink that they share.
+constexpr Duration kHoldDownProbeInterval = std::chrono::seconds(2);
+
 bool IsOmittedByHoldDown(const ClusterState& state, Port port) {
   const LinkId link = MakeLinkId(state.machine, port);
   return state.is_member && !state.record.IsLive(link) &&
@@ -155,8 +158,10 @@ void Node::PollLinks() {
     }
     if (monitor.TakeHeartbeat(port, parts_->now) && GetQueuedBytes(port) == 0) {
       if ((due_mtu_probes_[port] && IsNeighborOnOtherHost(state, port)) ||
-          (monitor.IsBetweenHosts(port) && IsOmittedByHoldDown(state, port))) {
+          (monitor.IsBetweenHosts(port) && IsOmittedByHoldDown(state, port) &&
+           parts_->now >= mtu_probe_times_[port] + kHoldDownProbeInterval)) {
         due_mtu_probes_.reset(port);
+        mtu_probe_times_[port] = parts_->now;
         SendPadding(port, LinkMonitor::kMtuProbeBytes);
       } else {
         SendPadding(port, monitor.GetCapacity(port) < 1 ? LinkMonitor::kSampleBytes : 0);

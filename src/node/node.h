@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <functional>
 #include <memory>
@@ -148,7 +149,8 @@ class Node {
   Time poll_time_;
   Time control_deadline_{};  // The latest time to poll the parts other than the exchange.
   Time control_poll_time_{};
-  std::bitset<kPortCount> due_mtu_probes_;  // The link's next heartbeat is one.
+  std::bitset<kPortCount> due_mtu_probes_;          // The link's next heartbeat is one.
+  std::array<Time, kPortCount> mtu_probe_times_{};  // Of the latest ones.
   Epoch polled_epoch_ = 0;
   MachineSet polled_members_;
 };
