@@ -158,6 +158,7 @@ and the other errors of the simulator.
 | 93394423 | No progress | A caller synchronized alone between its peer's overlapping dispatches. The manual lets them wait until a timeout, and the run had none. | Without timeouts, such a caller resolves the outcome first. |
 | 93500780 | A commit omits a live rank | A paused client resumed 9 ms after a step had timed out, and was lost as the manual says. | Unchanged |
 | 93482027 | Nothing explains `ABANDONED`: "rank 0 has already run this call" | The product's. A joiner's attachment was recorded before its predecessor's departure, which names the calls that the node has used. The job started at one of them, and the store's guard failed that step. No result was wrong. | Fixed: [NW50](bugs/NW50-joiner-starts-at-a-used-call.md) |
+| 95006115 | A needless refusal | A paused and evicted root resumed, and its early outputs refused the experts of a rank that had returned only after its eviction. The step had committed without them. | Unchanged |
 
 ### Scripted scenarios
 
