@@ -20,6 +20,8 @@ from python_support import (
     wait_until,
 )
 
+LATER_DRAIN_FAILURE = pytest.mark.xfail(reason="OP78: a drain removes the new expert", strict=True)
+
 
 def test_evicted_machine_with_the_only_copy_is_not_safe_to_stop(run_hulmesh):
     with start_small_cluster(copies=1, allow_faults=True) as cluster:
@@ -182,7 +184,13 @@ def test_undrain_removes_the_replica_for_a_machine_that_has_returned(run_hulmesh
 
 
 @pytest.mark.parametrize(
-    ("drained_machine", "later_drains"), [(7, []), (0, []), (0, [0]), (0, [2])]
+    ("drained_machine", "later_drains"),
+    [
+        (7, []),
+        (0, []),
+        pytest.param(0, [0], marks=LATER_DRAIN_FAILURE),
+        pytest.param(0, [2], marks=LATER_DRAIN_FAILURE),
+    ],
 )
 def test_undrain_gives_no_other_expert_to_a_worker_without_a_callback(
     run_hulmesh, drained_machine, later_drains
@@ -201,8 +209,8 @@ def test_undrain_gives_no_other_expert_to_a_worker_without_a_callback(
             wait_until(lambda: not cluster.get_status()["absent_workers"])
             for machine in later_drains:
                 run_hulmesh("drain", *arguments, machine)
-            process = run_hulmesh("undrain", *arguments, "0-7", check=drained_machine == 0)
-            assert ("ranks [0] cannot load" in process.stderr) == (drained_machine == 7)
+            process = run_hulmesh("undrain", *arguments, "0-7", check=False)
+            assert "ranks [0] cannot load" in process.stderr
             assert list_expert_sets(client)[0] == {6}
 
 

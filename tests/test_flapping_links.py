@@ -4,7 +4,18 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from python_support import assert_results_equal, make_batch, run_scaling_expert, start_small_cluster
+import numpy as np
+import pytest
+
+import hulmesh
+from python_support import (
+    assert_results_equal,
+    make_batch,
+    make_batches,
+    run_scaling_expert,
+    start_small_cluster,
+    wait_until,
+)
 
 
 def run_long_expert(layer, expert, rows):
@@ -30,3 +41,23 @@ def test_long_expert_call_finishes_while_all_links_of_another_machine_keep_faili
             if future.done():
                 break
         assert_results_equal(future.result(timeout=0), batches, expert_fn=run_scaling_expert)
+
+
+@pytest.mark.xfail(reason="ST37: a takeover counts a link that is held down")
+def test_crash_beside_a_link_that_is_held_down_cuts_off_no_result(tmp_path):
+    # Machine 0 has the branches 1-3, 4-5 and 6-7. Link +x of machine 5 joins the last two.
+    edges_path = tmp_path / "edges.txt"
+    edges_path.write_text("5 7\n0 1\n1 2\n2 3\n0 4\n4 5\n0 6\n6 7\n")
+    flags = {"experts": 16, "top_k": 4, "hidden": 64, "allow_faults": True}
+    with hulmesh.LocalCluster(topology=str(edges_path), **flags) as cluster:
+        for kind in ["cut_link", "restore_link"] * 2:
+            cluster.inject_fault(kind, machine=5, direction="+x")
+            time.sleep(3)
+        with cluster.connect() as client:
+            result = client.exchange(make_batches(client, 10))
+        wait_until(lambda: cluster.get_status()["under_replicated_result_count"] == 0)
+        cluster.inject_fault("kill", machine=0)
+        wait_until(lambda: cluster.get_status().get("member_count") in (3, 4))
+        with cluster.connect([]) as client:
+            for rank in range(8):
+                assert np.array_equal(client.fetch(result.step, rank).output, result[rank].output)

@@ -14,17 +14,22 @@ A placement gave a drained machine expert 7, and a worker without a callback sta
 
 ## Fix
 
-The switch to such a placement makes it the one that `undrain` restores, with the experts of the other drained machines added. If a drained machine
-still has experts that the saved placement lacks, `undrain` makes no assumption about its worker, and refuses.
+It assumes that only if the machine has no other experts now. Otherwise it refuses, and `--keep-placement` applies.
+
+That leaves two cases open: a further `drain` removes the new expert before the `undrain`, or the placement gives the machine a subset of its earlier experts.
 
 ## Failed attempts
 
-That refusal alone. A further `drain` removed the new expert first, and the tokens were wrong again.
+The switch to such a placement made it the one to restore. But `undrain` installs its own placement while the machine is still drained, and that could be
+taken for an operator's: temporary replicas stayed, and workers that started with the original experts gave wrong tokens. It was also wrong for a worker
+that had kept its original expert.
+
+Left to try: reject each placement that gives a drained machine experts unless it is `undrain`'s, or record which experts a worker had when it attached.
 
 ## Cost
 
-After such a placement, `undrain` no longer returns to the one from before the drain.
+None.
 
 ## Test
 
-`test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in `tests/test_drain_safety.py`.
+`test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in `tests/test_drain_safety.py`. Its cases with a further drain are expected failures.

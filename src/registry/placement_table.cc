@@ -82,32 +82,9 @@ void PlacementTable::SetDraining(const MachineSet& drained, const WorkerTable& w
     before_drain_ = stored_current_;
   } else if (!drained_machines.IsEmpty() && !drained.IsSubsetOf(drained_machines)) {
     const auto original = BuildPlacement(*before_drain_).placement;
-    if (HasUnrelatedChange(*original, workers)) UpdateRowsBeforeDrain(*original, drained_machines);
+    if (HasUnrelatedChange(*original, workers)) UpdateRowsBeforeDrain(*original);
   }
   drained_machines = drained;
-}
-
-void PlacementTable::AdoptExpertsOfDrainedMachines(const WorkerTable& workers) {
-  const MachineSet hosts = current_.placement->GetAllHosts() & drained_machines;
-  if (!before_drain_ || hosts.IsEmpty() || config_->expert_mode == ExpertMode::kBuiltin) return;
-  const auto original = BuildPlacement(*before_drain_).placement;
-  MachineSet reassigned_machines;
-  for (int layer = 0; layer < config_->layer_count; ++layer) {
-    const HostLists new_hosts = current_.placement->ListLiveHosts(layer, hosts);
-    const HostLists old_hosts = original->ListLiveHosts(layer, drained_machines);
-    for (int expert = 0; expert < config_->expert_count; ++expert) {
-      for (const MachineId machine : new_hosts[expert]) {
-        // `undrain` can give a worker that loads experts those of the machines that stay drained.
-        const bool is_temporary = !old_hosts[expert].empty() &&
-                                  workers.GetAttachedMachines().Contains(machine) &&
-                                  workers.GetWorker(machine).client.expert_slot_count != 0;
-        if (!is_temporary && std::ranges::count(old_hosts[expert], machine) == 0)
-          reassigned_machines.Insert(machine);
-      }
-    }
-  }
-  if (!reassigned_machines.IsEmpty())
-    UpdateRowsBeforeDrain(*original, drained_machines - reassigned_machines);
 }
 
 // A drain gives its machines' experts to workers that can load them, where each may displace one
@@ -142,15 +119,14 @@ bool PlacementTable::HasUnrelatedChange(const Placement& original,
   return false;
 }
 
-void PlacementTable::UpdateRowsBeforeDrain(const Placement& original,
-                                           const MachineSet& restored_machines) {
+void PlacementTable::UpdateRowsBeforeDrain(const Placement& original) {
   const int machine_count = config_->GetMachineCount();
   std::vector<PlacementRows> hosted_rows(machine_count);
   std::size_t row_count = 1;
   std::size_t slot_count = 1;
   for (int machine = 0; machine < machine_count; ++machine) {
     std::vector<const Placement*> placements{current_.placement.get()};
-    if (restored_machines.Contains(machine)) placements.push_back(&original);
+    if (drained_machines.Contains(machine)) placements.push_back(&original);
     hosted_rows[machine] = ListHostedExperts(placements, machine, machine_count);
     row_count = std::max(row_count, hosted_rows[machine].size());
     for (const auto& experts : hosted_rows[machine])

@@ -57,9 +57,6 @@ class PlacementTable {
   [[nodiscard]] const std::vector<PlacementResult>& GetResults() const { return results_; }
 
   void SetDraining(const MachineSet& drained, const WorkerTable& workers);
-  // Follows a switch. A placement that assigns a drained machine other experts replaces the one
-  // from before the drain, since that machine's worker may now start with only those.
-  void AdoptExpertsOfDrainedMachines(const WorkerTable& workers);
   void ApplyEntry(const PlacementStaged& entry, LogPosition position);
   void ApplyEntry(const PlacementPrepared& entry, LogPosition position);
   void ApplyEntry(const PlacementSwitched& entry, LogPosition position);
@@ -83,8 +80,7 @@ class PlacementTable {
   // Returns whether the current placement differs from `original` by more than the drains explain.
   [[nodiscard]] bool HasUnrelatedChange(const Placement& original,
                                         const WorkerTable& workers) const;
-  // Saves the current placement, plus the experts that `restored_machines` have in `original`.
-  void UpdateRowsBeforeDrain(const Placement& original, const MachineSet& restored_machines);
+  void UpdateRowsBeforeDrain(const Placement& original);
   void EndChange(LogPosition position);
   void AppendResult(PlacementResult result);
 

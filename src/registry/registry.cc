@@ -97,10 +97,6 @@ struct EntryApplier {
     registry.format1_step_count = entry.decided_step_count;
     registry.placements.ApplyEntry(entry, registry.position);
   }
-  void operator()(const PlacementSwitched& entry) const {
-    registry.placements.ApplyEntry(entry, registry.position);
-    registry.placements.AdoptExpertsOfDrainedMachines(registry.workers);
-  }
   template <typename PlacementEntry>
   void operator()(const PlacementEntry& entry) const {
     registry.placements.ApplyEntry(entry, registry.position);
