@@ -654,3 +654,62 @@ def test_placement_may_change_while_the_experts_are_read(checkpoint, monkeypatch
         run_model_ranks(
             cluster, check_rank, models, checkpoint=checkpoint if is_source_kept else None
         )
+
+
+@pytest.mark.parametrize(
+    "modified_rank",
+    [0, pytest.param(1, marks=pytest.mark.xfail(reason="an approval reorders them (PL58)"))],
+)
+def test_abandoned_change_never_reorders_the_parameters(model_job, monkeypatch, modified_rank):
+    def record_order(slots):
+        set_slot_order(slots)
+        orders.add(tuple(models[0].state_dict()))
+
+    _, operator, models = model_job
+    experts = models[0].expert_parallelism._experts
+    set_slot_order, orders = experts.set_slot_order, set()
+    expected_order = tuple(models[0].state_dict())
+    monkeypatch.setattr(experts, "set_slot_order", record_order)
+    negate_experts(models[modified_rank])
+    with pytest.raises(hulmesh.Error, match="differs from the checkpoint"):
+        operator.apply_placement([[3, 2, 1, 0, *OWNER_ROW[4:]]])
+    assert orders == {expected_order}
+
+
+def test_process_gets_a_first_expert_if_only_one_peer_is_frozen(checkpoint):
+    def check_rank(rank, model, barrier):
+        model.requires_grad_(rank != 0)
+        barrier()
+        if rank == 0:
+            model.expert_parallelism.client.apply_placement([[*range(8), 0, -1, -1, -1]])
+        barrier()
+        assert {each.requires_grad for each in list_expert_parameters(model)} == {rank != 0}
+        assert_logits_are_close(compute_logits(model), expected)
+
+    expected = compute_logits(create_model())
+    models = [create_model() for _ in range(3)]
+    with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
+        run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
+
+
+def test_write_during_the_approval_delay_rejects_a_new_replica(model_job, monkeypatch):
+    _, operator, models = model_job
+    access = models[0].expert_parallelism._guard._access
+    monkeypatch.setattr(access, "delay_approval", lambda: negate_named_experts(models[0]))
+    with pytest.raises(hulmesh.Error, match="differs from the checkpoint"):
+        operator.apply_placement([REPLICA_ROW])
+    for model in models:
+        assert_logits_are_close(compute_logits(model), compute_negated_logits())
+
+
+@pytest.mark.xfail(strict=True, reason="get_expert_parameters() is not collective (PL60)")
+def test_replica_that_is_added_between_the_accesses_is_overwritten(model_job):
+    _, operator, models = model_job
+    receiver_experts = models[1].expert_parallelism.get_expert_parameters()
+    operator.apply_placement([REPLICA_ROW])
+    owner_experts = models[0].expert_parallelism.get_expert_parameters()
+    for (_, expert), weights in [*receiver_experts.items(), *owner_experts.items()]:
+        if expert < 4:
+            for parameter in weights.values():
+                parameter.data.neg_()
+    assert_logits_are_close(compute_logits(models[1]), compute_negated_logits())

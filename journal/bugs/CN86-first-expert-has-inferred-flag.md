@@ -14,7 +14,7 @@ A process without experts inferred their `requires_grad` from the other paramete
 
 ## Fix
 
-The inference is gone. While a placement is prepared, each process shows its experts' flags in the model id of an idle client. One that gets its first expert in a layer reads them from the status, and rejects the placement if they differ.
+The inference is gone. While a placement is prepared, each process shows its experts' flags in the model id of an idle client. One that gets its first expert in a layer reads them from the status, and rejects the placement if they differ, except as in PL59.
 
 ## What remains
 

@@ -18,7 +18,7 @@ Both orders are those of version 0.3.0 again. `LoadExperts` has the rank's slots
 
 ## Cost
 
-Two fields in the client protocol.
+Two fields in the client protocol. It caused PL58.
 
 ## Failed attempts
 

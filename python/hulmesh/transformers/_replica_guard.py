@@ -50,7 +50,10 @@ class ReplicaGuard:
         self._approved_hosts: dict[ExpertKey, set[int]] = {}
         self._has_status = False
         self._access = ParameterAccess()
-        self._is_moving = False  # A prepared placement changes the set of this rank's experts.
+        # A prepared placement changes the set of this rank's experts, or adds a host to one.
+        self._is_moving = False
+        self._prepared_slots: list[list[int]] = []
+        self._approved_slots: list[list[int]] = []  # `_prepared_slots`, after the approval.
         self._retiring_keys: set[ExpertKey] = set()
         self._modified_peers: set[int] = set()
         self._inconsistent_peers: set[int] = set()
@@ -142,6 +145,9 @@ class ReplicaGuard:
             self._experts.check_trainable_names()
         if not self._is_modified:
             self._approved_hosts = self._prepared_hosts
+        if self._prepared_slots:
+            self._approved_slots = self._prepared_slots
+            self._experts.set_slot_order(self._approved_slots)
         self._is_checked.set()
 
     def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
@@ -154,11 +160,15 @@ class ReplicaGuard:
         next_slots = status.prepared_slots or status.current_slots
         current_keys = set(self._experts.list_keys(status.current_slots))
         next_keys = set(self._experts.list_keys(next_slots))
-        was_moving, self._is_moving = self._is_moving, next_keys != current_keys
+        adds_host = any(self._prepared_hosts[key] - ranks for key, ranks in self._hosts.items())
+        was_moving, self._is_moving = self._is_moving, next_keys != current_keys or adds_host
         if self._is_moving and not was_moving:
             self._access.begin_change()
         self._experts.installed_keys.update(self._hosts)
-        self._experts.set_slot_order(next_slots)
+        self._prepared_slots = status.prepared_slots
+        if self._approved_slots != self._prepared_slots:
+            self._approved_slots = []
+        self._experts.set_slot_order(self._approved_slots or status.current_slots)
         self._retiring_keys = self._experts.get_assigned_keys() - current_keys - next_keys
         if not self._is_moving and not self._retiring_keys:
             self._access.end_change()

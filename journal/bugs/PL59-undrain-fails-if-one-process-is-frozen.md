@@ -1,0 +1,25 @@
+# PL59: `undrain` fails if only one process has frozen its model
+
+## Found by
+
+Independent testing of the fix of CN86.
+
+## Symptom
+
+Only the generating process had called `requires_grad_(False)`. `undrain` of another machine exited with 1.
+
+## Cause
+
+A process without experts rejected a placement whenever the other processes' flags differed.
+
+## Fix
+
+It then uses the flags that it last knew, if all its parameters have the same one. Otherwise it still rejects the placement, since the caller may have changed its selection.
+
+## Cost
+
+While the others differ, a process without experts misses a change that concerns only the experts' flags, as in CN86.
+
+## Test
+
+`test_process_gets_a_first_expert_if_only_one_peer_is_frozen` in `tests/test_python_torch_moving_experts.py`.
