@@ -105,10 +105,12 @@ void PlacementCoordinator::AbandonOutdatedRequests(std::vector<LogEntry>& entrie
   }
 }
 
-void PlacementCoordinator::RecordFailedHosts(const MachineRanges& hosts) {
+void PlacementCoordinator::RecordFailedHosts(const MachineRanges& hosts,
+                                             bool has_outdated_replicas) {
   for (Request& request : requests_) {
-    if (request.message.request_id == registry_.placements.GetPreparation().request_id)
-      request.failed_hosts = hosts.ToSet();
+    if (request.message.request_id != registry_.placements.GetPreparation().request_id) continue;
+    request.failed_hosts = hosts.ToSet();
+    request.has_outdated_replicas = has_outdated_replicas;
   }
 }
 
@@ -181,7 +183,7 @@ std::string PlacementCoordinator::RejectOutdatedReplicas(const MachineSet& prote
       continue;
     const MachineSet hosts = FindCheckpointReceivers(registry_, owner, machine_count);
     if (hosts.IsEmpty()) continue;
-    RecordFailedHosts(MachineRanges(hosts));
+    RecordFailedHosts(MachineRanges(hosts), /*has_outdated_replicas=*/true);
     if (!is_modified) {
       return fmt::format(
           "the process of rank={} may return with modified experts, so ranks {} cannot load them; "
@@ -308,7 +310,9 @@ std::vector<PlacementCoordinator::Reply> PlacementCoordinator::TakeReplies(
   std::erase_if(requests_, [&](const Request& request) {
     const PlacementResult* result = registry_.placements.FindResult(request.message.request_id);
     if (result == nullptr || (result->error.empty() && is_switching)) return false;
-    replies.push_back({request.requester, {request.reply_id, result->error, request.failed_hosts}});
+    replies.push_back(
+        {request.requester,
+         {request.reply_id, result->error, request.failed_hosts, request.has_outdated_replicas}});
     return true;
   });
   return replies;

@@ -56,10 +56,11 @@ class PlacementCoordinator {
     ApplyPlacementRequest message;
     std::uint64_t reply_id = message.request_id;
     MachineSet failed_hosts;
+    bool has_outdated_replicas = false;
   };
 
   void AbandonOutdatedRequests(std::vector<LogEntry>& entries);
-  void RecordFailedHosts(const MachineRanges& hosts);
+  void RecordFailedHosts(const MachineRanges& hosts, bool has_outdated_replicas = false);
   void ContinuePreparation(const SubtreeReport* progress, const ClientDescription* fixed_client,
                            Time now, std::vector<LogEntry>& entries);
   // Switches to a placement that all workers have prepared, unless an expert would lose its last

@@ -574,7 +574,8 @@ struct RequestReply {
   std::uint64_t request_id = 0;
   std::string error;        // Empty on success.
   MachineSet failed_hosts;  // Of an ApplyPlacementRequest: their workers have not loaded it.
-  HULMESH_FIELDS(request_id, error, failed_hosts)
+  bool has_outdated_replicas = false;  // They have loaded it, but their weights may be outdated.
+  HULMESH_FIELDS(request_id, error, failed_hosts, has_outdated_replicas)
 };
 
 // The node closes the connection after this message.

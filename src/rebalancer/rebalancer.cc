@@ -78,6 +78,8 @@ void Rebalancer::UpdateHosts() {
   bool has_changed = std::exchange(placement_version_, version) != version;
   if (GetServingHosts() != serving_hosts_ || state_.record.drained != drained_machines_) {
     for (LayerSchedule& layer : layers_) layer.RequestSearch();
+    std::erase_if(backoffs_,
+                  [](const auto& entry) { return entry.second.is_caused_by_other_host; });
     serving_hosts_ = GetServingHosts();
     drained_machines_ = state_.record.drained;
     has_changed = true;
@@ -156,6 +158,7 @@ void Rebalancer::HandleReply(const RequestReply& reply, Time now) {
     LoadBackoff& backoff = backoffs_[machine];
     backoff.delay = std::clamp(2 * backoff.delay, kMinBackoffDelay, kMaxBackoffDelay);
     backoff.end_time = now + backoff.delay;
+    backoff.is_caused_by_other_host = reply.has_outdated_replicas;
     DiscardTargets();
   }
 }

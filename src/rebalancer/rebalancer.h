@@ -58,6 +58,7 @@ class Rebalancer {
   struct LoadBackoff {
     Duration delay{};
     std::optional<Time> end_time;
+    bool is_caused_by_other_host = false;  // It ends when the serving hosts change.
   };
   using ComputeFunction = std::function<void(const MachineGraph& graph, Computation& computation)>;
 

@@ -184,6 +184,15 @@ TEST_F(RepairTest, ChoosesAnotherWorkerAfterAFailedLoad) {
   }
 }
 
+TEST_F(RepairTest, OnlyAFailedLoadDelaysTheRepairOfTheNextFault) {
+  for (const bool has_outdated_replicas : {true, false}) {
+    Start({0, 1, 2, 3, -1, -1, -1, -1}, 8);
+    GetDriver().HandleReply({1, "abandoned", MachineSet::MakeFull(8), has_outdated_replicas});
+    GetDriver().GetState().view.members.Erase(0);
+    EXPECT_EQ(RunSteps(3)[0].size(), has_outdated_replicas ? 1U : 0U);
+  }
+}
+
 TEST_F(RepairTest, MovesNoExpertToAWorkerOfAModelThatNoJobRuns) {
   config_.expert_mode = ExpertMode::kClient;
   Start({0, 1, 2, 3, -1, -1, -1, -1}, 8);

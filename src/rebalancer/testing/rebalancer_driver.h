@@ -29,6 +29,7 @@ class RebalancerDriver final : private DemandSource, private RebalancerHost {
   void SetLoadError(std::string error) { load_error_ = std::move(error); }
   // Each change that gives `machine` its first expert is abandoned.
   void SetFailingHost(MachineId machine) { failing_host_ = machine; }
+  void HandleReply(const RequestReply& reply) { rebalancer_.HandleReply(reply, now_); }
   [[nodiscard]] const std::optional<PlacementBasis>& GetLatestBasis() const { return basis_; }
   void AddTwoCallJob(const MachineSet& ranks) { two_call_ranks_.push_back({ranks, ranks}); }
 
