@@ -14,3 +14,10 @@ every token. The [manual](../docs/performance.md#this-version-against-030) has t
 - The step with a kill stays 15% slower. The hold after a change of the graph is the likely cause; that was not isolated.
 - In the comparison of 12f748c, the hypervisor withheld 70 CPU seconds from one run of 615ae9a, which is its 1.00 s, and 16 from one of 12f748c.
 - With only 40 steps, which include the start, `decode/small` had 24,200-38,800 tokens a second on 12f748c, against 39,900-41,800. With 400 the ranges overlap.
+
+## Faults on 1,000 processes
+
+A history checker that is not the project's ran on an idle host, for 70 s with each of three seeds. The faults were kills of the root, of several machines
+and of an etcd member, pauses, wiped disks and placement changes. 74a67bf had no violation in 49 faults and 1,573 committed steps, and 615ae9a none in 49 and 1,728.
+Three similar runs of 1e49a0c at load averages of several hundred had steps time out, and did not recover in 70 s. Two of them had many epochs with unchanged
+members; the cause was not isolated.

@@ -4,7 +4,6 @@ import contextlib
 import signal
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
@@ -20,7 +19,7 @@ from transformers_support import (
 
 OWNER_PROGRAM = f"""
 import sys, types
-sys.path.insert(0, {str(Path(__file__).parent)!r})
+sys.path = {sys.path!r}
 from transformers_support import list_expert_parameters, parallelize_rank
 model = parallelize_rank(sys.argv[1], types.SimpleNamespace(state_dir=sys.argv[2]), 1)
 for _ in sys.stdin:
