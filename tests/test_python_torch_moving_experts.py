@@ -692,6 +692,32 @@ def test_process_gets_a_first_expert_if_only_one_peer_is_frozen(checkpoint):
         run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
 
 
+def test_frozen_process_rejects_a_first_expert_that_only_one_peer_trains(checkpoint):
+    def check_rank(rank, model, barrier):
+        model.requires_grad_(rank == 0)
+        barrier()
+        if rank == 0:
+            client = model.expert_parallelism.client
+            with pytest.raises(hulmesh.Error, match="differ in requires_grad"):
+                client.apply_placement([[-1, *range(1, 8), 0, -1, -1, -1]])
+            assert client.get_placement() == [row]
+        barrier()
+
+    row = [*range(8), *[-1] * 4]
+    models = [create_model() for _ in range(3)]
+    with start_model_cluster(3, row) as cluster:
+        run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
+
+
+def test_new_replica_does_not_block_the_access_of_its_owner(model_job, monkeypatch):
+    _, operator, models = model_job
+    access, calls = models[0].expert_parallelism._guard._access, []
+    monkeypatch.setattr(access, "begin_change", lambda: calls.append("begin_change"))
+    monkeypatch.setattr(access, "delay_approval", lambda: calls.append("delay_approval"))
+    operator.apply_placement([REPLICA_ROW])
+    assert set(calls) == {"delay_approval"}
+
+
 def test_write_during_the_approval_delay_rejects_a_new_replica(model_job, monkeypatch):
     _, operator, models = model_job
     access = models[0].expert_parallelism._guard._access

@@ -14,7 +14,7 @@ A process without experts rejected a placement whenever the other processes' fla
 
 ## Fix
 
-It then uses the flags that it last knew, if all its parameters have the same one. Otherwise it still rejects the placement, since the caller may have changed its selection.
+It then uses the flags that it last knew, if it has frozen nothing (PL61). Otherwise it still rejects the placement, since the caller may have changed its selection.
 
 ## Cost
 

@@ -22,7 +22,7 @@ If the move starts after the receiver's call and before the owner's, it is insta
 
 ## Cost
 
-The owner's call can wait 10 s for a new replica, and the replica 1 s.
+A new replica can wait 1 s for its owner.
 
 ## Test
 

@@ -109,11 +109,11 @@ class LocalExperts:
         names = enumerate(self._modules[layer].expert_shapes)
         self._modules[layer].trainable_names = {name for index, name in names if mask >> index & 1}
 
-    def has_uniform_flags(self, layer: int) -> bool:
-        """Returns whether a new expert of `layer` and all parameters agree in `requires_grad`."""
+    def is_fully_trainable(self, layer: int) -> bool:
+        """Returns whether a new expert of `layer` and all parameters require gradients."""
         module = self._modules[layer]
         flags = {name in module.trainable_names for name in module.expert_shapes}
-        return len(flags | {each.requires_grad for each in self._model.parameters()}) == 1
+        return flags | {each.requires_grad for each in self._model.parameters()} == {True}
 
     def drop_unassigned_experts(self) -> None:
         with self._lock:

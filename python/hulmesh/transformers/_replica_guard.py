@@ -52,6 +52,7 @@ class ReplicaGuard:
         self._access = ParameterAccess()
         # A prepared placement changes the set of this rank's experts, or adds a host to one.
         self._is_moving = False
+        self._has_new_keys = False  # The prepared placement changes this rank's own experts.
         self._prepared_slots: list[list[int]] = []
         self._approved_slots: list[list[int]] = []  # `_prepared_slots`, after the approval.
         self._retiring_keys: set[ExpertKey] = set()
@@ -161,8 +162,10 @@ class ReplicaGuard:
         current_keys = set(self._experts.list_keys(status.current_slots))
         next_keys = set(self._experts.list_keys(next_slots))
         adds_host = any(self._prepared_hosts[key] - ranks for key, ranks in self._hosts.items())
-        was_moving, self._is_moving = self._is_moving, next_keys != current_keys or adds_host
-        if self._is_moving and not was_moving:
+        had_new_keys, self._has_new_keys = self._has_new_keys, next_keys != current_keys
+        self._is_moving = self._has_new_keys or adds_host
+        # An owner must remain able to write, since that rejects the new replica.
+        if self._has_new_keys and not had_new_keys:
             self._access.begin_change()
         self._experts.installed_keys.update(self._hosts)
         self._prepared_slots = status.prepared_slots

@@ -52,7 +52,7 @@ class TrainableFlagExchange:
         rows = [each.split(",") for each in self._peers.collect_marker_values(_MASKS_SUFFIX)]
         for layer in layers:
             masks = {int(row[layer]) for row in rows if row[layer]}
-            if len(masks) > 1 and not self._experts.has_uniform_flags(layer):
+            if len(masks) > 1 and not self._experts.is_fully_trainable(layer):
                 raise Error(
                     f"the other processes' experts of MoE layer {layer} differ in requires_grad, "
                     "so a process without experts there cannot get any"

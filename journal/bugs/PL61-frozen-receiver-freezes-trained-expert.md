@@ -1,0 +1,25 @@
+# PL61: a trained expert is frozen when it moves to a frozen process
+
+## Found by
+
+Independent testing of the fix of PL59.
+
+## Symptom
+
+All processes froze the model, and unfroze two experts. One of those moved to a process without experts, and got no gradient, with no error.
+
+## Cause
+
+PL59's fallback also applied to a wholly frozen process, which is the usual state if only selected experts train.
+
+## Fix
+
+It applies only to a process that has frozen nothing. Any other rejects the placement while its peers' flags differ.
+
+## Cost
+
+`undrain` of a frozen process fails while its peers' flags differ.
+
+## Test
+
+`test_frozen_process_rejects_a_first_expert_that_only_one_peer_trains` in `tests/test_python_torch_moving_experts.py`.
