@@ -698,6 +698,8 @@ def test_frozen_process_rejects_a_first_expert_that_only_one_peer_trains(checkpo
         barrier()
         if rank == 0:
             client = model.expert_parallelism.client
+            client.apply_placement([row])
+            wait_until(lambda: not list_expert_parameters(models[2]))
             with pytest.raises(hulmesh.Error, match="differ in requires_grad"):
                 client.apply_placement([[-1, *range(1, 8), 0, -1, -1, -1]])
             assert client.get_placement() == [row]
@@ -705,7 +707,7 @@ def test_frozen_process_rejects_a_first_expert_that_only_one_peer_trains(checkpo
 
     row = [*range(8), *[-1] * 4]
     models = [create_model() for _ in range(3)]
-    with start_model_cluster(3, row) as cluster:
+    with start_model_cluster(3, [*range(7), -1, 7, -1, -1, -1]) as cluster:
         run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
 
 
