@@ -18,7 +18,7 @@ It applies only to a process that has frozen nothing. Any other rejects the plac
 
 ## Cost
 
-`undrain` of a frozen process fails while its peers' flags differ.
+`drain`, `undrain` and `place --exclude-dead` fail if a frozen process without experts would get some while its peers' flags differ. Equal `requires_grad` in all processes avoids that.
 
 ## Test
 
