@@ -1,6 +1,7 @@
 """The training passes of a parallelized model stay paired if its processes' steps differ."""
 
 import contextlib
+from unittest import mock
 
 import pytest
 
@@ -33,6 +34,7 @@ def inject_error(model, location):
     if location == "backward":
         return layers[1].register_forward_hook(raise_in_backward)
     modules = {
+        "model": model,
         "first_layer": layers[0],
         "second_layer": layers[1],
         "experts": layers[1].mlp.experts.act_fn,
@@ -51,9 +53,8 @@ def create_plain_gradients():
 @pytest.mark.parametrize(
     ("location", "has_barrier"),
     [
-        pytest.param("first_layer", True, marks=pytest.mark.xfail(strict=True, reason="CN63")),
-        *((each, True) for each in ("second_layer", "experts", "head")),
-        *((each, False) for each in ("second_layer", "head", "backward")),
+        *((each, True) for each in ("first_layer", "second_layer", "experts", "head")),
+        *((each, False) for each in ("model", "first_layer", "second_layer", "head", "backward")),
     ],
 )
 def test_exception_of_one_process_fails_one_pass_on_all(location, has_barrier):
@@ -96,6 +97,129 @@ def test_exception_between_the_two_passes_of_an_iteration_shifts_no_iteration():
     plain = create_plain_gradients()
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, lockstep=True)
+
+
+def run_training_loop(errors, passes="F", has_barrier=False, prepare_model=None, **options):
+    """Runs two ranks that skip the batch of a failed iteration, and returns the indexes of those
+    iterations for each rank. Asserts that the last iteration has the experts' right gradients.
+
+    `passes` has an F for each forward pass with gradients, and an N for each without. `errors` maps
+    (rank, iteration, pass) to a location of `inject_error`, or to "caller" for before the call.
+    """
+
+    def run_iteration(model, rank, iteration):
+        model.train().zero_grad()
+        loss = 0
+        for index, kind in enumerate(passes):
+            prompt = make_prompt(rank + 2 * iteration + index)
+            location = errors.get((rank, iteration, index))
+            if location == "caller":
+                raise MemoryError
+            with (
+                inject_error(model, location) if location else contextlib.nullcontext(),
+                torch.set_grad_enabled(kind == "F"),
+            ):
+                term = model(prompt, labels=prompt, use_cache=False).loss
+            loss = loss + term
+        loss.backward()
+
+    def check_rank(rank, model, barrier):
+        barrier()
+        if prepare_model is not None:
+            prepare_model(model)
+        failed_iterations = []
+        for iteration in range(last_iteration + 1):
+            try:
+                run_iteration(model, rank, iteration)
+            except (MemoryError, hulmesh.StepFailed):
+                failed_iterations.append(iteration)
+            if has_barrier:
+                barrier()
+        barrier()
+        assert last_iteration not in failed_iterations
+        assert_expert_gradients_are_plain(model, plain)
+        return failed_iterations
+
+    plain, last_iteration = create_model(), max(key[1] for key in errors) + 2
+    for rank in range(2):
+        with mock.patch.object(plain, "zero_grad"):
+            run_iteration(plain, rank, last_iteration)
+    with start_model_cluster() as cluster:
+        return run_model_ranks(cluster, check_rank, timeout=15, **options)
+
+
+def run_evaluation(model):
+    for index in range(3):
+        compute_logits(model, index)
+
+
+@pytest.mark.parametrize("has_barrier", [False, True])
+@pytest.mark.parametrize("earlier_location", ["first_layer", "second_layer"])
+def test_second_exception_before_the_first_layer_fails_its_own_iteration(
+    earlier_location, has_barrier
+):
+    errors = {(1, 0, 0): earlier_location, (1, 1, 0): "first_layer"}
+    assert run_training_loop(errors, has_barrier=has_barrier) == [[0, 1]] * 2
+
+
+def test_exception_of_all_processes_before_the_first_layer_fails_no_further_iteration():
+    errors = {(rank, 0, 0): "first_layer" for rank in range(2)}
+    assert run_training_loop(errors) == [[0]] * 2
+
+
+def test_exception_in_the_first_pass_with_reentrant_checkpoints_shifts_no_iteration():
+    def enable_checkpoints(model):
+        model.gradient_checkpointing_enable({"use_reentrant": True})
+
+    errors = {(1, 0, 0): "second_layer"}
+    assert run_training_loop(errors, prepare_model=enable_checkpoints) == [[0]] * 2
+
+
+@pytest.mark.parametrize(
+    ("errors", "passes", "expected"),
+    [
+        ({(1, 1, 0): "head"}, "F", [1]),
+        ({(1, 0, 0): "head", (0, 1, 0): "head"}, "F", [0, 1]),
+        ({(1, 1, 1): "caller"}, "NF", [1, 2]),
+    ],
+)
+def test_exception_after_a_lockstep_evaluation_shifts_no_iteration(errors, passes, expected):
+    failures = run_training_loop(errors, passes, prepare_model=run_evaluation, lockstep=True)
+    assert failures == [expected] * 2
+
+
+expect_unpaired_passes = pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN63")
+
+
+@pytest.mark.parametrize(
+    ("iteration", "index", "location"),
+    [
+        (0, 0, "head"),
+        (1, 0, "head"),
+        (1, 1, "first_layer"),
+        pytest.param(1, 1, "caller", marks=expect_unpaired_passes),
+    ],
+)
+def test_exception_between_two_passes_fails_one_iteration_with_a_barrier(
+    iteration, index, location
+):
+    errors = {(1, iteration, index): location}
+    assert run_training_loop(errors, "FF", has_barrier=True) == [[iteration]] * 2
+
+
+@pytest.mark.parametrize(
+    "errors",
+    [
+        {(1, 1, 0): "head"},
+        {(1, 1, 1): "caller"},
+        {(1, 1, 1): "first_layer"},
+        pytest.param({(1, 1, 0): "caller"}, marks=expect_unpaired_passes),
+        pytest.param({(1, 1, 0): "head", (1, 2, 0): "head"}, marks=expect_unpaired_passes),
+    ],
+)
+def test_processes_with_two_passes_skip_the_same_iterations(errors):
+    failures = run_training_loop(errors, "FF")
+    assert failures[0] == failures[1]
 
 
 def test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all():
@@ -153,7 +277,8 @@ def test_selected_expert_costs_one_failed_step_in_all_passes(has_checkpoints):
         assert cluster.get_status()["failed_step_count"] == 1
 
 
-def test_selected_expert_trains_in_the_first_pass_after_a_join():
+@pytest.mark.parametrize("has_exception", [False, True])
+def test_selected_expert_trains_in_the_first_pass_after_a_join(has_exception):
     def check_rank(rank, model, barrier):
         parameter = select_expert(model, rank)
         barrier()
@@ -166,6 +291,9 @@ def test_selected_expert_trains_in_the_first_pass_after_a_join():
             cluster.inject_fault("restart", machine=2)
             wait_until(lambda: any(job["joining_ranks"] for job in cluster.get_status()["jobs"]))
         barrier()
+        if has_exception and rank == 1:
+            with inject_error(model, "first_layer"), pytest.raises(MemoryError):
+                run_backward(model, rank)
         with pytest.raises(hulmesh.StepFailed) as failure:
             run_backward(model, rank)
         assert failure.value.reason == hulmesh.FailureReason.JOIN

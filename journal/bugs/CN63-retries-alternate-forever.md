@@ -16,15 +16,19 @@ That process had made one call fewer. Its next pass failed at once with the step
 
 The first dispatch of a pass has a label of its own, and a `TIMEOUT` or `REJECTED` failure now carries the label of one of its step's calls, as a `MISMATCH` did. A first dispatch that fails with a label from within a pass has met the others' previous pass, and is repeated. A late process meets only first dispatches, so it sees every failure.
 
-With several forward passes for each backward pass, two processes that are one pass apart would alternately repeat and raise for good. So a `MISMATCH` is raised if the process has run some, but fewer, passes than before its previous backward pass.
+With several forward passes for each backward pass, two processes that are one pass apart would alternately repeat and raise for good. So a `MISMATCH` is raised if the process has run some, but fewer, passes than before its previous backward pass, and has had a failure since its last complete one. Both counts must also differ without their leading passes that have no gradients, such as a `lockstep` evaluation.
+
+Hooks on the model tell a process that has raised from one that is late: its pass has begun and not ended.
+For each pass that raised before its first dispatch, the process takes an empty step with another label before its next one. That step fails the others' pass, or has the failure that they have seen, or commits if all have raised.
+After an exception in the head, a first dispatch is repeated after one `TIMEOUT` if the iteration lacks forward passes.
 
 An exception in the experts' forward pass cancels the dispatch at once.
 
 ## What remains
 
-A process that misses the first step of a pass still stays one call behind, since its calls are those of a late process. That follows an exception before the first MoE layer, or one after the last if a further forward pass precedes the backward pass.
+An exception in the caller's own code omits a call that no hook sees, so the process's calls are those of a late one (CN67). With a collective between retries each times out, and if it precedes the iteration's first pass and all skip the batch, the iterations shift. PEFT calls the model without its hooks, so its head counts as the caller's code.
 
-With `lockstep`, evaluation passes count as passes of the next iteration. An exception after the last MoE layer in the iteration after that one, without a collective, still fails two passes on that process and one on the others.
+With several forward passes for each backward pass and no collective, an exception after a pass's last MoE layer shows only at the others' backward pass. A second exception before then can shift the iterations, since the others see one failure for both.
 
 ## Failed attempts
 
@@ -34,10 +38,14 @@ Repeating a dispatch that had failed early with `TIMEOUT` twice in a row shifted
 
 Rejecting a step after each exception was not built. If a process raises in the model's head and the others then skip their backward pass, the rejection would fail their next pass.
 
+A count of the model's calls in the label was not built. The counts differ for good after an exception between two passes, so each failure would have to reset them. The empty step leaves the counting to the job's call index.
+
 ## Cost
+
+A process that repeats a call alone, after an exception before the first MoE layer, no longer pairs with the others' waiting pass. Its calls are those of a process that skips the batch.
 
 The nodes' message `UnnoticedCall` has one more field. With a collective between the attempts, the others wait for one `timeout`. An exception in the experts' backward pass fails the next pass too, on all processes.
 
 ## Test
 
-`test_exception_of_one_process_fails_one_pass_on_all` and `test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all` in `tests/test_python_torch_pass_pairing.py`, and `test_rejection_and_its_consequence_have_the_labels_of_their_own_calls` in `tests/test_python_inputs.py`.
+`test_exception_of_one_process_fails_one_pass_on_all`, `test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all` and the callers of `run_training_loop` in `tests/test_python_torch_pass_pairing.py`, with three expected failures for what remains, and `test_rejection_and_its_consequence_have_the_labels_of_their_own_calls` in `tests/test_python_inputs.py`.

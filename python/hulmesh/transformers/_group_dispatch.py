@@ -2,9 +2,11 @@
 
 A label tells whether a dispatch is the first of its pass, and its lowest bit whether the process
 records it for the backward pass. The label of a failed step thus shows what the others were doing.
+A pass that raises before its first dispatch gets an empty step instead, so that it fails on all.
 """
 
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 import torch
 
@@ -12,51 +14,46 @@ from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client
 from hulmesh.errors import FailureReason, StepFailed
 from hulmesh.steps import DispatchHandle
+from hulmesh.transformers._pass_tracker import PassTracker
 from hulmesh.transformers._processes import _FINISH_LABEL
 
+_Result = TypeVar("_Result")
+
 _FIRST_LABEL = 2**64 - 2  # Above those of the backward steps, since a failure has the lowest label.
+_OMITTED_LABEL = _FIRST_LABEL - 1  # Of the empty step that replaces a first dispatch.
 _LABELED_FAILURES = (FailureReason.MISMATCH, FailureReason.REJECTED, FailureReason.TIMEOUT)
+_RESTART_FAILURES = (FailureReason.JOIN, FailureReason.OWNER_CHANGE)
+
+
+def _is_in_backward() -> bool:
+    """Gradient checkpointing repeats the layers within the backward pass."""
+    return torch._C._current_graph_task_id() != -1
 
 
 def _make_label(layer: int, is_first_layer: bool) -> int:
-    # Gradient checkpointing repeats the first layer within the backward pass.
-    is_first = is_first_layer and torch._C._current_graph_task_id() == -1
-    return _FIRST_LABEL if is_first else 2 * (layer + 1)
+    return _FIRST_LABEL if is_first_layer and not _is_in_backward() else 2 * (layer + 1)
 
 
 def _is_within_pass(failure: StepFailed) -> bool:
     """Returns whether a process's call in the failed step followed others of the same pass."""
     label = failure.minimum_label
     return (
-        failure.reason in _LABELED_FAILURES and 0 < label < _FIRST_LABEL and label != _FINISH_LABEL
+        failure.reason in _LABELED_FAILURES
+        and 0 < label < _OMITTED_LABEL
+        and label != _FINISH_LABEL
     )
 
 
 class GroupDispatcher:
     """Dispatches the batches of `rank` on `client`, whose world has all processes."""
 
-    def __init__(self, client: Client, rank: int) -> None:
+    def __init__(self, client: Client, rank: int, passes: PassTracker) -> None:
         self._client = client
         self._rank = rank
-        self._is_pass_open = False
-        self._pass_count = 0  # Of complete passes since the latest backward pass or exception.
-        self._passes_per_backward = 1  # `_pass_count` at the latest backward pass.
+        self._passes = passes
         self._has_raised_join = False  # In the latest dispatch.
         self._mismatched_label: int | None = None  # Of a dispatch that only some have recorded.
         self._recorded_layers: set[int] = set()  # Those that any process has needed to record.
-
-    def begin_pass(self, has_steps: bool) -> None:
-        if self._is_pass_open:
-            self._pass_count = 0
-        self._is_pass_open = has_steps
-
-    def end_pass(self) -> None:
-        self._pass_count += self._is_pass_open
-        self._is_pass_open = False
-
-    def record_backward(self, gradient: torch.Tensor) -> None:
-        if self._pass_count > 0:
-            self._passes_per_backward, self._pass_count = self._pass_count, 0
 
     def has_recorded_for_peers(self) -> bool:
         """Returns whether the processes have differed in their need for a layer's gradients."""
@@ -64,6 +61,8 @@ class GroupDispatcher:
 
     def reject_batch(self, reason: str, layer: int, is_first_layer: bool) -> None:
         self._has_raised_join = False
+        self._passes.has_omitted_later_passes = False
+        self._passes.begin_layers()
         label = _make_label(layer, is_first_layer)
         self._client.reject_step(f"rank {self._rank}: {reason}", label=label)
 
@@ -78,18 +77,57 @@ class GroupDispatcher:
         # A needless backward step would reject replicas, unless an earlier one has excluded them.
         if label == _FIRST_LABEL and self._client._trained_placement is None:
             self._recorded_layers.clear()
+        if label == _FIRST_LABEL:
+            self._replace_omitted_dispatches(layer)
+        elif _is_in_backward():
+            self._passes.record_backward()
+        self._passes.begin_layers()
+
+        def dispatch_once() -> DispatchHandle:
+            is_required = label == self._mismatched_label or layer in self._recorded_layers
+            rows, ids, weights = batch
+            has_gradient = needs_gradient(batch)
+            if is_required and can_record and not has_gradient:
+                rows = rows.detach().requires_grad_()
+            handle = self._client.dispatch(
+                {self._rank: (rows, ids, weights)},
+                layer,
+                label=label | (is_required or has_gradient),
+            )
+            if is_required:
+                self._recorded_layers.add(layer)
+            self._mismatched_label = None
+            return handle
+
+        return self._run_step(dispatch_once, label)
+
+    @torch.no_grad()
+    def _replace_omitted_dispatches(self, layer: int) -> None:
+        """Fails the others' passes in which this process has raised before its first dispatch."""
+
+        def take_empty_step() -> None:
+            self._client.exchange({}, layer, label=_OMITTED_LABEL)
+
+        while self._passes.omitted_count > 0:
+            self._passes.omitted_count -= 1
+            follows_join = self._has_raised_join
+            try:
+                self._run_step(take_empty_step, _FIRST_LABEL)
+            except StepFailed as failure:
+                is_known_join = follows_join and failure.minimum_label == _OMITTED_LABEL
+                if failure.reason in _RESTART_FAILURES and not is_known_join:
+                    # All processes must see it, and then continue from a common point.
+                    self._passes.omitted_count = 0
+                    self._passes.begin_layers()
+                    raise
+
+    def _run_step(self, take_step: Callable[[], _Result], label: int) -> _Result:
+        """Repeats `take_step` until it succeeds, or has a failure that belongs to its pass."""
         follows_join, self._has_raised_join = self._has_raised_join, False
         causes: set[str] = set()
         while True:
-            is_required = label == self._mismatched_label or layer in self._recorded_layers
-            has_gradient = needs_gradient(batch)
-            if is_required and can_record and not has_gradient:
-                batch = (batch[0].detach().requires_grad_(), *batch[1:])
             try:
-                handle = self._client.dispatch(
-                    {self._rank: batch}, layer, label=label | (is_required or has_gradient)
-                )
-                break
+                return take_step()
             except StepFailed as failure:
                 # A cause recurs if a process has raised without the outcome, and begun a new pass.
                 cause = str(failure).partition(": ")[2]
@@ -97,10 +135,8 @@ class GroupDispatcher:
                     self._has_raised_join = failure.reason == FailureReason.JOIN
                     raise
                 causes.add(cause)
-        if is_required:
-            self._recorded_layers.add(layer)
-        self._mismatched_label = None
-        return handle
+            finally:
+                self._passes.has_omitted_later_passes = False
 
     def _handle_failure(self, failure: StepFailed, label: int, follows_join: bool) -> bool:
         """Returns whether to repeat the dispatch with `label`."""
@@ -113,8 +149,14 @@ class GroupDispatcher:
             return has_mixed_recording and follows_join
         if has_mixed_recording:
             return True
-        if label == _FIRST_LABEL and _is_within_pass(failure):
-            pass_count, self._pass_count = self._pass_count, 0
+        if label != _FIRST_LABEL:
+            return False
+        passes = self._passes
+        if _is_within_pass(failure):
             # Between the passes of one iteration, this process must restart as the others do.
-            return not (is_mismatch and 0 < pass_count < self._passes_per_backward)
-        return False
+            is_shifted = passes.may_be_shifted and passes.expects_forward_pass()
+            is_repeated = not (is_mismatch and is_shifted)
+        else:
+            is_repeated = reason == FailureReason.TIMEOUT and passes.has_omitted_later_passes
+        passes.restart_iteration()
+        return is_repeated

@@ -28,6 +28,7 @@ from hulmesh.steps import PendingStep
 from hulmesh.transformers._exit_status import is_interpreter_failing, is_process_failing
 from hulmesh.transformers._group_dispatch import GroupDispatcher
 from hulmesh.transformers._local_experts import LocalExperts
+from hulmesh.transformers._pass_tracker import PassTracker
 from hulmesh.transformers._processes import (
     PeerProcesses,
     call_with_retries,
@@ -156,6 +157,8 @@ class ExpertParallelism:
         self._is_connected = False
         self._is_trained = False
         self._has_trained_experts = False
+        self._passes = PassTracker()
+        self._pass_modules: list[Any] = []  # Those whose hooks have run in this pass, in order.
         self._has_group_steps = False  # Since the end of the previous forward pass.
         self._trained_model_id: str | None = None  # Until the first backward pass.
 
@@ -271,7 +274,7 @@ class ExpertParallelism:
             )
         )
         self._group_client._orders_updates = False  # Each dispatch waits for all processes.
-        self._dispatcher = GroupDispatcher(self._group_client, rank)
+        self._dispatcher = GroupDispatcher(self._group_client, rank, self._passes)
         self._peers.wait_for_workers()
         if is_default_id:  # The machines of such processes may have returned meanwhile.
             self._peers.reject_trained_processes()
@@ -334,8 +337,10 @@ class ExpertParallelism:
         self._is_trained |= is_training and torch.is_grad_enabled()
         if self.lockstep or (is_training and self._is_trained):
             output = self._run_group_layer(layer, batch, trains_experts and is_training)
+            if not self._has_group_layer(self._modules[layer + 1 :]):
+                self._passes.end_layers()
             if output.requires_grad:
-                output.register_hook(self._dispatcher.record_backward)
+                output.register_hook(self._passes.record_backward)
             if trains_experts and output.requires_grad:
                 output.register_hook(self._record_backward)
             return output.to(x.dtype)
@@ -358,9 +363,12 @@ class ExpertParallelism:
             return True
         return any(each.requires_grad for each in self._modules[layer].local_experts.parameters())
 
+    def _has_group_layer(self, modules: list[Any]) -> bool:
+        return any(self.lockstep or each.training for each in modules)
+
     def _run_group_layer(self, layer: int, batch: Any, is_optimized: bool) -> torch.Tensor:
         self._has_group_steps = True
-        is_first_layer = not any(self.lockstep or each.training for each in self._modules[:layer])
+        is_first_layer = not self._has_group_layer(self._modules[:layer])
         can_record = torch.is_grad_enabled() and self._needs_recording(layer)
         try:
             self._check_layer(layer)
@@ -413,15 +421,22 @@ class ExpertParallelism:
         return step.get_outputs()[self._rank].output
 
     @run_eagerly
-    def _begin_pass(self, *hook_arguments: object) -> None:
-        is_trained = self._is_trained or torch.is_grad_enabled()
-        self._dispatcher.begin_pass(
-            self.lockstep or (is_trained and any(module.training for module in self._modules))
-        )
+    def _begin_pass(self, module: Any, *hook_arguments: object) -> None:
+        """`module` is the model, or its base model, whose call within the model's is no pass."""
+        if module is not self.model and self._pass_modules == [self.model]:
+            self._pass_modules.append(module)
+            return
+        self._pass_modules = [module]
+        is_training = any(each.training for each in self._modules)
+        # Reentrant checkpointing disables gradients within the layers.
+        self._is_trained |= is_training and torch.is_grad_enabled()
+        self._passes.begin_pass(self.lockstep or (is_training and self._is_trained))
 
     @run_eagerly
-    def _end_pass(self, *hook_arguments: object) -> None:
-        self._dispatcher.end_pass()
+    def _end_pass(self, module: Any, *hook_arguments: object) -> None:
+        if self._pass_modules[:1] == [module]:
+            self._pass_modules = []
+            self._passes.end_pass()
 
     @run_eagerly
     def _synchronize(self, *hook_arguments: object) -> None:
@@ -524,8 +539,9 @@ def parallelize(
     )
     model.set_experts_implementation(_IMPLEMENTATION_NAME)
     # PEFT calls `model.forward`, which runs no hook of `model` itself.
-    model.base_model.register_forward_pre_hook(parallelism._begin_pass)
-    model.base_model.register_forward_hook(parallelism._end_pass)
+    for module in {model, model.base_model}:
+        module.register_forward_pre_hook(parallelism._begin_pass, prepend=True)
+        module.register_forward_hook(parallelism._end_pass)
     model.register_forward_hook(parallelism._synchronize)
     model.expert_parallelism = parallelism
     return model
