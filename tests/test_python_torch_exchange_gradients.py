@@ -333,9 +333,6 @@ def test_backward_through_numpy_dropout_of_a_new_adapter_raises(cluster):
             output.sum().backward()
 
 
-@pytest.mark.xfail(
-    reason="CN80: a reentrant checkpoint hides the mask", raises=pytest.fail.Exception, strict=True
-)
 def test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises(cluster):
     def add_adapter(rows, weights):
         return rows + rows * torch.from_numpy(generator.random(rows.shape) < 0.5) * weights
@@ -349,6 +346,48 @@ def test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises(clu
         output = client.exchange({0: make_batch()})[0].output
         with pytest.raises(hulmesh.Error, match="is random"):
             output.sum().backward()
+
+
+def run_with_checkpoint(function, rows):
+    checkpoint = pytest.importorskip("torch.utils.checkpoint").checkpoint
+    return checkpoint(function, rows, use_reentrant=True)
+
+
+@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
+def test_backward_through_a_mask_in_the_closure_of_nested_checkpoints_raises(cluster):
+    def run_expert(layer, expert, rows):
+        def add_adapter(rows):
+            return (rows + rows * mask * adapter).bfloat16()
+
+        mask = torch.from_numpy(generator.random(rows.shape) < 0.5)
+        return run_with_checkpoint(lambda rows: run_with_checkpoint(add_adapter, rows), rows)
+
+    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch(requires_grad=True)})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
+    assert adapter.grad is None
+
+
+@pytest.mark.filterwarnings("ignore:None of the inputs have requires_grad")
+@pytest.mark.parametrize("has_transform", [False, True])
+def test_unused_mask_behind_a_reentrant_checkpoint_changes_no_gradient(cluster, has_transform):
+    def run_expert(layer, expert, rows):
+        def compute_rows(rows):
+            term = (rows * torch.from_numpy(generator.random(rows.shape))).sum()
+            if has_transform:  # A non-reentrant checkpoint rejects it.
+                term = term + torch.func.grad(torch.sin)(torch.zeros(()))
+            return experts(layer, expert, rows) + 0 * term
+
+        return run_with_checkpoint(compute_rows, rows)
+
+    experts, generator, batch = Experts(), np.random.default_rng(0), make_batch(requires_grad=True)
+    with connect_worker(cluster, run_expert) as client:
+        client.exchange({0: batch})[0].output.sum().backward()
+    assert_is_close(batch[0].grad, compute_plain_gradients()[0])
+    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+    assert run_with_checkpoint(torch.neg, batch[0]).grad_fn.name() == "CheckpointFunctionBackward"
 
 
 class MaskedProduct(torch.autograd.Function):
@@ -385,7 +424,78 @@ def test_backward_through_a_random_gradient_raises(cluster, kind):
     assert adapter.grad is None
 
 
-def test_unused_saved_values_change_no_gradient(cluster):
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_backward_through_a_random_gradient_in_float16_raises(cluster, is_compiled):
+    def run_expert(layer, expert, rows):
+        mask = generator.random(rows.shape).astype(np.float16)
+        if is_compiled:
+            return add_adapter(rows, torch.from_numpy(mask))
+        return (rows + MaskedProduct.apply(adapter.half(), mask)).bfloat16()
+
+    @torch.compile(backend="aot_eager", dynamic=True, fullgraph=True)
+    def add_adapter(rows, mask):
+        return (rows + rows.half() * mask * adapter.half()).bfloat16()
+
+    adapter, generator = torch.zeros(HIDDEN_SIZE, requires_grad=True), np.random.default_rng(0)
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch()})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
+    assert adapter.grad is None
+
+
+@pytest.mark.xfail(reason="CN80: no two calls differ", raises=pytest.fail.Exception, strict=True)
+def test_backward_after_a_rare_random_choice_of_the_forward_pass_raises(cluster):
+    def run_expert(layer, expert, rows):
+        return experts(layer, expert, rows) * next(factors, 1)
+
+    experts, factors = Experts(), iter([0])
+    with connect_worker(cluster, run_expert) as client:
+        output = client.exchange({0: make_batch()})[0].output
+        with pytest.raises(hulmesh.Error, match="is random"):
+            output.sum().backward()
+
+
+def run_backward_through_incomparable_graphs(cluster, mask_weight):
+    """Returns the experts' gradient, which a random mask changes unless `mask_weight` is 0."""
+
+    class ReentrantIdentity(torch.autograd.Function):
+        @staticmethod
+        def forward(context, rows):
+            return rows.clone()
+
+        @staticmethod
+        def backward(context, gradient):
+            if not torch.autograd._is_checkpoint_valid():
+                raise RuntimeError("autograd.grad is not supported")
+            return gradient
+
+    def run_expert(layer, expert, rows):
+        outputs = experts(layer, expert, rows)
+        mask = torch.from_numpy(generator.random(rows.shape) < 0.5)
+        return ReentrantIdentity.apply(outputs + (outputs - outputs.detach()) * mask * mask_weight)
+
+    experts, generator = Experts(), np.random.default_rng(0)
+    with connect_worker(cluster, run_expert) as client:
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+    return experts.weights.grad
+
+
+def test_backward_warns_if_different_graphs_have_no_comparable_gradients(cluster):
+    with pytest.warns(RuntimeWarning, match="different autograd graphs"):
+        gradient = run_backward_through_incomparable_graphs(cluster, mask_weight=0)
+    assert_is_close(gradient, compute_plain_gradients()[1])
+
+
+@pytest.mark.filterwarnings("ignore:.*different autograd graphs")
+@pytest.mark.xfail(reason="CN80: it only warns", raises=pytest.fail.Exception, strict=True)
+def test_backward_through_a_random_function_without_comparable_gradients_raises(cluster):
+    with pytest.raises(hulmesh.Error, match="is random"):
+        run_backward_through_incomparable_graphs(cluster, mask_weight=1)
+
+
+@pytest.mark.parametrize("dtype_name", ["bfloat16", "float16"])
+def test_unused_saved_values_change_no_gradient(cluster, dtype_name):
     class BiasWithWorkspace(torch.autograd.Function):
         """Saves undefined values, and accumulates the gradient of a bias of 0 by itself."""
 
@@ -400,14 +510,15 @@ def test_unused_saved_values_change_no_gradient(cluster):
             return gradient
 
     def run_expert(layer, expert, rows):
-        return BiasWithWorkspace.apply(experts(layer, expert, rows))
+        outputs = experts(layer, expert, rows).to(getattr(torch, dtype_name))
+        return BiasWithWorkspace.apply(outputs).bfloat16()
 
     experts, generator, batch = Experts(), np.random.default_rng(0), make_batch()
-    bias_gradient = torch.zeros(HIDDEN_SIZE)
+    bias_gradient, loss_scale = torch.zeros(HIDDEN_SIZE), 2**-12
     with connect_worker(cluster, run_expert) as client:
-        client.exchange({0: batch})[0].output.sum().backward()
-    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
-    assert_is_close(bias_gradient, batch[2].sum().expand(HIDDEN_SIZE))
+        (client.exchange({0: batch})[0].output.sum() * loss_scale).backward()
+    assert_is_close(experts.weights.grad / loss_scale, compute_plain_gradients()[1])
+    assert_is_close(bias_gradient / loss_scale, batch[2].sum().expand(HIDDEN_SIZE))
 
 
 @pytest.mark.parametrize("kind", ["batch_norm", "unused_mask"])

@@ -2,12 +2,14 @@
 
 import contextlib
 import functools
+import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, TypeAlias
 
 import torch
 
 from hulmesh._autograd_graphs import fingerprint_nodes, list_leaves, list_nodes
+from hulmesh._reentrant_checkpoints import convert_reentrant_checkpoints, has_reentrant_checkpoint
 
 RowFunction: TypeAlias = Callable[[torch.Tensor], torch.Tensor]
 
@@ -16,11 +18,13 @@ _MAX_ROUNDING_ERROR = 2**-14
 # A custom backward function may add to a gradient buffer of its own. With output gradients of this
 # magnitude, such a term is below the buffer's precision.
 _PROBE_SCALE = 2**-64
+# `_PROBE_SCALE` underflows in float16. A second probe with the opposite sign restores the buffer.
+_FLOAT16_PROBE_SCALE = 2**-8
 
 
-def _select_probe_scale(nodes: list[Any]) -> float:
-    """`_PROBE_SCALE` underflows in float16, so that type gets it only if it protects a buffer."""
-    has_float16 = any(
+def _select_probe_scales(nodes: set[Any], fingerprints: list[object]) -> list[float]:
+    """Returns one scale for each backward pass. Only the gradients of the first are compared."""
+    has_float16 = torch.float16 in fingerprints or any(
         each.dtype == torch.float16
         for node in nodes
         for each in getattr(node, "_input_metadata", ())
@@ -28,7 +32,9 @@ def _select_probe_scale(nodes: list[Any]) -> float:
     has_custom_backward = any(
         isinstance(node, torch.autograd.function.BackwardCFunction) for node in nodes
     )
-    return 1 if has_float16 and not has_custom_backward else _PROBE_SCALE
+    if not has_float16:
+        return [_PROBE_SCALE]
+    return [_FLOAT16_PROBE_SCALE, -_FLOAT16_PROBE_SCALE] if has_custom_backward else [1]
 
 
 @contextlib.contextmanager
@@ -53,10 +59,9 @@ def _skip_hooks(outputs: torch.Tensor, leaves: list[torch.Tensor]) -> Iterator[N
 
 
 def _compute_probe_gradients(
-    outputs: torch.Tensor, inputs: list[torch.Tensor], earlier_nodes: set[Any]
+    outputs: torch.Tensor, inputs: list[torch.Tensor], earlier_nodes: set[Any], scale: float
 ) -> list[torch.Tensor]:
     nodes = list_nodes(outputs)
-    scale = _select_probe_scale(nodes)
     generator = torch.Generator().manual_seed(0)
     probe = torch.randn(outputs.shape, generator=generator, dtype=torch.float32, device="cpu")
     with _skip_hooks(outputs, inputs):
@@ -88,6 +93,11 @@ def has_random_gradient(
 ) -> bool:
     """`outputs` are those of `function(rows)`. Their graph stays usable."""
     earlier_nodes = set(list_nodes(outputs))
+    if has_reentrant_checkpoint(earlier_nodes):
+        converted_function = convert_reentrant_checkpoints()(function)
+        with contextlib.suppress(RuntimeError):  # As for `torch.func.grad` within the checkpoint.
+            earlier_nodes = set(list_nodes(converted_function(rows.detach().requires_grad_())))
+            function = converted_function
     rows = rows.detach().requires_grad_()
     # A backward pass calls the user's hooks, so only graphs that differ get one. They may differ
     # just in rounding errors or in uninitialized padding.
@@ -95,11 +105,28 @@ def has_random_gradient(
     if first == second:
         return False
     leaves = list_leaves(earlier_nodes)
-    # Reentrant checkpointing rejects `autograd.grad`, but may be only on the path to `rows`.
+    scale, *restoring_scales = _select_probe_scales(earlier_nodes, first)
+
+    def compute_gradients(inputs: list[torch.Tensor]) -> list[torch.Tensor]:
+        try:
+            return _compute_probe_gradients(function(rows), inputs, earlier_nodes, scale)
+        finally:
+            for each in restoring_scales:
+                _compute_probe_gradients(function(rows), inputs, earlier_nodes, each)
+
+    # Another library's checkpoint may reject `autograd.grad`, but be only on the path to `rows`.
     for inputs in ([rows, *leaves], leaves):
         with contextlib.suppress(RuntimeError):
-            gradients, other_gradients = (
-                _compute_probe_gradients(function(rows), inputs, earlier_nodes) for _ in range(2)
-            )
-            return _exceeds_tolerance(gradients, other_gradients, relative_tolerance)
+            gradients, other_gradients = (compute_gradients(inputs) for _ in range(2))
+            if _exceeds_tolerance(gradients, other_gradients, relative_tolerance):
+                return True
+            if inputs is not leaves:
+                return False
+    warnings.warn(
+        "two calls of the expert function have different autograd graphs, and torch.autograd.grad "
+        "fails on them; if the function is random, the gradients of exchange are wrong, so use "
+        "dispatch and combine",
+        RuntimeWarning,
+        stacklevel=1,
+    )
     return False
