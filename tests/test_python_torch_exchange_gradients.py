@@ -189,6 +189,37 @@ def test_result_of_a_finished_step_does_not_wait_for_queued_expert_calls(cluster
             assert call_kinds[: EXPERT_COUNT + 2] == ["step", *["trace"] * EXPERT_COUNT, "step"]
 
 
+def test_reused_output_is_copied_before_another_call_can_begin(cluster):
+    @contextlib.contextmanager
+    def reserve_and_overwrite(timeout):
+        """Emulates a search for parameters that gets the slot as soon as it is free."""
+        with reserve_call(timeout):
+            yield
+        buffer.zero_()
+
+    def run_expert(layer, expert, rows):
+        return buffer[: len(rows)].copy_(experts(layer, expert, rows))
+
+    experts, batch = Experts(), make_batch()
+    buffer = torch.empty_like(batch[0])
+    with connect_worker(cluster, run_expert) as client, torch.no_grad():
+        reserve_call = client._worker.reserve_call
+        client._worker.reserve_call = reserve_and_overwrite
+        assert_is_close(client.exchange({0: batch})[0].output, experts.run_layer(*batch))
+
+
+def test_function_that_reuses_its_output_without_gradients_is_not_random(cluster):
+    def run_expert(layer, expert, rows):
+        output = experts(layer, expert, rows)
+        return output if torch.is_grad_enabled() else buffer[: len(rows)].copy_(output)
+
+    experts, batch = Experts(), make_batch()
+    buffer = torch.empty_like(batch[0])
+    with connect_worker(cluster, run_expert) as client:
+        client.exchange({0: batch})[0].output.sum().backward()
+    assert_is_close(experts.weights.grad, compute_plain_gradients()[1])
+
+
 def test_expert_function_that_uses_numpy_is_not_recorded(cluster):
     def run_expert(layer, expert, rows):
         return torch.from_numpy(rows.float().numpy()).bfloat16()

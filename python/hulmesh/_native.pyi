@@ -5,7 +5,9 @@ Batch: TypeAlias = tuple[int, int, Any, Any, Any, int, Any]
 # layer, timeout, allow_refused, is_fp8, label
 StepOptions: TypeAlias = tuple[int, float | None, bool, bool | None, int]
 SharedBytes: TypeAlias = memoryview
-ExpertCallback: TypeAlias = Callable[[int, Any, SharedBytes, bool, int], Any] | None
+ExpertCallback: TypeAlias = (
+    Callable[[int, Any, SharedBytes, bool, int, Callable[[Any], None]], None] | None
+)
 WeightCallback: TypeAlias = Callable[[int, list[list[int]]], object] | None
 
 __version__: str

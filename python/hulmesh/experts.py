@@ -94,13 +94,18 @@ class Worker:
             return None
         import torch
 
+        def compute_output(layer: int, experts: Any, rows: Rows) -> Array:
+            """Copies an output without a graph, whose memory the function's next call may reuse."""
+            output = torch.as_tensor(self.call_function(layer, experts, rows), device="cpu")
+            return output if output.requires_grad else output.clone()
+
         def run_experts(layer: int, experts: list[int], row_counts: list[int], rows: Rows) -> Array:
             with self.reserve_call(timeout):
                 if self.expert_fn is None:
-                    return self.call_function(layer, (experts, row_counts), rows)
+                    return compute_output(layer, (experts, row_counts), rows)
                 pairs = zip(experts, rows.split(row_counts), strict=True)
-                outputs = [self.call_function(layer, *pair) for pair in pairs]
-            return torch.cat([torch.as_tensor(each, device="cpu") for each in outputs])
+                outputs = [compute_output(layer, *pair) for pair in pairs]
+            return torch.cat(outputs)
 
         return run_experts
 
@@ -139,8 +144,14 @@ class Worker:
         return None if self.weight_functions[index] is None else call_function
 
     def _run_experts(
-        self, layer: int, experts: Any, packed: Any, is_fp8: bool, hidden_size: int
-    ) -> Any:
+        self,
+        layer: int,
+        experts: Any,
+        packed: Any,
+        is_fp8: bool,
+        hidden_size: int,
+        store_output: Callable[[Any], None],
+    ) -> None:
         try:
             if self.as_tensor:
                 import torch
@@ -153,13 +164,11 @@ class Worker:
                     torch.get_num_threads()
             rows = unpack_rows(packed, is_fp8, hidden_size, self.as_tensor)
             row_count = (rows[0] if is_fp8 else rows).shape[0]
-            if not self.as_tensor:
+            # The function may reuse its output, so its next call must wait for the copy.
+            with self.reserve_call(math.inf) if self.as_tensor else contextlib.nullcontext():
                 output = self.call_function(layer, experts, rows)
-            else:
-                with self.reserve_call(math.inf):
-                    output = self.call_function(layer, experts, rows)
-            name = "the output of the expert function"
-            return borrow_bf16_rows(output, name, row_count, hidden_size)
+                name = "the output of the expert function"
+                store_output(borrow_bf16_rows(output, name, row_count, hidden_size))
         except Exception:
             names = f"expert {experts}" if isinstance(experts, int) else f"experts {experts[0]}"
             _logger.exception("%s of layer %d failed", names, layer)

@@ -13,8 +13,8 @@ namespace hulmesh::python {
 namespace {
 
 // Takes the layer, the expert or a pair of experts and row counts, the rows, whether they are FP8,
-// and the hidden size.
-using ExpertCallback = std::function<py::object(int, py::object, SharedBytes, bool, int)>;
+// the hidden size, and a function that copies the output and is valid only during the call.
+using ExpertCallback = std::function<void(int, py::object, SharedBytes, bool, int, py::function)>;
 
 // Keeps a thread's Python state between calls, which is costly to create and holds the thread-local
 // variables of the worker's functions.
@@ -79,16 +79,18 @@ std::function<void(const Batch&)> WrapExpertCallback(const ExpertCallback& callb
     const RunningCallback running;
     AdoptThread();
     const py::gil_scoped_acquire acquire;
-    BorrowedBuffers buffers;
-    const auto output = buffers.Borrow<std::uint16_t>(
-        callback(batch.layer, ConvertExperts(batch), ShareBytes(batch.storage, batch.rows),
-                 batch.dtype == Dtype::kFp8, batch.hidden_size));
-    if (output.size() != batch.output.size())
-      throw InvalidArgument("the output has the wrong size");
-    const auto copy_output = [&] { StoreOutput(batch, output); };
-    // Getting the GIL back can take longer than a small copy.
-    constexpr std::size_t kMaxBytesWithGil = 256 << 10;
-    output.size_bytes() > kMaxBytesWithGil ? CallWithoutGil(copy_output) : copy_output();
+    const py::cpp_function store_output([&batch](const py::object& rows) {
+      BorrowedBuffers buffers;
+      const auto output = buffers.Borrow<std::uint16_t>(rows);
+      if (output.size() != batch.output.size())
+        throw InvalidArgument("the output has the wrong size");
+      const auto copy_output = [&] { StoreOutput(batch, output); };
+      // Getting the GIL back can take longer than a small copy.
+      constexpr std::size_t kMaxBytesWithGil = 256 << 10;
+      output.size_bytes() > kMaxBytesWithGil ? CallWithoutGil(copy_output) : copy_output();
+    });
+    callback(batch.layer, ConvertExperts(batch), ShareBytes(batch.storage, batch.rows),
+             batch.dtype == Dtype::kFp8, batch.hidden_size, store_output);
   };
 }
 
