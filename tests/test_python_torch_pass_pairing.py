@@ -208,6 +208,19 @@ def test_exception_between_two_passes_fails_one_iteration_with_a_barrier(
 
 
 @pytest.mark.parametrize(
+    "location", ["first_layer", pytest.param("head", marks=expect_unpaired_passes)]
+)
+def test_exception_in_a_call_without_the_hooks_of_the_model_fails_one_iteration(location):
+    def bypass_hooks(model):
+        """PEFT calls `forward`."""
+        model._call_impl = model.forward
+
+    errors = {(1, 1, 0): location}
+    failures = run_training_loop(errors, "FF", has_barrier=True, prepare_model=bypass_hooks)
+    assert failures == [[1]] * 2
+
+
+@pytest.mark.parametrize(
     "errors",
     [
         {(1, 1, 0): "head"},
