@@ -65,6 +65,7 @@ struct RankData {
   RankInput input;
   ReceivedRows output;
   std::size_t expected_row_count = 0;
+  Epoch first_epoch = 0;  // The oldest one on which its node could act at the call's start.
   bool is_sent = false;
   std::vector<Bytes> held_requests;  // Two-call mode: the encoded ExpertRequests.
 };

@@ -249,6 +249,8 @@ SimulatedCallPointer JobLauncher::DrawCall(Process& process, std::uint64_t posit
                        .timeout = DrawTimeout()};
   call->first_epoch = checker_.history.GetOldestEpoch(ranks);
   call->rank_data.resize(ranks.size());
+  for (std::size_t index = 0; index < ranks.size(); ++index)
+    call->rank_data[index].first_epoch = checker_.history.GetOldestEpoch({&ranks[index], 1});
   if (std::exchange(process.rejects_next_call, false) ||
       scheduler_.DrawBool(fault_probability_ / 2)) {
     call->description.rejection = "the call has an invalid argument";

@@ -19,6 +19,7 @@ void LogChecker::CheckEntry(const LogEntry& entry) {
     CheckDecision(*decision);
   } else if (const auto* attachment = std::get_if<ClientAttached>(&entry)) {
     if (attachment->is_joining) ++unannounced_join_counts_[attachment->job];
+    RecordBarriers(*registry.jobs.FindJob(attachment->job));
     RecordAttachment(*attachment);
   } else if (const auto* rejection = std::get_if<CallRejected>(&entry)) {
     RecordRejection(*rejection);
@@ -49,7 +50,10 @@ void LogChecker::RecordAttachment(const ClientAttached& entry) {
 
 void LogChecker::RecordRejection(const CallRejected& entry) {
   const auto is_origin = [&](const JobFailure& earlier) {
-    return earlier.index < entry.call.index && earlier.failure == entry.failure;
+    return earlier.index < entry.call.index && earlier.failure == entry.failure &&
+           HasOwnOrInheritedCause({.call = {entry.call.job, earlier.index},
+                                   .epoch = history_.GetRegistry().epoch,
+                                   .failure = earlier.failure});
   };
   const auto is_dispatch = [](const SimulatedCallPointer& call) {
     return call->description.is_two_call;
@@ -61,26 +65,26 @@ void LogChecker::RecordRejection(const CallRejected& entry) {
   }
 }
 
-bool LogChecker::HasMissedBarrier(const CallId& call, MachineId rank,
-                                  const MachineSet& peers) const {
-  const auto get_return_time = [&](MachineId machine) {
-    const auto attachment = attachments_.find({call.job, machine});
-    return attachment == attachments_.end() ? Time{} : attachment->second.return_time;
-  };
-  bool has_other_client = false;
-  Time last_dispatch_time{};        // Of the peers that dispatched before the rank's return.
-  Time first_return_time = kNever;  // Of the others.
-  for (const MachineId peer : peers.ToVector()) {
-    const SimulatedCallPointer peer_call = history_.FindRankCall(call, peer);
-    if (!peer_call || !peer_call->description.is_two_call) return false;
-    if (peer_call->start_time < get_return_time(rank)) {
-      last_dispatch_time = std::max(last_dispatch_time, peer_call->start_time);
-      has_other_client |= !peer_call->client->FindRankIndex(rank);
-    } else {
-      first_return_time = std::min(first_return_time, get_return_time(peer));
-    }
+void LogChecker::RecordBarriers(const Job& job) {
+  for (CallId id{job.id, job.next_index}; !history_.GetCalls(id).empty(); ++id.index) {
+    const auto has_dispatched = [&](MachineId rank) {
+      const SimulatedCallPointer call = history_.FindRankCall(id, rank);
+      return call && call->description.is_two_call;
+    };
+    const MachineSet ranks = job.GetCallRanks(id.index);
+    if (!ranks.IsEmpty() && std::ranges::all_of(ranks.ToVector(), has_dispatched))
+      barriers_.try_emplace(id, Barrier{ranks, history_.GetTime()});
   }
-  return has_other_client && last_dispatch_time < first_return_time;
+}
+
+bool LogChecker::HasMissedBarrier(const CallId& call, MachineId rank) const {
+  const auto barrier = barriers_.find(call);
+  const auto attachment = attachments_.find({call.job, rank});
+  return barrier != barriers_.end() && attachment != attachments_.end() &&
+         !barrier->second.ranks.Contains(rank) &&
+         attachment->second.return_time >= barrier->second.time &&
+         !barrier->second.ranks.IsSubsetOf(
+             MachineSet(attachment->second.client->GetOptions().ranks));
 }
 
 void LogChecker::CheckSwitch() const {
@@ -122,9 +126,9 @@ void LogChecker::CheckDecision(const CallDecided& entry) {
   }
   failed_jobs_.insert(job->id);
   const FailureCode code = outcome.failure->code;
-  bool is_explained = IsFailureExplained(outcome, code);
-  const auto inherited = inherited_failures_.find(outcome.call);
-  is_explained |= inherited != inherited_failures_.end() && inherited->second == *outcome.failure;
+  if (outcome.failure->message.starts_with(kTimeoutPrefix))
+    timeout_times_[job->id] = history_.GetTime();
+  bool is_explained = HasOwnOrInheritedCause(outcome);
   if (job->NeedsStepFailed()) {
     const FailureCode previous_code = job->failure.value().failure.code;
     Require<Error>(
@@ -190,18 +194,22 @@ void LogChecker::CheckRankCall(const Outcome& outcome, MachineId rank,
 
 // A rank may be missing only if its client or machine has failed since its latest committed call.
 void LogChecker::CheckLostRank(const Outcome& outcome, MachineId rank) const {
-  if (HasMissedBarrier(outcome.call, rank, outcome.ranks.ToSet())) return;
+  if (HasMissedBarrier(outcome.call, rank)) return;
   const auto latest = latest_commits_.find({outcome.call.job, rank});
   SimulatedCallPointer call;
+  Time timeout_time = kNever;
   if (latest != latest_commits_.end()) {
     call = latest->second.call;
   } else if (history_.GetRegistry().epoch == 1) {
     call = history_.FindRankCall(outcome.call, rank);
+    // A client that is paused at a timeout is lost, although it makes its first call only later.
+    if (timeout_times_.contains(outcome.call.job))
+      timeout_time = timeout_times_.at(outcome.call.job);
   }
   if (!call) return;
   const Time connected_time =
       call->client->GetConnectedTime(call->client->FindRankIndex(rank).value());
-  Require<Error>(connected_time >= call->start_time ||
+  Require<Error>(connected_time >= std::min(call->start_time, timeout_time) ||
                      !history_.GetMemberBounds(call->first_epoch).certain.Contains(rank),
                  "P1: step={} omits the live rank={} of {}", outcome.step, rank,
                  call->client->GetName());
@@ -228,17 +236,26 @@ bool LogChecker::LacksHolders(const Outcome& outcome) const {
 
 bool LogChecker::FollowsCommittedRejection(const CallId& call, const JobRun& run) const {
   MachineSet later_ranks;  // Of the steps after the rejected one.
-  for (CallIndex index = call.index; index-- > run.first_index;) {
+  const CallIndex end_index = history_.GetRegistry().jobs.FindJob(call.job)->next_index;
+  for (CallIndex index = end_index; index-- > run.first_index;) {
     const Outcome& outcome = history_.FindStep({call.job, index})->outcome;
     if (!outcome.IsCommitted()) return false;
     for (const SimulatedCallPointer& earlier_call : history_.GetCalls({call.job, index})) {
       if (!earlier_call->description.rejection.empty() &&
+          std::ranges::count(history_.GetCalls(call), earlier_call->client,
+                             &SimulatedCall::client) > 0 &&
           (MachineSet(earlier_call->client->GetOptions().ranks) & later_ranks).IsEmpty())
         return true;
     }
     later_ranks = later_ranks | outcome.ranks.ToSet();
   }
   return false;
+}
+
+bool LogChecker::HasOwnOrInheritedCause(const Outcome& outcome) {
+  const auto inherited = inherited_failures_.find(outcome.call);
+  return IsFailureExplained(outcome, outcome.failure.value().code) ||
+         (inherited != inherited_failures_.end() && inherited->second == outcome.failure);
 }
 
 bool LogChecker::IsFailureExplained(const Outcome& outcome, FailureCode cause) {

@@ -143,14 +143,14 @@ void OutputChecker::CheckRows(const SimulatedCall& call, std::size_t rank_index,
 void OutputChecker::CheckRefusal(const Token& token, SlotMask refused_slots) {
   const SimulatedCall& call = token.call;
   SlotMask refusable_slots = 0;
-  SlotMask stale_slots = 0;  // Under a placement that was retired while the source was evicted.
+  SlotMask stale_slots = 0;  // Without the entries that were recorded while the source was evicted.
+  Token stale_token = token;
+  stale_token.ignores_missed_returns = true;
   for (const PlacementPeriod& period : history_.GetPlacements()) {
-    if (period.retire_time >= call.start_time) {
-      refusable_slots |= FindRefusableSlots(token, *period.placement);
-    } else if (period.retire_epoch > call.first_epoch &&
-               !history_.GetEpochs()[period.retire_epoch - 1].GetMembers().Contains(token.rank)) {
-      stale_slots |= FindRefusableSlots(token, *period.placement);
-    }
+    const bool is_in_use = period.retire_time >= call.start_time;
+    if (is_in_use) refusable_slots |= FindRefusableSlots(token, *period.placement);
+    if (is_in_use || HasSourceMissedEpoch(token, period.retire_epoch))
+      stale_slots |= FindRefusableSlots(stale_token, *period.placement);
   }
   if ((refused_slots & ~refusable_slots) == 0) return;
   const std::string violation =
@@ -162,6 +162,12 @@ void OutputChecker::CheckRefusal(const Token& token, SlotMask refused_slots) {
     throw Error(violation);
   }
   pending_violations_.emplace(call.id.value(), violation);
+}
+
+bool OutputChecker::HasSourceMissedEpoch(const Token& token, Epoch epoch) const {
+  const std::size_t rank_index = token.call.client->FindRankIndex(token.rank).value();
+  return epoch > token.call.rank_data[rank_index].first_epoch &&
+         !history_.GetEpochs()[epoch - 1].GetMembers().Contains(token.rank);
 }
 
 void OutputChecker::CheckSum(const Token& token, std::span<const std::uint16_t> row) {
@@ -310,7 +316,8 @@ MachineSet OutputChecker::FindServingHosts(const Token& token) const {
 std::pair<MachineSet, MachineSet> OutputChecker::FindTwoCallHosts(const Token& token) const {
   MachineSet hosts;
   MachineSet failed_hosts;
-  for (const SimulatedCallPointer& call : history_.GetCalls(token.call.id.value())) {
+  const CallId id = token.call.id.value();
+  for (const SimulatedCallPointer& call : history_.GetCalls(id)) {
     const std::vector<MachineId>& ranks = call->client->GetOptions().ranks;
     const MachineSet members =
         history_.GetMemberBounds(std::min(call->first_epoch, token.call.first_epoch)).certain;
@@ -319,12 +326,15 @@ std::pair<MachineSet, MachineSet> OutputChecker::FindTwoCallHosts(const Token& t
       const bool has_weights =
           !call->client->GetOptions().client.serves_experts ||
           call->client->GetServingTime(index) < token.call.start_time - kMaxDeliveryDelay;
-      if (has_weights && history_.GetReturnTime(call->id.value().job, ranks[index]) <
-                             token.call.start_time - kMaxLogDelay) {
+      const RankReturn latest_return = history_.GetLatestReturn(id.job, ranks[index]);
+      if (has_weights && latest_return.time < token.call.start_time - kMaxLogDelay &&
+          !(token.ignores_missed_returns && HasSourceMissedEpoch(token, latest_return.epoch))) {
         hosts.Insert(ranks[index]);
       }
+      // LogChecker judges the loss of a rank, which needs no fault if it has missed the barrier.
       if (call->is_discarded || call->error || !members.Contains(ranks[index]) ||
-          call->client->GetConnectedTime(index) >= call->start_time) {
+          call->client->GetConnectedTime(index) >= call->start_time ||
+          history_.IsRankLost(id, ranks[index])) {
         failed_hosts.Insert(ranks[index]);
       }
     }

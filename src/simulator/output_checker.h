@@ -32,7 +32,8 @@ class OutputChecker {
     const RankInput& input;
     std::span<const ExpertId> experts;
     const MemberBounds& members;
-    const JobRun* run = nullptr;  // Whose workers may serve the token.
+    const JobRun* run = nullptr;          // Whose workers may serve the token.
+    bool ignores_missed_returns = false;  // Those of ranks, during its source's eviction.
 
     [[nodiscard]] std::string Describe() const;
   };
@@ -40,6 +41,8 @@ class OutputChecker {
   void CheckAcknowledgement(const SimulatedCall& call);
   void CheckError(const SimulatedCall& call) const;
   void CheckRefusal(const Token& token, SlotMask refused_slots);
+  // Returns whether `epoch` omits the source, which had not reached it at the call's start.
+  [[nodiscard]] bool HasSourceMissedEpoch(const Token& token, Epoch epoch) const;
   // The token's row is right only as an early output of an evicted machine.
   void ForbidCommit(const Token& token, const std::string& violation);
   void CheckSum(const Token& token, std::span<const std::uint16_t> row);

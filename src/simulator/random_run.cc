@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "hulmesh/types.h"
 #include "simulator/checked_run.h"
 #include "simulator/random_faults.h"
 
@@ -101,19 +102,18 @@ class RandomRun {
       return call->client->IsAlive();
     };
     if (std::ranges::none_of(history_.GetCalls(decision->outcome.call), has_caller)) return;
-    // The cleanup of a superseded job concerns no caller once its calls have ended.
+    // The cleanup of a superseded job concerns no caller that has got RankLost.
     const CallId id = decision->outcome.call;
-    if (failure.code == FailureCode::kAbandoned &&
+    const bool is_cleanup =
+        failure.code == FailureCode::kAbandoned &&
         history_.GetRegistry().jobs.FindJob(id.job)->is_superseded &&
         std::ranges::all_of(history_.GetCalls(id), [&](const SimulatedCallPointer& call) {
-          return call->is_retired || !has_caller(call);
-        })) {
-      return;
-    }
+          return call->FindError<RankLost>() || !has_caller(call);
+        });
     // A job notices another worker only when one of its tokens reaches that machine.
     const bool is_late_effect =
         failure.code == FailureCode::kOwnerChange || failure.code == FailureCode::kModelMismatch;
-    Require<Error>(phase_ != Phase::kFinalCalls || is_late_effect,
+    Require<Error>(phase_ != Phase::kFinalCalls || is_late_effect || is_cleanup,
                    "progress: a step fails after all faults have ended: {}", failure.message);
     Require<Error>(
         !setup_.has_single_fault || phase_ == Phase::kStopped || faults_.CanCause(failure.code),

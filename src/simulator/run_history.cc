@@ -102,9 +102,16 @@ const JobRun* RunHistory::FindRunWithMember(const CallId& call, MachineId machin
   return run;
 }
 
-Time RunHistory::GetReturnTime(JobId job, MachineId rank) const {
-  const auto found = return_times_.find({job, rank});
-  return found == return_times_.end() ? Time::min() : found->second;
+bool RunHistory::IsRankLost(const CallId& call, MachineId rank) const {
+  if (const RecordedStep* step = FindStep(call))
+    return step->outcome.IsCommitted() && !step->outcome.ranks.Contains(rank);
+  const Job* job = registry_.jobs.FindJob(call.job);
+  return job != nullptr && !job->IsInCall(rank, call.index);
+}
+
+RankReturn RunHistory::GetLatestReturn(JobId job, MachineId rank) const {
+  const auto found = latest_returns_.find({job, rank});
+  return found == latest_returns_.end() ? RankReturn() : found->second;
 }
 
 MemberBounds RunHistory::GetMemberBounds(Epoch first_epoch) const {
@@ -156,7 +163,7 @@ void RunHistory::AddStart(const JobStarted& entry) {
 void RunHistory::AddAttachment(const ClientAttached& entry) {
   for (const MachineId rank : entry.connected_ranks.ToSet().ToVector()) {
     if (registry_.jobs.FindJob(entry.job)->FindRank(rank)->status == RankStatus::kLost) {
-      return_times_[{entry.job, rank}] = GetTime();
+      latest_returns_[{entry.job, rank}] = {GetTime(), registry_.epoch};
     }
   }
   if (!entry.client.serves_experts) return;

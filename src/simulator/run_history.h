@@ -34,6 +34,11 @@ struct PlacementPeriod {
   Epoch retire_epoch = 0;
 };
 
+struct RankReturn {
+  Time time = Time::min();
+  Epoch epoch = 0;
+};
+
 struct RecordedStep {
   Outcome outcome;
   Time time{};
@@ -85,8 +90,10 @@ class RunHistory {
   [[nodiscard]] const JobRun* FindRun(const CallId& call) const;
   // The same among the runs at whose start `machine` was a member.
   [[nodiscard]] const JobRun* FindRunWithMember(const CallId& call, MachineId machine) const;
+  // Returns whether the log omits the rank from the call, which is committed or undecided.
+  [[nodiscard]] bool IsRankLost(const CallId& call, MachineId rank) const;
   // Returns when the log last recorded that the rank, having been lost, is back in the job.
-  [[nodiscard]] Time GetReturnTime(JobId job, MachineId rank) const;
+  [[nodiscard]] RankReturn GetLatestReturn(JobId job, MachineId rank) const;
   // Returns the machines that are members in all epochs from `first_epoch` on, or in any of them.
   [[nodiscard]] MemberBounds GetMemberBounds(Epoch first_epoch) const;
   // Returns the oldest epoch on which the nodes of `ranks` can still act.
@@ -112,7 +119,7 @@ class RunHistory {
   std::vector<PlacementPeriod> placements_;                 // Those that have been switched to.
   std::map<std::uint64_t, bool> are_placements_installed_;  // By request.
   std::map<JobId, std::vector<JobRun>> runs_;
-  std::map<std::pair<JobId, MachineId>, Time> return_times_;
+  std::map<std::pair<JobId, MachineId>, RankReturn> latest_returns_;
   std::vector<SimulatedClient*> clients_;
   std::map<CallId, std::vector<SimulatedCallPointer>> calls_;
   std::map<TokenKey, std::vector<Execution>> executions_;

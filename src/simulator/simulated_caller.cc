@@ -187,8 +187,11 @@ void SimulatedCaller::HandleWaitTimeout(const SimulatedCallPointer& call) {
   client_.EditSession().RecordWaitTimeout(call);
   unresolved_error_count_ = ++error_count_;
   if (options_.kind == CallerKind::kContinue) return;
-  // A lone Synchronize between the peers' overlapping dispatches would wait for their timeout.
-  RestartPass(options_.kind == CallerKind::kSynchronize && !options_.overlaps_dispatches);
+  RestartPass(options_.kind == CallerKind::kSynchronize && CanSynchronizeAlone());
+}
+
+bool SimulatedCaller::CanSynchronizeAlone() const {
+  return !options_.overlaps_dispatches || max_timeout_ <= 1h;
 }
 
 void SimulatedCaller::HandleError(const SimulatedCallPointer& call) {
@@ -212,10 +215,7 @@ void SimulatedCaller::HandleError(const SimulatedCallPointer& call) {
       client_.DiscardCall(*handle);
     }
     unresolved_call_ = call;
-    // A lone Synchronize between the peers' overlapping dispatches waits for their timeout.
-    if (options_.kind == CallerKind::kSynchronize && options_.overlaps_dispatches &&
-        max_timeout_ > 1h)
-      return;
+    if (options_.kind == CallerKind::kSynchronize && !CanSynchronizeAlone()) return;
     if (!has_faults || !scheduler_.DrawBool(kUnresolvedRestartProbability)) return;
     scheduler_.Trace("FAULT {} restarts without the outcome", client_.GetName());
     unresolved_call_ = nullptr;

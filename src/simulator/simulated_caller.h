@@ -59,6 +59,8 @@ class SimulatedCaller {
   void MakeCall();
   // A wait for `call` raises OutcomeUnknown, and the caller goes on without the outcome.
   void HandleWaitTimeout(const SimulatedCallPointer& call);
+  // A lone Synchronize between the peers' overlapping dispatches waits for their timeout.
+  [[nodiscard]] bool CanSynchronizeAlone() const;
   void HandleError(const SimulatedCallPointer& call);
   void RestartPass(bool synchronizes);
 
