@@ -135,8 +135,9 @@ void JobService::HandleEpochEnd() {
 void JobService::ProposeEntries(std::vector<LogEntry>& entries) {
   RootRole* root = FindRootRole();
   if (root == nullptr) return;
-  std::ranges::move(root->ProposeEntries(), std::back_inserter(entries));
+  // A step's retention begins at the next tick, which must be taken after its transaction.
   if (const auto tick = serving_clock_.TakeTick(now_)) entries.emplace_back(*tick);
+  std::ranges::move(root->ProposeEntries(), std::back_inserter(entries));
 }
 
 void JobService::Poll(Duration scheduling_allowance) {

@@ -19,11 +19,11 @@ class ServingClock {
 
   void Stop() { last_tick_time_.reset(); }
   // Starts the clock if it is stopped. A late call counts as one interval, since the process may
-  // have been paused.
+  // have been paused. A tick includes no time from before the previous one.
   [[nodiscard]] std::optional<ServingTimeAdvanced> TakeTick(Time now) {
     if (!last_tick_time_) last_tick_time_ = now;
     if (now < *last_tick_time_ + interval_) return std::nullopt;
-    last_tick_time_ = std::max(*last_tick_time_ + interval_, now - interval_);
+    last_tick_time_ = now;
     return ServingTimeAdvanced{
         static_cast<std::uint64_t>(interval_ / std::chrono::milliseconds(1))};
   }

@@ -615,6 +615,28 @@ TEST_P(FaultScenarioTest, AttachesLateRankOfJoinerAfterTheCallsOfItsPredecessor)
   CheckRecoveryAfterJoin();
 }
 
+// The outcome shares a slow transaction with a tick of the serving clock.
+TEST_P(FaultScenarioTest, RetainsUnclaimedResultForTheWholePeriodAfterALateCommit) {
+  RandomSetup setup = MakeStorageSetup();
+  setup.config.unclaimed_retention = 1950ms;
+  setup.options.log_limits = kSmallLogLimits;
+  setup.has_unbounded_timeouts = true;
+  StartRun(std::move(setup));
+  RunUntilPoint(ProtocolPoint::kResultReturned, kRank);
+  SimulatedEtcd& etcd = GetCluster().GetEtcd();
+  etcd.request_delay = 1s;
+  GetCluster().SetPaused(kRank, true);
+  scheduler_.RunFor(400ms);
+  GetCluster().SetPaused(kRank, false);
+  const StepId step = RunUntilCommit();
+  etcd.request_delay = 0s;
+  GetClient(kRankSlot).Kill();
+  scheduler_.RunFor(1940ms);
+  EXPECT_EQ(FetchResult(step), FetchStatus::kOk);
+  scheduler_.RunFor(2s);
+  EXPECT_EQ(FetchResult(step), FetchStatus::kExpired);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultScenarioTest, testing::Range(0, 4));
 
 }  // namespace

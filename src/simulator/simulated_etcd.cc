@@ -21,7 +21,7 @@ void SimulatedEtcd::SendRequest(MachineId machine, const StoreRequest& request,
     return latency_ * 2 / 5 + scheduler_.DrawDuration(latency_ / 5);
   };
   if (!disconnected_machines.Contains(machine) && !scheduler_.DrawBool(unknown_probability)) {
-    scheduler_.ScheduleAfter(draw_latency(), [=, this] {
+    scheduler_.ScheduleAfter(request_delay + draw_latency(), [=, this] {
       scheduler_.ScheduleAfter(draw_latency(),
                                std::bind_front(handle_response, ApplyRequest(request)));
     });

@@ -24,6 +24,7 @@ class SimulatedEtcd {
   // Faults.
   double unknown_probability = 0;
   MachineSet disconnected_machines;
+  Duration request_delay{};  // Before a successful request applies.
 
   // Called at the moment at which an entry of the decision log is recorded.
   std::function<void(const LogEntry&)> on_entry;
