@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 import os
+import re
 from fractions import Fraction
 
 import numpy as np
@@ -17,9 +18,9 @@ from history_checker.history import (
     CompetingWorker,
     Episode,
     Fetch,
+    InstalledPlacement,
     LinkReset,
     Outage,
-    PlacementSample,
     ProgressWindow,
     Status,
     decode_array,
@@ -248,8 +249,22 @@ def test_loss_of_all_ranks_of_a_client_explains_only_a_join(recorded_history, re
     assert ("availability" in list_promises(history)) == (reason != "JOIN")
 
 
-@pytest.mark.parametrize("shift", [0, 1])
-def test_refusals_with_the_rebalancer_must_fit_the_sampled_placement(recorded_history, shift):
+@pytest.mark.parametrize(
+    ("changes", "expected_promises"),
+    [
+        ([(-1, 0)], set()),
+        ([(-1, 1)], {"P3"}),
+        ([(-1, 1), (0.4, 0), (0.5, 1)], set()),
+        ([(-1, 1), (0.4, 2), (0.5, 1)], {"P3"}),
+        ([(-1, 0), (-0.1, 1)], {"P3"}),
+        ([(-1, 1), (1.1, 0)], {"P3"}),
+        ([], {"record"}),
+    ],
+)
+def test_refusals_with_the_rebalancer_must_fit_a_placement_of_the_call(
+    recorded_history, changes, expected_promises
+):
+    """Each change has a time, as a fraction of the call, and the host of the refused expert."""
     history = copy.deepcopy(recorded_history)
     history.header.is_rebalancing = True
     call = history.get_events(Call)[0]
@@ -257,19 +272,22 @@ def test_refusals_with_the_rebalancer_must_fit_the_sampled_placement(recorded_hi
     expert_ids = inputs.tokens.expert_ids[inputs.token_indexes]
     for result in call.results:
         result.refused_experts = encode_array(expert_ids[inputs.get_token_slice(result.rank)] == 0)
-    placement = [np.roll([0, 1, 2, 3, -1, -1, -1, -1], shift).tolist()]
-    history.events = [
-        call,
-        Episode("crash", call.start, call.end, affected_machines=[0]),
-        PlacementSample(placement, call.start - 10, call.end + 10, version=1),
-    ]
-    assert ("P3" in list_promises(history)) == (shift != 0)
+    history.events = [call, Episode("crash", call.start, call.end, affected_machines=[0])]
+    for index, (fraction, host) in enumerate(changes):
+        placement = [np.roll([0, 1, 2, 3, -1, -1, -1, -1], host).tolist()]
+        start_times = [call.start + fraction * (call.end - call.start)] * 8
+        # An abandoned change skips a version.
+        history.events.append(InstalledPlacement(2 * index, placement, start_times))
+    assert list_promises(history) & {"P3", "record"} == expected_promises
 
 
 def test_promises_hold_with_the_rebalancer(hulmesh_path, tmp_path):
     history = record_episodes(hulmesh_path, tmp_path, ["rehosting", "crash"], rebalance_slots=6)
     assert HistoryChecker(history).find_violations() == []
-    assert history.get_events(PlacementSample)
+    placements = history.get_events(InstalledPlacement)
+    versions = re.findall(r"placement (\d+) is in use", (tmp_path / "cluster.log").read_text())
+    assert versions and set(map(int, versions)) <= {item.version for item in placements}
+    assert placements[0].placement == history.header.placement
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ constexpr ConnectionId kRebalancerConnection = 0;  // No client has it.
 void UpdateRoutedPlacement(NodeComponents& node) {
   const VersionedPlacement& current = node.state.registry.placements.GetCurrent();
   if (std::exchange(node.routed_placement_version, current.version) != current.version) {
+    node.environment.LogPlacement(current.version, *current.placement, node.now);
     node.router->SetPlacement(current.placement);
   }
 }

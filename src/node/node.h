@@ -13,6 +13,7 @@
 #include "exchange/step_progress.h"
 #include "protocol/admin_message.h"
 #include "protocol/cluster_status.h"
+#include "protocol/log_entries.h"
 #include "protocol/store_messages.h"
 #include "store/disk.h"
 #include "topology/cluster_config.h"
@@ -47,6 +48,9 @@ class NodeEnvironment {
   [[nodiscard]] virtual Duration GetWallClockTime() = 0;
   // Events of the whole cluster are logged at kInfo or above by the root only.
   virtual void Log(LogLevel level, std::string_view message) = 0;
+  // The node's sources use `placement` from `now` on. By default it is not logged.
+  virtual void LogPlacement(PlacementVersion /*version*/, const Placement& /*placement*/,
+                            Time /*now*/) {}
 };
 
 struct NodeOptions {

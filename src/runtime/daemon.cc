@@ -1,5 +1,6 @@
 #include "runtime/daemon.h"
 
+#include <fmt/ranges.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
@@ -119,6 +120,11 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   void Log(LogLevel level, std::string_view message) override {
     constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn};
     spdlog::log(kLevels[static_cast<std::size_t>(level)], "{}", message);
+  }
+  // tools/history_checker parses this line.
+  void LogPlacement(PlacementVersion version, const Placement& placement, Time now) override {
+    spdlog::trace("placement version={} monotonic_seconds={:.6f} rows={}", version,
+                  ConvertToSeconds(now), placement.GetRows());
   }
 
   std::size_t HandleClientBytes(ConnectionId client, ByteView bytes) override {

@@ -22,6 +22,7 @@ from .history import (
     Episode,
     Fetch,
     History,
+    InstalledPlacement,
     LinkReset,
     ProgressWindow,
     RankResult,
@@ -102,7 +103,7 @@ class HistoryChecker:
         )
         violations = [*self._check_order(), *self._check_progress(), *self._check_drains()]
         violations += [*self._check_announcements(), *self._check_ownership()]
-        violations += self._check_lost_counts()
+        violations += [*self._check_lost_counts(), *self._check_placement_versions()]
         for command in self._history.get_events(Command):
             if command.error:
                 violations.append(
@@ -182,6 +183,17 @@ class HistoryChecker:
             lost_count = status.document.get("lost_result_count")
             if lost_count and not self._header.has_external_faults:
                 yield Violation("P4", status.time, f"the status has lost_result_count={lost_count}")
+
+    def _check_placement_versions(self) -> Iterator[Violation]:
+        """With the rebalancer, the record has each placement that a status names."""
+        if not self._header.is_rebalancing:
+            return
+        versions = {item.version for item in self._history.get_events(InstalledPlacement)}
+        self.counts["placements"] = len(versions)
+        for status in self._history.get_events(Status):
+            version = status.document.get("placement_version")
+            if version is not None and version not in versions:
+                yield Violation("record", status.time, f"no node has logged placement {version=}")
 
     def _check_progress(self) -> Iterator[Violation]:
         if not any(call.status == ACKNOWLEDGED for call in self._calls):
@@ -357,9 +369,10 @@ class HistoryChecker:
                 yield Violation("P2", call.end, f"{name} has results of unreachable {outage.sides}")
 
     def _list_placements(self, call: Call) -> list[list[list[int]]]:
-        """Returns the placements that `call` may have used, or none if one is unknown."""
+        """Returns the placements that `call` may have used."""
         if self._header.is_rebalancing:
-            return self.timeline.find_sampled_placements(call.start, call.end)
+            ranks = {result.rank for result in [*call.results, *call.early_results]}
+            return self.timeline.find_installed_placements(ranks, call.start, call.end)
         return [self._header.placement, *self.timeline.find_other_placements(call.start, call.end)]
 
     def _find_unserved_experts(
@@ -374,8 +387,9 @@ class HistoryChecker:
         timeline, ids = self.timeline, inputs.tokens.expert_ids[inputs.token_indexes]
         affected = timeline.find_affected_hosts(call.start, call.end)
         placements = self._list_placements(call)
-        is_undecidable = bool(affected) and not placements
-        placements = placements or [self._header.placement]
+        if not placements:
+            yield Violation("record", call.end, f"{describe_call(call)} has no known placement")
+            return
         find_unserved = partial(self._find_unserved_experts, placements, inputs.layer)
         may_refuse = find_unserved(affected).any(axis=0)[ids]
         if self._header.expert_api == "two_call":
@@ -386,10 +400,6 @@ class HistoryChecker:
         # A token that is refused for one expert cannot name another whose death is undetected.
         evicted = timeline.find_dead_machines(call.start - MAX_DETECTION_SECONDS, call.end)
         is_evicted = find_unserved(evicted).all(axis=0)[ids]
-        if is_undecidable:  # Any machine may have been an expert's only host.
-            self.counts["calls in a fault with an unknown placement"] += 1
-            may_refuse = ids >= 0
-            is_dead = is_evicted = np.zeros_like(may_refuse)
         hosts = list_expert_hosts(self._header, inputs.layer, placements[-1])
         unexplained: set[int] = set()
         missing: set[int] = set()

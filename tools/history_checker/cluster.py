@@ -21,6 +21,7 @@ import hulmesh
 
 from .history import Command, HistoryWriter, LinkReset
 from .loop_volume import LoopVolume
+from .placement_log import parse_placements
 
 COMMAND_TIMEOUT_SECONDS = 120
 PARALLEL_COMMAND_COUNT = 6
@@ -109,11 +110,14 @@ class Host:
 
 
 class Cluster:
-    def __init__(self, program: Path, hosts: list[Host], writer: HistoryWriter) -> None:
+    def __init__(
+        self, program: Path, hosts: list[Host], writer: HistoryWriter, logs_placements: bool = False
+    ) -> None:
         self.hosts = hosts
         self.admin_host = hosts[0]  # Runs the commands that any host can run.
         self.writer = writer
         self._program = program
+        self._environment = os.environ | ({"SPDLOG_LEVEL": "trace"} if logs_placements else {})
 
     @functools.cached_property
     def machine_hosts(self) -> dict[int, Host]:
@@ -133,7 +137,11 @@ class Cluster:
     ) -> subprocess.CompletedProcess[str]:
         words = [self._program, command, "--state-dir", host.state_directory, *arguments]
         return subprocess.run(
-            list(map(str, words)), capture_output=True, text=True, timeout=timeout
+            list(map(str, words)),
+            capture_output=True,
+            text=True,
+            timeout=timeout,
+            env=self._environment,
         )
 
     def run_command(self, command: str, *arguments: object, host: Host | None = None) -> None:
@@ -199,13 +207,15 @@ class Cluster:
         return document
 
     def save_logs(self, record_directory: Path) -> None:
-        """Copies the logs of the hosts, and records their link resets."""
+        """Copies the logs of the hosts, and records their link resets and placements."""
         for host in self.hosts:
             host.collect_log()
         text = "".join(host.log_text for host in self.hosts)
         (record_directory / "cluster.log").write_text(text)
         for line in LINK_RESET_PATTERN.findall(text):
             self.writer.append_event(LinkReset(line, time.monotonic()))
+        for placement in parse_placements(text):
+            self.writer.append_event(placement)
 
     def get_data_directory(self, machine: int) -> Path:
         return self.machine_hosts[machine].state_directory / "machines" / str(machine) / "data"

@@ -187,13 +187,12 @@ class PlacementChange:
 
 
 @dataclass
-class PlacementSample:
-    """A version of the placement that was installed by `start`, and not replaced before `end`."""
+class InstalledPlacement:
+    """A version of the placement, and the time at which each machine first used it, or None."""
 
+    version: int
     placement: list[list[int]]
-    start: float
-    end: float
-    version: int = -1
+    start_times: list[float | None]
 
 
 @dataclass
@@ -216,7 +215,7 @@ class Episode:
 
 Event = (
     Header | Submission | Call | Resolution | Fetch | Command | Status | Outage | ProgressWindow
-) | (DrainSample | LinkReset | CompetingWorker | PlacementChange | PlacementSample | Episode)
+) | (DrainSample | LinkReset | CompetingWorker | PlacementChange | InstalledPlacement | Episode)
 EventType = TypeVar("EventType", bound=Event)
 EVENT_TYPES = {event_type.__name__: event_type for event_type in Event.__args__}  # type: ignore[attr-defined]
 

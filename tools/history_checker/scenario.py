@@ -17,7 +17,6 @@ from .episodes import UNPRIVILEGED_KINDS, run_episode
 from .history import Header, HistoryWriter
 from .host_episodes import VOLUME_KINDS
 from .loop_volume import LoopVolume
-from .placement_sampler import record_placements
 from .recorder import Recorder
 
 # Each sample of each host's checker opens a TLS connection to every member of etcd.
@@ -161,12 +160,11 @@ def record_scenario(scenario: Scenario, program: Path, record_directory: Path) -
             if VOLUME_KINDS.intersection(scenario.kinds):
                 volume = cleanup.enter_context(LoopVolume(directory))
             hosts.append(Host(directory / "state", [*scenario.list_up_flags(), *flags], volume))
-        cluster = Cluster(program, hosts, HistoryWriter(record_directory, "recorder"))
+        writer = HistoryWriter(record_directory, "recorder")
+        cluster = Cluster(program, hosts, writer, logs_placements=scenario.rebalance_slots > 0)
         cleanup.callback(cluster.stop_hosts)
         cleanup.callback(cluster.save_logs, record_directory)
         cluster.run_on_all_hosts(cluster.create_host)
-        if scenario.rebalance_slots > 0:
-            cleanup.enter_context(record_placements(cluster))
         with open_recorder(
             scenario, cluster, record_directory, has_external_faults=False
         ) as recorder:

@@ -2,12 +2,10 @@
 
 import itertools
 
-from .history import Episode, History, Outage, PlacementChange, PlacementSample, Status
+from .history import Episode, History, InstalledPlacement, Outage, PlacementChange, Status
 
 # A peer's silence just before a fault is removed can still cause an eviction this much later.
 EVICTION_DELAY_SECONDS = 1.5
-# How much later than another a machine may learn of a new placement.
-PLACEMENT_DELAY_SECONDS = 1.5
 # How long before or after a status sample an external fault may take effect.
 EXTERNAL_FAULT_MARGIN_SECONDS = 5.0
 
@@ -43,7 +41,7 @@ class Timeline:
         self._outages = history.get_events(Outage)
         self._episodes = history.get_events(Episode)
         self._placement_changes = history.get_events(PlacementChange)
-        self._placement_samples = history.get_events(PlacementSample)
+        self._installed_placements = history.get_events(InstalledPlacement)
         if history.header.has_external_faults:
             self._episodes += infer_episodes(
                 history.get_events(Status), history.header.machine_count
@@ -71,20 +69,22 @@ class Timeline:
         changes = self._placement_changes
         return [item.placement for item in changes if item.start <= end and start <= item.end]
 
-    def find_sampled_placements(self, start: float, end: float) -> list[list[list[int]]]:
-        """Returns the placements that may be in use in the interval; none if one is unknown."""
-        samples = self._placement_samples
-        earlier = [item for item in samples if item.start <= start]
-        later = [item for item in samples if item.end >= end]
-        if not earlier or not later:
-            return []
-        # A change begins only after all members have applied the one before it.
-        first = earlier[-1].version - (earlier[-1].start > start - PLACEMENT_DELAY_SECONDS)
-        last = later[0].version + (later[0].end < end + PLACEMENT_DELAY_SECONDS)
-        versions = set(range(max(first, 0), last + 1))
-        if not versions <= {item.version for item in samples}:
-            return []
-        return [item.placement for item in samples if item.version in versions]
+    def find_installed_placements(
+        self, ranks: set[int], start: float, end: float
+    ) -> list[list[list[int]]]:
+        """Returns the placements that the machines of `ranks` may use in the interval."""
+        start_versions = dict.fromkeys(ranks, 0)
+        # Of any machine, since a killed one may not have written its last lines.
+        end_version = 0
+        for item in self._installed_placements:
+            for machine, start_time in enumerate(item.start_times):
+                if start_time is None or start_time > end:
+                    continue
+                end_version = max(end_version, item.version)
+                if start_time <= start and machine in ranks:
+                    start_versions[machine] = max(start_versions[machine], item.version)
+        versions = range(min(start_versions.values()), end_version + 1)
+        return [item.placement for item in self._installed_placements if item.version in versions]
 
     def find_covering_outages(self, start: float, end: float) -> list[Outage]:
         return [item for item in self._outages if item.start <= start and end <= item.end]
