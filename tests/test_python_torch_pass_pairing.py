@@ -62,16 +62,18 @@ def test_exception_of_one_process_fails_one_pass_on_all(location, has_barrier):
         barrier()
         with (
             inject_error(model, location) if rank == 1 else contextlib.nullcontext(),
-            pytest.raises(MemoryError if rank == 1 else hulmesh.Error) as error,
+            pytest.raises(MemoryError if rank == 1 else peer_error_type) as error,
         ):
             run_backward(model, rank + 2)
         if has_barrier:
             barrier()
-        model.zero_grad()
+        if location == "backward":
+            model.zero_grad()
         run_backward(model, rank)
         del error  # Its traceback has referenced the failed pass until here.
         assert_expert_gradients_are_plain(model, plain)
 
+    peer_error_type = hulmesh.TokensRefused if location == "experts" else hulmesh.StepFailed
     plain = create_plain_gradients()
     with start_model_cluster() as cluster:
         run_model_ranks(cluster, check_rank, timeout=15)

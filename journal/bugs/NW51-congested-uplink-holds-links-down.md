@@ -37,4 +37,4 @@ more than 4.5 KB/s is never held down as stalled.
 
 ## Test
 
-`AcceptsSteadyShareOfCongestedUplink` and `DistinguishesOneBackoffFromRepeatedOnes` in `ProgressCheckerTest`. The probe interval has no test of its own.
+`AcceptsSteadyShareOfCongestedUplink` and `DistinguishesOneBackoffFromRepeatedOnes` in `ProgressCheckerTest`. For the probe interval, `FaultScenarioTest.ProbesHeldDownLinkBetweenHostsEveryTwoSeconds`.

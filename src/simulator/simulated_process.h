@@ -37,6 +37,7 @@ class SimulatedProcess final : public NodeEnvironment,
   SimulatedProcess(SimulatedCluster& cluster, MachineId machine, Disk& disk);
 
   [[nodiscard]] const Node& GetNode() const { return node_; }
+  [[nodiscard]] LinkMonitor& GetLinkMonitor() { return node_.GetLinkMonitor(); }
   [[nodiscard]] MachineId GetMachine() const { return machine_; }
   [[nodiscard]] bool IsPaused() const { return is_paused_; }
   void SetPaused(bool is_paused);
