@@ -5,7 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 import hulmesh
 from python_support import (
@@ -43,7 +42,6 @@ def test_long_expert_call_finishes_while_all_links_of_another_machine_keep_faili
         assert_results_equal(future.result(timeout=0), batches, expert_fn=run_scaling_expert)
 
 
-@pytest.mark.xfail(reason="ST37: a takeover counts a link that is held down")
 def test_crash_beside_a_link_that_is_held_down_cuts_off_no_result(tmp_path):
     # Machine 0 has the branches 1-3, 4-5 and 6-7. Link +x of machine 5 joins the last two.
     edges_path = tmp_path / "edges.txt"

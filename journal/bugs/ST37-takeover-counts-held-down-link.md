@@ -1,8 +1,8 @@
-# ST37: one crash cuts off all copies while a link is held down (open)
+# ST37: one crash cuts off all copies while a link is held down
 
 ## Found by
 
-Independent testing of the fix of ST35.
+Independent testing of the fix of ST35, which had caused it.
 
 ## Symptom
 
@@ -11,14 +11,24 @@ of machine 0, machines 4-7 continued, and 5 of 16 results were unreachable until
 
 ## Cause
 
-The crash domains take a held-down link for absent, so the part 1-3 is the largest. A takeover uses such a link if nothing else connects its ends.
-It needs a machine whose crash leaves three parts without that link.
+The crash domains took a held-down link for absent, so the part 1-3 was the largest. A takeover uses such a link if nothing else connects its ends,
+and also any link or machine that returns before it. This needs a machine whose crash leaves three parts of the epoch's graph.
 
 ## Fix
 
-Not attempted. This is a regression of ST35, which stays: it took 24 random cases with a cut link from 9 failures to none. The holders would have to be apart
-both in the live graph and in that with all links.
+If links or machines outside the epoch could join other parts to a larger one, one copy is in the largest part, and one in the parts that all such unions share.
+The largest part wins a tie with a union.
+
+## Failed attempts
+
+Two were rejected unbuilt. Ranking the sides by the epoch's links alone would let the smaller side evict the larger. Marking held-down links in the epoch would miss a link
+that returns after the crash.
+
+## Cost
+
+While the link or machine is out, backups gather in those parts. With several links or machines out, the unions may share no part.
+Two copies cannot cover all sides then, and the second goes to the parts that most unions contain.
 
 ## Test
 
-`test_crash_beside_a_link_that_is_held_down_cuts_off_no_result` in `tests/test_flapping_links.py` is an expected failure.
+`test_crash_beside_a_link_that_is_held_down_cuts_off_no_result` and `CrashDomainsTest.PartThatContinuesOverAnOmittedLinkOrMachineHasOneOfAnyTwoDomains`.

@@ -1,6 +1,8 @@
 #include "topology/articulation_points.h"
 
 #include <algorithm>
+#include <bit>
+#include <map>
 #include <span>
 
 namespace hulmesh {
@@ -74,6 +76,54 @@ std::vector<MachineId> ListLargestParts(const SearchTree& tree) {
   return children;
 }
 
+MachineSet GetSubtree(const SearchTree& tree, MachineId machine) {
+  const SearchTree::Vertex& vertex = tree.vertices[machine];
+  return MachineSet(std::span(tree.order).subspan(vertex.index, vertex.subtree_size));
+}
+
+// A takeover also uses links and machines that are outside the epoch, such as a held-down link.
+// Returns each union of two or more parts that those could connect after the root's crash, and that
+// is disjoint from `largest_part` and at least as large.
+std::vector<MachineSet> ListCompetingUnions(const Topology& topology, const SearchTree& tree,
+                                            const MachineSet& largest_part) {
+  std::vector<MachineSet> parts;  // Fewer than kPortCount.
+  for (const MachineId machine : tree.order) {
+    if (tree.vertices[machine].parent == tree.order.front() && !largest_part.Contains(machine))
+      parts.push_back(GetSubtree(tree, machine));
+  }
+  const MachineSet absent_machines =
+      MachineSet::MakeFull(topology.GetMachineCount()) - MachineSet(tree.order);
+  std::vector<MachineSet> unions;
+  for (unsigned mask = 0; mask < 1U << parts.size(); ++mask) {
+    MachineSet machines;
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      if (((mask >> index) & 1U) != 0) machines = machines | parts[index];
+    }
+    if (std::popcount(mask) < 2 || machines.GetCount() < largest_part.GetCount()) continue;
+    const SearchTree component =
+        SearchDepthFirst(topology, machines | absent_machines, {}, machines.ToVector().front());
+    if ((machines - MachineSet(component.order)).IsEmpty()) unions.push_back(machines);
+  }
+  return unions;
+}
+
+// Returns the machines that the most of `unions` contain, among the unions with more than
+// `largest_size` machines.
+std::vector<MachineId> FindCommonMachines(std::span<const MachineSet> unions, int largest_size) {
+  std::map<MachineId, int> union_counts;
+  int max_count = 0;
+  for (const MachineSet& machines : unions) {
+    if (machines.GetCount() <= largest_size) continue;
+    for (const MachineId machine : machines.ToVector())
+      max_count = std::max(max_count, ++union_counts[machine]);
+  }
+  std::vector<MachineId> common_machines;
+  for (const auto& [machine, count] : union_counts) {
+    if (count == max_count) common_machines.push_back(machine);
+  }
+  return common_machines;
+}
+
 }  // namespace
 
 MachineSet FindPreferredPart(const Topology& topology, const MachineSet& members,
@@ -81,9 +131,11 @@ MachineSet FindPreferredPart(const Topology& topology, const MachineSet& members
   if (members.GetCount() < 3) return {};
   const SearchTree tree = SearchFromCenter(topology, members, is_down);
   const std::vector<MachineId> largest_parts = ListLargestParts(tree);
-  if (largest_parts.size() < 3) return {};
-  const SearchTree::Vertex& vertex = tree.vertices[largest_parts.front()];
-  return MachineSet(std::span(tree.order).subspan(vertex.index, vertex.subtree_size));
+  if (largest_parts.empty()) return {};
+  const MachineSet part = GetSubtree(tree, largest_parts.front());
+  return largest_parts.size() < 3 && ListCompetingUnions(topology, tree, part).empty()
+             ? MachineSet()
+             : part;
 }
 
 std::vector<MachineId> FindCrashDomains(const Topology& topology, const MachineSet& members,
@@ -92,12 +144,25 @@ std::vector<MachineId> FindCrashDomains(const Topology& topology, const MachineS
   const SearchTree tree = SearchFromCenter(topology, members, is_down);
   const MachineId center = tree.order.front();
   std::vector<MachineId> largest_parts = ListLargestParts(tree);
+  if (largest_parts.empty()) return {};
+  std::vector<MachineId> domains(tree.vertices.size(), kNoMachine);
+
+  // A larger union continues if its links work, and the preferred part if they do not.
+  const MachineSet preferred_part = GetSubtree(tree, largest_parts.front());
+  const std::vector<MachineId> common_machines = FindCommonMachines(
+      ListCompetingUnions(topology, tree, preferred_part), preferred_part.GetCount());
+  if (!common_machines.empty()) {
+    for (const MachineId machine : preferred_part.ToVector())
+      domains[machine] = largest_parts.front();
+    for (const MachineId machine : common_machines) domains[machine] = common_machines.front();
+    return domains;
+  }
+
   // Either of two largest parts may continue, so each needs a copy. Of more, the preferred one
   // does.
   const bool has_tie = largest_parts.size() == 2;
   if (!has_tie) largest_parts.resize(1);
 
-  std::vector<MachineId> domains(tree.vertices.size(), kNoMachine);
   std::vector<bool> shares_domain(tree.vertices.size());  // With all of its subtree.
   domains[center] = has_tie ? kNoMachine : center;
   bool has_articulation_point =

@@ -8,7 +8,8 @@
 
 namespace hulmesh {
 
-// Both functions consider the connected graph of `members` and the links that are not down.
+// Both functions consider the connected graph of `members` and the links that are not down. The
+// other links and machines may work again by the time of a crash, and then join its parts.
 using LinkPredicate = std::function<bool(LinkId)>;
 
 // An articulation point is a machine whose crash splits the graph, after which only the largest
@@ -20,7 +21,8 @@ using LinkPredicate = std::function<bool(LinkId)>;
                                                       const LinkPredicate& is_down = {});
 
 // Two copies cannot cover three or more largest parts of equal size, so one of those has priority.
-// Returns its machines, or an empty set if no single crash leaves such parts.
+// So has a largest part if others could join to one of at least its size. Returns its machines, or
+// an empty set if no single crash leaves such parts.
 [[nodiscard]] MachineSet FindPreferredPart(const Topology& topology, const MachineSet& members,
                                            const LinkPredicate& is_down = {});
 

@@ -33,14 +33,16 @@ Topology MakeSparseGraph(int machine_count, std::mt19937& random) {
   return {"sparse", {}, endpoints};
 }
 
-std::set<MachineId> FindComponent(const Topology& topology, MachineId start, MachineId crashed) {
+std::set<MachineId> FindComponent(const Topology& topology, MachineId start, MachineId crashed,
+                                  const LinkPredicate& is_down = {}) {
   std::set<MachineId> component;
   for (std::vector<MachineId> stack{start}; !stack.empty();) {
     const MachineId machine = stack.back();
     stack.pop_back();
     if (machine == kNoMachine || machine == crashed || !component.insert(machine).second) continue;
     for (int port = 0; port < kPortCount; ++port) {
-      stack.push_back(topology.GetEndpoint(MakeLinkId(machine, port)).machine);
+      const LinkId link = MakeLinkId(machine, port);
+      if (!is_down || !is_down(link)) stack.push_back(topology.GetEndpoint(link).machine);
     }
   }
   return component;
@@ -87,6 +89,63 @@ TEST(CrashDomainsTest, PartThatContinuesHasOneOfAnyTwoDomains) {
         }
         removed_domains.erase(kNoMachine);
         ASSERT_LE(removed_domains.size(), 1U) << "round=" << round << " crashed=" << crashed;
+      }
+    }
+  }
+}
+
+// Expects that each largest part of any crash, unless it loses a tie, lacks at most one domain.
+// The domains are computed without `omitted_links`; the crash is checked with and without them.
+void ExpectCopyInContinuingParts(const Topology& topology, const MachineSet& members,
+                                 const std::set<LinkId>& omitted_links) {
+  const LinkPredicate is_omitted = [&](LinkId link) {
+    return topology.HasLink(link) &&
+           (omitted_links.contains(link) || omitted_links.contains(topology.GetReverseLink(link)));
+  };
+  const std::vector<MachineId> machines = members.ToVector();
+  if (FindComponent(topology, machines[0], kNoMachine, is_omitted).size() != machines.size())
+    return;
+  const std::vector<MachineId> domains = FindCrashDomains(topology, members, is_omitted);
+  const MachineSet preferred_part = FindPreferredPart(topology, members, is_omitted);
+  for (const LinkPredicate& is_down : {is_omitted, LinkPredicate()}) {
+    for (const MachineId crashed : machines) {
+      std::vector<MachineSet> parts;
+      for (const MachineId start : machines) {
+        const std::set<MachineId> component = FindComponent(topology, start, crashed, is_down);
+        parts.push_back(members & MachineSet(std::vector(component.begin(), component.end())));
+      }
+      const int max_size = std::ranges::max(parts, {}, &MachineSet::GetCount).GetCount();
+      std::erase_if(parts, [&](const MachineSet& part) { return part.GetCount() < max_size; });
+      if (std::ranges::count(parts, preferred_part) > 0) parts = {preferred_part};
+      for (const MachineSet& part : parts) {
+        std::set<MachineId> removed_domains;
+        for (const MachineId machine : (members - part).ToVector())
+          removed_domains.insert(domains.empty() ? machine : domains[machine]);
+        removed_domains.erase(kNoMachine);
+        ASSERT_LE(removed_domains.size(), 1U) << "crashed=" << crashed;
+      }
+    }
+  }
+}
+
+TEST(CrashDomainsTest, PartThatContinuesOverAnOmittedLinkOrMachineHasOneOfAnyTwoDomains) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 300 && !HasFailure(); ++round) {
+    SCOPED_TRACE(round);
+    const int machine_count = 5 + round % 10;
+    const Topology topology = MakeSparseGraph(machine_count, random);
+    const MachineSet all_machines = MachineSet::MakeFull(machine_count);
+    for (const MachineId machine : all_machines.ToVector()) {
+      std::set<LinkId> links;
+      for (int port = 0; port < kPortCount; ++port) {
+        const LinkId link = MakeLinkId(machine, port);
+        if (!topology.HasLink(link)) continue;
+        links.insert(link);
+        ExpectCopyInContinuingParts(topology, all_machines, {link});
+      }
+      if (links.size() == 2) {
+        ExpectCopyInContinuingParts(topology, all_machines - MachineSet(std::span(&machine, 1)),
+                                    links);
       }
     }
   }
