@@ -142,7 +142,7 @@ def run_training_loop(errors, passes="F", has_barrier=False, prepare_model=None,
         assert_expert_gradients_are_plain(model, plain)
         return failed_iterations
 
-    plain, last_iteration = create_model(), max(key[1] for key in errors) + 2
+    plain, last_iteration = create_model(), max((key[1] for key in errors), default=0) + 2
     for rank in range(2):
         with mock.patch.object(plain, "zero_grad"):
             run_iteration(plain, rank, last_iteration)
@@ -235,6 +235,16 @@ def test_exception_in_a_call_without_the_hooks_of_the_model_fails_one_iteration(
 def test_processes_with_two_passes_skip_the_same_iterations(errors):
     failures = run_training_loop(errors, "FF")
     assert failures[0] == failures[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN89")
+def test_process_that_repeats_a_call_alone_shifts_no_iteration():
+    def make_invalid_call(model):
+        if model.expert_parallelism.client.ranks == [1]:
+            with pytest.raises(IndexError):
+                model.train()(torch.tensor([[model.config.vocab_size]]))
+
+    assert run_training_loop({}, prepare_model=make_invalid_call) == [[]] * 2
 
 
 def test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all():

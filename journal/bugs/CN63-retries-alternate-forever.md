@@ -42,10 +42,10 @@ A count of the model's calls in the label was not built. The counts differ for g
 
 ## Cost
 
-A process that repeats a call alone, after an exception before the first MoE layer, no longer pairs with the others' waiting pass. Its calls are those of a process that skips the batch.
+A process that repeats a call alone, after an exception before the first MoE layer, no longer pairs with the others' waiting pass (CN89).
 
 The nodes' message `UnnoticedCall` has one more field. With a collective between the attempts, the others wait for one `timeout`. An exception in the experts' backward pass fails the next pass too, on all processes.
 
 ## Test
 
-`test_exception_of_one_process_fails_one_pass_on_all`, `test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all` and the callers of `run_training_loop` in `tests/test_python_torch_pass_pairing.py`, with three expected failures for what remains, and `test_rejection_and_its_consequence_have_the_labels_of_their_own_calls` in `tests/test_python_inputs.py`.
+`test_exception_of_one_process_fails_one_pass_on_all`, `test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all` and the callers of `run_training_loop` in `tests/test_python_torch_pass_pairing.py`, with four expected failures for what remains, and `test_rejection_and_its_consequence_have_the_labels_of_their_own_calls` in `tests/test_python_inputs.py`.
