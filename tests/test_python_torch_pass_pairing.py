@@ -1,6 +1,7 @@
 """The training passes of a parallelized model stay paired if its processes' steps differ."""
 
 import contextlib
+import threading
 from unittest import mock
 
 import pytest
@@ -302,20 +303,53 @@ def test_selected_expert_costs_one_failed_step_in_all_passes(has_checkpoints):
         assert cluster.get_status()["failed_step_count"] == 1
 
 
+def restart_last_machine(cluster, rank, model, barrier):
+    """Rank 2 misses a pass, and then joins the job."""
+    barrier()
+    if rank == 2:
+        cluster.inject_fault("kill", machine=2)
+    else:
+        compute_logits(model, rank)
+    barrier()
+    if rank == 2:
+        cluster.inject_fault("restart", machine=2)
+        wait_until(lambda: any(job["joining_ranks"] for job in cluster.get_status()["jobs"]))
+    barrier()
+
+
+@pytest.mark.parametrize(
+    ("fault", "fault_attempt"),
+    [("late", 1), ("exception", 1), pytest.param("exception", 0, marks=expect_unpaired_passes)],
+)
+def test_training_resumes_if_a_process_misses_a_pass_after_a_join(fault, fault_attempt):
+    def check_rank(rank, model, barrier):
+        restart_last_machine(cluster, rank, model, barrier)
+        for attempt in range(4):
+            own_fault = fault if (rank, attempt) == (1, fault_attempt) else None
+            if own_fault == "late":
+                assert has_joiner_failed.wait(60)
+            model.zero_grad()
+            with contextlib.suppress(MemoryError, hulmesh.Error), contextlib.ExitStack() as hooks:
+                if own_fault == "exception":
+                    hooks.enter_context(inject_error(model, "first_layer"))
+                run_backward(model, rank)
+            if (rank, attempt) == (2, fault_attempt):
+                has_joiner_failed.set()
+            barrier()
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain, has_joiner_failed = create_plain_gradients(), threading.Event()
+    run_backward(plain, 2)
+    models = [create_model() for _ in range(3)]
+    with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
+        run_model_ranks(cluster, check_rank, models, lockstep=True, timeout=15)
+
+
 @pytest.mark.parametrize("has_exception", [False, True])
 def test_selected_expert_trains_in_the_first_pass_after_a_join(has_exception):
     def check_rank(rank, model, barrier):
         parameter = select_expert(model, rank)
-        barrier()
-        if rank == 2:
-            cluster.inject_fault("kill", machine=2)
-        else:
-            compute_logits(model, rank)
-        barrier()
-        if rank == 2:
-            cluster.inject_fault("restart", machine=2)
-            wait_until(lambda: any(job["joining_ranks"] for job in cluster.get_status()["jobs"]))
-        barrier()
+        restart_last_machine(cluster, rank, model, barrier)
         if has_exception and rank == 1:
             with inject_error(model, "first_layer"), pytest.raises(MemoryError):
                 run_backward(model, rank)

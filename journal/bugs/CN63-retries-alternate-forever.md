@@ -30,6 +30,8 @@ An exception in the caller's own code omits a call that no hook sees, so the pro
 
 With several forward passes for each backward pass and no collective, an exception after a pass's last MoE layer shows only at the others' backward pass. A second exception before then can shift the iterations, since the others see one failure for both.
 
+If a process raises before its first dispatch in the pass that reports a `JOIN` to the others, its next pass raises that too. A collective between retries then leaves it one call behind. Hiding the `JOIN` instead would let it miss the others' restart.
+
 ## Failed attempts
 
 Excusing one timeout for each pass that had raised before its first step shifted the iterations if that process retried at once while another was late. Excusing only a timeout that names the process would shift them if all had raised and one was late.
@@ -48,4 +50,4 @@ The nodes' message `UnnoticedCall` has one more field. With a collective between
 
 ## Test
 
-`test_exception_of_one_process_fails_one_pass_on_all`, `test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all` and the callers of `run_training_loop` in `tests/test_python_torch_pass_pairing.py`, with four expected failures for what remains, and `test_rejection_and_its_consequence_have_the_labels_of_their_own_calls` in `tests/test_python_inputs.py`.
+`test_exception_of_one_process_fails_one_pass_on_all`, `test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all` and the callers of `run_training_loop` in `tests/test_python_torch_pass_pairing.py`, with five expected failures for what remains, and `test_rejection_and_its_consequence_have_the_labels_of_their_own_calls` in `tests/test_python_inputs.py`.

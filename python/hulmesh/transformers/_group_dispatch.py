@@ -5,6 +5,7 @@ records it for the backward pass. The label of a failed step thus shows what the
 A pass that raises before its first dispatch gets an empty step instead, so that it fails on all.
 """
 
+import contextlib
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -12,7 +13,7 @@ import torch
 
 from hulmesh._torch_support import needs_gradient
 from hulmesh.client import Client
-from hulmesh.errors import FailureReason, StepFailed
+from hulmesh.errors import FailureReason, OutcomeUnknown, StepFailed
 from hulmesh.steps import DispatchHandle
 from hulmesh.transformers._pass_tracker import PassTracker
 from hulmesh.transformers._processes import _FINISH_LABEL
@@ -114,8 +115,7 @@ class GroupDispatcher:
             try:
                 self._run_step(take_empty_step, _FIRST_LABEL)
             except StepFailed as failure:
-                is_known_join = follows_join and failure.minimum_label == _OMITTED_LABEL
-                if failure.reason in _RESTART_FAILURES and not is_known_join:
+                if failure.reason in _RESTART_FAILURES and not follows_join:
                     # All processes must see it, and then continue from a common point.
                     self._passes.omitted_count = 0
                     self._passes.begin_layers()
@@ -135,6 +135,13 @@ class GroupDispatcher:
                     self._has_raised_join = failure.reason == FailureReason.JOIN
                     raise
                 causes.add(cause)
+            except OutcomeUnknown as error:
+                # A joiner's call has no index until its job resumes, and would then fail the next
+                # pass of the others. This fails it now, and all processes then get a JOIN.
+                if error.ticket.job == 0:
+                    with contextlib.suppress(OutcomeUnknown):
+                        self._client.synchronize(timeout=0)
+                raise
             finally:
                 self._passes.has_omitted_later_passes = False
 
