@@ -9,11 +9,15 @@
 namespace hulmesh {
 namespace {
 
+bool IsInteger(const CLI::Option& option) {
+  const std::string type = option.get_type_name();
+  return type.starts_with("INT") || type.starts_with("UINT");
+}
+
 // CLI11 reads an integer with a leading zero as octal, so `--step 010` would mean step 8.
 void ReadIntegersAsDecimal(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
-    const std::string type = option->get_type_name();
-    if (!type.starts_with("INT") && !type.starts_with("UINT")) continue;
+    if (!IsInteger(*option)) continue;
     option->transform([](std::string text) {
       while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9')
         text.erase(0, 1);
@@ -21,6 +25,15 @@ void ReadIntegersAsDecimal(CLI::App& command) {
     });
   }
   for (CLI::App* subcommand : command.get_subcommands({})) ReadIntegersAsDecimal(*subcommand);
+}
+
+// CLI11 reads an empty number as 0, so `--retain-steps "$UNSET"` would delete results.
+void RejectEmptyNumbers(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!IsInteger(*option) && !option->get_type_name().starts_with("FLOAT")) continue;
+    option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) RejectEmptyNumbers(*subcommand);
 }
 
 int RunProgram(int argc, char** argv) {
@@ -34,6 +47,7 @@ int RunProgram(int argc, char** argv) {
     runners[command] = definition(*command);
   }
   ReadIntegersAsDecimal(app);
+  RejectEmptyNumbers(app);
   CLI11_PARSE(app, argc, argv);
   return runners.at(app.get_subcommands().front())();
 }
