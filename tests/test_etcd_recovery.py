@@ -99,6 +99,32 @@ def test_hosts_start_although_the_survivor_missed_a_change_of_settings(create_ho
     assert hosts.get_status()["link_rate"] == "1Gbit"
 
 
+def test_directories_from_backups_do_not_lower_the_retention(create_hosts, tmp_path):
+    hosts = create_hosts(a="z=0 etcd", b="z=1 etcd", c="etcd")
+    hosts.start_all()
+    wait_until(
+        lambda: not any(hosts.read_deployment(name)["has_unchecked_settings"] for name in "ab")
+    )
+    hosts.stop_all()
+    backup = {path: path.read_bytes() for path in tmp_path.glob("[ab]/*.json")}
+    run_in_parallel(lambda name: hosts.run(name, "up", "--retain-steps=1000"), "abc")
+    results = [hosts.run_step() for _ in range(20)]
+    hosts.stop_all()
+    for path, content in backup.items():
+        path.write_bytes(content)
+    for path in ("a/etcd/0/data", "b/etcd/1/data"):
+        shutil.rmtree(tmp_path / path)
+    hosts.run("c", "recover", "--accept-loss")
+    run_in_parallel(lambda name: hosts.run(name, "up", "--no-wait"), "abc")
+    logs = [tmp_path / name / "cluster.log" for name in "ab"]
+    wait_until(lambda: any("differ in retained_step_count;" in log.read_text() for log in logs))
+    wait_until(lambda: all(member["is_healthy"] for member in hosts.get_status()["etcd_members"]))
+    hosts.stop_all()
+    run_in_parallel(lambda name: hosts.run(name, "up", "--retain-steps=1000"), "abc")
+    for result in results:
+        hosts.assert_stored(*result)
+
+
 def test_status_counts_the_results_that_were_lost_before_a_recovery(create_hosts, tmp_path):
     hosts = create_hosts("--copies=1")
     hosts.start_all()

@@ -19,7 +19,7 @@ directories of the two lost hosts restore their first settings (OP43).
 
 ## Cost
 
-A directory from an old backup is not detected at the first start after a recovery.
+At the first start after a recovery, a directory from an old backup is detected only as in OP101.
 
 ## Test
 

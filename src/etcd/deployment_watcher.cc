@@ -115,7 +115,10 @@ bool DeploymentWatcher::TryCheckSettings() {
                   [&](const auto& key) { return deployment_.explicit_setting_keys.contains(key); });
     if (!keys.empty() && !deployment_.has_unchecked_settings &&
         !gateway.ReadKeys(kRecoveredSettingsKey).empty()) {
-      keys.clear();
+      // The recovered record may be outdated, so it only protects the stored results.
+      std::erase_if(keys, [unsafe_keys = ListWeakenedSettings(config_, recorded)](const auto& key) {
+        return std::ranges::count(unsafe_keys, key) == 0;
+      });
     }
     Require(keys.empty(),
             "the cluster's settings differ in {}; run `hulmesh down`, and `hulmesh up` with "

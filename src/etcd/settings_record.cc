@@ -95,6 +95,16 @@ std::vector<std::string> ListChangedSettings(const ClusterConfig& first,
   return {keys.begin(), keys.end()};
 }
 
+std::vector<std::string> ListWeakenedSettings(const ClusterConfig& config,
+                                              const ClusterConfig& current) {
+  ClusterConfig baseline = config;
+  baseline.copy_count = current.copy_count;
+  baseline.fsync = current.fsync;
+  baseline.retained_step_count = current.retained_step_count;
+  baseline.unclaimed_retention = current.unclaimed_retention;
+  return ListSettingsRequiringFlags(config, baseline);
+}
+
 std::vector<std::string> ListSettingsRequiringFlags(const ClusterConfig& config,
                                                     const ClusterConfig& current) {
   ClusterConfig accepted = current;

@@ -24,6 +24,10 @@ ClusterConfig ReadClusterSettings(const ClusterConfig& config, const Deployment&
 [[nodiscard]] std::vector<std::string> ListChangedSettings(const ClusterConfig& first,
                                                            const ClusterConfig& second);
 
+// Returns the keys with which `config` protects results less than `current`.
+[[nodiscard]] std::vector<std::string> ListWeakenedSettings(const ClusterConfig& config,
+                                                            const ClusterConfig& current);
+
 // Returns the keys in which a settings file, which may be outdated, must not replace `current`:
 // all that differ, except those with which `config` protects results better.
 [[nodiscard]] std::vector<std::string> ListSettingsRequiringFlags(const ClusterConfig& config,
