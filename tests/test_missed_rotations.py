@@ -53,3 +53,22 @@ def test_host_that_resumes_after_a_rotation_stays_out(create_hosts, tmp_path):
     wait_until(lambda: "their credentials differ" in (tmp_path / "c/cluster.log").read_text())
     time.sleep(2)  # An epoch would admit it by then.
     assert hosts.get_status()["dead_machines"] == [2]
+
+
+def test_old_credentials_do_not_return_with_a_neighbor_that_rotates_late(create_hosts, tmp_path):
+    hosts = create_hosts("--torus=1x1x5", "--replicas=5", a="z=0-2 etcd", b="z=3", c="z=4")
+    hosts.start_all()
+    hosts.create_credentials("new_keys")
+    for name, machine in (("b", 3), ("c", 4)):
+        hosts.run(name, "fault", "pause", f"--machine={machine}")
+    wait_until(lambda: hosts.get_status().get("member_count") == 3)
+    hosts.rotate("a", "new_keys")
+    for name, machine in (("b", 3), ("c", 4)):
+        hosts.run(name, "fault", "resume", f"--machine={machine}")
+    hosts.assert_refused("b", "`hulmesh down`", "rotate", "--credentials", tmp_path / "new_keys")
+    hosts.run("b", "down")
+    hosts.rotate("b", "new_keys")
+    hosts.run("b", "up")
+    hosts.run_step("b")
+    time.sleep(2)  # An epoch would admit host c by then.
+    assert hosts.get_status()["dead_machines"] == [4]

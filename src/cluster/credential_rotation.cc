@@ -9,6 +9,7 @@
 #include "cluster/etcd_changes.h"
 #include "cluster/etcd_member.h"
 #include "cluster/host_addresses.h"
+#include "cluster/node_probe.h"
 #include "cluster/process.h"
 #include "cluster/state_changes.h"
 #include "commit/history_reader.h"
@@ -55,6 +56,7 @@ class CredentialRotator {
 
   std::vector<std::string> Rotate() {
     DropObsoleteAlternate();
+    RequireNoOutdatedLinks();
     for (RotationStage stage = FindStage();; stage = EnterNextStage(stage)) {
       if (stage == RotationStage::kNotBegun) continue;
       RestartOutdatedMembers(stage);
@@ -98,6 +100,32 @@ class CredentialRotator {
     }
     const FileDescriptor lock = LockWhenFree();
     if (has_other_rotation()) DeleteAlternate();
+  }
+
+  // Hosts that have missed a rotation keep their links to each other, so the running nodes of this
+  // one would bring the others back with the old credentials.
+  void RequireNoOutdatedLinks() {
+    const auto is_running = [&](MachineId machine) {
+      return GetNodeProcessState(state_directory_, machine) != ProcessState::kDead;
+    };
+    if (FindStage() == RotationStage::kFinished ||
+        std::ranges::none_of(ListLocalMachines(state_directory_), is_running)) {
+      return;
+    }
+    std::vector<std::string> names;
+    Retry([&] {
+      if (HasReached(GetGateway().ReadKeys(kBarrierKey)[kBarrierKey].value,
+                     RotationStage::kFinished)) {
+        std::set<int> hosts = ListAllHosts();
+        hosts.erase(deployment_.local_host_index);
+        names = ListLaggingHosts(hosts, RotationStage::kFinished);
+      }
+      return "";
+    });
+    Require<Error>(names.empty(),
+                   "this host has missed the rotation, and may have links to hosts with the old "
+                   "credentials, such as {}; run `hulmesh down`, this command and `hulmesh up`",
+                   fmt::join(std::span(names).first(std::min(names.size(), kMaxNameCount)), ", "));
   }
 
   void DeleteAlternate() {
