@@ -44,7 +44,8 @@ std::vector<StepHistoryRecord> HistoryReader::ListSteps(const HistoryFilter& fil
   // A step's later record has its commit time, and the first one that is added stays.
   const auto add_record = [&](const StepHistoryRecord& record) {
     const Outcome& outcome = record.outcome;
-    if (outcome.timing.decision_time < filter.begin_time) return false;
+    // An earlier step can have a later time, from the clock of another root.
+    if (outcome.timing.decision_time < filter.begin_time) return true;
     if (record.GetDuration() >= filter.minimum_step_time) steps.try_emplace(outcome.step, record);
     if (steps.size() <= filter.max_count) return true;
     const bool is_too_old = steps.begin()->first == outcome.step;
@@ -76,7 +77,7 @@ std::vector<ClusterEvent> HistoryReader::ListEvents(const HistoryFilter& filter)
   std::vector<ClusterEvent> events;
   VisitRecords<ClusterEvent>(KeySpace::kEvents, GetRingBegin(head_.event_key_count),
                              head_.event_key_count, [&](const ClusterEvent& event) {
-                               if (event.time < filter.begin_time) return false;
+                               if (event.time < filter.begin_time) return true;
                                events.push_back(event);
                                return events.size() < filter.max_count;
                              });

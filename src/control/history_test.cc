@@ -54,6 +54,19 @@ TEST_F(HistoryTest, FiltersStepsByTimeAndCount) {
   EXPECT_THAT(ListSteps({.max_count = 6}), ElementsAre(13, 14, 15, 16, 17, 18));
 }
 
+TEST_F(HistoryTest, ListsRecordsBehindThoseOfARootWithAnEarlierClock) {
+  wall_clock_offset = 1h;
+  RunSteps(3);
+  StopMachine(2);
+  ASSERT_TRUE(RunUntilSettled());
+  wall_clock_offset = 0h;
+  StartMachine(2);
+  RunSteps(3);
+  const HistoryFilter filter{.begin_time = 1h / kTick};
+  EXPECT_THAT(ListSteps(filter), ElementsAre(10, 11, 12));
+  EXPECT_THAT(ListMessages(filter), ElementsAre(HasSubstr("evicted [2]")));
+}
+
 TEST_F(HistoryTest, KeepsStepWithSlowCommitAfterItsOutcomeHasExpired) {
   lost_response_count = 2;
   RunSteps(1);

@@ -64,7 +64,9 @@ class TestCluster {
       replies.emplace_back(messages.begin(), messages.end());
     }
     void SendStoreRequest(const StoreRequest& request) override { requests.push_back(request); }
-    [[nodiscard]] UnixMilliseconds GetUnixTime() const override { return cluster.now / kTick; }
+    [[nodiscard]] UnixMilliseconds GetUnixTime() const override {
+      return (cluster.now + cluster.wall_clock_offset) / kTick;
+    }
     void Log(LogLevel /*level*/, std::string_view /*message*/) override {}
 
     TestCluster& cluster;
@@ -158,6 +160,7 @@ class TestCluster {
   ClusterConfig config;
   LogLimits limits = kSmallLogLimits;
   Time now{};
+  Duration wall_clock_offset{};
   std::uint64_t last_id = 0;
   KeyValueStore store;
   std::vector<std::unique_ptr<Machine>> machines;  // nullptr for a stopped one.
