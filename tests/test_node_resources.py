@@ -81,6 +81,18 @@ assert "low_disk" in list_problems()
     run_in_namespace(hulmesh_path, script)
 
 
+def test_status_measures_the_disk_of_the_machines(hulmesh_path):
+    script = """
+import json
+
+output = subprocess.check_output([program, "status", "--json", "--state-dir", directory])
+status = json.loads(output)
+assert 100 << 20 < status["free_result_bytes"] <= 120 << 20
+assert "low_disk" in [problem["kind"] for problem in status["problems"]]
+"""
+    run_in_namespace(hulmesh_path, SHARED_DISK_PRELUDE + script, 128 << 20)
+
+
 def test_machines_on_one_disk_leave_its_headroom(hulmesh_path):
     script = """
 for token_count in (500, 700, 900, 1100):

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <future>
+#include <limits>
 #include <thread>
 
 #include "client/cluster_requests.h"
@@ -73,16 +74,36 @@ void QueryRoot(const StateDirectory& state_directory, Timeout timeout, Snapshot&
   }
 }
 
+// Machines and etcd members may have file systems of their own, of which the fullest counts.
+void MeasureFreeSpace(const StateDirectory& state_directory, Snapshot& snapshot) {
+  std::vector<std::filesystem::path> directories;
+  for (const MachineId machine : ListLocalMachines(state_directory)) {
+    directories.push_back(state_directory.GetDataDirectory(machine));
+  }
+  std::int64_t result_bytes = directories.empty() ? 0 : std::numeric_limits<std::int64_t>::max();
+  for (const auto& directory : ListFileSystems(directories)) {
+    DiskBudget budget(directory, state_directory.GetEtcdRoot());
+    budget.MeasureEtcdMembers();
+    result_bytes = std::min(result_bytes, budget.QueryFreeBytes(AllocationPurpose::kResults));
+  }
+  snapshot.free_result_bytes = std::max<std::int64_t>(0, result_bytes);
+
+  for (const int member : snapshot.deployment.GetLocalEtcdMembers()) {
+    directories.push_back(state_directory.GetEtcdDirectory(member) / "data");
+  }
+  snapshot.free_disk_bytes = std::filesystem::space(state_directory.GetRoot()).available;
+  for (const auto& directory : ListFileSystems(directories)) {
+    snapshot.free_disk_bytes =
+        std::min(snapshot.free_disk_bytes, std::filesystem::space(directory).available);
+  }
+}
+
 }  // namespace
 
 Snapshot TakeSnapshot(const StateDirectory& state_directory, Timeout timeout) {
   Snapshot snapshot{.config = LoadClusterConfig(state_directory),
-                    .deployment = LoadDeployment(state_directory),
-                    .free_disk_bytes = std::filesystem::space(state_directory.GetRoot()).available};
-  DiskBudget budget(state_directory.GetRoot(), state_directory.GetEtcdRoot());
-  budget.MeasureEtcdMembers();
-  snapshot.free_result_bytes =
-      std::max<std::int64_t>(0, budget.QueryFreeBytes(AllocationPurpose::kResults));
+                    .deployment = LoadDeployment(state_directory)};
+  MeasureFreeSpace(state_directory, snapshot);
   auto etcd_members = std::async(std::launch::async, [&] {
     return MarkStalledEtcdMembers(state_directory, ReadEtcdHealth(state_directory));
   });

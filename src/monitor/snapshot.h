@@ -17,7 +17,7 @@ namespace hulmesh {
 struct Snapshot {
   ClusterConfig config;  // With the placement in use.
   Deployment deployment;
-  std::uint64_t free_disk_bytes = 0;    // For the state directory of this host.
+  std::uint64_t free_disk_bytes = 0;    // On the fullest file system of this host's state.
   std::uint64_t free_result_bytes = 0;  // The part of them that results may take.
   bool has_credentials = false;         // Members of --client-group do not, and cannot ask etcd.
   std::vector<EtcdMemberHealth> etcd_members;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "io/file_descriptor.h"
@@ -80,6 +81,16 @@ std::int64_t DiskBudget::QueryFreeBytes(AllocationPurpose purpose) const {
 
 std::uint64_t DiskBudget::QueryHeadroomBytes() const {
   return ComputeHeadroomBytes(QueryUsage(directory_));
+}
+
+std::vector<fs::path> ListFileSystems(const std::vector<fs::path>& paths) {
+  std::set<std::optional<dev_t>> devices;
+  std::vector<fs::path> distinct_paths;
+  for (fs::path path : paths) {
+    while (!FindDevice(path) && path.has_relative_path()) path = path.parent_path();
+    if (devices.insert(FindDevice(path)).second) distinct_paths.push_back(path);
+  }
+  return distinct_paths;
 }
 
 }  // namespace hulmesh

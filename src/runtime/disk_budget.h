@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <vector>
 
 #include "store/disk.h"
 
@@ -34,5 +35,10 @@ class DiskBudget {
   std::atomic<std::uint64_t> etcd_growth_bytes_ = 0;
   std::atomic<bool> is_etcd_short_of_space_ = false;
 };
+
+// Returns one path on each file system of the absolute `paths`. One that is absent or inaccessible
+// counts as its nearest ancestor.
+[[nodiscard]] std::vector<std::filesystem::path> ListFileSystems(
+    const std::vector<std::filesystem::path>& paths);
 
 }  // namespace hulmesh
