@@ -120,10 +120,15 @@ void Rebalancer::Poll(Time now) {
     next_search_.reset();
   }
   if (!targets_.empty() && !is_changing) {
-    if (now >= next_change_time_) {
+    // After the loss of a host, the next change is a repair, and no repetition of the abandoned
+    // one.
+    const Time change_time = request_hosts_.IsSubsetOf(GetServingHosts())
+                                 ? std::max(next_change_time_, retry_time_)
+                                 : next_change_time_;
+    if (now >= change_time) {
       RequestNextChange(now);
     } else {
-      deadline_ = next_change_time_;
+      deadline_ = change_time;
     }
   }
   if (may_have_work_ && !is_collecting_ && !next_search_) {
@@ -402,6 +407,8 @@ void Rebalancer::RequestNextChange(Time now) {
   may_have_work_ = true;
   if (targets_.empty()) return;
   request_id_ = random_.DrawBits();
+  request_hosts_ = GetServingHosts();
+  retry_time_ = {};
   host_.RequestPlacement(
       {*request_id_, kLoadTimeout.count(),
        MakePlacementRows(layers, state_.config.GetMachineCount()),
@@ -417,7 +424,7 @@ void Rebalancer::FinishChange(Time now) {
   DiscardTargets();
   if (result->error == kOutdatedBasisError) return;
   host_.Log(LogLevel::kWarning, "rebalancing: a change was abandoned: " + result->error);
-  next_change_time_ = now + kRetryDelay;
+  retry_time_ = now + kRetryDelay;
 }
 
 }  // namespace hulmesh

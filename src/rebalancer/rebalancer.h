@@ -111,6 +111,8 @@ class Rebalancer {
   std::map<MachineId, LoadBackoff> backoffs_;
   Time next_collection_time_{};
   Time next_change_time_{};
+  Time retry_time_{};         // After an abandoned change.
+  MachineSet request_hosts_;  // Those that served when the latest change was requested.
   Time deadline_ = kNever;
 };
 

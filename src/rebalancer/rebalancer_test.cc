@@ -193,6 +193,16 @@ TEST_F(RepairTest, OnlyAFailedLoadDelaysTheRepairOfTheNextFault) {
   }
 }
 
+TEST_F(RepairTest, AbandonedChangeDoesNotDelayTheRepairOfALaterFault) {
+  Start({0, 1, 2, 3, -1, -1, -1, -1}, 4);
+  GetDriver().SetLoadError("abandoned");
+  GetDriver().GetState().view.members.Erase(3);
+  ASSERT_THAT(RunSteps(1)[3], testing::IsEmpty());
+  GetDriver().SetLoadError("");
+  GetDriver().GetState().view.members.Erase(2);
+  EXPECT_THAT(RunSteps(2), testing::Each(testing::SizeIs(1)));
+}
+
 TEST_F(RepairTest, MovesNoExpertToAWorkerOfAModelThatNoJobRuns) {
   config_.expert_mode = ExpertMode::kClient;
   Start({0, 1, 2, 3, -1, -1, -1, -1}, 8);
