@@ -22,6 +22,7 @@ FLIPPED_BYTE_COUNT = 16
 FAILING_FILE_BYTES = 170
 STORM_MACHINE_COUNT = 3
 DRAIN_SAMPLE_COUNT = 6
+HOLD_DOWN_TIMEOUT_SECONDS = 130  # A link that has flapped returns within 2 minutes.
 UPLOAD_SECONDS = 0.3
 MAX_CRASH_DELAY_SECONDS = 0.1
 ABANDONED_STEP_AGE = 12  # More than the default of --retain-steps.
@@ -191,6 +192,13 @@ def run_link_fault(recorder: Recorder, episode: Episode, kind: str) -> None:
 def run_drain(recorder: Recorder, episode: Episode) -> None:
     """Slows a link to 10% and samples its load two steps later, and repeatedly after that."""
     link = select_link(recorder, episode)
+    recorder.wait_for_status(
+        "the link's return",
+        lambda status: all(
+            (each["machine"], each["direction"]) != link for each in status["down_links"]
+        ),
+        HOLD_DOWN_TIMEOUT_SECONDS,
+    )
     recorder.wait_for_status("healthy links", lambda status: not status["degraded_links"])
     recorder.cluster.inject_link_faults("slow_link", [link], "--fraction", "0.1")
     for _ in range(DRAIN_SAMPLE_COUNT):

@@ -22,8 +22,12 @@ FETCHED_RANK_COUNT = 8  # Random ranks per step, in addition to those next to a 
 MAX_FETCHED_RANK_COUNT = 64  # Of the latter. The status counts the lost results of all ranks.
 
 
-def wait_until(condition: Callable[[], bool], poll_seconds: float = CLIENT_POLL_SECONDS) -> bool:
-    deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+def wait_until(
+    condition: Callable[[], bool],
+    poll_seconds: float = CLIENT_POLL_SECONDS,
+    timeout: float = PROGRESS_TIMEOUT_SECONDS,
+) -> bool:
+    deadline = time.monotonic() + timeout
     while not condition():
         if time.monotonic() > deadline:
             return False
@@ -46,20 +50,27 @@ class Recorder:
         self.writer.append_event(Status(time.monotonic(), document))
         return document
 
-    def wait_for_condition(self, name: str, condition: Callable[[], bool]) -> None:
+    def wait_for_condition(
+        self, name: str, condition: Callable[[], bool], timeout: float = PROGRESS_TIMEOUT_SECONDS
+    ) -> None:
         start = time.monotonic()
-        error = "" if wait_until(condition, STATUS_POLL_SECONDS) else "timed out"
+        error = "" if wait_until(condition, STATUS_POLL_SECONDS, timeout) else "timed out"
         self.writer.append_event(Command(f"wait for {name}", start, time.monotonic(), error))
         if error:
             self.record_status()
             raise RunAborted
 
-    def wait_for_status(self, name: str, condition: Callable[[dict[str, Any]], bool]) -> None:
+    def wait_for_status(
+        self,
+        name: str,
+        condition: Callable[[dict[str, Any]], bool],
+        timeout: float = PROGRESS_TIMEOUT_SECONDS,
+    ) -> None:
         def is_satisfied() -> bool:
             document = self.cluster.get_status()
             return document["state"] == "serving" and condition(document)
 
-        self.wait_for_condition(name, is_satisfied)
+        self.wait_for_condition(name, is_satisfied, timeout)
 
     def wait_for_repair(self) -> None:
         self.wait_for_status("repair", lambda status: status["under_replicated_result_count"] == 0)

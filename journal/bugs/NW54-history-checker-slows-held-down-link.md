@@ -1,0 +1,25 @@
+# NW54: the history checker slows a link that is held down
+
+## Found by
+
+A run of `scripts/check-history` with the seed 730103.
+
+## Symptom
+
+The checker reported P6: a slowed link was listed as down, not as degraded.
+
+## Cause
+
+The previous episode had flapped the same link, so it was still held down, as documented. The cluster was right.
+
+## Fix
+
+The episode `drain` waits for the link's return before it slows it. The rule P6 is unchanged.
+
+## Cost
+
+Such an episode takes up to 2 minutes longer.
+
+## Test
+
+`scripts/check-history run --seed 730103 --seconds 60 --torus 3x2x1 --kinds flapping_link drain` reported P6 twelve times without the fix. It is not part of the test suite.
