@@ -140,5 +140,63 @@ TEST_F(FlappingTest, MachineInCrashLoopWaitsBeyondFourSecondsOnlyForASlowCall) {
   EXPECT_TRUE(machines[3]->state.is_member);
 }
 
+// A ring with a live job, in which one more link becomes slow every 2 s, as on an overloaded host.
+class RateEpochTest : public testing::Test, public TestCluster {
+ protected:
+  RateEpochTest() : TestCluster(MakeTorus({32, 1, 1})) {
+    StartAllMachines();
+    const MachineRanges ranks(MachineSet(std::vector<MachineId>{1}));
+    for (const auto& machine : machines) machine->monitor = LinkMonitor(1e9);
+    for (MachineId id = 0; id < 32; ++id) ConnectLink(MakeLinkId(id, 0));
+    EXPECT_TRUE(RunUntilSettled());
+    due_entries = {JobCreated{1, 1, ranks}, ClientAttached{1, {.id = 1}, 1, ranks, ranks}};
+    EXPECT_TRUE(RunUntilSettled());
+    machines[0]->facts.has_slow_call = true;
+    initial_epoch_ = GetRecord().epoch;
+    for (MachineId id = 1; id <= 25; ++id) SlowDownLink(id);
+  }
+
+  [[nodiscard]] const EpochRecord& GetRecord() const { return machines[0]->state.record; }
+  void SlowDownLink(MachineId id) {
+    InterfaceCounters counters;
+    counters.transmitted_bytes = 100'000;
+    counters.busy_time = 1ms;
+    machines[id]->monitor.RecordCounters(0, counters);
+    RunFor(2s);
+  }
+
+  Epoch initial_epoch_ = 0;
+};
+
+TEST_F(RateEpochTest, BacksOffDuringASlowCall) {
+  // After 0, 2, 4, 12 and 28 s. The next one follows after 60 s.
+  EXPECT_EQ(GetRecord().epoch, initial_epoch_ + 5);
+  RunFor(12s);
+  EXPECT_TRUE(GetRecord().IsSlow(MakeLinkId(25, 0)));
+}
+
+TEST_F(RateEpochTest, BeginsAtTheEndOfTheSlowCall) {
+  machines[0]->facts.has_slow_call = false;
+  RunFor(300ms);
+  EXPECT_TRUE(GetRecord().IsSlow(MakeLinkId(25, 0)));
+}
+
+TEST_F(RateEpochTest, BackoffDelaysNeitherAnEvictionNorAJoin) {
+  StopMachine(30);
+  RunFor(1s);
+  EXPECT_EQ(GetRecord().GetMembers().GetCount(), 31);
+  StartMachine(30);
+  RunFor(3s);
+  EXPECT_EQ(GetRecord().GetMembers().GetCount(), 32);
+}
+
+TEST_F(RateEpochTest, BackoffEndsAfterAStableEpoch) {
+  RunFor(80s);
+  for (MachineId id = 26; id < 29; ++id) {
+    SlowDownLink(id);
+    EXPECT_TRUE(GetRecord().IsSlow(MakeLinkId(id, 0)));
+  }
+}
+
 }  // namespace
 }  // namespace hulmesh

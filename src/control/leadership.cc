@@ -238,11 +238,13 @@ void Leadership::ChargeOutcomes(const std::vector<LogEntry>& entries,
 }
 
 void Leadership::ProposeNextBatch(const LocalFacts& facts) {
+  const bool has_live_client =
+      std::ranges::any_of(state_.registry.jobs.GetJobs(), &Job::HasLiveClient);
+  scheduler_->UpdateBackoff(has_live_client, facts.has_slow_call, facts.has_step_in_flight);
   // The root knows only of the steps that pass through its own machine.
   const bool may_have_step =
       facts.has_step_in_flight ||
-      (scheduler_->HasUnstableJoin(facts.has_slow_call, now_) &&
-       std::ranges::any_of(state_.registry.jobs.GetJobs(), &Job::HasLiveClient));
+      (scheduler_->HasUnstableJoin(facts.has_slow_call, now_) && has_live_client);
   if (scheduler_->IsEpochDue(may_have_step, now_)) {
     const MachineSet component = state_.link_states.FindComponent();
     if (HasQuorum(component)) return ProposeEpoch(component);
@@ -274,7 +276,9 @@ void Leadership::ProposeEpoch(const MachineSet& component) {
                      follower_.GetReplica().GetCursor(),
                      state_.link_states.MakeMemberRecords(component),
                      drained_};
-  scheduler_.emplace(state_.config.topology, state_.link_states, restart_history_, record.machines);
+  const int rate_epoch_count = scheduler_ ? scheduler_->CountRateEpochs(now_) : 0;
+  scheduler_.emplace(state_.config.topology, state_.link_states, restart_history_, record.machines,
+                     rate_epoch_count, now_);
   ProposeEntries({record}, {DescribeEpoch(state_, record)});
 }
 

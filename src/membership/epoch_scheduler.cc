@@ -17,21 +17,35 @@ constexpr Duration kMaxConfirmationTime = 1s;
 // An epoch makes sources send their unfinished tokens again, so one that only adds machines or
 // links waits for the end of a step, but at most this long after the first difference.
 constexpr Duration kMaxJoinDelay = 2s;
+// A link that slows down and recovers needs two rate epochs. From the next one on, the minimum
+// duration of an epoch with a slow step doubles, from 8 s up to 64 s.
+constexpr int kImmediateRateEpochCount = 2;
+constexpr int kMaxBackoffExponent = 4;
+constexpr Duration kStableEpochTime = 1min;
 
 bool HasLiveLink(const std::vector<MemberRecord>& machines, LinkId link) {
   return ((machines[GetSender(link)].live_ports >> GetPort(link)) & 1U) != 0;
+}
+
+bool HasSameMembersAndLinks(const std::vector<MemberRecord>& first,
+                            const std::vector<MemberRecord>& second) {
+  return std::ranges::equal(first, second, [](const MemberRecord& left, const MemberRecord& right) {
+    return left.incarnation == right.incarnation && left.live_ports == right.live_ports;
+  });
 }
 
 }  // namespace
 
 EpochScheduler::EpochScheduler(const Topology& topology, const LinkStateDatabase& link_states,
                                const RestartHistory& restart_history,
-                               std::vector<MemberRecord> machines)
+                               std::vector<MemberRecord> machines, int rate_epoch_count, Time now)
     : topology_(topology),
       link_states_(link_states),
       restart_history_(restart_history),
       machines_(std::move(machines)),
-      sessions_(topology.GetLinkIdCount()) {
+      sessions_(topology.GetLinkIdCount()),
+      rate_epoch_count_(rate_epoch_count),
+      begin_time_(now) {
   for (LinkId link = 0; link < sessions_.size(); ++link) {
     if (HasLiveLink(machines_, link)) sessions_[link] = link_states.GetLiveSession(link);
   }
@@ -85,6 +99,7 @@ Time EpochScheduler::GetStableJoinTime(const std::vector<MemberRecord>& machines
 }
 
 void EpochScheduler::EvaluateLinkStates(Time last_change_time, Time now) {
+  has_only_rate_changes_ = false;
   const MachineSet component = link_states_.FindComponent();
   if (const LinkLoss loss = FindLinkLoss(component); loss != LinkLoss::kNone) {
     first_loss_time_ = std::min(first_loss_time_, now);
@@ -99,6 +114,7 @@ void EpochScheduler::EvaluateLinkStates(Time last_change_time, Time now) {
     return;
   }
   first_difference_time_ = std::min(first_difference_time_, now);
+  has_only_rate_changes_ = HasSameMembersAndLinks(machines, machines_);
   const Time latest_time = first_difference_time_ + kMaxJoinDelay;
   stable_join_time_ = GetStableJoinTime(machines);
   busy_time_ = std::max(latest_time, stable_join_time_);
@@ -111,12 +127,30 @@ void EpochScheduler::EvaluateLinkStates(Time last_change_time, Time now) {
 void EpochScheduler::RequestEpoch(Time now) {
   if (first_loss_time_ != kNever) return;
   is_requested_ = true;
+  has_only_rate_changes_ = false;
   stable_join_time_ = {};
   idle_time_ = std::min(idle_time_, now);
   busy_time_ = std::min(busy_time_, now + kMaxJoinDelay);
 }
 
+int EpochScheduler::CountRateEpochs(Time now) const {
+  const bool was_stable = std::min(first_difference_time_, now) >= begin_time_ + kStableEpochTime;
+  return (was_stable ? 0 : rate_epoch_count_) + (has_only_rate_changes_ ? 1 : 0);
+}
+
+void EpochScheduler::UpdateBackoff(bool has_live_client, bool has_slow_call,
+                                   bool has_step_in_flight) {
+  backoff_end_time_ = {};
+  const int exponent = std::min(rate_epoch_count_ - kImmediateRateEpochCount, kMaxBackoffExponent);
+  if (!has_only_rate_changes_ || !has_live_client || exponent <= 0) return;
+  // Under overload, the report of a slow call can take longer than kSlowCallDelay.
+  const bool has_slow_step = has_slow_call || (has_step_in_flight && !has_commit_);
+  backoff_end_time_ =
+      begin_time_ + kSlowCallDelay * (has_slow_step ? 1U << static_cast<unsigned>(exponent) : 1U);
+}
+
 void EpochScheduler::HandleCommit(Time now) {
+  has_commit_ = true;
   if (now >= std::max(idle_time_, stable_join_time_)) busy_time_ = now;
 }
 

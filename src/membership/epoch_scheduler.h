@@ -11,9 +11,11 @@ namespace hulmesh {
 class EpochScheduler {
  public:
   // The references must outlive the scheduler. `machines` are those of the epoch, which was made
-  // from the present link states.
+  // from the present link states at `now`. `rate_epoch_count` is from the previous epoch's
+  // CountRateEpochs.
   EpochScheduler(const Topology& topology, const LinkStateDatabase& link_states,
-                 const RestartHistory& restart_history, std::vector<MemberRecord> machines);
+                 const RestartHistory& restart_history, std::vector<MemberRecord> machines,
+                 int rate_epoch_count, Time now);
 
   // Compares the link states with the epoch. `last_change_time` is that of their latest change.
   void EvaluateLinkStates(Time last_change_time, Time now);
@@ -27,11 +29,17 @@ class EpochScheduler {
     return now < stable_join_time_ &&
            (has_slow_call || now - kSlowCallDelay < first_difference_time_);
   }
+  // A rate epoch changes only which links are slow. Returns their number since the last stable
+  // epoch, including the next epoch if it begins at `now`.
+  [[nodiscard]] int CountRateEpochs(Time now) const;
+  // Each epoch restarts the steps in flight, so repeated rate epochs back off while a step is slow.
+  // Must precede IsEpochDue.
+  void UpdateBackoff(bool has_live_client, bool has_slow_call, bool has_step_in_flight);
   [[nodiscard]] bool IsEpochDue(bool has_step_in_flight, Time now) const {
-    return now >= (has_step_in_flight ? busy_time_ : idle_time_);
+    return now >= std::max(has_step_in_flight ? busy_time_ : idle_time_, backoff_end_time_);
   }
   [[nodiscard]] Time GetNextDeadline(Time now) const {
-    return now < idle_time_ ? idle_time_ : busy_time_;
+    return std::max(now < idle_time_ ? idle_time_ : busy_time_, backoff_end_time_);
   }
 
  private:
@@ -53,6 +61,11 @@ class EpochScheduler {
   Time first_loss_time_ = kNever;
   Time stable_join_time_{};  // Before it, no step in flight is restarted for a join.
   bool is_requested_ = false;
+  bool has_only_rate_changes_ = false;
+  bool has_commit_ = false;
+  int rate_epoch_count_;
+  Time begin_time_;
+  Time backoff_end_time_{};
   // When the next epoch is due, without and with a step in flight.
   Time idle_time_ = kNever;
   Time busy_time_ = kNever;

@@ -1,0 +1,33 @@
+# NW52: on an overloaded host, epochs with unchanged members restart every step
+
+## Found by
+
+Independent testing of the core.
+
+## Symptom
+
+On a host with 1,000 machines and a load of several hundred, steps failed with `TIMEOUT` for 70 s after the last fault. The log had 15 epochs in a minute,
+all with the same members and links.
+
+## Cause
+
+A link that falls below 25% of its rate, or recovers, starts an epoch, so that control traffic avoids it. On a crowded host, some machine is denied a CPU every few seconds,
+and its links count as slow. The damping of NW3 is per link, and each time it was another one. Each epoch restarted the steps in flight, which added to the load.
+
+## Fix
+
+The root counts such epochs. From the fourth on, the previous epoch must be 8 s old while a step is slow, and that doubles up to 64 s. The end of the slow step ends the wait.
+An epoch that is unchanged for a minute resets the count. Evictions, joins, lost links and drains do not wait.
+
+## Failed attempts
+
+Never restarting a slow step for a link's rate was rejected unbuilt: the restart is what moves its tokens off a link that has all but stopped.
+
+## Cost
+
+After three such epochs, a further slow link stays in the control paths for up to 4 s, or 64 s during a slow step. A new root starts counting anew.
+A step of over 64 s can still be restarted repeatedly.
+
+## Test
+
+`RateEpochTest`.
