@@ -1,9 +1,12 @@
 #include "io/scheduling.h"
 
+#include <fmt/format.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <filesystem>
+#include <fstream>
 #include <vector>
 
 namespace hulmesh {
@@ -52,6 +55,18 @@ void MoveToCpu(int cpu) {
   CPU_SET(cpu, &target);
   sched_setaffinity(0, sizeof(target), &target);
   sched_setaffinity(0, sizeof(allowed_cpus), &allowed_cpus);
+}
+
+bool HasRunnableThread(pid_t pid, std::string_view thread_name) {
+  const std::string pattern = thread_name.empty() ? ") R " : fmt::format("({}) R ", thread_name);
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
+       !error && thread != end; thread.increment(error)) {
+    std::string fields;
+    std::getline(std::ifstream(thread->path() / "stat"), fields);
+    if (fields.find(pattern) != std::string::npos) return true;
+  }
+  return false;
 }
 
 }  // namespace hulmesh

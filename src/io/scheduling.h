@@ -1,6 +1,9 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
+#include <string_view>
 
 #include "base/types.h"
 
@@ -31,5 +34,9 @@ struct PollingLayout {
 // Moves the calling thread to `cpu`, if it may run there. Its affinity stays as it is, so the
 // kernel can move it away again, and threads that it starts are not confined.
 void MoveToCpu(int cpu);
+
+// Returns whether a thread of the process `pid` runs or waits for a CPU. An empty `thread_name`
+// matches all threads. Returns false for a stopped process, and if /proc does not tell.
+[[nodiscard]] bool HasRunnableThread(pid_t pid, std::string_view thread_name = {});
 
 }  // namespace hulmesh

@@ -8,6 +8,8 @@ namespace {
 
 // A client's attachment can be recorded after its connection has closed, but not this much later.
 constexpr Duration kDepartureRetention = std::chrono::minutes(1);
+// A client that is runnable, but sends nothing for this long, has hung.
+constexpr Duration kMaxRunnableSilence = std::chrono::seconds(30);
 
 bool HasPeers(const Job& job, ClientId client) {
   return std::ranges::any_of(job.ranks, [&](const JobRank& rank) { return rank.client != client; });
@@ -175,10 +177,21 @@ void ClientSessions::Poll(Duration scheduling_allowance) {
   }
 }
 
+bool ClientSessions::SendsHeartbeats(const Hello& hello) const {
+  const Job* job = state_.registry.jobs.FindCurrentJob(hello.group);
+  return hello.client.serves_experts || (job != nullptr && HasPeers(*job, hello.client.id));
+}
+
 void ClientSessions::DetectSilence(Duration scheduling_allowance) {
+  const Duration timeout = kClientSilenceTimeout + scheduling_allowance;
   for (auto& [connection, session] : sessions_) {
     if (session.is_silent || session.hello.group == kNoGroup) continue;
-    const Time silence_time = session.activity_time + kClientSilenceTimeout + scheduling_allowance;
+    Time silence_time = std::max(session.activity_time, session.runnable_time) + timeout;
+    if (now_ >= silence_time && now_ < session.activity_time + kMaxRunnableSilence &&
+        SendsHeartbeats(session.hello) && clients_.IsClientRunnable(connection)) {
+      session.runnable_time = now_;
+      silence_time = now_ + timeout;
+    }
     if (now_ >= silence_time) {
       session.is_silent = is_changed_ = true;
     } else if (connection == worker_) {

@@ -53,6 +53,7 @@ class ClientSessions {
   struct Session {
     Hello hello;
     Time activity_time{};
+    Time runnable_time{};  // When it last was overdue, but runnable.
     bool is_welcomed = false;
     bool is_silent = false;
     bool is_leaving = false;
@@ -66,6 +67,7 @@ class ClientSessions {
   void RefuseConflicts(const Hello& hello);
   // Returns the connection of a client that may own a rank or experts, or 0.
   [[nodiscard]] ConnectionId FindConnection(ClientId client) const;
+  [[nodiscard]] bool SendsHeartbeats(const Hello& hello) const;
   void DetectSilence(Duration scheduling_allowance);
   void UpdateSession(ConnectionId connection, Session& session);
   void SendFirstOpenJob(ConnectionId connection, Session& session);

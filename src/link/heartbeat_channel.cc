@@ -7,9 +7,6 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
-#include <filesystem>
-#include <fstream>
-
 #include "io/clock.h"
 #include "io/scheduling.h"
 #include "transport/link_monitor.h"
@@ -193,17 +190,6 @@ void HeartbeatChannel::SendOverdueHeartbeats(const std::stop_token& stop_token) 
   }
 }
 
-bool IsHeartbeatThreadRunnable(pid_t pid) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
-       !error && thread != end; thread.increment(error)) {
-    pid_t thread_id = 0;
-    std::string name;
-    char state = 0;
-    std::ifstream(thread->path() / "stat") >> thread_id >> name >> state;
-    if (name == fmt::format("({})", kThreadName)) return state == 'R';
-  }
-  return false;
-}
+bool IsHeartbeatThreadRunnable(pid_t pid) { return HasRunnableThread(pid, kThreadName); }
 
 }  // namespace hulmesh

@@ -80,6 +80,9 @@ class ClientAdapter final : public ClientChannel, public ExchangeHost {
   void SendToClient(ConnectionId connection, ByteView messages) override {
     if (connection != 0) environment_.SendToClient(connection, messages);
   }
+  [[nodiscard]] bool IsClientRunnable(ConnectionId connection) const override {
+    return environment_.IsClientRunnable(connection);
+  }
   void CloseClient(ConnectionId connection) override { environment_.CloseClient(connection); }
   [[nodiscard]] std::uint64_t GetAvailableMemory() override {
     return environment_.GetAvailableMemory();

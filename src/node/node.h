@@ -32,6 +32,8 @@ class NodeEnvironment {
   virtual void SendToClient(ConnectionId connection, ByteView bytes) = 0;
   // Returns the connection's output that waits in this process. By default there is none.
   [[nodiscard]] virtual std::size_t GetUnreadBytes(ConnectionId /*connection*/) const { return 0; }
+  // As in ClientChannel.
+  [[nodiscard]] virtual bool IsClientRunnable(ConnectionId /*connection*/) const { return false; }
   // Closes the connection after its output is written. HandleClientClosed is not called.
   virtual void CloseClient(ConnectionId connection) = 0;
   // Closes the link's connection and starts to reconnect. HandleLinkDown is not called.

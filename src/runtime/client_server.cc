@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "io/clock.h"
+#include "io/scheduling.h"
 #include "io/unix_socket.h"
 #include "protocol/client_messages.h"
 
@@ -103,6 +104,15 @@ void ClientServer::SendToClient(ConnectionId client, ByteView bytes) {
 std::size_t ClientServer::GetUnreadBytes(ConnectionId client) const {
   const auto found = clients_.find(client);
   return found == clients_.end() ? 0 : found->second.socket.GetOutputBytes();
+}
+
+bool ClientServer::IsClientRunnable(ConnectionId client) const {
+  const auto found = clients_.find(client);
+  if (found == clients_.end()) return false;
+  const ClientSocket& socket = found->second.socket;
+  // A thread may write its heartbeat and sleep again while /proc is read.
+  return socket.HasInput() || HasRunnableThread(GetPeerCredentials(socket.GetDescriptor()).pid) ||
+         socket.HasInput();
 }
 
 void ClientServer::CloseClient(ConnectionId client) {

@@ -51,6 +51,7 @@ class ClientServer {
   // As in NodeEnvironment.
   void SendToClient(ConnectionId client, ByteView bytes);
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const;
+  [[nodiscard]] bool IsClientRunnable(ConnectionId client) const;
   void CloseClient(ConnectionId client);
 
  private:

@@ -103,6 +103,9 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
   [[nodiscard]] std::size_t GetUnreadBytes(ConnectionId client) const override {
     return clients_.GetUnreadBytes(client);
   }
+  [[nodiscard]] bool IsClientRunnable(ConnectionId client) const override {
+    return clients_.IsClientRunnable(client);
+  }
   void CloseClient(ConnectionId client) override { clients_.CloseClient(client); }
   void RunInBackground(std::function<void()> task) override {
     background_thread_ = std::jthread(std::move(task));
