@@ -214,6 +214,25 @@ def test_placement_above_the_size_of_a_message_is_read_and_applied():
         assert np.array_equal(client.get_placement(timeout=300), rows)
 
 
+def test_evicted_half_gives_no_placement():
+    with start_small_cluster("4x1x1", allow_faults=True) as cluster, cluster.connect([]) as client:
+        # The paused half does not learn of its eviction, since etcd is down when it resumes.
+        for machine in (2, 3):
+            cluster.inject_fault("pause", machine=machine)
+        wait_for_member_count(cluster, 2)
+        expected = [row[::-1] for row in client.get_placement()]
+        client.apply_placement(expected)
+        assert client.get_placement() == expected
+        for index in (0, 1):
+            cluster.inject_fault("kill", machine=index)
+        for member in range(3):
+            cluster.inject_fault("kill", etcd_member=member)
+        for machine in (2, 3):
+            cluster.inject_fault("resume", machine=machine)
+        with pytest.raises(hulmesh.Unavailable):
+            client.get_placement(timeout=5)
+
+
 def test_machine_that_is_cut_off_gives_no_placement():
     with start_small_cluster("3x1x1", allow_faults=True) as cluster, cluster.connect([]) as client:
         for direction in ("+x", "-x"):

@@ -261,7 +261,7 @@ class Client {
   // Frees the stored results of all ranks of `step`.
   void Release(std::uint64_t step, std::optional<Timeout> timeout = {});
 
-  // Returns the placement in use.
+  // Returns the placement in use. Needs the quorum of etcd.
   PlacementMap GetPlacement(std::optional<Timeout> timeout = {});
   // Has the workers load `placement` while steps go on, and returns once it is in use. Throws
   // InvalidArgument if it does not fit the cluster, OutcomeUnknown if the cluster has not answered

@@ -1,6 +1,7 @@
 #include "client/cluster_requests.h"
 
 #include <algorithm>
+#include <limits>
 #include <random>
 #include <thread>
 
@@ -117,12 +118,14 @@ PlacementReply ClusterRequests::GetPlacement(const RequestLimits& limits, bool i
 }
 
 PlacementRows ClusterRequests::GetConfirmedPlacement(const RequestLimits& limits) {
-  StatusReply status;
+  // A node calls a step undecided only after its root has confirmed that through the log.
+  const FetchRequest barrier{.step = std::numeric_limits<StepId>::max()};
+  FetchReply barrier_reply;
   PlacementReply placement;
   Timeout idle_timeout = kIdleTimeout;
   RepeatAttempts("the placement", limits, [&](NodeSession& session) {
     const Timeout timeout = std::exchange(idle_timeout, 2 * idle_timeout);
-    return ReceiveReply(session, StatusRequest{}, timeout, status) &&
+    return ReceiveReply(session, barrier, timeout, barrier_reply) &&
            ReceiveReply(session, PlacementRequest{}, timeout, placement);
   });
   return std::move(placement.rows);

@@ -24,10 +24,10 @@ class ClusterRequests {
   explicit ClusterRequests(StateDirectory state_directory);
 
   [[nodiscard]] ClusterStatus GetStatus(const RequestLimits& limits);
-  // Asks the node that has answered last. Only a status shows that it has not been evicted.
+  // Asks the node that has answered last, which may have been evicted.
   [[nodiscard]] PlacementReply GetPlacement(const RequestLimits& limits,
                                             bool is_before_drain = false);
-  // Asks a node that has just given a status, which it does only if its side has a quorum.
+  // Asks a node that has just confirmed its state through the log.
   [[nodiscard]] PlacementRows GetConfirmedPlacement(const RequestLimits& limits);
   void SetDrained(const MachineSet& machines, bool is_drained, const RequestLimits& limits);
   [[nodiscard]] DemandStatistics GetDemand(int layer, const RequestLimits& limits);
