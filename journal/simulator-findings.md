@@ -153,12 +153,40 @@ and the other errors of the simulator.
 | 93062546 | Nothing explains a `MISMATCH` | A dispatch was in flight behind a rejected call, and so failed with that call's reason, as the manual says (JB19). The checker accepted that only if no other failure lay between the two. | A dispatch may be rejected with the failure of an earlier, undecided call, which needs its own cause. |
 | 93072758 | A needless refusal | A machine was cut off and evicted, and the others changed the placement. Its early outputs refused experts that had no live host in the only placement that it could know. | A refusal may be judged by a placement that was retired while its source was evicted. It then counts as a violation if the step commits with it. |
 | 93331169 | A step fails after all faults | A superseded job's last call was abandoned 1 s after its node's restart. Its only live caller had got `RankLost`, and was in the next job. | Such a record is accepted if all of its calls have ended. |
-| 93353673 | A commit omits a live rank | Three ranks returned after their peer had passed the barrier alone. One needed no expert of that peer and so committed, and the checker took its dispatch for the barrier. | A rank that itself returned after the others' dispatches does not count as a peer. The run then reports a needless refusal: the token's hosts were lost in that way, and its other replica was past the barrier. The manual permits that; this rule is unchanged. |
+| 93353673 | A commit omits a live rank | Three ranks returned after their peer had passed the barrier alone. One needed no expert of that peer and so committed, and the checker took its dispatch for the barrier. | A rank that itself returned after the others' dispatches does not count as a peer. The run then reports a needless refusal: the token's hosts were lost in that way, and its other replica was past the barrier. The manual permits that; see the audit below. |
 | 93381877 | A step fails after all faults | A caller's fault came from a timer, 2 ms after the end of the faults. | The timer does nothing then. |
 | 93394423 | No progress | A caller synchronized alone between its peer's overlapping dispatches. The manual lets them wait until a timeout, and the run had none. | Without timeouts, such a caller resolves the outcome first. |
-| 93500780 | A commit omits a live rank | A paused client resumed 9 ms after a step had timed out, and was lost as the manual says. | Unchanged |
+| 93500780 | A commit omits a live rank | A paused client resumed 9 ms after a step had timed out, and was lost as the manual says. | See the audit below |
 | 93482027 | Nothing explains `ABANDONED`: "rank 0 has already run this call" | The product's. A joiner's attachment was recorded before its predecessor's departure, which names the calls that the node has used. The job started at one of them, and the store's guard failed that step. No result was wrong. | Fixed: [NW50](bugs/NW50-joiner-starts-at-a-used-call.md) |
-| 95006115 | A needless refusal | A paused and evicted root resumed, and its early outputs refused the experts of a rank that had returned only after its eviction. The step had committed without them. | Unchanged |
+| 95006115 | A needless refusal | A paused and evicted root resumed, and its early outputs refused the experts of a rank that had returned only after its eviction. The step had committed without them. | See the audit below |
+
+### An audit of those changes
+
+An independent review judged each changed rule by the manual. None had hidden a violation in its seed, but each accepted more than its case needs.
+
+| Seed | Accepted needlessly | Now |
+|---|---|---|
+| 93062546 | An inherited failure whose origin was decided as a consequence, and so never judged | The origin must be explained when the dispatch is rejected |
+| 93072758 | A retired placement, if any node of the client was behind | The source's own node must have missed that epoch |
+| 93331169 | Any ended call, also in runs with a single fault | Each live caller has got `RankLost`; the rule for a single fault applies again |
+| 93353673 | A rank that had returned while a peer, which was lost later, had not dispatched | At some moment of its absence, all ranks of the step had dispatched |
+| NW48's | Any `REJECTED` for the rest of a run, if the rejecting client had died | That client has a call in the failed step |
+| 93381877 | Nothing | Unchanged |
+| 93394423 | Nothing, but after the timeout of a wait, callers avoided the lone `synchronize` in runs with timeouts too | Only in runs without timeouts |
+
+The three remaining reports break no promise, and the rules now name their evidence.
+
+| Seed | Accepted only if |
+|---|---|
+| 93353673 | A host of the refused slot is lost in that step, which the rule for lost ranks judges |
+| 93500780 | The client was paused or disconnected at its job's latest timeout, or later |
+| 95006115 | The host returned in an epoch that omits the source, and that its node had not reached. The rows must not commit. |
+
+Four planted bugs no longer applied to the sources, so none could be run. Six new ones undo the fixes of ST1, PL31, JB10 and JB19, or lose a healthy rank.
+No seed of 8,000 found JB19's, which needs three open dispatches, so some callers now have three. `refuse_for_late_source` and `lose_punctual_source` show in 2 and 1 of 8,000 seeds.
+`run_before_start` now gives needless refusals instead of a wrong pairing. No seed of 0-1999 finds `return_after_restart`.
+
+Seeds from 98000000 found one bug in the product, [ST43](bugs/ST43-unclaimed-result-expires-early.md).
 
 ### Scripted scenarios
 

@@ -103,6 +103,7 @@ CallerOptions DrawCallerOptions(Scheduler& scheduler, const RandomSetup& setup) 
   options.max_think_time = 2 * setup.fault_time * options.pass_length / setup.call_count;
   options.is_two_call = setup.config.expert_mode == ExpertMode::kClient && scheduler.DrawBool(0.35);
   options.overlaps_dispatches = options.is_two_call && scheduler.DrawBool(0.4);
+  if (options.pass_length % 3 == 0 && setup.config.GetWindow() >= 3) options.overlap_count = 3;
   options.combines_in_reverse = options.overlaps_dispatches && scheduler.DrawBool(0.5);
   return options;
 }

@@ -79,7 +79,7 @@ bool SimulatedCaller::AdvanceHandles() {
     HandleError(newest);
     return true;
   }
-  if (options_.overlaps_dispatches && position_ % 2 == 1) {
+  if (options_.overlaps_dispatches && position_ % options_.overlap_count != 0) {
     MakeCall();
     return true;
   }
@@ -148,6 +148,9 @@ bool SimulatedCaller::AwaitAcknowledgements() {
 void SimulatedCaller::MakeCall() {
   awaits_acknowledgements_ = false;
   has_slept_ = false;
+  // As in ClientCore::SubmitStep: the job resumes only once these are decided.
+  for (; !handles_.empty() && handles_.front()->serial < failed_serial_; handles_.pop_front())
+    client_.DiscardCall(*handles_.front());
   const SimulatedCallPointer call = make_call_(position_);
   call->position = position_++;
   max_timeout_ = std::max(max_timeout_, call->description.timeout);
@@ -159,6 +162,7 @@ void SimulatedCaller::MakeCall() {
   client_.StartCall(call);
   if (!call->description.rejection.empty()) {
     ++error_count_;
+    failed_serial_ = std::max(failed_serial_, call->serial);
     if (options_.kind != CallerKind::kContinue) {
       RestartPass(options_.kind == CallerKind::kSynchronize);
     }
@@ -198,6 +202,7 @@ void SimulatedCaller::HandleError(const SimulatedCallPointer& call) {
   scheduler_.Trace("{} gets the exception of position={}", client_.GetName(), call->position);
   client_.EditSession().RecordErrorDelivery(call);
   ++error_count_;
+  failed_serial_ = std::max(failed_serial_, call->serial);
   const std::optional<StepFailed> failure = call->FindError<StepFailed>();
   if (failure && call->previous_error_count >= unresolved_error_count_)
     unresolved_error_count_.reset();

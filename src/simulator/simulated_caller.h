@@ -23,7 +23,8 @@ struct CallerOptions {
   std::uint64_t pass_length = 1;
   Duration max_think_time{};  // Before each pass.
   bool is_two_call = false;
-  bool overlaps_dispatches = false;  // It dispatches two calls before it combines them.
+  bool overlaps_dispatches = false;  // It dispatches `overlap_count` calls, then combines them.
+  std::uint64_t overlap_count = 2;   // Divides `pass_length`, and fits the window.
   bool combines_in_reverse = false;
 };
 
@@ -71,7 +72,8 @@ class SimulatedCaller {
   CallFactory make_call_;
   std::uint64_t position_ = 0;
   std::uint64_t error_count_ = 0;
-  Duration max_timeout_{};  // Of its calls.
+  std::uint64_t failed_serial_ = 0;  // Of the latest call whose exception it has got.
+  Duration max_timeout_{};           // Of its calls.
   std::deque<SimulatedCallPointer> open_calls_;
   std::deque<SimulatedCallPointer> handles_;  // Dispatches that are not combined.
   SimulatedCallPointer unresolved_call_;
