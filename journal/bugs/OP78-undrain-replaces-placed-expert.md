@@ -14,22 +14,24 @@ A placement gave a drained machine expert 7, and a worker without a callback sta
 
 ## Fix
 
-It assumes that only if the machine has no other experts now. Otherwise it refuses, and `--keep-placement` applies.
-
-That leaves two cases open: a further `drain` removes the new expert before the `undrain`, or the placement gives the machine a subset of its earlier experts.
+The registry records the experts of each worker without a callback: those of its machine when it first attached, plus those of later explicit placements.
+On an emptied, drained machine they are the ones that `undrain` restores, or its predecessor's if that had started for a placement during the drain.
+The root abandons each computed placement that gives an attached worker another expert, and rejects a worker that got one while it was absent.
+A further drain no longer adds experts to those that are saved for a drained machine.
 
 ## Failed attempts
+
+`undrain` refused only if the machine had other experts at that time. It missed a subset of the earlier experts, and those that a further drain had removed.
 
 The switch to such a placement made it the one to restore. But `undrain` installs its own placement while the machine is still drained, and that could be
 taken for an operator's: temporary replicas stayed, and workers that started with the original experts gave wrong tokens. It was also wrong for a worker
 that had kept its original expert.
 
-Left to try: reject each placement that gives a drained machine experts unless it is `undrain`'s, or record which experts a worker had when it attached.
-
 ## Cost
 
-None.
+A log entry for each computed placement, and trailing fields of the snapshot with about the size of a placement. A rejected worker must start again.
+Explicit placements stay unconditional, as documented: they assert that the workers have the weights.
 
 ## Test
 
-`test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in `tests/test_drain_safety.py`. Its cases with a further drain are expected failures.
+`test_undrain_gives_no_other_expert_to_a_worker_without_a_callback` in `tests/test_drain_safety.py`, and all of `tests/test_static_workers.py`.

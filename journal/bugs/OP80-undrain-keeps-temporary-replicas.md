@@ -14,13 +14,17 @@ A drain also gives the experts of absent machines another host, which OP70 took 
 
 ## Fix
 
-Open. It is a regression of OP70, whose wrong answer was worse.
+The log marks the placements of `drain` and `undrain`. While no other has been installed, each additional replica counts as temporary.
 
 ## Failed attempts
 
 The log kept the machines that were absent, or whose workers were, in any epoch with a drain, and took further replicas of their experts for a drain's.
-After a restart that was every machine, so `undrain` reverted an operator's placement again. Recording them only in the epoch that adds a drain was not tried.
+After a restart that was every machine, so `undrain` reverted an operator's placement again.
+
+## Cost
+
+A flag in the request, the log and the snapshot. A placement that an operator or the rebalancer installs between two drains is kept with its replicas, as in OP70.
 
 ## Test
 
-`test_undrain_removes_the_replica_for_a_machine_that_has_returned` in `tests/test_drain_safety.py` is an expected failure.
+`test_undrain_removes_the_replica_for_a_machine_that_has_returned` in `tests/test_drain_safety.py`.

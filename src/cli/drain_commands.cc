@@ -50,8 +50,9 @@ class Drainer {
       status_.members = status_.members - status_.suspected;
       CheckRemainingMachines();
       is_stop_possible = true;
-      InstallPlacement(requests_, snapshot_.config, limits_,
-                       [&](PlacementState& state) { return ComputeDrainedRows(state); });
+      InstallPlacement(
+          requests_, snapshot_.config, limits_,
+          [&](PlacementState& state) { return ComputeDrainedRows(state); }, /*is_for_drain=*/true);
     } catch (const OutcomeUnknown& error) {
       ThrowUnfinishedDrain(error);
     } catch (const Error& error) {
@@ -90,8 +91,10 @@ class Drainer {
                 [&] { return hosts.IsSubsetOf(ListUsableHosts()); });
       WaitUntil(fmt::format("the two-call jobs have their ranks among {} again", hosts.ToString()),
                 [&] { return !NeedsLostRank(rows, hosts); });
-      InstallPlacement(requests_, snapshot_.config, limits_,
-                       [&](PlacementState& state) { return ComputeRestoredRows(rows, state); });
+      InstallPlacement(
+          requests_, snapshot_.config, limits_,
+          [&](PlacementState& state) { return ComputeRestoredRows(rows, state); },
+          /*is_for_drain=*/true);
     }
     requests_.SetDrained(machines_, false, limits_);
     fmt::print("Machines {} are in service.\n", machines_.ToString());
@@ -243,25 +246,6 @@ class Drainer {
     return rows;
   }
 
-  // Returns the machines that now have an expert that they lack in `rows`.
-  [[nodiscard]] static MachineSet ListHostsWithOtherExperts(const PlacementState& state,
-                                                            const PlacementRows& rows) {
-    const ClusterConfig& config = state.config;
-    const Placement current = config.MakePlacement();
-    const Placement original(rows, config.GetMachineCount(), config.expert_count,
-                             config.layer_count);
-    const MachineSet& drained = state.basis.drained;
-    MachineSet machines;
-    for (int layer = 0; layer < config.layer_count; ++layer) {
-      const HostLists current_hosts = current.ListLiveHosts(layer, drained);
-      const HostLists original_hosts = original.ListLiveHosts(layer, drained);
-      for (int expert = 0; expert < config.expert_count; ++expert)
-        machines =
-            machines | (MachineSet(current_hosts[expert]) - MachineSet(original_hosts[expert]));
-    }
-    return machines;
-  }
-
   [[nodiscard]] PlacementRows ComputeRestoredRows(const PlacementRows& rows,
                                                   PlacementState& state) const {
     const MachineSet drained = state.basis.drained - machines_;
@@ -272,10 +256,8 @@ class Drainer {
       if (!(lost_hosts & drained).IsEmpty() || HasAdditionalReplica(repaired_rows, rows))
         restored_rows = std::move(repaired_rows);
     }
-    // A worker without a callback gets back the experts that it had. If a placement has given its
-    // drained machine others, it may have been started for those.
-    for (const MachineId machine :
-         ((machines_ & state.basis.drained) - ListHostsWithOtherExperts(state, rows)).ToVector()) {
+    // A worker without a callback gets its experts back. The root verifies that it has them.
+    for (const MachineId machine : (machines_ & state.basis.drained).ToVector()) {
       if (state.slot_limits[machine] == 0) state.slot_limits[machine] = kUnlimitedSlotCount;
     }
     return restored_rows;

@@ -196,14 +196,16 @@ PlacementState QueryPlacementState(internal::ClusterRequests& requests, ClusterC
 
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,
                       const internal::RequestLimits& limits,
-                      const std::function<PlacementRows(PlacementState&)>& compute_rows) {
+                      const std::function<PlacementRows(PlacementState&)>& compute_rows,
+                      bool is_for_drain) {
   PlacementState state = QueryPlacementState(requests, config, limits);
   PlacementRows target = compute_rows(state);
   while (true) {
     const PlacementRows rows = PlanFirstChange(state, target);
     std::exception_ptr error;
     try {
-      if (requests.ApplyPlacement(rows, limits, state.basis) && rows == target) return;
+      if (requests.ApplyPlacement(rows, limits, state.basis, is_for_drain) && rows == target)
+        return;
     } catch (const OutcomeUnknown&) {
       throw;
     } catch (const Error&) {

@@ -52,6 +52,7 @@ struct PlacementState {
 // Client::ApplyPlacement does.
 void InstallPlacement(internal::ClusterRequests& requests, const ClusterConfig& config,
                       const internal::RequestLimits& limits,
-                      const std::function<PlacementRows(PlacementState&)>& compute_rows);
+                      const std::function<PlacementRows(PlacementState&)>& compute_rows,
+                      bool is_for_drain = false);
 
 }  // namespace hulmesh

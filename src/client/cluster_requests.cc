@@ -138,13 +138,15 @@ void ClusterRequests::SetDrained(const MachineSet& machines, bool is_drained,
 }
 
 bool ClusterRequests::ApplyPlacement(const PlacementRows& rows, const RequestLimits& limits,
-                                     const std::optional<PlacementBasis>& basis) {
+                                     const std::optional<PlacementBasis>& basis,
+                                     bool is_for_drain) {
   std::size_t slot_count = 0;
   for (const std::vector<ExpertId>& row : rows) slot_count += row.size();
   Require(slot_count <= kMaxPlacementSlotCount,
           "placement has {} slots in all rows; the limit for a running cluster is {}", slot_count,
           kMaxPlacementSlotCount);
-  ApplyPlacementRequest request{.request_id = GenerateId(), .rows = rows, .basis = basis};
+  ApplyPlacementRequest request{
+      .request_id = GenerateId(), .rows = rows, .basis = basis, .is_for_drain = is_for_drain};
   RequestReply reply;
   bool is_sent = false;
   try {

@@ -24,6 +24,11 @@ const ClientDescription* FindFixedPlacementClient(const Registry& registry,
   return registry.jobs.FindFixedPlacementClient();
 }
 
+bool AttachesWorkerWithoutCallback(const LogEntry& entry) {
+  const auto* attachment = std::get_if<ClientAttached>(&entry);
+  return attachment != nullptr && attachment->client.IsWorkerWithoutCallback();
+}
+
 std::string DescribeFixedPlacement(const ClientDescription& client) {
   return fmt::format("the placement cannot change while {} is connected: it assumes a fixed one",
                      client.process);
@@ -161,16 +166,42 @@ void PlacementCoordinator::FinishPreparation(Time deadline, Time now,
     return;
   }
   std::string error = DescribeLostService(is_computed);
-  if (error.empty()) {
-    entries.emplace_back(PlacementSwitched{});
-    return;
-  }
+  if (error.empty()) return ProposeSwitch(entries);
   lost_host_time_ = std::min(lost_host_time_, now);
   if (is_computed || may_be_rebalancing)
     deadline = std::min(deadline, lost_host_time_ + kComputedRequestTimeout);
   if (request == requests_.end())
     deadline = std::min(deadline, lost_host_time_ + kUnknownRequestTimeout);
   if (now >= deadline) entries.emplace_back(PlacementAbandoned{request_id, std::move(error)});
+}
+
+void PlacementCoordinator::ProposeSwitch(std::vector<LogEntry>& entries) {
+  const PlacementTable& table = registry_.placements;
+  if (table.IsPreparationComputed()) {
+    // The registry has that worker's experts only after this batch.
+    if (std::ranges::any_of(entries, AttachesWorkerWithoutCallback)) return;
+    if (std::string error = RejectMissingWeights(); !error.empty()) {
+      entries.emplace_back(PlacementAbandoned{table.GetPreparation().request_id, std::move(error)});
+      return;
+    }
+  }
+  entries.emplace_back(PlacementSwitched{});
+}
+
+std::string PlacementCoordinator::RejectMissingWeights() {
+  MachineSet hosts;
+  for (const MachineId host : registry_.workers.GetAttachedMachines().ToVector()) {
+    if (registry_.static_experts.LacksExpert(registry_.workers.GetWorker(host).client.id, host,
+                                             *registry_.placements.FindPrepared()->placement,
+                                             config_.GetMachineCount()))
+      hosts.Insert(host);
+  }
+  if (hosts.IsEmpty()) return {};
+  RecordFailedHosts(MachineRanges(hosts));
+  return fmt::format(
+      "the workers of ranks {} cannot load their new experts: they have started with others, and "
+      "have no load_fn or placement_fn",
+      hosts.ToString());
 }
 
 std::string PlacementCoordinator::RejectOutdatedReplicas(const MachineSet& protected_hosts) {
@@ -284,6 +315,8 @@ void PlacementCoordinator::BeginChange(const ApplyPlacementRequest& request,
   for (PlacementStaged& part : StagePlacement(current, rows, limits_.max_batch_bytes / 2)) {
     entries.emplace_back(std::move(part));
   }
+  if (request.basis)
+    entries.emplace_back(PlacementComputed{request.request_id, request.is_for_drain});
   entries.emplace_back(PlacementPrepared{request.request_id, request.timeout_milliseconds});
 }
 

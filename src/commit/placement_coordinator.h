@@ -66,6 +66,10 @@ class PlacementCoordinator {
   // Switches to a placement that all workers have prepared, unless an expert would lose its last
   // host with a worker of some model.
   void FinishPreparation(Time deadline, Time now, std::vector<LogEntry>& entries);
+  // Abandons a computed placement instead if RejectMissingWeights returns an error.
+  void ProposeSwitch(std::vector<LogEntry>& entries);
+  // Returns an error if an attached worker without a callback lacks one of its prepared experts.
+  [[nodiscard]] std::string RejectMissingWeights();
   // Returns an error if an attached worker would get a replica of an expert whose host has declared
   // WeightState::kModified. That host rejects the placement itself only if it is available.
   // On `protected_hosts`, a detached worker that may return counts as modified.

@@ -186,6 +186,15 @@ void AttachmentCoordinator::ValidateAttachment(const Attach& attach) const {
             "this client was replaced: the experts of rank={} belong to {}", machine,
             worker.client.process);
   }
+  if (!client.IsWorkerWithoutCallback()) return;
+  for (const MachineId machine : attach.connected_ranks.ToSet().ToVector()) {
+    Require(!recorded_.static_experts.LacksExpert(client.id, machine,
+                                                  *recorded_.placements.GetCurrent().placement,
+                                                  config_.GetMachineCount()),
+            "rank={} has got other experts while this worker was absent, and it has no load_fn or "
+            "placement_fn; start it again for the current placement",
+            machine);
+  }
 }
 
 AttachReply AttachmentCoordinator::ProposeAttachment(const Attach& attach) {

@@ -554,7 +554,8 @@ struct ApplyPlacementRequest {
   // kOutdatedBasisError if that state has changed, and takes no expert's last serving host.
   std::optional<PlacementBasis> basis;
   bool is_automatic = false;  // The rebalancer's, which no operator has requested.
-  HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis, is_automatic)
+  bool is_for_drain = false;  // Computed by `drain` or `undrain`.
+  HULMESH_FIELDS(request_id, timeout_milliseconds, rows, basis, is_automatic, is_for_drain)
 };
 
 inline constexpr const char* kOutdatedBasisError =

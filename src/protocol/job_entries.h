@@ -24,6 +24,9 @@ struct ClientDescription {
   std::uint16_t expert_slot_count = 0;
   HULMESH_FIELDS(id, process, model_id, serves_experts, has_fixed_placement, expert_slot_count)
 
+  [[nodiscard]] bool IsWorkerWithoutCallback() const {
+    return serves_experts && expert_slot_count == 0;
+  }
   [[nodiscard]] bool LoadsOnRequest() const {
     return expert_slot_count != 0 && expert_slot_count != kCallbackSlotCount;
   }

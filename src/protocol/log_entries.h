@@ -37,6 +37,13 @@ struct PlacementPrepared {
   HULMESH_FIELDS(request_id, timeout_milliseconds)
 };
 
+// Precedes the PlacementPrepared of a request that has a basis.
+struct PlacementComputed {
+  std::uint64_t request_id = 0;
+  bool is_for_drain = false;  // As in ApplyPlacementRequest.
+  HULMESH_FIELDS(request_id, is_for_drain)
+};
+
 // Sources use the prepared placement for their next calls and retries.
 struct PlacementSwitched {
   HULMESH_FIELDS()

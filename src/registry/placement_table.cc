@@ -75,20 +75,30 @@ const PlacementRows& PlacementTable::GetRowsBeforeDrain() const {
   return stored.version == 0 ? config_->placement : stored.rows;
 }
 
+std::shared_ptr<const Placement> PlacementTable::BuildPlacementBeforeDrain() const {
+  return before_drain_ ? BuildPlacement(*before_drain_).placement : current_.placement;
+}
+
+bool PlacementTable::IsPreparationComputed() const {
+  return last_computed_request && last_computed_request->request_id == preparation_.request_id;
+}
+
 void PlacementTable::SetDraining(const MachineSet& drained, const WorkerTable& workers) {
   if (drained.IsEmpty()) {
     before_drain_.reset();
   } else if (!before_drain_) {
     before_drain_ = stored_current_;
+    has_only_drain_changes = true;
   } else if (!drained_machines.IsEmpty() && !drained.IsSubsetOf(drained_machines)) {
-    const auto original = BuildPlacement(*before_drain_).placement;
+    const auto original = BuildPlacementBeforeDrain();
     if (HasUnrelatedChange(*original, workers)) UpdateRowsBeforeDrain(*original);
   }
   drained_machines = drained;
 }
 
 // A drain gives its machines' experts to workers that can load them, where each may displace one
-// redundant replica.
+// redundant replica. It does the same for the experts of absent hosts, which the log does not
+// identify, so those are explained only if no other request has changed the placement.
 bool PlacementTable::HasUnrelatedChange(const Placement& original,
                                         const WorkerTable& workers) const {
   const int machine_count = config_->GetMachineCount();
@@ -109,7 +119,7 @@ bool PlacementTable::HasUnrelatedChange(const Placement& original,
       const std::vector<ExpertId>& new_experts = new_rows[row % new_rows.size()];
       const auto is_explained = [&](ExpertId expert) {
         return std::ranges::binary_search(old_experts, expert) ||
-               (can_load && !drained_hosts[row][expert].empty());
+               (can_load && (has_only_drain_changes || !drained_hosts[row][expert].empty()));
       };
       if (new_experts.size() < old_experts.size() ||
           !std::ranges::all_of(new_experts, is_explained))
@@ -119,28 +129,38 @@ bool PlacementTable::HasUnrelatedChange(const Placement& original,
   return false;
 }
 
+// A drained machine keeps exactly its original experts, for which a worker may have started.
 void PlacementTable::UpdateRowsBeforeDrain(const Placement& original) {
   const int machine_count = config_->GetMachineCount();
-  std::vector<PlacementRows> hosted_rows(machine_count);
-  std::size_t row_count = 1;
+  const Placement& current = *current_.placement;
+  const std::size_t row_count = std::max(original.GetRows().size(), current.GetRows().size());
+  // The experts by row and machine.
+  std::vector hosted_experts(row_count, PlacementRows(machine_count));
   std::size_t slot_count = 1;
-  for (int machine = 0; machine < machine_count; ++machine) {
-    std::vector<const Placement*> placements{current_.placement.get()};
-    if (drained_machines.Contains(machine)) placements.push_back(&original);
-    hosted_rows[machine] = ListHostedExperts(placements, machine, machine_count);
-    row_count = std::max(row_count, hosted_rows[machine].size());
-    for (const auto& experts : hosted_rows[machine])
-      slot_count = std::max(slot_count, experts.size());
+  for (int row = 0; row < std::ssize(hosted_experts); ++row) {
+    for (int expert = 0; expert < config_->expert_count; ++expert) {
+      const MachineSet original_hosts(original.GetHosts(row, expert));
+      const MachineSet hosts = (MachineSet(current.GetHosts(row, expert)) - drained_machines) |
+                               (original_hosts & drained_machines);
+      for (const MachineId host : (hosts.IsEmpty() ? original_hosts : hosts).ToVector()) {
+        hosted_experts[row][host].push_back(static_cast<ExpertId>(expert));
+        slot_count = std::max(slot_count, hosted_experts[row][host].size());
+      }
+    }
   }
   PlacementRows rows(row_count);
   for (std::size_t row = 0; row < row_count; ++row) {
-    for (const PlacementRows& machine_rows : hosted_rows) {
-      const std::vector<ExpertId>& experts = machine_rows[row % machine_rows.size()];
+    for (const std::vector<ExpertId>& experts : hosted_experts[row]) {
       rows[row].insert(rows[row].end(), experts.begin(), experts.end());
       rows[row].insert(rows[row].end(), slot_count - experts.size(), kNoExpert);
     }
   }
   before_drain_ = {stored_current_.version, std::move(rows)};
+  has_only_drain_changes = true;
+}
+
+void PlacementTable::ApplyEntry(const PlacementComputed& entry, LogPosition /*position*/) {
+  last_computed_request = entry;
 }
 
 void PlacementTable::ApplyEntry(const PlacementStaged& entry, LogPosition /*position*/) {
@@ -177,6 +197,8 @@ void PlacementTable::ApplyEntry(const PlacementPrepared& entry, LogPosition posi
 
 void PlacementTable::ApplyEntry(const PlacementSwitched& /*entry*/, LogPosition position) {
   HULMESH_CHECK(phase_ == Phase::kPrepared, "position={} switches to no placement", position);
+  if (!IsPreparationComputed() || !last_computed_request->is_for_drain)
+    has_only_drain_changes = false;
   phase_ = Phase::kRetiring;
   std::swap(stored_current_, stored_other_);
   std::swap(current_, other_);

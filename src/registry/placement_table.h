@@ -30,6 +30,7 @@ class PlacementTable {
   // Must precede any other call, also after decoding. `config` must outlive the table. Throws
   // InvalidArgument if a stored placement does not fit it.
   void BindConfig(const ClusterConfig& config);
+  [[nodiscard]] int GetMachineCount() const { return config_->GetMachineCount(); }
 
   // New calls and retries use this one.
   [[nodiscard]] const VersionedPlacement& GetCurrent() const { return current_; }
@@ -49,7 +50,9 @@ class PlacementTable {
   // followed an unrelated change, it is the placement of that time, with the experts of the earlier
   // drains.
   [[nodiscard]] const PlacementRows& GetRowsBeforeDrain() const;
-  // Requires a prepared placement.
+  [[nodiscard]] std::shared_ptr<const Placement> BuildPlacementBeforeDrain() const;
+  // Both require a prepared placement.
+  [[nodiscard]] bool IsPreparationComputed() const;
   [[nodiscard]] const PlacementPrepared& GetPreparation() const { return preparation_; }
   // Returns nullptr unless the request is among the latest that have ended.
   [[nodiscard]] const PlacementResult* FindResult(std::uint64_t request_id) const;
@@ -58,15 +61,19 @@ class PlacementTable {
 
   void SetDraining(const MachineSet& drained, const WorkerTable& workers);
   void ApplyEntry(const PlacementStaged& entry, LogPosition position);
+  void ApplyEntry(const PlacementComputed& entry, LogPosition position);
   void ApplyEntry(const PlacementPrepared& entry, LogPosition position);
   void ApplyEntry(const PlacementSwitched& entry, LogPosition position);
   void ApplyEntry(const PlacementAbandoned& entry, LogPosition position);
   void ApplyEntry(const PlacementRetired& entry, LogPosition position);
   void ApplyEntry(const FormatUpgraded& entry, LogPosition position);
 
-  // A trailing field of the snapshot, which is not part of this class's encoding. A snapshot of
-  // version 0.3.0 leaves it empty.
+  // Trailing fields of the snapshot, which are not part of this class's encoding. A snapshot of
+  // version 0.3.0 leaves them at their defaults.
   MachineSet drained_machines;
+  std::optional<PlacementComputed> last_computed_request;
+  // True if `drain` or `undrain` has requested each switch since GetRowsBeforeDrain was saved.
+  bool has_only_drain_changes = false;
 
  private:
   enum class Phase : std::uint8_t { kStable, kPrepared, kRetiring };

@@ -12,6 +12,7 @@ struct EntryApplier {
     registry.epoch = record.epoch;
     registry.epochs.AppendEpoch(record);
     registry.placements.SetDraining(record.drained, registry.workers);
+    registry.static_experts.SetDraining(record.drained);
     registry.retention.PinOutcomes(previous_members - registry.members,
                                    registry.decided_step_count);
     registry.jobs.EvictRanks(registry.members);
@@ -47,6 +48,13 @@ struct EntryApplier {
       registry.workers.AttachWorker(entry.client, machines, registry.position);
     } else {
       registry.workers.UpdateWeightStates(entry.client, machines);
+    }
+    if (entry.client.IsWorkerWithoutCallback()) {
+      // The worker has also started for those of its ranks whose machines are absent.
+      registry.static_experts.AddWorker(
+          entry.client.id,
+          machines | (entry.owned_ranks.ToSet() - registry.workers.GetAttachedMachines()),
+          registry.placements);
     }
   }
   void operator()(const RanksLost& entry) const {
@@ -96,6 +104,11 @@ struct EntryApplier {
     registry.decided_step_count = entry.decided_step_count;
     registry.format1_step_count = entry.decided_step_count;
     registry.placements.ApplyEntry(entry, registry.position);
+  }
+  void operator()(const PlacementSwitched& entry) const {
+    const bool is_explicit = !registry.placements.IsPreparationComputed();
+    registry.placements.ApplyEntry(entry, registry.position);
+    if (is_explicit) registry.static_experts.AddCurrentExperts(registry.placements);
   }
   template <typename PlacementEntry>
   void operator()(const PlacementEntry& entry) const {

@@ -8,6 +8,7 @@
 #include "registry/placement_table.h"
 #include "registry/result_retention.h"
 #include "registry/retention_table.h"
+#include "registry/static_expert_table.h"
 #include "registry/worker_table.h"
 
 namespace hulmesh {
@@ -18,7 +19,7 @@ using LogEntry =
                  CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced, PlacementStaged,
                  PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired,
                  RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated, CommitDelayed,
-                 MemberOutcomesPinned, JobDispatched>;
+                 MemberOutcomesPinned, JobDispatched, PlacementComputed>;
 
 // Sums over all outcomes of format version 2.
 struct StepTotals {
@@ -49,6 +50,8 @@ struct Registry {
   StepTotals totals;
   HULMESH_FIELDS(position, decided_step_count, format1_step_count, serving_milliseconds, cluster_id,
                  epoch, members, epochs, jobs, workers, placements, retention, results, totals)
+  // Trailing fields of the snapshot.
+  StaticExpertTable static_experts;
 
   void ApplyEntry(const LogEntry& entry);
 };

@@ -1,0 +1,147 @@
+"""A worker without a callback gets tokens only for the experts with which it has started."""
+
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import hulmesh
+from python_support import (
+    assert_results_equal,
+    define_cluster_fixture,
+    list_hosted_experts,
+    make_batches,
+    run_scaling_expert,
+    wait_for_member_count,
+    wait_until,
+)
+
+OTHER_SLOTS = [1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 0]  # Of machines 1 to 7.
+INITIAL_SLOTS = [0, 1, *OTHER_SLOTS]
+
+cluster = define_cluster_fixture(
+    "function", experts=8, placement=INITIAL_SLOTS, expert_mode="client", allow_faults=True
+)
+
+
+@pytest.fixture
+def run_command(cluster, run_hulmesh):
+    def run_for_machines(command, machines, *flags, **options):
+        arguments = ("--state-dir", cluster.state_dir, "--machines", machines)
+        return run_hulmesh(command, *arguments, *flags, **options)
+
+    return run_for_machines
+
+
+def connect_static_worker(cluster, experts):
+    """Connects the worker of rank 0, which returns wrong rows for all but `experts`."""
+
+    def run_expert(layer, expert, rows):
+        return run_scaling_expert(layer, expert, rows) if expert in experts else np.zeros_like(rows)
+
+    return cluster.connect([0], expert_fn=run_expert, model_id="m")
+
+
+def connect_other_workers(cluster, placement_fn=lambda *_: None):
+    return cluster.connect(
+        range(1, 8), expert_fn=run_scaling_expert, placement_fn=placement_fn, model_id="m"
+    )
+
+
+def check_tokens(cluster):
+    wait_until(lambda: not cluster.get_status()["absent_workers"])
+    with cluster.connect([1]) as client:
+        batches = make_batches(client, 200)
+        assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
+
+
+@pytest.mark.parametrize("slots", [[7, -1], [0, -1]], ids=["other", "subset"])
+@pytest.mark.parametrize(
+    ("later_drain", "restarts_worker"), [(None, False), (0, False), (2, False), (0, True)]
+)
+def test_undrain_refuses_worker_that_started_for_a_later_placement(
+    cluster, run_command, slots, later_drain, restarts_worker
+):
+    with connect_other_workers(cluster) as client, contextlib.ExitStack() as stack:
+        run_command("drain", 0)
+        client.apply_placement([[*slots, *OTHER_SLOTS]])
+        stack.enter_context(connect_static_worker(cluster, slots))
+        if later_drain is not None:
+            run_command("drain", later_drain)
+        if restarts_worker:
+            stack.close()
+            stack.enter_context(connect_static_worker(cluster, slots))
+        expected = client.get_placement()
+        process = run_command("undrain", 0, check=False)
+        check_tokens(cluster)
+        assert process.returncode == 1 and "ranks [0] cannot load" in process.stderr
+        assert client.get_placement() == expected
+        run_command("undrain", 0, "--keep-placement")
+        check_tokens(cluster)
+
+
+@pytest.mark.parametrize("later_drain", [0, 2])
+def test_undrain_restores_worker_that_started_for_the_original_placement(
+    cluster, run_command, later_drain
+):
+    with connect_other_workers(cluster) as client:
+        run_command("drain", 0)
+        client.apply_placement([[7, 0, 1, 2, 3, 4, 5, 6]])
+        run_command("drain", later_drain)
+        with connect_static_worker(cluster, [0, 1]):
+            run_command("undrain", "0-7")
+            check_tokens(cluster)
+            assert list(list_hosted_experts(client, 0)) == [0, 1]
+
+
+def test_undrain_restores_worker_that_started_with_additional_experts(cluster, run_command):
+    with connect_other_workers(cluster) as client:
+        run_command("drain", 0)
+        client.apply_placement([[*range(8)] * 3])
+        with connect_static_worker(cluster, [0, 1, 2]):
+            run_command("undrain", 0)
+            check_tokens(cluster)
+            assert client.get_placement() == [INITIAL_SLOTS]
+
+
+def test_worker_is_rejected_if_its_absent_machine_has_got_other_experts(cluster, run_command):
+    with connect_other_workers(cluster) as client:
+        run_command("drain", 3)
+        client.apply_placement([[7, -1, *OTHER_SLOTS]])
+        with connect_static_worker(cluster, [7]) as worker:
+            cluster.inject_fault("kill", machine=0)
+            wait_for_member_count(cluster, 7)
+            wait_until(lambda: not cluster.get_status()["absent_workers"])
+            run_command("undrain", 3)
+            assert list(list_hosted_experts(client, 0)) == [0, 1]
+            cluster.inject_fault("restart", machine=0)
+            with pytest.raises(hulmesh.ClientRejected, match="rank=0 has got other experts"):
+                worker.serve(timeout=30)
+        with connect_static_worker(cluster, [0, 1]):
+            check_tokens(cluster)
+
+
+def test_undrain_is_abandoned_for_a_worker_that_attaches_during_the_load(cluster, run_command):
+    is_loading, may_finish = threading.Event(), threading.Event()
+
+    def block_load(rank, experts):
+        is_loading.set()
+        may_finish.wait(60)
+
+    may_finish.set()
+    run_command("drain", 3)
+    with cluster.connect([]) as client:
+        client.apply_placement([[7, 0, 1, 2, 3, 4, 5, 6]])
+    with connect_other_workers(cluster, block_load), ThreadPoolExecutor() as executor:
+        wait_until(lambda: cluster.get_status()["absent_workers"] == [0])
+        is_loading.clear()
+        may_finish.clear()
+        undrain = executor.submit(run_command, "undrain", 3, check=False)
+        assert is_loading.wait(60)
+        with connect_static_worker(cluster, [7]):
+            may_finish.set()
+            process = undrain.result()
+            check_tokens(cluster)
+            assert "ranks [0] cannot load" in process.stderr
