@@ -56,6 +56,8 @@ def test_counts_file_sets_experts_and_layers(run_hulmesh, tmp_path, dtype):
     ("content", "message"),
     [
         (b"0,1,2,3,4,5,6,7\n9,9,9,9,9,9,9,9\n", "counts:1: the line holds the column indexes"),
+        (b"1,2,3,4,5,6,7,8\n9,9,9,9,9,9,9,9\n", "counts:1: the line holds the column indexes"),
+        (b"0\n" + b"9\n" * 8, "counts:1: the 0 above 8 counts may be the column's index"),
         (b"PK\x03\x04", "numpy.save"),
         (b"", "has no counts"),
         (b"0,0,0\n0,0,0\n", "all counts are 0"),

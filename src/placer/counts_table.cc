@@ -16,10 +16,11 @@ using Json = nlohmann::json;
 constexpr std::size_t kMinHeaderColumnCount = 8;  // A shorter row may be such counts by chance.
 constexpr std::size_t kMinIndexRowCount = 4;
 
-// True for the line "0,1,2,..." that pandas writes above the rows.
+// True for the line "0,1,2,..." that pandas writes above the rows, and for "1,2,3,...".
 bool IsIndexHeader(const Json& row) {
+  const std::size_t first_index = !row.empty() && row.front() == 1 ? 1 : 0;
   for (std::size_t column = 0; column < row.size(); ++column) {
-    if (row[column] != column) return false;
+    if (row[column] != first_index + column) return false;
   }
   return row.size() >= kMinHeaderColumnCount;
 }
@@ -192,6 +193,11 @@ Json ParseCountsTable(std::string_view content, const std::string& name) {
   const bool is_single_column =
       std::ranges::all_of(rows, [](const Json& row) { return row.size() == 1; });
   RejectSkippedRows(all_lines, is_single_column, name);
+  // pandas writes 0 above an unnamed series, and most models have a multiple of 8 experts.
+  Require(!is_single_column || rows.size() == 1 || rows.size() % 8 != 1 || rows[0][0] != 0,
+          "{}: the 0 above {} counts may be the column's index; remove it, or save the counts as "
+          "JSON or .npy",
+          table.front().location, rows.size() - 1);
   // Several rows with the same empty cells at their ends are the padding of a sheet.
   static const std::regex kEmptyLastCells(R"([,;] {0,32}[,;] {0,32}$)");
   Require(lines.size() > 1 || !std::regex_search(lines.front().text, kEmptyLastCells),
