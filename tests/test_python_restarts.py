@@ -163,6 +163,48 @@ def test_job_with_a_barrier_resumes_after_a_rank_sees_a_failure_one_pass_late(
     assert 6 in first
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN95")
+def test_job_with_a_barrier_resumes_without_synchronize_after_a_late_rank(clients):
+    barrier, has_peer_failed = threading.Barrier(2, timeout=60), threading.Event()
+
+    def run_passes(client):
+        steps = {}
+        for attempt in range(5):
+            try:
+                for call in range(3):
+                    if (client.ranks, attempt, call) == ([0], 0, 1):
+                        has_peer_failed.wait(60)
+                    step = client.submit({}, timeout=3, label=call)
+                    step.get_outputs()
+                steps[attempt] = step.result().step
+            except hulmesh.OutcomeUnknown as error:
+                client.get_outcome(error)
+            except hulmesh.StepFailed:
+                pass
+            has_peer_failed.set()
+            barrier.wait()
+        return steps
+
+    with ThreadPoolExecutor(2) as pool:
+        first, second = pool.map(run_passes, clients)
+    for client in clients:
+        client.close(wait=False)
+    assert first == second
+    assert 4 in first
+
+
+def test_synchronize_of_a_joiner_does_not_wait_for_its_rejection(cluster, clients):
+    cluster.inject_fault("kill", machine=1)
+    assert clients[0].exchange({}).lost_ranks == [1]
+    cluster.inject_fault("restart", machine=1)
+    wait_until(lambda: cluster.get_status()["jobs"][0]["joining_ranks"])
+    clients[1].get_placement()  # Its reply follows the one that makes the client a joiner.
+    clients[1].reject_step("the backward pass failed")
+    assert clients[1].synchronize(timeout=20) == []
+    assert_step_fails(clients, FailureReason.JOIN, "join")
+    assert_step_commits(*clients)
+
+
 def test_client_of_a_dead_machine_joins_the_job_of_its_restarted_peer(cluster, clients):
     cluster.inject_fault("kill", machine=1)
     wait_for_member_count(cluster, 3)

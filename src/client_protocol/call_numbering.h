@@ -54,6 +54,10 @@ class CallNumbering {
     return is_join_unnoticed_ && join_failure_ ? &*join_failure_ : nullptr;
   }
   [[nodiscard]] bool IsJoining() const { return mode_ == Mode::kJoining; }
+  // True if the client returns to its job, and has yet to report the failure of that join.
+  [[nodiscard]] bool AwaitsJoinFailure() const {
+    return IsJoining() && is_join_unnoticed_ && !is_newcomer_;
+  }
   [[nodiscard]] bool IsSkipping() const { return mode_ == Mode::kSkipping; }
   [[nodiscard]] JobId GetJob() const { return job_; }
   [[nodiscard]] JobId GetAttachJob() const { return is_newcomer_ ? 0 : job_; }

@@ -82,6 +82,12 @@ void ClientSession::FollowRankStates() {
 }
 
 void ClientSession::NumberCalls(Time now) {
+  if (numbering_.AwaitsJoinFailure()) {
+    // That failure replaces a rejection, but only at the peers' next call, which may wait for this
+    // caller's Synchronize.
+    for (const CallPointer& call : calls_.GetCalls())
+      call->is_decided_ |= !call->id && !call->description.rejection.empty();
+  }
   const JoinFailure* join = numbering_.FindUnnoticedJoin();
   // The reply may make every call with an id stale, and the job must start after all of them.
   if (join == nullptr && (!numbering_.CanAssignId() || ranks_.IsAttaching())) return;
