@@ -272,6 +272,60 @@ def test_selected_gradients_leave_the_others_alone(cluster):
     assert_is_close(batch[0].grad, expected[0])
 
 
+@pytest.mark.parametrize("selects_rows", [True, False])
+def test_selected_parameter_with_hooks_gets_its_gradient(cluster, selects_rows):
+    experts, batch, hook = Experts(), make_batch(requires_grad=True), mock.Mock(return_value=None)
+    experts.weights.register_hook(lambda gradient: 2 * gradient)
+    experts.weights.register_post_accumulate_grad_hook(hook)
+    with connect_worker(cluster, experts) as client:
+        loss = client.exchange({0: batch})[0].output.sum()
+        loss.backward(inputs=[batch[0]], retain_graph=True)
+        assert experts.weights.grad is None
+        loss.backward(inputs=[experts.weights, *batch[:selects_rows]], retain_graph=True)
+        assert_is_close(experts.weights.grad, 2 * compute_plain_gradients()[1])
+        assert hook.call_count == 1
+        with pytest.raises(hulmesh.Error, match="has a hook"):
+            torch.autograd.grad(loss, [batch[0], experts.weights], allow_unused=True)
+
+
+def test_hooks_of_a_parameter_also_get_its_gradient_from_outside_the_exchange(cluster):
+    experts, hook = Experts(), mock.Mock(return_value=None)
+    experts.weights.register_hook(lambda gradient: 2 * gradient)
+    experts.weights.register_post_accumulate_grad_hook(hook)
+    with connect_worker(cluster, experts) as client:
+        client.exchange({0: make_batch()})[0].output.sum().backward()
+        assert hook.call_count == 1
+        (client.exchange({0: make_batch()})[0].output.sum() + experts.weights.sum()).backward()
+    assert hook.call_count == 3
+    assert_is_close(experts.weights.grad, 4 * compute_plain_gradients()[1] + 2)
+
+
+def test_backward_raises_after_a_write_to_a_parameter(cluster):
+    experts, batch = Experts(), make_batch(requires_grad=True)
+    with connect_worker(cluster, experts) as client:
+        loss = client.exchange({0: batch})[0].output.sum()
+        experts.weights.detach().mul_(2)
+        with pytest.raises(hulmesh.Error, match="modified in place"):
+            loss.backward()
+        experts.weights.detach().div_(2)
+        client.exchange({0: batch})[0].output.sum().backward()
+    assert_is_close(batch[0].grad, compute_plain_gradients()[0])
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.trace")
+@pytest.mark.parametrize("tracer", ["jit", "make_fx"])
+def test_trace_of_an_exchange_raises(cluster, tracer):
+    def run_layer(*batch):
+        return batch[0] + client.exchange({0: batch})[0].output
+
+    make_fx = pytest.importorskip("torch.fx.experimental.proxy_tensor").make_fx
+    experts, batch = Experts(), make_batch()
+    with connect_worker(cluster, experts) as client, torch.no_grad():
+        with pytest.raises(hulmesh.InvalidArgument, match="as constants"):
+            torch.jit.trace(run_layer, batch) if tracer == "jit" else make_fx(run_layer)(*batch)
+        assert_is_close(run_layer(*batch), batch[0] + experts.run_layer(*batch))
+
+
 def test_second_derivative_raises(cluster):
     x, ids, weights = make_batch(requires_grad=True)
     with connect_worker(cluster, Experts()) as client:

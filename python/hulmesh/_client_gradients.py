@@ -13,6 +13,7 @@ from hulmesh import _gradients
 from hulmesh._arrays import Array
 from hulmesh._expert_parameters import find_expert_parameters
 from hulmesh._gradients import Tensors
+from hulmesh._parameter_inputs import ParameterInputs
 from hulmesh._random_experts import is_random
 from hulmesh._row_keys import make_row_keys
 from hulmesh._torch_support import needs_gradient
@@ -243,30 +244,16 @@ def prepare_exchange(client: "Client", batches: "Batches", layer: int, is_fp8: b
     inputs = x + weights if reason else _clone_inputs(x + weights)
 
     def record_results(results: dict[int, RankResult]) -> None:
-        parameters = _list_parameter_inputs(client, layer, is_fp8)
-        if not has_gradient and not parameters:
+        parameters = ParameterInputs(find_expert_parameters(client, layer, is_fp8))
+        if not has_gradient and not parameters.inputs:
             return
         if reason:
-            record_missing_gradient(inputs + parameters, reason, results)
+            record_missing_gradient(inputs + parameters.inputs, reason, results)
         else:
             assert function is not None
             _record_exchange(client, function, layer, inputs, ids, parameters, results)
 
     return record_results
-
-
-def _list_parameter_inputs(client: "Client", layer: int, is_fp8: bool) -> Tensors:
-    """An empty tensor stands for unknown parameters, and for one with hooks, since autograd calls
-    the hooks of an input even if it gets no gradient."""
-    parameters = find_expert_parameters(client, layer, is_fp8)
-    if parameters is None:
-        return [_gradients.make_link().requires_grad_()]
-    return [
-        _gradients.make_link().requires_grad_()
-        if each._backward_hooks or each._post_accumulate_grad_hooks
-        else each
-        for each in parameters
-    ]
 
 
 def _record_exchange(
@@ -275,7 +262,7 @@ def _record_exchange(
     layer: int,
     rows_and_weights: Tensors,
     ids: Tensors,
-    parameters: Tensors,
+    parameters: ParameterInputs,
     results: dict[int, RankResult],
 ) -> None:
     """The backward pass repeats the step in two calls, and differentiates `function` in between."""
@@ -291,6 +278,7 @@ def _record_exchange(
                 label=_BACKWARD_LABEL,
             )
             try:
+                parameters.begin_backward()
                 terms = {
                     rank: _run_deterministic_experts(
                         function, layer, handle[rank], client._worker.device
@@ -306,13 +294,12 @@ def _record_exchange(
                 raise RankLost(f"ranks {result.lost_ranks} were lost in the backward pass")
             outputs = [result[rank].output for rank in client.ranks]
         if not torch.autograd._is_checkpoint_valid():  # The caller has selected the inputs.
-            options = {"allow_unused": True, "retain_graph": True}
-            return list(torch.autograd.grad(outputs, leaves + parameters, gradients, **options))
+            return parameters.compute_selected_gradients(outputs, gradients, leaves)
         torch.autograd.backward(outputs, gradients)
-        return [each.grad for each in leaves] + [None] * len(parameters)
+        return [each.grad for each in leaves] + [None] * len(parameters.inputs)
 
     outputs = _gradients.record_call(
-        rows_and_weights + parameters,
+        rows_and_weights + parameters.inputs,
         _list_outputs(client, results),
         run_backward,
         rows_and_weights,

@@ -37,6 +37,15 @@ def is_recording_gradients() -> bool:
     return torch is not None and torch.is_grad_enabled()
 
 
+def is_tracing() -> bool:
+    """Returns whether `torch.jit.trace` or `make_fx` is recording this thread's operations."""
+    torch = sys.modules.get("torch")
+    return torch is not None and (
+        torch.jit.is_tracing()
+        or torch._C._get_dispatch_mode(torch._C._TorchDispatchModeKey.PROXY) is not None
+    )
+
+
 def needs_gradient(values: Iterable[Any]) -> bool:
     """Returns whether autograd is recording for a tensor in the nested tuples `values`."""
     return is_recording_gradients() and any(

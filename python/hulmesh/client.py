@@ -18,7 +18,7 @@ import numpy as np
 from hulmesh import _native
 from hulmesh._arrays import Array, Rows, contains_tensor, convert_batch
 from hulmesh._devices import Device, copy_to_host, resolve_device
-from hulmesh._torch_support import is_recording_gradients, needs_gradient, run_eagerly
+from hulmesh._torch_support import is_recording_gradients, is_tracing, needs_gradient, run_eagerly
 from hulmesh.errors import (
     Error,
     FailureReason,
@@ -420,6 +420,11 @@ class Client:
             _validate_flag(copy, "copy")
             if not isinstance(batches, (dict, Mapping)):
                 raise InvalidArgument("batches must map ranks to (x, topk_idx, topk_weights)")
+            if is_tracing():
+                raise InvalidArgument(
+                    "torch.jit.trace and make_fx would record the results of a Hulmesh call as "
+                    "constants; use torch.compile"
+                )
             converted, is_fp8, has_tokens = [], None, False
             host_batches, devices = {}, {}
             for rank, batch in batches.items():

@@ -1,0 +1,30 @@
+# CN91: a selected parameter with a hook gets no gradient
+
+## Found by
+
+Independent testing of the clients.
+
+## Symptom
+
+`loss.backward(inputs=[x, weight])` through `exchange` left the `grad` of an expert's parameter at `None` if that had a hook.
+
+## Cause
+
+Since CN19, an empty tensor stood for such a parameter among the inputs of the call.
+
+## Fix
+
+The parameter is an input like the others. The backward function asks autograd whether the caller has selected it, and accumulates its gradient. `autograd.grad` raises for it.
+Autograd calls the hooks of an input even without a gradient, so they are wrapped to skip that call.
+
+## Failed attempts
+
+Asking without an edge to the parameter: autograd denies each node outside the graph.
+
+## Cost
+
+The hooks of such a parameter stay wrapped.
+
+## Test
+
+`test_selected_parameter_with_hooks_gets_its_gradient` in `tests/test_python_torch_exchange_gradients.py`.

@@ -1,0 +1,25 @@
+# CN93: a traced function returns the sums of its example
+
+## Found by
+
+Independent testing of the clients.
+
+## Symptom
+
+`torch.jit.trace` and `make_fx` recorded the output of a call as a constant.
+
+## Cause
+
+They see only PyTorch's operations, and `run_eagerly` stops only `torch.compile`.
+
+## Fix
+
+A call that starts a step raises `InvalidArgument` under either tracer.
+
+## Cost
+
+Two queries in each such call, if PyTorch is imported.
+
+## Test
+
+`test_trace_of_an_exchange_raises` in `tests/test_python_torch_exchange_gradients.py`.

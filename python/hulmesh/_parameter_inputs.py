@@ -1,0 +1,90 @@
+"""Makes the experts' parameters autograd inputs of an exchange."""
+
+import functools
+from typing import Any
+
+import torch
+from torch.autograd.graph import get_gradient_edge
+
+from hulmesh._gradients import Tensors, make_link
+from hulmesh.errors import Error
+
+_HAS_GRADIENT_KEY = "hulmesh_has_gradient"  # In the metadata of a parameter's autograd node.
+
+
+def _has_hooks(parameter: torch.Tensor) -> bool:
+    return bool(parameter._backward_hooks or parameter._post_accumulate_grad_hooks)
+
+
+def _wrap_hook(hook: Any, takes_parameter: bool) -> Any:
+    @functools.wraps(hook)
+    def call_hook(tensor: Any) -> Any:
+        has_gradient = tensor is not None
+        if takes_parameter:
+            has_gradient = get_gradient_edge(tensor).node.metadata.get(_HAS_GRADIENT_KEY, True)
+        return hook(tensor) if has_gradient else None
+
+    vars(call_hook)["requires_gradient"] = True
+    return call_hook
+
+
+def _skip_hooks_without_gradient(parameter: torch.Tensor) -> None:
+    """Autograd calls the hooks of an input even if a backward function returns None for it."""
+    node = get_gradient_edge(parameter).node
+    metadata = node.metadata
+    if _HAS_GRADIENT_KEY not in metadata:
+        metadata[_HAS_GRADIENT_KEY] = True
+        node.register_prehook(
+            lambda gradients: metadata.update({_HAS_GRADIENT_KEY: gradients[0] is not None})
+        )
+    for table in (parameter._backward_hooks or {}, parameter._post_accumulate_grad_hooks or {}):
+        for key, hook in list(table.items()):
+            if "requires_gradient" not in getattr(hook, "__dict__", ()):
+                table[key] = _wrap_hook(hook, table is parameter._post_accumulate_grad_hooks)
+
+
+class ParameterInputs:
+    """For a result of `find_expert_parameters`. An empty tensor stands for unknown parameters."""
+
+    def __init__(self, parameters: Tensors | None) -> None:
+        self.inputs = [make_link().requires_grad_()] if parameters is None else parameters
+        self._versions = [(each, each._version) for each in self.inputs if not each.is_inference()]
+        self._selected: Tensors = []  # Those that the running backward pass differentiates.
+
+    def begin_backward(self) -> None:
+        """Raises if the running backward pass cannot have the right gradients."""
+        for parameter, version in self._versions:
+            if parameter._version != version:
+                raise Error(
+                    f"an expert's parameter of shape {list(parameter.shape)} has been modified in "
+                    "place since the forward pass of exchange"
+                )
+        self._selected = []
+        for parameter in (each for each in self.inputs if each.requires_grad):
+            if _has_hooks(parameter):
+                _skip_hooks_without_gradient(parameter)
+                try:
+                    if not torch._C._will_engine_execute_node(get_gradient_edge(parameter).node):
+                        continue
+                except RuntimeError:
+                    raise Error(
+                        "torch.autograd.grad cannot select an expert's parameter that has a hook; "
+                        "use backward"
+                    ) from None
+            self._selected.append(parameter)
+
+    def compute_selected_gradients(
+        self, outputs: Tensors, gradients: Tensors, leaves: Tensors
+    ) -> list[torch.Tensor | None]:
+        """Returns those of `leaves` and `inputs`, but accumulates one that has passed its hooks."""
+        targets = leaves + self._selected
+        values = torch.autograd.grad(
+            outputs, targets, gradients, allow_unused=True, retain_graph=True
+        )
+        results = {}
+        for target, gradient in zip(targets, values, strict=True):
+            if gradient is not None and _has_hooks(target):
+                get_gradient_edge(target).node(gradient)
+            else:
+                results[id(target)] = gradient
+        return [results.get(id(each)) for each in leaves + self.inputs]
