@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import shutil
 import threading
+import time
 
 import pytest
 
@@ -540,16 +541,7 @@ def test_overwritten_replica_of_an_abandoned_placement_is_dropped(model_job, mon
         assert_logits_are_close(compute_logits(model), compute_negated_logits(slice(8)))
 
 
-@pytest.mark.parametrize(
-    "overwrite_experts",
-    [
-        negate_experts,
-        pytest.param(
-            negate_named_experts,
-            marks=pytest.mark.xfail(reason="model.parameters() has retiring experts (PL55)"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("overwrite_experts", [negate_experts, negate_named_experts])
 def test_all_processes_may_overwrite_their_experts_during_a_move(
     model_job, monkeypatch, overwrite_experts
 ):
@@ -656,24 +648,76 @@ def test_placement_may_change_while_the_experts_are_read(checkpoint, monkeypatch
         )
 
 
-@pytest.mark.parametrize(
-    "modified_rank",
-    [0, pytest.param(1, marks=pytest.mark.xfail(reason="an approval reorders them (PL58)"))],
-)
-def test_abandoned_change_never_reorders_the_parameters(model_job, monkeypatch, modified_rank):
-    def record_order(slots):
-        set_slot_order(slots)
-        orders.add(tuple(models[0].state_dict()))
+@contextlib.contextmanager
+def hold_placement(job, monkeypatch, row, slow_rank, is_rejected=False):
+    """Yields a function that lets `slow_rank` answer, once the other rank has approved `row`."""
 
-    _, operator, models = model_job
-    experts = models[0].expert_parallelism._experts
-    set_slot_order, orders = experts.set_slot_order, set()
-    expected_order = tuple(models[0].state_dict())
-    monkeypatch.setattr(experts, "set_slot_order", record_order)
-    negate_experts(models[modified_rank])
-    with pytest.raises(hulmesh.Error, match="differs from the checkpoint"):
-        operator.apply_placement([[3, 2, 1, 0, *OWNER_ROW[4:]]])
-    assert orders == {expected_order}
+    def wait_for_release():
+        assert is_released.wait(60)
+        if is_rejected:
+            raise hulmesh.Error("injected rejection")
+
+    _, operator, models = job
+    is_approved, is_released = threading.Event(), threading.Event()
+    insert_callback(monkeypatch, models[slow_rank], "check_trainable_names", wait_for_release)
+    insert_callback(monkeypatch, models[1 - slow_rank], "check_trainable_names", is_approved.set)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        change = executor.submit(operator.apply_placement, [row])
+        assert is_approved.wait(60)
+        try:
+            yield is_released.set
+        finally:
+            is_released.set()
+        assert (change.exception() is not None) == is_rejected
+
+
+def set_change_timeout(monkeypatch, seconds):
+    monkeypatch.setattr("hulmesh.transformers._parameter_access._CHANGE_TIMEOUT", seconds)
+
+
+@pytest.mark.parametrize("is_overdue", [False, True])
+@pytest.mark.parametrize("slots", [[7, 6, 5, 4, -1], [0, 4, 5, 6, 7]], ids=["order", "replica"])
+def test_abandoned_change_never_reorders_the_parameters(model_job, monkeypatch, slots, is_overdue):
+    model, row = model_job[2][1], [*OWNER_ROW[:8], *slots, *OWNER_ROW[13:]]
+    expected_ids = list(map(id, model.parameters()))
+    set_change_timeout(monkeypatch, 0 if is_overdue else 60)
+    with hold_placement(model_job, monkeypatch, row, 0, is_rejected=True) as release_placement:
+        timer = threading.Timer(0.5, release_placement)
+        timer.start()
+        while timer.is_alive():
+            assert list(map(id, model.parameters())) == expected_ids
+    assert list(map(id, model.parameters())) == expected_ids
+
+
+@pytest.mark.parametrize("is_overdue", [False, True])
+def test_parameters_have_a_placement_as_soon_as_it_is_installed(model_job, monkeypatch, is_overdue):
+    model = model_job[2][1]
+    set_change_timeout(monkeypatch, 0 if is_overdue else 60)
+    with hold_placement(model_job, monkeypatch, REPLICA_ROW, 0):
+        set_change_timeout(monkeypatch, 60)
+        insert_callback(monkeypatch, model, "set_slot_order", lambda: time.sleep(1))
+    assert sum(".experts." in name for name in model.state_dict()) == 3 * 8 * 2
+
+
+def test_conversion_and_freeze_during_a_slow_move_reach_the_new_experts(model_job, monkeypatch):
+    models = model_job[2]
+    set_change_timeout(monkeypatch, 0)
+    with hold_placement(model_job, monkeypatch, REPLICA_ROW, 0):
+        for model in models:
+            model.float().requires_grad_(False)
+        set_change_timeout(monkeypatch, 60)
+    states = {(each.dtype, each.requires_grad) for each in models[1].parameters()}
+    assert states == {(torch.float32, False)}
+    assert_logits_are_close(compute_logits(models[1]), compute_logits(create_model().float()))
+
+
+def test_write_that_misses_the_new_experts_of_a_slow_move_raises(model_job, monkeypatch):
+    models = model_job[2]
+    set_change_timeout(monkeypatch, 0)
+    with hold_placement(model_job, monkeypatch, MOVED_ROW, 0):
+        negate_named_experts(models[1])
+    for model in models:
+        wait_for_placement_error(model)
 
 
 def test_process_gets_a_first_expert_if_only_one_peer_is_frozen(checkpoint):

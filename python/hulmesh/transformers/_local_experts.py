@@ -1,17 +1,18 @@
 """The experts that one process of a parallelized model holds."""
 
+import functools
 import gc
 import hashlib
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any, TypeAlias
 
 import torch
 
 from hulmesh.errors import Error, InvalidArgument
 from hulmesh.transformers._weights import WeightSource
-from hulmesh.transformers._wrappers import ExpertParameters
+from hulmesh.transformers._wrappers import ExpertParameters, LayerExperts
 
 ExpertKey: TypeAlias = tuple[int, int]  # The MoE layer and the expert.
 # The version counter, and the first and last row, of each of an expert's parameters. A write
@@ -46,7 +47,8 @@ class LocalExperts:
     """Loads and drops experts as the placement changes, as long as they equal those of `source`.
 
     `weights` has the dictionaries in which PyTorch keeps the parameters, so that it shows replaced
-    ones too. Experts can move only if `is_source_kept`.
+    ones too. Experts can move only if `is_source_kept`. `on_traversal(layer)` precedes each
+    traversal of a layer's experts through the model.
     """
 
     def __init__(
@@ -69,6 +71,11 @@ class LocalExperts:
         self._slot_indexes: dict[ExpertKey, int] = {}
         # Those that an installed placement has assigned. The others were loaded for a prepared one.
         self.installed_keys: set[ExpertKey] = set()
+        self.on_traversal: Callable[[int], None] = lambda layer: None
+        self._layer_experts: list[dict[int, ExpertParameters]] = [{} for _ in modules]
+        self._hidden_keys: set[ExpertKey] = set()  # The model's parameters omit them.
+        for layer, module in enumerate(modules):
+            module.local_experts = LayerExperts(functools.partial(self._report_traversal, layer))
 
     def list_parameters(self) -> list[torch.nn.Parameter]:
         return [each for weights in list(self.weights.values()) for each in weights.values()]
@@ -76,7 +83,8 @@ class LocalExperts:
     def is_trainable(self) -> bool:
         return any(
             each.requires_grad
-            for weights in list(self.weights.values())
+            for key, weights in list(self.weights.items())
+            if key not in self._hidden_keys or key not in self.installed_keys
             for each in weights.values()
         )
 
@@ -85,12 +93,22 @@ class LocalExperts:
         self.set_slot_order(experts)
         self._read_experts(self.list_keys(experts))
 
-    def set_slot_order(self, experts: list[list[int]]) -> None:
-        """Orders the parameters like `experts`, since an optimizer's state is saved by index."""
+    def set_slot_order(
+        self, experts: list[list[int]], required_keys: Iterable[ExpertKey] = ()
+    ) -> None:
+        """Orders the parameters like `experts`, since an optimizer's state is saved by index.
+        Hides the other held experts and `required_keys`, except changed ones that may have served.
+        """
         with self._lock:
             self._slot_indexes = {key: index for index, key in enumerate(self.list_keys(experts))}
-            for layer, module in enumerate(self._modules):
-                self._replace_experts(layer, dict(module.local_experts))
+            unlisted_keys = {*self.weights, *required_keys} - self._slot_indexes.keys()
+            self._hidden_keys = {
+                key
+                for key in unlisted_keys - self._kept_keys
+                if key not in self.installed_keys or not self.has_sampled_change([key])
+            }
+            for layer in range(len(self._modules)):
+                self._replace_experts(layer)
             self._replace_weights(self.weights)
 
     def read_trainable_masks(self) -> list[int | None]:
@@ -101,7 +119,7 @@ class LocalExperts:
                 self._update_trainable_names(layer)
                 flags = (name in module.trainable_names for name in module.expert_shapes)
                 mask = sum(flag << index for index, flag in enumerate(flags))
-                masks.append(mask if module.local_experts else None)
+                masks.append(mask if self._layer_experts[layer] else None)
         return masks
 
     def set_trainable_mask(self, layer: int, mask: int) -> None:
@@ -195,6 +213,8 @@ class LocalExperts:
                 may_have_served = key in self.installed_keys and key not in self._outdated_keys
                 if may_have_served and self._is_changed(key):
                     self._kept_keys.add(key)
+                    self._hidden_keys.discard(key)
+                    self._replace_experts(key[0])
                 else:
                     self._remove_expert(key)
 
@@ -260,7 +280,8 @@ class LocalExperts:
             if self.is_source_kept:
                 self._checksums[layer, expert] = _compute_checksum(weights)
                 self._samples[layer, expert] = _read_sample(parameters.get_weights())
-            self._replace_experts(layer, {**module.local_experts, str(expert): parameters})
+            self._layer_experts[layer][expert] = parameters
+            self._replace_experts(layer)
             added_weights[layer, expert] = parameters.get_weights()
         self._replace_weights(self.weights | added_weights)
 
@@ -270,20 +291,26 @@ class LocalExperts:
     def _replace_weights(self, weights: dict[ExpertKey, dict[str, Any]]) -> None:
         self.weights = {key: weights[key] for key in sorted(weights, key=self._get_sort_key)}
 
-    def _replace_experts(self, layer: int, experts: dict[str, ExpertParameters]) -> None:
+    def _replace_experts(self, layer: int) -> None:
         """Uses a new dictionary, since another thread may be iterating over the parameters."""
-        names = sorted(experts, key=lambda name: self._get_sort_key((layer, int(name))))
-        self._modules[layer].local_experts._modules = {name: experts[name] for name in names}
+        self._update_trainable_names(layer)
+        module, experts = self._modules[layer], self._layer_experts[layer]
+        ids = sorted(experts, key=lambda expert: self._get_sort_key((layer, expert)))
+        listed = {str(id_): experts[id_] for id_ in ids if (layer, id_) not in self._hidden_keys}
+        module.local_experts._modules = listed
+        module.local_experts.hidden_experts = [
+            experts[id_] for id_ in ids if str(id_) not in listed
+        ]
+
+    def _report_traversal(self, layer: int) -> None:
+        self.on_traversal(layer)
 
     def _remove_expert(self, key: ExpertKey) -> None:
-        module = self._modules[key[0]]
-        self._update_trainable_names(key[0])
         self._forget_freed_parameters()
         parameters = self.weights.pop(key).values()
         self._dropped_parameters += [weakref.ref(each) for each in parameters if each.requires_grad]
-        experts = dict(module.local_experts)
-        del experts[str(key[1])]
-        self._replace_experts(key[0], experts)
+        del self._layer_experts[key[0]][key[1]]
+        self._replace_experts(key[0])
         self.installed_keys.discard(key)
         self._checksums.pop(key, None)
         self._samples.pop(key, None)
@@ -293,7 +320,11 @@ class LocalExperts:
         self._dropped_parameters = [each for each in self._dropped_parameters if each() is not None]
 
     def _update_trainable_names(self, layer: int) -> None:
-        """A new expert is frozen as the caller has frozen the others of its layer."""
+        """A new or hidden expert is frozen as the caller has frozen the others of its layer."""
         module = self._modules[layer]
         if held := list(module.local_experts.values()):
+            old_names = module.trainable_names
             module.trainable_names = set().union(*map(_find_trainable_names, held))
+            for name in module.trainable_names.symmetric_difference(old_names):
+                for parameters in module.local_experts.hidden_experts:
+                    parameters[name].requires_grad_(name in module.trainable_names)

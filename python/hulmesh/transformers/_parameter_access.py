@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 # Seconds from an access to the earliest approval of a change. A write by then rejects the change.
 _APPROVAL_DELAY = 1
@@ -13,11 +13,18 @@ _CHANGE_TIMEOUT = 10
 
 
 class ParameterAccess:
-    """Keeps the set of a process's experts constant between an access and the following write."""
+    """Keeps a process's slots constant between an access and the following write.
 
-    def __init__(self) -> None:
+    `is_change_installed()` asks the cluster whether it has switched to the prepared placement.
+    """
+
+    def __init__(self, is_change_installed: Callable[[], bool]) -> None:
+        self._is_change_installed = is_change_installed
         self._condition = threading.Condition()
         self._approval_time = self._change_deadline = float("-inf")
+        self._is_undecided = False  # The change is neither installed nor abandoned.
+        self._is_deadline_renewed = False
+        self._has_overdue_traversal = False
 
     @contextlib.contextmanager
     def exclude_changes(self) -> Iterator[None]:
@@ -27,14 +34,42 @@ class ParameterAccess:
             yield
             self._approval_time = time.monotonic() + _APPROVAL_DELAY
 
+    def order_traversal(self, layer: int) -> None:
+        """Precedes a traversal of the parameters of `layer`, and waits for the decision on a
+        change. A traversal that has begun in a lower layer continues with the same placement."""
+        with self._condition:
+            if self._is_undecided and layer > 0 and time.monotonic() < self._approval_time:
+                return
+            self._wait_for_decision()
+            # The requester of the change can return before this process has handled the switch.
+            if self._is_undecided and not self._is_deadline_renewed and self._is_change_installed():
+                self.begin_change()
+                self._is_deadline_renewed = True
+                self._wait_for_decision()
+            self._has_overdue_traversal |= self._is_undecided
+            self._approval_time = time.monotonic() + _APPROVAL_DELAY
+
     def begin_change(self) -> None:
         with self._condition:
             self._change_deadline = time.monotonic() + _CHANGE_TIMEOUT
+            self._is_undecided, self._is_deadline_renewed = True, False
 
     def delay_approval(self) -> None:
         time.sleep(max(self._approval_time - time.monotonic(), 0))
 
+    def record_decision(self) -> bool:
+        """Returns whether a traversal has stopped waiting for this decision."""
+        with self._condition:
+            had_overdue_traversal = self._has_overdue_traversal
+            self._is_undecided = self._has_overdue_traversal = False
+            self._condition.notify_all()
+        return had_overdue_traversal
+
     def end_change(self) -> None:
         with self._condition:
             self._change_deadline = float("-inf")
-            self._condition.notify_all()
+            self.record_decision()
+
+    def _wait_for_decision(self) -> None:
+        while self._is_undecided and (timeout := self._change_deadline - time.monotonic()) > 0:
+            self._condition.wait(timeout)

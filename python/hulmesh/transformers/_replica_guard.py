@@ -1,6 +1,7 @@
 """Prevents other processes from serving the checkpoint's weights of a modified expert."""
 
 import enum
+import os
 import threading
 from collections.abc import Callable
 from typing import Any
@@ -25,8 +26,9 @@ class ReplicaGuard:
     """Declares the state of one process's experts to the cluster, and checks the placements that
     were installed without its approval.
 
-    `connect_marker(suffix)` connects an idle client whose model id has that suffix. The worker's
-    callbacks `update_replicas`, `approve_placement` and `drop_experts` never overlap.
+    `connect_marker(suffix)` connects an idle client whose model id has that suffix. `read_slots()`
+    asks the cluster for this rank's current slots. The worker's callbacks `update_replicas`,
+    `approve_placement` and `drop_experts` run in one thread.
     """
 
     def __init__(
@@ -35,12 +37,14 @@ class ReplicaGuard:
         rank: int,
         size: int,
         connect_marker: Callable[[str], Client],
+        read_slots: Callable[[], list[list[int]]],
         timeout: float,
     ) -> None:
         self._experts = experts
         self._rank = rank
         self._world = set(range(size))
         self._connect_marker = connect_marker
+        self._read_current_slots = read_slots
         self._timeout = timeout
         # The hosts of this rank's experts: in use, in the latest consistent placement, in the
         # prepared one, and in that one once this process has approved it.
@@ -49,12 +53,13 @@ class ReplicaGuard:
         self._prepared_hosts: dict[ExpertKey, set[int]] = {}
         self._approved_hosts: dict[ExpertKey, set[int]] = {}
         self._has_status = False
-        self._access = ParameterAccess()
-        # A prepared placement changes the set of this rank's experts, or adds a host to one.
+        self._access = ParameterAccess(self._is_change_installed)
+        self._process_id = os.getpid()
+        self._callback_thread_id: int | None = None
+        # A prepared placement changes this rank's slots, or adds a host to one of its experts.
         self._is_moving = False
-        self._has_new_keys = False  # The prepared placement changes this rank's own experts.
-        self._prepared_slots: list[list[int]] = []
-        self._approved_slots: list[list[int]] = []  # `_prepared_slots`, after the approval.
+        self._current_keys: list[ExpertKey] = []  # In slot order.
+        self._prepared_keys: list[ExpertKey] | None = None  # None unless they differ from those.
         self._retiring_keys: set[ExpertKey] = set()
         self._modified_peers: set[int] = set()
         self._inconsistent_peers: set[int] = set()
@@ -68,6 +73,7 @@ class ReplicaGuard:
         self._declared_state: _WeightState | None = None  # None if unknown.
         self._marker: Client | None = None  # Shows an inconsistent state in the status.
         self._is_closed = False
+        experts.on_traversal = self._order_traversal
 
     def close(self) -> None:
         self._is_closed = True
@@ -108,6 +114,7 @@ class ReplicaGuard:
             self._declare_state()
 
     def update_replicas(self, rank: int, status: ReplicaStatus) -> None:
+        self._callback_thread_id = threading.get_ident()
         self._is_checked.clear()
         awaits_decision = False
         try:
@@ -146,35 +153,48 @@ class ReplicaGuard:
             self._experts.check_trainable_names()
         if not self._is_modified:
             self._approved_hosts = self._prepared_hosts
-        if self._prepared_slots:
-            self._approved_slots = self._prepared_slots
-            self._experts.set_slot_order(self._approved_slots)
         self._is_checked.set()
 
     def drop_experts(self, rank: int, experts: list[list[int]]) -> None:
         self._experts.drop_experts(rank, experts)
-        if not self._is_moving:
+        if self._prepared_keys is None:
             self._access.end_change()
         self._update_consistency()
 
+    def _order_traversal(self, layer: int) -> None:
+        # A forked child gets no decision, and may have inherited a held lock.
+        if os.getpid() == self._process_id and threading.get_ident() != self._callback_thread_id:
+            self._access.order_traversal(layer)
+
+    def _is_change_installed(self) -> bool:
+        try:
+            return self._experts.list_keys(self._read_current_slots()) == self._prepared_keys
+        except Error:
+            return False
+
     def _read_slots(self, status: ReplicaStatus) -> None:
-        next_slots = status.prepared_slots or status.current_slots
-        current_keys = set(self._experts.list_keys(status.current_slots))
-        next_keys = set(self._experts.list_keys(next_slots))
+        current_keys = self._experts.list_keys(status.current_slots)
+        next_keys = self._experts.list_keys(status.prepared_slots or status.current_slots)
+        prepared_keys = None if next_keys == current_keys else next_keys
         adds_host = any(self._prepared_hosts[key] - ranks for key, ranks in self._hosts.items())
-        had_new_keys, self._has_new_keys = self._has_new_keys, next_keys != current_keys
-        self._is_moving = self._has_new_keys or adds_host
-        # An owner must remain able to write, since that rejects the new replica.
-        if self._has_new_keys and not had_new_keys:
-            self._access.begin_change()
+        self._is_moving = prepared_keys is not None or adds_host
         self._experts.installed_keys.update(self._hosts)
-        self._prepared_slots = status.prepared_slots
-        if self._approved_slots != self._prepared_slots:
-            self._approved_slots = []
-        self._experts.set_slot_order(self._approved_slots or status.current_slots)
-        self._retiring_keys = self._experts.get_assigned_keys() - current_keys - next_keys
-        if not self._is_moving and not self._retiring_keys:
+        self._experts.set_slot_order(status.current_slots, self._experts.list_keys(status.experts))
+        self._retiring_keys = self._experts.get_assigned_keys() - {*current_keys, *next_keys}
+        if prepared_keys != self._prepared_keys:
+            if self._access.record_decision():
+                self._check_omitted_keys(set(current_keys) - set(self._current_keys))
+            # An owner must remain able to write, since that rejects the new replica.
+            if prepared_keys is not None:
+                self._access.begin_change()
+        self._current_keys, self._prepared_keys = current_keys, prepared_keys
+        if prepared_keys is None and not self._retiring_keys:
             self._access.end_change()
+
+    def _check_omitted_keys(self, keys: set[ExpertKey]) -> None:
+        """A traversal after the approval has omitted `keys`, so a write may have missed them."""
+        if self._experts.has_change(self._current_keys) and not self._experts.has_change(keys):
+            self._unverified_keys |= keys
 
     def _read_status(self, status: ReplicaStatus) -> None:
         hosts = self._index_hosts(status.experts, status.hosts)

@@ -64,6 +64,36 @@ class ExpertParameters(torch.nn.ParameterDict):
         raise InvalidArgument("DeepSpeed would take the processes' different experts for replicas")
 
 
+class _ObservedParameters(dict[str, Any]):
+    """PyTorch calls `items` for a module's own parameters before it lists those of its children."""
+
+    def __init__(self, on_traversal: Callable[[], None]) -> None:
+        super().__init__()
+        self._on_traversal = on_traversal
+
+    def items(self) -> Any:
+        if not torch.compiler.is_compiling():
+            self._on_traversal()
+        return super().items()
+
+
+class LayerExperts(torch.nn.ModuleDict):
+    """A process's experts of one layer. Each traversal of their parameters first calls
+    `on_traversal`. `hidden_experts` are no submodules, but follow conversions such as `to`."""
+
+    def __init__(self, on_traversal: Callable[[], None]) -> None:
+        super().__init__()
+        self.__dict__["_parameters"] = _ObservedParameters(on_traversal)
+        self._on_traversal = on_traversal
+        self.hidden_experts: list[ExpertParameters] = []
+
+    def _apply(self, *arguments: Any, **options: Any) -> Any:
+        self._on_traversal()
+        for expert in self.hidden_experts:
+            expert._apply(*arguments, **options)
+        return super()._apply(*arguments, **options)
+
+
 _all_experts: weakref.WeakSet[ExpertParameters] = weakref.WeakSet()
 
 

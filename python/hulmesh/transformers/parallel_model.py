@@ -58,6 +58,7 @@ _IMPLEMENTATION_NAME = "hulmesh"
 _FINALIZER_PRIORITY = -100  # After multiprocessing has flushed its queues.
 # In seconds. A cluster that does not answer the first request for longer is probably stopped.
 _MAX_FIRST_OUTAGE = 30
+_SLOT_QUERY_TIMEOUT = 1  # In seconds. A traversal of the parameters waits for that query.
 
 
 def _run_layer(module: Any, x: torch.Tensor, ids: torch.Tensor, weights: torch.Tensor) -> Any:
@@ -239,7 +240,12 @@ class ExpertParallelism:
             guard.update_replicas(rank, status)
             flag_exchange.exchange_flags(status, has_selection=self._is_connected)
 
-        self._guard = guard = ReplicaGuard(experts, rank, size, connect_marker, self._timeout)
+        def read_slots() -> list[list[int]]:
+            with connect(state_dir, timeout=_SLOT_QUERY_TIMEOUT) as observer:
+                return _read_rank_experts(observer, rank)
+
+        guard = ReplicaGuard(experts, rank, size, connect_marker, read_slots, self._timeout)
+        self._guard = guard
         self._cleanup.callback(guard.close)
         self._peers = PeerProcesses(state_dir, rank, size, model_id, self._timeout)
         flag_exchange = TrainableFlagExchange(experts, self._peers, connect_marker)
@@ -507,8 +513,6 @@ def parallelize(
             if not hasattr(module, "expert_shapes"):
                 layers.append(remove_expert_weights(module))
                 undo.callback(restore_expert_weights, module, layers[-1])
-            module.local_experts = torch.nn.ModuleDict()
-            undo.callback(delattr, module, "local_experts")
         if device is not None:
             model.to(resolve_device(device) or "cpu")
         source: WeightSource = ModelWeights(layers)
@@ -518,6 +522,8 @@ def parallelize(
         is_default_id = not model_id
         model_id = model_id or compute_model_id(model.config.model_type, source, shape)
         experts = LocalExperts(model, list(modules.values()), source, checkpoint is not None)
+        for module in modules.values():
+            undo.callback(delattr, module, "local_experts")
         parallelism = ExpertParallelism(model, experts, timeout)
         parallelism.lockstep = lockstep
         undo.callback(parallelism.close, wait=False)
