@@ -15,6 +15,7 @@ from transformers_support import (
     assert_logits_are_close,
     compute_logits,
     create_model,
+    get_plain_experts,
     list_expert_parameters,
     list_local_experts,
     parallelize_rank,
@@ -276,12 +277,12 @@ def wait_for_placement_error(model):
 
 
 @pytest.mark.parametrize("row", [REPLICA_ROW, MOVED_ROW], ids=["replica", "move"])
-@pytest.mark.parametrize("write", ["data", "inner_rows"])
+@pytest.mark.parametrize("write", ["data", "inner_rows", "inner_data"])
 def test_overwritten_expert_of_an_absent_process_gets_no_replica(model_job, row, write):
     cluster, operator, models = model_job
     rows = slice(None) if write == "data" else slice(1, -1)
     for parameter in list_expert_parameters(models[0]):
-        (parameter.data if write == "data" else parameter.detach())[rows].neg_()
+        (parameter.data if "data" in write else parameter.detach())[rows].neg_()
     expected = compute_negated_logits(rows=rows)
     assert_logits_are_close(compute_logits(models[1]), expected)
     with stop_machines(cluster, [0]), pytest.raises(hulmesh.Error, match="rank=0 differs from the"):
@@ -312,13 +313,32 @@ def test_replica_that_is_added_without_the_owner_does_not_serve_the_checkpoint(
         operator.apply_placement([row])
 
 
-@pytest.mark.xfail(reason="no process knows of a write that an absent one has never used (CN65)")
-def test_unused_write_of_an_absent_process_is_not_replaced_by_the_checkpoint(model_job):
+@pytest.mark.xfail(reason="no process knows of a write that an absent one has not found (CN65)")
+@pytest.mark.parametrize("write", ["during_outage", "unused", "between_checksums"])
+@pytest.mark.parametrize("change", ["replica", "move", "command"])
+def test_unused_write_of_an_absent_process_is_not_replaced_by_the_checkpoint(
+    model_job, monkeypatch, run_hulmesh, write, change
+):
     cluster, operator, models = model_job
-    with stop_machines(cluster, [0]), contextlib.suppress(hulmesh.Error):
+    rows = slice(1, -1) if write == "between_checksums" else slice(None)
+    if write == "unused":
         negate_experts(models[0])
-        operator.apply_placement([REPLICA_ROW])
-        assert_logits_are_close(compute_logits(models[1]), compute_negated_logits())
+    elif write == "between_checksums":
+        monkeypatch.setattr("hulmesh.transformers._local_experts.CHECK_INTERVAL_FACTOR", 10**9)
+        parameters = list_expert_parameters(models[0])
+        compute_logits(models[1])
+        for parameter in parameters:
+            parameter.data[rows].neg_()
+        compute_logits(models[1])
+    with stop_machines(cluster, [0]), contextlib.suppress(hulmesh.Error):
+        if write == "during_outage":
+            negate_experts(models[0])
+        if change == "command":
+            flags = ["--state-dir", cluster.state_dir, "--exclude-dead", "--apply"]
+            run_hulmesh("place", *flags, check=False)
+        else:
+            operator.apply_placement([REPLICA_ROW if change == "replica" else MOVED_ROW])
+        assert_logits_are_close(compute_logits(models[1]), compute_negated_logits(rows=rows))
 
 
 @pytest.mark.parametrize("is_during_outage", [False, True])
@@ -495,16 +515,59 @@ def test_process_gets_no_first_expert_while_the_others_differ_in_their_flags(che
         run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
 
 
-@pytest.mark.xfail(strict=True, reason="flags are exchanged only during a preparation (CN86)")
-def test_first_expert_from_a_missed_placement_is_frozen_like_the_others(model_job):
-    cluster, operator, models = model_job
+def remove_experts_of_rank_0(operator, models):
     operator.apply_placement([MOVED_ROW])
-    wait_until(lambda: not any(".experts." in name for name in models[0].state_dict()))
+    wait_until(lambda: not models[0].expert_parallelism._experts.weights)
+
+
+@pytest.mark.parametrize("row", [REPLICA_ROW, [*range(8), *[-1] * 24]], ids=["replica", "move"])
+def test_first_expert_from_a_missed_placement_is_frozen_like_the_others(model_job, row):
+    cluster, operator, models = model_job
+    remove_experts_of_rank_0(operator, models)
     for model in models:
         model.requires_grad_(False)
     with stop_machines(cluster, [0]):
-        operator.apply_placement([REPLICA_ROW])
+        operator.apply_placement([row])
+        wait_until(lambda: "late requires_grad" in str(cluster.get_status()["jobs"]))
     assert {each.requires_grad for each in list_expert_parameters(models[0])} == {False}
+    wait_until(lambda: "requires_grad" not in str(cluster.get_status()["jobs"]))
+
+
+@pytest.mark.xfail(strict=True, reason="a process without experts cannot record its flags (CN86)")
+@pytest.mark.parametrize("case", ["dead_peer", "absent_peer", "slow_change"])
+def test_first_expert_is_frozen_without_the_flags_of_a_peer(model_job, monkeypatch, case):
+    cluster, operator, models = model_job
+    remove_experts_of_rank_0(operator, models)
+    with contextlib.ExitStack() as stack:
+        if case == "slow_change":
+            set_change_timeout(monkeypatch, 0)
+            stack.enter_context(hold_placement(model_job, monkeypatch, REPLICA_ROW, 1))
+        for model in models:
+            model.requires_grad_(False)
+        if case == "dead_peer":
+            models[1].expert_parallelism.close(wait=False)
+        elif case == "absent_peer":
+            stack.enter_context(stop_machines(cluster, [1]))
+        if case != "slow_change":
+            operator.apply_placement([REPLICA_ROW])
+    assert {each.requires_grad for each in list_expert_parameters(models[0])} == {False}
+
+
+@pytest.mark.xfail(strict=True, reason="a process without experts cannot record its flags (CN86)")
+def test_first_expert_stays_frozen_while_the_peers_differ(checkpoint):
+    def check_rank(rank, model, barrier):
+        for (_, expert), weights in model.expert_parallelism.get_expert_parameters().items():
+            for parameter in weights.values():
+                parameter.requires_grad_(expert >= 4)
+        barrier()
+        if rank == 2:
+            with contextlib.suppress(hulmesh.Error):
+                model.expert_parallelism.client.apply_placement([[-1, *range(1, 8), 0, -1, -1, -1]])
+            assert not any(each.requires_grad for each in list_expert_parameters(model))
+
+    models = [create_model() for _ in range(3)]
+    with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
+        run_model_ranks(cluster, check_rank, models, checkpoint=checkpoint)
 
 
 def negate_named_experts(model):
@@ -774,14 +837,117 @@ def test_write_during_the_approval_delay_rejects_a_new_replica(model_job, monkey
         assert_logits_are_close(compute_logits(model), compute_negated_logits())
 
 
-@pytest.mark.xfail(strict=True, reason="get_expert_parameters() is not collective (PL60)")
-def test_replica_that_is_added_between_the_accesses_is_overwritten(model_job):
+def set_first_experts(experts, factor=-1):
+    """Sets those of `experts` below id 4 to `factor` times the checkpoint's weights."""
+    plain = create_model()
+    for (layer, expert), weights in experts.items():
+        for name, parameter in weights.items() if expert < 4 else ():
+            stored = getattr(get_plain_experts(plain, layer), name)
+            parameter.data.copy_(factor * stored.data[expert])
+
+
+def get_expert_parameters(model):
+    return model.expert_parallelism.get_expert_parameters()
+
+
+def set_write_timeout(monkeypatch, seconds):
+    monkeypatch.setattr("hulmesh.transformers._replica_guard._WRITE_TIMEOUT", seconds)
+
+
+def wait_for_missed_write_error(models):
+    """Rank 0 has written, and rank 1 is the receiver."""
+    wait_until(lambda: "Overwrite it there too" in str([*map(try_logits, models)][1]))
+    wait_for_placement_error(models[0])
+
+
+@pytest.mark.parametrize("remedy", ["overwrite", "placement", "revert"])
+def test_replica_that_misses_a_write_raises_until_a_remedy(model_job, monkeypatch, remedy):
     _, operator, models = model_job
-    receiver_experts = models[1].expert_parallelism.get_expert_parameters()
+    set_write_timeout(monkeypatch, 0)
+    set_first_experts(get_expert_parameters(models[1]))
     operator.apply_placement([REPLICA_ROW])
-    owner_experts = models[0].expert_parallelism.get_expert_parameters()
-    for (_, expert), weights in [*receiver_experts.items(), *owner_experts.items()]:
-        if expert < 4:
-            for parameter in weights.values():
-                parameter.data.neg_()
-    assert_logits_are_close(compute_logits(models[1]), compute_negated_logits())
+    set_first_experts(get_expert_parameters(models[0]))
+    wait_for_missed_write_error(models)
+    if remedy == "overwrite":
+        set_first_experts(get_expert_parameters(models[1]))
+    elif remedy == "placement":
+        operator.apply_placement([OWNER_ROW])
+    else:
+        set_first_experts(get_expert_parameters(models[0]), factor=1)
+    expected = compute_negated_logits(slice(0 if remedy == "revert" else 4))
+    for model in models:
+        assert_first_logits_are_close(model, expected)
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_write_to_a_dropped_expert_raises_until_it_is_repeated(model_job, monkeypatch, is_released):
+    _, operator, models = model_job
+    set_write_timeout(monkeypatch, 0)
+    old_experts = get_expert_parameters(models[0])
+    remove_experts_of_rank_0(operator, models)
+    set_first_experts(old_experts)
+    if is_released:
+        del old_experts
+    wait_for_missed_write_error(models)
+    set_first_experts(get_expert_parameters(models[1]))
+    for model in models:
+        assert_first_logits_are_close(model, compute_negated_logits())
+
+
+def test_pass_waits_for_the_write_to_a_new_replica(model_job, monkeypatch):
+    _, operator, models = model_job
+    set_write_timeout(monkeypatch, 60)
+    operator.apply_placement([REPLICA_ROW])
+    negate_experts(models[0])
+    models[0].expert_parallelism._guard.check_consistency()
+    wait_until(lambda: models[1].expert_parallelism._guard._writes._modified_peers)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        logits = executor.submit(compute_logits, models[1])
+        assert not concurrent.futures.wait([logits], timeout=0.5).done
+        set_first_experts(get_expert_parameters(models[1]))
+    assert_logits_are_close(logits.result(), compute_negated_logits())
+
+
+def test_new_replica_of_an_unwritten_expert_may_stay_unchanged(model_job, monkeypatch):
+    _, operator, models = model_job
+    set_write_timeout(monkeypatch, 0)
+    for slots in ([6, 7, -1, -1, -1], [3, 4, 5, 6, 7]):
+        operator.apply_placement([[*range(6), -1, -1, *slots, *[-1] * 19]])
+    for model in models:
+        set_first_experts(get_expert_parameters(model))
+    for model in models * 3:
+        assert_logits_are_close(compute_logits(model), compute_negated_logits())
+
+
+@pytest.mark.xfail(strict=True, reason="an access to the parameters is not collective (PL60)")
+@pytest.mark.parametrize("case", ["replica", "move", "old_state_dict", "old_inner_rows"])
+def test_replica_that_is_added_between_the_accesses_is_overwritten(model_job, case):
+    _, operator, models = model_job
+    old_state, old_parameters = models[0].state_dict(), []
+    if case == "old_inner_rows":
+        old_parameters = list_expert_parameters(models[0])
+    set_first_experts(get_expert_parameters(models[1]))
+    if case == "replica":
+        operator.apply_placement([REPLICA_ROW])
+    else:
+        remove_experts_of_rank_0(operator, models)
+    set_first_experts(get_expert_parameters(models[0]))
+    for parameter in old_parameters:
+        parameter.data[1:-1].neg_()
+    for name, tensor in old_state.items():
+        if case == "old_state_dict" and ".experts." in name:
+            tensor.neg_()
+    expected = compute_negated_logits(rows=slice(1, -1) if old_parameters else slice(None))
+    assert_logits_are_close(compute_logits(models[1]), expected)
+
+
+@pytest.mark.xfail(strict=True, reason="an old result has the experts that move away (PL55)")
+def test_owner_may_overwrite_a_moving_expert_through_an_old_result(model_job, monkeypatch):
+    _, operator, models = model_job
+    old_experts = get_expert_parameters(models[0])
+    insert_callback(monkeypatch, models[0], "drop_experts", lambda: set_first_experts(old_experts))
+    operator.apply_placement([MOVED_ROW])
+    wait_until(lambda: not models[0].expert_parallelism._experts._assigned_keys)
+    set_first_experts(get_expert_parameters(models[1]))
+    for model in models:
+        assert_logits_are_close(compute_logits(model), compute_negated_logits())

@@ -124,6 +124,12 @@ class ModelJob:
             self.operator.apply_placement([make_row(slots)])
             return True
 
+    def restore_checkpoint(self, slots):
+        self.run_on_all_ranks("configure_approval", 0, False)
+        self.run_on_all_ranks("write_experts", "key", ALL_EXPERTS, 1)
+        wait_until(lambda: self.try_placement(slots))
+        self.assert_slots_are_listed(slots)
+
     def pause_rank(self, rank, seconds):
         os.kill(self.process_ids[rank], signal.SIGSTOP)
         try:
@@ -177,16 +183,15 @@ def test_outputs_match_the_reference_after_writes_during_a_random_change(job, se
     old_slots, new_slots = draw_slots(generator), draw_slots(generator)
     if generator.random() < 0.25:
         new_slots = [generator.sample(each, len(each)) for each in old_slots]
-    job.run_on_all_ranks("configure_approval", 0, False)
-    job.run_on_all_ranks("write_experts", "key", ALL_EXPERTS, 1)
-    wait_until(lambda: job.try_placement(old_slots))
-    job.assert_slots_are_listed(old_slots)
+    job.restore_checkpoint(old_slots)
     names = job.run_on_all_ranks("list_names")
 
     # Indexes are valid only for one placement.
     is_rejected = method == "index" or generator.random() < 0.2
     approval = ("configure_approval", generator.uniform(0, 1), is_rejected)
-    job.submit_command(generator.choice(RANKS), *approval).result()
+    # A change that gives no expert to or from a paused rank does not need its approval.
+    for rank in generator.sample(RANKS, 2 if is_rejected else 1):
+        job.submit_command(rank, *approval).result()
     start_delay, max_skew = generator.uniform(0, 1), generator.choice([0, 0.1, 1.5])
     with concurrent.futures.ThreadPoolExecutor() as executor:
         change = executor.submit(job.try_placement, new_slots, 0.2)
@@ -201,3 +206,21 @@ def test_outputs_match_the_reference_after_writes_during_a_random_change(job, se
         each.result()
     job.assert_slots_are_listed(new_slots if change.result() else old_slots)
     job.assert_first_logits_match(ALL_EXPERTS)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::4])
+def test_replica_that_is_added_between_random_writes_raises_until_it_is_written(job, seed):
+    generator = random.Random(seed)
+    slots, receiver = draw_slots(generator), generator.choice(RANKS)
+    experts = generator.sample(sorted(set(ALL_EXPERTS) - set(slots[receiver])), 1)
+    method = generator.choice(["named_parameters", "state_dict", "key"])
+    write = ("write_experts", method, experts, -1)
+    job.restore_checkpoint(slots)
+    job.submit_command(receiver, *write).result()
+    slots[receiver] += experts
+    assert job.try_placement(slots)
+    for rank in set(RANKS) - {receiver}:
+        job.submit_command(rank, *write).result()
+    wait_until(lambda: not any(job.run_on_all_ranks("try_logits")))
+    job.submit_command(receiver, *write).result()
+    job.assert_first_logits_match(experts)

@@ -1,29 +1,37 @@
 """The experts that one process of a parallelized model holds."""
 
+import contextlib
 import functools
-import gc
 import hashlib
 import threading
-import weakref
+import time
 from collections.abc import Callable, Iterable
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import torch
 
 from hulmesh.errors import Error, InvalidArgument
+from hulmesh.transformers._dropped_parameters import DroppedParameters, read_outer_rows
 from hulmesh.transformers._weights import WeightSource
 from hulmesh.transformers._wrappers import ExpertParameters, LayerExperts
 
 ExpertKey: TypeAlias = tuple[int, int]  # The MoE layer and the expert.
-# The version counter, and the first and last row, of each of an expert's parameters. A write
-# through `.data` or by a fused optimizer changes no counter.
-_Sample: TypeAlias = tuple[list[int], bytes]
+CHECK_INTERVAL_FACTOR = 50  # The interval of a repeated check, as a multiple of its duration.
+
+
+class _Sample(NamedTuple):
+    """Has an entry for each of an expert's parameters. A write through `.data` or by a fused
+    optimizer changes no version counter."""
+
+    versions: list[int]
+    dtypes: list[torch.dtype]
+    outer_rows: list[bytes]
 
 
 def _read_sample(weights: dict[str, Any]) -> _Sample:
     versions = [0 if each.is_inference() else each._version for each in weights.values()]
-    rows = [each.detach()[:: max(each.shape[0] - 1, 1)].cpu() for each in weights.values()]
-    return versions, b"".join(each.float().numpy().tobytes() for each in rows)
+    tensors = [each.detach() for each in weights.values()]
+    return _Sample(versions, [each.dtype for each in tensors], list(map(read_outer_rows, tensors)))
 
 
 def _compute_checksum(weights: dict[str, Any]) -> bytes:
@@ -63,11 +71,12 @@ class LocalExperts:
         self._lock = threading.RLock()
         self._checksums: dict[ExpertKey, bytes] = {}
         self._samples: dict[ExpertKey, _Sample] = {}  # From when the expert was unchanged.
+        self._checksum_times: dict[ExpertKey, float] = {}  # When each comparison is due again.
         self._assigned_keys: set[ExpertKey] = set()
         # Changed experts that the placement has taken away, and those that it has added since.
         self._kept_keys: set[ExpertKey] = set()
         self._outdated_keys: set[ExpertKey] = set()
-        self._dropped_parameters: list[weakref.ref[torch.Tensor]] = []
+        self.dropped = DroppedParameters()
         self._slot_indexes: dict[ExpertKey, int] = {}
         # Those that an installed placement has assigned. The others were loaded for a prepared one.
         self.installed_keys: set[ExpertKey] = set()
@@ -179,10 +188,30 @@ class LocalExperts:
             sample, weights = self._samples.get(key), self.weights.get(key)
             if sample is None or weights is None or sample == (new_sample := _read_sample(weights)):
                 continue
-            if self._is_changed(key):
+            if sample.dtypes == new_sample.dtypes and sample.outer_rows != new_sample.outer_rows:
                 return True
-            self._samples[key] = new_sample
+            with contextlib.suppress(KeyError):  # Another thread may drop the expert.
+                if self._is_changed(key):
+                    return True
+                self._samples[key] = new_sample
         return False
+
+    def has_unsampled_change(self, keys: Iterable[ExpertKey]) -> bool:
+        """Like `has_change`, but skips the experts whose check is not due, and does not wait for a
+        load. `keys` must be in use."""
+        checksum_times = self._checksum_times
+        for key in keys:
+            if (start_time := time.monotonic()) < checksum_times.get(key, start_time):
+                continue
+            if key in self._checksums and self._is_changed(key):
+                return True
+            total_duration = (time.monotonic() - start_time) * len(self.weights)
+            checksum_times[key] = start_time + CHECK_INTERVAL_FACTOR * total_duration
+        return False
+
+    def request_checksums(self) -> None:
+        """Makes the check of `has_unsampled_change` due for all experts."""
+        self._checksum_times = {}
 
     def check_unchanged(self) -> None:
         with self._lock:
@@ -217,6 +246,7 @@ class LocalExperts:
                     self._replace_experts(key[0])
                 else:
                     self._remove_expert(key)
+            self.dropped.remove_freed_parameters()
 
     def check_placement(self) -> None:
         """Raises while other weights than this process's may be served."""
@@ -226,18 +256,6 @@ class LocalExperts:
                 "checkpoint; get_expert_parameters() still has them. Apply the previous placement, "
                 f"in which this process has (MoE layer, expert) {sorted(self._kept_keys)}"
             )
-
-    def check_dropped_parameters(self) -> None:
-        """Raises if an optimizer may have parameters of experts that have moved."""
-        if any(each() is not None for each in self._dropped_parameters):
-            gc.collect()
-            with self._lock:
-                self._forget_freed_parameters()
-            if self._dropped_parameters:
-                raise Error(
-                    f"experts have moved, and {len(self._dropped_parameters)} of their old "
-                    "parameters are still referenced; delete the optimizer and create a new one"
-                )
 
     def list_keys(self, experts: list[list[int]]) -> list[ExpertKey]:
         layers = range(len(self._modules))
@@ -306,18 +324,14 @@ class LocalExperts:
         self.on_traversal(layer)
 
     def _remove_expert(self, key: ExpertKey) -> None:
-        self._forget_freed_parameters()
-        parameters = self.weights.pop(key).values()
-        self._dropped_parameters += [weakref.ref(each) for each in parameters if each.requires_grad]
+        reported_key = key if key in self.installed_keys else None
+        self.dropped.add_parameters(reported_key, self.weights.pop(key))
         del self._layer_experts[key[0]][key[1]]
         self._replace_experts(key[0])
         self.installed_keys.discard(key)
         self._checksums.pop(key, None)
         self._samples.pop(key, None)
         self._outdated_keys.discard(key)
-
-    def _forget_freed_parameters(self) -> None:
-        self._dropped_parameters = [each for each in self._dropped_parameters if each() is not None]
 
     def _update_trainable_names(self, layer: int) -> None:
         """A new or hidden expert is frozen as the caller has frozen the others of its layer."""

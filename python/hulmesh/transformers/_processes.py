@@ -107,27 +107,32 @@ class PeerProcesses:
     def collect_marker_values(self, suffix: str) -> list[str]:
         """Waits until each available process has a client whose model id continues with `suffix`,
         and returns the remainders of those ids."""
-        prefix, deadline = self._model_id + suffix, time.monotonic() + _MARKER_TIMEOUT
+        deadline = time.monotonic() + _MARKER_TIMEOUT
         while True:
             status = self._wait_for_status(deadline)
-            ranks = self._ranks - {*status["absent_workers"], *status["dead_machines"]}
-            clients = [
-                (rank, job["model_id"])
-                for job in status["jobs"]
-                for rank in ranks.intersection(job["ranks"]) - set(job["lost_ranks"])
-            ]
-            values = {
-                rank: text[len(prefix) :] for rank, text in clients if text.startswith(prefix)
-            }
-            late_ranks = {rank for rank, text in clients if text == self._model_id} - values.keys()
+            values = self._find_marker_values(status, suffix)
+            ranks = values.keys() - set(status["absent_workers"])
+            late_ranks = {rank for rank in ranks if not values[rank]}
             if not late_ranks:
-                return list(values.values())
+                return [values[rank][-1] for rank in ranks]
             if time.monotonic() > deadline:
                 raise Error(
                     f"the processes of ranks {sorted(late_ranks)} have not connected a client"
                     f"{suffix}within {_MARKER_TIMEOUT} s"
                 )
             time.sleep(_WORKER_POLL_SECONDS)
+
+    def read_marker_values(self, suffix: str) -> dict[int, list[str]]:
+        """Like `collect_marker_values`, but does not wait. Has a list for each connected process,
+        or none while the cluster does not serve."""
+        status = self._try_read_status()
+        return {} if status is None else self._find_marker_values(status, suffix)
+
+    def find_unavailable_ranks(self) -> set[int]:
+        """Returns all peers while the cluster does not serve."""
+        if (status := self._try_read_status()) is None:
+            return set(self._ranks)
+        return self._ranks & {*status["absent_workers"], *status["dead_machines"]}
 
     def wait_until_finished(self, client: Client) -> None:
         """Takes a step of `client`, which has all ranks, until those that it loses are dead."""
@@ -154,6 +159,17 @@ class PeerProcesses:
                 pass
             if not self._wait_for_live_rank(unfinished_ranks):
                 return
+
+    def _find_marker_values(self, status: dict[str, Any], suffix: str) -> dict[int, list[str]]:
+        prefix, ranks = self._model_id + suffix, self._ranks - set(status["dead_machines"])
+        values: dict[int, list[str]] = {}
+        for job in status["jobs"]:
+            for rank in ranks.intersection(job["ranks"]) - set(job["lost_ranks"]):
+                if job["model_id"].startswith(prefix):
+                    values.setdefault(rank, []).append(job["model_id"][len(prefix) :])
+                elif job["model_id"] == self._model_id:
+                    values.setdefault(rank, [])
+        return values
 
     def _hosts_all_experts(self, status: dict[str, Any]) -> bool:
         """Returns whether each expert has an available worker on one of the job's ranks."""

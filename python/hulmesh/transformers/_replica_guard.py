@@ -1,8 +1,10 @@
 """Prevents other processes from serving the checkpoint's weights of a modified expert."""
 
+import contextlib
 import enum
 import os
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -10,8 +12,13 @@ from hulmesh._native import ReplicaStatus
 from hulmesh.client import Client
 from hulmesh.errors import Error
 from hulmesh.transformers._local_experts import ExpertKey, LocalExperts
+from hulmesh.transformers._missed_writes import MissedWriteDetector
 from hulmesh.transformers._parameter_access import ParameterAccess
 from hulmesh.transformers._processes import call_with_retries
+
+# Seconds for which a process waits for its own write to an expert that another one has written.
+_WRITE_TIMEOUT = 5
+_WRITE_POLL_SECONDS = 0.1
 
 
 class _WeightState(enum.Enum):
@@ -38,6 +45,7 @@ class ReplicaGuard:
         size: int,
         connect_marker: Callable[[str], Client],
         read_slots: Callable[[], list[list[int]]],
+        writes: MissedWriteDetector,
         timeout: float,
     ) -> None:
         self._experts = experts
@@ -45,6 +53,10 @@ class ReplicaGuard:
         self._world = set(range(size))
         self._connect_marker = connect_marker
         self._read_current_slots = read_slots
+        self._writes = writes
+        self._missed_write_lock = threading.Lock()
+        self._missed_key: ExpertKey | None = None  # Makes the declared state inconsistent.
+        self._recovery_thread: threading.Thread | None = None
         self._timeout = timeout
         # The hosts of this rank's experts: in use, in the latest consistent placement, in the
         # prepared one, and in that one once this process has approved it.
@@ -53,6 +65,7 @@ class ReplicaGuard:
         self._prepared_hosts: dict[ExpertKey, set[int]] = {}
         self._approved_hosts: dict[ExpertKey, set[int]] = {}
         self._has_status = False
+        self._is_accessed = False  # The caller has had the experts' parameters.
         self._access = ParameterAccess(self._is_change_installed)
         self._process_id = os.getpid()
         self._callback_thread_id: int | None = None
@@ -81,10 +94,16 @@ class ReplicaGuard:
         self._is_checked.set()
         with self._declaration_lock:
             self._close_marker()
+        if (thread := self._recovery_thread) is not None:
+            thread.join()
+        self._writes.close()
 
     def get_writable_weights(self) -> dict[ExpertKey, dict[str, Any]]:
         """Waits for a move in progress. Omits the unchanged experts that only await their drop."""
         with self._access.exclude_changes():
+            self._is_accessed = True
+            self._experts.request_checksums()
+            self._writes.request_scan()
             return {
                 key: weights
                 for key, weights in dict(self._experts.weights).items()
@@ -93,11 +112,20 @@ class ReplicaGuard:
 
     def check_consistency(self) -> None:
         """Raises while a process may have the checkpoint's weights of a modified expert."""
+        if self._writes.publish_writes():
+            self._declare_state()
+        if key := self._update_missed_key():
+            raise Error(
+                f"a move has given expert {key[1]} of MoE layer {key[0]} to rank={self._rank}, "
+                "which has the checkpoint's weights although a process has overwritten another "
+                "copy. Overwrite it there too, through a new result of get_expert_parameters(), or "
+                "remove that replica"
+            )
         if ranks := [self._rank] if self._is_inconsistent else sorted(self._inconsistent_peers):
             raise Error(
-                f"the placement has changed without the approval of ranks {ranks} although experts "
-                "differ from the checkpoint; get_expert_parameters() still has them. Apply the "
-                "previous placement"
+                f"ranks {ranks} have found that the placement has changed although experts differ "
+                "from the checkpoint; get_expert_parameters() still has them. Apply the previous "
+                "placement, unless a pass on those ranks names another remedy"
             )
 
     def wait_for_check(self) -> None:
@@ -108,7 +136,11 @@ class ReplicaGuard:
 
     def declare_changes(self, keys: list[ExpertKey]) -> None:
         """Must precede each use of `keys`, so that no output is ahead of the declared state."""
-        if not self._is_modified and self._experts.has_sampled_change(keys):
+        if not self._is_modified and (
+            self._experts.has_sampled_change(keys)
+            or (self._is_accessed and self._experts.has_unsampled_change(keys))
+        ):
+            self._writes.request_scan()
             self._is_modified = True
         if self._is_modified:
             self._declare_state()
@@ -120,6 +152,8 @@ class ReplicaGuard:
         try:
             self._read_status(status)
             self._read_slots(status)
+            self._writes.update_hosts(self._hosts, self._modified_peers | self._inconsistent_peers)
+            self._writes.request_scan()
             has_change = self._experts.has_sampled_change(list(self._experts.weights))
             if not has_change and not self._list_replicated_keys():
                 self._is_checked.set()
@@ -144,7 +178,7 @@ class ReplicaGuard:
             self._access.delay_approval()
         self._is_modified = self._experts.has_change(self._experts.weights)
         self._declare_state()
-        if self._is_inconsistent or self._inconsistent_peers:
+        if self._is_inconsistent or self._inconsistent_peers or self._missed_key:
             # The previous placement must remain applicable.
             self._experts.check_lost_experts(experts)
         elif self._is_modified:
@@ -164,7 +198,41 @@ class ReplicaGuard:
     def _order_traversal(self, layer: int) -> None:
         # A forked child gets no decision, and may have inherited a held lock.
         if os.getpid() == self._process_id and threading.get_ident() != self._callback_thread_id:
+            self._is_accessed = True
             self._access.order_traversal(layer)
+
+    def _update_missed_key(self) -> ExpertKey | None:
+        """Waits for a write that other processes have made, unless it is already overdue."""
+        with self._missed_write_lock:
+            old_key = self._missed_key
+            if old_key is None and (self._is_inconsistent or self._inconsistent_peers):
+                return None
+            key = self._writes.find_missed_key(is_read_forced=old_key is not None)
+            deadline = time.monotonic() + (0 if old_key else _WRITE_TIMEOUT)
+            while key is not None and not self._is_closed and time.monotonic() < deadline:
+                time.sleep(_WRITE_POLL_SECONDS)
+                key = self._writes.find_missed_key(is_read_forced=True)
+            self._missed_key = key
+            if key is not None and self._recovery_thread is None:
+                thread = threading.Thread(target=self._poll_missed_key, daemon=True)
+                thread.start()
+                self._recovery_thread = thread
+        if key != old_key:
+            self._declare_state()
+        return key
+
+    def _poll_missed_key(self) -> None:
+        """The other processes raise before any expert call, so no call would find the remedy."""
+        start_time = poll_time = time.monotonic()
+        while not self._is_closed:
+            time.sleep(_WRITE_POLL_SECONDS)
+            now = time.monotonic()
+            if self._missed_key is None:
+                start_time = poll_time = now
+            elif now >= poll_time or self._experts.has_sampled_change([self._missed_key]):
+                poll_time = now + (now - start_time) / 10
+                with contextlib.suppress(Error):
+                    self._update_missed_key()
 
     def _is_change_installed(self) -> bool:
         try:
@@ -252,9 +320,11 @@ class ReplicaGuard:
 
     def _declare_state(self) -> None:
         """Returns once the cluster has recorded the state."""
+        self._writes.publish_writes()
         with self._declaration_lock:
-            state = _WeightState.MODIFIED if self._is_modified else _WeightState.ORIGINAL
-            if self._is_inconsistent:
+            is_modified = self._is_modified or self._writes.has_published_writes()
+            state = _WeightState.MODIFIED if is_modified else _WeightState.ORIGINAL
+            if self._is_inconsistent or self._missed_key:
                 state = _WeightState.INCONSISTENT
             if state == self._declared_state:
                 return

@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 from collections.abc import Callable
 
 from hulmesh._native import ReplicaStatus
@@ -12,10 +13,28 @@ from hulmesh.transformers._processes import PeerProcesses
 
 # In a model id, before one comma-separated mask for each layer. An unknown mask is empty.
 _MASKS_SUFFIX = " with requires_grad "
+_LATE_MASKS_SUFFIX = " with late requires_grad "  # For a host that has missed the preparation.
+_REFRESH_SECONDS = 0.25
+
+
+def _format_masks(masks: list[int | None]) -> str:
+    return ",".join("" if mask is None else str(mask) for mask in masks)
+
+
+def _find_receivers(rank: int, status: ReplicaStatus) -> set[int]:
+    """Returns the ranks to which the prepared placement gives one of the experts of `rank`."""
+    return {
+        receiver
+        for rows in zip(status.hosts, status.prepared_hosts, strict=True)
+        for hosts, prepared_hosts in zip(*rows, strict=True)
+        for receiver in prepared_hosts
+        if rank in hosts and receiver not in hosts
+    }
 
 
 class TrainableFlagExchange:
-    """While a placement is prepared, each process shows its flags in the cluster's status.
+    """While a placement is prepared, each process shows its flags in the cluster's status. An
+    expert's previous hosts continue to do so until its new hosts are available.
 
     `connect_marker(suffix)` connects an idle client whose model id has that suffix.
     """
@@ -27,46 +46,92 @@ class TrainableFlagExchange:
         self._peers = peers
         self._connect_marker = connect_marker
         self._lock = threading.Lock()
-        self._marker_cleanup = contextlib.ExitStack()
-        self._published_suffix: str | None = None
-        self._is_closed = False
+        self._markers: dict[str, tuple[str, Client]] = {}  # With their masks, by suffix.
+        self._is_closed = threading.Event()
+        self._prepared_receivers: set[int] = set()  # They would gain one of this rank's experts.
+        self._receiver_lock = threading.Lock()
+        self._late_receivers: set[int] = set()  # They may not have loaded those experts yet.
+        self._decision_masks: list[int | None] = []  # For layers whose last expert has left since.
+        self._late_thread: threading.Thread | None = None  # Runs while there are any.
 
     def close(self) -> None:
-        with self._lock, self._marker_cleanup:
-            self._is_closed = True
+        self._is_closed.set()
+        if (thread := self._late_thread) is not None:
+            thread.join()
+        self._publish_masks(_MASKS_SUFFIX, None)
 
-    def exchange_flags(self, status: ReplicaStatus, has_selection: bool) -> None:
+    def exchange_flags(self, rank: int, status: ReplicaStatus, has_selection: bool) -> None:
         """Must precede the load for `status`. The caller cannot have set any flag unless
         `has_selection`."""
-        if not status.prepared_slots:
-            self._publish_suffix(None)
-            return
         masks = self._experts.read_trainable_masks()
-        texts = [str(mask) if has_selection and mask is not None else "" for mask in masks]
-        self._publish_suffix(_MASKS_SUFFIX + ",".join(texts))
-        keys = self._experts.list_keys(status.prepared_slots)
-        if has_selection and (layers := {layer for layer, _ in keys if masks[layer] is None}):
-            self._copy_peer_flags(sorted(layers))
+        keys = self._experts.list_keys(status.prepared_slots or status.current_slots)
+        layers = sorted({layer for layer, _ in keys if has_selection and masks[layer] is None})
+        if status.prepared_slots:
+            self._prepared_receivers = _find_receivers(rank, status) if has_selection else set()
+            text = _format_masks(masks if has_selection else [None] * len(masks))
+            self._publish_masks(_MASKS_SUFFIX, text)
+            texts = self._peers.collect_marker_values(_MASKS_SUFFIX) if layers else []
+            for layer in self._copy_peer_flags(layers, texts):
+                if not self._experts.is_fully_trainable(layer):
+                    raise Error(
+                        f"the other processes' experts of MoE layer {layer} differ in "
+                        "requires_grad, so a process without experts there cannot get any"
+                    )
+            return
+        self._publish_masks(_MASKS_SUFFIX, None)
+        if self._prepared_receivers:
+            self._add_late_receivers(self._prepared_receivers, masks)
+        self._prepared_receivers = set()
+        if layers:
+            values = self._peers.read_marker_values(_LATE_MASKS_SUFFIX).values()
+            self._copy_peer_flags(layers, [each[-1] for each in values if each])
 
-    def _copy_peer_flags(self, layers: list[int]) -> None:
-        rows = [each.split(",") for each in self._peers.collect_marker_values(_MASKS_SUFFIX)]
+    def _copy_peer_flags(self, layers: list[int], texts: list[str]) -> list[int]:
+        """Returns those of `layers` in which the masks of `texts` differ."""
+        rows, differing_layers = [each.split(",") for each in texts], []
         for layer in layers:
             masks = {int(row[layer]) for row in rows if row[layer]}
-            if len(masks) > 1 and not self._experts.is_fully_trainable(layer):
-                raise Error(
-                    f"the other processes' experts of MoE layer {layer} differ in requires_grad, "
-                    "so a process without experts there cannot get any"
-                )
-            if len(masks) == 1:
+            if len(masks) > 1:
+                differing_layers.append(layer)
+            elif masks:
                 self._experts.set_trainable_mask(layer, masks.pop())
+        return differing_layers
 
-    def _publish_suffix(self, suffix: str | None) -> None:
+    def _add_late_receivers(self, ranks: set[int], masks: list[int | None]) -> None:
+        with self._receiver_lock:
+            self._decision_masks = masks
+            is_running = bool(self._late_receivers)
+            self._late_receivers = self._late_receivers | ranks
+            if not is_running:
+                thread = threading.Thread(target=self._publish_late_masks, daemon=True)
+                thread.start()
+                self._late_thread = thread
+
+    def _publish_late_masks(self) -> None:
+        start_time = check_time = time.monotonic()
+        while not self._is_closed.is_set():
+            if (now := time.monotonic()) >= check_time:
+                check_time = now + (now - start_time) / 4
+                receivers = self._late_receivers
+                unavailable_ranks = self._peers.find_unavailable_ranks()
+                with self._receiver_lock:
+                    if receivers is self._late_receivers and not receivers & unavailable_ranks:
+                        self._late_receivers = set()
+                        self._publish_masks(_LATE_MASKS_SUFFIX, None)
+                        return
+            pairs = zip(self._experts.read_trainable_masks(), self._decision_masks, strict=True)
+            masks = [old_mask if mask is None else mask for mask, old_mask in pairs]
+            with contextlib.suppress(Error):  # The cluster may have been removed.
+                self._publish_masks(_LATE_MASKS_SUFFIX, _format_masks(masks))
+            self._is_closed.wait(_REFRESH_SECONDS)
+        self._publish_masks(_LATE_MASKS_SUFFIX, None)
+
+    def _publish_masks(self, suffix: str, text: str | None) -> None:
         # A worker whose machine is unavailable gets another status when it returns.
         with self._lock, contextlib.suppress(Unavailable):
-            if self._is_closed or suffix == self._published_suffix:
-                return
-            self._published_suffix = None
-            self._marker_cleanup.close()
-            if suffix is not None:
-                self._marker_cleanup.callback(self._connect_marker(suffix).close, wait=False)
-                self._published_suffix = suffix
+            if suffix in self._markers:
+                if self._markers[suffix][0] == text:
+                    return
+                self._markers.pop(suffix)[1].close(wait=False)
+            if text is not None and not self._is_closed.is_set():
+                self._markers[suffix] = text, self._connect_marker(suffix + text)

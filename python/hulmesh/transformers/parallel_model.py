@@ -29,6 +29,7 @@ from hulmesh.transformers._exit_status import is_interpreter_failing, is_process
 from hulmesh.transformers._group_dispatch import GroupDispatcher
 from hulmesh.transformers._local_experts import LocalExperts
 from hulmesh.transformers._pass_tracker import PassTracker
+from hulmesh.transformers._missed_writes import MissedWriteDetector
 from hulmesh.transformers._processes import (
     PeerProcesses,
     call_with_retries,
@@ -238,16 +239,17 @@ class ExpertParallelism:
 
         def update_replicas(rank: int, status: ReplicaStatus) -> None:
             guard.update_replicas(rank, status)
-            flag_exchange.exchange_flags(status, has_selection=self._is_connected)
+            flag_exchange.exchange_flags(rank, status, has_selection=self._is_connected)
 
         def read_slots() -> list[list[int]]:
             with connect(state_dir, timeout=_SLOT_QUERY_TIMEOUT) as observer:
                 return _read_rank_experts(observer, rank)
 
-        guard = ReplicaGuard(experts, rank, size, connect_marker, read_slots, self._timeout)
+        self._peers = PeerProcesses(state_dir, rank, size, model_id, self._timeout)
+        writes = MissedWriteDetector(experts, rank, self._peers, connect_marker)
+        guard = ReplicaGuard(experts, rank, size, connect_marker, read_slots, writes, self._timeout)
         self._guard = guard
         self._cleanup.callback(guard.close)
-        self._peers = PeerProcesses(state_dir, rank, size, model_id, self._timeout)
         flag_exchange = TrainableFlagExchange(experts, self._peers, connect_marker)
         self._cleanup.callback(flag_exchange.close)
         if is_default_id:
@@ -379,7 +381,7 @@ class ExpertParallelism:
         try:
             self._check_layer(layer)
             if is_optimized:
-                self._experts.check_dropped_parameters()
+                self._experts.dropped.check_references()
         except Error as error:
             self._dispatcher.reject_batch(str(error), layer, is_first_layer)
             raise
