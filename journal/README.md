@@ -95,6 +95,7 @@ OP (operation), JB (jobs), CN (connectors) and NW (network and monitoring).
 - [Fuzzing: edits to live traffic instead of a corpus](fuzzing.md)
 - [Fitting all checks into 90 minutes on 2 cores](continuous-integration.md)
 - [The baseline](baseline.md)
+- [The invariants of writes to moving experts, and their test](moving-experts.md)
 - [A manual for a newcomer](manual.md)
 - [What the fixes of version 0.4.0 cost](measurements-0.4.0.md)
 - [Measuring version 0.3.0](measurements-0.3.0.md)

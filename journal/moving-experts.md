@@ -9,4 +9,13 @@ The caller writes a parallelized model's experts in its own thread, and the libr
 3. A replica that a move has added does not serve the checkpoint's weights once another host has found that expert modified.
 4. No modified expert that may have served is dropped.
 
-`tests/test_python_torch_random_moves.py` checks them with random writes, moves, rejections and pauses of separate processes.
+Invariant 2 holds for the first 10 s of a change. `tests/test_python_torch_random_moves.py` checks the first three with random writes, moves, rejections and pauses of separate processes.
+
+## What no fix can reach
+
+**A move between two processes' accesses (PL60).** B lists its experts, expert e moves from A to B, and A lists its experts. In one program both then overwrite e if they have it; in another they only read.
+Neither program writes anything, so the library sees the same events, and the right outputs differ. It could only refuse or delay the move from B's access until A's.
+But a third program reads only in B, and its experts would then never move, nor be repaired. A fix thus needs a call by which the program announces its write.
+
+**A write during an outage (CN65, PL64).** A's machine dies. In one run A dies with it; in another A lives, and overwrites e. No message of A reaches the others, so they see the same events.
+A repair is needed in the first run, and serves wrong weights in the second. The rebalancer therefore does not repair, and a command does, on the operator's word that A has ended.

@@ -30,8 +30,8 @@ for _ in sys.stdin:
 
 
 @contextlib.contextmanager
-def start_job(checkpoint, **flags):
-    """Yields the cluster, rank 0's model, and rank 1's process, which has negated its experts."""
+def start_job(checkpoint, is_negated=True, **flags):
+    """Yields the cluster, rank 0's model, and rank 1's process, whose experts may be negated."""
     create_model().save_pretrained(checkpoint)
     with start_model_cluster(4, [*range(8), *[-1] * 8], **flags) as cluster:
         command = [sys.executable, "-c", OWNER_PROGRAM, checkpoint, cluster.state_dir]
@@ -40,8 +40,9 @@ def start_job(checkpoint, **flags):
             cleanup.callback(owner.kill)
             model = parallelize_rank(checkpoint, cluster, 0, timeout=300)
             cleanup.callback(model.expert_parallelism.close, wait=False)
-            print(file=owner.stdin, flush=True)
-            assert owner.stdout.readline() == "overwritten\n"
+            if is_negated:
+                print(file=owner.stdin, flush=True)
+                assert owner.stdout.readline() == "overwritten\n"
             yield cluster, model, owner
 
 
@@ -117,3 +118,20 @@ def test_command_does_not_replace_a_process_that_has_not_reconnected(
             owner.kill()
             run_hulmesh("drain", *options, "--machines", 1)
         assert_first_logits_match(model, slice(4, 8) if is_resumed else slice(0))
+
+
+@pytest.mark.xfail(strict=True, reason="the process may be alive, with overwritten experts (PL64)")
+def test_rebalancer_replaces_an_unmodified_process_that_dies_with_its_machine(
+    tmp_path, run_hulmesh
+):
+    def is_repaired():
+        assert "may return" not in run_hulmesh("events", "--state-dir", cluster.state_dir).stdout
+        with contextlib.suppress(hulmesh.TokensRefused):
+            return compute_logits(model) is not None
+
+    with start_job(tmp_path, is_negated=False, rebalance_slots=16) as (cluster, model, owner):
+        cluster.inject_fault("kill", machine=1)
+        wait_for_member_count(cluster, 3)
+        owner.kill()
+        wait_until(is_repaired)
+        assert_first_logits_match(model, slice(0))

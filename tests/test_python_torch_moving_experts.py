@@ -856,7 +856,7 @@ def set_write_timeout(monkeypatch, seconds):
 
 def wait_for_missed_write_error(models):
     """Rank 0 has written, and rank 1 is the receiver."""
-    wait_until(lambda: "Overwrite it there too" in str([*map(try_logits, models)][1]))
+    wait_until(lambda: "Overwrite it there too" in str(list(map(try_logits, models))[1]))
     wait_for_placement_error(models[0])
 
 

@@ -17,14 +17,14 @@ The cluster does not wait for the approval of an absent worker, and no process k
 The log has each worker's [weight state](../../src/commit/README.md#modified-weights).
 
 - Before an expert call, a process compares the expert's version counters and its first and last rows. It declares a change before it computes with it.
+  Once the caller has accessed the parameters, it also compares the checksum: in the first call after `get_expert_parameters()`, and otherwise in 2% of its time.
   The root then abandons a placement that gives that rank's experts to another process, whether the owner is present, paused or dead.
 - For any other change, a returning worker gets the hosts of its experts. If a changed expert has a host that it has not approved, it declares
   the model inconsistent, and all processes raise until the previous placement is applied. Its own pass waits for that check.
 
 One part is open, for a command or an explicit placement while the owner is detached from its machine (PL56 closes the other cases).
 A write that the owner has not declared gives the others the checkpoint's weights until the owner has returned: one that no step has used
-yet, or one through `.data` that changes only inner rows. For the first, no fix keeps repairs working: the write may happen during the outage, so the others
-see the same events as with an unchanged owner. The second would need a checksum of the whole expert in every call.
+yet, or one through `.data` that changes only inner rows after the latest checksum. For the first, [no fix keeps repairs working](../moving-experts.md#what-no-fix-can-reach). The second would need a checksum of the whole expert in every call.
 
 ## Failed attempts
 

@@ -16,9 +16,12 @@ A process without experts inferred their `requires_grad` from the other paramete
 
 The inference is gone. While a placement is prepared, each process shows its experts' flags in the model id of an idle client. One that gets its first expert in a layer reads them from the status, and rejects the placement if they differ, except as in PL59.
 
+If the receiver is unavailable at the switch, the experts' previous hosts show their flags until it is available, and it reads them before its load.
+
 ## What remains
 
-If the process misses the preparation, or no available process has an expert in that layer, the expert gets the flags that the process last knew. For one that never had an expert, those are the ones from `parallelize`, as in version 0.3.0.
+The expert gets the flags that the process last knew if no available process has an expert in that layer, or if the others differ and it has frozen nothing or missed the preparation.
+For one that never had an expert, those are the ones from `parallelize`, as in version 0.3.0. It also misses flags that the caller sets more than 10 s into a change.
 
 ## Failed attempts
 
@@ -27,8 +30,8 @@ Empty placeholder parameters would record the caller's selection. They were not 
 
 ## Cost
 
-Each process connects one more client during each change of the placement.
+Each process connects one more client during each change of the placement, and reads the status afterwards if another has gained its experts.
 
 ## Test
 
-`test_first_expert_of_a_process_has_the_flags_of_the_other_processes` and the two tests after it, of which the last is an expected failure, in `tests/test_python_torch_moving_experts.py`.
+`test_first_expert_of_a_process_has_the_flags_of_the_other_processes` and the four tests after it, of which the last two are expected failures, in `tests/test_python_torch_moving_experts.py`.

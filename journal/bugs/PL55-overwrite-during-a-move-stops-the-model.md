@@ -15,11 +15,11 @@ The write hit an expert that only the prepared or the retiring placement had. It
 ## Fix
 
 An expert of an abandoned placement is dropped even if it has changed, since it has never served. `get_expert_parameters()` waits for a move in progress, and omits the experts that then
-still await their drop. The process approves no move for 1 s afterwards, so the write rejects the next one.
+still await their drop. The process approves no move for 1 s afterwards, so the write rejects the next one. Since PL58's fix, `model.parameters()` and `state_dict()` do the same.
 
 ## What remains
 
-A write through `model.parameters()`, or through an older result, can still hit a retiring expert. The error now lists the experts that the process must get back.
+A write through a result that is older than 1 s can still hit a retiring expert. The error now lists the experts that the process must get back.
 Dropping it would silently lose the write whenever the new host has not made the same one.
 
 ## Cost
@@ -28,4 +28,4 @@ The call can wait 10 s, and a move 1 s.
 
 ## Test
 
-`test_overwritten_replica_of_an_abandoned_placement_is_dropped`, and `test_all_processes_may_overwrite_their_experts_during_a_move`, whose second case is an expected failure, in `tests/test_python_torch_moving_experts.py`.
+`test_overwritten_replica_of_an_abandoned_placement_is_dropped`, `test_all_processes_may_overwrite_their_experts_during_a_move`, and `test_owner_may_overwrite_a_moving_expert_through_an_old_result`, an expected failure, in `tests/test_python_torch_moving_experts.py`.

@@ -1,4 +1,4 @@
-# PL58: an abandoned placement change reorders the parameters (partly open)
+# PL58: an abandoned placement change reorders the parameters
 
 ## Found by
 
@@ -10,20 +10,23 @@ Processes with fine-tuned experts copied weights by index into `model.parameters
 
 ## Cause
 
-A process sorted its experts by the prepared placement's slots before it had approved that placement.
+The load thread added a prepared placement's experts to the model, and sorted them by its slots, although the change could still be abandoned.
 
 ## Fix
 
-It keeps the current placement's order until its own approval.
+The model lists only the experts of the installed placement. The others are held outside of its modules, and follow its conversions and flags.
+A traversal of the parameters waits for the decision on a change of its process's slots, so one that follows `apply_placement` has the new order (PL53, CN87).
 
-## What remains
+After 10 s it asks the cluster instead. If a write through such a late traversal has missed the new experts, all processes raise until the previous placement is applied.
 
-A process with unchanged experts approves, loads and sorts, although another may reject the change. Sorting only after the switch would restore PL53; see CN87's failed attempt.
+## Failed attempts
+
+Keeping the order until the process's own approval left the case in which another process rejects the change.
 
 ## Cost
 
-None measured.
+A traversal can wait 10 s, and delays a move by up to 1 s. It now shares PL60's open part with `get_expert_parameters()` also if the accesses are closer than the duration of the move, where PL55's error used to come.
 
 ## Test
 
-`test_abandoned_change_never_reorders_the_parameters`, whose second case is an expected failure, in `tests/test_python_torch_moving_experts.py`.
+`test_abandoned_change_never_reorders_the_parameters` and the three tests after it in `tests/test_python_torch_moving_experts.py`, and `tests/test_python_torch_random_moves.py`.

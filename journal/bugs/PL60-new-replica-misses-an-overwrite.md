@@ -16,14 +16,21 @@ A process delayed its approval only if its own set of experts changed. The owner
 
 A placement that adds a host to one of a process's experts also counts as a move in that process.
 
+A write that still misses a moved expert becomes an error, which is not a whole fix. In its passes and expert calls, a process checks the experts that a move has given to another host, and the dropped parameters that the caller still had.
+It lists the written ones in the model ids of idle clients, and declares itself modified. A host that has loaded one of them for a move, and has it unchanged, waits 5 s for its own write.
+It then declares the model inconsistent, until the write is repeated or reverted, or the replica removed.
+
 ## What remains
 
-If the move starts after the receiver's call and before the owner's, it is installed, and the receiver's result lacks the expert. Closing that needs a collective call, or a cluster-wide lock on the placement.
+- If the expert leaves its owner between the receiver's access and the owner's, no process writes it. [No fix is possible](../moving-experts.md#what-no-fix-can-reach) without a new call.
+- A pass that ends before the owner's report reaches the receiver gets the checkpoint's weights. An owner with no pass and no expert call never reports.
+- A write to a dropped expert is not found if it goes through an old `state_dict()`, or spares the first and last rows.
 
 ## Cost
 
-A new replica can wait 1 s for its owner.
+A new replica can wait 1 s for its owner. After a move, the checks take up to 2% of a process's time, and its reads of the status as much while a peer is modified.
+If processes overwrite a replica more than 5 s apart while passes run, those raise, where they had mixed both weights. A process that wrote a dropped expert counts as modified until it restarts.
 
 ## Test
 
-`test_write_during_the_approval_delay_rejects_a_new_replica`, and `test_replica_that_is_added_between_the_accesses_is_overwritten`, an expected failure, in `tests/test_python_torch_moving_experts.py`.
+`test_write_during_the_approval_delay_rejects_a_new_replica` and the tests after it in `tests/test_python_torch_moving_experts.py`. `test_replica_that_is_added_between_the_accesses_is_overwritten` is an expected failure.

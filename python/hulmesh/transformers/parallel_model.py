@@ -28,8 +28,8 @@ from hulmesh.steps import PendingStep
 from hulmesh.transformers._exit_status import is_interpreter_failing, is_process_failing
 from hulmesh.transformers._group_dispatch import GroupDispatcher
 from hulmesh.transformers._local_experts import LocalExperts
-from hulmesh.transformers._pass_tracker import PassTracker
 from hulmesh.transformers._missed_writes import MissedWriteDetector
+from hulmesh.transformers._pass_tracker import PassTracker
 from hulmesh.transformers._processes import (
     PeerProcesses,
     call_with_retries,
