@@ -21,7 +21,8 @@ OWNER_PROGRAM = f"""
 import sys, types
 sys.path = {sys.path!r}
 from transformers_support import list_expert_parameters, parallelize_rank
-model = parallelize_rank(sys.argv[1], types.SimpleNamespace(state_dir=sys.argv[2]), 1)
+cluster = types.SimpleNamespace(state_dir=sys.argv[2])
+model = parallelize_rank(sys.argv[1], cluster, 1, int(sys.argv[3]))
 for _ in sys.stdin:
     for parameter in list_expert_parameters(model):
         parameter.detach().neg_()
@@ -30,15 +31,22 @@ for _ in sys.stdin:
 
 
 @contextlib.contextmanager
-def start_job(checkpoint, is_negated=True, **flags):
+def start_job(checkpoint, is_negated=True, rank_count=2, **flags):
     """Yields the cluster, rank 0's model, and rank 1's process, whose experts may be negated."""
     create_model().save_pretrained(checkpoint)
     with start_model_cluster(4, [*range(8), *[-1] * 8], **flags) as cluster:
-        command = [sys.executable, "-c", OWNER_PROGRAM, checkpoint, cluster.state_dir]
+        command = [
+            sys.executable,
+            "-c",
+            OWNER_PROGRAM,
+            checkpoint,
+            cluster.state_dir,
+            str(rank_count),
+        ]
         options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         with subprocess.Popen(command, **options) as owner, contextlib.ExitStack() as cleanup:
             cleanup.callback(owner.kill)
-            model = parallelize_rank(checkpoint, cluster, 0, timeout=300)
+            model = parallelize_rank(checkpoint, cluster, 0, rank_count, timeout=300)
             cleanup.callback(model.expert_parallelism.close, wait=False)
             if is_negated:
                 print(file=owner.stdin, flush=True)
@@ -134,4 +142,33 @@ def test_rebalancer_replaces_an_unmodified_process_that_dies_with_its_machine(
         wait_for_member_count(cluster, 3)
         owner.kill()
         wait_until(is_repaired)
+        assert_first_logits_match(model, slice(0))
+
+
+@pytest.mark.parametrize("fault", ["paused_process", "dead_machine"])
+def test_rebalancer_replaces_an_exited_process_beside_an_absent_one(tmp_path, fault):
+    def is_repaired():
+        with pytest.raises(hulmesh.TokensRefused):
+            compute_logits(model)
+        rows = model.expert_parallelism.client.get_placement()
+        return all({2, 3} <= set(row[: len(row) // 4]) for row in rows)
+
+    options = {"is_negated": False, "rank_count": 3, "rebalance_slots": 16}
+    with start_job(tmp_path, **options) as (cluster, model, owner):
+        exiting_model = parallelize_rank(tmp_path, cluster, 2, 3)
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(exiting_model.expert_parallelism.close, wait=False)
+            row = [0, 1, -1, -1, 4, 5, 6, 7, 2, 3, *[-1] * 6]
+            model.expert_parallelism.client.apply_placement([row])
+        if fault == "paused_process":
+            owner.send_signal(signal.SIGSTOP)
+            wait_until(lambda: 1 in cluster.get_status()["absent_workers"])
+        else:
+            cluster.inject_fault("kill", machine=1)
+            wait_for_member_count(cluster, 3)
+        wait_until(is_repaired)
+        if fault == "paused_process":
+            owner.send_signal(signal.SIGCONT)
+        else:
+            cluster.inject_fault("restart", machine=1)
         assert_first_logits_match(model, slice(0))

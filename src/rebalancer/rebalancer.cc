@@ -4,6 +4,7 @@
 #include "control/expert_hosts.h"
 #include "placer/host_lists.h"
 #include "registry/attached_hosts.h"
+#include "registry/replica_approval.h"
 
 // journal/rebalancing.md has the measurements behind the constants.
 namespace hulmesh {
@@ -37,6 +38,24 @@ std::vector<double> ComputeRowCosts(const ClusterConfig& config,
   for (const MachineId host : speeds.slow_hosts.ToVector())
     costs[host] = loads[host].row_nanoseconds / token_nanoseconds;
   return costs;
+}
+
+// Removes the new replicas of the experts of `owners` from `repaired`, unless it has no others.
+void DeferReplicas(const MachineSet& owners, const std::map<int, HostLists>& initial,
+                   std::map<int, HostLists>& repaired) {
+  if (owners.IsEmpty()) return;
+  std::map<int, HostLists> reduced = repaired;
+  int move_count = 0;
+  for (auto& [layer, hosts] : reduced) {
+    const HostLists& initial_hosts = initial.at(layer);
+    for (std::size_t expert = 0; expert < hosts.size(); ++expert) {
+      if (HasHostIn(initial_hosts[expert], owners) &&
+          !MachineSet(hosts[expert]).IsSubsetOf(MachineSet(initial_hosts[expert])))
+        hosts[expert] = initial_hosts[expert];
+    }
+    move_count += CountMoves(initial_hosts, hosts);
+  }
+  if (move_count > 0) repaired = std::move(reduced);
 }
 
 }  // namespace
@@ -354,6 +373,9 @@ void Rebalancer::StartComputation(std::shared_ptr<Computation> computation,
 }
 
 void Rebalancer::FinishRepair(Computation& computation) {
+  // A change that replicates their experts may be abandoned, so the other repairs precede it.
+  DeferReplicas(FindPossiblyModifiedHosts(state_.registry) - GetServingHosts(),
+                computation.initial_hosts, computation.repaired_hosts);
   int move_count = 0;
   for (auto& [layer, hosts] : computation.repaired_hosts) {
     const HostLists& initial_hosts = computation.initial_hosts.at(layer);

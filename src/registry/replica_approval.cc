@@ -49,4 +49,16 @@ bool HasWorkerLeft(const Registry& registry, MachineId machine) {
   });
 }
 
+MachineSet FindPossiblyModifiedHosts(const Registry& registry) {
+  MachineSet hosts;
+  for (const MachineId host : registry.workers.GetAssignedMachines().ToVector()) {
+    const WeightState state = registry.workers.GetWeightState(host);
+    if (state == WeightState::kModified ||
+        (state != WeightState::kUndeclared &&
+         (registry.workers.GetWorker(host).is_attached || !HasWorkerLeft(registry, host))))
+      hosts.Insert(host);
+  }
+  return hosts;
+}
+
 }  // namespace hulmesh

@@ -13,4 +13,8 @@ namespace hulmesh {
 // Returns whether the log has recorded that the latest worker of `machine` closed its connection.
 [[nodiscard]] bool HasWorkerLeft(const Registry& registry, MachineId machine);
 
+// Returns the machines whose worker has modified experts, or may have some that it has not
+// declared.
+[[nodiscard]] MachineSet FindPossiblyModifiedHosts(const Registry& registry);
+
 }  // namespace hulmesh

@@ -1,0 +1,25 @@
+# PL65: an absent process blocks the repair of an exited one
+
+## Found by
+
+Independent testing of the fix of PL56.
+
+## Symptom
+
+One process of a parallelized model was paused, or its machine was down, and another exited. The rebalancer did not replace the experts of the second.
+
+## Cause
+
+It requested both repairs in one change, which was abandoned for lack of the first process's approval.
+
+## Fix
+
+The rebalancer first requests the repairs that need no unavailable process's approval.
+
+## Cost
+
+One more change of the placement. A repair can wait 15 s behind an earlier attempt for a paused process. `place --exclude-dead` still makes one change for a model, and fails until the paused process resumes or exits.
+
+## Test
+
+`test_rebalancer_replaces_an_exited_process_beside_an_absent_one` in `tests/test_python_torch_absent_owners.py`.
