@@ -783,6 +783,23 @@ def test_write_that_misses_the_new_experts_of_a_slow_move_raises(model_job, monk
         wait_for_placement_error(model)
 
 
+def test_receiver_may_overwrite_its_experts_directly_after_the_switch(model_job, monkeypatch):
+    def record_state(suffix):
+        suffixes.append(suffix)
+        return connect_marker(suffix)
+
+    models, suffixes = model_job[2], []
+    guard = models[1].expert_parallelism._guard
+    connect_marker = guard._connect_marker
+    with hold_placement(model_job, monkeypatch, MOVED_ROW, 0):
+        monkeypatch.setattr(guard, "_connect_marker", record_state)
+        insert_callback(
+            monkeypatch, models[1], "has_unassigned_changes", lambda: negate_experts(models[1])
+        )
+    assert wait_until(lambda: suffixes)[0] == " with modified experts"
+    assert_logits_are_close(compute_logits(models[1]), compute_negated_logits(slice(8)))
+
+
 def test_process_gets_a_first_expert_if_only_one_peer_is_frozen(checkpoint):
     def check_rank(rank, model, barrier):
         model.requires_grad_(rank != 0)

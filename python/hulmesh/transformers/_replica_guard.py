@@ -64,6 +64,7 @@ class ReplicaGuard:
         self._accepted_hosts: dict[ExpertKey, set[int]] = {}
         self._prepared_hosts: dict[ExpertKey, set[int]] = {}
         self._approved_hosts: dict[ExpertKey, set[int]] = {}
+        self._source_hosts: dict[ExpertKey, set[int]] = {}  # Of the experts that it would gain.
         self._has_status = False
         self._is_accessed = False  # The caller has had the experts' parameters.
         self._access = ParameterAccess(self._is_change_installed)
@@ -271,8 +272,10 @@ class ReplicaGuard:
         if not self._has_status:
             self._has_status, self._accepted_hosts = True, dict(self._hosts)
         for key in self._hosts.keys() & self._approved_hosts.keys():
-            approved_ranks = self._hosts[key] & self._approved_hosts[key]
+            known_ranks = self._approved_hosts[key] | self._source_hosts.get(key, set())
+            approved_ranks = self._hosts[key] & known_ranks
             self._accepted_hosts[key] = self._accepted_hosts.get(key, set()) | approved_ranks
+        self._source_hosts = {key: ranks for key, ranks in hosts.items() if key not in self._hosts}
         if self._approved_hosts != self._prepared_hosts:
             self._approved_hosts = {}
         peers = self._world - {self._rank}
