@@ -28,8 +28,12 @@ void HolderPolicy::SetMembers(const MachineSet& members, const MachineSet& drain
   excluded_ = (members - drained).GetCount() >= config_.copy_count ? drained : MachineSet();
   members_ = members - excluded_;
   required_counts_ = CountDomains(members_.ToVector());
-  crash_domains_ = FindCrashDomains(config_.topology, members, is_down);
-  has_several_crash_domains_ = CountCrashDomains(members_.ToVector()) > 1;
+  crash_domains_.fill(FindCrashDomains(config_.topology, members, is_down));
+  for (const auto* group_indexes : {&config_.host_indexes, &config_.rack_indexes}) {
+    crash_domains_[0] = AddGroupCrashes(config_.topology, members, is_down, *group_indexes,
+                                        std::move(crash_domains_[0]));
+  }
+  crash_domain_counts_ = CountCrashDomains(members_.ToVector());
 }
 
 bool HolderPolicy::IsFullyReplicated(std::span<const MachineId> holders) const {
@@ -41,14 +45,18 @@ bool HolderPolicy::IsSufficient(std::span<const MachineId> all_holders) const {
 }
 
 bool HolderPolicy::LacksCrashDomain(std::span<const MachineId> holders) const {
-  return has_several_crash_domains_ && CountCrashDomains(RemoveExcluded(holders)) < 2;
+  const CrashDomainCounts counts = CountCrashDomains(RemoveExcluded(holders));
+  for (int level = 0; level < kCrashLevelCount; ++level) {
+    if (crash_domain_counts_[level] > 1 && counts[level] < 2) return true;
+  }
+  return false;
 }
 
 bool HolderPolicy::AddsCrashDomain(std::span<const MachineId> holders, MachineId machine) const {
   std::vector<MachineId> machines = RemoveExcluded(holders);
-  const int previous_count = CountCrashDomains(machines);
+  const CrashDomainCounts previous_counts = CountCrashDomains(machines);
   machines.push_back(machine);
-  return CountCrashDomains(machines) > previous_count;
+  return CountCrashDomains(machines) != previous_counts;
 }
 
 std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> holders,
@@ -59,27 +67,29 @@ std::optional<MachineId> HolderPolicy::SelectHolder(std::span<const MachineId> h
   // A crash domain that exists only during a fault waits for a fast disk.
   const bool prefers_crash_domain = accepts_slow_disk && has_articulation_point_;
   if (IsSufficient(holders)) accepts_slow_disk = prefers_crash_domain;
-  if (!crash_domains_.empty() && config_.copy_count > 1) {
-    std::set<MachineId> domains{kNoMachine};
-    for (const MachineId holder : RemoveExcluded(holders)) domains.insert(crash_domains_[holder]);
-    const auto is_in_new_domain = [&](MachineId machine) {
-      return domains.size() > 2 || !domains.contains(crash_domains_[machine]);
-    };
-    // The first holder must leave a second one that differs in both its host and its crash domain.
-    const auto has_partner = [&](MachineId machine) {
-      const auto is_apart = [&](MachineId other) {
-        return is_in_new_domain(other) && crash_domains_[other] != crash_domains_[machine];
+  // The first holder must leave a second one that differs in both its host and its crash domain.
+  for (const bool needs_partner : {true, false}) {
+    if (config_.copy_count == 1 || (needs_partner && !holders.empty())) continue;
+    for (const std::vector<MachineId>& crash_domains : crash_domains_) {
+      if (crash_domains.empty()) continue;
+      std::set<MachineId> domains{kNoMachine};
+      for (const MachineId holder : RemoveExcluded(holders)) domains.insert(crash_domains[holder]);
+      const auto is_in_new_domain = [&](MachineId machine) {
+        return domains.size() > 2 || !domains.contains(crash_domains[machine]);
       };
-      return is_in_new_domain(machine) && FindCandidate({&machine, 1}, all_candidates, is_apart);
-    };
-    if (holders.empty()) {
-      if (const auto holder = SelectByDisks(holders, first_candidates, all_candidates, disks,
-                                            prefers_crash_domain, has_partner))
+      const auto is_allowed = [&](MachineId machine) {
+        const auto is_apart = [&](MachineId other) {
+          return is_in_new_domain(other) && crash_domains[other] != crash_domains[machine];
+        };
+        return is_in_new_domain(machine) &&
+               (!needs_partner || FindCandidate({&machine, 1}, all_candidates, is_apart));
+      };
+      // Only the crash of a machine is a reason to wait for a slow disk.
+      if (const auto holder = SelectByDisks(
+              holders, first_candidates, all_candidates, disks,
+              prefers_crash_domain && &crash_domains == &crash_domains_.back(), is_allowed)) {
         return holder;
-    }
-    if (const auto holder = SelectByDisks(holders, first_candidates, all_candidates, disks,
-                                          prefers_crash_domain, is_in_new_domain)) {
-      return holder;
+      }
     }
   }
   return SelectByDisks(holders, first_candidates, all_candidates, disks, accepts_slow_disk,
@@ -187,12 +197,17 @@ HolderPolicy::DomainCounts HolderPolicy::CountDomains(std::span<const MachineId>
   return counts;
 }
 
-int HolderPolicy::CountCrashDomains(std::span<const MachineId> machines) const {
-  if (crash_domains_.empty()) return 0;
-  std::set<MachineId> domains;
-  for (const MachineId machine : machines) domains.insert(crash_domains_[machine]);
-  domains.erase(kNoMachine);
-  return std::min(static_cast<int>(domains.size()), config_.copy_count);
+HolderPolicy::CrashDomainCounts HolderPolicy::CountCrashDomains(
+    std::span<const MachineId> machines) const {
+  CrashDomainCounts counts{};
+  for (int level = 0; level < kCrashLevelCount; ++level) {
+    if (crash_domains_[level].empty()) continue;
+    std::set<MachineId> domains;
+    for (const MachineId machine : machines) domains.insert(crash_domains_[level][machine]);
+    domains.erase(kNoMachine);
+    counts[level] = std::min(static_cast<int>(domains.size()), config_.copy_count);
+  }
+  return counts;
 }
 
 std::optional<int> HolderPolicy::FindDeficientLevel(std::span<const MachineId> holders,

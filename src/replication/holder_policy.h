@@ -51,6 +51,9 @@ class HolderPolicy {
  private:
   static constexpr int kLevelCount = 3;
   using DomainCounts = std::array<int, kLevelCount>;
+  // For the crash of a machine, host or rack, and for that of a machine alone.
+  static constexpr int kCrashLevelCount = 2;
+  using CrashDomainCounts = std::array<int, kCrashLevelCount>;
 
   [[nodiscard]] std::optional<MachineId> SelectByDisks(
       std::span<const MachineId> holders, std::span<const MachineId> first_candidates,
@@ -65,19 +68,20 @@ class HolderPolicy {
   [[nodiscard]] int GetDomain(int level, MachineId machine) const;
   [[nodiscard]] DomainCounts CountDomains(std::span<const MachineId> machines) const;
   // Stops at the number of copies.
-  [[nodiscard]] int CountCrashDomains(std::span<const MachineId> machines) const;
+  [[nodiscard]] CrashDomainCounts CountCrashDomains(std::span<const MachineId> machines) const;
   // Returns the highest level at which `holders` have too few domains, or std::nullopt.
   [[nodiscard]] std::optional<int> FindDeficientLevel(std::span<const MachineId> holders,
                                                       const DomainCounts& expected_counts) const;
 
   const ClusterConfig& config_;
   const DomainCounts configured_counts_;
-  const bool has_articulation_point_;     // In the graph of all machines.
-  std::vector<MachineId> crash_domains_;  // As of FindCrashDomains, with the drained members.
+  const bool has_articulation_point_;  // In the graph of all machines.
+  // As of AddGroupCrashes and FindCrashDomains, with the drained members.
+  std::array<std::vector<MachineId>, kCrashLevelCount> crash_domains_;
   MachineSet members_;
   MachineSet excluded_;
   DomainCounts required_counts_{};
-  bool has_several_crash_domains_ = false;  // Among `members_`, and with several copies.
+  CrashDomainCounts crash_domain_counts_{};  // Of `members_`.
 };
 
 }  // namespace hulmesh

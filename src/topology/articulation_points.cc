@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <map>
+#include <set>
 #include <span>
 
 namespace hulmesh {
@@ -124,6 +125,37 @@ std::vector<MachineId> FindCommonMachines(std::span<const MachineSet> unions, in
   return common_machines;
 }
 
+std::vector<MachineSet> ListComponents(const Topology& topology, MachineSet machines,
+                                       const LinkPredicate& is_down) {
+  std::vector<MachineSet> components;
+  while (!machines.IsEmpty()) {
+    components.emplace_back(
+        SearchDepthFirst(topology, machines, is_down, machines.ToVector().front()).order);
+    machines = machines - components.back();
+  }
+  return components;
+}
+
+// Merges and shrinks `domains` until at most one has members outside `part`.
+void RequireCopyInPart(const MachineSet& members, const MachineSet& part,
+                       std::vector<MachineId>& domains) {
+  std::set<MachineId> inner_domains;
+  std::set<MachineId> outer_domains;
+  for (const MachineId machine : members.ToVector()) {
+    if (domains[machine] != kNoMachine)
+      (part.Contains(machine) ? inner_domains : outer_domains).insert(domains[machine]);
+  }
+  if (inner_domains.empty() || outer_domains.size() < 2) return;
+  MachineId merged_domain = kNoMachine;
+  for (const MachineId machine : (members - part).ToVector()) {
+    MachineId& domain = domains[machine];
+    if (inner_domains.contains(domain)) domain = kNoMachine;
+    if (domain == kNoMachine) continue;
+    if (merged_domain == kNoMachine) merged_domain = domain;
+    domain = merged_domain;
+  }
+}
+
 }  // namespace
 
 MachineSet FindPreferredPart(const Topology& topology, const MachineSet& members,
@@ -181,6 +213,26 @@ std::vector<MachineId> FindCrashDomains(const Topology& topology, const MachineS
     has_articulation_point |= shares_domain[machine];
   }
   return has_articulation_point ? domains : std::vector<MachineId>();
+}
+
+std::vector<MachineId> AddGroupCrashes(const Topology& topology, const MachineSet& members,
+                                       const LinkPredicate& is_down,
+                                       const std::vector<std::uint16_t>& group_indexes,
+                                       std::vector<MachineId> domains) {
+  if (group_indexes.empty()) return domains;
+  std::map<int, MachineSet> groups;
+  for (const MachineId machine : members.ToVector()) groups[group_indexes[machine]].Insert(machine);
+  for (const auto& [index, group] : groups) {
+    if (group.GetCount() == 1) continue;  // FindCrashDomains has covered it.
+    const std::vector<MachineSet> parts = ListComponents(topology, members - group, is_down);
+    if (parts.size() < 2) continue;
+    if (domains.empty()) domains = MachineSet::MakeFull(topology.GetMachineCount()).ToVector();
+    const int max_size = std::ranges::max(parts, {}, &MachineSet::GetCount).GetCount();
+    for (const MachineSet& part : parts) {
+      if (part.GetCount() == max_size) RequireCopyInPart(members, part, domains);
+    }
+  }
+  return domains;
 }
 
 }  // namespace hulmesh

@@ -8,7 +8,7 @@
 
 namespace hulmesh {
 
-// Both functions consider the connected graph of `members` and the links that are not down. The
+// All functions consider the connected graph of `members` and the links that are not down. The
 // other links and machines may work again by the time of a crash, and then join its parts.
 using LinkPredicate = std::function<bool(LinkId)>;
 
@@ -19,6 +19,13 @@ using LinkPredicate = std::function<bool(LinkId)>;
 [[nodiscard]] std::vector<MachineId> FindCrashDomains(const Topology& topology,
                                                       const MachineSet& members,
                                                       const LinkPredicate& is_down = {});
+
+// Refines `domains`, a result of FindCrashDomains or of this function, so that the crash of a host
+// or rack does not remove two of them either. `group_indexes` has the host or rack of each machine,
+// or is empty. A largest part without a machine of any domain stays without a copy.
+[[nodiscard]] std::vector<MachineId> AddGroupCrashes(
+    const Topology& topology, const MachineSet& members, const LinkPredicate& is_down,
+    const std::vector<std::uint16_t>& group_indexes, std::vector<MachineId> domains);
 
 // Two copies cannot cover three or more largest parts of equal size, so one of those has priority.
 // So has a largest part if others could join to one of at least its size. Returns its machines, or

@@ -1,0 +1,29 @@
+# ST38: the crash of one host cuts off all copies of a result
+
+## Found by
+
+Independent testing of the core.
+
+## Symptom
+
+Four hosts ran one plane of `mesh:2x2x4` each. After the crash of the second, the results of the first were unreachable until it returned. A ring of hosts showed the same once one had left.
+
+## Cause
+
+The crash domains of ST27 covered only the crash of one machine. The second copy was on the adjacent host, which connected the rank's host to the others.
+
+## Fix
+
+`AddGroupCrashes` refines those domains, so that each largest part that the crash of a host or rack leaves has one of any two. Where the disks or a drain rule that out,
+the domains for one machine still apply.
+
+## Cost
+
+On a line of hosts, backups travel farther, and the middle host of an odd line holds none. The loss of one host of a ring makes repairs move more results. While the only other
+domain has slow or full disks, results count as under-replicated. Each node searches the graph twice in each epoch for each host and rack with several machines.
+
+A host whose crash leaves three or more parts is covered only if the largest one continues, or one of the first two of equal size.
+
+## Test
+
+`HostCrashTest.LargerSideOfACrashedHostOrRackHasEveryResult`.
