@@ -49,6 +49,34 @@ def test_experts_of_an_open_handle_stay_loaded_after_their_tokens_source_has_lef
         assert wait_until(lambda: dropped) == [(0, [[0], [0]])]
 
 
+def test_rank_that_is_evicted_during_a_dispatch_drops_its_experts_later():
+    dropped = []
+    callbacks = {"load_fn": lambda *_: None, "drop_fn": lambda *each: dropped.append(each)}
+    with (
+        start_four_machines([0, -1, 1, -1, 2, 3, -1, -1]) as cluster,
+        cluster.connect(
+            range(3), world=range(4), expert_fn=run_scaling_expert, **callbacks
+        ) as host,
+        cluster.connect([3], world=range(4)) as late_client,
+        ThreadPoolExecutor() as executor,
+    ):
+
+        def run_step(client, batches):
+            return combine_slot_terms(client, client.dispatch(batches, allow_refused=True))
+
+        list(executor.map(run_step, (host, late_client), ({}, {})))
+        step = executor.submit(run_step, host, {0: make_batch(host.settings, 30)})
+        time.sleep(0.5)  # Rank 1 gets its tokens, but the dispatch awaits rank 3.
+        cluster.inject_fault("pause", machine=1)
+        wait_for_member_count(cluster, 3)
+        run_step(late_client, {})
+        assert list(step.result().lost_ranks) == [1]
+        cluster.inject_fault("resume", machine=1)
+        wait_for_member_count(cluster, 4)
+        host.apply_placement([0, 1, -1, -1, 2, 3, -1, -1])
+        assert wait_until(lambda: dropped) == [(1, [[1], [1]])]
+
+
 @pytest.mark.parametrize("has_term_per_slot", [True, False])
 def test_slot_that_moves_to_a_replica_joins_the_row_of_its_token(has_term_per_slot):
     with (

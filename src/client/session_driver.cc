@@ -176,7 +176,7 @@ void SessionDriver::DiscardStep(ClientStep& step) {
 void SessionDriver::HandleCallRetired(const CallPointer& call) {
   const auto step = std::static_pointer_cast<ClientStep>(call);
   has_changed_call_ = true;
-  const bool drops_requests = step->description.is_two_call && step->id && !step->is_combined;
+  const bool drops_requests = step->description.is_two_call && step->id;
   for (std::size_t index = 0; index < step->rank_steps.size() && drops_requests; ++index) {
     if (step->ranks[index].state == CallRank::State::kUnsent) continue;
     std::ignore = connections_[index].CollectDispatch(step->id->index);
