@@ -183,8 +183,8 @@ The three remaining reports break no promise, and the rules now name their evide
 | 95006115 | The host returned in an epoch that omits the source, and that its node had not reached. The rows must not commit. |
 
 Four planted bugs no longer applied to the sources, so none could be run. Six new ones undo the fixes of ST1, PL31, JB10 and JB19, or lose a healthy rank.
-No seed of 8,000 found JB19's, which needs three open dispatches, so some callers now have three. `refuse_for_late_source` and `lose_punctual_source` show in 2 and 1 of 8,000 seeds.
-`run_before_start` now gives needless refusals instead of a wrong pairing. No seed of 0-1999 finds `return_after_restart`.
+No seed of 8,000 found JB19's, which needs three open dispatches, so some callers now have three; 3 of 12,000 seeds then find it. `refuse_for_late_source` and `lose_punctual_source` show in 2 and 1 of 8,000 seeds.
+`run_before_start` now gives needless refusals instead of a wrong pairing. `return_after_restart` shows in 1 of seeds 2000-11999.
 
 Seeds from 98000000 found one bug in the product, [ST43](bugs/ST43-unclaimed-result-expires-early.md).
 
