@@ -25,7 +25,9 @@ Keeping the order until the process's own approval left the case in which anothe
 
 ## Cost
 
-A traversal can wait 10 s, and delays a move by up to 1 s. It now shares PL60's open part with `get_expert_parameters()` also if the accesses are closer than the duration of the move, where PL55's error used to come.
+A traversal can wait 10 s, and delays a move by up to 1 s. A process that lists its parameters before each pass thus loses 1 s in each change of its slots. In one run of 12 s with a kill and a pause under the rebalancer, it completed 15 passes, and 236 with version 0.3.0.
+
+A traversal now shares PL60's open part with `get_expert_parameters()` also if the accesses are closer than the duration of the move, where PL55's error used to come.
 
 ## Test
 
