@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "deployment/library_pointer.h"
 #include "io/files.h"
+#include "io/tcp_socket.h"
 
 namespace hulmesh {
 namespace {
@@ -198,10 +199,12 @@ bool HasAuthorityKey(const std::filesystem::path& directory) {
 std::string IssueMemberCertificate(const std::filesystem::path& directory, const std::string& ip,
                                    const std::string& dns_name) {
   const Key key = ReadKey(directory, kKeyFileName, kCertificateFileName);
+  std::string names = ",IP:" + ip + (dns_name.empty() ? "" : ",DNS:" + dns_name);
+  // etcd does not bind its connections to peers, so any local address can be their source.
+  for (const auto& [local_ip, interface] : ListLocalAddresses()) names += ",IP:" + local_ip;
   const Certificate certificate =
       HasAuthorityKey(directory)
-          ? CreateHostCertificate(key, ",IP:" + ip + (dns_name.empty() ? "" : ",DNS:" + dns_name),
-                                  ReadCertificate(directory / kAuthorityFileName),
+          ? CreateHostCertificate(key, names, ReadCertificate(directory / kAuthorityFileName),
                                   ReadKey(directory, kAuthorityKeyFileName, kAuthorityFileName))
           : ReadCertificate(directory / kCertificateFileName);
   return FormatPem(certificate) + FormatPem(key);

@@ -66,6 +66,12 @@ void BindSocket(const FileDescriptor& socket, const TcpAddress& address, std::st
                   "{} {}", action, address.ToString());
 }
 
+std::string FormatIp(const sockaddr* address) {
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return inet_ntop(AF_INET, &reinterpret_cast<const sockaddr_in*>(address)->sin_addr, text.data(),
+                   text.size());
+}
+
 }  // namespace
 
 std::string ResolveHost(const std::string& host) {
@@ -74,9 +80,7 @@ std::string ResolveHost(const std::string& host) {
   const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found);
   Require(error == 0, "cannot resolve {} to an IPv4 address: {}", host, gai_strerror(error));
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
-  std::array<char, INET_ADDRSTRLEN> text{};
-  return inet_ntop(AF_INET, &reinterpret_cast<sockaddr_in*>(found->ai_addr)->sin_addr, text.data(),
-                   text.size());
+  return FormatIp(found->ai_addr);
 }
 
 FileDescriptor ListenOnTcpSocket(const TcpAddress& address, AddressCheck check) {
@@ -113,21 +117,20 @@ FileDescriptor BindUdpSocket(const TcpAddress& address, AddressCheck check) {
   return result;
 }
 
-std::string FindInterface(const std::string& ip) {
+std::map<std::string, std::string> ListLocalAddresses() {
   ifaddrs* first = nullptr;
   CheckSystemCall(getifaddrs(&first), "list the network interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  const in_addr_t expected = MakeSocketAddress({ip}).sin_addr.s_addr;
+  std::map<std::string, std::string> interfaces;
   for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-    if (address != nullptr && address->sin_family == AF_INET &&
-        address->sin_addr.s_addr == expected) {
-      const std::string label = entry->ifa_name;  // Such as "eth0:1" for a second address.
-      return label.substr(0, label.find(':'));
-    }
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    const std::string label = entry->ifa_name;  // Such as "eth0:1" for a second address.
+    interfaces.emplace(FormatIp(entry->ifa_addr), label.substr(0, label.find(':')));
   }
-  return "";
+  return interfaces;
 }
+
+std::string FindInterface(const std::string& ip) { return ListLocalAddresses()[ip]; }
 
 FileDescriptor BindBroadcastSocket(const std::string& interface, std::uint16_t port) {
   FileDescriptor result = CreateUdpSocket();

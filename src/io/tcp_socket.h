@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -44,6 +45,8 @@ void RequestCongestionControl(const FileDescriptor& socket, std::string_view alg
 [[nodiscard]] FileDescriptor BindUdpSocket(const TcpAddress& address,
                                            AddressCheck check = AddressCheck::kRequired);
 
+// Maps each IPv4 address of this host to the name of its network interface.
+[[nodiscard]] std::map<std::string, std::string> ListLocalAddresses();
 // Returns the name of the network interface that has the address `ip`, or an empty string.
 [[nodiscard]] std::string FindInterface(const std::string& ip);
 

@@ -1,0 +1,25 @@
+# OP111: an etcd member at a secondary address does not join
+
+## Found by
+
+Independent testing of the operator's tools.
+
+## Symptom
+
+The host file named each host's second address. `up` failed at its timeout with "waits for one more new member".
+
+## Cause
+
+etcd checks a peer's source address against its certificate. That had only the host file's address, but connections left from the primary one.
+
+## Fix
+
+A member's certificate also has all IPv4 addresses that its host has when the member starts. This needs the authority's key, which `hulmesh rotate` adds to credentials of version 0.1.0.
+
+## Cost
+
+None.
+
+## Test
+
+`tests/test_secondary_addresses.py`.

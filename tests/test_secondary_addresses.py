@@ -1,0 +1,35 @@
+"""The host file may name an address that is not the source of the host's connections."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+
+UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
+# Connections to the secondary addresses of a subnet have its primary address as their source.
+SCRIPT = """
+ip link set lo up
+for number in 1 101 102 103; do ip address add 10.67.0.$number/24 dev lo; done
+for name in a b c; do "$@" --state-dir=$name --host=$name --no-wait; done
+for name in a b c; do "$@" --state-dir=$name --host=$name --timeout=60; done
+"$1" status --json --state-dir=a >status.json
+"""
+
+
+def test_etcd_members_join_at_secondary_addresses(run_hulmesh, hulmesh_path, tmp_path):
+    if not shutil.which("ip") or subprocess.run([*UNSHARE, "true"]).returncode != 0:
+        pytest.skip("needs iproute2 and a user namespace")
+    run_hulmesh("credentials", "--output", tmp_path / "keys")
+    (tmp_path / "hosts").write_text("a 10.67.0.101\nb 10.67.0.102\nc 10.67.0.103\n")
+    flags = [
+        "--torus=1x1x3",
+        "--experts=8",
+        "--hidden=32",
+        "--host-file=hosts",
+        "--credentials=keys",
+    ]
+    command = [*UNSHARE, "sh", "-ec", SCRIPT, "sh", hulmesh_path, "up", *flags]
+    process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
+    assert process.returncode == 0, process.stderr
+    assert json.loads((tmp_path / "status.json").read_text())["member_count"] == 3
