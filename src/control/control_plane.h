@@ -22,6 +22,10 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
 
   // Takes what the machine's disk holds. Must precede any input.
   void SetCheckpoint(const Checkpoint& checkpoint) { follower_.SetCheckpoint(checkpoint); }
+  // As in Node.
+  void SetHostAddresses(std::vector<HostAddress> addresses) {
+    flooder_.SetHostAddresses(std::move(addresses));
+  }
   void HandleLinkUp(Port port) { flooder_.HandleLinkUp(port); }
   // The link is being reset because nothing has arrived on it.
   void HandleLinkSilent(Port port) { flooder_.HandleLinkSilent(port); }

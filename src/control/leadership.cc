@@ -293,7 +293,15 @@ void Leadership::ProposeEntries(std::vector<LogEntry> entries,
 }
 
 void Leadership::StartWrite() {
-  store_call_.Start(writer_->MakeTransaction(unwritten_entries_), now_);
+  // This machine may not have learned of a replacement yet, so etcd checks the members' hosts.
+  std::vector<HostAddress> member_hosts;
+  if (const auto* record = std::get_if<EpochRecord>(&unwritten_entries_.front())) {
+    for (const MachineId member : record->GetMembers().ToVector())
+      member_hosts.push_back(state_.link_states.GetState(member).host);
+  }
+  StoreRequest request = writer_->MakeTransaction(unwritten_entries_);
+  request.member_hosts = std::move(member_hosts);
+  store_call_.Start(std::move(request), now_);
 }
 
 void Leadership::RecordEvents(const std::vector<EventDescription>& events) {

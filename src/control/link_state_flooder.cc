@@ -9,6 +9,11 @@ constexpr Duration kStartFloodInterval = std::chrono::milliseconds(30);
 
 }  // namespace
 
+void LinkStateFlooder::SetHostAddresses(std::vector<HostAddress> addresses) {
+  state_.link_states.SetHostAddresses(std::move(addresses));
+  ScheduleFlood();
+}
+
 void LinkStateFlooder::HandleLinkUp(Port port) {
   neighbor_epochs_[port] = 0;
   silent_ports_.reset(port);

@@ -22,6 +22,7 @@ class LinkStateFlooder {
         now_(now),
         damper_(state.config.topology, state.machine) {}
 
+  void SetHostAddresses(std::vector<HostAddress> addresses);
   void HandleLinkUp(Port port);
   void HandleLinkSilent(Port port) { silent_ports_.set(port); }
   void HandleLinkStalled(Port port) { damper_.RecordStall(port, now_); }

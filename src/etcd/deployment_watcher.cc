@@ -169,6 +169,10 @@ void DeploymentWatcher::ReloadFile() {
   const Deployment deployment = LoadDeployment(state_directory_);
   // A second write within the resolution of the file's time would not change it.
   if (fs::file_time_type::clock::now() - time > kFileInterval) file_time_ = time;
+  AdoptDeployment(deployment);
+}
+
+void DeploymentWatcher::AdoptDeployment(const Deployment& deployment) {
   if (deployment == deployment_) return;
   if (ListEtcdAddresses(deployment) != ListEtcdAddresses(deployment_)) gateway_.reset();
   deployment_ = deployment;
@@ -225,15 +229,31 @@ void DeploymentWatcher::PollEtcd() {
     peer_urls.push_back(MakePeerUrl(state_directory_, deployment_, member));
   }
   if (version == version_ && peer_urls == peer_urls_) return;
-  UpdateDeployment(state_directory_, [&](Deployment& deployment) {
-    SynchronizeDeployment(state_directory_, config_, *gateway_, deployment);
-  });
+  SynchronizeRecords();
   UpdateDeployment(state_directory_, [&](const Deployment& deployment) {
     if (deployment.successor_ip.empty()) UpdatePeerUrls(state_directory_, deployment, *gateway_);
   });
   if (!gateway_->GetCorruptionWarning().empty()) LogWarningOnce(gateway_->GetCorruptionWarning());
   version_ = version;
   peer_urls_ = peer_urls;
+}
+
+void DeploymentWatcher::SynchronizeRecords() {
+  std::optional<Deployment> synchronized;
+  try {
+    UpdateDeployment(state_directory_, [&](Deployment& deployment) {
+      SynchronizeDeployment(state_directory_, config_, *gateway_, deployment);
+      synchronized = deployment;
+    });
+  } catch (const Error&) {
+    if (synchronized) {  // Only the write has failed, as on a full disk.
+      AdoptDeployment(*synchronized);
+      // An expired claim makes the host's other nodes poll too.
+      fs::last_write_time(GetDeploymentLockPath(state_directory_),
+                          fs::file_time_type::clock::now() - kMaxPollInterval - kTakeoverDelay);
+    }
+    throw;
+  }
 }
 
 }  // namespace hulmesh

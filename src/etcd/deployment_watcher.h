@@ -11,7 +11,8 @@
 namespace hulmesh {
 
 // Follows the changes of a cluster of several hosts for one node, on a thread of its own. One node
-// of each host polls etcd and updates deployment.json, and all of them watch that file.
+// of each host polls etcd and updates deployment.json, and all of them watch that file. While
+// it cannot be written, each node polls.
 class DeploymentWatcher {
  public:
   // The references must outlive the watcher. The process must ignore SIGPIPE. `machine`
@@ -43,9 +44,11 @@ class DeploymentWatcher {
   [[nodiscard]] EtcdGateway ConnectToEtcd() const;
   [[nodiscard]] ClusterConfig ReadRecordedSettings(EtcdGateway& gateway) const;
   void ReloadFile();
+  void AdoptDeployment(const Deployment& deployment);
   // Returns whether this node polls for its host now.
   [[nodiscard]] bool ClaimPoll();
   void PollEtcd();
+  void SynchronizeRecords();
 
   const StateDirectory& state_directory_;
   const ClusterConfig& config_;

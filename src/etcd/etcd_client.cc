@@ -81,10 +81,13 @@ std::string EtcdClient::EncodeRequest(StoreRequest request) const {
   }
   for (KeyValue& put : request.puts) put.value = AppendChecksum(put.key, std::move(put.value));
   request.reads.push_back({kHeadKey});
-  const bool is_fenced = deployment_.host_ips.size() > 1;
-  return EncodeEtcdTransaction(
-      request,
-      is_fenced ? MakeFenceKey(deployment_.local_host_index, deployment_.GetLocalIp()) : "");
+  std::set<std::string> fence_keys;
+  if (deployment_.host_ips.size() > 1) {
+    fence_keys.insert(MakeFenceKey(deployment_.local_host_index, deployment_.GetLocalIp()));
+    for (const HostAddress& host : request.member_hosts)
+      fence_keys.insert(MakeFenceKey(static_cast<int>(host.host_index), host.ip));
+  }
+  return EncodeEtcdTransaction(request, fence_keys);
 }
 
 std::vector<StoreResponse> EtcdClient::TakeResponses() {

@@ -110,11 +110,14 @@ std::string_view ReadHeader(std::string_view response) {
 
 }  // namespace
 
-std::string EncodeEtcdTransaction(const StoreRequest& request, const std::string& fence_key) {
+std::string EncodeEtcdTransaction(const StoreRequest& request,
+                                  const std::set<std::string>& fence_keys) {
   std::string message;
   pbf_writer transaction(message);
-  if (request.condition) WriteCondition(transaction, *request.condition);
-  if (request.condition && !fence_key.empty()) WriteCondition(transaction, {fence_key});
+  if (request.condition) {
+    WriteCondition(transaction, *request.condition);
+    for (const std::string& key : fence_keys) WriteCondition(transaction, {key});
+  }
   for (const KeyValue& entry : request.puts) {
     pbf_writer operation(transaction, kTxnSuccess);
     pbf_writer put(operation, kOperationPut);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -23,9 +24,9 @@ struct EtcdMemberStatus {
   std::uint64_t raft_term = 0;
 };
 
-// A request with a condition also fails while `fence_key` exists, unless that is empty.
+// A request with a condition also fails while one of `fence_keys` exists.
 [[nodiscard]] std::string EncodeEtcdTransaction(const StoreRequest& request,
-                                                const std::string& fence_key);
+                                                const std::set<std::string>& fence_keys);
 [[nodiscard]] EtcdTransactionResult DecodeEtcdTransactionResult(std::string_view message);
 [[nodiscard]] EtcdMemberStatus DecodeEtcdMemberStatus(std::string_view message);
 

@@ -6,7 +6,10 @@ namespace hulmesh {
 
 LinkStateDatabase::LinkStateDatabase(const Topology& topology, MachineId machine,
                                      std::uint64_t incarnation)
-    : topology_(topology), machine_(machine), states_(topology.GetMachineCount()) {
+    : topology_(topology),
+      machine_(machine),
+      states_(topology.GetMachineCount()),
+      host_addresses_(states_.size()) {
   for (LinkState& state : states_) state.capacities.fill(1);
   states_[machine].machine = machine;
   states_[machine].incarnation = incarnation;
@@ -18,6 +21,7 @@ bool LinkStateDatabase::SetLocalState(LinkState state) {
   state.machine = current.machine;
   state.incarnation = current.incarnation;
   state.version = current.version;
+  state.host = current.host;
   for (Port port = 0; port < kPortCount; ++port) {
     if (state.sessions[port] == closed_sessions_[port]) state.sessions[port] = 0;
   }
@@ -27,6 +31,23 @@ bool LinkStateDatabase::SetLocalState(LinkState state) {
   return true;
 }
 
+void LinkStateDatabase::SetHostAddresses(std::vector<HostAddress> addresses) {
+  host_addresses_ = std::move(addresses);
+  for (MachineId machine = 0; machine < GetMachineCount(); ++machine) {
+    LinkState& state = states_[machine];
+    HostAddress host = host_addresses_.at(machine);
+    if (machine == machine_) {
+      host.generation = std::max(host.generation, state.host.generation);
+      if (std::exchange(state.host, host) == host) continue;
+      ++state.version;
+      MarkUpdated(machine, std::nullopt);
+    } else if (state.version != 0 && state.host.IsReplacedBy(host)) {
+      state = {.capacities = state.capacities};
+      ++link_change_count_;
+    }
+  }
+}
+
 bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
   const bool has_valid_capacities =
       std::all_of(state.capacities.begin(), state.capacities.end(),
@@ -34,12 +55,15 @@ bool LinkStateDatabase::MergeState(Port port, const LinkState& state) {
   Require<CorruptData>(state.machine < states_.size() && has_valid_capacities,
                        "link state of machine={} is malformed", state.machine);
   LinkState& current = states_[state.machine];
-  if (std::tie(state.version, state.incarnation) <=
-      std::tie(current.version, current.incarnation)) {
+  if (state.host.IsReplacedBy(host_addresses_[state.machine]) ||
+      std::tie(state.host.generation, state.version, state.incarnation) <=
+          std::tie(current.host.generation, current.version, current.incarnation)) {
     return false;
   }
   if (state.machine == machine_) {
+    if (current.host.IsReplacedBy(state.host)) return false;
     // An earlier incarnation's state is still in circulation, and must be superseded.
+    current.host.generation = state.host.generation;
     current.version = state.version + 1;
     MarkUpdated(machine_, std::nullopt);
   } else {
@@ -58,6 +82,7 @@ void LinkStateDatabase::ReplaceState(const LinkState& state, std::optional<Port>
     if (session != 0 && session != state.sessions[neighbor.port]) closed_sessions_[port] = session;
   }
   previous.version = state.version;
+  previous.host.generation = state.host.generation;
   previous.has_available_worker = state.has_available_worker;
   previous.has_busy_worker = state.has_busy_worker;
   previous.compute_load = state.compute_load;

@@ -20,7 +20,13 @@ class LinkStateDatabase {
   // Publishes this machine's state, whose identity fields are ignored, without the sessions that
   // the neighbors have ended. Returns true if it changed.
   bool SetLocalState(LinkState state);
-  // Takes a state from the neighbor behind `port`. Returns true if it is new. Throws CorruptData.
+  // Takes the address of each machine's host, and discards the states of replaced hosts.
+  void SetHostAddresses(std::vector<HostAddress> addresses);
+  [[nodiscard]] const HostAddress& GetHostAddress(MachineId machine) const {
+    return host_addresses_[machine];
+  }
+  // Takes a state from the neighbor behind `port`, unless its host has been replaced. Returns true
+  // if it is new. Throws CorruptData.
   bool MergeState(Port port, const LinkState& state);
   // A new connection gets all states.
   void HandleLinkUp(Port port);
@@ -65,6 +71,7 @@ class LinkStateDatabase {
   const Topology& topology_;
   const MachineId machine_;
   std::vector<LinkState> states_;
+  std::vector<HostAddress> host_addresses_;  // Per machine.
   std::array<MachineSet, kPortCount> updated_machines_;
   std::array<std::uint32_t, kPortCount> closed_sessions_{};  // The latest that each neighbor ended.
   std::uint64_t link_change_count_ = 0;

@@ -51,5 +51,39 @@ TEST_F(LinkStateDatabaseTest, SupersedesStateOfOwnEarlierIncarnation) {
   EXPECT_EQ(database_.GetState(0).version, 41);
 }
 
+LinkState MakeHostState(MachineId machine, std::uint64_t version, const HostAddress& host) {
+  LinkState state{.machine = machine, .incarnation = 7, .version = version, .host = host};
+  state.capacities.fill(1);
+  state.sessions[1] = 9;
+  return state;
+}
+
+TEST_F(LinkStateDatabaseTest, DiscardsStatesOfReplacedHost) {
+  EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 3, {1, "10.0.0.1", 1})));
+  EXPECT_EQ(database_.FindComponent().GetCount(), 2);
+  std::vector<HostAddress> addresses(27);
+  addresses[1] = {1, "10.0.0.2", 2};
+  database_.SetHostAddresses(addresses);
+  EXPECT_FALSE(database_.MergeState(2, MakeHostState(1, 4, {1, "10.0.0.1", 1})));
+  EXPECT_EQ(database_.FindComponent().GetCount(), 1);
+  // The replacement is undone.
+  EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 1, {1, "10.0.0.1", 3})));
+  EXPECT_EQ(database_.FindComponent().GetCount(), 2);
+}
+
+TEST_F(LinkStateDatabaseTest, PrefersStateOfSpareToHigherVersion) {
+  EXPECT_TRUE(database_.MergeState(2, MakeHostState(1, 1, {1, "10.0.0.2", 2})));
+  EXPECT_FALSE(database_.MergeState(2, MakeHostState(1, 50, {1, "10.0.0.1", 1})));
+  EXPECT_EQ(database_.GetState(1).host.ip, "10.0.0.2");
+}
+
+TEST_F(LinkStateDatabaseTest, SupersedesLaterGenerationOnlyAtOwnAddress) {
+  database_.SetHostAddresses(std::vector<HostAddress>(27, {0, "10.0.0.1", 0}));
+  EXPECT_TRUE(database_.MergeState(0, MakeHostState(0, 40, {0, "10.0.0.1", 1})));
+  EXPECT_FALSE(database_.MergeState(0, MakeHostState(0, 50, {0, "10.0.0.2", 2})));
+  EXPECT_EQ(database_.GetState(0).host, (HostAddress{0, "10.0.0.1", 1}));
+  EXPECT_EQ(database_.GetState(0).version, 41);
+}
+
 }  // namespace
 }  // namespace hulmesh

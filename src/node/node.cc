@@ -36,6 +36,20 @@ Node::Node(const ClusterConfig& config, const NodeOptions& options, NodeEnvironm
 
 Node::~Node() = default;
 
+void Node::SetHostAddresses(std::vector<HostAddress> addresses, Time now) {
+  parts_->now = now;
+  parts_->has_control_input = true;
+  const ClusterState& state = parts_->state;
+  for (Port port = 0; port < kPortCount; ++port) {
+    if (parts_->monitor.GetSession(port) == 0) continue;
+    const MachineId neighbor =
+        state.config.topology.GetEndpoint(MakeLinkId(state.machine, port)).machine;
+    if (state.link_states.GetHostAddress(neighbor).IsReplacedBy(addresses.at(neighbor)))
+      ResetLink(port, LogLevel::kInfo, "the neighbor's host has been replaced");
+  }
+  parts_->control.SetHostAddresses(std::move(addresses));
+}
+
 // A path that drops large packets passes handshakes and link states, and its connections stall once
 // they carry tokens. So a link to another host is live again only after a probe, whichever end has
 // closed the stalled connection.

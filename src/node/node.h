@@ -88,6 +88,10 @@ class Node {
   Node& operator=(const Node&) = delete;
   ~Node();
 
+  // Takes the address of each machine's host: before any input, and after each change. A cluster
+  // of one host needs no call.
+  void SetHostAddresses(std::vector<HostAddress> addresses, Time now);
+
   // A connection has completed a two-way handshake. Both ends pass the same nonzero `session`,
   // which differs from that of earlier connections. A link delivers bytes in order.
   void HandleLinkUp(Port port, std::uint32_t session, Time now);

@@ -8,6 +8,7 @@
 #include "base/serialization.h"
 #include "protocol/cluster_status.h"
 #include "protocol/epoch_record.h"
+#include "protocol/host_address.h"
 
 // Messages between the control planes of machines: one ControlMessageType byte and the fields.
 namespace hulmesh {
@@ -48,9 +49,10 @@ struct LinkState {
   std::array<std::uint32_t, kPortCount> sessions{};  // 0 for a link that is down.
   std::array<float, kPortCount> capacities{};        // Measured fraction of the nominal rate.
   ComputeLoad compute_load;
+  HostAddress host;
   HULMESH_FIELDS(machine, incarnation, version, has_resigned, has_available_worker, has_busy_worker,
                  has_worker_callback, silent_ports, suspected_ports, held_down_ports, slow_ports,
-                 sessions, capacities, compute_load)
+                 sessions, capacities, compute_load, host)
   bool operator==(const LinkState&) const = default;
 };
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "protocol/host_address.h"
 
 // The subset of etcd's transactions that the nodes use. Keys are relative to the cluster's prefix.
 namespace hulmesh {
@@ -28,6 +29,8 @@ struct StoreRequest {
   std::vector<KeyValue> puts;
   std::vector<KeyRange> deletions;
   std::vector<KeyRange> reads;  // Executed after the writes, whether or not the condition holds.
+  // `condition` also fails if a spare has replaced one of these hosts.
+  std::vector<HostAddress> member_hosts;
 };
 
 enum class StoreStatus : std::uint8_t {

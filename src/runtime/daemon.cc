@@ -71,6 +71,7 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
         polling_(poller_.GetLayout().nodes_per_cpu, is_short_of_cpus_),
         node_(config_, options_, *this, disk_, ReadClock()) {
     links_.LoadFaults();
+    SetHostAddresses(deployment_);
   }
 
   // Waits for input or a deadline, reads all sockets, polls the node, and writes to all sockets.
@@ -145,6 +146,20 @@ class Daemon final : public NodeEnvironment, public ClientServer::Handler {
     RequireUnreplacedHost(*deployment);
     links_.SetDeployment(*deployment);
     etcd_.SetDeployment(*deployment);
+    SetHostAddresses(*deployment);
+  }
+
+  void SetHostAddresses(Deployment deployment) {
+    if (deployment.host_ips.size() == 1) return;
+    if (deployment.has_unpublished_address)  // The generation is that of the previous address.
+      deployment.host_generations.erase(deployment.local_host_index);
+    std::vector<HostAddress> addresses;
+    for (MachineId machine = 0; machine < config_.GetMachineCount(); ++machine) {
+      const int host = GetHostIndex(config_, machine);
+      addresses.push_back({static_cast<std::uint32_t>(host), deployment.host_ips.at(host),
+                           deployment.host_generations[host]});
+    }
+    node_.SetHostAddresses(std::move(addresses), ReadClock());
   }
 
   void PreparePollSet() {

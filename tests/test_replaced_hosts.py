@@ -1,0 +1,86 @@
+"""A replacement takes effect although hosts cannot read or save its record."""
+
+import contextlib
+import fcntl
+
+import pytest
+
+import hulmesh
+from python_support import make_batches, wait_until
+
+FIVE_HOSTS = {"a": "z=0 etcd", "b": "z=1", "c": "z=2", "d": "z=3", "e": "z=4"}
+
+
+def start_ring(create_hosts, **options):
+    hosts = create_hosts(**FIVE_HOSTS, **options)
+    hosts.start_all()
+
+    def has_saved_records(name):
+        deployment = hosts.read_deployment(name)
+        return (
+            [4, 1] in deployment["host_generations"]
+            and deployment["etcd_cluster_id"]
+            and not deployment["has_unchecked_settings"]
+        )
+
+    wait_until(lambda: all(map(has_saved_records, FIVE_HOSTS)))
+    return hosts
+
+
+def wait_until_member_count(hosts, member_count):
+    wait_until(lambda: hosts.get_status().get("member_count") == member_count)
+
+
+@contextlib.contextmanager
+def block_deployment_updates(hosts, names):
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            lock_file = stack.enter_context(open(hosts.directory / name / "deployment.lock"))
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+def run_unavailable_step(hosts):
+    """Returns the error message of a step on host d."""
+    with (
+        pytest.raises(hulmesh.Unavailable) as error,
+        hulmesh.connect(hosts.directory / "d", [3], timeout=4) as client,
+    ):
+        client.exchange(make_batches(client, 5))
+    return str(error.value)
+
+
+@pytest.mark.parametrize("outdated_hosts", ["de", "abcde"])
+def test_replaced_host_does_not_rejoin_through_an_outdated_neighbor(create_hosts, outdated_hosts):
+    hosts = start_ring(create_hosts)
+    hosts.run("d", "down")
+    wait_until_member_count(hosts, 4)
+    with block_deployment_updates(hosts, outdated_hosts):
+        hosts.change_address("d")
+        hosts.start("d", "--no-wait", directory_name="spare")
+        wait_until(lambda: not hosts.read_deployment("spare")["has_unpublished_address"])
+        hosts.run("spare", "down")
+        hosts.run("d", "fault", "restart", "--machine=3")
+        wait_until(lambda: "accepts connections" not in run_unavailable_step(hosts))
+        assert hosts.read_deployment("d")["successor_ip"] == ""
+    wait_until(lambda: hosts.read_deployment("d")["successor_ip"] == hosts.addresses["d"])
+    hosts.run("spare", "up")
+    wait_until_member_count(hosts, 5)
+    hosts.assert_stored(*hosts.run_step("spare"))
+
+
+def test_spare_joins_neighbors_with_full_disks(create_hosts):
+    hosts = start_ring(create_hosts, torus="1x2x5")
+    paths = [hosts.directory / name / "deployment.json.staged.new" for name in "ce"]
+    for path in paths:
+        path.symlink_to("/dev/full")
+    hosts.run("d", "down")
+    previous_address = hosts.addresses["d"]
+    hosts.change_address("d")
+    hosts.start("d", "--timeout=60", directory_name="spare")
+    hosts.wait_until_healthy()
+    hosts.assert_stored(*hosts.run_step("spare"))
+    assert hosts.read_deployment("c")["host_ips"][3] == previous_address
+    for path in paths:
+        path.unlink()
+    wait_until(lambda: hosts.read_deployment("c")["host_ips"][3] == hosts.addresses["d"])
