@@ -4,6 +4,7 @@ import contextlib
 import signal
 import subprocess
 import sys
+import threading
 
 import pytest
 
@@ -172,3 +173,15 @@ def test_rebalancer_replaces_an_exited_process_beside_an_absent_one(tmp_path, fa
         else:
             cluster.inject_fault("restart", machine=1)
         assert_first_logits_match(model, slice(0))
+
+
+def test_close_does_not_wait_for_an_exited_process_whose_experts_have_moved(tmp_path):
+    with start_job(tmp_path, is_negated=False) as (cluster, model, owner):
+        # The final step awaits a rank that has never connected.
+        wait_until(lambda: not any(job["awaited_ranks"] for job in cluster.get_status()["jobs"]))
+        owner.kill()
+        wait_until(lambda: 1 in cluster.get_status()["absent_workers"])
+        model.expert_parallelism.client.apply_placement([[*range(8), *[-1] * 24]])
+        thread = threading.Thread(target=model.expert_parallelism.close, daemon=True)
+        thread.start()
+        wait_until(lambda: not thread.is_alive())

@@ -217,7 +217,7 @@ class PeerProcesses:
                 return True
             now = time.monotonic()
             if status is None or any(
-                rank in status["dead_machines"] or rank not in status["absent_workers"]
+                rank in status["dead_machines"] or self._may_have_worker(status, rank)
                 for rank in ranks
             ):
                 uncertain_time = now
@@ -225,6 +225,27 @@ class PeerProcesses:
                 break
             time.sleep(min(_RECONNECT_TIMEOUT, max(_RETURN_POLL_SECONDS, (now - start_time) / 10)))
         return False
+
+    def _may_have_worker(self, status: dict[str, Any], rank: int) -> bool:
+        """The status lists no absent worker for a machine without experts."""
+        if rank in status["absent_workers"]:
+            return False
+        if any(
+            (job["model_id"], job["ranks"]) == (self._model_id, [rank]) for job in status["jobs"]
+        ):
+            return True
+        rows = self._try_read_slots()
+        return rows is None or any((row[rank] >= 0).any() for row in rows)
+
+    def _try_read_slots(self) -> list[Any] | None:
+        """Returns an array [machines, slots] for each row of the placement."""
+        with (
+            contextlib.suppress(Error),
+            connect(self._state_dir, timeout=_RECONNECT_TIMEOUT) as observer,
+        ):
+            shape = (observer.settings.machine_count, -1)
+            return [np.reshape(row, shape) for row in observer.get_placement()]
+        return None
 
     def _list_jobs(self, status: dict[str, Any] | None) -> list[dict[str, Any]]:
         jobs = [] if status is None else status["jobs"]
