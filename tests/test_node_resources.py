@@ -148,6 +148,77 @@ with hulmesh.connect(directory, range(2)) as client:
     run_in_namespace(hulmesh_path, script)
 
 
+@pytest.mark.parametrize("command", ["fault", "node"])
+def test_node_restarts_on_a_disk_without_a_free_byte(hulmesh_path, command):
+    script = (
+        f"command = {command!r}"
+        + """
+import json, os
+def count_members():
+    output = subprocess.run([program, "status", "--json", "--state-dir", directory],
+                            stdout=subprocess.PIPE).stdout
+    return json.loads(output).get("member_count")
+
+batches = make_batches(client, 8)
+step = client.exchange(batches).step
+client.close()
+run_program("fault", "kill", "--machine=5")
+wait_until(lambda: count_members() == 7)
+os.unlink(f"{machines}/5/pid")  # Any other writer can take the block that its replacement frees.
+with open(f"{machines}/0/filler", "wb") as file:
+    os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(machines).free)
+if command == "fault":
+    run_program("fault", "restart", "--machine=5")
+else:
+    node = subprocess.Popen([program, "node", "--machine=5", "--state-dir", directory])
+wait_until(lambda: count_members() == 8)
+with hulmesh.connect(directory, []) as client:
+    assert_results_equal({5: client.fetch(step, 5)}, {5: batches[5]})
+"""
+    )
+    flags = ("--copies=1", "--allow-faults")
+    run_in_namespace(hulmesh_path, SHARED_DISK_PRELUDE + script, 128 << 20, *flags)
+
+
+def test_supervised_processes_restart_on_a_full_disk(hulmesh_path):
+    script = """
+import shutil, subprocess, sys
+from pathlib import Path
+import hulmesh
+from python_support import assert_results_equal, make_batches, wait_until
+
+program, directory = sys.argv[1:]
+def start_program(*arguments):
+    return subprocess.Popen([program, *arguments, "--state-dir", directory])
+
+def start_processes():
+    processes = [start_program("etcd", f"--member={index}") for index in range(3)]
+    processes += [start_program("node", f"--machine={index}") for index in range(2)]
+    def is_serving():
+        assert [process.poll() for process in processes] == [None] * 5
+        return start_program("status", "--check").wait() == 0
+    wait_until(is_serving)
+    return processes
+
+parent = Path(directory).parent
+subprocess.run(["mount", "-ttmpfs", "-osize=2g", "tmpfs", parent], check=True)
+flags = ["--torus=2x1x1", "--experts=2", "--top-k=1", "--hidden=64", "--link-rate=unlimited"]
+assert start_program("up", "--prepare-only", *flags).wait() == 0
+processes = start_processes()
+with hulmesh.connect(directory, range(2)) as client:
+    batches = make_batches(client, 8)
+    step = client.exchange(batches).step
+for process in processes:
+    process.kill()
+    process.wait()
+subprocess.run(["fallocate", f"-l{shutil.disk_usage(parent).free}", parent / "filler"], check=True)
+start_processes()
+with hulmesh.connect(directory, []) as client:
+    assert_results_equal({rank: client.fetch(step, rank) for rank in batches}, batches)
+"""
+    run_in_namespace(hulmesh_path, script)
+
+
 def test_idle_connections_leave_a_node_the_descriptors_for_its_files():
     with (
         start_small_cluster("2x1x1", hidden=1024) as cluster,

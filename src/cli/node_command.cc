@@ -7,6 +7,7 @@
 #include "cluster/cluster_processes.h"
 #include "cluster/host_addresses.h"
 #include "cluster/process.h"
+#include "cluster/start_reserve.h"
 #include "runtime/cluster_log.h"
 #include "runtime/daemon.h"
 
@@ -28,6 +29,7 @@ int RunNode(const NodeArguments& arguments) {
   Require(std::filesystem::exists(state_directory.GetMachineDirectory(*machine)),
           "state directory {} has no machine {}; create it with `hulmesh up --prepare-only`",
           state_directory.GetRoot().native(), *machine);
+  if (!FindProcess(state_directory.GetNodePidPath(*machine))) UpdateNodeReserve(state_directory);
   if (ClaimPidFile(state_directory.GetNodePidPath(*machine))) {
     UpdateDeployment(state_directory, ResolveHostAddresses);  // Otherwise `up` has done so.
   }

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "cluster/process.h"
+#include "cluster/start_reserve.h"
 
 namespace hulmesh {
 namespace {
@@ -40,6 +41,7 @@ ProcessList ListMissingProcesses(const StateDirectory& state_directory, ProcessL
 // The canonical path gives the process the program's name in place of "exe".
 void SpawnNode(const StateDirectory& state_directory, MachineId machine,
                const std::filesystem::path& executable) {
+  UpdateNodeReserve(state_directory);
   SpawnProcess({.arguments = {std::filesystem::canonical(executable), "node", "--state-dir",
                               state_directory.GetRoot(), "--machine", std::to_string(machine)},
                 .log_path = state_directory.GetLogPath(),

@@ -15,6 +15,7 @@
 #include "cluster/etcd_pairing.h"
 #include "cluster/host_addresses.h"
 #include "cluster/process.h"
+#include "cluster/start_reserve.h"
 #include "cluster/state_changes.h"
 #include "deployment/credentials.h"
 #include "deployment/deployment.h"
@@ -451,6 +452,7 @@ bool HasOutdatedCredentials(const StateDirectory& state_directory, int member) {
 }
 
 void RunEtcdMember(const StateDirectory& state_directory, int member) {
+  if (!FindProcess(state_directory.GetEtcdPidPath(member))) UpdateEtcdReserves(state_directory);
   fmt::print(stderr, "{} member {}\n", kEtcdStartPrefix, member);
   Deployment deployment = LoadDeployment(state_directory);
   if (member >= 0 && member < kEtcdMemberCount && HasEtcdData(state_directory, member)) {

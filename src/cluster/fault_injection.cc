@@ -9,6 +9,7 @@
 #include "cluster/etcd_member.h"
 #include "cluster/node_probe.h"
 #include "cluster/process.h"
+#include "cluster/start_reserve.h"
 #include "cluster/state_changes.h"
 #include "deployment/deployment.h"
 #include "link/link_fault.h"
@@ -43,6 +44,7 @@ void RestartProcess(const StateDirectory& state_directory, const Fault& fault,
                     const std::filesystem::path& executable) {
   if (fault.etcd_member) {
     if (fault.wipes_disk) WipeEtcdMember(state_directory, *fault.etcd_member);
+    UpdateEtcdReserves(state_directory);
     SpawnEtcdMember(state_directory, *fault.etcd_member, executable);
   } else {
     if (fault.wipes_disk) RemoveDirectoryTree(state_directory.GetDataDirectory(fault.machine));

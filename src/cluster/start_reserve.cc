@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
+#include "cluster/etcd_member.h"
 #include "io/file_descriptor.h"
 
 namespace hulmesh {
@@ -22,10 +25,11 @@ std::filesystem::path GetReservePath(const StateDirectory& state_directory) {
 std::vector<std::filesystem::path> ListEtcdReservePaths(const StateDirectory& state_directory) {
   std::vector<std::filesystem::path> paths;
   std::error_code ignored;
-  for (const auto& member :
-       std::filesystem::directory_iterator(state_directory.GetEtcdRoot(), ignored)) {
-    if (std::filesystem::exists(member.path() / "data", ignored)) {
-      paths.push_back(member.path() / "reserve");
+  for (int member = 0; member < kEtcdMemberCount; ++member) {
+    const std::filesystem::path directory = state_directory.GetEtcdDirectory(member);
+    if (std::filesystem::exists(directory / "data", ignored) ||
+        (std::filesystem::exists(directory, ignored) && IsNewEtcdMember(state_directory, member))) {
+      paths.push_back(directory / "reserve");
     }
   }
   return paths;
@@ -34,6 +38,24 @@ std::vector<std::filesystem::path> ListEtcdReservePaths(const StateDirectory& st
 void AllocateFile(const std::filesystem::path& path, off_t size) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   std::ignore = posix_fallocate(file.Get(), 0, size);
+}
+
+off_t GetNodeReserveBytes(const StateDirectory& state_directory) {
+  return kBaseBytes + kBytesPerMachine * std::ssize(ListLocalMachines(state_directory));
+}
+
+// Returns false if the directory of `path` is absent.
+bool LacksSpace(const std::filesystem::path& path, std::uint64_t required_bytes) {
+  std::error_code ignored;
+  return std::filesystem::space(path.parent_path(), ignored).available < required_bytes;
+}
+
+void CreateEtcdReserves(const std::vector<std::filesystem::path>& paths) {
+  for (const std::filesystem::path& path : paths) {
+    // The running members need the released space more than the next start does.
+    if (LacksSpace(path, (paths.size() + 1) * kEtcdReserveBytes)) return;
+    AllocateFile(path, kEtcdReserveBytes);
+  }
 }
 
 }  // namespace
@@ -45,16 +67,27 @@ void ReleaseStartReserve(const StateDirectory& state_directory) {
 
 // A cluster that serves on a full disk has no reserve until a later start finds the space.
 void CreateStartReserve(const StateDirectory& state_directory) {
-  AllocateFile(GetReservePath(state_directory),
-               kBaseBytes + kBytesPerMachine * std::ssize(ListLocalMachines(state_directory)));
-  const std::vector<std::filesystem::path> paths = ListEtcdReservePaths(state_directory);
-  for (const std::filesystem::path& path : paths) {
-    // The running members need the released space more than the next start does.
-    if (std::filesystem::space(path.parent_path()).available <
-        (paths.size() + 1) * kEtcdReserveBytes)
-      return;
-    AllocateFile(path, kEtcdReserveBytes);
+  AllocateFile(GetReservePath(state_directory), GetNodeReserveBytes(state_directory));
+  CreateEtcdReserves(ListEtcdReservePaths(state_directory));
+}
+
+void UpdateNodeReserve(const StateDirectory& state_directory) {
+  const std::filesystem::path path = GetReservePath(state_directory);
+  const off_t size = GetNodeReserveBytes(state_directory);
+  if (LacksSpace(path, size)) {
+    std::filesystem::remove(path);
+  } else if (!LacksSpace(path, 3 * size)) {  // Other nodes may still need a released reserve.
+    AllocateFile(path, size);
   }
+}
+
+void UpdateEtcdReserves(const StateDirectory& state_directory) {
+  const std::vector<std::filesystem::path> paths = ListEtcdReservePaths(state_directory);
+  if (std::ranges::none_of(paths, [&](const std::filesystem::path& path) {
+        return LacksSpace(path, paths.size() * kEtcdReserveBytes);
+      }))
+    return CreateEtcdReserves(paths);
+  for (const std::filesystem::path& path : paths) std::filesystem::remove(path);
 }
 
 }  // namespace hulmesh

@@ -13,5 +13,9 @@ inline constexpr std::uint64_t kEtcdReserveBytes = 80 << 20;
 void ReleaseStartReserve(const StateDirectory& state_directory);
 // Does nothing if the disk is full.
 void CreateStartReserve(const StateDirectory& state_directory);
+// For a process that starts without `up`. Both release its reserve if the disk is full, and create
+// it otherwise.
+void UpdateNodeReserve(const StateDirectory& state_directory);
+void UpdateEtcdReserves(const StateDirectory& state_directory);
 
 }  // namespace hulmesh
