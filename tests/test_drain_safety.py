@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -87,10 +88,10 @@ def test_crash_during_the_drain_makes_it_unsafe(run_hulmesh, torus, drained, kil
         client.close(wait=False)
 
 
-def test_dead_machine_with_an_old_unclaimed_result_is_not_safe_to_stop(run_hulmesh):
-    with start_small_cluster(copies=1, replicas=2, allow_faults=True) as cluster:
-        # The client of rank 7 stops before its step can complete.
-        program = f"""
+def commit_old_unclaimed_result(cluster):
+    """Returns a step beyond --retain-steps whose result of rank 7 no client has received."""
+    # The client of rank 7 stops before its step can complete.
+    program = f"""
 import hulmesh, os, signal
 from python_support import make_batches
 client = hulmesh.connect({str(cluster.state_dir)!r}, [7], world=[0, 7])
@@ -99,18 +100,24 @@ pending = client.submit(make_batches(client, 8))
 pending.get_outputs()
 os.kill(os.getpid(), signal.SIGSTOP)
 """
-        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-        with subprocess.Popen([sys.executable, "-c", program], env=environment) as peer:
-            try:
-                with cluster.connect([0], world=[0, 7]) as client:
-                    client.exchange(make_batches(client, 8))
-                    os.waitpid(peer.pid, os.WUNTRACED)
-                    step = client.exchange(make_batches(client, 8)).step
-            finally:
-                peer.kill()
-        with cluster.connect([0]) as client:
-            for _ in range(20):
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    with subprocess.Popen([sys.executable, "-c", program], env=environment) as peer:
+        try:
+            with cluster.connect([0], world=[0, 7]) as client:
                 client.exchange(make_batches(client, 8))
+                os.waitpid(peer.pid, os.WUNTRACED)
+                step = client.exchange(make_batches(client, 8)).step
+        finally:
+            peer.kill()
+    with cluster.connect([0]) as client:
+        for _ in range(20):
+            client.exchange(make_batches(client, 8))
+    return step
+
+
+def test_dead_machine_with_an_old_unclaimed_result_is_not_safe_to_stop(run_hulmesh):
+    with start_small_cluster(copies=1, replicas=2, allow_faults=True) as cluster:
+        step = commit_old_unclaimed_result(cluster)
         cluster.inject_fault("kill", machine=7)
         wait_for_member_count(cluster, 7)
         command = ("drain", "--state-dir", cluster.state_dir, "--machines", 7)
@@ -206,12 +213,44 @@ def test_undrain_gives_no_other_expert_to_a_worker_without_a_callback(
             assert list_expert_sets(client)[0] == (set() if later_drains else {6})
 
 
-@pytest.mark.xfail(reason="OP79: nothing records that a drain has finished", strict=True)
 def test_drain_can_be_repeated_after_the_machines_have_stopped(run_hulmesh):
     with start_small_cluster(allow_faults=True) as cluster:
+        step = commit_old_unclaimed_result(cluster)
         command = ("drain", "--state-dir", cluster.state_dir, "--machines", "6-7")
         run_hulmesh(*command)
         for machine in (6, 7):
             cluster.inject_fault("kill", machine=machine)
         wait_for_member_count(cluster, 6)
         assert run_hulmesh(*command, check=False).returncode == 0
+        with cluster.connect([]) as client:
+            assert len(client.fetch(step, 7).output) == 8
+
+
+def test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_wiped(run_hulmesh):
+    with start_small_cluster(replicas=3, allow_faults=True) as cluster:
+        step = commit_old_unclaimed_result(cluster)
+        holder = 6  # It and machine 7 have the copies.
+        machines_directory = cluster.state_dir / "machines"
+        process_ids = [
+            int((machines_directory / f"{machine}/pid").read_text().split()[0])
+            for machine in (7, holder)
+        ]
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for process_id in process_ids:
+                os.kill(process_id, signal_number)
+        wait_for_member_count(cluster, 6)
+        run_hulmesh("fault", "--state-dir", cluster.state_dir, "restart", "--machine=7", "--wipe")
+        wait_for_member_count(cluster, 7)
+        with cluster.connect([]) as client:
+            with pytest.raises(hulmesh.Error, match=rf"\[{holder}\]"):
+                client.fetch(step, 7, timeout=10)
+            command = ("drain", "--state-dir", cluster.state_dir, "--machines", holder)
+            process = run_hulmesh(*command, "--timeout=30", check=False)
+            assert process.returncode == 1 and "unclaimed results" in process.stderr, process
+
+            cluster.inject_fault("restart", machine=holder)
+            wait_for_member_count(cluster, 8)
+            run_hulmesh(*command)
+            cluster.inject_fault("kill", machine=holder)
+            wait_for_member_count(cluster, 7)
+            assert len(client.fetch(step, 7).output) == 8

@@ -14,13 +14,20 @@ As in OP44, the count of lost results omits such a result.
 
 ## Fix
 
-If one of its machines is absent, `drain` succeeds only if the absent machines span too few machines, hosts or racks to hold all copies of a result.
+The log records each complete repair, and the machines that leave or restart until the next. If those could hold all copies of a result, under a membership of
+that time, `drain` refuses the absent ones. After a dropped copy, one machine is enough.
+
+## Failed attempts
+
+Comparing only the currently absent machines with `--copies` missed a holder that had returned with an empty disk, and caused OP79.
 
 ## Cost
 
-Otherwise it moves the experts and exits with 1, even if no such result exists. That includes each dead machine with `--copies 1`.
-A result that an earlier fault had left with fewer copies is still not seen.
+One log entry after each change of the members. `drain` moves the experts and exits with 1 even if no such result exists, until the machine's older steps are released or expire.
+That includes each dead machine with `--copies 1`, and an undrained one that does not return after a restart of the cluster.
+A corrupt copy counts only once the root has recorded its removal, so one that is dropped just before its tracker dies is not seen.
 
 ## Test
 
-`test_dead_machine_with_an_old_unclaimed_result_is_not_safe_to_stop` in `tests/test_drain_safety.py`.
+`test_dead_machine_with_an_old_unclaimed_result_is_not_safe_to_stop` and `test_dead_machine_is_not_safe_to_stop_if_the_other_copy_was_wiped` in
+`tests/test_drain_safety.py`, and `SoleHoldersTest`.

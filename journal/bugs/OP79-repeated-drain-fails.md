@@ -14,9 +14,13 @@ OP69 counts all absent machines, and the log does not say whether a machine's dr
 
 ## Fix
 
-Open, and not attempted. Exempting drained machines would undo OP69, whose machine is drained too. A record of a finished drain would have to end whenever
-fewer than `--copies` members are in service, since drained ones then take copies again.
+The log records the end of each repair (OP69), and `drain` waits for that record. A machine that was drained by then has no needed copy, unless
+fewer than `--copies` members have been in service since.
+
+## Cost
+
+`drain` waits for one more transaction of etcd.
 
 ## Test
 
-`test_drain_can_be_repeated_after_the_machines_have_stopped` in `tests/test_drain_safety.py` is an expected failure.
+`test_drain_can_be_repeated_after_the_machines_have_stopped` in `tests/test_drain_safety.py`, and `SoleHoldersTest`.

@@ -9,7 +9,6 @@
 #include "monitor/diagnosis.h"
 #include "monitor/stop_effects.h"
 #include "placer/placement_repair.h"
-#include "replication/holder_policy.h"
 #include "topology/text_parsing.h"
 
 namespace hulmesh {
@@ -153,14 +152,11 @@ class Drainer {
               [&] { return IsSafeToStop(); });
     // Others may have failed during the wait. With too few in service, no copy needs a repair.
     CheckRemainingMachines();
-    // No count has the older unclaimed results whose copies are all on absent machines.
-    const MachineSet absent =
-        MachineSet::MakeFull(snapshot_.config.GetMachineCount()) - status_.members;
-    Require<Error>(machines_.IsSubsetOf(status_.members) ||
-                       !HolderPolicy(snapshot_.config).IsFullyReplicated(absent.ToVector()),
-                   "the absent machines {} may have all --copies={} of unclaimed results; start "
-                   "them first, or keep their data",
-                   absent.ToString(), snapshot_.config.copy_count);
+    const MachineSet holders = machines_ & status_.sole_holders.value();
+    Require<Error>(holders.IsEmpty(),
+                   "the absent machines {} may have the last copy of unclaimed results; start "
+                   "them first, or keep their data for the time of --retain-unclaimed",
+                   holders.ToString());
   }
 
   void PrepareEtcdStop(int host_index) {
@@ -176,7 +172,7 @@ class Drainer {
     // A result whose copies are all on evicted machines counts as lost, and not as one to repair.
     return machines_.IsSubsetOf(status_.drained) && !machines_.Contains(status_.root) &&
            (machines_ & status_.required_hosts).IsEmpty() && status_.suspected.IsEmpty() &&
-           counts && counts->repair_count == 0 &&
+           counts && counts->repair_count == 0 && status_.sole_holders &&
            (machines_.IsSubsetOf(status_.members) || counts->lost_count == 0);
   }
 

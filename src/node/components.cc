@@ -135,6 +135,7 @@ void ControlAdapter::AddStatus(ClusterStatus& status) const {
   node_.jobs.AddStatus(status);
   if (node_.state.IsRoot()) {
     status.result_counts = node_.store->GetClusterCounts();
+    status.sole_holders = node_.store->FindSoleHolders();
     status.slow_disks = node_.store->GetSlowDisks();
     node_.placement_monitor.AddStatus(node_.now, status);
   }

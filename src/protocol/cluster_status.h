@@ -153,12 +153,15 @@ struct ClusterStatus {
   std::vector<MachineSet> model_hosts;
   std::uint64_t skipped_step_count =
       0;  // The part of `decided_step_count` that recoveries skipped.
+  // The absent machines that may have the last copy of a result that `result_counts` omits. Has no
+  // value until the log has recorded the end of the repair.
+  std::optional<MachineSet> sole_holders;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_disks, jobs, failed_step_count, token_count, refused_token_count, step_times,
                  recent_steps, links, expert_counts, layers, placement_changes,
                  is_loading_placement, required_hosts, cluster_id, etcd_answer_age_seconds,
-                 model_hosts, skipped_step_count)
+                 model_hosts, skipped_step_count, sole_holders)
 };
 
 }  // namespace hulmesh

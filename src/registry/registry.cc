@@ -10,6 +10,7 @@ struct EntryApplier {
     const MachineSet previous_members = std::exchange(registry.members, record.GetMembers());
     registry.cluster_id = record.cluster_id;
     registry.epoch = record.epoch;
+    registry.repairs.AddEpoch(registry.epochs.GetLatestRecord(), record);
     registry.epochs.AppendEpoch(record);
     registry.placements.SetDraining(record.drained, registry.workers);
     registry.static_experts.SetDraining(record.drained);
@@ -90,6 +91,10 @@ struct EntryApplier {
   void operator()(const ResultRetentionUpdated& entry) const {
     registry.results.ApplyEntry(entry, registry.members);
   }
+  void operator()(const RepairCompleted& entry) const {
+    registry.repairs.ApplyEntry(entry, registry.epochs.GetLatestRecord());
+  }
+  void operator()(const RepairResumed& /*entry*/) const { registry.repairs.MergePeriods(); }
   void operator()(const CommitDelayed& /*entry*/) const {}
   void operator()(const RetentionAdvanced& entry) const {
     registry.retention.ApplyEntry(

@@ -6,6 +6,7 @@
 #include "registry/epoch_history.h"
 #include "registry/job_table.h"
 #include "registry/placement_table.h"
+#include "registry/repair_history.h"
 #include "registry/result_retention.h"
 #include "registry/retention_table.h"
 #include "registry/static_expert_table.h"
@@ -19,7 +20,8 @@ using LogEntry =
                  CallRejected, JobEnded, WorkersDetached, ServingTimeAdvanced, PlacementStaged,
                  PlacementPrepared, PlacementSwitched, PlacementAbandoned, PlacementRetired,
                  RetentionAdvanced, FormatUpgraded, ResultRetentionUpdated, CommitDelayed,
-                 MemberOutcomesPinned, JobDispatched, PlacementComputed>;
+                 MemberOutcomesPinned, JobDispatched, PlacementComputed, RepairCompleted,
+                 RepairResumed>;
 
 // Sums over all outcomes of format version 2.
 struct StepTotals {
@@ -52,6 +54,7 @@ struct Registry {
                  epoch, members, epochs, jobs, workers, placements, retention, results, totals)
   // Trailing fields of the snapshot.
   StaticExpertTable static_experts;
+  RepairHistory repairs;
 
   void ApplyEntry(const LogEntry& entry);
 };

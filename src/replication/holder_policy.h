@@ -26,6 +26,8 @@ class HolderPolicy {
   // Drained members hold no copies, unless too few others are left.
   void SetMembers(const MachineSet& members, const MachineSet& drained,
                   const LinkPredicate& is_down = {});
+  // Returns `holders` without the drained members that are to hold no copies.
+  [[nodiscard]] std::vector<MachineId> RemoveExcluded(std::span<const MachineId> holders) const;
   // Both compare with what the cluster is configured for, and with what its members allow.
   [[nodiscard]] bool IsFullyReplicated(std::span<const MachineId> holders) const;
   [[nodiscard]] bool IsSufficient(std::span<const MachineId> all_holders) const;
@@ -64,7 +66,6 @@ class HolderPolicy {
   [[nodiscard]] std::optional<MachineId> FindCandidate(
       std::span<const MachineId> all_holders, std::span<const MachineId> candidates,
       const std::function<bool(MachineId)>& is_usable) const;
-  [[nodiscard]] std::vector<MachineId> RemoveExcluded(std::span<const MachineId> holders) const;
   [[nodiscard]] int GetDomain(int level, MachineId machine) const;
   [[nodiscard]] DomainCounts CountDomains(std::span<const MachineId> machines) const;
   // Stops at the number of copies.

@@ -196,6 +196,9 @@ class ReplicatedResultStore final : public ResultStore {
   [[nodiscard]] std::optional<ResultCounts> GetClusterCounts() const override {
     return root_service_.GetClusterCounts();
   }
+  [[nodiscard]] std::optional<MachineSet> FindSoleHolders() const override {
+    return root_service_.FindSoleHolders();
+  }
   [[nodiscard]] MachineSet GetSlowDisks() const override { return root_service_.GetSlowDisks(); }
   [[nodiscard]] bool IsEtcdShortOfSpace() const override {
     return root_service_.IsEtcdShortOfSpace();

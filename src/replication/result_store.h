@@ -55,6 +55,8 @@ class ResultStore : public ResultWriter {
 
   // On the root: returns the counts of the current epoch, once all members have reported them.
   [[nodiscard]] virtual std::optional<ResultCounts> GetClusterCounts() const = 0;
+  // On the root: returns ClusterStatus::sole_holders.
+  [[nodiscard]] virtual std::optional<MachineSet> FindSoleHolders() const = 0;
   // On the root: returns the machines whose disks have recently delayed a step.
   [[nodiscard]] virtual MachineSet GetSlowDisks() const = 0;
   // On the root: returns whether a member has reported Disk::IsEtcdShortOfSpace.

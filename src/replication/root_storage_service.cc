@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "replication/sole_holders.h"
+
 namespace hulmesh {
 
 RootStorageService::RootStorageService(const ClusterConfig& config, const Registry& registry,
                                        StorePeers& peers)
-    : registry_(registry),
+    : config_(config),
+      registry_(registry),
       peers_(peers),
       limits_{static_cast<std::uint32_t>(config.GetRetainedStepCount(false)),
               static_cast<std::uint32_t>(config.GetRetainedStepCount(true))} {
@@ -19,6 +22,7 @@ RootStorageService::RootStorageService(const ClusterConfig& config, const Regist
 void RootStorageService::EndEpoch() {
   inventoried_members_ = {};
   reports_.clear();
+  repairing_members_ = {};
   releases_.clear();
   pins_.clear();
 }
@@ -35,6 +39,8 @@ void RootStorageService::HandleInventoryComplete(MachineId sender,
 
 void RootStorageService::HandleCountReport(MachineId sender, const CountReport& report) {
   reports_[sender] = report;
+  repairing_members_.Erase(sender);
+  if (report.counts.repair_count > 0) repairing_members_.Insert(sender);
   etcd_shortages_ = etcd_shortages_ & peers_.GetMemberSet();
   if (report.is_etcd_short_of_space) {
     etcd_shortages_.Insert(sender);
@@ -76,6 +82,21 @@ void RootStorageService::ProposeEntries(std::vector<LogEntry>& entries) {
   if (is_needed) entries.emplace_back(std::move(entry));
   entries.insert(entries.end(), pins_.begin(), pins_.end());
   pins_.clear();
+  ProposeRepairState(entries);
+}
+
+void RootStorageService::ProposeRepairState(std::vector<LogEntry>& entries) const {
+  if (registry_.epoch != peers_.GetEpoch() || reports_.empty()) return;
+  if (registry_.repairs.IsRepairComplete()) {
+    if (!repairing_members_.IsEmpty()) entries.emplace_back(RepairResumed{});
+  } else if (repairing_members_.IsEmpty() && reports_.size() == peers_.GetMembers().size()) {
+    entries.emplace_back(RepairCompleted{ComputeSoleHolders(config_, registry_)});
+  }
+}
+
+std::optional<MachineSet> RootStorageService::FindSoleHolders() const {
+  if (!registry_.repairs.IsRepairComplete()) return std::nullopt;
+  return FindHoldersOfUntrackedResults(registry_);
 }
 
 std::optional<ResultCounts> RootStorageService::GetClusterCounts() const {

@@ -26,6 +26,7 @@ class RootStorageService {
   // These have the contracts of the ResultStore methods with the same names.
   void ProposeEntries(std::vector<LogEntry>& entries);
   [[nodiscard]] std::optional<ResultCounts> GetClusterCounts() const;
+  [[nodiscard]] std::optional<MachineSet> FindSoleHolders() const;
   [[nodiscard]] MachineSet GetSlowDisks() const;
   [[nodiscard]] bool IsEtcdShortOfSpace() const { return !etcd_shortages_.IsEmpty(); }
 
@@ -36,12 +37,16 @@ class RootStorageService {
     std::optional<std::uint64_t> update_count;  // Of ResultRetention, once its entry is applied.
   };
 
+  void ProposeRepairState(std::vector<LogEntry>& entries) const;
+
+  const ClusterConfig& config_;
   const Registry& registry_;
   StorePeers& peers_;
   RetentionLimits limits_;
   MachineSet inventoried_members_;
   RangeSet decided_skipped_steps_;
   std::map<MachineId, CountReport> reports_;
+  MachineSet repairing_members_;  // Those whose report has a `repair_count`.
   MachineSet etcd_shortages_;  // The members that report one. It outlasts the reports of an epoch.
   std::vector<Release> releases_;
   std::vector<MemberOutcomesPinned> pins_;  // That are not proposed yet.
