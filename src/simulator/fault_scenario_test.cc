@@ -432,9 +432,15 @@ TEST_P(FaultScenarioTest, FailsDispatchWithoutTokensThatIsCancelledAfterItsBarri
 TEST_P(FaultScenarioTest, SendsTwoCallClientOnlyItsExpertsWhilePlacementAndRootChange) {
   StartRun(MakeWorkerSetup({.pass_length = 4, .is_two_call = true}));
   run_->requests.ScheduleRequests(100ms, /*placement_count=*/10);
-  RunUntilPoint(ProtocolPoint::kJobEntryProposed, 0);
+  // One of the random requests may drain machine 0, which then is no longer the root.
+  std::optional<MachineId> root;
+  GetCluster().on_protocol_point = [&](ProtocolPoint point, MachineId machine) {
+    if (point == ProtocolPoint::kJobEntryProposed) root = machine;
+  };
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return root.has_value(); }, 60s));
+  GetCluster().on_protocol_point = nullptr;
   scheduler_.RunFor(scheduler_.DrawDuration(10ms));
-  GetCluster().KillMachine(0);
+  GetCluster().KillMachine(root.value());
   scheduler_.RunFor(200ms);
   CheckRecovery();
   EXPECT_GT(run_->checker.history.GetPlacements().size(), 1);
