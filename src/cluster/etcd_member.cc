@@ -340,8 +340,9 @@ std::vector<std::string> MakeCommonArguments(const StateDirectory& state_directo
       // The largest supported quota, so that a database that has filled the default one shrinks.
       "--quota-backend-bytes=8589934592",
       "--max-wals=2",  // Of 64 MB each. etcd keeps any further one that it still needs.
-      fmt::format("--snapshot-count={}", snapshot_entry_count), "--max-txn-ops=4096",
-      "--max-request-bytes=10485760",
+      fmt::format("--snapshot-count={}", snapshot_entry_count),
+      // An epoch's transaction compares the log's head and one key for each host.
+      fmt::format("--max-txn-ops={}", kMaxMachineCount + 1), "--max-request-bytes=10485760",
       "--logger=zap",  // At the level "warn", etcd logs a line for each request to its gateway.
       "--log-level=error"};
 }
