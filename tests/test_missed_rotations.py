@@ -1,6 +1,7 @@
 """Each stage of a rotation has a way to the cluster's current credentials."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from python_support import wait_until
 
@@ -66,8 +67,14 @@ def test_old_credentials_do_not_return_with_a_neighbor_that_rotates_late(create_
     for name, machine in (("b", 3), ("c", 4)):
         hosts.run(name, "fault", "resume", f"--machine={machine}")
     hosts.assert_refused("b", "`hulmesh down`", "rotate", "--credentials", tmp_path / "new_keys")
+    hosts.create_credentials("next_keys")
+    with ThreadPoolExecutor() as executor:
+        rotation = executor.submit(hosts.rotate, "a", "next_keys")
+        arguments = ("rotate", "--credentials", tmp_path / "next_keys")
+        hosts.assert_refused("b", "`hulmesh down`", *arguments)
+        rotation.result()
     hosts.run("b", "down")
-    hosts.rotate("b", "new_keys")
+    hosts.rotate("b", "next_keys")
     hosts.run("b", "up")
     hosts.run_step("b")
     time.sleep(2)  # An epoch would admit host c by then.

@@ -179,3 +179,21 @@ def test_apply_keeps_results_exact_and_exclude_dead_ends_refusals(
             np.testing.assert_array_equal(client.exchange({0: batch})[0].output, expected)
             run_hulmesh(*place, "--output", path)
             assert (load_rows(path).reshape(8, -1)[5] == -1).all()
+
+
+@pytest.mark.parametrize(
+    ("content", "flag", "expert_count", "layer_count"),
+    [
+        ("0\n" + "9\n" * 8, "--experts=9", 9, 1),
+        ("1,2,3,4,5,6,7,8\n90,9,9,9,9,9,9,9\n", "--layers=2", 8, 2),
+    ],
+)
+def test_flag_confirms_counts_that_resemble_a_header(
+    run_hulmesh, tmp_path, content, flag, expert_count, layer_count
+):
+    counts_path, output_path = tmp_path / "counts", tmp_path / "placement.json"
+    counts_path.write_text(content)
+    flags = ["--torus=2x2x1", "--top-k=2", "--slots=12", flag]
+    run_hulmesh("place", *flags, "--counts", counts_path, "-o", output_path)
+    rows = json.loads(output_path.read_text())["physical_to_logical_map"]
+    assert [set(row) - {-1} for row in rows] == [set(range(expert_count))] * layer_count

@@ -16,10 +16,14 @@ Only a header of 8 or more indexes from 0 was recognized.
 
 Indexes from 1 are rejected too, and so is a 0 above a single column of a multiple of 8 counts. Above any other number of counts, it is taken for a count, which it may be; `--experts` detects that.
 
+## Failed attempts
+
+Both checks first ignored `--experts` and `--layers`, which settle the reading.
+
 ## Cost
 
-A single column for 9, 17, ... experts whose first has no load must be saved as one line, JSON or `.npy`.
+A single column for 9, 17, ... experts whose first has no load needs `--experts`.
 
 ## Test
 
-Two cases of the test of invalid counts in `tests/test_place.py`.
+Two cases of the test of invalid counts in `tests/test_place.py`, and `test_flag_confirms_counts_that_resemble_a_header`.

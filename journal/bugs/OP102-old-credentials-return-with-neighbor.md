@@ -18,6 +18,7 @@ The manual has a late host rotate before its `up`. `rotate` now requires that if
 
 ## Failed attempts
 
+The first check saw only a finished rotation to the same credentials, so the neighbor returned during the next one.
 Closing each link whose key is no longer accepted was not built: it would close all links of the cluster after every rotation.
 
 ## Cost

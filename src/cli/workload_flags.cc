@@ -83,9 +83,10 @@ WorkloadFlags::WorkloadFlags(CLI::App& command)
 
 Scenario WorkloadFlags::MakeScenario(const std::optional<TorusShape>& shape) const {
   const TorusShape file_shape = shape.value_or(WorkloadDefaults{}.shape);
-  ExpertCounts counts =
-      LoadCounts(WasGiven("--layers") ? std::optional(command_.get_option("--layers")->as<int>())
-                                      : std::nullopt);
+  const auto find_value = [&](const char* flag) {
+    return WasGiven(flag) ? std::optional(command_.get_option(flag)->as<int>()) : std::nullopt;
+  };
+  ExpertCounts counts = LoadCounts(find_value("--layers"), find_value("--experts"));
   ClusterConfig config = !counts.empty()       ? MakeCountsConfig(counts, file_shape)
                          : trace_path_.empty() ? MakeNamedConfig(shape)
                                                : MakeTraceConfig(file_shape);
@@ -99,7 +100,7 @@ Scenario WorkloadFlags::MakeScenario(const ClusterConfig& existing) const {
   cluster_flags_.RequireAgreement(existing);
   Require(existing.allow_faults || fault_texts_.empty(),
           "--fault needs a cluster that was started with --allow-faults");
-  return CompleteScenario(existing, LoadCounts(existing.layer_count));
+  return CompleteScenario(existing, LoadCounts(existing.layer_count, existing.expert_count));
 }
 
 ClusterConfig WorkloadFlags::MakeNamedConfig(const std::optional<TorusShape>& shape) const {
@@ -136,9 +137,10 @@ ClusterConfig WorkloadFlags::MakeCountsConfig(const ExpertCounts& counts,
   return cluster_flags_.OverrideConfig(std::move(config));
 }
 
-ExpertCounts WorkloadFlags::LoadCounts(std::optional<int> layer_count) const {
+ExpertCounts WorkloadFlags::LoadCounts(std::optional<int> layer_count,
+                                       std::optional<int> expert_count) const {
   if (command_.count("--counts") == 0) return {};
-  CountsFile file = LoadCountsFile(counts_path_, layer_count);
+  CountsFile file = LoadCountsFile(counts_path_, layer_count, expert_count);
   for (const std::string& note : file.notes) fmt::print("{}\n", note);
   return std::move(file.counts);
 }

@@ -45,7 +45,8 @@ class WorkloadFlags {
   [[nodiscard]] ClusterConfig MakeCountsConfig(const ExpertCounts& counts,
                                                const TorusShape& shape) const;
   // Returns no rows without --counts.
-  [[nodiscard]] ExpertCounts LoadCounts(std::optional<int> layer_count) const;
+  [[nodiscard]] ExpertCounts LoadCounts(std::optional<int> layer_count,
+                                        std::optional<int> expert_count) const;
   [[nodiscard]] Scenario CompleteScenario(ClusterConfig config, ExpertCounts counts) const;
 
   const CLI::App& command_;

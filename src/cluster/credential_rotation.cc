@@ -114,18 +114,31 @@ class CredentialRotator {
     }
     std::vector<std::string> names;
     Retry([&] {
-      if (HasReached(GetGateway().ReadKeys(kBarrierKey)[kBarrierKey].value,
-                     RotationStage::kFinished)) {
+      const bool is_finished = HasReached(GetGateway().ReadKeys(kBarrierKey)[kBarrierKey].value,
+                                          RotationStage::kFinished);
+      if (is_finished || (presents_target_ && !IsAcceptedByEtcd())) {
         std::set<int> hosts = ListAllHosts();
         hosts.erase(deployment_.local_host_index);
-        names = ListLaggingHosts(hosts, RotationStage::kFinished);
+        names = ListLaggingHosts(hosts, RotationStage::kAccepting);
       }
       return "";
     });
     Require<Error>(names.empty(),
-                   "this host has missed the rotation, and may have links to hosts with the old "
+                   "this host has missed a rotation, and may have links to hosts with the old "
                    "credentials, such as {}; run `hulmesh down`, this command and `hulmesh up`",
                    fmt::join(std::span(names).first(std::min(names.size(), kMaxNameCount)), ", "));
+  }
+
+  // False for the installed credentials of a host that has missed an earlier rotation.
+  [[nodiscard]] bool IsAcceptedByEtcd() const {
+    try {
+      std::ignore = EtcdGateway(ListEtcdAddresses(deployment_), own_directory_,
+                                EtcdConnection::kTransferTimeout)
+                        .ReadKeys(kBarrierKey);
+      return true;
+    } catch (const IoError&) {
+      return false;
+    }
   }
 
   void DeleteAlternate() {

@@ -119,6 +119,10 @@ bool DeploymentWatcher::TryCheckSettings() {
       std::erase_if(keys, [unsafe_keys = ListWeakenedSettings(config_, recorded)](const auto& key) {
         return std::ranges::count(unsafe_keys, key) == 0;
       });
+      Require(keys.empty(),
+              "the recovered settings differ in {}; run `hulmesh down`, and `hulmesh up` with the "
+              "flags of the intended values",
+              fmt::join(keys, ", "));
     }
     Require(keys.empty(),
             "the cluster's settings differ in {}; run `hulmesh down`, and `hulmesh up` with "

@@ -34,7 +34,7 @@ Json SelectCounts(Json document, const std::string& name) {
   throw InvalidArgument(fmt::format("{} has no key {}", name, kCountsKey));
 }
 
-Json ParseDocument(std::string_view content, const std::string& name) {
+Json ParseDocument(std::string_view content, const std::string& name, const CountsShape& shape) {
   if (IsNpyFile(content)) {
     return ConvertNpyToJson(content, name, kMaxAxisCount,
                             "1 to 3 non-empty axes of counts (for expert ids, use --trace)");
@@ -46,7 +46,7 @@ Json ParseDocument(std::string_view content, const std::string& name) {
   if (content.starts_with(kByteOrderMark)) content.remove_prefix(kByteOrderMark.size());
   const std::size_t start = content.find_first_not_of(" \t\r\n");
   if (start == std::string_view::npos || (content[start] != '[' && content[start] != '{')) {
-    return ParseCountsTable(content, name);
+    return ParseCountsTable(content, name, shape);
   }
   try {
     return SelectCounts(Json::parse(content), name);
@@ -158,9 +158,10 @@ CountsFile DropDenseRows(ExpertCounts counts, std::optional<int> layer_count,
 
 }  // namespace
 
-CountsFile LoadCountsFile(const std::filesystem::path& path, std::optional<int> layer_count) {
+CountsFile LoadCountsFile(const std::filesystem::path& path, std::optional<int> layer_count,
+                          std::optional<int> expert_count) {
   const std::string name = path.string();
-  Json steps = ParseDocument(ReadWholeFile(path), name);
+  Json steps = ParseDocument(ReadWholeFile(path), name, {layer_count, expert_count});
   Require(steps != Json::array(), "{} has no counts", name);
   std::size_t axis_count = 0;
   for (const Json* value = &steps; value->is_array() && !value->empty(); value = &value->front()) {

@@ -20,6 +20,7 @@ struct CountsFile {
 // `layer_count` rows, if it is given, or a single row remain. Throws InvalidArgument, also for a
 // file without load or with numbers that may be something else, or IoError.
 [[nodiscard]] CountsFile LoadCountsFile(const std::filesystem::path& path,
-                                        std::optional<int> layer_count = {});
+                                        std::optional<int> layer_count = {},
+                                        std::optional<int> expert_count = {});
 
 }  // namespace hulmesh

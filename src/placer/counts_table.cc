@@ -16,9 +16,8 @@ using Json = nlohmann::json;
 constexpr std::size_t kMinHeaderColumnCount = 8;  // A shorter row may be such counts by chance.
 constexpr std::size_t kMinIndexRowCount = 4;
 
-// True for the line "0,1,2,..." that pandas writes above the rows, and for "1,2,3,...".
-bool IsIndexHeader(const Json& row) {
-  const std::size_t first_index = !row.empty() && row.front() == 1 ? 1 : 0;
+// True for the line "0,1,2,..." that pandas writes above the rows, from `first_index` on.
+bool IsIndexHeader(const Json& row, std::size_t first_index) {
   for (std::size_t column = 0; column < row.size(); ++column) {
     if (row[column] != first_index + column) return false;
   }
@@ -61,8 +60,10 @@ void RejectAmbiguousCommas(const std::vector<TextLine>& lines, const std::string
 
 // Rejects tables whose cells are numbers, but probably not the counts of one expert each.
 void RejectAmbiguousTable(const std::vector<TableRow>& table, const Json& rows,
-                          const std::string& name) {
-  Require(rows.size() == 1 || !IsIndexHeader(rows.front()),
+                          const std::string& name, const CountsShape& shape) {
+  const bool has_header = IsIndexHeader(rows.front(), 0) ||
+                          (IsIndexHeader(rows.front(), 1) && shape.layer_count != std::ssize(rows));
+  Require(rows.size() == 1 || !has_header,
           "{}: the line holds the column indexes; expected one line of counts per layer, with no "
           "header",
           table.front().location);
@@ -168,7 +169,7 @@ void RejectSkippedRows(const std::vector<TextLine>& all_lines, bool is_single_co
 
 }  // namespace
 
-Json ParseCountsTable(std::string_view content, const std::string& name) {
+Json ParseCountsTable(std::string_view content, const std::string& name, const CountsShape& shape) {
   const std::vector<TextLine> all_lines = SplitAllLines(content, name);
   const std::vector<TextLine> lines = SplitLines(content, name);
   RejectSkippedCells(all_lines, name);
@@ -187,17 +188,18 @@ Json ParseCountsTable(std::string_view content, const std::string& name) {
     }
   }
   Require(!rows.empty(), "{} has no counts", name);
-  RejectAmbiguousTable(table, rows, name);
+  RejectAmbiguousTable(table, rows, name, shape);
   RejectAmbiguousPoints(table, name);
   // One count per line is a single layer, not a model with a single expert.
   const bool is_single_column =
       std::ranges::all_of(rows, [](const Json& row) { return row.size() == 1; });
   RejectSkippedRows(all_lines, is_single_column, name);
   // pandas writes 0 above an unnamed series, and most models have a multiple of 8 experts.
-  Require(!is_single_column || rows.size() == 1 || rows.size() % 8 != 1 || rows[0][0] != 0,
-          "{}: the 0 above {} counts may be the column's index; remove it, or save the counts as "
-          "JSON or .npy",
-          table.front().location, rows.size() - 1);
+  Require(
+      !is_single_column || rows.size() == 1 || rows.size() % 8 != 1 || rows[0][0] != 0 ||
+          shape.expert_count == std::ssize(rows),
+      "{}: the 0 above {} counts may be the column's index; remove it if so, or pass --experts={}",
+      table.front().location, rows.size() - 1, rows.size());
   // Several rows with the same empty cells at their ends are the padding of a sheet.
   static const std::regex kEmptyLastCells(R"([,;] {0,32}[,;] {0,32}$)");
   Require(lines.size() > 1 || !std::regex_search(lines.front().text, kEmptyLastCells),
