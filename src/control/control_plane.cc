@@ -296,6 +296,9 @@ void ControlPlane::PublishReports(const LocalFacts& facts) {
   const Registry& registry = state_.registry;
   const PlacementTable& table = registry.placements;
   if (table.FindPrepared() != nullptr || table.FindRetiring() != nullptr) {
+    const LogPosition position = table.GetChangePosition();
+    if (std::exchange(placement_change_position_, position) != position)
+      placement_change_time_ = now_;
     placement_reports_.PublishReport(MakePlacementReport(table, state_.machine, facts));
   }
   const LogPosition marker_position = registry.retention.GetLatestMarker().position;
@@ -306,6 +309,13 @@ void ControlPlane::PublishReports(const LocalFacts& facts) {
 
 const SubtreeReport* ControlPlane::FindPlacementProgress() const {
   return placement_reports_.FindReport(state_.registry.placements.GetChangePosition());
+}
+
+std::optional<PlacementWait> ControlPlane::FindPlacementWait() const {
+  const SubtreeReport* progress = FindPlacementProgress();
+  if (progress == nullptr || progress->pending_machines == MachineRanges()) return std::nullopt;
+  return PlacementWait{progress->pending_machines.ToSet(),
+                       ConvertToSeconds(now_ - placement_change_time_)};
 }
 
 std::vector<LogEntry> ControlPlane::CollectEntries() {

@@ -39,6 +39,8 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   void HandleStoreResponse(const StoreResponse& response);
 
   // Answers with SendToClient.
+  // Requires that this machine is the root.
+  [[nodiscard]] std::optional<PlacementWait> FindPlacementWait() const;
   void RequestStatus(ConnectionId connection, const StatusRequest& request) {
     status_.AddRequest(connection, request, now_);
   }
@@ -112,6 +114,8 @@ class ControlPlane : public OutcomeFinder, private LeadershipHost {
   std::uint64_t link_change_count_ = 0;      // Of the link states, when Leadership was last told.
   MachineSet recorded_workers_;              // The available ones, as of the latest event.
   Time worker_event_time_ = kNever;
+  LogPosition placement_change_position_ = 0;
+  Time placement_change_time_{};  // When this machine applied that position.
 };
 
 }  // namespace hulmesh

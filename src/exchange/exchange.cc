@@ -160,6 +160,14 @@ std::uint32_t Exchange::GetOldestPlacementVersion() const {
   return version;
 }
 
+bool Exchange::UsesRetiringPlacement(JobId job) const {
+  const PlacementVersion version = context_->registry.placements.GetCurrent().version;
+  return std::ranges::any_of(active_steps_, [&](const auto& entry) {
+    return entry.first.job == job &&
+           entry.second->FindSource()->GetPlacementVersion().value_or(version) < version;
+  });
+}
+
 void Exchange::Poll(bool is_serving) {
   context_->is_serving = is_serving;
   expert_host_->Poll();

@@ -94,6 +94,7 @@ class Exchange final : private StepRecordHandler {
   [[nodiscard]] ExpertLoadState GetLoadState() const;
   // Returns the oldest version that an unfinished source uses, or else the current one.
   [[nodiscard]] std::uint32_t GetOldestPlacementVersion() const;
+  [[nodiscard]] bool UsesRetiringPlacement(JobId job) const;
 
   // Sources send only while `is_serving`. Call it before the Polls of the store and the router.
   void Poll(bool is_serving);

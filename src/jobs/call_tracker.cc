@@ -9,6 +9,7 @@ namespace {
 // The root's inquiry takes the last part of a call's timeout.
 constexpr int kTimeoutsPerInquiry = 10;
 constexpr Duration kMaxInquiryTimeout = std::chrono::seconds(1);
+constexpr Duration kPauseCheckInterval = std::chrono::seconds(1);
 
 // A larger batch takes much longer than a commit, and its memory should be freed early.
 constexpr std::size_t kMaxDelayedResultBytes = 1 << 20;
@@ -107,6 +108,7 @@ void CallTracker::HandleMessage(const Caller& caller, const Combine& combine) {
   OpenCall* call = FindCall(caller, combine.index);
   if (call == nullptr) return;
   call->is_combined = true;
+  call->pause_check_time = kNever;
   SetTimeout(*call, combine.timeout_milliseconds);
 }
 
@@ -161,7 +163,8 @@ void CallTracker::HandleBarrier(const CallId& call) {
   const auto found = job_calls->second.calls.find(call.index);
   if (found == job_calls->second.calls.end() || found->second.stage != Stage::kStarted) return;
   found->second.stage = Stage::kAfterBarrier;
-  if (!found->second.is_combined) found->second.deadline = kNever;
+  if (!found->second.is_combined)
+    found->second.pause_check_time = std::exchange(found->second.deadline, kNever);
   exchange_.HandleBarrier(call);
   changed_jobs_.insert(call.job);
 }
@@ -207,6 +210,8 @@ void CallTracker::Poll() {
   }
   for (auto& [id, job_calls] : job_calls_) {
     if (changed_jobs_.contains(id)) UpdateJob(*jobs_.FindJob(id), job_calls);
+    if (!job_calls.calls.empty() && now_ >= job_calls.calls.begin()->second.pause_check_time)
+      CheckPausedClients(*jobs_.FindJob(id), job_calls.calls.begin()->second);
     if (now_ < GetInquiryTime(id, job_calls)) continue;
     OpenCall& call =
         job_calls.calls.empty() ? job_calls.waiting_call.value() : job_calls.calls.begin()->second;
@@ -225,6 +230,17 @@ void CallTracker::Poll() {
   changed_jobs_.clear();
 }
 
+void CallTracker::CheckPausedClients(const Job& job, OpenCall& call) {
+  call.pause_check_time = now_ + kPauseCheckInterval;
+  if (!exchange_.UsesRetiringPlacement(job.id)) return;
+  outbox_.to_root.emplace_back(InquiryRequest{
+      {job.id, job.next_index},
+      job.version,
+      InquiryReason::kPolled,
+      ConvertToMicroseconds(kMaxInquiryTimeout),
+      static_cast<std::uint32_t>((now_ - call.submission_time) / std::chrono::milliseconds(1))});
+}
+
 Time CallTracker::GetInquiryTime(JobId job, const JobCalls& job_calls) const {
   const OpenCall* call = nullptr;
   if (!job_calls.calls.empty()) {
@@ -240,8 +256,11 @@ Time CallTracker::GetInquiryTime(JobId job, const JobCalls& job_calls) const {
 
 Time CallTracker::GetNextDeadline() const {
   Time deadline = changed_jobs_.empty() ? kNever : now_;
-  for (const auto& [id, job_calls] : job_calls_)
+  for (const auto& [id, job_calls] : job_calls_) {
     deadline = std::min(deadline, GetInquiryTime(id, job_calls));
+    if (!job_calls.calls.empty())
+      deadline = std::min(deadline, job_calls.calls.begin()->second.pause_check_time);
+  }
   return deadline;
 }
 

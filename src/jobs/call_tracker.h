@@ -70,6 +70,8 @@ class CallTracker {
     Time deadline = kNever;
     Duration inquiry_timeout{};
     Time slow_time = kNever;  // When the root is next told that the call is slow.
+    // Between the barrier and the combine: the dispatch's deadline, and then the next check's time.
+    Time pause_check_time = kNever;
     Stage stage = Stage::kHeld;
     bool allows_delay = false;  // Of its commit.
     bool is_combined = false;
@@ -127,6 +129,9 @@ class CallTracker {
                                                       const OpenCall& call) const;
   // Returns when the root must be told that the job's next call is slow or late, or kNever.
   [[nodiscard]] Time GetInquiryTime(JobId job, const JobCalls& job_calls) const;
+  // If `job` delays the Retire of a placement, and thus every later change, has the root fail the
+  // job's next call if one of its clients is paused. `call` is this rank's first open one.
+  void CheckPausedClients(const Job& job, OpenCall& call);
 
   const MachineId machine_;
   const ClusterConfig& config_;

@@ -269,7 +269,8 @@ bool ClientSessions::IsClientPaused(JobId job_id) const {
   const Job* job = state_.registry.jobs.FindJob(job_id);
   const JobRank* rank = job == nullptr ? nullptr : job->FindRank(state_.machine);
   const ConnectionId connection = rank == nullptr ? 0 : FindConnection(rank->client);
-  return connection != 0 && sessions_.at(connection).is_silent;
+  return connection != 0 && sessions_.at(connection).is_silent &&
+         SendsHeartbeats(sessions_.at(connection).hello);
 }
 
 bool ClientSessions::IsGone(ClientId client) const {

@@ -87,7 +87,7 @@ inline constexpr Duration kSlowCallInterval = std::chrono::seconds(3);
 
 enum class InquiryReason : std::uint8_t {
   kSlow,         // The status should say what the call waits for.
-  kPolled,       // A caller polls behind a discarded dispatch, which fails if a client is paused.
+  kPolled,       // A caller or a Retire waits for a dispatch, which fails if a client is paused.
   kJoinExpired,  // A joiner's call has timed out. The call fails if all of its clients are paused.
   kQueried,      // The call fails if no machine has it.
   kExpired,      // The call fails.

@@ -11,6 +11,7 @@ using nlohmann::json;
 
 constexpr std::size_t kMaxListedCount = 12;
 constexpr double kLowDiskBytes = 256 << 20;
+constexpr double kBlockedPlacementSeconds = 10;
 
 // Each function returns an empty string if the problem is absent.
 
@@ -85,6 +86,15 @@ std::string DescribeAbandonedPlacement(const json& document) {
          changes.back()["error"].get<std::string>();
 }
 
+std::string DescribeBlockedPlacement(const json& document) {
+  const json wait = document.value("placement_wait", json());
+  if (wait.is_null() || wait["seconds"] < kBlockedPlacementSeconds) return "";
+  return fmt::format(
+      "a change of the placement blocks later ones, and has waited {:.0f} s for {} of ranks {}",
+      wait["seconds"].get<double>(),
+      document["is_loading_placement"] ? "the workers" : "open steps", FormatList(wait["ranks"]));
+}
+
 std::string DescribeLowDisk(const json& document) {
   const double bytes = document["free_disk_bytes"];
   if (bytes < kLowDiskBytes) return fmt::format("this host's disk has {:.0f} MB free", bytes / 1e6);
@@ -132,6 +142,7 @@ constexpr std::array kRules = std::to_array<Rule>({
                            "experts {} have fewer live replicas than --min-replicas requires");
      }},
     {"abandoned_placement", false, DescribeAbandonedPlacement},
+    {"blocked_placement", false, DescribeBlockedPlacement},
     {"absent_workers", false,
      [](const json& document) {
        return DescribeList(document, "absent_workers",

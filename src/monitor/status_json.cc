@@ -202,6 +202,10 @@ json DescribeStatus(const Snapshot& snapshot, const ClusterStatus& status) {
       {"jobs", DescribeJobs(status.jobs)},
       {"placement_version", status.placement_version},
       {"is_loading_placement", status.is_loading_placement},
+      {"placement_wait", status.placement_wait
+                             ? json{{"ranks", status.placement_wait->ranks.ToVector()},
+                                    {"seconds", status.placement_wait->seconds}}
+                             : json()},
       {"placement_changes", DescribePlacementChanges(status.placement_changes)},
       {"layers", DescribeLayers(status.layers)},
       {"decided_step_count", status.decided_step_count - status.skipped_step_count},

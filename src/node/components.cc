@@ -137,6 +137,7 @@ void ControlAdapter::AddStatus(ClusterStatus& status) const {
     status.result_counts = node_.store->GetClusterCounts();
     status.sole_holders = node_.store->FindSoleHolders();
     status.slow_disks = node_.store->GetSlowDisks();
+    status.placement_wait = node_.control.FindPlacementWait();
     node_.placement_monitor.AddStatus(node_.now, status);
   }
   const std::vector<float> weights = node_.router->GetLinkWeights();

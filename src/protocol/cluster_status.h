@@ -116,6 +116,13 @@ struct PlacementChange {
   HULMESH_FIELDS(version, step, moved_slot_count, error)
 };
 
+// What delays the Switch or the Retire of a placement change.
+struct PlacementWait {
+  MachineSet ranks;
+  double seconds = 0;  // Since the change's latest log entry.
+  HULMESH_FIELDS(ranks, seconds)
+};
+
 // The root's view of the cluster; while machines are suspected, that of the answering machine.
 struct ClusterStatus {
   Epoch epoch = 0;
@@ -156,12 +163,13 @@ struct ClusterStatus {
   // The absent machines that may have the last copy of a result that `result_counts` omits. Has no
   // value until the log has recorded the end of the repair.
   std::optional<MachineSet> sole_holders;
+  std::optional<PlacementWait> placement_wait;
   HULMESH_FIELDS(epoch, root, members, suspected, drained, available_workers, decided_step_count,
                  pending_step_count, placement_version, result_counts, absent_workers, slow_workers,
                  slow_disks, jobs, failed_step_count, token_count, refused_token_count, step_times,
                  recent_steps, links, expert_counts, layers, placement_changes,
                  is_loading_placement, required_hosts, cluster_id, etcd_answer_age_seconds,
-                 model_hosts, skipped_step_count, sole_holders)
+                 model_hosts, skipped_step_count, sole_holders, placement_wait)
 };
 
 }  // namespace hulmesh

@@ -1,0 +1,112 @@
+"""A placement change waits for the open dispatch of a slow client, but not of a paused one."""
+
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from python_support import (
+    assert_results_equal,
+    combine_slot_terms,
+    make_batches,
+    run_scaling_expert,
+    start_small_cluster,
+    wait_for_member_count,
+    wait_until,
+)
+
+PLACEMENTS = [[0, 1, 2, 3, -1, -1, -1, -1], [2, 3, 0, 1, -1, -1, -1, -1]]
+WORKER_OPTIONS = {"expert_fn": run_scaling_expert, "load_fn": lambda *_: None}
+DISPATCH_SCRIPT = f"""
+import sys
+sys.path = {sys.path!r}
+import hulmesh
+from python_support import combine_slot_terms, make_batches
+
+with hulmesh.connect(sys.argv[1], [2], world=range(3)) as client:
+    combine_slot_terms(client, client.dispatch({{}}))
+    handle = client.dispatch(make_batches(client, 30), timeout=5)
+    print("dispatched", flush=True)
+    sys.stdin.read()
+    try:
+        combine_slot_terms(client, handle)
+    except hulmesh.StepFailed as error:
+        print(error.reason.name)
+"""
+
+
+@pytest.fixture
+def cluster():
+    with start_small_cluster(
+        "2x2x1",
+        experts=4,
+        top_k=2,
+        placement=PLACEMENTS[0],
+        expert_mode="client",
+        allow_faults=True,
+    ) as cluster:
+        yield cluster
+
+
+def list_blocked_changes(cluster):
+    problems = cluster.get_status()["problems"]
+    return [problem["message"] for problem in problems if problem["kind"] == "blocked_placement"]
+
+
+def test_dispatch_of_a_paused_client_fails_and_blocks_no_later_change(cluster):
+    command = [sys.executable, "-c", DISPATCH_SCRIPT, cluster.state_dir]
+    with (
+        cluster.connect([0, 1], world=range(3), **WORKER_OPTIONS) as client,
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as peer,
+    ):
+        try:
+            combine_slot_terms(client, client.dispatch({}))
+            handle = client.dispatch({}, timeout=5)
+            assert len(handle[0].x) > 0 and peer.stdout.readline() == "dispatched\n"
+            peer.send_signal(signal.SIGSTOP)
+            client.apply_placement(PLACEMENTS[1])
+            client.apply_placement(PLACEMENTS[0], timeout=20)
+            assert cluster.get_status()["placement_version"] == 2
+            peer.send_signal(signal.SIGCONT)
+            assert peer.communicate(timeout=30)[0] == "TIMEOUT\n"
+        finally:
+            peer.kill()
+
+
+@pytest.mark.parametrize("options", [WORKER_OPTIONS, {}], ids=["heartbeats", "no_heartbeats"])
+def test_slow_dispatch_commits_and_status_names_its_ranks(cluster, options):
+    cluster.inject_fault("pause", machine=3)
+    wait_for_member_count(cluster, 3)
+    with cluster.connect(**options) as client:
+        batches = {0: make_batches(client, 30)[0]}
+        combine_slot_terms(client, client.dispatch(batches))
+        handle = client.dispatch(batches, timeout=5)
+        client.apply_placement(PLACEMENTS[1])
+        [message] = wait_until(lambda: list_blocked_changes(cluster))
+        assert message.endswith("for open steps of ranks 0")
+        assert_results_equal(
+            combine_slot_terms(client, handle), batches, expert_fn=run_scaling_expert
+        )
+        wait_until(lambda: cluster.get_status()["placement_wait"] is None)
+
+
+def test_status_names_the_worker_whose_load_blocks_a_change(cluster):
+    may_load = threading.Event()
+
+    def load_experts(rank, experts):
+        if 2 in experts[0]:
+            may_load.wait(60)
+
+    with (
+        cluster.connect([0], expert_fn=run_scaling_expert, load_fn=load_experts) as client,
+        ThreadPoolExecutor() as executor,
+    ):
+        change = executor.submit(client.apply_placement, PLACEMENTS[1])
+        [message] = wait_until(lambda: list_blocked_changes(cluster))
+        may_load.set()
+        assert message.endswith("for the workers of ranks 0")
+        change.result()
+        assert list_blocked_changes(cluster) == []
