@@ -677,7 +677,11 @@ ClientSession::SynchronizeResult ClientSession::Synchronize(std::uint64_t last_s
     // The peers may only call again once this caller goes on. They never see these calls fail.
     for (const CallPointer& call : calls_.GetCalls()) {
       call->is_decided_ = true;
-      call->failure_ = {FailureCode::kTimeout, "timeout: the other ranks have not resumed the job"};
+      call->failure_ = {
+          FailureCode::kTimeout,
+          ranks_.FindServingRank()
+              ? "timeout: the other ranks have not resumed the job"
+              : fmt::format("timeout: this client cannot resume its job ({})", ranks_.Describe())};
       errors_.AddError(call);
       numbering_.SetNeedsJoin(true);
     }
