@@ -55,7 +55,7 @@ def create_plain_gradients():
     ("location", "has_barrier"),
     [
         *((each, True) for each in ("first_layer", "second_layer", "experts", "head")),
-        *((each, False) for each in ("model", "first_layer", "second_layer", "head", "backward")),
+        *((each, False) for each in ("second_layer", "head", "backward")),
     ],
 )
 def test_exception_of_one_process_fails_one_pass_on_all(location, has_barrier):
@@ -156,7 +156,16 @@ def run_evaluation(model):
         compute_logits(model, index)
 
 
-@pytest.mark.parametrize("has_barrier", [False, True])
+expect_unpaired_passes = pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN63")
+
+
+@expect_unpaired_passes
+@pytest.mark.parametrize("location", ["model", "first_layer"])
+def test_skipped_batch_after_an_exception_before_the_first_layer_shifts_no_iteration(location):
+    assert run_training_loop({(1, 0, 0): location}) == [[0]] * 2
+
+
+@pytest.mark.parametrize("has_barrier", [pytest.param(False, marks=expect_unpaired_passes), True])
 @pytest.mark.parametrize("earlier_location", ["first_layer", "second_layer"])
 def test_second_exception_before_the_first_layer_fails_its_own_iteration(
     earlier_location, has_barrier
@@ -189,9 +198,6 @@ def test_exception_in_the_first_pass_with_reentrant_checkpoints_shifts_no_iterat
 def test_exception_after_a_lockstep_evaluation_shifts_no_iteration(errors, passes, expected):
     failures = run_training_loop(errors, passes, prepare_model=run_evaluation, lockstep=True)
     assert failures == [expected] * 2
-
-
-expect_unpaired_passes = pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN63")
 
 
 @pytest.mark.parametrize(
@@ -228,7 +234,7 @@ def test_exception_in_a_call_without_the_hooks_of_the_model_fails_one_iteration(
     [
         {(1, 1, 0): "head"},
         {(1, 1, 1): "caller"},
-        {(1, 1, 1): "first_layer"},
+        pytest.param({(1, 1, 1): "first_layer"}, marks=expect_unpaired_passes),
         pytest.param({(1, 1, 0): "caller"}, marks=expect_unpaired_passes),
         pytest.param({(1, 1, 0): "head", (1, 2, 0): "head"}, marks=expect_unpaired_passes),
     ],
@@ -238,14 +244,63 @@ def test_processes_with_two_passes_skip_the_same_iterations(errors):
     assert failures[0] == failures[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN89")
-def test_process_that_repeats_a_call_alone_shifts_no_iteration():
-    def make_invalid_call(model):
-        if model.expert_parallelism.client.ranks == [1]:
-            with pytest.raises(IndexError):
-                model.train()(torch.tensor([[model.config.vocab_size]]))
+def make_invalid_call(model):
+    with pytest.raises(IndexError):
+        model(torch.tensor([[model.config.vocab_size]]))
 
-    assert run_training_loop({}, prepare_model=make_invalid_call) == [[]] * 2
+
+@pytest.mark.parametrize("error_counts", [(0, 1), (0, 1, 0), (1, 0, 1), (2, 1, 0), (1, 3, 2)])
+def test_process_that_repeats_a_call_alone_shifts_no_iteration(error_counts):
+    def check_rank(rank, model, barrier):
+        for _ in range(2):
+            barrier()
+            model.train().zero_grad()
+            for _ in range(error_counts[rank]):
+                make_invalid_call(model)
+            run_backward(model, rank)
+            barrier()
+            assert_expert_gradients_are_plain(model, plain)
+        expected = compute_logits(model.eval(), rank)
+        for _ in range(error_counts[rank]):
+            make_invalid_call(model)
+        assert torch.equal(compute_logits(model, rank), expected)
+
+    plain, models = create_model(), [create_model() for _ in error_counts]
+    for rank in range(len(models)):
+        run_backward(plain, rank)
+    with start_model_cluster(len(models), [*range(8), *[-1] * (len(models) - 2)]) as cluster:
+        run_model_ranks(cluster, check_rank, models, lockstep=True)
+
+
+@pytest.mark.parametrize(
+    ("rank_count", "late_rank"),
+    [
+        (2, 0),
+        (3, 2),
+        pytest.param(
+            2, 1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN89")
+        ),
+    ],
+)
+def test_late_process_fails_the_pass_that_one_process_has_repeated(rank_count, late_rank):
+    def check_rank(rank, model, barrier):
+        barrier()
+        if rank == 1:
+            make_invalid_call(model.train())
+        if rank == late_rank:
+            assert has_failed.wait(100)
+        failed_iterations = []
+        for iteration in range(2):
+            try:
+                run_backward(model, rank)
+            except hulmesh.StepFailed:
+                failed_iterations.append(iteration)
+                has_failed.set()
+        return failed_iterations
+
+    models, has_failed = [create_model() for _ in range(rank_count)], threading.Event()
+    with start_model_cluster(rank_count, [*range(8), *[-1] * (rank_count - 2)]) as cluster:
+        assert run_model_ranks(cluster, check_rank, models, timeout=15) == [[0]] * rank_count
 
 
 def test_timeout_after_the_early_outputs_of_one_process_fails_one_pass_on_all():
@@ -343,6 +398,24 @@ def test_training_resumes_if_a_process_misses_a_pass_after_a_join(fault, fault_a
     models = [create_model() for _ in range(3)]
     with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
         run_model_ranks(cluster, check_rank, models, lockstep=True, timeout=15)
+
+
+def test_process_repeats_a_call_alone_in_the_first_pass_after_a_join():
+    def check_rank(rank, model, barrier):
+        restart_last_machine(cluster, rank, model, barrier)
+        with pytest.raises(hulmesh.StepFailed) as failure:
+            run_backward(model, rank)
+        assert failure.value.reason == hulmesh.FailureReason.JOIN
+        barrier()
+        if rank == 1:
+            make_invalid_call(model)
+        run_backward(model, rank)
+        assert_expert_gradients_are_plain(model, plain)
+
+    plain = create_plain_gradients()
+    run_backward(plain, 2)
+    with start_model_cluster(3, [*range(8), *[-1] * 4]) as cluster:
+        run_model_ranks(cluster, check_rank, [create_model() for _ in range(3)], lockstep=True)
 
 
 @pytest.mark.parametrize("has_exception", [False, True])

@@ -2,7 +2,8 @@
 
 A label tells whether a dispatch is the first of its pass, and its lowest bit whether the process
 records it for the backward pass. The label of a failed step thus shows what the others were doing.
-A pass that raises before its first dispatch gets an empty step instead, so that it fails on all.
+A pass that raises before its first dispatch gets an empty step instead, which takes the index of
+the others' dispatch if that has timed out. If they still wait, they repeat their dispatch.
 """
 
 import contextlib
@@ -42,6 +43,13 @@ def _is_within_pass(failure: StepFailed) -> bool:
         failure.reason in _LABELED_FAILURES
         and 0 < label < _OMITTED_LABEL
         and label != _FINISH_LABEL
+    )
+
+
+def _is_caused_by_empty_step(failure: StepFailed, follows_join: bool) -> bool:
+    return failure.minimum_label == _OMITTED_LABEL and (
+        failure.reason == FailureReason.MISMATCH
+        or (failure.reason == FailureReason.JOIN and follows_join)
     )
 
 
@@ -104,7 +112,7 @@ class GroupDispatcher:
 
     @torch.no_grad()
     def _replace_omitted_dispatches(self, layer: int) -> None:
-        """Fails the others' passes in which this process has raised before its first dispatch."""
+        """Takes an empty step for each pass that has raised before its first dispatch."""
 
         def take_empty_step() -> None:
             self._client.exchange({}, layer, label=_OMITTED_LABEL)
@@ -113,15 +121,21 @@ class GroupDispatcher:
             self._passes.omitted_count -= 1
             follows_join = self._has_raised_join
             try:
-                self._run_step(take_empty_step, _FIRST_LABEL)
+                self._run_step(take_empty_step, _FIRST_LABEL, is_empty=True)
             except StepFailed as failure:
-                if failure.reason in _RESTART_FAILURES and not follows_join:
+                has_late_process = (
+                    failure.reason == FailureReason.TIMEOUT
+                    and failure.minimum_label == _OMITTED_LABEL
+                )
+                if has_late_process or (failure.reason in _RESTART_FAILURES and not follows_join):
                     # All processes must see it, and then continue from a common point.
                     self._passes.omitted_count = 0
                     self._passes.begin_layers()
                     raise
 
-    def _run_step(self, take_step: Callable[[], _Result], label: int) -> _Result:
+    def _run_step(
+        self, take_step: Callable[[], _Result], label: int, is_empty: bool = False
+    ) -> _Result:
         """Repeats `take_step` until it succeeds, or has a failure that belongs to its pass."""
         follows_join, self._has_raised_join = self._has_raised_join, False
         causes: set[str] = set()
@@ -129,6 +143,11 @@ class GroupDispatcher:
             try:
                 return take_step()
             except StepFailed as failure:
+                if label == _FIRST_LABEL and _is_caused_by_empty_step(failure, follows_join):
+                    if not is_empty:
+                        continue  # The next dispatch of the process that raised pairs with this.
+                    self._has_raised_join = failure.reason == FailureReason.JOIN
+                    raise
                 # A cause recurs if a process has raised without the outcome, and begun a new pass.
                 cause = str(failure).partition(": ")[2]
                 if not self._handle_failure(failure, label, follows_join) or cause in causes:
