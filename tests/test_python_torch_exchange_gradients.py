@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import hulmesh
-from python_support import start_small_cluster, wait_until
+from python_support import run_script, start_small_cluster, wait_until
 from torch_support import run_thread_ranks, torch
 
 EXPERT_COUNT, HIDDEN_SIZE = 4, 32
@@ -288,6 +288,18 @@ def test_selected_parameter_with_hooks_gets_its_gradient(cluster, selects_rows):
             torch.autograd.grad(loss, [batch[0], experts.weights], allow_unused=True)
 
 
+def test_post_accumulate_hook_of_a_selected_parameter_runs_in_each_iteration(cluster):
+    experts, hook = Experts(), mock.Mock(return_value=None)
+    experts.weights.register_post_accumulate_grad_hook(hook)
+    with connect_worker(cluster, experts) as client:
+        for _ in range(3):
+            # The previous `loss` keeps the parameter's autograd node alive.
+            loss = client.exchange({0: make_batch()})[0].output.sum()
+            loss.backward(inputs=[experts.weights])
+    assert hook.call_count == 3
+    assert_is_close(experts.weights.grad, 3 * compute_plain_gradients()[1])
+
+
 def test_hooks_of_a_parameter_also_get_its_gradient_from_outside_the_exchange(cluster):
     experts, hook = Experts(), mock.Mock(return_value=None)
     experts.weights.register_hook(lambda gradient: 2 * gradient)
@@ -300,6 +312,45 @@ def test_hooks_of_a_parameter_also_get_its_gradient_from_outside_the_exchange(cl
     assert_is_close(experts.weights.grad, 4 * compute_plain_gradients()[1] + 2)
 
 
+@pytest.mark.filterwarnings("ignore:.*modified in place")
+@pytest.mark.parametrize("kind", ["clamp", "max_norm"])
+def test_expert_that_writes_its_parameter_trains_with_two_micro_batches(cluster, kind):
+    def run_expert(layer, expert, rows):
+        if kind == "clamp":
+            biases.detach().clamp_(-4, 4)
+        indexes, max_norm = rows.argmax(dim=1), 1.0 if kind == "max_norm" else None
+        bias = torch.nn.functional.embedding(indexes, biases, max_norm=max_norm)
+        return (2 * rows + bias).bfloat16()
+
+    biases = torch.ones(HIDDEN_SIZE, HIDDEN_SIZE, requires_grad=True)
+    x = torch.eye(HIDDEN_SIZE, dtype=torch.bfloat16)[:2].requires_grad_()
+    batches = [(rows, torch.tensor([[0, -1]]), torch.ones(1, 2)) for rows in x.split(1)]
+    with connect_worker(cluster, run_expert) as client:
+        sum(client.exchange({0: batch})[0].output.sum() for batch in batches).backward()
+    assert (x.grad == 2).all()
+    assert biases.grad.mean(dim=1).tolist() == [1, 1] + [0] * (HIDDEN_SIZE - 2)
+
+
+def test_hook_updates_a_parameter_that_has_a_slice_for_each_layer(cluster):
+    def apply_update(parameter):
+        parameter.detach().sub_(parameter.grad / 4)
+        parameter.grad = None
+
+    weights = torch.full((2, HIDDEN_SIZE), 2.0, requires_grad=True)
+    weights.register_post_accumulate_grad_hook(apply_update)
+    rows = x = torch.ones(1, HIDDEN_SIZE, dtype=torch.bfloat16, requires_grad=True)
+    routing = torch.tensor([[0, -1]]), torch.ones(1, 2)
+    with connect_worker(cluster, lambda layer, _, rows: rows * weights[layer].bfloat16()) as client:
+        for layer in range(2):
+            rows = client.exchange({0: (rows, *routing)}, layer)[0].output
+        with pytest.warns(RuntimeWarning, match="modified in place"):
+            rows.sum().backward()
+    assert (x.grad == 4).all()
+    assert (weights == 1.5).all()
+
+
+@pytest.mark.filterwarnings("ignore:.*modified in place")
+@pytest.mark.xfail(reason="CN92: it only warns", raises=pytest.fail.Exception, strict=True)
 def test_backward_raises_after_a_write_to_a_parameter(cluster):
     experts, batch = Experts(), make_batch(requires_grad=True)
     with connect_worker(cluster, experts) as client:
@@ -313,17 +364,69 @@ def test_backward_raises_after_a_write_to_a_parameter(cluster):
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit.trace")
-@pytest.mark.parametrize("tracer", ["jit", "make_fx"])
+@pytest.mark.parametrize("tracer", ["jit", "make_fx", "pre_dispatch"])
 def test_trace_of_an_exchange_raises(cluster, tracer):
     def run_layer(*batch):
         return batch[0] + client.exchange({0: batch})[0].output
 
     make_fx = pytest.importorskip("torch.fx.experimental.proxy_tensor").make_fx
+    trace_layer = make_fx(run_layer, pre_dispatch=tracer == "pre_dispatch")
     experts, batch = Experts(), make_batch()
     with connect_worker(cluster, experts) as client, torch.no_grad():
         with pytest.raises(hulmesh.InvalidArgument, match="as constants"):
-            torch.jit.trace(run_layer, batch) if tracer == "jit" else make_fx(run_layer)(*batch)
+            torch.jit.trace(run_layer, batch) if tracer == "jit" else trace_layer(*batch)
         assert_is_close(run_layer(*batch), batch[0] + experts.run_layer(*batch))
+
+
+def test_pre_dispatch_trace_permits_the_exchange_of_another_thread(cluster):
+    def run_other_thread(rows):
+        results.extend(run_thread_ranks(1, lambda rank, comm: client.exchange({0: batch})[0]))
+        return -rows
+
+    make_fx = pytest.importorskip("torch.fx.experimental.proxy_tensor").make_fx
+    experts, batch, results = Experts(), make_batch(), []
+    with connect_worker(cluster, experts) as client:
+        make_fx(run_other_thread, pre_dispatch=True)(torch.ones(1))
+    assert_is_close(results[0].output, experts.run_layer(*batch))
+
+
+def test_numpy_exchange_succeeds_while_another_thread_imports_torch():
+    script = """
+import threading
+import numpy as np
+batch = np.full((1, 64), 0x3F80, np.uint16), np.array([[0, 4]]), np.ones((1, 2), np.float32)
+with hulmesh.connect(sys.argv[1], [0]) as client:
+    expected = client.exchange({0: batch})[0].output
+    assert "torch" not in sys.modules
+    thread = threading.Thread(target=__import__, args=("torch",))
+    thread.start()
+    while thread.is_alive():
+        assert np.array_equal(client.exchange({0: batch})[0].output, expected)
+print("torch" in sys.modules)
+"""
+    with start_small_cluster("2x1x1", top_k=2, hidden=64) as cluster:
+        process = run_script(script, cluster.state_dir, timeout=200)
+    assert process.stdout == "True\n"
+
+
+def test_result_with_gradients_needs_no_quorum_of_etcd():
+    flags = {"experts": EXPERT_COUNT, "top_k": 2, "hidden": HIDDEN_SIZE, "expert_mode": "client"}
+    flags |= {"placement": [range(EXPERT_COUNT)], "allow_faults": True}
+    experts = Experts()
+    with (
+        start_small_cluster("2x2x1", **flags) as cluster,
+        connect_worker(cluster, experts) as client,
+    ):
+        step = client.submit({0: make_batch()})
+        client.synchronize()
+        for member in range(2):
+            cluster.inject_fault("pause", etcd_member=member)
+        output = step.result()[0].output
+        for member in range(2):
+            cluster.inject_fault("resume", etcd_member=member)
+        # After a timeout of the search for parameters, they would be no inputs of `output`.
+        (gradient,) = torch.autograd.grad(output.sum(), experts.weights)
+    assert_is_close(gradient, compute_plain_gradients()[1])
 
 
 def test_second_derivative_raises(cluster):
@@ -509,6 +612,7 @@ def test_backward_through_a_random_gradient_raises(cluster, kind):
     assert adapter.grad is None
 
 
+@pytest.mark.xfail(reason="CN80: the probe underflows", raises=pytest.fail.Exception, strict=True)
 @pytest.mark.parametrize("is_compiled", [False, True])
 def test_backward_through_a_random_gradient_in_float16_raises(cluster, is_compiled):
     def run_expert(layer, expert, rows):
@@ -580,7 +684,8 @@ def test_backward_through_a_random_function_without_comparable_gradients_raises(
 
 
 @pytest.mark.parametrize("dtype_name", ["bfloat16", "float16"])
-def test_unused_saved_values_change_no_gradient(cluster, dtype_name):
+@pytest.mark.parametrize("buffer_dtype_name", ["bfloat16", "float16", "float32"])
+def test_unused_saved_values_change_no_gradient(cluster, dtype_name, buffer_dtype_name):
     class BiasWithWorkspace(torch.autograd.Function):
         """Saves undefined values, and accumulates the gradient of a bias of 0 by itself."""
 
@@ -599,7 +704,8 @@ def test_unused_saved_values_change_no_gradient(cluster, dtype_name):
         return BiasWithWorkspace.apply(outputs).bfloat16()
 
     experts, generator, batch = Experts(), np.random.default_rng(0), make_batch()
-    bias_gradient, loss_scale = torch.zeros(HIDDEN_SIZE), 2**-12
+    bias_gradient = torch.zeros(HIDDEN_SIZE, dtype=getattr(torch, buffer_dtype_name))
+    loss_scale = 2**-17
     with connect_worker(cluster, run_expert) as client:
         (client.exchange({0: batch})[0].output.sum() * loss_scale).backward()
     assert_is_close(experts.weights.grad / loss_scale, compute_plain_gradients()[1])

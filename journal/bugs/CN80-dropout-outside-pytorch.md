@@ -1,4 +1,4 @@
-# CN80: dropout from outside PyTorch gives a new adapter a wrong gradient
+# CN80: dropout from outside PyTorch gives a new adapter a wrong gradient (partly open)
 
 ## Found by
 
@@ -19,23 +19,28 @@ If these differ, it compares the gradients of two further calls, for each parame
 
 Either comparison alone would harm deterministic functions. Their graphs can differ, as in an uninitialized workspace.
 And a backward pass calls hooks and custom backward functions, which may accumulate gradients by themselves; so the comparison also scales its output gradients by 2^-64.
-That underflows in float16. With a custom or compiled backward function there, the scale is 2^-8, and a second backward pass with the opposite sign subtracts what the first has accumulated.
+That underflows in float16, so a function with that type gets the scale 1, unless it has a custom or compiled backward function.
 
 PyTorch's reentrant checkpoint hides its graph and rejects `autograd.grad`, so the compared calls use a non-reentrant one instead.
+
+## Failed attempts
+
+Custom backward functions in float16 got the scale 2^-8, and a second backward pass with the opposite sign to subtract what the first had accumulated.
+In a 16-bit buffer, the two rounded a deterministic function's gradient away, with relative errors of 0.4 to 3.4. That was undone.
 
 ## Cost
 
 Two more calls of the expert function in each backward pass of `exchange`. If their graphs differ, two more calls and two backward passes, which hooks other than those of parameters see (JB69). Not run on a GPU.
-In float16 those are four, and a gradient that the function accumulates by itself keeps their rounding errors.
 A reentrant checkpoint costs one more call, and its first use wraps `CheckpointFunction.apply`.
 
 ## What remains
 
 No comparison of calls sees a random choice that is the same in all of them, so a rare one from outside PyTorch raises only in some backward passes.
+The compared gradients are zero in a custom or compiled backward function in float16, so a random one raises nothing.
 Another library's reentrant checkpoint still hides its graph, as does PyTorch's around `torch.func.grad`. If the visible graphs differ and `autograd.grad` fails, the backward pass only warns, since an error would stop a deterministic function with a workspace.
 
 ## Test
 
 `test_backward_through_numpy_dropout_of_a_new_adapter_raises`, `test_backward_through_a_random_gradient_raises` and `test_unused_saved_values_change_no_gradient`
-are in `tests/test_python_torch_exchange_gradients.py`. So are `test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises` and `test_backward_through_a_random_gradient_in_float16_raises`.
-`test_backward_after_a_rare_random_choice_of_the_forward_pass_raises` and `test_backward_through_a_random_function_without_comparable_gradients_raises` are expected failures.
+are in `tests/test_python_torch_exchange_gradients.py`. So is `test_backward_through_numpy_dropout_behind_a_reentrant_checkpoint_raises`.
+`test_backward_through_a_random_gradient_in_float16_raises`, `test_backward_after_a_rare_random_choice_of_the_forward_pass_raises` and `test_backward_through_a_random_function_without_comparable_gradients_raises` are expected failures.

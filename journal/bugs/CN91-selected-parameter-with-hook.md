@@ -21,10 +21,12 @@ Autograd calls the hooks of an input even without a gradient, so they are wrappe
 
 Asking without an edge to the parameter: autograd denies each node outside the graph.
 
+At first, only a prehook of the parameter's node told the wrappers whether there was a gradient. The direct accumulation runs no prehook, so a post-accumulate hook ran only in the first iteration. It now sets that flag itself.
+
 ## Cost
 
 The hooks of such a parameter stay wrapped.
 
 ## Test
 
-`test_selected_parameter_with_hooks_gets_its_gradient` in `tests/test_python_torch_exchange_gradients.py`.
+`test_selected_parameter_with_hooks_gets_its_gradient` and `test_post_accumulate_hook_of_a_selected_parameter_runs_in_each_iteration` in `tests/test_python_torch_exchange_gradients.py`.

@@ -1,4 +1,4 @@
-# CN92: `exchange` differentiates weights that have changed since its forward pass
+# CN92: `exchange` differentiates weights that have changed since its forward pass (open)
 
 ## Found by
 
@@ -6,20 +6,27 @@ Independent testing of the clients.
 
 ## Symptom
 
-After a write to an expert's parameter, the backward pass gave the gradient at the new weights. PyTorch's own operations raise.
+After a write to an expert's parameter, the backward pass gives the gradient at the new weights. PyTorch's own operations raise.
 
 ## Cause
 
-The backward pass repeats the expert function, and autograd checked the versions of the rows and weights only.
+The backward pass repeats the expert function, and autograd checks the versions of the rows and weights only.
 
 ## Fix
 
-The first read of the result records the versions of the trainable parameters, and the backward pass raises if one has changed.
+None. The first read of the result records the versions of the trainable parameters, and the backward pass issues a `RuntimeWarning` if one has changed.
+
+## Failed attempts
+
+An error for a changed version stopped programs with correct gradients, and was undone: an expert that clamps its weight in each call, and parameters that are slices of one tensor.
+
+An error only if a checksum has changed too still stopped two: an embedding with `max_norm` and two micro-batches, and a hook that updates one parameter with a slice for each layer. Both change elements that the pending gradient does not depend on.
 
 ## Cost
 
-A function that writes its own trainable parameters in each call can raise too. A write through `.data`, to a frozen parameter, or before that read is not seen.
+Those programs get the warning too. A write through `.data`, to a frozen parameter, or before that read gives none.
 
 ## Test
 
-`test_backward_raises_after_a_write_to_a_parameter` in `tests/test_python_torch_exchange_gradients.py`.
+`test_backward_raises_after_a_write_to_a_parameter` in `tests/test_python_torch_exchange_gradients.py`, an expected failure.
+A fix must pass `test_expert_that_writes_its_parameter_trains_with_two_micro_batches` and `test_hook_updates_a_parameter_that_has_a_slice_for_each_layer`.

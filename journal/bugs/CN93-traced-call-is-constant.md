@@ -16,10 +16,14 @@ They see only PyTorch's operations, and `run_eagerly` stops only `torch.compile`
 
 A call that starts a step raises `InvalidArgument` under either tracer.
 
+## Failed attempts
+
+The first check missed `make_fx(pre_dispatch=True)`, whose mode is on another stack. All threads share that stack, so the check also requires the thread's dispatch key.
+
 ## Cost
 
-Two queries in each such call, if PyTorch is imported.
+Three queries in each such call, if PyTorch is imported.
 
 ## Test
 
-`test_trace_of_an_exchange_raises` in `tests/test_python_torch_exchange_gradients.py`.
+`test_trace_of_an_exchange_raises` and `test_pre_dispatch_trace_permits_the_exchange_of_another_thread` in `tests/test_python_torch_exchange_gradients.py`.

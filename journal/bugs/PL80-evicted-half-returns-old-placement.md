@@ -19,7 +19,7 @@ The status still needs no etcd. On such a host it lists the critical problem `et
 
 ## Cost
 
-`get_placement` takes one transaction, and waits while etcd has no quorum. So do the calls that use it: a backward pass of `exchange`, and the first read of a result with gradients.
+`get_placement` takes one transaction, and waits while etcd has no quorum. So does a backward pass of `exchange`, which uses it. Reading a result does not (CN97).
 
 ## Test
 

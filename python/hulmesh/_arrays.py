@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hulmesh import _native
+from hulmesh._torch_support import get_imported_torch
 from hulmesh.errors import InvalidArgument
 from hulmesh.reference import FP8_BLOCK_SIZE
 
@@ -25,7 +26,7 @@ def count_scales(hidden_size: int) -> int:
 
 def is_tensor(value: object) -> bool:
     # A program that has tensors has imported PyTorch, and no other program should have to.
-    torch = sys.modules.get("torch")
+    torch = get_imported_torch()
     return torch is not None and isinstance(value, torch.Tensor)
 
 

@@ -51,18 +51,12 @@ def _make_fingerprint(value: Any) -> object:
 
 @torch.no_grad()
 def fingerprint_nodes(nodes: Iterable[Any]) -> list[object]:
-    """Summarizes the operations of `nodes`, and the values that they keep for the backward pass.
-
-    The dtype of each such tensor is an element of the result.
-    """
+    """Summarizes the operations of `nodes`, and the values that they keep for the backward pass."""
     fingerprints: list[object] = []
     for node in nodes:
         node_type: type = type(node)
         fingerprints.append(node_type.__name__)
         for name in (*_list_saved_attributes(node_type), *getattr(node, "__dict__", ())):
             with contextlib.suppress(Exception):  # As for a sparse or quantized tensor.
-                value = getattr(node, name)
-                values = value if isinstance(value, tuple | list) else [value]
-                fingerprints += [each.dtype for each in values if torch.is_tensor(each)]
-                fingerprints.append(_make_fingerprint(values))
+                fingerprints.append(_make_fingerprint(getattr(node, name)))
     return fingerprints

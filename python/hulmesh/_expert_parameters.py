@@ -25,7 +25,8 @@ def _trace_experts(client: "Client", layer: int, is_fp8: bool) -> list[torch.Ten
     """Runs each local expert on a row of zeros."""
     worker, settings, found = client._worker, client.settings, {}
     torch.get_num_threads()  # Applies the caller's thread count to this thread.
-    placement = client.get_placement()
+    # The result of an acknowledged step must not wait for etcd.
+    placement = client._native.get_unconfirmed_placement()
     slots = np.reshape(placement[layer % len(placement)], (settings.machine_count, -1))
     groups = [np.unique(row[row >= 0]).tolist() for row in slots[client.ranks] if row.max() >= 0]
     if worker.expert_fn is not None:

@@ -1,6 +1,7 @@
 """Makes the experts' parameters autograd inputs of an exchange."""
 
 import functools
+import warnings
 from typing import Any
 
 import torch
@@ -55,9 +56,13 @@ class ParameterInputs:
         """Raises if the running backward pass cannot have the right gradients."""
         for parameter, version in self._versions:
             if parameter._version != version:
-                raise Error(
+                # No error, since the gradients need not depend on the written elements.
+                warnings.warn(
                     f"an expert's parameter of shape {list(parameter.shape)} has been modified in "
-                    "place since the forward pass of exchange"
+                    "place since the forward pass of exchange; the backward pass uses its new "
+                    "values",
+                    RuntimeWarning,
+                    stacklevel=1,
                 )
         self._selected = []
         for parameter in (each for each in self.inputs if each.requires_grad):
@@ -84,7 +89,10 @@ class ParameterInputs:
         results = {}
         for target, gradient in zip(targets, values, strict=True):
             if gradient is not None and _has_hooks(target):
-                get_gradient_edge(target).node(gradient)
+                node = get_gradient_edge(target).node
+                if _HAS_GRADIENT_KEY in node.metadata:  # A direct call runs no prehook.
+                    node.metadata[_HAS_GRADIENT_KEY] = True
+                node(gradient)
             else:
                 results[id(target)] = gradient
         return [results.get(id(each)) for each in leaves + self.inputs]

@@ -18,13 +18,11 @@ _MAX_ROUNDING_ERROR = 2**-14
 # A custom backward function may add to a gradient buffer of its own. With output gradients of this
 # magnitude, such a term is below the buffer's precision.
 _PROBE_SCALE = 2**-64
-# `_PROBE_SCALE` underflows in float16. A second probe with the opposite sign restores the buffer.
-_FLOAT16_PROBE_SCALE = 2**-8
 
 
-def _select_probe_scales(nodes: set[Any], fingerprints: list[object]) -> list[float]:
-    """Returns one scale for each backward pass. Only the gradients of the first are compared."""
-    has_float16 = torch.float16 in fingerprints or any(
+def _select_probe_scale(nodes: list[Any]) -> float:
+    """`_PROBE_SCALE` underflows in float16, so that type gets it only if it protects a buffer."""
+    has_float16 = any(
         each.dtype == torch.float16
         for node in nodes
         for each in getattr(node, "_input_metadata", ())
@@ -32,9 +30,7 @@ def _select_probe_scales(nodes: set[Any], fingerprints: list[object]) -> list[fl
     has_custom_backward = any(
         isinstance(node, torch.autograd.function.BackwardCFunction) for node in nodes
     )
-    if not has_float16:
-        return [_PROBE_SCALE]
-    return [_FLOAT16_PROBE_SCALE, -_FLOAT16_PROBE_SCALE] if has_custom_backward else [1]
+    return 1 if has_float16 and not has_custom_backward else _PROBE_SCALE
 
 
 @contextlib.contextmanager
@@ -59,9 +55,10 @@ def _skip_hooks(outputs: torch.Tensor, leaves: list[torch.Tensor]) -> Iterator[N
 
 
 def _compute_probe_gradients(
-    outputs: torch.Tensor, inputs: list[torch.Tensor], earlier_nodes: set[Any], scale: float
+    outputs: torch.Tensor, inputs: list[torch.Tensor], earlier_nodes: set[Any]
 ) -> list[torch.Tensor]:
     nodes = list_nodes(outputs)
+    scale = _select_probe_scale(nodes)
     generator = torch.Generator().manual_seed(0)
     probe = torch.randn(outputs.shape, generator=generator, dtype=torch.float32, device="cpu")
     with _skip_hooks(outputs, inputs):
@@ -105,19 +102,12 @@ def has_random_gradient(
     if first == second:
         return False
     leaves = list_leaves(earlier_nodes)
-    scale, *restoring_scales = _select_probe_scales(earlier_nodes, first)
-
-    def compute_gradients(inputs: list[torch.Tensor]) -> list[torch.Tensor]:
-        try:
-            return _compute_probe_gradients(function(rows), inputs, earlier_nodes, scale)
-        finally:
-            for each in restoring_scales:
-                _compute_probe_gradients(function(rows), inputs, earlier_nodes, each)
-
     # Another library's checkpoint may reject `autograd.grad`, but be only on the path to `rows`.
     for inputs in ([rows, *leaves], leaves):
         with contextlib.suppress(RuntimeError):
-            gradients, other_gradients = (compute_gradients(inputs) for _ in range(2))
+            gradients, other_gradients = (
+                _compute_probe_gradients(function(rows), inputs, earlier_nodes) for _ in range(2)
+            )
             if _exceeds_tolerance(gradients, other_gradients, relative_tolerance):
                 return True
             if inputs is not leaves:

@@ -32,17 +32,29 @@ def _replace_methods(method: Any, arguments: tuple[Any, ...], options: dict[str,
     return method(*arguments, **options)
 
 
-def is_recording_gradients() -> bool:
+def get_imported_torch() -> Any:
+    """Returns the module `torch`, or None until its import has ended, in whichever thread."""
     torch = sys.modules.get("torch")
+    is_initializing = getattr(getattr(torch, "__spec__", None), "_initializing", False)
+    return None if is_initializing else torch
+
+
+def is_recording_gradients() -> bool:
+    torch = get_imported_torch()
     return torch is not None and torch.is_grad_enabled()
 
 
 def is_tracing() -> bool:
     """Returns whether `torch.jit.trace` or `make_fx` is recording this thread's operations."""
-    torch = sys.modules.get("torch")
-    return torch is not None and (
-        torch.jit.is_tracing()
-        or torch._C._get_dispatch_mode(torch._C._TorchDispatchModeKey.PROXY) is not None
+    if (torch := get_imported_torch()) is None:
+        return False
+    proxy_key = torch._C._TorchDispatchModeKey.PROXY
+    if torch.jit.is_tracing() or torch._C._get_dispatch_mode(proxy_key) is not None:
+        return True
+    # All threads share the modes of `pre_dispatch=True`, but not its dispatch key.
+    return (
+        torch._C._dispatch_tls_is_dispatch_key_included(torch._C.DispatchKey.PreDispatch)
+        and torch._ops._get_dispatch_mode_pre_dispatch(proxy_key) is not None
     )
 
 
