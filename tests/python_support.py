@@ -66,8 +66,8 @@ def combine_slot_terms(client, handle, layer=0):
     return client.combine(terms, handle)
 
 
-def wait_until(condition):
-    deadline = time.monotonic() + 60
+def wait_until(condition, timeout=60):
+    deadline = time.monotonic() + timeout
     while not (value := condition()):
         assert time.monotonic() < deadline
         time.sleep(0.02)

@@ -110,3 +110,32 @@ def test_status_names_the_worker_whose_load_blocks_a_change(cluster):
         assert message.endswith("for the workers of ranks 0")
         change.result()
         assert list_blocked_changes(cluster) == []
+
+
+@pytest.mark.parametrize(
+    "has_open_handle",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="PL81", strict=True))],
+)
+def test_rebalancer_repairs_two_deaths_in_a_row(has_open_handle):
+    flags = {"rebalance_slots": 32, "expert_mode": "client", "allow_faults": True}
+    with (
+        start_small_cluster(**flags) as cluster,
+        cluster.connect(drop_fn=lambda *_: None, **WORKER_OPTIONS) as worker,
+        cluster.connect([2]) as client,
+    ):
+        batches = make_batches(client, 100)
+        client.exchange(batches)
+        handle = worker.dispatch({0: batches[2]}, allow_refused=True)
+        if not has_open_handle:
+            combine_slot_terms(worker, handle)
+        try:
+            for machine in (7, 6):
+                cluster.inject_fault("kill", machine=machine)
+                wait_for_member_count(cluster, machine)
+                wait_until(
+                    lambda: not client.exchange(batches, allow_refused=True)[2].refused.any(),
+                    timeout=10 if has_open_handle else 60,
+                )
+            assert_results_equal(client.exchange(batches), batches, expert_fn=run_scaling_expert)
+        finally:
+            worker.close(wait=False)

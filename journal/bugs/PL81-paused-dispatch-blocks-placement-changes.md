@@ -1,4 +1,4 @@
-# PL81: a paused process with an open dispatch blocks every later placement change
+# PL81: a paused process with an open dispatch blocks every later placement change (partly open)
 
 ## Found by
 
@@ -33,4 +33,4 @@ A pause after the dispatch's `timeout` can fail a step that would have committed
 
 ## Test
 
-`tests/test_placement_open_dispatch.py`.
+`tests/test_placement_open_dispatch.py`, where the repair beside a live client's open handle is an expected failure.
